@@ -1,0 +1,41 @@
+#include <cstdio>
+#include <exception>
+
+#include "command.hpp"
+
+namespace zomara {
+
+std::map<std::string, CommandInstaller>& get_command_installers() {
+  static std::map<std::string, CommandInstaller> installers;
+  return installers;
+}
+
+namespace {
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App app("Adaptive under-frequency load shedding for island grids", "zomara");
+  app.set_version_flag("--version", ZOMARA_VERSION);
+  app.require_subcommand(1);
+  int exit_code = exit_success;
+  for (const auto& [name, install] : get_command_installers()) {
+    install(app, exit_code);
+  }
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? exit_success : exit_bad_input;
+  }
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace zomara
+
+int main(int argc, char** argv) {
+  try {
+    return zomara::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "zomara: %s\n", error.what());
+    return zomara::exit_bad_input;
+  }
+}

@@ -1,0 +1,90 @@
+# Functions that declare the project's targets. Each takes every .cpp file of its directory.
+
+add_library(zomara_options INTERFACE)
+target_include_directories(zomara_options INTERFACE ${PROJECT_SOURCE_DIR}/src)
+# -ffp-contract=off keeps a seeded study identical across optimization levels.
+# g++ 12 reports false -Wrestrict warnings inside std::string.
+target_compile_options(zomara_options INTERFACE -Wall -Wextra -Wno-missing-field-initializers
+                       -ffp-contract=off $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+
+function(zomara_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list_file ${list_files})
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# zomara_add_library(NAME [PUBLIC ...] [PRIVATE ...]) declares zomara_NAME, alias zomara::NAME.
+function(zomara_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
+  add_library(zomara_${name} STATIC ${sources})
+  add_library(zomara::${name} ALIAS zomara_${name})
+  set_target_properties(zomara_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_link_libraries(zomara_${name} PUBLIC zomara_options ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY ZOMARA_LIBRARIES zomara::${name})
+endfunction()
+
+# zomara_add_program(NAME LIBRARY...) declares an installed executable.
+function(zomara_add_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE zomara_options ${ARGN})
+  install(TARGETS ${name})
+endfunction()
+
+# zomara_add_test(NAME LIBRARY...) declares build/tests/NAME_test, with the CTest label NAME.
+# Test suites whose names end in RealTime start real processes, so CTest runs them alone.
+function(zomara_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE
+                             ZOMARA_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+                             ZOMARA_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
+  target_compile_options(${name}_test PRIVATE -O1)
+  target_link_libraries(${name}_test PRIVATE zomara_options ${ARGN} GTest::gmock_main rapidcheck)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       TEST_FILTER "-*RealTime.*" NO_PRETTY_VALUES
+                       PROPERTIES LABELS ${name} ENVIRONMENT RC_PARAMS=seed=1)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       TEST_FILTER "*RealTime.*" NO_PRETTY_VALUES
+                       PROPERTIES LABELS real_time RUN_SERIAL TRUE)
+endfunction()
+
+# zomara_add_benchmark(NAME LIBRARY...) declares build/benchmarks/NAME_benchmark.
+function(zomara_add_benchmark name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_benchmark ${sources})
+  set_target_properties(${name}_benchmark PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
+  target_link_libraries(${name}_benchmark PRIVATE zomara_options ${ARGN} benchmark::benchmark_main)
+endfunction()
+
+# Compiles the directory's .proto files into TARGET. Include them as "DIRECTORY/NAME.pb.h".
+function(zomara_add_protobuf target)
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  foreach(schema ${schemas})
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${schema})
+    cmake_path(REMOVE_EXTENSION stem)
+    set(outputs ${output_directory}/${stem}.pb.cc ${output_directory}/${stem}.pb.h)
+    add_custom_command(OUTPUT ${outputs} DEPENDS ${schema}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${schema})
+    target_sources(${target} PRIVATE ${outputs})
+  endforeach()
+  target_include_directories(${target} SYSTEM PUBLIC ${output_directory})
+  target_link_libraries(${target} PUBLIC protobuf::libprotobuf-lite)
+endfunction()
+
+# Defines `std::string_view zomara::FUNCTION()` in TARGET, which returns the bytes of FILE.
+function(zomara_embed_file target function file)
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/${function}.cpp)
+  set(script ${PROJECT_SOURCE_DIR}/cmake/embed_file.cmake)
+  add_custom_command(OUTPUT ${output} DEPENDS ${file} ${script}
+    COMMAND ${CMAKE_COMMAND} -DFUNCTION=${function} -DINPUT=${file} -DOUTPUT=${output} -P ${script})
+  target_sources(${target} PRIVATE ${output})
+endfunction()

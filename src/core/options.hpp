@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace zomara {
+
+enum class Scheme : std::uint8_t { adaptive, fixed_stages, local_rocof };
+
+/// Indexed by `Scheme`.
+inline constexpr std::array<std::string_view, 3> scheme_names = {"adaptive", "fixed_stages",
+                                                                 "local_rocof"};
+
+/// Settings that every node of a deployment shares and that change only with a restart. They are
+/// the `[system]` table of a scenario or deployment file.
+struct SystemOptions {
+  Scheme scheme = Scheme::adaptive;
+
+  double nominal_hz = 50.0;
+  double minimum_hz = 48.8;
+  double maximum_hz = 51.0;
+  double steady_minimum_hz = 49.8;
+  double steady_maximum_hz = 50.2;
+
+  bool use_line_data = true;
+  bool use_notices = true;
+  bool use_step_evidence = true;
+  bool use_silent_allowance = true;
+  bool use_breaker_positions = true;
+  bool use_fixed_rounds = false;
+
+  // The next three reproduce the failures of a naive design. They gain nothing in service.
+  double naive_load_lag_s = 0;
+  bool naive_independent_shares = false;
+  bool naive_shared_queue = false;
+};
+
+/// Calls `visit(key, field)` for each `double` and `bool` option. File readers and writers use it,
+/// so a new option needs no other code.
+template <typename Options, typename Visitor>
+void visit_options(Options& options, Visitor&& visit) {
+  visit("nominal_hz", options.nominal_hz);
+  visit("minimum_hz", options.minimum_hz);
+  visit("maximum_hz", options.maximum_hz);
+  visit("steady_minimum_hz", options.steady_minimum_hz);
+  visit("steady_maximum_hz", options.steady_maximum_hz);
+  visit("use_line_data", options.use_line_data);
+  visit("use_notices", options.use_notices);
+  visit("use_step_evidence", options.use_step_evidence);
+  visit("use_silent_allowance", options.use_silent_allowance);
+  visit("use_breaker_positions", options.use_breaker_positions);
+  visit("use_fixed_rounds", options.use_fixed_rounds);
+  visit("naive_load_lag_s", options.naive_load_lag_s);
+  visit("naive_independent_shares", options.naive_independent_shares);
+  visit("naive_shared_queue", options.naive_shared_queue);
+}
+
+/// How many nodes of each server role a deployment has.
+struct ServerCounts {
+  std::uint32_t concentrator_count = 3;
+  std::uint32_t coordinator_count = 3;
+  std::uint32_t store_count = 3;
+};
+
+}  // namespace zomara

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "core/ids.hpp"
+#include "protocol/message.pb.h"
+
+namespace zomara {
+
+inline constexpr std::size_t max_datagram_size = 1400;
+
+/// The largest serialized `wire::Message`. The rest of a datagram is for authentication.
+inline constexpr std::size_t max_message_size = 1340;
+
+/// A message for the control channel. Delivery may lose, duplicate or reorder it. A fan-out shares
+/// one `message`, which the transport serializes once.
+struct OutgoingMessage {
+  NodeId destination;
+  std::shared_ptr<const wire::Message> message;
+};
+
+/// Node logic appends to it, and its driver sends and clears it.
+using Outbox = std::vector<OutgoingMessage>;
+
+}  // namespace zomara
