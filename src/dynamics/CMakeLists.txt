@@ -1,0 +1,1 @@
+zomara_add_library(dynamics PUBLIC zomara::core Eigen3::Eigen)
