@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "config/node_config.hpp"
+#include "core/grid.hpp"
+#include "core/process_bus.hpp"
+#include "transport/counters.hpp"
+
+namespace zomara {
+
+struct ReceivedCommand {
+  BreakerCommand command;
+  GridTime arrival_time;  ///< Read by a thread of this process when the command arrived.
+  GridTime sample_time;   ///< The newest sample that the relay had read; for latency figures only.
+};
+
+/// The plant's end of the process bus: shared memory on its own host, and datagrams to and from
+/// each `Role::bus` peer on another host. It is also the source of the sample clock.
+class BusPublisher {
+ public:
+  /// Starts the sample clock. It continues from an earlier plant process on this host, or else
+  /// starts from the wall clock; in both cases it starts no earlier than `minimum_time`.
+  BusPublisher(const NodeConfig& config, const Grid& grid, GridTime minimum_time = {});
+  ~BusPublisher();
+
+  Now get_now() const;
+
+  /// Blocks until the sample clock reaches `time`.
+  void sleep_until(GridTime time) const;
+
+  /// Publishes one sample for each feeder, all of one instant that is not in the future, and wakes
+  /// the relays. It never blocks.
+  void publish_samples(std::span<const Sample> samples);
+
+  /// Returns the commands that arrived since the previous call, in arrival order.
+  std::vector<ReceivedCommand> take_commands();
+
+  CounterTotals get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

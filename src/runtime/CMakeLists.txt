@@ -1,0 +1,1 @@
+zomara_add_library(runtime PUBLIC zomara::bus  spdlog::spdlog)

@@ -1,0 +1,1 @@
+zomara_add_library(transport PUBLIC zomara::protocol Threads::Threads)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "protocol/envelope.hpp"
+
+namespace zomara {
+
+/// One thread adds, and any thread may read.
+class EventCounter {
+ public:
+  void add_events(std::uint64_t count = 1) {
+    count_.store(get_count() + count, std::memory_order_relaxed);
+  }
+
+  std::uint64_t get_count() const { return count_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<std::uint64_t> count_ = 0;
+};
+
+using CounterTotals = std::map<std::string, std::uint64_t>;
+
+/// What happened to one channel's datagrams.
+struct ChannelCounters {
+  std::array<EventCounter, envelope_status_names.size()> received;  ///< By `EnvelopeStatus`.
+  EventCounter malformed;   ///< Authentic, but the payload did not parse.
+  EventCounter overflowed;  ///< Dropped because the socket's buffer or a delay queue was full.
+  EventCounter sent;
+  EventCounter send_failed;
+
+  /// Adds each counter to `totals` as "datagrams_NAME".
+  void add_to(CounterTotals& totals) const {
+    for (std::size_t status = 0; status < received.size(); ++status) {
+      totals["datagrams_" + std::string(envelope_status_names[status])] +=
+          received[status].get_count();
+    }
+    totals["datagrams_malformed"] += malformed.get_count();
+    totals["datagrams_overflowed"] += overflowed.get_count();
+    totals["datagrams_sent"] += sent.get_count();
+    totals["datagrams_send_failed"] += send_failed.get_count();
+  }
+};
+
+}  // namespace zomara
