@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -75,6 +76,12 @@ struct ScenarioEvent {
   bool is_loss() const {
     return type == EventType::unit_trip || type == EventType::generation_loss;
   }
+
+  /// True for the faults that count against the fault budget.
+  bool is_node_fault() const {
+    return type == EventType::crash || type == EventType::pause || type == EventType::isolate ||
+           type == EventType::breaker_stuck;
+  }
 };
 
 struct Scenario {
@@ -89,6 +96,11 @@ struct Scenario {
   ServerCounts server_counts;
   PlantSettings plant;                ///< Complete, with the seed and every unit's output.
   std::vector<ScenarioEvent> events;  ///< By `at_s`, then in file order.
+
+  /// When the fault `event` is healed.
+  double get_end_s(const ScenarioEvent& event) const {
+    return std::min(duration_s, event.at_s + event.duration_s.value_or(duration_s));
+  }
 };
 
 std::string_view to_string(EventType type);

@@ -1,0 +1,1 @@
+zomara_add_library(scenario PUBLIC zomara::record PRIVATE zomara::input)
