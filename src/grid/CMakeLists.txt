@@ -1,0 +1,1 @@
+zomara_add_library(grid PUBLIC zomara::core zomara::protocol zomara::dynamics)

@@ -1,0 +1,1 @@
+zomara_add_test(grid zomara::grid zomara::input)
