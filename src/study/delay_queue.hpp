@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "study/scheduler.hpp"
+
+namespace zomara {
+
+/// Datagrams in flight. Arrival times are rounded up to `resolution`, so a fan-out to thousands of
+/// relays costs a few scheduler tasks and not one each.
+template <typename Item>
+class DelayQueue {
+ public:
+  static constexpr Duration resolution = 250us;
+
+  DelayQueue(Scheduler& scheduler, std::function<void(std::vector<Item>&)> deliver_batch)
+      : scheduler_(scheduler), deliver_batch_(std::move(deliver_batch)) {}
+
+  void push_item(Duration delay, Item item) {
+    const std::int64_t tick = (scheduler_.get_time() + delay).time_since_epoch() / resolution + 1;
+    auto [batch, is_new] = batches_.try_emplace(tick);
+    if (is_new) {
+      if (!free_buffers_.empty()) {
+        batch->second = std::move(free_buffers_.back());
+        free_buffers_.pop_back();
+      }
+      scheduler_.schedule_at(GridTime(tick * resolution), [this] { deliver_first_batch(); });
+    }
+    batch->second.push_back(std::move(item));
+  }
+
+ private:
+  void deliver_first_batch() {
+    std::vector<Item> batch = std::move(batches_.begin()->second);
+    batches_.erase(batches_.begin());
+    deliver_batch_(batch);
+    batch.clear();
+    free_buffers_.push_back(std::move(batch));
+  }
+
+  Scheduler& scheduler_;
+  std::function<void(std::vector<Item>&)> deliver_batch_;
+  std::map<std::int64_t, std::vector<Item>> batches_;
+  std::vector<std::vector<Item>> free_buffers_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,1 @@
+zomara_add_library(sweep PUBLIC zomara::scenario PRIVATE zomara::input)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "sweep/scenario_draft.hpp"
+
+namespace zomara {
+
+struct LossDistribution {
+  double minimum_mw = 0;
+  double unitless_probability = 0.2;
+  double recent_start_probability = 0;  ///< The unit starts shortly before it trips.
+  double look_alike_probability = 0;    ///< Another unit runs at the same output.
+};
+
+double get_largest_unit_mw(const Grid& grid);
+double get_generation_mw(const Scenario& scenario);
+
+/// Draws a named dispatch, then changes each unit's commitment and output with
+/// `change_probability` each.
+void draw_dispatch(ScenarioDraft& draft, double change_probability);
+
+/// Draws the sensor noise and the load's voltage exponent, unless the base scenario sets them.
+void draw_plant_settings(ScenarioDraft& draft);
+
+/// Adds a loss and returns its approximate MW. It may change the dispatch.
+double add_loss(ScenarioDraft& draft, double at_s, const LossDistribution& distribution);
+
+/// Adds ramps of up to 30% over 30 to 120 s that start from `start_s` to `end_s`. With
+/// `is_reversed`, each is followed by the opposite ramp. Call it after the last `add_loss`.
+void add_load_swings(ScenarioDraft& draft, double start_s, double end_s, bool is_reversed = false);
+
+/// Ramps a few feeders to negative load by `end_s`.
+void add_exporting_feeders(ScenarioDraft& draft, double end_s);
+
+/// Adds a line fault that is in progress at `at_s`.
+void add_line_fault(ScenarioDraft& draft, double at_s);
+
+}  // namespace zomara
