@@ -104,6 +104,7 @@ struct RunRecord {
   std::vector<FixedStageRow> fixed_stages;                   ///< By feeder.
   std::vector<TableCommitRow> tables;                        ///< In version order.
   std::map<TableVersion, std::vector<RankingRow>> rankings;  ///< Each in rank order.
+  std::vector<FeederId> initial_ranking;                     ///< At time 0, in rank order.
   std::vector<LogRow> log;
   std::vector<ViewRow> views;
   std::vector<CommandRow> commands;

@@ -1,0 +1,1 @@
+zomara_add_test(scenario zomara::scenario zomara::input)

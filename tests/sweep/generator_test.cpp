@@ -1,0 +1,60 @@
+#include "sweep/generator.hpp"
+
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "core/error.hpp"
+#include "scenario/relay_selection.hpp"
+
+namespace zomara {
+namespace {
+
+std::size_t count_faulty_relays(const Scenario& scenario) {
+  const std::vector<FeederId> ranking = parse_relay_selector("all", *scenario.grid).feeders;
+  const auto selections = select_relays(scenario, ranking);
+  std::set<FeederId> relays;
+  for (std::size_t index = 0; index < selections.size(); ++index) {
+    if (scenario.events[index].is_node_fault()) {
+      relays.insert(selections[index].begin(), selections[index].end());
+    }
+  }
+  return relays.size();
+}
+
+TEST(Generator, EveryProfileStaysWithinTheFaultBudgetAndSurvivesARoundTrip) {
+  const Scenario base = make_base_scenario({});
+  for (const std::string_view name : profile_names) {
+    for (std::uint64_t seed = 0; seed < 200; ++seed) {
+      const Scenario scenario = generate_scenario(parse_profile(name), base, seed);
+      const std::string text = format_scenario(scenario);
+      ASSERT_EQ(format_scenario(parse_scenario(text, "copy.toml", base.grid)), text);
+      ASSERT_TRUE(name == "blackout" || count_faulty_relays(scenario) <= 46) << text;
+    }
+  }
+}
+
+TEST(Generator, DrawsDependOnTheSeedAndNotOnTheOptions) {
+  const Scenario base = make_base_scenario({});
+  const Scenario other_base =
+      make_base_scenario({.scheme = "local_rocof", .assignments = {"use_notices=false"}});
+  Scenario other = generate_scenario(Profile::protection, other_base, 7);
+  EXPECT_EQ(other.options.scheme, Scheme::local_rocof);
+  EXPECT_FALSE(other.options.use_notices);
+  other.options = base.options;
+  EXPECT_EQ(format_scenario(other),
+            format_scenario(generate_scenario(Profile::protection, base, 7)));
+  other.seed = 8;
+  EXPECT_NE(format_scenario(other),
+            format_scenario(generate_scenario(Profile::protection, base, 8)));
+}
+
+TEST(Generator, RejectsBadOptions) {
+  EXPECT_THROW(make_base_scenario({.assignments = {"use_notices"}}), InputError);
+  EXPECT_THROW(make_base_scenario({.assignments = {"unknown=1"}}), InputError);
+  EXPECT_THROW(make_base_scenario({.assignments = {"plant.model_error=9"}}), InputError);
+  EXPECT_THROW(parse_profile("unknown"), InputError);
+}
+
+}  // namespace
+}  // namespace zomara
