@@ -1,0 +1,1 @@
+zomara_add_library(protection PUBLIC zomara::estimation zomara::protocol)

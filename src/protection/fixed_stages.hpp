@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/grid.hpp"
+#include "core/options.hpp"
+
+namespace zomara {
+
+/// The relay opens once frequency has stayed below `threshold_hz` for `delay_s`.
+struct FixedStage {
+  double threshold_hz = 0;
+  double delay_s = 0;
+};
+
+/// Returns each feeder's stage, or nothing for a feeder that is in none. The result depends only on
+/// the arguments, so it needs no table and no server.
+std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
+                                                           const SystemOptions& options);
+
+}  // namespace zomara

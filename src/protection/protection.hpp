@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/options.hpp"
+#include "core/process_bus.hpp"
+#include "estimation/deficit_estimator.hpp"
+#include "protection/fixed_stages.hpp"
+#include "protocol/message.pb.h"
+
+namespace zomara {
+
+struct ProtectionSettings {
+  FeederId feeder{};
+  std::uint32_t breaker_index = 0;
+  bool is_sheddable = true;
+  std::optional<FixedStage> fixed_stage;
+  SystemOptions options;
+};
+
+struct TripDecision {
+  BreakerCommand command;             ///< Complete, with its expiry.
+  std::optional<double> estimate_mw;  ///< Absent for a fixed stage, as is `onset`.
+  std::optional<GridTime> onset;
+};
+
+/// The caller sends `signal` to both of the relay's concentrators, then sends `trip`, and then
+/// clears both. In that order, a crash cannot open a breaker without telling the lower ranks.
+struct ProtectionOutput {
+  std::shared_ptr<const wire::Message> signal;
+  std::optional<TripDecision> trip;
+};
+
+/// One relay's shed decision, under every scheme. It does no I/O and is deterministic.
+class Protection {
+ public:
+  explicit Protection(const ProtectionSettings& settings);
+  Protection(Protection&&) noexcept;
+  Protection& operator=(Protection&&) noexcept;
+  ~Protection();
+
+  /// Takes a verified table that is newer than the last. No command names it from `expiry` on.
+  void set_table(std::shared_ptr<const wire::TableHeader> header, const wire::TableRow& row,
+                 MonotonicTime expiry);
+  void set_model(std::shared_ptr<const ResponseModel> model);
+
+  /// Call it for every sample, while the breaker is open too.
+  void handle_sample(Now now, const Sample& sample, ProtectionOutput& output);
+
+  /// `status` comes from a concentrator. It can cause a trip between samples.
+  void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
+
+  SensorHealth get_sensor_health() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara
