@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/grid.hpp"
+#include "core/options.hpp"
+#include "core/process_bus.hpp"
+#include "core/time.hpp"
+#include "protocol/field.pb.h"
+
+namespace zomara {
+
+/// What the coordinator knows about one feeder.
+struct SwitchingFeeder {
+  bool is_known = false;            ///< A reachable relay reads the breaker.
+  bool is_relay_reachable = false;  ///< The feeder's own relay reports, so it can take an order.
+  bool is_blocked = false;          ///< Protected or inhibited.
+  BreakerState breaker;             ///< The newest reading.
+  GridTime read_time;
+  double load_mw = 0;  ///< For an open feeder, the load before it opened.
+  /// Every opening up to `breaker.operation_count` is committed.
+  bool is_logged = true;
+  /// The cause in the committed record of opening `breaker.operation_count`.
+  wire::OpeningCause cause = wire::CAUSE_UNKNOWN;
+};
+
+/// The inputs of every switching decision, at one instant.
+struct SwitchingContext {
+  const Grid* grid = nullptr;
+  SystemOptions options;
+  GridTime now;
+
+  std::vector<SwitchingFeeder> feeders;  ///< By feeder.
+  std::vector<FeederId> ranking;         ///< Every feeder in the active order, cheapest first.
+
+  double online_capacity_mw = 0;  ///< The sum of `Unit::max_mw` over online units.
+  double generation_mw = 0;
+  GridTime telemetry_time;  ///< When those two were measured.
+
+  double frequency_hz = 0;               ///< The newest mean frequency.
+  std::optional<GridTime> steady_since;  ///< `SteadyMonitor::get_steady_since(now)`.
+  /// The newest opening, committed or only seen, that is not known to be an operator's or external.
+  std::optional<GridTime> last_automatic_opening;
+  /// The newest opening of any cause, or frequency excursion. Breakers must be read after it.
+  std::optional<GridTime> last_incident;
+
+  const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }
+};
+
+}  // namespace zomara

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/field.pb.h"
+#include "switching/command.hpp"
+#include "switching/context.hpp"
+#include "switching/switching.pb.h"
+
+namespace zomara {
+
+struct SwitchingResult {
+  bool is_accepted = false;
+  std::string reason;             ///< For a refusal, a code such as "frequency_not_steady".
+  std::string message;            ///< One sentence for the operator and the audit trail.
+  std::vector<FeederId> feeders;  ///< Those that caused a refusal.
+  /// Openings that a field check found. They belong in the event log.
+  std::vector<wire::LogRecord> log_records;
+};
+
+/// Validates `command` and applies it to `state`. A refusal leaves `state` unchanged.
+SwitchingResult apply_switching_command(const SwitchingCommand& command,
+                                        const std::string& operator_name,
+                                        const SwitchingContext& context,
+                                        wire::SwitchingState& state);
+
+/// While this is false, `advance_switching` and `get_switch_orders` have nothing to do.
+bool is_switching_active(const wire::SwitchingState& state);
+
+/// Confirms, starts and stops steps. Call it about every 100 ms on a copy of the committed state.
+/// Returns true if `state` changed and must be committed.
+bool advance_switching(const SwitchingContext& context, wire::SwitchingState& state);
+
+/// Returns the orders to sign and send now. Call it about every 100 ms with the committed state.
+std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& state,
+                                                 const SwitchingContext& context);
+
+std::string serialize_switching_state(wire::SwitchingState state);
+
+/// Throws `InputError` for corrupt bytes, an unknown format version or an id outside `grid`.
+wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& grid);
+
+}  // namespace zomara
