@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "concentrator/report_buffer.hpp"
+#include "core/grid.hpp"
+#include "core/options.hpp"
+#include "core/time.hpp"
+#include "protocol/outbox.hpp"
+
+namespace zomara {
+
+/// One shard between relays and coordinators. It does no I/O and stores nothing, so a restart
+/// loses only time.
+class Concentrator {
+ public:
+  static constexpr Duration timer_period = 10ms;
+
+  /// `grid` must outlive the concentrator.
+  Concentrator(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
+               std::uint32_t index);
+  Concentrator(Concentrator&&) noexcept;
+  Concentrator& operator=(Concentrator&&) noexcept;
+  ~Concentrator();
+
+  /// The driver calls it with `ReportBuffer::take_batch` just before each `handle_timer`.
+  void handle_reports(Now now, const ReportBatch& batch);
+
+  void handle_timer(Now now, Outbox& outbox);
+
+  void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox);
+
+  /// Adds one of the driver's counters, such as forged datagrams, to `NodeCounters`.
+  void set_counter(const std::string& name, std::uint64_t value);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

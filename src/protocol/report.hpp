@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "core/ids.hpp"
+#include "core/process_bus.hpp"
+#include "core/time.hpp"
+
+namespace zomara {
+
+/// What a relay sends at each sample. A report replaces every earlier one, so any may be lost.
+struct Report {
+  GridTime sample_time;
+  BootId boot_id{};
+  MonotonicTime monotonic_time;  ///< `sample_time` on the relay's own clock.
+  TableVersion table_version{};
+  FeederId feeder{};
+  std::uint32_t table_age_ms = 0;
+  float frequency_hz = 0;
+  float voltage_pu = 0;
+  /// Filtered, at nominal voltage and frequency. It keeps its last value while the breaker is open,
+  /// and is 0 if the relay has not seen the breaker closed since it started.
+  float load_mw = 0;
+  /// The relay's own breaker. Empty while one of its openings is not yet on the relay's disk.
+  std::optional<BreakerState> breaker;
+  bool is_adaptive = false;  ///< The relay holds a fresh table and its response model.
+  std::uint8_t alarms = 0;   ///< Bits of `wire::RelayAlarm`.
+
+  bool operator==(const Report&) const = default;
+};
+
+inline constexpr std::size_t encoded_report_size = 59;
+using EncodedReport = std::array<char, encoded_report_size>;
+
+EncodedReport encode_report(const Report& report);
+
+/// Returns nothing for a wrong size, an unknown format version or an unknown flag.
+std::optional<Report> decode_report(std::string_view bytes);
+
+}  // namespace zomara

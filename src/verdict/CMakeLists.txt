@@ -1,0 +1,1 @@
+zomara_add_library(verdict PUBLIC zomara::record zomara::scenario)
