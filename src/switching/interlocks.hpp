@@ -11,6 +11,13 @@ namespace zomara {
 
 inline constexpr Duration steady_hold_time = 30s;
 
+/// A reclosed feeder is assumed to draw this multiple of the load that it had when it opened.
+inline constexpr double cold_load_factor = 1.3;
+
+constexpr double get_pickup_mw(double load_mw) {
+  return load_mw > 0 ? cold_load_factor * load_mw : 0;
+}
+
 /// One condition of a restore.
 struct Interlock {
   std::string_view name;
@@ -26,10 +33,18 @@ Interlock check_frequency_steady(const SwitchingContext& context);
 /// Every breaker was read since the last incident, and each counted opening is committed.
 Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state);
 
+/// Unit outputs are recent enough to compute the headroom.
+Interlock check_telemetry_fresh(const SwitchingContext& context);
+
+/// Generation can pick up a feeder that carried `load_mw` and still keep the spinning reserve.
+Interlock check_headroom(const SwitchingContext& context, double load_mw);
+
 /// Returns for how long the frequency condition has held.
 Duration get_steady_duration(const SwitchingContext& context);
 
-/// Returns the online capacity above generation and the spinning reserve; 0 without telemetry.
+double get_spinning_reserve_mw(const SwitchingContext& context);
+
+/// Returns the online capacity above generation and the spinning reserve.
 double get_headroom_mw(const SwitchingContext& context);
 
 }  // namespace zomara

@@ -1,0 +1,111 @@
+#include "switching/interlocks.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace zomara {
+namespace {
+
+/// The share of online capacity that a restore leaves unloaded.
+constexpr double spinning_reserve_share = 0.05;
+
+/// Telemetry arrives once a second and 1 s late, so this allows three lost messages.
+constexpr Duration max_telemetry_age = 5s;
+
+/// Returns, by substation, whether it has a field check newer than `since`.
+std::vector<bool> find_checked_substations(const Grid& grid, const wire::SwitchingState& state,
+                                           GridTime since) {
+  std::vector<bool> is_checked(grid.substations.size());
+  for (const wire::FieldCheck& check : state.field_checks()) {
+    is_checked[check.substation()] = to_grid_time(check.checked_ns()) > since;
+  }
+  return is_checked;
+}
+
+}  // namespace
+
+Duration get_steady_duration(const SwitchingContext& context) {
+  if (!context.steady_since) {
+    return Duration::zero();
+  }
+  const GridTime since =
+      std::max(*context.steady_since, context.last_automatic_opening.value_or(GridTime::min()));
+  return std::max(context.now - since, Duration::zero());
+}
+
+Interlock check_frequency_steady(const SwitchingContext& context) {
+  Interlock interlock{.name = "frequency_steady", .refusal_reason = "frequency_not_steady"};
+  if (!context.steady_since) {
+    interlock.message = "No current frequency measurement is available.";
+    return interlock;
+  }
+  const Duration duration = get_steady_duration(context);
+  interlock.is_satisfied = duration >= steady_hold_time;
+  interlock.message = fmt::format(
+      "Frequency has stayed within {:g} to {:g} Hz, with no automatic opening, for {} s; {:g} s "
+      "are required.",
+      context.options.steady_minimum_hz, context.options.steady_maximum_hz, duration / 1s,
+      to_seconds(steady_hold_time));
+  return interlock;
+}
+
+Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state) {
+  Interlock interlock{.name = "log_complete", .refusal_reason = "log_incomplete"};
+  const GridTime since = context.last_incident.value_or(GridTime());
+  const std::vector<bool> is_checked = find_checked_substations(*context.grid, state, since);
+  std::size_t unread_count = 0;
+  std::size_t unlogged_count = 0;
+  for (std::size_t index = 0; index < context.feeders.size(); ++index) {
+    const SwitchingFeeder& feeder = context.feeders[index];
+    const bool is_read =
+        feeder.read_time > since || is_checked[to_index(context.grid->feeders[index].substation)];
+    unread_count += is_read ? 0 : 1;
+    unlogged_count += feeder.is_logged ? 0 : 1;
+    if (!is_read || !feeder.is_logged) {
+      interlock.feeders.push_back(to_id<FeederId>(index));
+    }
+  }
+  interlock.is_satisfied = interlock.feeders.empty();
+  interlock.message =
+      interlock.is_satisfied
+          ? "Every breaker has been read since the last incident, and every opening is committed."
+          : fmt::format(
+                "Breakers not read since the last incident: {}. Breakers with an uncommitted "
+                "opening: {}.",
+                unread_count, unlogged_count);
+  return interlock;
+}
+
+Interlock check_telemetry_fresh(const SwitchingContext& context) {
+  const bool is_fresh = context.now - context.telemetry_time <= max_telemetry_age;
+  return {
+      .name = "telemetry_fresh",
+      .refusal_reason = "no_telemetry",
+      .is_satisfied = is_fresh,
+      .message = fmt::format("Unit telemetry is {} {:g} s old.", is_fresh ? "at most" : "more than",
+                             to_seconds(max_telemetry_age))};
+}
+
+double get_spinning_reserve_mw(const SwitchingContext& context) {
+  return spinning_reserve_share * context.online_capacity_mw;
+}
+
+double get_headroom_mw(const SwitchingContext& context) {
+  return std::max(
+      0.0, context.online_capacity_mw - context.generation_mw - get_spinning_reserve_mw(context));
+}
+
+Interlock check_headroom(const SwitchingContext& context, double load_mw) {
+  const double headroom_mw = get_headroom_mw(context);
+  const double pickup_mw = get_pickup_mw(load_mw);
+  return {.name = "headroom",
+          .refusal_reason = "no_headroom",
+          .is_satisfied = pickup_mw <= headroom_mw,
+          .message = fmt::format(
+              "Generation has {:.1f} MW of headroom above a spinning reserve of {:.1f} MW; the "
+              "next feeder needs {:.1f} MW with cold-load pickup.",
+              headroom_mw, get_spinning_reserve_mw(context), pickup_mw)};
+}
+
+}  // namespace zomara

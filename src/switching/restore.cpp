@@ -1,0 +1,237 @@
+#include "switching/restore.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <optional>
+#include <set>
+
+#include <fmt/core.h>
+
+#include "switching/annotations.hpp"
+#include "switching/program.hpp"
+
+namespace zomara {
+namespace {
+
+/// Telemetry must be measured this long after a step, so that it includes the step's load and the
+/// relays have dismissed the step's transient.
+constexpr Duration step_settling_time = 500ms;
+
+RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
+                                const wire::SwitchingState& state) {
+  const SwitchingFeeder& feeder = context[id];
+  if (find_tag(state, id) != nullptr) {
+    return RestoreExclusion::tagged;
+  }
+  if (feeder.cause == wire::CAUSE_EXTERNAL || !(*context.grid)[id].is_sheddable) {
+    return RestoreExclusion::opened_externally;
+  }
+  if (!feeder.is_known || !feeder.is_relay_reachable) {
+    return RestoreExclusion::relay_unreachable;
+  }
+  return feeder.cause == wire::CAUSE_UNKNOWN ? RestoreExclusion::cause_unknown
+                                             : RestoreExclusion::none;
+}
+
+std::optional<Interlock> find_failed_interlock(const SwitchingContext& context,
+                                               const wire::SwitchingState& state,
+                                               const std::vector<FeederId>& candidates) {
+  const double next_load_mw = candidates.empty() ? 0 : context[candidates.front()].load_mw;
+  for (Interlock& interlock : check_restore_interlocks(context, state, next_load_mw)) {
+    if (!interlock.is_satisfied) {
+      return std::move(interlock);
+    }
+  }
+  return std::nullopt;
+}
+
+/// Fixes the openings that `command` may undo. An unreachable relay's opening is among them, in
+/// case the relay returns while the restore runs.
+void select_pending(const RestoreCommand& command, const SwitchingContext& context,
+                    const wire::SwitchingState& state, wire::SwitchingProgram& program) {
+  const std::set<FeederId> named(command.feeders.begin(), command.feeders.end());
+  for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
+    const bool is_selected =
+        named.empty() ? context[feeder].cause != wire::CAUSE_UNKNOWN : named.contains(feeder);
+    if (is_selected && exclusion != RestoreExclusion::tagged &&
+        exclusion != RestoreExclusion::opened_externally) {
+      *program.add_pending() = make_target(feeder, context);
+    }
+  }
+}
+
+/// Returns the pending feeders that can be closed now, in the order of restoration.
+std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
+                                      const SwitchingContext& context,
+                                      const wire::SwitchingState& state) {
+  std::vector<bool> is_pending(context.feeders.size());
+  for (const wire::SwitchTarget& target : program.pending()) {
+    is_pending[target.feeder()] =
+        context.feeders[target.feeder()].breaker.operation_count == target.operation_count();
+  }
+  for (const std::uint32_t feeder : program.failed_feeders()) {
+    is_pending[feeder] = false;
+  }
+  std::vector<FeederId> candidates;
+  for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
+    if (is_pending[to_index(feeder)] &&
+        (exclusion == RestoreExclusion::none || exclusion == RestoreExclusion::cause_unknown)) {
+      candidates.push_back(feeder);
+    }
+  }
+  return candidates;
+}
+
+/// Returns a refusal for the first reason that keeps any of `feeders` from being restored by name.
+std::optional<SwitchingResult> check_named_feeders(const std::vector<FeederId>& feeders,
+                                                   const SwitchingContext& context,
+                                                   const wire::SwitchingState& state) {
+  for (const RestoreExclusion exclusion :
+       {RestoreExclusion::tagged, RestoreExclusion::opened_externally,
+        RestoreExclusion::relay_unreachable}) {
+    std::vector<FeederId> excluded;
+    std::copy_if(feeders.begin(), feeders.end(), std::back_inserter(excluded), [&](FeederId id) {
+      const bool may_be_open = context[id].breaker.is_open || !context[id].is_known;
+      return may_be_open && find_exclusion(id, context, state) == exclusion;
+    });
+    if (!excluded.empty()) {
+      const std::string_view reason = restore_exclusion_names[to_index(exclusion)];
+      return make_refusal(
+          reason,
+          fmt::format("{} of the named feeders cannot be closed: {}.", excluded.size(), reason),
+          excluded);
+    }
+  }
+  return std::nullopt;
+}
+
+SwitchingResult refuse_empty_restore(const SwitchingContext& context,
+                                     const wire::SwitchingState& state) {
+  std::vector<FeederId> excluded;
+  for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
+    if (exclusion != RestoreExclusion::none) {
+      excluded.push_back(feeder);
+    }
+  }
+  return make_refusal("nothing_to_restore",
+                      excluded.empty() ? "None of the requested feeders is open."
+                                       : "Each requested feeder is closed, tagged, unreachable or "
+                                         "not known to have been opened by this system.",
+                      excluded);
+}
+
+/// Returns the longest prefix of `candidates` within the step size, the headroom and the requested
+/// MW. A feeder larger than the step size closes alone.
+std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
+                                  const wire::SwitchingProgram& program,
+                                  const SwitchingContext& context) {
+  double remaining_mw = program.has_requested_mw() ? program.requested_mw() - program.switched_mw()
+                                                   : std::numeric_limits<double>::infinity();
+  const double limit_mw = std::min(max_restore_step_mw, get_headroom_mw(context));
+  double step_mw = 0;
+  std::vector<FeederId> step;
+  for (const FeederId feeder : candidates) {
+    const double load_mw = context[feeder].load_mw;
+    step_mw += get_pickup_mw(std::abs(load_mw));
+    remaining_mw -= load_mw;
+    if (remaining_mw < 0 || (!step.empty() && step_mw > limit_mw)) {
+      break;
+    }
+    step.push_back(feeder);
+  }
+  return step;
+}
+
+/// True once telemetry includes the previous step and frequency is back in the inner half of the
+/// band, which leaves room for the next step's dip. The first step needs only the interlocks.
+bool has_settled(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
+  return context.telemetry_time >= to_grid_time(program.last_step_ns()) + step_settling_time &&
+         (program.switched_count() == 0 || context.frequency_hz >= minimum_hz);
+}
+
+}  // namespace
+
+std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
+                                          const wire::SwitchingState& state) {
+  std::vector<OpenFeeder> feeders;
+  for (auto feeder = context.ranking.rbegin(); feeder != context.ranking.rend(); ++feeder) {
+    if (context[*feeder].breaker.is_open) {
+      feeders.push_back({*feeder, find_exclusion(*feeder, context, state)});
+    }
+  }
+  return feeders;
+}
+
+std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
+                                                const wire::SwitchingState& state,
+                                                double next_load_mw) {
+  return {check_frequency_steady(context), check_log_complete(context, state),
+          check_telemetry_fresh(context), check_headroom(context, next_load_mw)};
+}
+
+SwitchingResult start_restore(const RestoreCommand& command, const std::string& operator_name,
+                              const SwitchingContext& context, wire::SwitchingState& state) {
+  if (is_running(state.manual_shed()) || state.manual_shed().has_step()) {
+    return make_refusal("shed_in_progress", "A manual shed is running.");
+  }
+  wire::SwitchingProgram program = make_program(operator_name, context.now);
+  if (command.mw) {
+    program.set_requested_mw(*command.mw);
+  }
+  select_pending(command, context, state, program);
+  const std::vector<FeederId> candidates = list_candidates(program, context, state);
+  if (const auto failed = find_failed_interlock(context, state, candidates)) {
+    return make_refusal(failed->refusal_reason, failed->message, failed->feeders);
+  }
+  if (auto refusal = check_named_feeders(command.feeders, context, state)) {
+    return *refusal;
+  }
+  if (const wire::SwitchingProgram& current = state.restore();
+      is_running(current) || current.has_step()) {
+    const bool is_repeat = is_running(current) &&
+                           current.requested_mw() == program.requested_mw() &&
+                           list_candidates(current, context, state) == candidates;
+    return is_repeat ? make_acceptance("This restore is already running.")
+                     : make_refusal("restore_in_progress", "A different restore has not ended.");
+  }
+  if (candidates.empty()) {
+    return refuse_empty_restore(context, state);
+  }
+  if (select_step(candidates, program, context).empty()) {
+    return make_refusal("mw_too_small",
+                        fmt::format("The next feeder carries {:.2f} MW, more than mw = {:g}.",
+                                    context[candidates.front()].load_mw, program.requested_mw()),
+                        {candidates.front()});
+  }
+  program.set_last_step_ns(state.restore().last_step_ns());
+  *state.mutable_restore() = std::move(program);
+  return make_acceptance(
+      fmt::format("Restore started{}. Eligible feeders: {}. Headroom: {:.1f} MW.",
+                  command.mw ? fmt::format(" for up to {:g} MW", *command.mw) : "",
+                  candidates.size(), get_headroom_mw(context)));
+}
+
+bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  if (!has_settled(program, context)) {
+    return false;
+  }
+  // Missing measurements only delay a step: a new leader may still be catching up.
+  if (find_failed_interlock(context, state, {})) {
+    return false;
+  }
+  const std::vector<FeederId> step =
+      select_step(list_candidates(program, context, state), program, context);
+  if (step.empty()) {
+    end_program(program, wire::PROGRAM_COMPLETED);
+  } else if (const auto failed = find_failed_interlock(context, state, step)) {
+    end_program(program, wire::PROGRAM_STOPPED, failed->refusal_reason);
+  } else {
+    start_step(program, step, context);
+  }
+  return true;
+}
+
+}  // namespace zomara
