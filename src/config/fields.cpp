@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include "core/error.hpp"
+#include "core/grid.hpp"
 #include "input/files.hpp"
 
 namespace zomara {
@@ -15,6 +16,14 @@ constexpr std::int64_t config_format_version = 1;
 
 fs::path get_directory(const fs::path& file) {
   return fs::absolute(file).lexically_normal().parent_path();
+}
+
+NodeId parse_node_field(const TomlTable& table, std::string_view key, const std::string& text) {
+  const std::optional<NodeId> node = parse_node_id(text);
+  if (!node || node->index >= max_feeder_count) {
+    table.throw_error(key, fmt::format("{} must be ROLE:INDEX, got \"{}\"", key, text));
+  }
+  return *node;
 }
 
 }  // namespace
@@ -39,6 +48,35 @@ void save_private_config(const fs::path& path, const std::string& text) {
 
 std::string format_string_field(std::string_view key, std::string_view value) {
   return fmt::format("{} = {}\n", key, quote_toml_string(value));
+}
+
+std::string format_strings_field(std::string_view key, const std::vector<std::string>& values) {
+  std::string text = fmt::format("{} = [\n", key);
+  for (const std::string& value : values) {
+    text += fmt::format("  {},\n", quote_toml_string(value));
+  }
+  return text + "]\n";
+}
+
+std::string format_nodes_field(std::string_view key, const std::vector<NodeId>& nodes) {
+  std::vector<std::string> names;
+  names.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    names.push_back(to_string(node));
+  }
+  return format_strings_field(key, names);
+}
+
+std::vector<NodeId> read_nodes_field(const TomlTable& table, std::string_view key) {
+  std::vector<NodeId> nodes;
+  for (const std::string& text : table.get_strings(key)) {
+    nodes.push_back(parse_node_field(table, key, text));
+  }
+  return nodes;
+}
+
+NodeId read_node_field(const TomlTable& table, std::string_view key) {
+  return parse_node_field(table, key, table.get_string(key));
 }
 
 std::string format_path_field(std::string_view key, const fs::path& value, const fs::path& file) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "core/endpoint.hpp"
+#include "core/ids.hpp"
 #include "input/toml_table.hpp"
 
 // Fields that the generated configuration files share.
@@ -19,6 +20,12 @@ void save_private_config(const std::filesystem::path& path, const std::string& t
 
 /// Returns the line `key = "value"`.
 std::string format_string_field(std::string_view key, std::string_view value);
+
+std::string format_strings_field(std::string_view key, const std::vector<std::string>& values);
+
+std::string format_nodes_field(std::string_view key, const std::vector<NodeId>& nodes);
+std::vector<NodeId> read_nodes_field(const TomlTable& table, std::string_view key);
+NodeId read_node_field(const TomlTable& table, std::string_view key);
 
 /// Stores `value` relative to the directory of `file`, so that the directory can move.
 std::string format_path_field(std::string_view key, const std::filesystem::path& value,

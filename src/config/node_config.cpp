@@ -9,16 +9,8 @@
 namespace zomara {
 namespace {
 
-NodeId parse_node_field(const TomlTable& table, std::string_view key, const std::string& text) {
-  const std::optional<NodeId> node = parse_node_id(text);
-  if (!node || node->index >= max_feeder_count) {
-    table.throw_error(key, fmt::format("{} must be ROLE:INDEX, got \"{}\"", key, text));
-  }
-  return *node;
-}
-
 Peer read_peer(const TomlTable& table) {
-  Peer peer{.id = parse_node_field(table, "id", table.get_string("id")),
+  Peer peer{.id = read_node_field(table, "id"),
             .host_index = static_cast<std::uint32_t>(table.get_integer("host_index", {0, 65535})),
             .address = table.get_string("address"),
             .first_port = static_cast<std::uint16_t>(table.get_integer("first_port", {0, 65535}))};
@@ -34,9 +26,8 @@ std::string format_peer(const Peer& peer) {
 }
 
 void read_relay_fields(const TomlTable& root, NodeConfig& config) {
-  for (const std::string& text : root.get_strings("substation_relays")) {
-    config.substation_feeders.push_back(
-        to_id<FeederId>(parse_node_field(root, "substation_relays", text).index));
+  for (const NodeId relay : read_nodes_field(root, "substation_relays")) {
+    config.substation_feeders.push_back(to_id<FeederId>(relay.index));
   }
   config.is_sheddable = root.get_boolean("sheddable");
   if (root.contains("fallback_hz")) {
@@ -46,13 +37,13 @@ void read_relay_fields(const TomlTable& root, NodeConfig& config) {
 }
 
 std::string format_relay_fields(const NodeConfig& config) {
-  std::vector<std::string> relays;
+  std::vector<NodeId> relays;
   relays.reserve(config.substation_feeders.size());
   for (const FeederId feeder : config.substation_feeders) {
-    relays.push_back('"' + to_string(to_node(feeder)) + '"');
+    relays.push_back(to_node(feeder));
   }
-  std::string text = fmt::format("substation_relays = [{}]\nsheddable = {}\n",
-                                 fmt::join(relays, ", "), config.is_sheddable);
+  std::string text = format_nodes_field("substation_relays", relays);
+  text += fmt::format("sheddable = {}\n", config.is_sheddable);
   if (config.fallback_hz) {
     text += fmt::format("fallback_hz = {}\nfallback_delay_s = {}\n", *config.fallback_hz,
                         config.fallback_delay_s);

@@ -60,12 +60,17 @@ struct NodeConfig {
   std::optional<double> fallback_hz;
   double fallback_delay_s = 0;
 
-  /// For coordinators, store members and the plant if any host is off loopback. The certificate
-  /// names the host's address and 127.0.0.1, and serves as a server and a client certificate.
+  /// Always for coordinators and store members; for concentrators and the plant off loopback. The
+  /// certificate names the host's address and 127.0.0.1, and is for both server and client use.
   std::optional<TlsFiles> tls;
   /// For coordinators and the plant.
   std::string operator_token;
   std::string viewer_token;
+
+  /// What the node's listeners for clients use: no TLS on loopback.
+  std::optional<TlsFiles> get_listener_tls() const {
+    return self.get_endpoint().is_loopback() ? std::nullopt : tls;
+  }
 };
 
 /// Throws `InputError` for a bad file, or for a secret that other users can read.

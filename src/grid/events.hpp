@@ -3,7 +3,7 @@
 #include <variant>
 #include <vector>
 
-#include "core/ids.hpp"
+#include "core/grid.hpp"
 #include "core/time.hpp"
 
 namespace zomara {
@@ -67,5 +67,8 @@ struct SensorFault {
 
 using PlantEvent = std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag,
                                 BreakerStuck, LocalSwitching, SensorFault>;
+
+/// Throws `InputError` if `event` names a unit, bus or feeder that `grid` lacks.
+void check_event_ids(const PlantEvent& event, const Grid& grid);
 
 }  // namespace zomara

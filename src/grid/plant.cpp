@@ -283,6 +283,10 @@ const std::optional<wire::UnitTelemetry>& Plant::get_telemetry() const {
   return implementation_->telemetry_;
 }
 
+const std::vector<bool>& Plant::get_online_units() const {
+  return implementation_->swing_.get_online_units();
+}
+
 const PlantRecord& Plant::get_record() const { return implementation_->record_; }
 
 PlantRecord Plant::take_record() { return std::exchange(implementation_->record_, {}); }

@@ -39,6 +39,8 @@ class Plant {
   /// Has a value at one sample in each second.
   const std::optional<wire::UnitTelemetry>& get_telemetry() const;
 
+  const std::vector<bool>& get_online_units() const;
+
   const PlantRecord& get_record() const;
 
   /// Moves the record out, so a long run uses bounded memory.

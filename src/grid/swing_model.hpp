@@ -35,6 +35,7 @@ class SwingModel {
   /// Shares `mw` among the units in proportion to their headroom, within their limits.
   void change_dispatch(double mw);
 
+  const std::vector<bool>& get_online_units() const { return is_online_; }
   bool is_online(UnitId unit) const { return is_online_[to_index(unit)]; }
   bool is_energized() const { return inertia_.sum() > 0; }
 
