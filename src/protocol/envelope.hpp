@@ -70,6 +70,8 @@ class Authenticator {
   /// Datagrams stamped before `start_time` are stale: an earlier process may have accepted them.
   Authenticator(NodeId self, const KeyPair& keys, Channel channel, GridTime start_time);
 
+  void set_start_time(GridTime start_time) { start_time_ = start_time; }
+
   void add_peer(NodeId peer, const PublicKey& public_key);
 
   /// Fills `datagram`, whose size is `payload.size() + envelope_overhead`. Returns false if

@@ -30,4 +30,10 @@ std::optional<Struct> consume_struct(std::string_view& bytes) {
   return value;
 }
 
+/// Returns nothing unless `bytes` is exactly one wire struct.
+template <typename Struct>
+std::optional<Struct> parse_struct(std::string_view bytes) {
+  return bytes.size() == sizeof(Struct) ? consume_struct<Struct>(bytes) : std::nullopt;
+}
+
 }  // namespace zomara

@@ -1,1 +1,1 @@
-zomara_add_library(runtime PUBLIC zomara::bus  spdlog::spdlog)
+zomara_add_library(runtime PUBLIC zomara::bus zomara::config spdlog::spdlog)

@@ -30,6 +30,9 @@ class SecureChannel {
   SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
                 const SocketOptions& options = {});
 
+  /// For a node that opens the channel with `GridTime::max()` because it has no clock yet.
+  void set_start_time(GridTime start_time) { authenticator_.set_start_time(start_time); }
+
   /// The datagram leaves no later than the next `flush_payloads`.
   void queue_payload(Now now, NodeId destination, std::string_view payload);
   void flush_payloads(Now now);

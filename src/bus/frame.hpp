@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/process_bus.hpp"
+#include "protocol/outbox.hpp"
+
+// The process bus's wire formats. docs/process-bus.md specifies them.
+
+namespace zomara {
+
+/// One feeder at one sample instant.
+struct Reading {
+  float frequency_hz;
+  float voltage_pu;
+  float load_mw;
+  std::uint32_t breaker;  ///< Twice the operation count, plus 1 if open.
+};
+
+constexpr std::uint32_t pack_breaker(BreakerState state) {
+  return state.operation_count << 1 | static_cast<std::uint32_t>(state.is_open);
+}
+
+constexpr BreakerState unpack_breaker(std::uint32_t bits) { return {bits >> 1, (bits & 1) != 0}; }
+
+struct FrameHeader {
+  std::int64_t sample_ns;
+  std::uint32_t part_index;
+  std::uint32_t part_count;
+};
+
+struct FrameEntry {
+  FeederId feeder;
+  Reading reading;
+};
+
+/// One datagram of a host's frame. It holds whole substations, so it is usable alone.
+struct FramePart {
+  FrameHeader header{};
+  std::vector<FrameEntry> entries;
+};
+
+inline constexpr std::size_t max_frame_entry_count =
+    (max_message_size - sizeof(FrameHeader)) / sizeof(FrameEntry);
+
+std::string encode_frame_part(const FramePart& part);
+std::optional<FramePart> parse_frame_part(std::string_view payload);
+
+struct PackedCommand {
+  std::uint32_t feeder;
+  std::uint32_t operation;
+  std::uint32_t mode;
+  std::uint32_t operation_count;
+  std::uint64_t table_version;
+  std::int64_t expiry_ns;
+  std::int64_t sample_ns;  ///< The newest sample that the relay had read.
+};
+
+PackedCommand pack_command(const BreakerCommand& command, GridTime sample_time);
+
+/// Returns nothing if `operation` or `mode` is out of range.
+std::optional<BreakerCommand> unpack_command(const PackedCommand& packed);
+
+/// A bridge's request for the sample clock. The plant returns it with its own `grid_ns`.
+struct ClockExchange {
+  BootId boot_id;
+  std::int64_t request_monotonic_ns;
+  std::int64_t grid_ns;  ///< The sender's sample clock, or 0 if it has none.
+};
+
+}  // namespace zomara

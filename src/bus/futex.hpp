@@ -1,0 +1,29 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "core/time.hpp"
+
+namespace zomara {
+
+/// An event count in shared memory. A waiter calls `get_count`, checks its condition, and then
+/// calls `wait_for_change`. It holds no lock, so a dead or stopped process blocks nobody.
+class Futex {
+ public:
+  std::uint32_t get_count() const { return count_; }
+
+  /// Returns at once if the count differs from `count`. It may also return for no reason.
+  void wait_for_change(std::uint32_t count, std::optional<Duration> timeout = std::nullopt) const;
+
+  /// Ends waits that are starting or that a signal interrupted, but wakes no sleeping waiter.
+  void increment_count() { ++count_; }
+
+  void wake_waiters();
+
+ private:
+  std::atomic<std::uint32_t> count_;
+};
+
+}  // namespace zomara

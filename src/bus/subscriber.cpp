@@ -1,0 +1,53 @@
+#include "bus/subscriber.hpp"
+
+#include "bus/layout.hpp"
+
+namespace zomara {
+
+static_assert(BusSubscriber::max_backlog_count < BusLayout::ring_size);
+
+BusSubscriber::BusSubscriber(const NodeConfig& config)
+    : layout_(map_bus_layout(config.runtime_directory)),
+      feeder_(to_id<FeederId>(config.self.id.index)),
+      substation_feeders_(config.substation_feeders),
+      breakers_(substation_feeders_.size()) {}
+
+std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
+  constexpr Duration max_backlog = max_backlog_count * sample_period;
+  const GridTime newest_time = to_grid_time(layout_->newest_sample_ns);
+  if (newest_time - last_read_time_ > max_backlog) {
+    // The newest sample is old too if its source has stopped.
+    last_read_time_ = now - newest_time > max_backlog ? newest_time : newest_time - sample_period;
+  }
+  for (GridTime time = last_read_time_ + sample_period; time <= newest_time;
+       time += sample_period) {
+    if (std::optional<Sample> sample = read_sample_at(time)) {
+      last_read_time_ = time;
+      return sample;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
+  const std::optional<Reading> own = layout_->read_reading(feeder_, time);
+  if (!own) {
+    return std::nullopt;
+  }
+  for (std::size_t index = 0; index < breakers_.size(); ++index) {
+    const std::optional<Reading> reading = layout_->read_reading(substation_feeders_[index], time);
+    if (!reading) {
+      return std::nullopt;
+    }
+    breakers_[index] = unpack_breaker(reading->breaker);
+  }
+  return Sample{time, own->frequency_hz, own->voltage_pu, own->load_mw, breakers_};
+}
+
+void BusSubscriber::send_command(const BreakerCommand& command) {
+  layout_->post_command(pack_command(command, last_read_time_));
+}
+
+Futex& BusSubscriber::get_sample_futex() { return layout_->sample_futex; }
+
+}  // namespace zomara

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "bus/futex.hpp"
+#include "config/node_config.hpp"
+#include "core/process_bus.hpp"
+
+namespace zomara {
+
+struct BusLayout;
+
+/// A relay's end of the process bus. It never blocks.
+class BusSubscriber {
+ public:
+  /// A relay that is further behind than this was paused, not descheduled: it skips to the newest.
+  static constexpr int max_backlog_count = 6;
+
+  explicit BusSubscriber(const NodeConfig& config);
+
+  /// Returns the oldest unread sample. Its `breakers` are valid until the next call.
+  std::optional<Sample> read_sample(GridTime now);
+
+  void send_command(const BreakerCommand& command);
+
+  /// Its count changes with each new sample.
+  Futex& get_sample_futex();
+
+ private:
+  std::optional<Sample> read_sample_at(GridTime time);
+
+  std::shared_ptr<BusLayout> layout_;
+  FeederId feeder_;
+  std::vector<FeederId> substation_feeders_;
+  std::vector<BreakerState> breakers_;
+  GridTime last_read_time_;
+};
+
+}  // namespace zomara
