@@ -1,0 +1,1 @@
+zomara_add_library(coordinator PUBLIC zomara::state zomara::switching PRIVATE zomara::estimation)

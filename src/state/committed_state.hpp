@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "state/event_log.hpp"
+#include "state/load_history.hpp"
+#include "state/stored.pb.h"
+#include "state/stream.hpp"
+#include "state/table_archive.hpp"
+
+namespace zomara {
+
+/// The parsed content of the store. Every coordinator holds a copy.
+struct CommittedState {
+  explicit CommittedState(std::size_t feeder_count) : log(feeder_count) {}
+
+  /// Applies the next record of `stream`. Returns false if `bytes` does not parse.
+  bool apply_record(Stream stream, const std::string& bytes);
+
+  /// Drops all but the newest `record_count` records of `stream`.
+  void trim_stream(Stream stream, std::size_t record_count);
+
+  stored::Settings settings;
+  TableArchive tables;
+  EventLog log;
+  std::deque<stored::AuditEntry> audit;  ///< Oldest first.
+  std::string switching;                 ///< The serialized state of src/switching.
+  stored::Acknowledgements acknowledgements;
+  std::optional<stored::Inertia> inertia;  ///< Empty until a trip has been recorded.
+  std::deque<stored::Incident> incidents;  ///< Oldest first.
+  LoadHistory load_history;
+};
+
+}  // namespace zomara

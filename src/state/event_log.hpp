@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "core/ids.hpp"
+#include "core/time.hpp"
+#include "state/stored.pb.h"
+
+namespace zomara {
+
+struct LogEntry {
+  wire::LogRecord record;
+  GridTime committed_time;  ///< Of the first record with this key.
+
+  /// Returns the time of the opening or, if that was lost, of the commit, which is later.
+  GridTime get_opening_time() const;
+};
+
+/// Returns true if `candidate` says more than `existing` about the same opening. A relay's own
+/// record of its trip command outranks a neighbour's reading.
+bool is_upgrade(const wire::LogRecord& candidate, const wire::LogRecord& existing);
+
+/// The committed openings, each listed once under (feeder, operation count).
+class EventLog {
+ public:
+  explicit EventLog(std::size_t feeder_count) : contiguous_counts_(feeder_count) {}
+
+  void apply_batch(const stored::LogBatch& batch);
+
+  /// Sets the commit time of the entries that the last batch added.
+  void confirm_last_batch(GridTime committed_time);
+
+  /// In commit order.
+  const std::vector<LogEntry>& get_entries() const { return entries_; }
+
+  const LogEntry* find_entry(FeederId feeder, std::uint32_t operation_count) const;
+
+  /// Returns true if openings 1 to `operation_count` of `feeder` are all committed.
+  bool is_complete(FeederId feeder, std::uint32_t operation_count) const {
+    return contiguous_counts_[to_index(feeder)] >= operation_count;
+  }
+
+  /// The newest opening that is, or may be, automatic; the epoch if there is none.
+  GridTime get_last_automatic_time() const { return last_automatic_time_; }
+
+ private:
+  void apply_record(const wire::LogRecord& record, GridTime committed_time);
+
+  std::vector<LogEntry> entries_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> entry_indexes_;
+  std::vector<std::uint32_t> contiguous_counts_;
+  std::size_t last_batch_index_ = 0;
+  GridTime last_automatic_time_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace zomara {
+
+inline constexpr std::uint32_t store_format_version = 1;
+inline constexpr std::string_view head_key = "zomara/head";
+
+/// A sequence of immutable records in the store. The values are part of the stored format.
+enum class Stream : std::uint8_t {
+  settings,
+  order,
+  table_record,
+  table_rows,
+  pinned_table,
+  log,
+  audit,
+  switching,
+  acknowledgements,
+  inertia,
+  incident,
+  load_history,
+};
+
+inline constexpr std::size_t stream_count = 12;
+
+std::string get_record_key(Stream stream, std::uint64_t index);
+
+/// Returns how many of the newest records of `stream` the store keeps.
+std::uint64_t get_retained_count(Stream stream, std::size_t feeder_count);
+
+/// Returns how many records of `stream` one read requests, so that a response stays near 1 MB.
+std::uint64_t get_page_size(Stream stream, std::size_t feeder_count);
+
+}  // namespace zomara
