@@ -1,0 +1,216 @@
+#include "etcd/client.hpp"
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/member_selection.hpp"
+#include "etcd/methods.hpp"
+#include "etcd/transaction_codec.hpp"
+#include "store/validation.hpp"
+
+namespace zomara {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t max_outstanding_requests = 1024;
+constexpr Duration timer_period = 50ms;
+/// Leaves time for the timer that expires a queued request.
+constexpr Duration request_timeout = store_timeout - timer_period - 10ms;
+constexpr Duration idle_probe_period = 1s;
+
+}  // namespace
+
+class EtcdClient::Implementation {
+ public:
+  explicit Implementation(const NodeConfig& config)
+      : rpc_(config, StorePort::client),
+        statuses_(rpc_.get_target_count()),
+        is_probing_(rpc_.get_target_count()) {
+    rpc_.start_timer(Clock::now(), [this] { handle_timer(); });
+  }
+
+  ~Implementation() {
+    rpc_.stop_calls();
+    expire_queued_requests(MonotonicTime::max());
+  }
+
+  void send_request(const StoreRequest& request, StoreCallback callback) {
+    const auto error = find_request_error(request);
+    if (error) {
+      spdlog::error("invalid store request: {}", *error);
+    }
+    if (error || outstanding_count_ >= max_outstanding_requests) {
+      ++dropped_count_;
+      return callback({request.id});
+    }
+    ++outstanding_count_;
+    const auto now = Clock::now();
+    auto pending = std::make_shared<const PendingRequest>(PendingRequest{
+        request.id, encode_transaction(request), now + request_timeout, std::move(callback)});
+    std::unique_lock lock(mutex_);
+    queue_.push_back(std::move(pending));
+    lock.unlock();
+    send_queued_requests();
+  }
+
+  /// Asks every member for its status, until all have answered or `is_sufficient` holds.
+  EtcdStatuses query_members(const std::function<bool(const EtcdStatuses&)>& is_sufficient) {
+    struct Query {
+      std::mutex mutex;
+      std::condition_variable changed;
+      EtcdStatuses statuses;
+      std::size_t completed_count = 0;
+    };
+    const std::size_t member_count = rpc_.get_target_count();
+    const auto query = std::make_shared<Query>();
+    query->statuses.resize(member_count);
+    for (std::size_t index = 0; index < member_count; ++index) {
+      rpc_.start_call(index, etcd::status_method, {}, Clock::now() + request_timeout,
+                      [query, index](RpcResult<etcd::StatusResponse> result) {
+                        const std::lock_guard lock(query->mutex);
+                        query->statuses[index] = std::move(result.response);
+                        ++query->completed_count;
+                        query->changed.notify_one();
+                      });
+    }
+    std::unique_lock lock(query->mutex);
+    query->changed.wait(lock, [&] {
+      return query->completed_count == member_count || is_sufficient(query->statuses);
+    });
+    return query->statuses;
+  }
+
+  std::uint64_t get_dropped_count() const { return dropped_count_; }
+
+ private:
+  struct PendingRequest {
+    std::uint64_t id;
+    etcd::TxnRequest transaction;
+    MonotonicTime deadline;
+    StoreCallback callback;
+  };
+  using RequestPointer = std::shared_ptr<const PendingRequest>;
+
+  void handle_timer() {
+    const auto now = Clock::now();
+    expire_queued_requests(now);
+    // A request that stays unanswered for a whole period suggests that the leader has changed.
+    const bool is_stalled = had_outstanding_request_ && !has_recent_response_;
+    had_outstanding_request_ = outstanding_count_ > 0;
+    has_recent_response_ = false;
+    if (is_stalled || !has_confirmed_leader() || now >= next_probe_time_) {
+      next_probe_time_ = now + idle_probe_period;
+      for (std::size_t index = 0; index < is_probing_.size(); ++index) {
+        probe_member(index);
+      }
+    }
+    rpc_.start_timer(now + timer_period, [this] { handle_timer(); });
+  }
+
+  bool has_confirmed_leader() {
+    const std::lock_guard lock(mutex_);
+    return find_confirmed_leader(statuses_).has_value();
+  }
+
+  void probe_member(std::size_t index) {
+    if (is_probing_[index]) {
+      return;
+    }
+    is_probing_[index] = true;
+    rpc_.start_call(index, etcd::status_method, {}, Clock::now() + request_timeout,
+                    [this, index](RpcResult<etcd::StatusResponse> result) {
+                      is_probing_[index] = false;
+                      set_status(index, std::move(result.response));
+                      send_queued_requests();
+                    });
+  }
+
+  void set_status(std::size_t index, std::optional<etcd::StatusResponse> status) {
+    const std::lock_guard lock(mutex_);
+    statuses_[index] = std::move(status);
+  }
+
+  void send_queued_requests() {
+    std::unique_lock lock(mutex_);
+    const auto index = select_member(statuses_);
+    if (!index) {
+      return;
+    }
+    const auto requests = std::exchange(queue_, {});
+    lock.unlock();
+    for (const RequestPointer& request : requests) {
+      rpc_.start_call(*index, etcd::txn_method, request->transaction, request->deadline,
+                      [this, index, request](RpcResult<etcd::TxnResponse> result) {
+                        handle_response(*index, *request, std::move(result.response));
+                      });
+    }
+  }
+
+  void handle_response(std::size_t index, const PendingRequest& request,
+                       std::optional<etcd::TxnResponse> response) {
+    --outstanding_count_;
+    if (response) {
+      has_recent_response_ = true;
+      request.callback(decode_transaction(request.id, std::move(*response)));
+    } else {
+      set_status(index, std::nullopt);
+      probe_member(index);
+      request.callback({request.id});
+    }
+  }
+
+  void expire_queued_requests(MonotonicTime now) {
+    std::unique_lock lock(mutex_);
+    while (!queue_.empty() && queue_.front()->deadline <= now) {
+      const RequestPointer request = std::move(queue_.front());
+      queue_.pop_front();
+      lock.unlock();
+      --outstanding_count_;
+      request->callback({request->id});
+      lock.lock();
+    }
+  }
+
+  RpcClient rpc_;
+  std::atomic<std::size_t> outstanding_count_ = 0;
+  std::atomic<std::uint64_t> dropped_count_ = 0;
+
+  std::mutex mutex_;  ///< Guards `statuses_` and `queue_`.
+  EtcdStatuses statuses_;
+  std::deque<RequestPointer> queue_;  ///< Requests that wait for a member with a leader.
+
+  // Used only on the thread of `rpc_`.
+  std::vector<bool> is_probing_;
+  MonotonicTime next_probe_time_;
+  bool had_outstanding_request_ = false;
+  bool has_recent_response_ = false;
+};
+
+EtcdClient::EtcdClient(const NodeConfig& config)
+    : implementation_(std::make_unique<Implementation>(config)) {}
+
+EtcdClient::~EtcdClient() = default;
+
+void EtcdClient::send_request(const StoreRequest& request, StoreCallback callback) {
+  implementation_->send_request(request, std::move(callback));
+}
+
+std::optional<std::uint32_t> EtcdClient::find_leader_index() {
+  return find_confirmed_leader(implementation_->query_members(
+      [](const EtcdStatuses& statuses) { return find_confirmed_leader(statuses).has_value(); }));
+}
+
+std::size_t EtcdClient::count_serving_members() {
+  const auto statuses = implementation_->query_members([](const EtcdStatuses&) { return false; });
+  return std::count_if(statuses.begin(), statuses.end(),
+                       [](const auto& status) { return status && has_leader(*status); });
+}
+
+std::uint64_t EtcdClient::get_dropped_count() const { return implementation_->get_dropped_count(); }
+
+}  // namespace zomara
