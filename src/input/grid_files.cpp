@@ -1,5 +1,7 @@
 #include "input/grid_files.hpp"
 
+#include <algorithm>
+#include <array>
 #include <unordered_map>
 
 #include <boost/pending/disjoint_sets.hpp>
@@ -33,6 +35,8 @@ constexpr GridFile feeders_file{"feeders.csv", get_built_in_feeders};
 constexpr GridFile lines_file{"lines.csv", get_built_in_lines};
 constexpr GridFile substations_file{"substations.csv", get_built_in_substations};
 constexpr GridFile units_file{"units.csv", get_built_in_units};
+constexpr std::array grid_files = {dispatch_file, feeders_file, lines_file, substations_file,
+                                   units_file};
 
 constexpr std::size_t max_line_count = 10'000;
 constexpr std::size_t max_dispatch_count = 10'000;
@@ -219,10 +223,15 @@ Grid load_grid(const std::filesystem::path& directory, std::size_t relay_count) 
 void copy_grid_files(const std::filesystem::path& directory,
                      const std::filesystem::path& output_directory) {
   std::filesystem::create_directories(output_directory);
-  for (const GridFile& file :
-       {dispatch_file, feeders_file, lines_file, substations_file, units_file}) {
+  for (const GridFile& file : grid_files) {
     write_file(output_directory / file.name, file.read_text(directory));
   }
+}
+
+bool have_equal_grid_files(const std::filesystem::path& left, const std::filesystem::path& right) {
+  return std::ranges::all_of(grid_files, [&](const GridFile& file) {
+    return file.read_text(left) == file.read_text(right);
+  });
 }
 
 }  // namespace zomara

@@ -14,4 +14,7 @@ Grid load_grid(const std::filesystem::path& directory = {}, std::size_t relay_co
 void copy_grid_files(const std::filesystem::path& directory,
                      const std::filesystem::path& output_directory);
 
+/// Compares the bytes of the five CSV files. An empty path is the built-in grid.
+bool have_equal_grid_files(const std::filesystem::path& left, const std::filesystem::path& right);
+
 }  // namespace zomara

@@ -129,7 +129,7 @@ double TomlTable::get_number(std::string_view key, NumberRange range,
 
 std::int64_t TomlTable::get_integer(std::string_view key, IntegerRange range,
                                     std::optional<std::int64_t> default_value) const {
-  if (contains(key) && !state_->table->get(key)->is_integer()) {
+  if (contains(key) && !state_->find_node(key)->is_integer()) {
     state_->throw_mismatch(key, "an integer");
   }
   const std::int64_t value = state_->get_value(key, "an integer", default_value);

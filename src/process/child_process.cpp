@@ -16,7 +16,9 @@ namespace {
 /// Runs between fork and exec, so it makes only async-signal-safe calls.
 [[noreturn]] void execute_program(char* const* arguments, const SpawnOptions& options,
                                   pid_t parent_pid) {
-  ::setpgid(0, 0);
+  if (options.leads_process_group) {
+    ::setpgid(0, 0);
+  }
   // The parent's handler would swallow a signal that arrives before exec.
   ::signal(SIGTERM, SIG_DFL);
   ::prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
@@ -50,16 +52,19 @@ ChildProcess::ChildProcess(const std::vector<std::string>& arguments, const Spaw
   if (pid_ == 0) {
     execute_program(pointers.data(), options, parent_pid);
   }
-  ::setpgid(pid_, pid_);  // The group must exist before the first signal, whichever runs first.
+  group_ = options.leads_process_group ? -pid_ : pid_;
+  if (options.leads_process_group) {
+    ::setpgid(pid_, pid_);  // The group must exist before the first signal, whichever runs first.
+  }
 }
 
 ChildProcess::~ChildProcess() {
   signal_group(SIGKILL);
-  while (::waitpid(-pid_, nullptr, 0) > 0 || errno == EINTR) {
+  while (::waitpid(group_, nullptr, 0) > 0 || errno == EINTR) {
   }
 }
 
-void ChildProcess::signal_group(int signal) const { ::kill(-pid_, signal); }
+void ChildProcess::signal_group(int signal) const { ::kill(group_, signal); }
 
 void ChildProcess::request_stop() const {
   ::kill(pid_, SIGTERM);

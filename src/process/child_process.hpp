@@ -16,6 +16,8 @@ struct SpawnOptions {
   /// The child gets this signal when the thread that started it ends, however it ends.
   int parent_death_signal = SIGKILL;
   int output_descriptor = -1;  ///< For stdout and stderr; a negative value inherits them.
+  /// If false, the child stays in the caller's process group, and "group" below is the child alone.
+  bool leads_process_group = true;
 };
 
 /// A program that leads its own process group. Destruction kills the group.
@@ -43,6 +45,7 @@ class ChildProcess {
 
  private:
   pid_t pid_ = -1;
+  pid_t group_ = 0;  ///< As `kill` and `waitpid` name it.
 };
 
 /// The path of `name` in the directory of the running executable.
