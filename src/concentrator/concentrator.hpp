@@ -16,7 +16,7 @@ namespace zomara {
 /// loses only time.
 class Concentrator {
  public:
-  static constexpr Duration timer_period = 10ms;
+  static constexpr Duration timer_period = 5ms;
 
   /// `grid` must outlive the concentrator.
   Concentrator(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "core/ids.hpp"
@@ -23,5 +24,12 @@ struct OutgoingMessage {
 
 /// Node logic appends to it, and its driver sends and clears it.
 using Outbox = std::vector<OutgoingMessage>;
+
+inline void send_to_each(std::span<const NodeId> destinations,
+                         const std::shared_ptr<const wire::Message>& message, Outbox& outbox) {
+  for (const NodeId destination : destinations) {
+    outbox.push_back({destination, message});
+  }
+}
 
 }  // namespace zomara

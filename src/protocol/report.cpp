@@ -28,6 +28,8 @@ struct [[gnu::packed]] PackedReport {
   float frequency_hz;
   float voltage_pu;
   float load_mw;
+  float sampled_load_mw;
+  std::uint16_t steady_ms;
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -54,6 +56,8 @@ EncodedReport encode_report(const Report& report) {
       .frequency_hz = report.frequency_hz,
       .voltage_pu = report.voltage_pu,
       .load_mw = report.load_mw,
+.sampled_load_mw = report.sampled_load_mw,
+.steady_ms = report.steady_ms,
   });
 }
 
@@ -76,6 +80,8 @@ std::optional<Report> decode_report(std::string_view bytes) {
       .frequency_hz = packed.frequency_hz,
       .voltage_pu = packed.voltage_pu,
       .load_mw = packed.load_mw,
+.sampled_load_mw = packed.sampled_load_mw,
+.steady_ms = packed.steady_ms,
       .is_adaptive = (packed.flags & adaptive_flag) != 0,
       .alarms = packed.alarms,
   };

@@ -24,15 +24,18 @@ struct Report {
   /// Filtered, at nominal voltage and frequency. It keeps its last value while the breaker is open,
   /// and is 0 if the relay has not seen the breaker closed since it started.
   float load_mw = 0;
+  float sampled_load_mw = 0;  ///< Not filtered. It equals `load_mw` while the breaker is open.
   /// The relay's own breaker. Empty while one of its openings is not yet on the relay's disk.
   std::optional<BreakerState> breaker;
+  /// How long frequency has stayed in the steady band at this relay. It saturates.
+  std::uint16_t steady_ms = 0;
   bool is_adaptive = false;  ///< The relay holds a fresh table and its response model.
   std::uint8_t alarms = 0;   ///< Bits of `wire::RelayAlarm`.
 
   bool operator==(const Report&) const = default;
 };
 
-inline constexpr std::size_t encoded_report_size = 59;
+inline constexpr std::size_t encoded_report_size = 65;
 using EncodedReport = std::array<char, encoded_report_size>;
 
 EncodedReport encode_report(const Report& report);

@@ -1,1 +1,1 @@
-zomara_add_library(relay PUBLIC zomara::protocol)
+zomara_add_library(relay PUBLIC zomara::protocol zomara::protection)

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "core/process_bus.hpp"
+#include "protocol/field.pb.h"
+#include "relay/disk_writer.hpp"
+
+namespace zomara {
+
+/// One relay's log of one breaker: its own or a neighbour's. Each operation count up to the
+/// breaker's counter is either committed in the store, or is written, sent and resent from here.
+class BreakerLog {
+ public:
+  /// Counts found by comparison are logged this many at a time.
+  static constexpr std::uint32_t recovery_window = 16;
+  /// Further openings lose their details, but the counter still recovers them.
+  static constexpr std::size_t max_entry_count = 256;
+
+  static constexpr Duration first_resend_interval = 200ms;
+  static constexpr Duration max_resend_interval = 800ms;
+  /// Deleting acknowledged records is not urgent, and waits until other relays have synced theirs.
+  static constexpr Duration cleanup_delay = 3s;
+
+  /// `reporter` is the relay. It writes an opening once `write_delay` has passed unacknowledged.
+  BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay, const DiskContents& disk,
+             DiskWriter& writer);
+
+  /// `record` has its operation count and the details that the relay knows.
+  void add_opening(MonotonicTime now, wire::LogRecord record);
+
+  /// Adds a record without details for each count up to `operation_count` that has none.
+  void set_operation_count(MonotonicTime now, std::uint32_t operation_count);
+
+  /// Stages due writes, and appends each synced record that is due to be sent to `records`.
+  void advance_entries(MonotonicTime now, DiskWriter& writer,
+                       std::vector<const wire::LogRecord*>& records);
+
+  void handle_acknowledgement(MonotonicTime now, const wire::LogKey& key, DiskWriter& writer);
+
+  /// True if every counted opening is on this disk or committed, so the relay may report it.
+  bool is_synced() const;
+
+  bool has_entries() const { return !entries_.empty(); }
+
+ private:
+  enum class Stage : std::uint8_t { waiting, writing, synced, committed };
+
+  struct Entry {
+    wire::LogRecord record;
+    Stage stage = Stage::waiting;
+    MonotonicTime due_time = MonotonicTime::min();  ///< Of the write or the next transmission.
+    Duration resend_interval = first_resend_interval;
+  };
+
+  std::string get_record_prefix() const;
+  std::string get_record_key(std::uint32_t operation_count) const;
+  std::string get_committed_key() const;
+
+  FeederId feeder_;
+  FeederId reporter_;
+  Duration write_delay_;
+  std::uint32_t operation_count_ = 0;
+  std::uint32_t committed_count_ = 0;       ///< The store holds every count up to this one.
+  std::map<std::uint32_t, Entry> entries_;  ///< By operation count, above `committed_count_`.
+};
+
+}  // namespace zomara

@@ -1,0 +1,122 @@
+#include "relay/event_log.hpp"
+
+#include <algorithm>
+
+#include "protocol/log_limits.hpp"
+
+namespace zomara {
+namespace {
+
+/// After a longer gap between samples, the time of an opening is unknown.
+constexpr Duration max_timing_gap = 100ms;
+
+/// Neighbours log an opening in turn, by their `distance` after the breaker in a ring. The
+/// acknowledgement reaches the whole substation, so normally at most one of them writes.
+Duration get_write_delay(std::size_t distance) {
+  if (distance == 0) {
+    return 0ms;
+  }
+  return std::min<Duration>(150ms + 150ms * static_cast<int>(distance), 1200ms);
+}
+
+}  // namespace
+
+RelayEventLog::RelayEventLog(const std::vector<FeederId>& substation_feeders,
+                             std::uint32_t breaker_index, const DiskContents& disk,
+                             DiskWriter& writer)
+    : breaker_index_(breaker_index) {
+  const std::size_t count = substation_feeders.size();
+  logs_.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    logs_.emplace_back(substation_feeders[index], substation_feeders[breaker_index],
+                       get_write_delay((breaker_index + count - index) % count), disk, writer);
+  }
+}
+
+void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
+                                     const CommandTracker& commands, double load_mw) {
+  const bool is_first_sample = states_.empty();
+  const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
+  read_time_ = sample.time;
+  states_.resize(logs_.size());
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    const std::uint32_t previous_count = states_[index].operation_count;
+    states_[index] = sample.breakers[index];
+    const std::uint32_t count = states_[index].operation_count;
+    if (count == previous_count && !is_first_sample) {
+      continue;
+    }
+    if (count == previous_count + 1 && !is_first_sample) {
+      wire::LogRecord record;
+      if (index == breaker_index_) {
+        record = commands.describe_opening(previous_count);
+        record.set_load_mw(static_cast<float>(load_mw));
+      }
+      if (is_continuous) {
+        record.set_opened_ns(to_nanoseconds(sample.time));
+      }
+      record.set_operation_count(count);
+      logs_[index].add_opening(now, std::move(record));
+    }
+    logs_[index].set_operation_count(now, count);
+    has_entries_ = true;
+  }
+}
+
+void RelayEventLog::advance_entries(MonotonicTime now, DiskWriter& writer,
+                                    const ConcentratorPair& concentrators, Outbox& outbox) {
+  if (!has_entries_) {
+    return;
+  }
+  has_entries_ = false;
+  std::vector<const wire::LogRecord*> records;
+  for (BreakerLog& log : logs_) {
+    log.advance_entries(now, writer, records);
+    has_entries_ |= log.has_entries();
+  }
+  for (std::size_t first = 0; first < records.size(); first += max_records_per_append) {
+    auto message = std::make_shared<wire::Message>();
+    const std::size_t end = std::min(first + max_records_per_append, records.size());
+    for (std::size_t index = first; index < end; ++index) {
+      *message->mutable_log_append()->add_records() = *records[index];
+    }
+    send_to_each(concentrators, message, outbox);
+  }
+}
+
+void RelayEventLog::handle_acknowledgement(MonotonicTime now,
+                                           const wire::LogAcknowledgement& acknowledgement,
+                                           DiskWriter& writer) {
+  if (states_.empty()) {
+    return;
+  }
+  for (const wire::LogKey& key : acknowledgement.keys()) {
+    for (BreakerLog& log : logs_) {
+      log.handle_acknowledgement(now, key, writer);
+    }
+  }
+}
+
+std::optional<BreakerState> RelayEventLog::get_synced_state(std::size_t breaker_index) const {
+  if (states_.empty() || (has_entries_ && !logs_[breaker_index].is_synced())) {
+    return std::nullopt;
+  }
+  return states_[breaker_index];
+}
+
+std::shared_ptr<const wire::Message> RelayEventLog::make_status() const {
+  auto message = std::make_shared<wire::Message>();
+  wire::RelayStatus& status = *message->mutable_relay_status();
+  status.set_read_ns(to_nanoseconds(read_time_));
+  status.mutable_operation_counts()->Resize(static_cast<int>(logs_.size()), 0);
+  for (int index = 0; index < status.operation_counts_size(); ++index) {
+    if (const std::optional<BreakerState> state = get_synced_state(index)) {
+      status.set_synced_mask(status.synced_mask() | std::uint64_t{1} << index);
+      status.set_open_mask(status.open_mask() | std::uint64_t{state->is_open} << index);
+      status.set_operation_counts(index, state->operation_count);
+    }
+  }
+  return message;
+}
+
+}  // namespace zomara
