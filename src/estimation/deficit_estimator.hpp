@@ -1,45 +1,18 @@
 #pragma once
 
-#include <cstdint>
 #include <memory>
-#include <optional>
 
 #include "core/options.hpp"
 #include "core/process_bus.hpp"
-#include "estimation/mixture.hpp"
+#include "estimation/deficit_estimate.hpp"
 #include "estimation/response_model.hpp"
+#include "estimation/sensor_monitor.hpp"
 
 namespace zomara {
 
 namespace wire {
 class TableHeader;
 }
-
-enum class SensorHealth : std::uint8_t { healthy, stuck, drifting, wild };
-
-/// What one relay's own trace says about the present incident.
-struct DeficitEstimate {
-  /// The first sample after the first loss. Relays can differ by one sample, and by several for a
-  /// loss near the noise. It can be revised until `is_loss_confirmed`.
-  GridTime onset;
-  GridTime last_onset;  ///< The same for the newest loss.
-  int loss_count = 1;
-
-  /// The probability that generation was lost, as against a line fault, switching or noise.
-  double loss_probability = 0;
-  /// The frequency ramp, not only a phase spike, has shown a loss. Never open without it. It stays
-  /// true until the incident ends.
-  bool is_loss_confirmed = false;
-  /// False while the trace fits no hypothesis. The posteriors are then already widened.
-  bool is_fit_consistent = true;
-
-  Mixture total_mw;    ///< The sum of the incident's losses.
-  Mixture missing_mw;  ///< `total_mw` less the load whose breakers have opened by this sample.
-  double shed_mw = 0;  ///< The posterior mean of the load shed by the whole fleet so far.
-  double shed_sigma_mw = 0;
-
-  std::optional<UnitId> unit;  ///< The source of the newest loss, if one unit is probable.
-};
 
 /// Infers losses from one relay's samples. It does no I/O and is deterministic.
 class DeficitEstimator {
@@ -71,7 +44,8 @@ class DeficitEstimator {
   /// Valid until the next call of a non-const member.
   const DeficitEstimate* get_estimate() const;
 
-  /// While the sensor is not healthy there is no estimate.
+  /// A stuck or wild sensor gives no estimate. `drifting` is only an alarm, because one relay
+  /// cannot tell a drift from a slow decline of the grid.
   SensorHealth get_sensor_health() const;
 
   /// The measured standard deviation of one frequency sample.

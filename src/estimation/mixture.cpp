@@ -3,22 +3,15 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <numbers>
-#include <span>
+
+#include "estimation/gaussian.hpp"
 
 namespace zomara {
 namespace {
 
 constexpr double min_sigma_mw = 1e-3;
 constexpr double quantile_tolerance_mw = 0.01;
-constexpr double tail_sigmas = 8;  // The normal tail beyond this is under 1e-15.
-
-double get_normal_probability(double score) {
-  if (std::abs(score) > tail_sigmas) {
-    return score > 0 ? 1 : 0;
-  }
-  return 0.5 * std::erfc(-score / std::numbers::sqrt2);
-}
+constexpr double tail_sigmas = 6;
 
 }  // namespace
 
@@ -28,41 +21,33 @@ void Mixture::add_component(double weight, double mean_mw, double sigma_mw) {
   }
   sigma_mw = std::max(sigma_mw, min_sigma_mw);
   total_weight_ += weight;
-  if (component_count_ < max_component_count) {
-    components_[component_count_++] = {weight, mean_mw, sigma_mw};
-    return;
-  }
-  const auto get_distance = [&](const Component& component) {
-    return std::abs(component.mean_mw - mean_mw) + std::abs(component.sigma_mw - sigma_mw);
-  };
-  Component& nearest = *std::ranges::min_element(components_, {}, get_distance);
-  const double share = weight / (weight + nearest.weight);
-  const double offset_mw = mean_mw - nearest.mean_mw;
-  nearest.sigma_mw =
-      std::sqrt(std::lerp(nearest.sigma_mw * nearest.sigma_mw, sigma_mw * sigma_mw, share) +
-                share * (1 - share) * offset_mw * offset_mw);
-  nearest.mean_mw += share * offset_mw;
-  nearest.weight += weight;
+  components_.push_back({weight, mean_mw, sigma_mw});
+}
+
+void Mixture::clear() {
+  components_.clear();
+  total_weight_ = 0;
 }
 
 double Mixture::get_probability_below(double mw) const {
-  if (component_count_ == 0) {
+  if (components_.empty()) {
     return mw > 0 ? 1 : 0;
   }
   double sum = 0;
-  for (const Component& component : std::span(components_).first(component_count_)) {
-    sum += component.weight * get_normal_probability((mw - component.mean_mw) / component.sigma_mw);
+  for (const Component& component : components_) {
+    sum += component.weight *
+           Gaussian::from_sigma(component.mean_mw, component.sigma_mw).get_probability_below(mw);
   }
   return sum / total_weight_;
 }
 
 double Mixture::get_quantile_mw(double probability) const {
-  if (component_count_ == 0) {
+  if (components_.empty()) {
     return 0;
   }
   double low_mw = std::numeric_limits<double>::max();
   double high_mw = -low_mw;
-  for (const Component& component : std::span(components_).first(component_count_)) {
+  for (const Component& component : components_) {
     low_mw = std::min(low_mw, component.mean_mw - tail_sigmas * component.sigma_mw);
     high_mw = std::max(high_mw, component.mean_mw + tail_sigmas * component.sigma_mw);
   }
@@ -75,7 +60,7 @@ double Mixture::get_quantile_mw(double probability) const {
 
 double Mixture::get_mean_mw() const {
   double mean_mw = 0;
-  for (const Component& component : std::span(components_).first(component_count_)) {
+  for (const Component& component : components_) {
     mean_mw += component.weight / total_weight_ * component.mean_mw;
   }
   return mean_mw;
@@ -84,7 +69,7 @@ double Mixture::get_mean_mw() const {
 double Mixture::get_sigma_mw() const {
   const double mean_mw = get_mean_mw();
   double variance = 0;
-  for (const Component& component : std::span(components_).first(component_count_)) {
+  for (const Component& component : components_) {
     const double offset_mw = component.mean_mw - mean_mw;
     variance += component.weight / total_weight_ *
                 (offset_mw * offset_mw + component.sigma_mw * component.sigma_mw);

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <array>
-#include <cstddef>
+#include <vector>
 
 namespace zomara {
 
 /// A posterior in MW: a mixture of Gaussians. With no component, all of its mass is at 0.
 class Mixture {
  public:
-  static constexpr std::size_t max_component_count = 12;
-
-  /// Weights need not sum to 1. Past `max_component_count`, merges with the nearest component.
+  /// Weights need not sum to 1.
   void add_component(double weight, double mean_mw, double sigma_mw);
+
+  /// Keeps the allocated memory.
+  void clear();
 
   /// P(value < `mw`). Several times cheaper than `get_quantile_mw`.
   double get_probability_below(double mw) const;
@@ -29,8 +29,7 @@ class Mixture {
     double sigma_mw = 0;
   };
 
-  std::array<Component, max_component_count> components_{};
-  std::size_t component_count_ = 0;
+  std::vector<Component> components_;
   double total_weight_ = 0;
 };
 

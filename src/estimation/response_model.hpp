@@ -4,17 +4,28 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "core/grid.hpp"
 #include "core/options.hpp"
+#include "estimation/response_model.pb.h"
 
 namespace zomara {
 
 /// How the frequency at one bus responds to each loss and to shed load. It is immutable, so the
 /// relays of one bus may share it.
-class ResponseModel;
+class ResponseModel {
+ public:
+  explicit ResponseModel(wire::BusResponse response) : response_(std::move(response)) {}
 
+  const wire::BusResponse& get_response() const { return response_; }
+
+ private:
+  wire::BusResponse response_;
+};
+
+inline constexpr std::uint32_t response_model_format_version = 1;
 inline constexpr std::size_t max_response_model_size = 256 * 1024;
 
 /// Returns one serialized model for each bus. Bit i of `online_units` is unit i. The result depends
@@ -26,5 +37,8 @@ std::vector<std::string> build_response_models(const Grid& grid, std::uint64_t o
 /// cause to `error` if that is given.
 std::shared_ptr<const ResponseModel> parse_response_model(std::string_view bytes,
                                                           std::string* error = nullptr);
+
+/// The response of any bus without line data: a swing of 0.5 to 1 Hz. It lists no units.
+wire::BusResponse make_generic_response();
 
 }  // namespace zomara

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "estimation/hypothesis.hpp"
+
+namespace zomara {
+
+/// Appends the other explanations of a sample that `parent` does not find routine: a loss, the
+/// start or end of a sag, unexpected shed load, or a measurement artefact. `parent` has been
+/// predicted to the sample. The children have their step applied and await the frequency update.
+void add_branches(const SampleContext& context, const Hypothesis& parent,
+                  std::vector<Hypothesis>& children);
+
+}  // namespace zomara

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "core/ids.hpp"
+#include "core/time.hpp"
+#include "estimation/mixture.hpp"
+
+namespace zomara {
+
+/// What one relay's own trace says about the present incident.
+struct DeficitEstimate {
+  /// The first sample after the first loss. Relays can differ by one sample, and by several for a
+  /// loss near the noise. It can be revised until `is_loss_confirmed`.
+  GridTime onset;
+  GridTime last_onset;  ///< The same for the newest loss.
+  int loss_count = 1;
+
+  /// The probability that generation was lost, as against a line fault, switching or noise.
+  double loss_probability = 0;
+  /// The frequency ramp, not only a phase spike, has shown a loss. Never open without it. It stays
+  /// true until the incident ends.
+  bool is_loss_confirmed = false;
+  /// False while the trace fits no hypothesis. The posteriors are then already widened.
+  bool is_fit_consistent = true;
+
+  Mixture total_mw;    ///< The sum of the incident's losses.
+  Mixture missing_mw;  ///< `total_mw` less the load whose breakers have opened by this sample.
+  double shed_mw = 0;  ///< The posterior mean of the load shed by the whole fleet so far.
+  double shed_sigma_mw = 0;
+
+  std::optional<UnitId> unit;  ///< The source of the newest loss, if one unit is probable.
+};
+
+}  // namespace zomara

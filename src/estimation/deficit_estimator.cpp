@@ -1,0 +1,136 @@
+#include "estimation/deficit_estimator.hpp"
+
+#include "estimation/disturbance.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr Duration max_sample_gap = 200ms;
+
+/// Keeps ratios of voltages finite during a bolted fault.
+constexpr double min_voltage_pu = 1e-3;
+
+}  // namespace
+
+class DeficitEstimator::Implementation {
+ public:
+  explicit Implementation(const SystemOptions& options)
+      : options_(options), monitor_(options), detector_(options) {}
+
+  void handle_sample(const Sample& sample) {
+    if (!is_valid_sample(sample)) {
+      monitor_.add_invalid_sample();
+      disturbance_.reset();
+      return;
+    }
+    if (previous_time_ && sample.time <= *previous_time_) {
+      return;
+    }
+    const double voltage_pu = std::max(sample.voltage_pu, min_voltage_pu);
+    if (!previous_time_ || sample.time - *previous_time_ > max_sample_gap) {
+      disturbance_.reset();
+      detector_.reset_baseline({sample.frequency_hz, 0, {.level_pu = voltage_pu}});
+      ready_time_ = sample.time + NoiseMeter::block_size * sample_period;
+    }
+    previous_time_ = sample.time;
+    monitor_.add_sample(sample.frequency_hz, voltage_pu,
+                        disturbance_ && disturbance_->is_loss_confirmed());
+    process_observation({sample.time, sample.frequency_hz, voltage_pu,
+                         monitor_.get_frequency_noise_bound_hz(), monitor_.get_voltage_noise_pu()});
+  }
+
+ private:
+  friend class DeficitEstimator;
+
+  bool is_valid_sample(const Sample& sample) const {
+    return std::abs(sample.frequency_hz / options_.nominal_hz - 1) < 0.5 &&
+           sample.voltage_pu >= 0 && sample.voltage_pu < 10;
+  }
+
+  void process_observation(const Observation& observation) {
+    const SensorHealth health = monitor_.get_health();
+    if (health == SensorHealth::stuck || health == SensorHealth::wild ||
+        observation.time < ready_time_) {
+      disturbance_.reset();
+    } else if (!disturbance_) {
+      detect_onset(observation);
+    }
+    if (!disturbance_) {
+      detector_.update_baseline(observation);
+      return;
+    }
+    disturbance_->process_sample(observation);
+    if (disturbance_->is_finished()) {
+      detector_.reset_baseline(disturbance_->compute_baseline());
+      disturbance_.reset();
+    }
+  }
+
+  void detect_onset(const Observation& observation) {
+    const bool has_voltage_step = detector_.has_voltage_step(observation);
+    if (has_voltage_step) {
+      monitor_.record_voltage_step();
+    }
+    const bool has_onset = (has_voltage_step && options_.use_step_evidence) ||
+                           detector_.has_frequency_departure(observation);
+    if (has_onset && monitor_.has_noise_estimate() && table_.is_usable()) {
+      disturbance_ =
+          std::make_unique<Disturbance>(options_, OperatingPoint(options_, table_, model_),
+                                        detector_.get_baseline(), observation);
+    }
+  }
+
+  SystemOptions options_;
+  SensorMonitor monitor_;
+  OnsetDetector detector_;
+  std::optional<GridTime> previous_time_;
+  GridTime ready_time_;  ///< When the baseline has settled after a start or a gap.
+  std::unique_ptr<Disturbance> disturbance_;
+  TableSummary table_;
+  std::shared_ptr<const ResponseModel> model_;
+};
+
+DeficitEstimator::DeficitEstimator(const SystemOptions& options)
+    : implementation_(std::make_unique<Implementation>(options)) {}
+
+DeficitEstimator::DeficitEstimator(DeficitEstimator&&) noexcept = default;
+DeficitEstimator& DeficitEstimator::operator=(DeficitEstimator&&) noexcept = default;
+DeficitEstimator::~DeficitEstimator() = default;
+
+void DeficitEstimator::set_table(const wire::TableHeader& header) {
+  implementation_->table_.read_header(header);
+}
+
+void DeficitEstimator::set_model(std::shared_ptr<const ResponseModel> model) {
+  implementation_->model_ = std::move(model);
+}
+
+void DeficitEstimator::set_confirmed_shed(GridTime as_of, double shed_mw) {
+  if (implementation_->disturbance_) {
+    implementation_->disturbance_->set_confirmed_shed(as_of, shed_mw);
+  }
+}
+
+void DeficitEstimator::set_expected_shed(double expected_mw) {
+  if (implementation_->disturbance_) {
+    implementation_->disturbance_->set_expected_shed(expected_mw);
+  }
+}
+
+void DeficitEstimator::handle_sample(const Sample& sample) {
+  implementation_->handle_sample(sample);
+}
+
+const DeficitEstimate* DeficitEstimator::get_estimate() const {
+  return implementation_->disturbance_ ? &implementation_->disturbance_->get_estimate() : nullptr;
+}
+
+SensorHealth DeficitEstimator::get_sensor_health() const {
+  return implementation_->monitor_.get_health();
+}
+
+double DeficitEstimator::get_noise_hz() const {
+  return implementation_->monitor_.get_frequency_noise_hz();
+}
+
+}  // namespace zomara

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "estimation/hypothesis_bank.hpp"
+#include "estimation/ramp_detector.hpp"
+#include "estimation/shed_knowledge.hpp"
+
+namespace zomara {
+
+/// The analysis of one departure from the baseline, from its first sample until it is dismissed or
+/// its incident ends.
+class Disturbance {
+ public:
+  /// `baseline` is as of the sample before `first`. Pass `first` to `process_sample` as well.
+  Disturbance(const SystemOptions& options, OperatingPoint point, const Baseline& baseline,
+              const Observation& first);
+
+  void process_sample(const Observation& observation);
+
+  void set_expected_shed(double expected_mw) { shed_.set_expected_shed(expected_mw); }
+  void set_confirmed_shed(GridTime as_of, double shed_mw);
+
+  /// Computes the posteriors if they are out of date.
+  const DeficitEstimate& get_estimate();
+
+  bool is_loss_confirmed() const { return estimate_.is_loss_confirmed; }
+  bool is_finished() const;
+
+  /// Where the onset detector resumes.
+  Baseline compute_baseline() const;
+
+ private:
+  SampleContext advance_context(const Observation& observation);
+  double compute_loss_probability(bool needs_step_signature) const;
+  void update_confirmation();
+  void update_onsets();
+
+  OperatingPoint point_;
+  SwingDynamics dynamics_;
+  GovernorModel governors_;
+  HypothesisBank bank_;
+  ShedKnowledge shed_;
+  RampDetector ramp_;
+  double start_hz_;
+  double steady_minimum_hz_;
+  GridTime start_time_;
+  Observation newest_;
+  DeficitEstimate estimate_;
+  bool is_estimate_current_ = false;
+  bool has_failed_ = false;
+};
+
+}  // namespace zomara

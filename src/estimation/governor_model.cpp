@@ -1,0 +1,58 @@
+#include "estimation/governor_model.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace zomara {
+namespace {
+
+double compute_error_hz(double deviation_hz) {
+  constexpr double deadband_hz = 0.015;
+  return std::clamp(deviation_hz, -deadband_hz, deadband_hz) - deviation_hz;
+}
+
+double compute_lag_gain(double time_constant_s) {
+  constexpr double period_s = to_seconds(sample_period);
+  return std::min(1.0, period_s / (time_constant_s + period_s / 2));
+}
+
+}  // namespace
+
+GovernorModel::GovernorModel(const OperatingPoint& point, double initial_deviation_hz)
+    : governors_(point.get_table().output_mw.size()),
+      initial_error_hz_(compute_error_hz(initial_deviation_hz)) {
+  const TableSummary& table = point.get_table();
+  for (std::size_t index = 0; index < governors_.size(); ++index) {
+    if (!contains_unit(table.online_units, index)) {
+      continue;
+    }
+    const wire::UnitResponse& unit = point.get_response().units(index);
+    const double limit_mw = unit.primary_response_mw();
+    governors_[index] = {
+        unit.governor_mw_per_hz(), -std::clamp(table.output_mw[index], 0.0, limit_mw),
+        std::clamp(unit.max_mw() - table.output_mw[index], 0.0, limit_mw),
+        compute_lag_gain(unit.servo_time_s()), compute_lag_gain(unit.turbine_time_s())};
+  }
+}
+
+void GovernorModel::advance_sample(double deviation_hz) {
+  const double error_hz = compute_error_hz(deviation_hz) - initial_error_hz_;
+  total_mw_ = 0;
+  for (Governor& governor : governors_) {
+    const double demand_mw =
+        std::clamp(error_hz * governor.gain_mw_per_hz, governor.min_mw, governor.max_mw);
+    governor.servo_mw += governor.servo_gain * (demand_mw - governor.servo_mw);
+    governor.turbine_mw += governor.turbine_gain * (governor.servo_mw - governor.turbine_mw);
+    total_mw_ += governor.turbine_mw;
+  }
+}
+
+double GovernorModel::get_response_mw(UnitSet tripped_units) const {
+  double response_mw = total_mw_;
+  for (; tripped_units != 0; tripped_units &= tripped_units - 1) {
+    response_mw -= get_unit_response_mw(std::countr_zero(tripped_units));
+  }
+  return response_mw;
+}
+
+}  // namespace zomara

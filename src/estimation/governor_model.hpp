@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "estimation/operating_point.hpp"
+
+namespace zomara {
+
+/// The units' primary response to the frequency that this relay measures.
+class GovernorModel {
+ public:
+  /// The governors are taken as settled at `initial_deviation_hz` from nominal.
+  GovernorModel(const OperatingPoint& point, double initial_deviation_hz);
+
+  void advance_sample(double deviation_hz);
+
+  /// The change of output since the start, of all units but `tripped_units`.
+  double get_response_mw(UnitSet tripped_units) const;
+
+  double get_unit_response_mw(std::size_t unit) const { return governors_[unit].turbine_mw; }
+
+ private:
+  struct Governor {
+    double gain_mw_per_hz = 0;
+    double min_mw = 0;
+    double max_mw = 0;
+    double servo_gain = 0;
+    double turbine_gain = 0;
+    double servo_mw = 0;
+    double turbine_mw = 0;
+  };
+
+  std::vector<Governor> governors_;
+  double initial_error_hz_;
+  double total_mw_ = 0;
+};
+
+}  // namespace zomara

@@ -1,0 +1,236 @@
+#include "estimation/hypothesis.hpp"
+
+#include "estimation/priors.hpp"
+
+namespace zomara {
+namespace {
+
+using enum SwingFilter::State;
+
+constexpr double period_s = to_seconds(sample_period);
+constexpr double max_score = 4.5;
+constexpr double score_gain = 0.2;
+constexpr double max_mean_score = max_score / 3;
+
+/// Load wanders by about 0.05% in all, with a time constant of 2 s.
+constexpr double wander_ratio = 0.0006;
+
+/// Two modes stand for many, so this share of each step turns into unpredicted swing in a second.
+constexpr double swing_diffusion_ratio = 0.05;
+constexpr double swing_coherence_s = 0.6;
+
+/// No breaker opens sooner after the first sample of a loss.
+constexpr Duration min_shed_delay = 60ms;
+
+double compute_score(const SampleContext& context, Gaussian prediction) {
+  const double noise_hz = context.observation.frequency_noise_hz;
+  return (context.change_hz - prediction.mean) /
+         std::sqrt(prediction.variance + noise_hz * noise_hz);
+}
+
+/// A smaller step counts as none.
+double compute_step_resolution_mw(const SampleContext& context) {
+  return std::max(0.003, 3.5 * context.observation.get_step_noise_mw(context.dynamics.step_law));
+}
+
+struct RoutineStep {
+  Gaussian relief_mw;  ///< Coupled MW of load removed; negative for load added.
+  double log_prior = 0;
+};
+
+RoutineStep classify_step(const SampleContext& context, const Hypothesis& hypothesis,
+                          double step_mw) {
+  const double noise_mw = context.observation.get_step_noise_mw(context.dynamics.step_law);
+  const bool is_resolved = std::abs(step_mw) > compute_step_resolution_mw(context);
+  if (!is_resolved && (context.expected_shed_mw.variance == 0 || noise_mw < 1e-3)) {
+    return {};
+  }
+  const double ratio = step_mw > 0 && is_resolved ? 1 : StepLaw::shed_voltage_ratio;
+  const Gaussian relief_mw = Gaussian::from_sigma(
+      -step_mw / ratio, std::hypot(noise_mw, StepLaw::relative_tolerance * step_mw) / ratio);
+  if (!is_resolved) {
+    return {relief_mw, 0};
+  }
+  // Breakers do not give the same step twice. A wrong voltage level does.
+  const bool is_repeated =
+      std::abs(step_mw - hypothesis.previous_step_mw) < 0.003 * std::abs(step_mw);
+  const bool is_shed = step_mw < 0 && !is_repeated && hypothesis.loss_count > 0 &&
+                       context.observation.time - hypothesis.onset >= min_shed_delay;
+  return {relief_mw, is_shed ? log_prior::shed_after_loss : log_prior::switching};
+}
+
+/// The phase shift of `power_mw` at an unknown coupling, as a mean frequency over one period.
+double compute_spike_sigma_hz(const SampleContext& context, Gaussian power_mw) {
+  return context.dynamics.step_law.spike_hz_per_mw *
+         std::sqrt(power_mw.mean * power_mw.mean + 4 * power_mw.variance);
+}
+
+void count_recovery_sample(const SampleContext& context, double step_mw, double dip_pu,
+                           Hypothesis& hypothesis) {
+  const double resolution_mw = compute_step_resolution_mw(context);
+  const double recovery_mw =
+      dip_pu * (1 - StepLaw::dip_decay) / context.dynamics.step_law.dip_pu_per_mw;
+  const bool is_consecutive = context.observation.time - hypothesis.last_onset ==
+                              (hypothesis.recovery_sample_count + 1) * sample_period;
+  if (is_consecutive && std::abs(step_mw) <= resolution_mw && recovery_mw > 2 * resolution_mw) {
+    hypothesis.has_step_signature |= ++hypothesis.recovery_sample_count >= 2;
+  }
+}
+
+}  // namespace
+
+Hypothesis make_quiet_hypothesis(const OperatingPoint& point, const Baseline& baseline,
+                                 double frequency_noise_hz) {
+  // The errors of the onset detector's filter, for each Hz of noise.
+  constexpr double frequency_error_ratio = 0.4;
+  constexpr double rocof_error_per_s = 1.2;
+  constexpr double min_inertia_sigma = 0.015;
+  const double rocof = point.get_rocof_hz_per_mw_s();
+  const double wander_mw = wander_ratio * point.get_table().load_mw;
+  const double inertia_sigma =
+      std::max(point.get_table().inertia_relative_sigma, min_inertia_sigma);
+
+  Hypothesis hypothesis;
+  SwingFilter& filter = hypothesis.filter;
+  const auto set_prior = [&](SwingFilter::State state, double mean, double sigma) {
+    filter.shift_state(state, Gaussian::from_sigma(mean, sigma));
+  };
+  // A sample lags the true frequency by one period.
+  set_prior(coi_hz, baseline.rocof_hz_per_s * period_s, frequency_error_ratio * frequency_noise_hz);
+  set_prior(period_mean_hz, baseline.rocof_hz_per_s * period_s / 2, frequency_noise_hz);
+  set_prior(background_mw, baseline.rocof_hz_per_s / rocof,
+            std::hypot(wander_mw, rocof_error_per_s * frequency_noise_hz / rocof));
+  set_prior(rocof_hz_per_mw_s, rocof, rocof * inertia_sigma);
+  set_prior(inverse_coupling, 1.8, 0.6);
+  set_prior(voltage_exponent, 1.2, 0.5);
+  set_prior(frequency_exponent, 1, 0.25);
+  set_prior(governor_scale, 1, 0.15);
+  return hypothesis;
+}
+
+void predict_period(const SampleContext& context, Hypothesis& hypothesis) {
+  SwingFilter& filter = hypothesis.filter;
+  filter.advance_sample(context.dynamics, hypothesis.get_governor_mw(context.governors));
+  const double wander_mw = wander_ratio * context.dynamics.load_mw;
+  filter.shift_state(background_mw, {0, wander_mw * wander_mw * period_s});
+
+  hypothesis.swing_variance_mw2 *= context.dynamics.mode_decay * context.dynamics.mode_decay;
+  const double age_s = to_seconds(context.observation.time - hypothesis.onset);
+  const double diffusion = swing_diffusion_ratio * std::min(age_s / swing_coherence_s, 1.0);
+  const Gaussian swing_noise{0, hypothesis.swing_variance_mw2 * diffusion * diffusion * period_s};
+  filter.shift_state(slow_rocof_mw, swing_noise);
+  filter.shift_state(fast_rocof_mw, swing_noise);
+
+  std::shift_right(hypothesis.recent_shed_mw.begin(), hypothesis.recent_shed_mw.end(), 1);
+  hypothesis.recent_shed_mw[0] = 0;
+}
+
+double measure_step_mw(const SampleContext& context, const VoltageTrack& voltage) {
+  // On average a step has recovered for half a period when it is first sampled.
+  return voltage.get_step_pu(context.observation.voltage_pu) /
+         (context.dynamics.step_law.dip_pu_per_mw * (1 + StepLaw::dip_decay) / 2);
+}
+
+bool RoutineFit::is_frequency_low() const {
+  return score < -max_score || mean_score < -max_mean_score;
+}
+
+bool RoutineFit::is_frequency_plausible() const {
+  return std::abs(score) <= max_score && std::abs(mean_score) <= max_mean_score;
+}
+
+RoutineFit assess_routine_fit(const SampleContext& context, const Hypothesis& hypothesis) {
+  RoutineFit fit;
+  Gaussian spike_hz;
+  if (hypothesis.voltage) {
+    const double hz_per_mw = context.dynamics.step_law.spike_hz_per_mw;
+    const RoutineStep step =
+        classify_step(context, hypothesis, measure_step_mw(context, *hypothesis.voltage));
+    spike_hz = {hz_per_mw * step.relief_mw.mean, hz_per_mw * hz_per_mw * step.relief_mw.variance};
+    fit.is_voltage_plausible = step.log_prior > log_prior::switching;
+  } else {
+    spike_hz = Gaussian::from_sigma(0, compute_spike_sigma_hz(context, context.expected_shed_mw));
+  }
+  const Gaussian prediction = hypothesis.filter.predict_sample();
+  fit.score = compute_score(
+      context, {prediction.mean + spike_hz.mean / 2, prediction.variance + spike_hz.variance / 4});
+  fit.mean_score = std::lerp(hypothesis.mean_score, fit.score, score_gain);
+  return fit;
+}
+
+void apply_routine_step(const SampleContext& context, Hypothesis& hypothesis) {
+  if (!hypothesis.voltage) {
+    apply_unmeasured_shed(context, context.expected_shed_mw, hypothesis);
+    return;
+  }
+  const double step_mw = measure_step_mw(context, *hypothesis.voltage);
+  const auto [relief_mw, log_prior] = classify_step(context, hypothesis, step_mw);
+  hypothesis.log_weight += log_prior;
+  hypothesis.previous_step_mw = step_mw;
+  count_recovery_sample(context, step_mw, hypothesis.voltage->dip_pu, hypothesis);
+  if (relief_mw.variance == 0) {
+    return;
+  }
+  if (hypothesis.loss_count > 0 && (relief_mw.mean > 0 || log_prior == 0)) {
+    apply_measured_shed(context, relief_mw, hypothesis);
+    return;
+  }
+  // Dispatch follows a restored feeder at once, so added load that is not a loss moves no power.
+  const double removed_mw =
+      std::max(relief_mw.mean, 0.0) * hypothesis.filter.get_mean(inverse_coupling);
+  const double hz_per_mw = context.dynamics.step_law.spike_hz_per_mw;
+  const double sigma_mw = 0.4 * removed_mw + std::min(2 * std::abs(relief_mw.mean), 1.0);
+  hypothesis.filter.shift_state(background_mw, Gaussian::from_sigma(removed_mw, sigma_mw));
+  hypothesis.filter.shift_state(
+      dip_mw, Gaussian::from_sigma(step_mw / StepLaw::mean_coupling, step_mw / 2));
+  hypothesis.filter.shift_state(
+      period_mean_hz, {hz_per_mw * relief_mw.mean, hz_per_mw * hz_per_mw * relief_mw.variance});
+  hypothesis.swing_variance_mw2 += 4 * removed_mw * removed_mw;
+}
+
+void apply_measured_shed(const SampleContext& context, Gaussian coupled_mw,
+                         Hypothesis& hypothesis) {
+  const double hz_per_mw = context.dynamics.step_law.spike_hz_per_mw;
+  hypothesis.filter.apply_step(
+      context.dynamics,
+      {.kind = PowerStep::Kind::shed,
+       .coupled_mw = coupled_mw.mean,
+       .sigma_mw = coupled_mw.get_sigma() * hypothesis.filter.get_mean(inverse_coupling),
+       .spike_hz = hz_per_mw * coupled_mw.mean,
+       .swing = &context.point.get_response().shed(),
+       .extra_swing_sigma = context.point.compute_commitment_sigma(hypothesis.tripped_units)});
+  allow_phase_shift(hz_per_mw * coupled_mw.get_sigma(), hypothesis);
+  hypothesis.recent_shed_mw[0] = static_cast<float>(coupled_mw.mean);
+}
+
+void apply_unmeasured_shed(const SampleContext& context, Gaussian shed_mw, Hypothesis& hypothesis) {
+  if (shed_mw.variance == 0) {
+    return;
+  }
+  hypothesis.filter.apply_step(
+      context.dynamics,
+      {.kind = PowerStep::Kind::shed,
+       .mean_mw = shed_mw.mean,
+       .sigma_mw = shed_mw.get_sigma(),
+       .swing = &context.point.get_response().shed(),
+       .extra_swing_sigma = context.point.compute_commitment_sigma(hypothesis.tripped_units)});
+  allow_phase_shift(compute_spike_sigma_hz(context, shed_mw), hypothesis);
+}
+
+void allow_phase_shift(double sigma_hz, Hypothesis& hypothesis) {
+  hypothesis.filter.shift_state(period_mean_hz, Gaussian::from_sigma(0, sigma_hz));
+}
+
+void update_with_frequency(const SampleContext& context, Hypothesis& hypothesis) {
+  const double score = compute_score(context, hypothesis.filter.predict_sample());
+  hypothesis.mean_score = std::lerp(hypothesis.mean_score, score, score_gain);
+  hypothesis.log_weight += hypothesis.filter.update_with_sample(
+      Gaussian::from_sigma(context.change_hz, context.observation.frequency_noise_hz));
+  if (hypothesis.voltage) {
+    hypothesis.voltage->accept_voltage(context.observation.voltage_pu);
+  } else {
+    hypothesis.log_weight += log_prior::ignored_voltage;
+  }
+}
+
+}  // namespace zomara

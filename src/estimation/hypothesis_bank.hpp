@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "estimation/hypothesis.hpp"
+
+namespace zomara {
+
+/// A multiple-hypothesis tracker. It branches at a sample that no probable hypothesis explains, and
+/// prunes and merges so that the usual sample costs a few filter updates.
+class HypothesisBank {
+ public:
+  static constexpr std::size_t max_hypothesis_count = 128;
+
+  explicit HypothesisBank(const Hypothesis& initial) : hypotheses_{initial} {}
+
+  /// Returns false if no hypothesis has a finite likelihood. The bank is then unusable.
+  bool process_sample(const SampleContext& context);
+
+  /// Advances over a sample that never arrived.
+  void skip_sample(const SampleContext& context);
+
+  std::span<const Hypothesis> get_hypotheses() const { return hypotheses_; }
+  const Hypothesis& get_best_hypothesis() const { return hypotheses_.front(); }
+
+  /// Bit i is set if the bank branched i samples ago.
+  std::uint32_t get_branch_history() const { return branch_history_; }
+
+ private:
+  bool is_sample_routine(const SampleContext& context) const;
+  std::vector<Hypothesis> select_parents() const;
+  bool normalize_and_prune();
+  void merge_similar(GridTime time);
+
+  std::vector<Hypothesis> hypotheses_;  ///< The most probable is first.
+  std::uint32_t branch_history_ = 0;
+};
+
+}  // namespace zomara

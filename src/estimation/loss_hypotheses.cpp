@@ -1,0 +1,239 @@
+#include "estimation/loss_hypotheses.hpp"
+
+#include <bit>
+
+namespace zomara {
+namespace {
+
+using enum SwingFilter::State;
+
+constexpr double unit_trip_probability = 0.75;
+
+// The size of a loss with no unit is log-uniform over a factor of about 50. The filter is
+// linearized at its mean, so this prior is a sum of narrow Gaussians.
+constexpr double log_size_range = 4;
+constexpr double size_ratio = 1.35;
+constexpr double size_relative_sigma = 0.13;
+constexpr double min_size_mw = 3;
+
+/// A source that is this improbable, given the step, is not worth a filter.
+constexpr double min_log_probability = -17;
+
+struct ExponentClass {
+  double probability = 0;
+  Gaussian exponent;
+};
+
+/// The load's voltage exponent is from 0.3 to 2.8. A single Gaussian would reach below 0, and the
+/// lowest exponent sets the lower bound of a loss.
+constexpr std::array<ExponentClass, 2> exponent_classes = {
+    {{0.55, Gaussian::from_sigma(0.85, 0.24)}, {0.45, Gaussian::from_sigma(1.65, 0.42)}}};
+
+struct Source {
+  std::optional<UnitId> unit;
+  double probability = 0;
+  Gaussian size_mw;
+  const wire::SwingResponse* swing = nullptr;
+};
+
+class LossSpawner {
+ public:
+  LossSpawner(const SampleContext& context, const Hypothesis& parent,
+              std::optional<Gaussian> step_mw, std::vector<Hypothesis>& children)
+      : context_(context), parent_(parent), step_mw_(step_mw), children_(children) {}
+
+  void add_unit_trips() {
+    const TableSummary& table = context_.point.get_table();
+    const UnitSet candidates = table.online_units & ~parent_.tripped_units;
+    const int candidate_count = std::popcount(candidates);
+    for (std::size_t unit = 0; candidate_count > 1 && unit < table.output_mw.size(); ++unit) {
+      if (contains_unit(candidates, unit)) {
+        add_unit_trip(unit, unit_trip_probability / candidate_count);
+      }
+    }
+  }
+
+  void add_losses_without_unit() {
+    if (step_mw_ && parent_.has_coupling) {
+      add_regions(step_mw_->mean * parent_.filter.get_mean(inverse_coupling), 0.4, 1);
+      return;
+    }
+    double size_mw = min_size_mw;
+    double max_size_mw = context_.dynamics.load_mw / 2;
+    if (step_mw_) {
+      size_mw = step_mw_->mean / StepLaw::max_coupling;
+      max_size_mw = step_mw_->mean / StepLaw::min_coupling * std::sqrt(size_ratio);
+    }
+    while (size_mw < max_size_mw) {
+      add_regions(size_mw, size_relative_sigma, std::log(size_ratio));
+      size_mw *= size_ratio;
+    }
+  }
+
+ private:
+  void add_unit_trip(std::size_t unit, double probability) {
+    constexpr double telemetry_relative_sigma = 0.007;
+    const TableSummary& table = context_.point.get_table();
+    const wire::UnitResponse& response = context_.point.get_response().units(unit);
+    const double age_s =
+        std::clamp(to_seconds(context_.observation.time - table.telemetry_time), 1.0, 30.0);
+    const double governor_mw = context_.governors.get_unit_response_mw(unit);
+    const double output_mw = std::max(table.output_mw[unit] + governor_mw, 0.5);
+    const double noise_mw = telemetry_relative_sigma * output_mw;
+    const double ramp_mw =
+        std::max(std::abs(table.ramp_mw_per_s[unit]) - 2.5 * noise_mw, 0.0) * age_s;
+    const double sigma_mw =
+        0.2 + noise_mw + 0.25 * std::abs(governor_mw) + std::min(ramp_mw, 0.3 * response.max_mw());
+    // Dispatch may have started to move the unit since its output was measured.
+    const double moved_probability = std::min(0.001 * age_s * age_s, 0.3);
+    const auto id = to_id<UnitId>(unit);
+    add_source({id, probability * (1 - moved_probability),
+                Gaussian::from_sigma(output_mw, sigma_mw), &response.trip()});
+    add_source({id, probability * moved_probability,
+                Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw), &response.trip()});
+  }
+
+  void add_regions(double size_mw, double relative_sigma, double log_size_width) {
+    const double probability = (1 - unit_trip_probability) * log_size_width / log_size_range;
+    const Gaussian size = Gaussian::from_sigma(size_mw, relative_sigma * size_mw);
+    for (const wire::RegionResponse& region : context_.point.get_response().regions()) {
+      add_source({std::nullopt, probability * region.share(), size, &region.loss()});
+    }
+  }
+
+  /// The inverse coupling at which a loss of `size_mw` gives `step_mw`.
+  static Gaussian infer_inverse_coupling(Gaussian size_mw, Gaussian step_mw) {
+    const double mean = size_mw.mean / step_mw.mean;
+    return {mean,
+            (size_mw.variance + mean * mean * step_mw.variance) / (step_mw.mean * step_mw.mean)};
+  }
+
+  /// The log density of the logarithm of the step, given the source.
+  double compute_step_log_likelihood(Gaussian inferred) const {
+    if (parent_.has_coupling) {
+      Gaussian known = parent_.filter.get_marginal(inverse_coupling);
+      known.variance += inferred.variance;
+      return known.get_log_density(inferred.mean) + std::log(known.mean);
+    }
+    const double in_range = inferred.get_probability_below(1 / StepLaw::min_coupling) -
+                            inferred.get_probability_below(1 / StepLaw::max_coupling);
+    return std::log(in_range / inferred.mean / (StepLaw::max_coupling - StepLaw::min_coupling));
+  }
+
+  void add_source(const Source& source) {
+    double log_probability = std::log(source.probability);
+    if (step_mw_) {
+      log_probability +=
+          compute_step_log_likelihood(infer_inverse_coupling(source.size_mw, *step_mw_));
+    }
+    if (!(log_probability > min_log_probability)) {
+      return;
+    }
+    if (parent_.loss_count > 0 || !step_mw_ || source.probability < 1e-3) {
+      apply_loss(source, add_child(log_probability));
+      return;
+    }
+    for (const ExponentClass& exponent_class : exponent_classes) {
+      Hypothesis& child = add_child(log_probability + std::log(exponent_class.probability));
+      child.filter.reset_state(voltage_exponent, exponent_class.exponent);
+      apply_loss(source, child);
+    }
+  }
+
+  Hypothesis& add_child(double log_probability) {
+    Hypothesis& child = children_.emplace_back(parent_);
+    child.log_weight += log_probability;
+    child.last_onset = context_.observation.time;
+    child.onset = child.loss_count++ == 0 ? child.last_onset : child.onset;
+    child.recovery_sample_count = 0;
+    child.mean_score = 0;
+    return child;
+  }
+
+  void apply_loss(const Source& source, Hypothesis& child) const {
+    child.last_unit = source.unit;
+    if (source.unit) {
+      remove_unit_inertia(to_index(*source.unit), child);
+    }
+    PowerStep step{
+        .mean_mw = source.size_mw.mean,
+        .sigma_mw = source.size_mw.get_sigma(),
+        .swing = source.swing,
+        .extra_swing_sigma = context_.point.compute_commitment_sigma(parent_.tripped_units)};
+    if (step_mw_) {
+      tie_size_to_step(source.size_mw, *step_mw_, step, child);
+    } else {
+      allow_earlier_onset(source.size_mw.mean, child);
+    }
+    const double earlier_mw = child.filter.get_mean(lost_mw);
+    child.filter.apply_step(context_.dynamics, step);
+    const double size_mw = child.filter.get_mean(lost_mw) - earlier_mw;
+    child.largest_loss_share =
+        std::max(size_mw, child.largest_loss_share * earlier_mw) / (earlier_mw + size_mw);
+    child.swing_variance_mw2 += size_mw * size_mw;
+  }
+
+  void remove_unit_inertia(std::size_t unit, Hypothesis& child) const {
+    constexpr double unit_inertia_sigma = 0.06;
+    constexpr double swing_jump_s = 0.15;
+    const OperatingPoint& point = context_.point;
+    const double before = 1 - point.compute_inertia_share(child.tripped_units);
+    const double share = std::min(point.compute_inertia_share(to_unit_set(unit)) / before, 0.95);
+    child.tripped_units |= to_unit_set(unit);
+    child.tripped_governor_mw += context_.governors.get_unit_response_mw(unit);
+    SwingFilter& filter = child.filter;
+    filter.scale_state(rocof_hz_per_mw_s, 1 / (1 - share));
+    const double rocof = filter.get_mean(rocof_hz_per_mw_s);
+    filter.shift_state(rocof_hz_per_mw_s,
+                       Gaussian::from_sigma(0, rocof * share * unit_inertia_sigma));
+    // A rotor that was swinging leaves the mean that forms the bus frequency, which therefore
+    // jumps.
+    const double swing_mw = share * std::sqrt(child.swing_variance_mw2);
+    filter.shift_state(coi_hz, Gaussian::from_sigma(0, swing_jump_s * rocof * swing_mw));
+    allow_phase_shift(swing_jump_s * rocof * swing_mw, child);
+    filter.shift_state(slow_rocof_mw, Gaussian::from_sigma(0, swing_mw / 3));
+    filter.shift_state(fast_rocof_mw, Gaussian::from_sigma(0, swing_mw / 3));
+  }
+
+  /// Conditions the coupling on this loss, and then expresses the loss through the coupling.
+  void tie_size_to_step(Gaussian size_mw, Gaussian step_mw, PowerStep& step,
+                        Hypothesis& child) const {
+    const Gaussian inferred = infer_inverse_coupling(size_mw, step_mw);
+    if (std::exchange(child.has_coupling, true)) {
+      child.filter.update_state(inverse_coupling, inferred);
+    } else {
+      child.filter.reset_state(inverse_coupling, inferred);
+    }
+    const double step_share = size_mw.variance / (inferred.variance * step_mw.mean * step_mw.mean);
+    step.coupled_mw = step_share * step_mw.mean;
+    step.mean_mw = (1 - step_share) * size_mw.mean;
+    step.sigma_mw = std::sqrt((1 - step_share) * size_mw.variance);
+    const double hz_per_mw = context_.dynamics.step_law.spike_hz_per_mw;
+    step.spike_hz = -hz_per_mw * step_mw.mean;
+    allow_phase_shift(hz_per_mw * step_mw.get_sigma(), child);
+  }
+
+  void allow_earlier_onset(double size_mw, Hypothesis& child) const {
+    constexpr double onset_sigma_s = 0.04;
+    const double fall_hz = size_mw * child.filter.get_mean(rocof_hz_per_mw_s) * onset_sigma_s +
+                           3 * context_.observation.frequency_noise_hz;
+    child.filter.shift_state(coi_hz, Gaussian::from_sigma(0, fall_hz));
+    allow_phase_shift(2 * fall_hz + context_.dynamics.step_law.spike_hz_per_mw * size_mw, child);
+  }
+
+  const SampleContext& context_;
+  const Hypothesis& parent_;
+  std::optional<Gaussian> step_mw_;
+  std::vector<Hypothesis>& children_;
+};
+
+}  // namespace
+
+void add_loss_hypotheses(const SampleContext& context, const Hypothesis& parent,
+                         std::optional<Gaussian> step_mw, std::vector<Hypothesis>& children) {
+  LossSpawner spawner(context, parent, step_mw, children);
+  spawner.add_unit_trips();
+  spawner.add_losses_without_unit();
+}
+
+}  // namespace zomara

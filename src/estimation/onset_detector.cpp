@@ -1,0 +1,59 @@
+#include "estimation/onset_detector.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr double period_s = to_seconds(sample_period);
+
+// An alpha-beta filter, near the Kalman gains for load wander under 1 mHz of noise.
+constexpr double frequency_gain = 0.12;
+constexpr double rocof_gain = frequency_gain * frequency_gain / (2 - frequency_gain);
+
+// The residuals' moving mean has a third of their standard deviation, so both limits are 5 sigma.
+constexpr double residual_gain = 0.2;
+constexpr double max_residual_sigmas = 5;
+constexpr double max_mean_residual_sigmas = max_residual_sigmas / 3;
+
+// A wrong level shows as the same step at every sample: (1 - dip_decay) times the error.
+constexpr double level_gain = 2;
+
+}  // namespace
+
+void OnsetDetector::reset_baseline(const Baseline& baseline) {
+  baseline_ = baseline;
+  mean_residual_hz_ = 0;
+}
+
+double OnsetDetector::compute_residual_hz(const Observation& observation) const {
+  return observation.frequency_hz - baseline_.frequency_hz - baseline_.rocof_hz_per_s * period_s;
+}
+
+bool OnsetDetector::has_voltage_step(const Observation& observation) const {
+  return std::abs(baseline_.voltage.get_step_pu(observation.voltage_pu)) >
+         observation.get_min_loss_step_mw(law_) * law_.dip_pu_per_mw;
+}
+
+bool OnsetDetector::has_frequency_departure(const Observation& observation) const {
+  const double noise_hz = observation.frequency_noise_hz;
+  return std::abs(compute_residual_hz(observation)) > max_residual_sigmas * noise_hz ||
+         mean_residual_hz_ < -max_mean_residual_sigmas * noise_hz;
+}
+
+void OnsetDetector::update_baseline(const Observation& observation) {
+  const double residual_hz = compute_residual_hz(observation);
+  baseline_.frequency_hz += baseline_.rocof_hz_per_s * period_s + frequency_gain * residual_hz;
+  baseline_.rocof_hz_per_s += rocof_gain / period_s * residual_hz;
+  mean_residual_hz_ += residual_gain * (residual_hz - mean_residual_hz_);
+
+  VoltageTrack& voltage = baseline_.voltage;
+  const double max_step_pu = observation.get_min_loss_step_mw(law_) * law_.dip_pu_per_mw;
+  const double step_pu = voltage.get_step_pu(observation.voltage_pu);
+  if (std::abs(step_pu) > std::min(max_step_pu, 0.05)) {
+    voltage = {.level_pu = observation.voltage_pu};
+    return;
+  }
+  voltage.level_pu *= 1 - level_gain * step_pu;
+  voltage.accept_voltage(observation.voltage_pu);
+}
+
+}  // namespace zomara

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <numbers>
+
+#include "estimation/step_law.hpp"
+
+namespace zomara {
+
+/// One sample with the measured standard deviations of its noise.
+struct Observation {
+  GridTime time;
+  double frequency_hz = 0;
+  double voltage_pu = 0;
+  double frequency_noise_hz = 0;
+  double voltage_noise_pu = 0;
+
+  /// The noise of a step, which is a difference of two voltages, in coupled MW.
+  double get_step_noise_mw(const StepLaw& law) const {
+    return std::numbers::sqrt2 * voltage_noise_pu / law.dip_pu_per_mw;
+  }
+
+  /// A smaller step is switching or noise. A 5 MW loss at the weakest coupling is 1.5 MW.
+  double get_min_loss_step_mw(const StepLaw& law) const {
+    return std::max(0.6, 5 * get_step_noise_mw(law));
+  }
+};
+
+/// The state of the bus while nothing is happening.
+struct Baseline {
+  double frequency_hz = 0;
+  double rocof_hz_per_s = 0;
+  VoltageTrack voltage;
+};
+
+/// Follows the baseline at a few operations a sample, and says when a sample departs from it.
+class OnsetDetector {
+ public:
+  explicit OnsetDetector(const SystemOptions& options) : law_(options) {}
+
+  const Baseline& get_baseline() const { return baseline_; }
+  void reset_baseline(const Baseline& baseline);
+
+  bool has_voltage_step(const Observation& observation) const;
+  bool has_frequency_departure(const Observation& observation) const;
+
+  void update_baseline(const Observation& observation);
+
+ private:
+  double compute_residual_hz(const Observation& observation) const;
+
+  StepLaw law_;
+  Baseline baseline_;
+  double mean_residual_hz_ = 0;
+};
+
+}  // namespace zomara

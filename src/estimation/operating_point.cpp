@@ -1,0 +1,87 @@
+#include "estimation/operating_point.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "protocol/table.pb.h"
+
+namespace zomara {
+namespace {
+
+/// Typical units, each with inertia in proportion to its output.
+std::shared_ptr<const ResponseModel> make_default_model(const TableSummary& table,
+                                                        double nominal_hz) {
+  constexpr double typical_loading = 0.9;
+  constexpr double typical_droop_pu = 0.05;
+  wire::BusResponse response = make_generic_response();
+  response.set_online_units(table.online_units);
+  for (const double output_mw : table.output_mw) {
+    wire::UnitResponse& unit = *response.add_units();
+    unit.set_max_mw(std::max(output_mw, 0.0) / typical_loading);
+    unit.set_kinetic_energy_mw_s(4 * unit.max_mw());
+    unit.set_governor_mw_per_hz(unit.max_mw() / (typical_droop_pu * nominal_hz));
+    unit.set_primary_response_mw(0.1F * unit.max_mw());
+    unit.set_servo_time_s(0.4F);
+    unit.set_turbine_time_s(4);
+    *unit.mutable_trip() = response.any_location();
+  }
+  return std::make_shared<const ResponseModel>(std::move(response));
+}
+
+}  // namespace
+
+void TableSummary::read_header(const wire::TableHeader& header) {
+  const std::size_t unit_count =
+      std::min<std::size_t>(header.unit_output_mw_size(), max_unit_count);
+  const GridTime time = to_grid_time(header.telemetry_ns());
+  const bool has_history = output_mw.size() == unit_count && time > telemetry_time;
+  output_mw.resize(unit_count);
+  ramp_mw_per_s.resize(unit_count);
+  for (std::size_t unit = 0; unit < unit_count; ++unit) {
+    const double previous_mw = std::exchange(output_mw[unit], header.unit_output_mw(unit));
+    if (has_history) {
+      ramp_mw_per_s[unit] = (output_mw[unit] - previous_mw) / to_seconds(time - telemetry_time);
+    }
+  }
+  telemetry_time = time;
+  online_units = header.online_units();
+  load_mw = header.load_mw();
+  kinetic_energy_mw_s = header.kinetic_energy_mw_s();
+  inertia_relative_sigma = header.inertia_relative_sigma();
+}
+
+bool TableSummary::is_usable() const {
+  const double generation_mw = std::accumulate(output_mw.begin(), output_mw.end(), 0.0);
+  return kinetic_energy_mw_s > 0 && generation_mw > 0 &&
+         std::isfinite(generation_mw + load_mw + kinetic_energy_mw_s + inertia_relative_sigma);
+}
+
+OperatingPoint::OperatingPoint(const SystemOptions& options, TableSummary table,
+                               std::shared_ptr<const ResponseModel> model)
+    : table_(std::move(table)),
+      model_(std::move(model)),
+      step_law_(options),
+      nominal_hz_(options.nominal_hz) {
+  if (!model_ || get_response().units_size() != std::ssize(table_.output_mw)) {
+    model_ = make_default_model(table_, options.nominal_hz);
+  }
+}
+
+double OperatingPoint::compute_inertia_share(UnitSet units) const {
+  double selected_mw_s = 0;
+  double online_mw_s = 0;
+  for (int unit = 0; units != 0 && unit < get_response().units_size(); ++unit) {
+    const double energy_mw_s = get_response().units(unit).kinetic_energy_mw_s();
+    selected_mw_s += contains_unit(units, unit) ? energy_mw_s : 0;
+    online_mw_s += contains_unit(table_.online_units, unit) ? energy_mw_s : 0;
+  }
+  return online_mw_s > 0 ? selected_mw_s / online_mw_s : 0;
+}
+
+double OperatingPoint::compute_commitment_sigma(UnitSet tripped_units) const {
+  constexpr double sigma_per_inertia_share = 0.35;
+  const UnitSet differing = (table_.online_units & ~tripped_units) ^ get_response().online_units();
+  return sigma_per_inertia_share * std::min(compute_inertia_share(differing), 1.0);
+}
+
+}  // namespace zomara

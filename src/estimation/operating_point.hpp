@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "estimation/response_model.hpp"
+#include "estimation/step_law.hpp"
+#include "estimation/unit_set.hpp"
+
+namespace zomara {
+
+namespace wire {
+class TableHeader;
+}
+
+/// The part of the newest table that the estimator uses.
+struct TableSummary {
+  GridTime telemetry_time;
+  UnitSet online_units = 0;
+  std::vector<double> output_mw;
+  std::vector<double> ramp_mw_per_s;  ///< Between the two newest telemetry readings.
+  double load_mw = 0;
+  double kinetic_energy_mw_s = 0;
+  double inertia_relative_sigma = 0;
+
+  void read_header(const wire::TableHeader& header);
+  bool is_usable() const;
+};
+
+/// The table and the response model, latched at the start of a disturbance.
+class OperatingPoint {
+ public:
+  /// `model` may be null, or be for another commitment.
+  OperatingPoint(const SystemOptions& options, TableSummary table,
+                 std::shared_ptr<const ResponseModel> model);
+
+  const TableSummary& get_table() const { return table_; }
+  const wire::BusResponse& get_response() const { return model_->get_response(); }
+  const StepLaw& get_step_law() const { return step_law_; }
+
+  double get_nominal_hz() const { return nominal_hz_; }
+
+  /// The centre-of-inertia RoCoF of 1 MW before any trip.
+  double get_rocof_hz_per_mw_s() const { return nominal_hz_ / (2 * table_.kinetic_energy_mw_s); }
+
+  /// The kinetic energy of `units` over that of the table's online units.
+  double compute_inertia_share(UnitSet units) const;
+
+  /// The error of swing amplitudes after `tripped_units`, because the model is for other units.
+  double compute_commitment_sigma(UnitSet tripped_units) const;
+
+ private:
+  TableSummary table_;
+  std::shared_ptr<const ResponseModel> model_;
+  StepLaw step_law_;
+  double nominal_hz_;
+};
+
+}  // namespace zomara

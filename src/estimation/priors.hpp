@@ -1,0 +1,21 @@
+#pragma once
+
+/// The log probability of each explanation of one sample, against a sample in which nothing
+/// happens. Evidence usually differs by tens, so the order matters and the exact values do not.
+namespace zomara::log_prior {
+
+inline constexpr double shed_after_loss = -1;
+inline constexpr double sag_end = -1;
+/// At every sample, so that measured shed load is the better explanation while it fits.
+inline constexpr double ignored_voltage = -1.5;
+inline constexpr double loss_with_step = -3;
+inline constexpr double coincidence = -3;  ///< Of two events in one sample period.
+inline constexpr double switching = -4;
+inline constexpr double sag_start = -5;
+inline constexpr double unexpected_shed = -5;
+inline constexpr double phase_jump = -7;
+inline constexpr double step_law_failure = -8;
+inline constexpr double loss_without_step = -7;
+inline constexpr double frequency_jump = -12;
+
+}  // namespace zomara::log_prior

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "estimation/deficit_estimate.hpp"
+#include "estimation/hypothesis.hpp"
+
+namespace zomara {
+
+/// What a relay has been told about shed load, as against what it measures.
+class ShedKnowledge {
+ public:
+  void set_expected_shed(double expected_mw);
+  void set_confirmed_shed(GridTime as_of, double confirmed_mw);
+
+  /// Moves to the next sample period and returns the load that should open in it.
+  Gaussian advance_sample();
+
+  /// Writes the posteriors of `estimate`, conditioned on the confirmed load. Successive
+  /// confirmations share their errors, so they never enter the filters themselves.
+  void write_posteriors(std::span<const Hypothesis> hypotheses, GridTime time,
+                        DeficitEstimate& estimate) const;
+
+ private:
+  struct Confirmation {
+    GridTime as_of;
+    double shed_mw = 0;
+  };
+
+  /// A confirmation, and the coupled MW that opened after it.
+  struct Comparison {
+    double confirmed_mw = 0;
+    double later_coupled_mw = 0;
+  };
+
+  Comparison select_confirmation(const Hypothesis& hypothesis, GridTime time) const;
+
+  double expected_mw_ = 0;
+  std::array<double, 7> commanded_mw_{};         ///< By sample period, newest first.
+  std::array<Confirmation, 4> confirmations_{};  ///< Newest first.
+};
+
+}  // namespace zomara

@@ -1,0 +1,203 @@
+#include "estimation/swing_filter.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr double period_s = to_seconds(sample_period);
+
+/// Load relief in MW for each MW of `dip_mw`, at a voltage exponent of 1.
+double compute_relief_ratio(const SwingDynamics& dynamics, double shed_mw) {
+  return std::max(dynamics.load_mw - shed_mw, 0.0) * StepLaw::mean_coupling *
+         dynamics.step_law.dip_pu_per_mw;
+}
+
+/// Load relief at a frequency exponent of 1.
+double compute_damping_mw_per_hz(const SwingDynamics& dynamics, double shed_mw) {
+  return std::max(dynamics.load_mw - shed_mw, 0.0) / dynamics.nominal_hz;
+}
+
+}  // namespace
+
+SwingDynamics::SwingDynamics(const OperatingPoint& point)
+    : mode_decay(std::exp(-point.get_response().mode_decay_per_s() * period_s)),
+      load_mw(point.get_table().load_mw),
+      nominal_hz(point.get_nominal_hz()),
+      step_law(point.get_step_law()) {
+  const auto make_mode = [&](double rad_per_s) {
+    return Mode{rad_per_s, mode_decay * std::cos(rad_per_s * period_s),
+                mode_decay * std::sin(rad_per_s * period_s)};
+  };
+  modes = {make_mode(point.get_response().slow_mode_rad_per_s()),
+           make_mode(point.get_response().fast_mode_rad_per_s())};
+}
+
+double SwingFilter::compute_surplus_mw(const SwingDynamics& dynamics, double governor_mw) const {
+  const double mean_dip_mw = mean_[dip_mw] * (1 + StepLaw::dip_decay) / 2;
+  return mean_[shed_mw] - mean_[lost_mw] + mean_[background_mw] +
+         mean_[governor_scale] * governor_mw +
+         mean_[voltage_exponent] * compute_relief_ratio(dynamics, mean_[shed_mw]) * mean_dip_mw -
+         mean_[frequency_exponent] * compute_damping_mw_per_hz(dynamics, mean_[shed_mw]) *
+             mean_[coi_hz];
+}
+
+void SwingFilter::reset_state(State state, Gaussian value) {
+  scale_state(state, 0);
+  shift_state(state, value);
+}
+
+void SwingFilter::shift_state(State state, Gaussian change) {
+  mean_[state] += change.mean;
+  covariance_(state, state) += change.variance;
+}
+
+void SwingFilter::scale_state(State state, double factor) {
+  mean_[state] *= factor;
+  covariance_.row(state) *= factor;
+  covariance_.col(state) *= factor;
+}
+
+void SwingFilter::advance_sample(const SwingDynamics& dynamics, double governor_mw) {
+  const Vector start = mean_;
+  const double rocof = start[rocof_hz_per_mw_s];
+  const double surplus_mw = compute_surplus_mw(dynamics, governor_mw);
+  const double relief =
+      compute_relief_ratio(dynamics, start[shed_mw]) * (1 + StepLaw::dip_decay) / 2;
+  const double damping = compute_damping_mw_per_hz(dynamics, start[shed_mw]);
+
+  // Returns the modes' mean contribution to frequency over the period, divided by `rocof`.
+  const auto rotate_modes = [&](auto&& states) {
+    auto swing_mw_s = (0 * states.col(coi_hz)).eval();
+    for (int index = 0; index < 2; ++index) {
+      const SwingDynamics::Mode& mode = dynamics.modes[index];
+      auto in_rocof = states.col(slow_rocof_mw + index);
+      auto in_frequency = states.col(slow_frequency_mw + index);
+      const auto previous = in_frequency.eval();
+      in_frequency = mode.cosine * previous + mode.sine * in_rocof;
+      in_rocof = mode.cosine * in_rocof - mode.sine * previous;
+      swing_mw_s += (previous + in_frequency) * (0.5 / mode.rad_per_s);
+    }
+    return swing_mw_s;
+  };
+  const auto integrate_frequency = [](auto&& states, const auto& change_hz, const auto& swing_hz) {
+    states.col(previous_mean_hz) = states.col(period_mean_hz);
+    states.col(period_mean_hz) = states.col(coi_hz) + 0.5 * change_hz + swing_hz;
+    states.col(coi_hz) += change_hz;
+    states.col(dip_mw) *= StepLaw::dip_decay;
+  };
+
+  using Scalar = Eigen::Matrix<double, 1, 1>;
+  const double swing_mw_s = rotate_modes(mean_.transpose()).value();
+  integrate_frequency(mean_.transpose(), Scalar(rocof * surplus_mw * period_s),
+                      Scalar(rocof * swing_mw_s));
+
+  // The Jacobian F is sparse, so P F^T takes a few column operations, and F P F^T two passes.
+  const auto multiply_by_jacobian = [&](Matrix& states) {
+    const Vector surplus = states.col(shed_mw) - states.col(lost_mw) + states.col(background_mw) +
+                           governor_mw * states.col(governor_scale) +
+                           (relief * start[voltage_exponent]) * states.col(dip_mw) +
+                           (relief * start[dip_mw]) * states.col(voltage_exponent) -
+                           (damping * start[frequency_exponent]) * states.col(coi_hz) -
+                           (damping * start[coi_hz]) * states.col(frequency_exponent);
+    const Vector change_hz =
+        (period_s * rocof) * surplus + (period_s * surplus_mw) * states.col(rocof_hz_per_mw_s);
+    const Vector swing_hz =
+        rocof * rotate_modes(states) + swing_mw_s * states.col(rocof_hz_per_mw_s);
+    integrate_frequency(states, change_hz, swing_hz);
+  };
+  multiply_by_jacobian(covariance_);
+  covariance_.transposeInPlace();
+  multiply_by_jacobian(covariance_);
+}
+
+void SwingFilter::apply_step(const SwingDynamics& dynamics, const PowerStep& step) {
+  const bool is_loss = step.kind == PowerStep::Kind::loss;
+  const double sign = is_loss ? -1 : 1;
+  const double size_mw = step.coupled_mw * mean_[inverse_coupling] + step.mean_mw;
+  const double rocof = mean_[rocof_hz_per_mw_s];
+  const wire::SwingResponse& swing = *step.swing;
+
+  // `effect` is the change of state for each MW, and `rate` its derivative by the step's age.
+  Vector effect = Vector::Zero();
+  effect[is_loss ? lost_mw : shed_mw] = 1;
+  effect[dip_mw] = is_loss ? 1 : -StepLaw::shed_voltage_ratio;
+  effect[slow_rocof_mw] = sign * swing.slow_mean();
+  effect[fast_rocof_mw] = sign * swing.fast_mean();
+  Vector rate = Vector::Zero();
+  rate[coi_hz] = rocof * (sign + effect[dip_mw] * mean_[voltage_exponent] *
+                                     compute_relief_ratio(dynamics, mean_[shed_mw]));
+  rate[slow_frequency_mw] = effect[slow_rocof_mw] * dynamics.modes[0].rad_per_s;
+  rate[fast_frequency_mw] = effect[fast_rocof_mw] * dynamics.modes[1].rad_per_s;
+  rate[dip_mw] = -effect[dip_mw] / StepLaw::recovery_time_s;
+  const double bus_rocof = rate[coi_hz] + rocof * (effect[slow_rocof_mw] + effect[fast_rocof_mw]);
+  // The age is uniform over one period, and adds bus_rocof * age^2 / (2 period) to the period mean.
+  effect += rate * (period_s / 2);
+  effect[period_mean_hz] = bus_rocof * period_s / 6;
+  rate[period_mean_hz] = bus_rocof / 2;
+
+  const double size_variance =
+      step.coupled_mw * step.coupled_mw * covariance_(inverse_coupling, inverse_coupling) +
+      step.sigma_mw * step.sigma_mw;
+  const Vector cross = step.coupled_mw * covariance_.col(inverse_coupling);
+  mean_ += size_mw * effect;
+  add_outer_product(cross + size_variance * effect, effect);
+  add_outer_product(effect, cross);
+
+  // For a given voltage dip, an older step was larger, because it has recovered for longer.
+  Vector timing = size_mw * rate;
+  timing[period_mean_hz] += step.spike_hz / StepLaw::recovery_time_s;
+  add_outer_product(timing * (period_s * period_s / 12), timing);
+
+  const double extra_variance = step.extra_swing_sigma * step.extra_swing_sigma / 2;
+  std::array<Vector, 2> modes = {Vector::Zero(), Vector::Zero()};
+  for (int index = 0; index < 2; ++index) {
+    modes[index][slow_rocof_mw + index] = size_mw;
+    modes[index][slow_frequency_mw + index] =
+        size_mw * dynamics.modes[index].rad_per_s * period_s / 2;
+  }
+  add_outer_product(
+      (swing.slow_variance() + extra_variance) * modes[0] + swing.covariance() * modes[1],
+      modes[0]);
+  add_outer_product(
+      (swing.fast_variance() + extra_variance) * modes[1] + swing.covariance() * modes[0],
+      modes[1]);
+}
+
+Gaussian SwingFilter::predict_sample() const {
+  return {mean_.segment<2>(period_mean_hz).mean(),
+          covariance_.block<2, 2>(period_mean_hz, period_mean_hz).mean()};
+}
+
+double SwingFilter::update_with_sample(Gaussian sample_hz) {
+  return apply_update(0.5 * (covariance_.col(period_mean_hz) + covariance_.col(previous_mean_hz)),
+                      predict_sample(), sample_hz);
+}
+
+double SwingFilter::update_state(State state, Gaussian measurement) {
+  return apply_update(covariance_.col(state), get_marginal(state), measurement);
+}
+
+void SwingFilter::merge_with(const SwingFilter& other, double other_share) {
+  const Vector offset = other.mean_ - mean_;
+  mean_ += other_share * offset;
+  covariance_ += other_share * (other.covariance_ - covariance_);
+  add_outer_product(other_share * (1 - other_share) * offset, offset);
+}
+
+void SwingFilter::add_outer_product(const Vector& left, const Vector& right) {
+  for (int column = 0; column < state_count; ++column) {
+    if (right[column] != 0) {
+      covariance_.col(column) += right[column] * left;
+    }
+  }
+}
+
+double SwingFilter::apply_update(const Vector& cross_covariance, Gaussian prediction,
+                                 Gaussian measurement) {
+  prediction.variance += measurement.variance;
+  const Vector gain = cross_covariance * (1 / prediction.variance);
+  mean_ += gain * (measurement.mean - prediction.mean);
+  add_outer_product(-gain, cross_covariance);
+  return prediction.get_log_density(measurement.mean);
+}
+
+}  // namespace zomara
