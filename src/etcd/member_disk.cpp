@@ -41,6 +41,8 @@ void sync_tree(const fs::path& directory) {
 
 }  // namespace
 
+std::string_view to_string(DiskContent content) { return content_names.at(to_index(content)); }
+
 MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(directory)) {
   if (fs::create_directories(directory_)) {
     sync_tree(directory_);
@@ -75,7 +77,7 @@ fs::path MemberDisk::get_directory(std::int64_t generation) const {
 void MemberDisk::save_state(std::int64_t generation, DiskContent content) {
   write_durable_file(directory_ / state_file_name,
                      fmt::format("format_version = {}\ngeneration = {}\ncontent = \"{}\"\n",
-                                 format_version, generation, content_names[to_index(content)]));
+                                 format_version, generation, to_string(content)));
   generation_ = generation;
   content_ = content;
 }

@@ -2,15 +2,19 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string_view>
 
 namespace zomara {
 
+/// In ascending order of precedence at a cold start.
 enum class DiskContent : std::uint8_t {
   empty,
   bootstrap,  ///< No data, and the permission to form a new store.
   replica,    ///< A replica that has caught up with a leader at some time.
   restored,   ///< A backup that replaces the other members' data.
 };
+
+std::string_view to_string(DiskContent content);
 
 /// A store member's data directory: the file member.toml and the etcd directory that it names.
 /// A replacement is built in a second directory, and one atomic write switches to it.

@@ -1,0 +1,1 @@
+zomara_add_program(zomara-store zomara::runtime zomara::store_supervisor)
