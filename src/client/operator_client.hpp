@@ -6,22 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "client/failover.hpp"
 #include "core/grid.hpp"
 #include "core/http_message.hpp"
 #include "core/time.hpp"
 #include "record/run_record.hpp"
 
 namespace zomara {
-
-struct ClientRequest {
-  std::uint64_t id = 0;
-  std::uint32_t coordinator = 0;
-  HttpRequest request;
-  Duration timeout{};  ///< The client enforces it. The driver may drop the request afterward.
-};
-
-/// The client appends to it, and its driver sends and clears it.
-using ClientOutput = std::vector<ClientRequest>;
 
 /// The operator of a scenario, without I/O. It uses only the HTTP API, and tries another
 /// coordinator when one fails.

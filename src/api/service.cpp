@@ -1,0 +1,224 @@
+#include "api/service.hpp"
+
+#include <algorithm>
+
+#include <sodium.h>
+
+#include "api/handlers.hpp"
+#include "api/json.hpp"
+#include "api/target.hpp"
+#include "core/error.hpp"
+#include "protocol/keys.hpp"
+
+namespace zomara {
+namespace {
+
+/// Reads may run this far ahead of the rate limit.
+constexpr Duration max_read_burst = 1s;
+
+/// Compares digests, so the time taken reveals neither the content nor the length of `expected`.
+bool is_same_token(const std::string& actual_hash, const std::string& expected) {
+  const std::string expected_hash = hash_content(expected);
+  return sodium_memcmp(actual_hash.data(), expected_hash.data(), expected_hash.size()) == 0 &&
+         !expected.empty();
+}
+
+/// A console that one coordinator served calls the others. Any origin may, because a request's
+/// only credential is a bearer token, which a browser never adds by itself.
+HttpResponse make_preflight_response() {
+  return {.status = 204,
+          .headers = {{"Access-Control-Allow-Methods", "GET, POST"},
+                      {"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                      {"Access-Control-Max-Age", "7200"}}};
+}
+
+void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output) {
+  auto& headers = response.headers;
+  if (std::none_of(headers.begin(), headers.end(),
+                   [](const auto& header) { return header.first == "Cache-Control"; })) {
+    headers.emplace_back("Cache-Control", "no-store");
+  }
+  headers.emplace_back("Access-Control-Allow-Origin", "*");
+  headers.emplace_back("X-Content-Type-Options", "nosniff");
+  if (response.status == 401) {
+    headers.emplace_back("WWW-Authenticate", "Bearer");
+  } else if (response.status == 429) {
+    headers.emplace_back("Retry-After", "1");
+  }
+  output.push_back({id, std::move(response)});
+}
+
+void authorize_request(const Route& route, Access access) {
+  if (access >= route.access) {
+    return;
+  }
+  throw access == Access::anonymous
+      ? ApiError(401, "unauthorized", "The request needs a valid bearer token.")
+      : ApiError(403, "forbidden", "Commands need the operator token.");
+}
+
+void validate_query(const Route& route, const Parameters& query) {
+  for (const auto& [name, value] : query) {
+    if (route.access != Access::anonymous &&
+        std::count(route.query_names.begin(), route.query_names.end(), name) == 0) {
+      throw InputError("{} has no query parameter \"{}\"", route.path, name);
+    }
+  }
+}
+
+HttpResponse make_unrouted_response(const std::string& allowed_methods) {
+  if (allowed_methods.empty()) {
+    return api::make_error_response(404, "not_found", "No such path; see /api/v1/openapi.json.");
+  }
+  HttpResponse response = api::make_error_response(405, "method_not_allowed",
+                                                   "This path takes " + allowed_methods + ".");
+  response.headers.emplace_back("Allow", allowed_methods);
+  return response;
+}
+
+bool is_restore(const OperatorCommand& command) {
+  const auto* switching = std::get_if<SwitchingCommand>(&command.action);
+  return switching != nullptr && std::holds_alternative<RestoreCommand>(*switching);
+}
+
+}  // namespace
+
+ApiService::ApiService(Coordinator& coordinator, ApiSettings settings)
+    : coordinator_(coordinator),
+      settings_(std::move(settings)),
+      feeder_names_(*coordinator.get_config().grid),
+      routes_(make_api_routes()) {
+  routes_.insert(routes_.end(), settings_.extra_routes.begin(), settings_.extra_routes.end());
+}
+
+void ApiService::handle_request(Now now, std::uint64_t id, const HttpRequest& request,
+                                CoordinatorOutput& coordinator_output, ApiOutput& output) {
+  std::optional<HttpResponse> response;
+  try {
+    response = route_request(now, id, request);
+  } catch (const ApiError& error) {
+    response = api::make_error_response(error.status, error.reason, error.what());
+  } catch (const InputError& error) {
+    response = api::make_error_response(400, "invalid_request", error.what());
+  } catch (const std::exception& error) {
+    // Handlers only read, so a failed one leaves the coordinator able to go on planning tables.
+    response = api::make_error_response(500, "internal_error", error.what());
+  }
+  if (response) {
+    send_response(id, std::move(*response), output);
+  }
+  update(now, coordinator_output, output);
+}
+
+void ApiService::update(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output) {
+  for (PendingCommand& pending : pending_commands_) {
+    if (pending.command && can_submit(now, pending)) {
+      coordinator_.handle_command(now, *std::exchange(pending.command, {}), coordinator_output);
+    }
+  }
+  for (const CommandResult& result : coordinator_output.command_results) {
+    const auto pending = std::find_if(
+        pending_commands_.begin(), pending_commands_.end(),
+        [&](const auto& other) { return !other.command && other.request_id == result.request_id; });
+    if (pending != pending_commands_.end()) {
+      send_response(pending->id, api::make_command_response(result, coordinator_, now), output);
+      pending_commands_.erase(pending);
+    }
+  }
+  coordinator_output.command_results.clear();
+}
+
+std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
+                                                      const HttpRequest& request) {
+  if (request.method == "OPTIONS") {
+    return make_preflight_response();
+  }
+  RequestTarget target = parse_target(request.target);
+  std::string allowed_methods;
+  for (const Route& route : routes_) {
+    std::optional<Parameters> parameters = match_path(route.path, target.segments);
+    if (!parameters) {
+      continue;
+    }
+    if (route.method != request.method) {
+      allowed_methods += (allowed_methods.empty() ? "" : ", ") + route.method;
+      continue;
+    }
+    const Access access = authenticate_token(request.token);
+    authorize_request(route, access);
+    validate_query(route, target.query);
+    parameters->merge(target.query);
+    const ApiRequest routed{.now = now,
+                            .coordinator = coordinator_,
+                            .grid = *coordinator_.get_config().grid,
+                            .feeder_names = feeder_names_,
+                            .settings = settings_,
+                            .access = access,
+                            .parameters = std::move(*parameters),
+                            .body = request.body};
+    if (route.handle_read) {
+      return serve_read(route, routed);
+    }
+    if (pending_commands_.size() >= max_pending_command_count) {
+      throw ApiError(429, "rate_limited",
+                     fmt::format("{} commands are already in progress.", pending_commands_.size()));
+    }
+    const OperatorCommand command = route.parse_command(routed);
+    pending_commands_.push_back({id, command.request_id, now.grid, command});
+    return std::nullopt;
+  }
+  return make_unrouted_response(allowed_methods);
+}
+
+HttpResponse ApiService::serve_read(const Route& route, const ApiRequest& request) {
+  if (!route.is_rate_limited) {
+    return route.handle_read(request);
+  }
+  const MonotonicTime start_time = std::max(read_budget_time_, request.now.monotonic);
+  if (start_time > request.now.monotonic + max_read_burst) {
+    throw ApiError(429, "rate_limited", "Reads exceed this coordinator's rate limit.");
+  }
+  const auto charge_read = [&](std::size_t size) {
+    read_budget_time_ = start_time + from_seconds(static_cast<double>(size) / max_read_bytes_per_s);
+  };
+  charge_read(min_read_size);  // In case the handler throws.
+  HttpResponse response = route.handle_read(request);
+  charge_read(std::max(min_read_size, request.body.size() + response.body.size()));
+  return response;
+}
+
+Access ApiService::authenticate_token(const std::string& token) const {
+  const std::string token_hash = hash_content(token);
+  if (is_same_token(token_hash, settings_.operator_token)) {
+    return Access::operator_role;
+  }
+  return is_same_token(token_hash, settings_.viewer_token) ? Access::viewer : Access::anonymous;
+}
+
+/// Each breaker is read again or becomes unknown, so this turns true within `reading_timeout`.
+bool ApiService::has_reread_breakers(Now now, PendingCommand& pending) const {
+  const std::vector<FeederStatus>& feeders = coordinator_.get_fleet().get_feeders();
+  for (; pending.reread_count < feeders.size(); ++pending.reread_count) {
+    const FeederStatus& feeder = feeders[pending.reread_count];
+    if (feeder.is_known(now.grid) && feeder.read_time < pending.received_time) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool ApiService::can_submit(Now now, PendingCommand& pending) const {
+  // Results are matched by request id, so a repeat waits for the original's result.
+  const auto first =
+      std::find_if(pending_commands_.begin(), pending_commands_.end(),
+                   [&](const auto& other) { return other.request_id == pending.request_id; });
+  if (&*first != &pending) {
+    return false;
+  }
+  // A breaker can open just before a restore arrives, while its report is still in transit. The
+  // interlocks therefore use only readings that were taken after the request.
+  return !is_restore(*pending.command) || has_reread_breakers(now, pending) ||
+         !coordinator_.get_status(now).is_leader;
+}
+
+}  // namespace zomara

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/route.hpp"
+
+namespace zomara {
+
+/// Reads share the coordinator's thread with table planning. Past this rate they get status 429.
+inline constexpr double max_read_bytes_per_s = 8e6;
+/// A read counts as at least this size, which limits the request rate as well.
+inline constexpr std::size_t min_read_size = 8'000;
+inline constexpr std::size_t max_pending_command_count = 64;
+
+struct ApiResponse {
+  std::uint64_t id = 0;
+  HttpResponse response;
+};
+
+/// The service appends to it, and its driver sends and clears it.
+using ApiOutput = std::vector<ApiResponse>;
+
+/// The operator HTTP API of one coordinator, without I/O.
+class ApiService {
+ public:
+  /// `coordinator` must outlive the service.
+  ApiService(Coordinator& coordinator, ApiSettings settings);
+
+  /// Each request gets one response with its `id`: a read at once, and a command from `update`.
+  void handle_request(Now now, std::uint64_t id, const HttpRequest& request,
+                      CoordinatorOutput& coordinator_output, ApiOutput& output);
+
+  /// Call it before each time that `coordinator_output` is performed and cleared. It submits
+  /// commands and takes their results.
+  void update(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output);
+
+ private:
+  struct PendingCommand {
+    std::uint64_t id = 0;
+    std::string request_id;
+    GridTime received_time;
+    std::optional<OperatorCommand> command;  ///< Empty once it has been submitted.
+    std::size_t reread_count = 0;            ///< Feeders below this index need no more waiting.
+  };
+
+  std::optional<HttpResponse> route_request(Now now, std::uint64_t id, const HttpRequest& request);
+  HttpResponse serve_read(const Route& route, const ApiRequest& request);
+  Access authenticate_token(const std::string& token) const;
+  bool has_reread_breakers(Now now, PendingCommand& pending) const;
+  bool can_submit(Now now, PendingCommand& pending) const;
+
+  Coordinator& coordinator_;
+  ApiSettings settings_;
+  FeederNames feeder_names_;
+  std::vector<Route> routes_;
+  std::vector<PendingCommand> pending_commands_;
+  MonotonicTime read_budget_time_;  ///< When past reads will have been paid for at the rate limit.
+};
+
+}  // namespace zomara
