@@ -169,7 +169,8 @@ class Concentrator::Implementation {
     set_counter("table_resends", tables_.get_resend_count());
     set_counter("model_cache_misses", models_.get_miss_count());
     auto message = std::make_shared<wire::Message>();
-    message->mutable_node_counters()->mutable_counters()->insert(counters_.begin(), counters_.end());
+    message->mutable_node_counters()->mutable_counters()->insert(counters_.begin(),
+                                                                 counters_.end());
     send_to_each(coordinators_, message, outbox);
   }
 

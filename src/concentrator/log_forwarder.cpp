@@ -12,7 +12,9 @@ constexpr Duration neighbour_record_interval = 100ms;
 }  // namespace
 
 LogForwarder::LogForwarder(const Grid& grid, std::vector<NodeId> coordinators)
-    : grid_(grid), coordinators_(std::move(coordinators)), neighbour_records_(grid.feeders.size()) {}
+    : grid_(grid),
+      coordinators_(std::move(coordinators)),
+      neighbour_records_(grid.feeders.size()) {}
 
 bool LogForwarder::add_records(GridTime now, FeederId sender, const wire::LogAppend& append,
                                Outbox& outbox) {

@@ -20,13 +20,14 @@ void ShardModelCache::prefetch_model(MonotonicTime now, const std::string& hash,
   auto item = entries_.find(hash);
   if (item == entries_.end()) {
     if (entries_.size() >= max_model_count_) {
-      entries_.erase(
-          std::min_element(entries_.begin(), entries_.end(), [](const auto& left, const auto& right) {
-            return left.second.named_time < right.second.named_time;
-          }));
+      entries_.erase(std::min_element(entries_.begin(), entries_.end(),
+                                      [](const auto& left, const auto& right) {
+                                        return left.second.named_time < right.second.named_time;
+                                      }));
     }
-    item = entries_.emplace(hash, Entry{.assembler = ModelAssembler(hash), .next_request_time = now})
-               .first;
+    item =
+        entries_.emplace(hash, Entry{.assembler = ModelAssembler(hash), .next_request_time = now})
+            .first;
   }
   item->second.source = coordinator;
   item->second.named_time = now;

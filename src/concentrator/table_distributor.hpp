@@ -9,7 +9,8 @@
 
 namespace zomara {
 
-/// Sends each signed slice to its relays, and again to a relay whose reports show that it missed it.
+/// Sends each signed slice to its relays, and again to a relay whose reports show that it missed
+/// it.
 class TableDistributor {
  public:
   /// A report of a sample this long after a transmission proves that the slice was lost.

@@ -56,8 +56,8 @@ EncodedReport encode_report(const Report& report) {
       .frequency_hz = report.frequency_hz,
       .voltage_pu = report.voltage_pu,
       .load_mw = report.load_mw,
-.sampled_load_mw = report.sampled_load_mw,
-.steady_ms = report.steady_ms,
+      .sampled_load_mw = report.sampled_load_mw,
+      .steady_ms = report.steady_ms,
   });
 }
 
@@ -80,8 +80,8 @@ std::optional<Report> decode_report(std::string_view bytes) {
       .frequency_hz = packed.frequency_hz,
       .voltage_pu = packed.voltage_pu,
       .load_mw = packed.load_mw,
-.sampled_load_mw = packed.sampled_load_mw,
-.steady_ms = packed.steady_ms,
+      .sampled_load_mw = packed.sampled_load_mw,
+      .steady_ms = packed.steady_ms,
       .is_adaptive = (packed.flags & adaptive_flag) != 0,
       .alarms = packed.alarms,
   };

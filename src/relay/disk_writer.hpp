@@ -23,7 +23,8 @@ class DiskWriter {
   /// The change joins the next write, which starts by `deadline` if the disk is idle.
   void stage_change(DiskChange change, MonotonicTime deadline);
 
-  /// Drops the pending creation of `key`. If it is in flight and succeeds, a later write deletes it.
+  /// Drops the pending creation of `key`. If it is in flight and succeeds, a later write deletes
+  /// it.
   void cancel_change(const std::string& key);
 
   /// Sets `write` if one is due and none is in flight.

@@ -23,8 +23,8 @@ class RelayEventLog {
                         double load_mw);
 
   /// Stages due writes, and sends the synced records that are due.
-  void advance_entries(MonotonicTime now, DiskWriter& writer,
-                       const ConcentratorPair& concentrators, Outbox& outbox);
+  void advance_entries(MonotonicTime now, DiskWriter& writer, const ConcentratorPair& concentrators,
+                       Outbox& outbox);
 
   void handle_acknowledgement(MonotonicTime now, const wire::LogAcknowledgement& acknowledgement,
                               DiskWriter& writer);

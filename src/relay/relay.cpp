@@ -240,8 +240,10 @@ class Relay::Implementation {
   std::uint8_t get_alarms(Now now) const {
     const bool is_sensor_healthy = protection_.get_sensor_health() == SensorHealth::healthy;
     return (is_sensor_healthy ? wire::RELAY_ALARM_NONE : wire::RELAY_ALARM_SENSOR) |
-           (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK : wire::RELAY_ALARM_NONE) |
-           (commands_.is_breaker_stuck() ? wire::RELAY_ALARM_BREAKER_STUCK : wire::RELAY_ALARM_NONE);
+           (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK
+                                                  : wire::RELAY_ALARM_NONE) |
+           (commands_.is_breaker_stuck() ? wire::RELAY_ALARM_BREAKER_STUCK
+                                         : wire::RELAY_ALARM_NONE);
   }
 
   Report make_report(Now now, const Sample& sample) const {
@@ -294,8 +296,8 @@ class Relay::Implementation {
 };
 
 Relay::Relay(RelayConfig config, RelayServices services, BootId boot_id, const DiskContents& disk)
-    : implementation_(
-          std::make_unique<Implementation>(std::move(config), std::move(services), boot_id, disk)) {}
+    : implementation_(std::make_unique<Implementation>(std::move(config), std::move(services),
+                                                       boot_id, disk)) {}
 
 Relay::Relay(Relay&&) noexcept = default;
 Relay& Relay::operator=(Relay&&) noexcept = default;
