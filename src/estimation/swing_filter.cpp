@@ -139,6 +139,7 @@ void SwingFilter::apply_step(const SwingDynamics& dynamics, const PowerStep& ste
       step.sigma_mw * step.sigma_mw;
   const Vector cross = step.coupled_mw * covariance_.col(inverse_coupling);
   mean_ += size_mw * effect;
+  mean_[period_mean_hz] += step.spike_hz;
   add_outer_product(cross + size_variance * effect, effect);
   add_outer_product(effect, cross);
 
