@@ -5,6 +5,7 @@
 
 #include "core/grid.hpp"
 #include "core/options.hpp"
+#include "core/process_bus.hpp"
 
 namespace zomara {
 
@@ -18,5 +19,18 @@ struct FixedStage {
 /// the arguments, so it needs no table and no server.
 std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
                                                            const SystemOptions& options);
+
+/// A definite-time under-frequency element.
+class FixedStageTimer {
+ public:
+  explicit FixedStageTimer(std::optional<FixedStage> stage) : stage_(stage) {}
+
+  /// Returns whether frequency has now been below the stage's threshold for its delay.
+  bool handle_sample(const Sample& sample);
+
+ private:
+  std::optional<FixedStage> stage_;
+  int below_count_ = 0;
+};
 
 }  // namespace zomara

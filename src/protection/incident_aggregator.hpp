@@ -31,7 +31,7 @@ class IncidentAggregator {
   ~IncidentAggregator();
 
   /// Takes every verified slice of the whole fleet, not only those of the served relays.
-  void handle_slice(Now now, std::shared_ptr<const wire::TableSlice> slice);
+  void handle_slice(Now now, const std::shared_ptr<const wire::TableSlice>& slice);
 
   void handle_signal(Now now, FeederId sender, const wire::IncidentSignal& signal, Outbox& outbox);
   void handle_share(Now now, std::uint32_t sender_index, const wire::IncidentShare& share,

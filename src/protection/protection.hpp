@@ -52,6 +52,9 @@ class Protection {
   /// `status` comes from a concentrator. It can cause a trip between samples.
   void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
 
+  /// Whether the trace shows a suspected or confirmed disturbance.
+  bool has_incident() const;
+
   SensorHealth get_sensor_health() const;
 
  private:

@@ -1,0 +1,178 @@
+#include "protection/adaptive_cut.hpp"
+
+#include <algorithm>
+
+#include "protection/load_profile.hpp"
+
+namespace zomara {
+namespace {
+
+/// A status may be this much later than its period before its load is too old to extend a cut on.
+constexpr Duration status_slack = 25ms;
+constexpr Duration disconnection_timeout = 400ms;
+
+/// Without notices, a relay extends the cut in rounds. The first comes when a connected fleet
+/// would have finished, and each waits for the trace to show the effect of the last.
+constexpr Duration first_local_round_delay = 420ms;
+constexpr Duration local_round_period = 320ms;
+
+/// Another relay may need this many times as long to gather the same evidence.
+constexpr double evidence_time_ratio = 1.5;
+
+/// Early in a census most awaited relays are healthy, and their signals are in transit.
+constexpr double max_awaited_share = 0.08;
+
+constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
+
+std::size_t get_sample_index(GridTime time) {
+  return static_cast<std::size_t>(time.time_since_epoch() / sample_period);
+}
+
+}  // namespace
+
+AdaptiveCut::AdaptiveCut(GridTime onset, const SystemOptions& options)
+    : use_fixed_rounds_(options.use_fixed_rounds), onset_(onset), last_onset_(onset) {}
+
+void AdaptiveCut::set_onsets(GridTime onset, GridTime last_onset) {
+  onset_ = onset;
+  last_onset_ = last_onset;
+}
+
+void AdaptiveCut::handle_status(GridTime now, const wire::IncidentStatus& status) {
+  is_excluded_ = status.participation() == wire::PARTICIPATION_EXCLUDED;
+  if (status.notice().rank() != 0) {
+    notice_time_ = std::max(notice_time_, to_grid_time(status.notice().issued_ns()));
+  }
+  const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
+  if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
+    load_ = status.load();
+    std::tie(load_time_, load_sent_time_) = times;
+    load_expiry_ = now + status.period_ms() * 1ms + status_slack;
+  }
+}
+
+void AdaptiveCut::update_local_cut(GridTime now, const ShedPolicy& policy) {
+  const double previous_mw = unconditional_mw_;
+  if (is_round_due(now)) {
+    unconditional_mw_ = std::max(previous_mw, policy.get_unconditional_mw());
+  }
+  unconditional_history_mw_[get_sample_index(now) % unconditional_history_mw_.size()] =
+      static_cast<float>(unconditional_mw_);
+  history_time_ = now;
+
+  is_fleet_disconnected_ = is_fleet_disconnected_ && is_disconnected(now);
+  const Duration elapsed = now - last_onset_ - first_local_round_delay;
+  if (is_fleet_disconnected_ && elapsed < Duration::zero()) {
+    // A further loss adds to a cut that has already passed the unconditional share.
+    local_cut_mw_ += unconditional_mw_ - previous_mw;
+  }
+  local_cut_mw_ = std::max(local_cut_mw_, unconditional_mw_);
+  if (!is_disconnected(now) || elapsed < Duration::zero() ||
+      elapsed % local_round_period >= sample_period ||
+      now - local_round_time_ < local_round_period) {
+    return;
+  }
+  is_fleet_disconnected_ = is_fleet_disconnected_ || policy.is_cut_abandoned();
+  if (is_fleet_disconnected_) {
+    const double in_transit_mw =
+        unconditional_mw_ - get_unconditional_mw_at(now - breaker_confirmation_time);
+    local_cut_mw_ += std::max(0.0, policy.get_top_up_mw() - in_transit_mw);
+    local_round_time_ = now;
+  }
+}
+
+std::optional<double> AdaptiveCut::find_cut_mw(GridTime now, const ShedPolicy& policy,
+                                               const ArmedPosition& position) const {
+  if (position.preceding_mw < unconditional_mw_ ||
+      (is_disconnected(now) && position.preceding_mw + position.load_mw / 2 < local_cut_mw_)) {
+    return position.preceding_mw + position.load_mw;
+  }
+  if (!has_current_load(now) || !is_round_due(now)) {
+    return std::nullopt;
+  }
+  CutSize pending = get_pending_size(position);
+  const double opened_mw = get_opened_mw();
+  if (opened_mw + pending.expected_mw > policy.get_limit_mw()) {
+    return std::nullopt;
+  }
+  pending.highest_mw += get_unsettled_mw(policy);
+  const double unobserved_mw =
+      get_load_below_mw(load_.silent_unobserved(), policy.get_unconditional_bound_mw());
+  const CutSize whole = {opened_mw + pending.expected_mw + unobserved_mw / 2,
+                         opened_mw + pending.highest_mw + unobserved_mw};
+  // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
+  const bool restores_order = position.rank < load_.newly_opened_rank() && unconditional_mw_ > 0 &&
+                              whole.expected_mw < policy.get_deficit_mw() &&
+                              whole.highest_mw < policy.get_limit_mw();
+  const bool is_trace_settled =
+      unobserved_mw > 0 && now - std::max(notice_time_, last_onset_) >= local_round_period;
+  if (restores_order || policy.allows_cut(whole) ||
+      (is_trace_settled && policy.allows_top_up(pending))) {
+    return whole.expected_mw + position.load_mw / 2;
+  }
+  return std::nullopt;
+}
+
+std::optional<double> AdaptiveCut::apply_slow_round(GridTime now, double step_mw, double limit_mw,
+                                                    const ArmedPosition& position) {
+  if (is_disconnected(now)) {
+    local_cut_mw_ += step_mw;
+    return position.preceding_mw + position.load_mw / 2 < local_cut_mw_ ? std::optional(step_mw)
+                                                                        : std::nullopt;
+  }
+  const double pending_mw = get_pending_size(position).highest_mw;
+  const double cut_mw = get_opened_mw() + pending_mw;
+  if (has_current_load(now) && pending_mw - position.load_mw < step_mw && cut_mw < limit_mw) {
+    return cut_mw;
+  }
+  return std::nullopt;
+}
+
+double AdaptiveCut::get_opened_mw() const {
+  double opened_mw = 0;
+  for (const wire::OpenedLoad& group : load_.opened()) {
+    opened_mw += to_grid_time(group.last_opened_ns()) >= onset_ ? group.load_mw() : 0;
+  }
+  return opened_mw;
+}
+
+CutSize AdaptiveCut::get_pending_size(const ArmedPosition& position) const {
+  const double following_mw = get_load_below_mw(load_.following(), position.rank - 1);
+  const double awaited_mw = get_load_below_mw(load_.awaited(), position.rank - 1);
+  const double silent_mw = std::min(awaited_mw, max_awaited_share * following_mw);
+  return {following_mw - silent_mw + position.load_mw / 2, following_mw + position.load_mw};
+}
+
+double AdaptiveCut::get_unsettled_mw(const ShedPolicy& policy) const {
+  const double evidence_s =
+      to_seconds(load_time_ - breaker_confirmation_time - sample_period - last_onset_);
+  const double settled_mw =
+      get_unconditional_mw_at(last_onset_ + from_seconds(evidence_s / evidence_time_ratio));
+  const wire::LoadProfile& closed = load_.silent_closed();
+  return std::max(0.0, get_load_below_mw(closed, policy.get_unconditional_bound_mw()) -
+                           get_load_below_mw(closed, settled_mw));
+}
+
+double AdaptiveCut::get_unconditional_mw_at(GridTime time) const {
+  const auto size = static_cast<int>(unconditional_history_mw_.size());
+  const GridTime recorded = std::clamp(time, history_time_ - (size - 1) * sample_period, history_time_);
+  return unconditional_history_mw_[get_sample_index(recorded) % size];
+}
+
+bool AdaptiveCut::has_current_load(GridTime now) const {
+  return !is_excluded_ && now <= load_expiry_ && load_time_ >= last_onset_;
+}
+
+bool AdaptiveCut::is_disconnected(GridTime now) const {
+  return now > load_expiry_ + disconnection_timeout || (load_time_ < last_onset_ + 100ms && now > load_expiry_);
+}
+
+bool AdaptiveCut::is_round_due(GridTime now) const {
+  const Duration elapsed = now - last_onset_;
+  return !use_fixed_rounds_ || elapsed > fixed_round_times.back() ||
+         std::any_of(fixed_round_times.begin(), fixed_round_times.end(), [&](Duration time) {
+           return elapsed >= time && elapsed < time + sample_period;
+         });
+}
+
+}  // namespace zomara

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protection/shed_policy.hpp"
+#include "protocol/incident.pb.h"
+
+namespace zomara {
+
+/// One relay's state in one incident: how far the cut extends by its own estimate, given what its
+/// concentrators say of the other relays.
+class AdaptiveCut {
+ public:
+  AdaptiveCut(GridTime onset, const SystemOptions& options);
+
+  void set_onsets(GridTime onset, GridTime last_onset);
+
+  /// Keeps the fleet's load from `status`, if that is the newest.
+  void handle_status(GridTime now, const wire::IncidentStatus& status);
+
+  /// Advances the part of the cut that needs no message. Call it once for each sample.
+  void update_local_cut(GridTime now, const ShedPolicy& policy);
+
+  /// Each returns the size of the whole cut if the cut should now include `position`.
+  std::optional<double> find_cut_mw(GridTime now, const ShedPolicy& policy,
+                                    const ArmedPosition& position) const;
+  std::optional<double> apply_slow_round(GridTime now, double step_mw, double limit_mw,
+                                         const ArmedPosition& position);
+
+  /// How much of the ranking the cut has passed by this relay's evidence alone.
+  double get_local_cut_mw() const { return local_cut_mw_; }
+
+  /// The load that breaker positions show to have opened since the onset, and as of which sample.
+  double get_opened_mw() const;
+  GridTime get_load_time() const { return load_time_; }
+
+  /// Whether the newest status says that other feeders replace this one.
+  bool is_excluded() const { return is_excluded_; }
+
+ private:
+  /// The load that a cut through one feeder would add to what is confirmed open.
+  CutSize get_pending_size(const ArmedPosition& position) const;
+  /// Silent load that is still closed and may yet open by itself.
+  double get_unsettled_mw(const ShedPolicy& policy) const;
+  double get_unconditional_mw_at(GridTime time) const;
+  bool has_current_load(GridTime now) const;
+  bool is_disconnected(GridTime now) const;
+  bool is_round_due(GridTime now) const;
+
+  bool use_fixed_rounds_;
+  GridTime onset_;
+  GridTime last_onset_;
+
+  wire::FleetLoad load_;
+  GridTime load_time_ = distant_past;
+  GridTime load_sent_time_ = distant_past;
+  GridTime load_expiry_ = distant_past;
+  GridTime notice_time_ = distant_past;
+  bool is_excluded_ = false;
+
+  /// `ShedPolicy::get_unconditional_mw`, as its running maximum, by sample index modulo the size.
+  std::array<float, 64> unconditional_history_mw_{};
+  GridTime history_time_ = distant_past;
+  double unconditional_mw_ = 0;
+  double local_cut_mw_ = 0;
+  GridTime local_round_time_ = distant_past;
+  bool is_fleet_disconnected_ = false;
+};
+
+}  // namespace zomara

@@ -1,0 +1,72 @@
+#include "protection/fixed_stages.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <tuple>
+
+
+namespace zomara {
+namespace {
+
+/// A phase jump disturbs at most three samples; the delay requires a fourth.
+constexpr double stage_delay_s = 0.06;
+constexpr int stage_count = 25;
+constexpr double staged_load_share = 0.5;
+constexpr double stage_step_hz = 0.02;
+/// Under an adaptive scheme the first stage is this far below `minimum_hz`, and so below the nadir
+/// of every incident that the scheme handles.
+constexpr double backstop_margin_hz = 0.02;
+/// As the only scheme, stages begin this share of the way from `nominal_hz` to `minimum_hz`.
+constexpr double baseline_first_stage_share = 0.5;
+
+double get_first_threshold_hz(const SystemOptions& options) {
+  return options.scheme == Scheme::fixed_stages
+             ? std::lerp(options.nominal_hz, options.minimum_hz, baseline_first_stage_share)
+             : options.minimum_hz - backstop_margin_hz;
+}
+
+}  // namespace
+
+std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
+                                                           const SystemOptions& options) {
+  std::vector<std::size_t> ranking(grid.feeders.size());
+  std::iota(ranking.begin(), ranking.end(), 0);
+  // Ordering ties by breaker index spreads each stage over the substations.
+  const auto get_key = [&](std::size_t index) {
+    return std::tuple(grid.feeders[index].continuity_price, grid.feeders[index].breaker_index, index);
+  };
+  std::sort(ranking.begin(), ranking.end(),
+            [&](std::size_t left, std::size_t right) { return get_key(left) < get_key(right); });
+
+  double total_mw = 0;
+  for (const Feeder& feeder : grid.feeders) {
+    total_mw += std::max(0.0, feeder.peak_mw);
+  }
+  const double stage_mw = staged_load_share * total_mw / stage_count;
+  std::vector<std::optional<FixedStage>> stages(grid.feeders.size());
+  double preceding_mw = 0;
+  for (const std::size_t index : ranking) {
+    const Feeder& feeder = grid.feeders[index];
+    if (feeder.is_sheddable && feeder.peak_mw > 0 && preceding_mw < stage_count * stage_mw) {
+      const double stage_index = std::floor(preceding_mw / stage_mw);
+      stages[index] = {get_first_threshold_hz(options) - stage_index * stage_step_hz, stage_delay_s};
+      preceding_mw += feeder.peak_mw;
+    }
+  }
+  return stages;
+}
+
+bool FixedStageTimer::handle_sample(const Sample& sample) {
+  if (!stage_ || !(sample.frequency_hz < stage_->threshold_hz)) {
+    below_count_ = 0;
+    return false;
+  }
+  if (below_count_ * sample_period >= from_seconds(stage_->delay_s)) {
+    return true;
+  }
+  ++below_count_;
+  return false;
+}
+
+}  // namespace zomara

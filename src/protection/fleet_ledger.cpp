@@ -1,0 +1,279 @@
+#include "protection/fleet_ledger.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "protection/load_profile.hpp"
+#include "protection/table_latch.hpp"
+
+namespace zomara {
+namespace {
+
+/// Five signals: at 5% loss on one path, a healthy relay misses it 3 times in 10 million.
+constexpr Duration census_timeout = 100ms;
+/// Also allows for the round trip of the notice.
+constexpr Duration follower_timeout = 180ms;
+constexpr Duration heartbeat_timeout = 2 * signal_period;
+/// An excluded relay is counted again for this long before it may follow, so that no notice in
+/// transit has already replaced its load.
+constexpr Duration rejoin_delay = 100ms;
+/// More silence than twice the fault budget is more probably a slow concentrator.
+constexpr double max_plausible_silent_share = 0.2;
+constexpr Duration slow_census_extension = 200ms;
+/// After a longer gap in its tables, a concentrator does not know what an open feeder carried.
+constexpr Duration max_table_gap = 10s;
+
+// These bound the size of a status.
+constexpr std::size_t following_bin_count = 500;
+constexpr std::size_t awaited_bin_count = 64;
+constexpr std::size_t silent_bin_count = 240;
+constexpr int max_opening_group_count = 8;
+constexpr Duration opening_group_gap = 300ms;
+
+LoadProfileBuilder make_rank_profile(std::size_t bin_count, std::size_t rank_count) {
+  return {bin_count, std::ceil(static_cast<double>(rank_count) / static_cast<double>(bin_count))};
+}
+
+}  // namespace
+
+void FleetLedger::Entry::expect_signal(GridTime time, Duration timeout) {
+  deadline = is_awaited() ? std::min(deadline, time + timeout) : time + timeout;
+  expected_since = std::max(expected_since, time);
+}
+
+FleetLedger::FleetLedger(std::size_t feeder_count, const SystemOptions& options)
+    : use_silent_allowance_(options.use_silent_allowance), entries_(feeder_count) {}
+
+void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice) {
+  const wire::TableHeader& header = slice->header();
+  if (header.orders().empty()) {
+    return;
+  }
+  if (!newest_slice_ || header.version() > newest_slice_->header().version()) {
+    newest_slice_ = slice;
+  }
+  for (const wire::TableRow& row : slice->rows()) {
+    if (row.feeder() >= entries_.size() || row.positions_size() != header.orders_size() ||
+        !std::isfinite(row.load_mw())) {
+      continue;
+    }
+    Entry& entry = entries_[row.feeder()];
+    if (entry.slice && entry.slice->header().version() >= header.version()) {
+      continue;
+    }
+    const GridTime planned = to_grid_time(header.planned_ns());
+    if (!entry.slice || planned > to_grid_time(entry.slice->header().planned_ns()) + max_table_gap) {
+      entry.first_planned = planned;
+    }
+    entry.slice = slice;
+    entry.row = &row;
+    // A table planned just after an opening can still arm the feeder, with a decaying load.
+    const bool is_newly_open = entry.observation.is_open && planned < entry.observation.read + 2s;
+    if (row.state() != wire::FEEDER_DISARMED && !is_newly_open) {
+      entry.load_mw = std::max(0.0F, row.load_mw());
+      entry.armed_time = planned;
+    }
+    if (entry.rank == 0) {
+      assign_rank(entry);
+    }
+  }
+}
+
+void FleetLedger::latch_order(GridTime onset) {
+  onset_ = onset;
+  order_id_ = newest_slice_ ? get_active_order_id(newest_slice_->header(), onset) : 0;
+  for (Entry& entry : entries_) {
+    assign_rank(entry);
+  }
+}
+
+void FleetLedger::assign_rank(Entry& entry) const {
+  entry.rank = 0;
+  const auto index = entry.slice ? find_order_index(entry.slice->header(), order_id_) : std::nullopt;
+  if (index && entry.row->positions(*index).rank() <= entries_.size()) {
+    entry.rank = entry.row->positions(*index).rank();
+    entry.is_blocked = entry.row->positions(*index).is_blocked();
+  }
+}
+
+void FleetLedger::begin_census(GridTime time, bool is_first) {
+  census_time_ = time;
+  for (Entry& entry : entries_) {
+    if (is_first) {
+      entry.expected_since = entry.excluded_until = distant_past;
+      entry.was_notified = false;
+    }
+    entry.expect_signal(time, census_timeout);
+  }
+}
+
+void FleetLedger::expect_followers(GridTime time, std::uint32_t rank) {
+  for (Entry& entry : entries_) {
+    if (entry.rank <= rank && entry.load_class == LoadClass::following && !entry.was_notified) {
+      entry.expect_signal(time, follower_timeout);
+      entry.was_notified = true;
+    }
+  }
+}
+
+void FleetLedger::merge_observation(FeederId feeder, const FeederObservation& observation) {
+  FeederObservation& merged = entries_[to_index(feeder)].observation;
+  if (observation.heard >= merged.heard) {
+    merged.heard = observation.heard;
+    merged.is_following = observation.is_following;
+  }
+  if (observation.read > merged.read) {
+    merged.read = observation.read;
+    merged.is_open = observation.is_open;
+  }
+  merged.opened = std::max(merged.opened, observation.opened);
+}
+
+const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
+  return entries_[to_index(feeder)].observation;
+}
+
+Duration FleetLedger::get_deadline_extension() const {
+  const auto unheard_count = std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return entry.observation.heard < census_time_;
+  });
+  const bool is_plausible = static_cast<double>(unheard_count) <=
+                            max_plausible_silent_share * static_cast<double>(entries_.size());
+  return is_plausible && use_silent_allowance_ ? 0ms : slow_census_extension;
+}
+
+bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
+  const Duration extension = get_deadline_extension();
+  bool has_changed = false;
+  for (Entry& entry : entries_) {
+    const GridTime heartbeat_time = entry.observation.heard + signal_period;
+    if (!entry.is_awaited() && as_of > heartbeat_time + 2 * sample_period) {
+      entry.expect_signal(heartbeat_time, heartbeat_timeout);
+    }
+    const bool was_excluded = entry.participation == wire::PARTICIPATION_EXCLUDED &&
+                              entry.excluded_until != distant_past;
+    const bool is_overdue =
+        entry.is_awaited() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
+    const bool is_silent = is_overdue || (was_excluded && entry.rank <= cut_rank);
+    const bool was_silent = entry.load_class >= LoadClass::silent_closed;
+    if (is_silent || (was_excluded && was_silent)) {
+      entry.excluded_until = as_of + rejoin_delay;
+    }
+    if (as_of < entry.excluded_until) {
+      entry.participation = wire::PARTICIPATION_EXCLUDED;
+    } else {
+      entry.participation =
+          entry.is_awaited() ? wire::PARTICIPATION_AWAITED : wire::PARTICIPATION_HEARD;
+    }
+    const LoadClass load_class = get_load_class(entry, as_of, is_silent);
+    has_changed = has_changed || load_class != entry.load_class;
+    entry.load_class = load_class;
+  }
+  return has_changed;
+}
+
+FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime as_of,
+                                                   bool is_silent) const {
+  const FeederObservation& observation = entry.observation;
+  if (observation.is_open && observation.read >= onset_) {
+    return observation.opened >= onset_ ? LoadClass::opened : LoadClass::inactive;
+  }
+  // A feeder that was disarmed since the onset may have opened, so it counts until it is read.
+  const bool is_armed = entry.rank != 0 && !entry.is_blocked &&
+                        (entry.row->state() != wire::FEEDER_DISARMED || entry.armed_time > onset_ - 2s);
+  const bool has_replied = observation.heard >= census_time_;
+  if (!is_armed || (has_replied && !observation.is_following && !is_silent)) {
+    return LoadClass::inactive;
+  }
+  if (!is_silent) {
+    return has_replied || !use_silent_allowance_ ? LoadClass::following : LoadClass::awaited;
+  }
+  const bool is_observed = observation.read >= entry.expected_since &&
+                           as_of - observation.read <= heartbeat_timeout;
+  return is_observed ? LoadClass::silent_closed : LoadClass::silent_unobserved;
+}
+
+wire::Participation FleetLedger::get_participation(FeederId feeder) const {
+  return entries_[to_index(feeder)].participation;
+}
+
+bool FleetLedger::is_complete() const {
+  return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return entry.rank != 0 && entry.first_planned <= onset_;
+  });
+}
+
+void FleetLedger::write_load(GridTime as_of, wire::FleetLoad& load) const {
+  std::vector<const Entry*> ranking(entries_.size() + 1);
+  double ranked_mw = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.load_class != LoadClass::inactive) {
+      ranking[entry.rank] = &entry;
+      ranked_mw += entry.load_mw;
+    }
+  }
+  std::erase(ranking, nullptr);
+
+  LoadProfileBuilder following = make_rank_profile(following_bin_count, entries_.size());
+  LoadProfileBuilder awaited = make_rank_profile(awaited_bin_count, entries_.size());
+  // No relay acts alone beyond the first half of the ranking.
+  LoadProfileBuilder closed(silent_bin_count, ranked_mw / 2 / silent_bin_count);
+  LoadProfileBuilder unobserved = closed;
+  double preceding_mw = 0;
+  for (const Entry* entry : ranking) {
+    switch (entry->load_class) {
+      case LoadClass::awaited:
+        awaited.add_load(entry->rank - 1, entry->load_mw);
+        [[fallthrough]];
+      case LoadClass::following:
+        following.add_load(entry->rank - 1, entry->load_mw);
+        break;
+      case LoadClass::silent_closed:
+        closed.add_load(preceding_mw, entry->load_mw);
+        break;
+      case LoadClass::silent_unobserved:
+        // A notified relay may have opened at any position.
+        unobserved.add_load(entry->was_notified ? 0 : preceding_mw, entry->load_mw);
+        break;
+      default:
+        break;
+    }
+    preceding_mw += entry->load_mw;
+  }
+  following.write_profile(*load.mutable_following());
+  awaited.write_profile(*load.mutable_awaited());
+  closed.write_profile(*load.mutable_silent_closed());
+  unobserved.write_profile(*load.mutable_silent_unobserved());
+  write_openings(as_of, load);
+}
+
+void FleetLedger::write_openings(GridTime as_of, wire::FleetLoad& load) const {
+  std::map<GridTime, double> opened_mw;
+  for (const Entry& entry : entries_) {
+    const Duration age = as_of - entry.observation.opened;
+    if (entry.observation.is_open && age < opening_retention) {
+      opened_mw[entry.observation.opened] += entry.load_mw;
+      if (age < breaker_confirmation_time) {
+        load.set_newly_opened_rank(std::max(load.newly_opened_rank(), entry.rank));
+      }
+    }
+  }
+  wire::OpenedLoad* group = nullptr;
+  GridTime previous = distant_past;
+  for (const auto& [time, load_mw] : opened_mw) {
+    // Two groups are reserved for the boundaries at which a relay's own incident can begin.
+    const bool crosses_onset = (previous < onset_ && time >= onset_) ||
+                               (previous < census_time_ && time >= census_time_);
+    const bool has_spare_group = load.opened_size() < max_opening_group_count - 2;
+    if (group == nullptr || crosses_onset ||
+        (time - previous > opening_group_gap && has_spare_group)) {
+      group = load.add_opened();
+    }
+    group->set_last_opened_ns(to_nanoseconds(time));
+    group->set_load_mw(group->load_mw() + static_cast<float>(load_mw));
+    previous = time;
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "core/ids.hpp"
+#include "core/options.hpp"
+#include "protection/timing.hpp"
+#include "protocol/incident.pb.h"
+#include "protocol/table.pb.h"
+
+namespace zomara {
+
+/// What signals have said of one feeder. Observations merge by time, in any order.
+struct FeederObservation {
+  GridTime heard = distant_past;   ///< The newest signal from its own relay.
+  GridTime read = distant_past;    ///< The newest reading of its breaker by any relay.
+  GridTime opened = distant_past;  ///< The first sample that showed its newest opening.
+  bool is_following = false;       ///< As of `heard`.
+  bool is_open = false;            ///< As of `read`.
+};
+
+/// A concentrator's account of which ranked load is open, would follow a notice, or is silent.
+class FleetLedger {
+ public:
+  FleetLedger(std::size_t feeder_count, const SystemOptions& options);
+
+  void add_slice(const std::shared_ptr<const wire::TableSlice>& slice);
+
+  /// Fixes the ranks to those of the order in force at `onset`. Loads still follow new tables.
+  void latch_order(GridTime onset);
+  std::uint64_t get_order_id() const { return order_id_; }
+
+  /// Expects a signal from every relay for the sample at `time`. The first census of an incident
+  /// discards earlier exclusions.
+  void begin_census(GridTime time, bool is_first);
+
+  /// Expects a signal from every closed feeder that a notice for `rank` covers.
+  void expect_followers(GridTime time, std::uint32_t rank);
+
+  void merge_observation(FeederId feeder, const FeederObservation& observation);
+  const FeederObservation& get_observation(FeederId feeder) const;
+
+  /// Classifies every feeder as of the sample `as_of`. `cut_rank` is that of the unexpired notice,
+  /// or 0. Returns whether load has moved between classes.
+  bool classify_feeders(GridTime as_of, std::uint32_t cut_rank);
+
+  wire::Participation get_participation(FeederId feeder) const;
+
+  /// Whether every feeder's rank, and its load before the onset, are known.
+  bool is_complete() const;
+
+  void write_load(GridTime as_of, wire::FleetLoad& load) const;
+
+ private:
+  enum class LoadClass : std::uint8_t {
+    inactive,
+    opened,
+    following,
+    awaited,
+    silent_closed,
+    silent_unobserved
+  };
+
+  struct Entry {
+    std::shared_ptr<const wire::TableSlice> slice;
+    const wire::TableRow* row = nullptr;
+    GridTime first_planned;  ///< The start of its unbroken sequence of rows.
+    double load_mw = 0;                   ///< From the newest table that did not disarm it.
+    GridTime armed_time = distant_past;   ///< When that table was planned.
+    std::uint32_t rank = 0;               ///< 0 if unknown.
+    bool is_blocked = false;
+    FeederObservation observation;
+    GridTime expected_since = distant_past;  ///< A signal for this sample or a later one is due...
+    GridTime deadline = distant_past;        ///< ...by this sample.
+    GridTime excluded_until = distant_past;
+    bool was_notified = false;  ///< A notice covered it while it was following.
+    LoadClass load_class = LoadClass::inactive;
+    wire::Participation participation = wire::PARTICIPATION_AWAITED;
+
+    bool is_awaited() const { return observation.heard < expected_since; }
+    void expect_signal(GridTime time, Duration timeout);
+  };
+
+  void assign_rank(Entry& entry) const;
+  Duration get_deadline_extension() const;
+  LoadClass get_load_class(const Entry& entry, GridTime as_of, bool is_silent) const;
+  void write_openings(GridTime as_of, wire::FleetLoad& load) const;
+
+  bool use_silent_allowance_;
+  std::vector<Entry> entries_;
+  std::shared_ptr<const wire::TableSlice> newest_slice_;
+  std::uint64_t order_id_ = 0;
+  GridTime onset_ = distant_past;
+  GridTime census_time_ = distant_past;
+};
+
+}  // namespace zomara

@@ -1,0 +1,101 @@
+#include "protection/shed_policy.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+
+namespace zomara {
+namespace {
+
+// journal/shed-policy.md has the measurements behind these values.
+constexpr double discount_share = 0.03;
+constexpr double tolerance_share = 0.08;
+constexpr double min_tolerance_mw = 2.4;
+/// The part of the 10% band that rounding to whole feeders needs.
+constexpr double rounding_margin_mw = 2.5;
+
+/// Load switching of up to 5 MW must open nothing, and a loss of 10 MW must be shed.
+constexpr double min_deficit_mw = 6.0;
+constexpr double min_deficit_risk = 1e-3;
+
+// One relay's probability of passing the over-shed limit. It grows tenfold in each period, so that
+// a posterior that stays wide ends in a centred cut and not in an under-shed.
+constexpr double initial_risk = 1e-4;
+constexpr double final_risk = 0.05;
+constexpr double risk_growth_period_s = 1.2;
+
+/// The promised 60%, with a margin for errors of the estimate and the table.
+constexpr double min_unconditional_share = 0.66;
+constexpr double max_unconditional_share = 0.9;
+/// The RoCoF that may remain until the first round without notices.
+constexpr double max_residual_rocof_hz_per_s = 0.55;
+constexpr double unconditional_spread = 1.05;
+
+constexpr double abandoned_share = 0.08;
+constexpr double abandoned_risk = 1e-4;
+
+}  // namespace
+
+ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header,
+                       GridTime now, const SystemOptions& options)
+    : estimate_(estimate),
+      deficit_mw_(std::max(0.0, estimate.total_mw.get_mean_mw())),
+      discount_mw_(std::min(std::max(0.0, 0.1 * deficit_mw_ - rounding_margin_mw) / 2,
+                            discount_share * deficit_mw_)),
+      tolerance_mw_(std::max(tolerance_share * deficit_mw_, min_tolerance_mw)),
+      credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()) {
+  const double elapsed_s = to_seconds(now - estimate.last_onset);
+  risk_ = std::min(final_risk, initial_risk * std::pow(10, elapsed_s / risk_growth_period_s));
+  const double max_residual_mw =
+      2 * header.kinetic_energy_mw_s() / options.nominal_hz * max_residual_rocof_hz_per_s;
+  unconditional_share_ = std::clamp(1 - max_residual_mw / std::max(deficit_mw_, min_deficit_mw),
+                                    min_unconditional_share, max_unconditional_share);
+}
+
+bool ShedPolicy::allows(const Mixture& posterior, CutSize cut) const {
+  return estimate_.is_loss_confirmed &&
+         posterior.get_probability_below(cut.expected_mw + discount_mw_ + credit_mw_) < 0.5 &&
+         posterior.get_probability_below(cut.highest_mw - tolerance_mw_) < risk_ &&
+         estimate_.total_mw.get_probability_below(min_deficit_mw) < min_deficit_risk;
+}
+
+bool ShedPolicy::allows_cut(CutSize cut) const { return allows(estimate_.total_mw, cut); }
+
+bool ShedPolicy::allows_top_up(CutSize cut) const { return allows(estimate_.missing_mw, cut); }
+
+double ShedPolicy::get_top_up_mw() const {
+  const Mixture& missing = estimate_.missing_mw;
+  return std::max(0.0, std::min(missing.get_quantile_mw(0.5) - discount_mw_ - credit_mw_,
+                                missing.get_quantile_mw(risk_) + tolerance_mw_));
+}
+
+double ShedPolicy::get_unconditional_mw() const {
+  const Mixture& total = estimate_.total_mw;
+  if (!estimate_.is_loss_confirmed || total.get_probability_below(min_deficit_mw) > initial_risk) {
+    return 0;
+  }
+  const double share_mw = unconditional_share_ * std::max(0.0, deficit_mw_ - credit_mw_);
+  // The margin leaves room for the last feeder, and leaves small losses to connected relays.
+  const double margin_mw = min_deficit_mw;
+  return total.get_probability_below(share_mw + margin_mw) < risk_
+             ? share_mw
+             : std::max(0.0, total.get_quantile_mw(risk_) - margin_mw);
+}
+
+double ShedPolicy::get_unconditional_bound_mw() const {
+  return unconditional_spread * unconditional_share_ *
+         (deficit_mw_ - credit_mw_ + estimate_.total_mw.get_sigma_mw());
+}
+
+bool ShedPolicy::is_cut_abandoned() const {
+  const double margin_mw = abandoned_share * deficit_mw_ + min_tolerance_mw + credit_mw_;
+  return estimate_.is_loss_confirmed &&
+         estimate_.missing_mw.get_probability_below(margin_mw) < abandoned_risk;
+}
+
+double get_ceiling_mw(const DeficitEstimate& estimate) {
+  return 1.3 * (estimate.total_mw.get_mean_mw() + 4 * estimate.total_mw.get_sigma_mw()) +
+         min_deficit_mw;
+}
+
+}  // namespace zomara

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "estimation/deficit_estimator.hpp"
+#include "protection/table_latch.hpp"
+
+namespace zomara {
+
+/// What a cut would shed, if it ended with one relay's feeder.
+struct CutSize {
+  double expected_mw = 0;  ///< With half of that feeder, so that the cut rounds to the nearest.
+  double highest_mw = 0;   ///< With all of it, and with every silent relay that may still act.
+};
+
+/// Turns one relay's posterior at one instant into decisions. An under-shed can be corrected and an
+/// over-shed cannot, so every rule acts on a lower bound.
+class ShedPolicy {
+ public:
+  ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime now,
+             const SystemOptions& options);
+
+  double get_deficit_mw() const { return deficit_mw_; }
+
+  /// Whether `cut`, counted from the incident's onset, is short of the target and improbably past
+  /// the over-shed limit.
+  bool allows_cut(CutSize cut) const;
+
+  /// The same for `cut` on top of all that has opened, judged by the imbalance that remains.
+  bool allows_top_up(CutSize cut) const;
+
+  /// The largest top-up that `allows_top_up` accepts, or 0.
+  double get_top_up_mw() const;
+
+  /// The over-shed limit at the posterior mean.
+  double get_limit_mw() const { return deficit_mw_ + tolerance_mw_; }
+
+  /// A relay whose preceding load is less than this opens whether or not it hears anything.
+  double get_unconditional_mw() const;
+
+  /// The largest value that `get_unconditional_mw` may come to have at any other relay.
+  double get_unconditional_bound_mw() const;
+
+  /// Whether so much is still missing that no connected fleet can be completing the cut.
+  bool is_cut_abandoned() const;
+
+ private:
+  bool allows(const Mixture& posterior, CutSize cut) const;
+
+  const DeficitEstimate& estimate_;
+  double deficit_mw_;
+  double discount_mw_;   ///< The target is this far below the deficit.
+  double tolerance_mw_;  ///< The over-shed limit is this far above it.
+  double credit_mw_;
+  double risk_;
+  double unconditional_share_;
+};
+
+/// The largest cut that `estimate` does not contradict.
+double get_ceiling_mw(const DeficitEstimate& estimate);
+
+}  // namespace zomara

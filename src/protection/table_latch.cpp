@@ -1,0 +1,99 @@
+#include "protection/table_latch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace zomara {
+
+std::uint64_t get_active_order_id(const wire::TableHeader& header, GridTime time) {
+  std::uint64_t order_id = header.orders(0).order_id();
+  for (const wire::OrderHeader& order : header.orders()) {
+    if (order.activation_ns() <= to_nanoseconds(time)) {
+      order_id = order.order_id();
+    }
+  }
+  return order_id;
+}
+
+std::optional<int> find_order_index(const wire::TableHeader& header, std::uint64_t order_id) {
+  for (int index = 0; index < header.orders_size(); ++index) {
+    if (header.orders(index).order_id() == order_id) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+void TableLatch::set_table(std::shared_ptr<const wire::TableHeader> header,
+                           const wire::TableRow& row, MonotonicTime expiry) {
+  if (header->orders_size() > 0 && header->orders_size() == row.positions_size()) {
+    newest_.header = std::move(header);
+    newest_.row = row;
+    newest_.expiry = expiry;
+    newest_.consumed_mw = 0;
+  }
+}
+
+void TableLatch::begin_incident(GridTime onset) {
+  latched_ = newest_;
+  order_id_ = latched_.header ? get_active_order_id(*latched_.header, onset) : 0;
+}
+
+void TableLatch::record_cut(GridTime time, double cut_mw) {
+  cut_time_ = time;
+  cut_mw_ = cut_mw;
+}
+
+void TableLatch::end_incident() {
+  if (newest_.header == latched_.header) {
+    newest_.consumed_mw += cut_mw_;
+  }
+  latched_.header.reset();
+  record_cut(distant_past, 0);
+}
+
+void TableLatch::adopt_order(std::uint64_t order_id) {
+  if (latched_.header && (find_order_index(*latched_.header, order_id) ||
+                          find_order_index(*newest_.header, order_id))) {
+    order_id_ = order_id;
+  }
+}
+
+std::optional<ArmedPosition> TableLatch::find_position(MonotonicTime now) const {
+  if (latched_.is_fresh(now)) {
+    if (auto position = find_position_in(latched_, -latched_.consumed_mw)) {
+      return position;
+    }
+  }
+  if (latched_.header && newest_.is_fresh(now) && accounts_for_cut(newest_)) {
+    return find_position_in(newest_, cut_mw_);
+  }
+  return std::nullopt;
+}
+
+bool TableLatch::is_blocked(GridTime now) const {
+  const std::int64_t blocked_until_ns = newest_.row.blocked_until_ns();
+  return blocked_until_ns != 0 && to_nanoseconds(now) < blocked_until_ns;
+}
+
+std::optional<ArmedPosition> TableLatch::find_position_in(const Table& table,
+                                                          double offset_mw) const {
+  const std::optional<int> index = find_order_index(*table.header, order_id_);
+  if (!index || table.row.state() == wire::FEEDER_DISARMED ||
+      table.row.positions(*index).is_blocked()) {
+    return std::nullopt;
+  }
+  const wire::RankPosition& position = table.row.positions(*index);
+  return ArmedPosition{.header = table.header.get(),
+                       .version = TableVersion{table.header->orders(*index).version()},
+                       .order_id = order_id_,
+                       .rank = position.rank(),
+                       .preceding_mw = std::max(0.0, position.preceding_mw() + offset_mw),
+                       .load_mw = table.row.load_mw()};
+}
+
+bool TableLatch::accounts_for_cut(const Table& table) const {
+  return to_grid_time(table.header->measured_ns()) > cut_time_ + notice_lifetime;
+}
+
+}  // namespace zomara

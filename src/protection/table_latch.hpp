@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "core/ids.hpp"
+#include "protection/timing.hpp"
+#include "protocol/table.pb.h"
+
+namespace zomara {
+
+/// Returns the id of the order in force at `time`. `header` has at least one order.
+std::uint64_t get_active_order_id(const wire::TableHeader& header, GridTime time);
+
+std::optional<int> find_order_index(const wire::TableHeader& header, std::uint64_t order_id);
+
+/// A feeder's row under one order of one fresh table.
+struct ArmedPosition {
+  const wire::TableHeader* header = nullptr;  ///< Valid until the latch changes.
+  TableVersion version{};
+  std::uint64_t order_id = 0;
+  std::uint32_t rank = 0;
+  double preceding_mw = 0;  ///< Lower-ranked load that was connected at the onset.
+  double load_mw = 0;
+};
+
+/// Holds a relay's newest table and the one in force at the onset. A version planned during an
+/// incident omits the opened feeders, so its thresholds would shed the deficit twice.
+class TableLatch {
+ public:
+  /// Ignores a table without an order, or whose row lacks a position for one.
+  void set_table(std::shared_ptr<const wire::TableHeader> header, const wire::TableRow& row,
+                 MonotonicTime expiry);
+
+  bool has_fresh_table(MonotonicTime now) const { return newest_.is_fresh(now); }
+
+  void begin_incident(GridTime onset);
+
+  /// The cut has passed `cut_mw` of the ranking, and was last extended at `time`.
+  void record_cut(GridTime time, double cut_mw);
+
+  void end_incident();
+
+  /// Relays whose onsets lie on both sides of an activation time adopt their concentrators' order.
+  void adopt_order(std::uint64_t order_id);
+
+  /// Returns nothing outside an incident, without a usable table, or if the feeder is disarmed.
+  std::optional<ArmedPosition> find_position(MonotonicTime now) const;
+
+  /// Whether an operator has protected or inhibited the feeder. It outlasts the table's expiry.
+  bool is_blocked(GridTime now) const;
+
+ private:
+  struct Table {
+    std::shared_ptr<const wire::TableHeader> header;
+    wire::TableRow row;
+    MonotonicTime expiry;
+    double consumed_mw = 0;  ///< Ranked load that earlier incidents shed and the table still lists.
+
+    bool is_fresh(MonotonicTime now) const { return header && now < expiry; }
+  };
+
+  std::optional<ArmedPosition> find_position_in(const Table& table, double offset_mw) const;
+  bool accounts_for_cut(const Table& table) const;
+
+  Table newest_;
+  Table latched_;
+  std::uint64_t order_id_ = 0;
+  GridTime cut_time_ = distant_past;
+  double cut_mw_ = 0;
+};
+
+}  // namespace zomara

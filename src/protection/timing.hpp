@@ -1,0 +1,30 @@
+#pragma once
+
+#include "core/time.hpp"
+
+namespace zomara {
+
+/// Earlier than every real time, and far enough from the limit that differences do not overflow.
+inline constexpr GridTime distant_past = to_grid_time(-(std::int64_t{1} << 60));
+
+/// A relay signals at least this often during an incident.
+inline constexpr Duration signal_period = 200ms;
+
+/// No node acts on an older notice, so a relay that reconnects adds no late cut.
+inline constexpr Duration notice_lifetime = 240ms;
+
+/// Older signals, shares and statuses are dropped.
+inline constexpr Duration max_signal_age = 400ms;
+
+/// From a trip command to the sample that shows the slowest breaker open.
+inline constexpr Duration breaker_confirmation_time = 100ms;
+
+/// Signals and statuses describe openings for this long.
+inline constexpr Duration opening_retention = 60s;
+
+/// Whether a message's time is plausible at `now`. Hosts' sample clocks differ slightly.
+constexpr bool is_recent(std::int64_t time_ns, GridTime now, Duration max_age) {
+  return time_ns >= to_nanoseconds(now - max_age) && time_ns <= to_nanoseconds(now + 100ms);
+}
+
+}  // namespace zomara
