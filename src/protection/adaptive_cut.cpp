@@ -136,6 +136,11 @@ double AdaptiveCut::get_opened_mw() const {
   return opened_mw;
 }
 
+std::optional<AdaptiveCut::ConfirmedShed> AdaptiveCut::find_confirmed_shed() const {
+  const double load_mw = get_opened_mw() - load_.provisional_mw();
+  return load_mw > 0.01 ? std::optional(ConfirmedShed{load_time_ - reading_spread, load_mw}) : std::nullopt;
+}
+
 CutSize AdaptiveCut::get_pending_size(const ArmedPosition& position) const {
   const double following_mw = get_load_below_mw(load_.following(), position.rank - 1);
   const double awaited_mw = get_load_below_mw(load_.awaited(), position.rank - 1);

@@ -31,14 +31,19 @@ class AdaptiveCut {
   /// How much of the ranking the cut has passed by this relay's evidence alone.
   double get_local_cut_mw() const { return local_cut_mw_; }
 
-  /// The load that breaker positions show to have opened since the onset, and as of which sample.
-  double get_opened_mw() const;
-  GridTime get_load_time() const { return load_time_; }
+  struct ConfirmedShed {
+    GridTime as_of;
+    double load_mw = 0;
+  };
+
+  /// The load opened since the onset, at the newest sample for which every signal has arrived.
+  std::optional<ConfirmedShed> find_confirmed_shed() const;
 
   /// Whether the newest status says that other feeders replace this one.
   bool is_excluded() const { return is_excluded_; }
 
  private:
+  double get_opened_mw() const;
   /// The load that a cut through one feeder would add to what is confirmed open.
   CutSize get_pending_size(const ArmedPosition& position) const;
   /// Silent load that is still closed and may yet open by itself.

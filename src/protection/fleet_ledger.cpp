@@ -272,7 +272,10 @@ void FleetLedger::write_openings(GridTime as_of, wire::FleetLoad& load) const {
     }
     group->set_last_opened_ns(to_nanoseconds(time));
     group->set_load_mw(group->load_mw() + static_cast<float>(load_mw));
-    previous = time;
+    if (as_of - time < reading_spread) {
+load.set_provisional_mw(load.provisional_mw() + static_cast<float>(load_mw));
+}
+previous = time;
   }
 }
 

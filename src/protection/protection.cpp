@@ -87,8 +87,8 @@ class Protection::Implementation {
         tables.adopt_order(status.order_id());
       }
       cut_->handle_status(now.grid, status);
-      if (cut_->get_opened_mw() > 0) {
-        estimator.set_confirmed_shed(cut_->get_load_time(), cut_->get_opened_mw());
+      if (const auto shed = cut_->find_confirmed_shed()) {
+estimator.set_confirmed_shed(shed->as_of, shed->load_mw);
       }
       follow_notice(now, status.notice(), output);
       extend_cut(now, output);
@@ -130,13 +130,19 @@ class Protection::Implementation {
     }
   }
 
+  /// A drifting sensor still counts, because a slow real decline looks the same.
+  bool has_failed_sensor() const {
+    const SensorHealth health = estimator.get_sensor_health();
+    return health == SensorHealth::stuck || health == SensorHealth::wild;
+  }
+
   std::optional<Disturbance> find_disturbance() const {
     if (const DeficitEstimate* estimate = estimator.get_estimate()) {
       return Disturbance{estimate->onset, estimate->last_onset, get_ceiling_mw(*estimate)};
     }
     // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
     if (slow_round_.get_low_duration() < (disturbance_ ? 1ms : 1s) ||
-        estimator.get_sensor_health() != SensorHealth::healthy) {
+        has_failed_sensor()) {
       return std::nullopt;
     }
     Disturbance disturbance = disturbance_.value_or(Disturbance{sample_time_, sample_time_});
@@ -273,7 +279,7 @@ class Protection::Implementation {
       return sample_time_ - command_time_ < breaker_failure_time || find_actionable_position(now);
     }
     return running_since_ < census_time_ && tables.has_fresh_table(now.monotonic) &&
-           estimator.get_sensor_health() == SensorHealth::healthy;
+           !has_failed_sensor();
   }
 
   void send_signal(Now now, ProtectionOutput& output) {

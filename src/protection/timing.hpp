@@ -19,6 +19,9 @@ inline constexpr Duration max_signal_age = 400ms;
 /// From a trip command to the sample that shows the slowest breaker open.
 inline constexpr Duration breaker_confirmation_time = 100ms;
 
+/// The readings of one sample reach every concentrator within this time of each other.
+inline constexpr Duration reading_spread = 40ms;
+
 /// Signals and statuses describe openings for this long.
 inline constexpr Duration opening_retention = 60s;
 
