@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-
 namespace zomara {
 namespace {
 
@@ -43,7 +42,7 @@ ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader&
       discount_mw_(std::min(std::max(0.0, 0.1 * deficit_mw_ - rounding_margin_mw) / 2,
                             discount_share * deficit_mw_)),
       tolerance_mw_(std::max(tolerance_share * deficit_mw_, min_tolerance_mw)),
-      credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()) {
+      credit_mw_(0) {
   const double elapsed_s = to_seconds(now - estimate.last_onset);
   risk_ = std::min(final_risk, initial_risk * std::pow(10, elapsed_s / risk_growth_period_s));
   const double max_residual_mw =
