@@ -1,1 +1,2 @@
-zomara_add_library(scenario PUBLIC zomara::record PRIVATE zomara::input)
+zomara_add_library(scenario PUBLIC zomara::record
+                   PRIVATE zomara::client zomara::input zomara::protection)

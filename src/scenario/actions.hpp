@@ -54,6 +54,7 @@ struct SendHttpRequest {
   std::uint64_t id = 0;
   std::uint32_t coordinator = 0;
   HttpRequest request;
+  Duration timeout{};  ///< The runner may drop the request afterward.
 };
 
 /// Answer with `Director::handle_plant_record`. Emitted once a second, one at a time.

@@ -93,6 +93,8 @@ Scenario parse_scenario(std::string text, const std::filesystem::path& path,
   Scenario scenario{.text = std::move(text), .grid = std::move(loaded_grid)};
   scenario.seed = root.get_integer("seed", {}, 1);
   scenario.duration_s = root.get_number("duration_s", {0.1, max_scenario_duration_s});
+  scenario.report_capacity_per_s =
+      root.get_number("report_capacity_per_s", {100, 1e9}, scenario.report_capacity_per_s);
   scenario.options = read_system_options(root);
   read_grid(root, path, scenario);
   scenario.server_counts =

@@ -110,6 +110,9 @@ std::string format_scenario(const Scenario& scenario) {
   if (scenario.relay_count != 0) {
     append_value(text, "relay_count", scenario.relay_count);
   }
+  if (scenario.report_capacity_per_s != Scenario().report_capacity_per_s) {
+    append_value(text, "report_capacity_per_s", scenario.report_capacity_per_s);
+  }
   text += format_system_options(scenario.options);
   const std::string servers = format_server_counts(scenario.server_counts);
   if (servers != format_server_counts(get_default_server_counts(scenario.grid->feeders.size()))) {

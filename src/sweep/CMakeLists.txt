@@ -1,1 +1,3 @@
-zomara_add_library(sweep PUBLIC zomara::scenario PRIVATE zomara::input zomara::grid nlohmann_json::nlohmann_json)
+zomara_add_library(sweep PUBLIC zomara::scenario
+                   PRIVATE zomara::grid zomara::input zomara::study zomara::verdict
+                           nlohmann_json::nlohmann_json)

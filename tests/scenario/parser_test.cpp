@@ -1,20 +1,15 @@
-#include <gmock/gmock.h>
-
-#include "core/error.hpp"
 #include "scenario/scenario.hpp"
+#include "support/input_error.hpp"
 
 namespace zomara {
 namespace {
-
-using testing::HasSubstr;
-using testing::ThrowsMessage;
 
 Scenario parse_text(const std::string& text) {
   return parse_scenario("duration_s = 20\n" + text, "case.toml");
 }
 
 void expect_error(const std::string& text, const std::string& expected) {
-  EXPECT_THAT([&] { parse_text(text); }, ThrowsMessage<InputError>(HasSubstr(expected))) << text;
+  EXPECT_INPUT_ERROR(parse_text(text), expected) << text;
 }
 
 /// `keys` starts at line 5.

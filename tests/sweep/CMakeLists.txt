@@ -1,1 +1,1 @@
-zomara_add_test(sweep zomara::sweep zomara::input)
+zomara_add_test(sweep zomara::sweep zomara::input nlohmann_json::nlohmann_json)
