@@ -1,9 +1,9 @@
 #include <csv.h>
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "api/handlers.hpp"
 #include "api/json.hpp"
+#include "core/time_format.hpp"
 
 namespace zomara::api {
 namespace {
@@ -19,12 +19,7 @@ std::string format_text_cell(std::string text) {
   return cell;
 }
 
-std::string format_time_cell(GridTime time) {
-  const Duration since_epoch = time.time_since_epoch();
-  return time == GridTime() ? ""
-                            : fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(since_epoch / 1s),
-                                          since_epoch % 1s / 1ms);
-}
+std::string format_time_cell(GridTime time) { return time == GridTime() ? "" : format_utc(time); }
 
 template <typename Number>
 std::string format_number_cell(bool has_value, Number value) {

@@ -1,0 +1,298 @@
+// The commands that use a running deployment's API.
+
+#include <memory>
+
+#include "cli/session.hpp"
+#include "command.hpp"
+
+namespace zomara::cli {
+namespace {
+
+enum class CommandKind : std::uint8_t { read, write };
+
+/// The values of every operator command's options. Each command binds those that it takes.
+struct Arguments {
+  SessionOptions session;
+  Json body = Json::object();  ///< Options that go to the API under their own keys.
+  std::size_t limit = 50;
+  std::string name;
+  std::string state;
+  bool is_csv = false;
+  bool is_preview = false;
+  bool should_restore_all = false;
+};
+
+/// Builds one subcommand with the common options.
+class CommandBuilder {
+ public:
+  CommandBuilder(CLI::App& app, const std::string& name, const std::string& description,
+                 CommandKind kind = CommandKind::read)
+      : command(*app.add_subcommand(name, description)) {
+    SessionOptions& options = arguments->session;
+    const std::string group = "Common options";
+    command.group("Operator commands");
+    command.add_flag("--json", options.is_json, "Print the API's response as JSON")->group(group);
+    command
+        .add_option("--config", options.config_path,
+                    "operator.toml or viewer.toml (default: $ZOMARA_CONFIG, or else the stand-in "
+                    "that `zomara up` started)")
+        ->type_name("PATH")
+        ->group(group);
+    command.add_option("--timeout", options.timeout_s, "Seconds to keep trying the coordinators")
+        ->check(CLI::Range(0.1, 3600.0))
+        ->option_text("SECONDS [8]")
+        ->group(group);
+    if (kind == CommandKind::write) {
+      command.add_option("--operator", options.operator_name, "Your name in the audit trail")
+          ->envname("USER")
+          ->group(group);
+      command
+          .add_option("--request-id", options.request_id,
+                      "Repeat a command whose outcome is unknown; it takes effect at most once")
+          ->group(group);
+      command.footer("Exit status: 0 if accepted, 1 if refused, 2 for bad input or no answer.");
+    }
+  }
+
+  template <typename Value>
+  CLI::Option* add_field(const std::string& name, const std::string& key, const std::string& help) {
+    return command.add_option_function<Value>(
+        name, [&body = arguments->body, key](const Value& value) { body[key] = value; }, help);
+  }
+
+  CLI::Option* add_constant(const std::string& name, const std::string& key, const Json& value,
+                            const std::string& help) {
+    return command
+        .add_flag_callback(
+            name, [&body = arguments->body, key, value] { body[key] = value; }, help)
+        ->disable_flag_override();
+  }
+
+  CLI::Option* add_feeders(const std::string& name, const std::string& key,
+                           const std::string& help) {
+    return add_field<std::vector<std::string>>(name, key, help)
+        ->delimiter(',')
+        ->type_name("FEEDER");
+  }
+
+  void add_limit() {
+    command.add_option("--limit", arguments->limit, "The most rows to show; 0 shows all")
+        ->check(CLI::Range(0, 1'000'000'000))
+        ->option_text("COUNT [50]");
+  }
+
+  /// `action` returns nothing, or false for a refused command.
+  template <typename Action>
+  void set_action(int& exit_code, Action action) {
+    command.callback([&exit_code, values = arguments, action] {
+      Session session(values->session);
+      if constexpr (std::is_void_v<decltype(action(session, *values))>) {
+        action(session, *values);
+      } else {
+        exit_code = action(session, *values) ? exit_success : exit_failure;
+      }
+    });
+  }
+
+  CLI::App& command;
+  std::shared_ptr<Arguments> arguments = std::make_shared<Arguments>();
+};
+
+void install_status(CLI::App& app, int& exit_code) {
+  CommandBuilder(app, "status", "Show frequency, relays, breakers, the table and alarms")
+      .set_action(exit_code, [](Session& session, const Arguments&) {
+        session.print_response(session.get_client().get_status(), format_status);
+      });
+}
+
+void install_coverage(CLI::App& app, int& exit_code) {
+  CommandBuilder(app, "coverage", "Show what the trip of each online unit would shed")
+      .set_action(exit_code, [](Session& session, const Arguments&) {
+        session.print_response(session.get_client().get_json("/coverage"), format_coverage);
+      });
+}
+
+void install_table(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "table", "Show the shed table in rank order");
+  builder.command.add_option("search,--search", builder.arguments->name,
+                             "Part of a feeder, substation or tariff name");
+  builder.command.add_option("--state", builder.arguments->state, "armed, silent or disarmed");
+  builder.add_limit();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    const std::string path = "/table?search=" + encode_url_component(arguments.name) +
+                             "&state=" + encode_url_component(arguments.state);
+    session.print_response(session.get_client().get_pages(path, arguments.limit),
+                           format_ranked_table);
+  });
+}
+
+void install_history(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "history", "Show a feeder's load for each minute of the last 24 h");
+  builder.command.add_option("feeder", builder.arguments->name, "The feeder's name")->required();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    const std::string path = "/feeders/" + encode_url_component(arguments.name) + "/history";
+    session.print_response(session.get_client().get_json(path), format_load_history);
+  });
+}
+
+void install_log(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "log", "Show the newest breaker openings in the event log");
+  builder.add_limit();
+  builder.command.add_flag("--csv", builder.arguments->is_csv, "Print the whole log as CSV")
+      ->excludes("--json", "--limit");
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (arguments.is_csv) {
+      fmt::print("{}", session.get_client().get_text("/log.csv"));
+    } else {
+      session.print_newest("/log", arguments.limit, format_log);
+    }
+  });
+}
+
+void install_listing(CLI::App& app, int& exit_code, const std::string& name,
+                     const std::string& description, Formatter format_text) {
+  CommandBuilder builder(app, name, description);
+  builder.add_limit();
+  builder.set_action(exit_code, [name, format_text](Session& session, const Arguments& arguments) {
+    session.print_newest('/' + name, arguments.limit, format_text);
+  });
+}
+
+void install_alarms(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "alarms", "Show or acknowledge alarms", CommandKind::write);
+  builder.command.add_option("--acknowledge", builder.arguments->name, "The id of an alarm");
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (!arguments.name.empty()) {
+      return session.run_command("/alarms/" + encode_url_component(arguments.name) +
+                                 "/acknowledgement");
+    }
+    session.print_response(session.get_client().get_json("/alarms"), format_alarms);
+    return true;
+  });
+}
+
+void install_settings(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "settings",
+                         "Show or change prices, protection, inhibits and rotation",
+                         CommandKind::write);
+  CLI::Option* feeders = builder.add_feeders("--feeders", "feeders", "The feeders to change");
+  builder
+      .add_field<double>("--price", "continuity_price",
+                         "Their continuity price; lowest sheds first")
+      ->needs(feeders);
+  builder.add_constant("--protect", "is_protected", true, "Never shed them")->needs(feeders);
+  builder.add_constant("--unprotect", "is_protected", false, "Let them be shed again")
+      ->needs(feeders)
+      ->excludes("--protect");
+  builder
+      .add_field<double>("--inhibit", "inhibit_duration_s",
+                         "Do not shed them for this many seconds; 0 removes the inhibit")
+      ->needs(feeders);
+  builder.add_constant("--rotate", "should_rotate", true, "Rotate the feeders of each price once");
+  builder.add_field<double>("--rotation-period", "rotation_period_s",
+                            "Seconds between automatic rotations; 0 turns them off");
+  builder.add_field<double>("--reserve-credit", "reserve_credit",
+                            "Share of dependable governor response to subtract from a cut, 0 to 1");
+  builder.command.add_flag("--preview", builder.arguments->is_preview,
+                           "Show the effect and change nothing");
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) -> bool {
+    if (arguments.is_preview) {
+      const Json preview = session.get_client().post_json("/settings/preview", arguments.body);
+      session.print_response(preview, format_preview);
+      return preview.at("is_acceptable");
+    }
+    if (!arguments.body.empty()) {
+      return session.run_command("/settings", arguments.body);
+    }
+    session.print_response(session.get_client().get_pages("/settings"), format_settings);
+    return true;
+  });
+}
+
+void install_shed(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "shed", "Shed load by hand, in rank order", CommandKind::write);
+  builder.add_field<double>("mw,--mw", "mw", "The MW to shed")->required();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    return session.run_command("/shed", arguments.body);
+  });
+}
+
+void install_restore(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "restore",
+                         "Show the restore interlocks, or reclose with --all, --mw or --feeders",
+                         CommandKind::write);
+  builder.command.add_flag("--all", builder.arguments->should_restore_all,
+                           "Reclose as much as generation carries, highest price first");
+  builder.add_field<double>("--mw", "mw", "Reclose at most this many MW")->excludes("--all");
+  builder.add_feeders("--feeders", "feeders", "Reclose only these feeders")->excludes("--all");
+  builder.add_limit();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (arguments.should_restore_all || !arguments.body.empty()) {
+      return session.run_command("/restore", arguments.body);
+    }
+    session.print_response(session.get_client().get_pages("/restore", arguments.limit),
+                           format_restore);
+    return true;
+  });
+}
+
+void install_abort(CLI::App& app, int& exit_code) {
+  CommandBuilder(app, "abort", "End the running restore or manual shed", CommandKind::write)
+      .set_action(exit_code,
+                  [](Session& session, const Arguments&) { return session.run_command("/abort"); });
+}
+
+void install_tag(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "tag", "Show, add or remove do-not-close tags", CommandKind::write);
+  builder.arguments->body["is_tagged"] = true;
+  CLI::Option* feeders = builder.add_feeders("feeders", "feeders", "The feeders to tag");
+  builder.add_constant("--remove", "is_tagged", false, "Remove their tags")->needs(feeders);
+  builder.add_field<std::string>("--note", "note", "The reason")->needs(feeders);
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (arguments.body.contains("feeders")) {
+      return session.run_command("/tags", arguments.body);
+    }
+    session.print_response(session.get_client().get_json("/tags"), format_tags);
+    return true;
+  });
+}
+
+void install_field_check(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "field-check",
+                         "Show or record on-site readings of an unreachable substation's breakers",
+                         CommandKind::write);
+  CLI::Option* substation = builder.add_field<std::string>("substation", "substation",
+                                                           "The substation that was inspected");
+  builder.add_feeders("--open", "open_feeders", "The breakers found open; the others are closed")
+      ->needs(substation);
+  builder.add_constant("--all-closed", "open_feeders", Json::array(), "No breaker was found open")
+      ->needs(substation)
+      ->excludes("--open");
+  builder.add_field<std::string>("--note", "note", "Who inspected it")->needs(substation);
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (arguments.body.empty()) {
+      session.print_response(session.get_client().get_json("/field-checks"), format_field_checks);
+      return true;
+    }
+    if (!arguments.body.contains("open_feeders")) {
+      throw InputError("a field check needs --open or --all-closed");
+    }
+    return session.run_command("/field-checks", arguments.body);
+  });
+}
+
+void install_operator_commands(CLI::App& app, int& exit_code) {
+  for (const CommandInstaller install :
+       {install_status, install_coverage, install_table, install_history, install_log,
+        install_alarms, install_settings, install_shed, install_restore, install_abort, install_tag,
+        install_field_check}) {
+    install(app, exit_code);
+  }
+  install_listing(app, exit_code, "incidents", "Show the newest incidents", format_incidents);
+  install_listing(app, exit_code, "audit", "Show the newest operator commands", format_audit);
+}
+
+const CommandRegistration registration("operator", install_operator_commands);
+
+}  // namespace
+}  // namespace zomara::cli
