@@ -14,6 +14,7 @@ namespace zomara {
 namespace {
 
 std::atomic<bool> has_stop_signal = false;
+std::atomic<void (*)()> stop_callback = nullptr;
 
 const WakeEvent& get_stop_event() {
   static const WakeEvent event;
@@ -23,7 +24,12 @@ const WakeEvent& get_stop_event() {
 void handle_stop_signal(int /*signal*/) {
   has_stop_signal = true;
   get_stop_event().set_event();
+  if (const auto callback = stop_callback.load()) {
+    callback();
+  }
 }
+
+}  // namespace
 
 void install_signal_handlers() {
   get_stop_event();  // A signal handler must not be the first to construct it.
@@ -42,8 +48,6 @@ void configure_logging(const std::string& name) {
       std::make_shared<spdlog::logger>(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
 }
-
-}  // namespace
 
 int run_daemon(int argc, char** argv, Role role,
                const std::function<void(const NodeConfig&)>& serve) {
@@ -77,6 +81,8 @@ int run_daemon(int argc, char** argv, Role role,
 }
 
 bool is_stop_requested() { return has_stop_signal; }
+
+void set_stop_callback(void (*callback)()) { stop_callback = callback; }
 
 int get_stop_descriptor() { return get_stop_event().get_descriptor(); }
 

@@ -15,6 +15,15 @@ namespace zomara {
 int run_daemon(int argc, char** argv, Role role,
                const std::function<void(const NodeConfig&)>& serve);
 
+/// Makes SIGTERM and SIGINT request a stop.
+void install_signal_handlers();
+
+/// Sends spdlog's default logger to stderr, with `name` in each line.
+void configure_logging(const std::string& name);
+
+/// `callback` runs in the signal handler when a stop is requested. Null removes it.
+void set_stop_callback(void (*callback)());
+
 /// True after SIGTERM or SIGINT. It makes no system call.
 bool is_stop_requested();
 

@@ -33,16 +33,21 @@ struct ChannelCounters {
   EventCounter sent;
   EventCounter send_failed;
 
-  /// Adds each counter to `totals` as "datagrams_NAME".
-  void add_to(CounterTotals& totals) const {
-    for (std::size_t status = 0; status < received.size(); ++status) {
+  /// Adds the counters of dropped datagrams to `totals`, each as "datagrams_CAUSE".
+  void add_drops_to(CounterTotals& totals) const {
+    for (std::size_t status = 1; status < received.size(); ++status) {
       totals["datagrams_" + std::string(envelope_status_names[status])] +=
           received[status].get_count();
     }
     totals["datagrams_malformed"] += malformed.get_count();
     totals["datagrams_overflowed"] += overflowed.get_count();
-    totals["datagrams_sent"] += sent.get_count();
     totals["datagrams_send_failed"] += send_failed.get_count();
+  }
+
+  void add_to(CounterTotals& totals) const {
+    add_drops_to(totals);
+    totals["datagrams_accepted"] += received[to_index(EnvelopeStatus::accepted)].get_count();
+    totals["datagrams_sent"] += sent.get_count();
   }
 };
 
