@@ -1,0 +1,1 @@
+zomara_add_test(protection zomara::protection zomara::grid zomara::input)
