@@ -1,1 +1,1 @@
-zomara_add_library(inertia PUBLIC zomara::protocol)
+zomara_add_library(inertia PUBLIC zomara::protocol PRIVATE zomara::dynamics)

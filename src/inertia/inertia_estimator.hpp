@@ -31,7 +31,8 @@ InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFac
 class InertiaEstimator {
  public:
   /// `grid` must outlive the estimator.
-  InertiaEstimator(const Grid& grid, const SystemOptions& options);
+  InertiaEstimator(const Grid& grid, const SystemOptions& options,
+                   const ServerCounts& server_counts = {});
   ~InertiaEstimator();
 
   void add_trace(NodeId concentrator, const wire::FrequencyTrace& trace);

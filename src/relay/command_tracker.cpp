@@ -40,6 +40,14 @@ wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count) c
   return record;
 }
 
+std::optional<BreakerCommand> CommandTracker::get_unexpired_trip(GridTime now) const {
+  if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
+      now >= outstanding_->decision.command.expiry) {
+    return std::nullopt;
+  }
+  return outstanding_->decision.command;
+}
+
 void CommandTracker::observe_breaker(GridTime sample_time, const BreakerState& state) {
   first_sample_time_ = first_sample_time_.value_or(sample_time);
   may_have_inherited_command_ = sample_time - *first_sample_time_ < max_command_lifetime;

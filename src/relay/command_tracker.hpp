@@ -24,6 +24,10 @@ class CommandTracker {
 
   void observe_breaker(GridTime sample_time, const BreakerState& state);
 
+  /// The outstanding trip command, to repeat in case the process bus lost it. It keeps its expiry,
+  /// so a stuck breaker that frees later adds no late cut.
+  std::optional<BreakerCommand> get_unexpired_trip(GridTime now) const;
+
   /// True from a command that had no effect until the breaker next moves.
   bool is_breaker_stuck() const { return is_breaker_stuck_; }
 

@@ -84,6 +84,7 @@ class Relay::Implementation {
     breaker_ = sample.breakers[breaker_index_];
     event_log_.observe_breakers(now.monotonic, sample, commands_, load_filter_.get_load_mw());
     commands_.observe_breaker(sample.time, breaker_);
+    output.command = commands_.get_unexpired_trip(now.grid);
 
     ProtectionOutput decision;
     protection_.handle_sample(now, sample, decision);
@@ -205,7 +206,7 @@ class Relay::Implementation {
         .sample_time = sample_time_,
         .breaker = breaker_,
         .steady_since = steady_monitor_.get_steady_since(now.grid),
-        .has_incident = signal_time_ > now.grid - 1s,
+        .has_incident = protection_.has_incident(),
         .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid)};
     if (const auto command = make_switch_command(now.grid, order, conditions)) {
       issue_command(now, TripDecision{.command = *command}, output);
@@ -218,7 +219,6 @@ class Relay::Implementation {
   void apply_decision(Now now, const ProtectionOutput& decision, RelayOutput& output) {
     if (decision.signal) {
       send_to_each(concentrators_, decision.signal, output.messages);
-      signal_time_ = now.grid;
     }
     // An adaptive trip follows the ranking, in which a block takes effect for the fleet at once.
     if (decision.trip &&
@@ -275,7 +275,6 @@ class Relay::Implementation {
   ConcentratorPair concentrators_;
   GridTime sample_time_ = GridTime::min();
   BreakerState breaker_;
-  GridTime signal_time_ = GridTime::min();
 
   PauseDetector pause_detector_;
   Protection protection_;
