@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -32,6 +33,12 @@ struct ChannelCounters {
   EventCounter overflowed;  ///< Dropped because the socket's buffer or a delay queue was full.
   EventCounter sent;
   EventCounter send_failed;
+
+  bool has_drops() const {
+    const auto is_nonzero = [](const EventCounter& counter) { return counter.get_count() > 0; };
+    return std::any_of(received.begin() + 1, received.end(), is_nonzero) || is_nonzero(malformed) ||
+           is_nonzero(overflowed) || is_nonzero(send_failed);
+  }
 
   /// Adds the counters of dropped datagrams to `totals`, each as "datagrams_CAUSE".
   void add_drops_to(CounterTotals& totals) const {

@@ -1,0 +1,30 @@
+#include "bus/bridge.hpp"
+#include "runtime/daemon.hpp"
+#include "runtime/drop_reports.hpp"
+#include "transport/control_channel.hpp"
+
+namespace zomara {
+namespace {
+
+void serve_bus(const NodeConfig& config) {
+  const BusBridge bridge(config);
+  const HostClock clock(config.runtime_directory);
+  if (!wait_for_sample_clock(clock)) {
+    return;
+  }
+  ControlChannel control(config, clock.get_now().grid);
+  const NodeId concentrator{Role::concentrator,
+                            config.self.id.index % config.server_counts.concentrator_count};
+  Outbox outbox;
+  while (!wait_for_stop(drop_report_period)) {
+    append_drop_report(bridge.get_counters(), concentrator, outbox);
+    control.send_messages(clock.get_now(), outbox);
+  }
+}
+
+}  // namespace
+}  // namespace zomara
+
+int main(int argc, char** argv) {
+  return zomara::run_daemon(argc, argv, zomara::Role::bus, zomara::serve_bus);
+}

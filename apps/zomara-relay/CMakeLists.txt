@@ -1,0 +1,1 @@
+zomara_add_program(zomara-relay zomara::runtime_relay)

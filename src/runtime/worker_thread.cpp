@@ -1,0 +1,38 @@
+#include "runtime/worker_thread.hpp"
+
+namespace zomara {
+
+WorkerThread::WorkerThread() : thread_([this] { run_tasks(); }) {}
+
+WorkerThread::~WorkerThread() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  condition_.notify_one();
+  thread_.join();
+}
+
+void WorkerThread::post_task(std::function<void()> task) {
+  {
+    const std::scoped_lock lock(mutex_);
+    tasks_.push_back(std::move(task));
+  }
+  condition_.notify_one();
+}
+
+void WorkerThread::run_tasks() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    if (is_stopping_) {
+      return;
+    }
+    const std::function<void()> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    task();
+  }
+}
+
+}  // namespace zomara

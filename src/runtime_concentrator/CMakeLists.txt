@@ -1,0 +1,1 @@
+zomara_add_library(runtime_concentrator PUBLIC zomara::concentrator zomara::runtime)

@@ -1,0 +1,101 @@
+#include "runtime_concentrator/concentrator_daemon.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "concentrator/concentrator.hpp"
+#include "input/grid_files.hpp"
+#include "runtime/daemon.hpp"
+#include "runtime/drop_reports.hpp"
+#include "runtime/periodic_timer.hpp"
+#include "runtime_concentrator/report_receiver.hpp"
+#include "transport/control_channel.hpp"
+#include "transport/scheduling.hpp"
+#include "transport/wait.hpp"
+
+namespace zomara {
+namespace {
+
+class ConcentratorDaemon {
+ public:
+  ConcentratorDaemon(const NodeConfig& config, const Grid& grid, const HostClock& clock)
+      : config_(config),
+        clock_(clock),
+        concentrator_(grid, config.options, config.server_counts, config.self.id.index),
+        control_(config, clock.get_now().grid),
+        reports_(config, grid.feeders.size(), clock.get_now().grid) {}
+
+  void run_loop() {
+    set_thread_priority(ThreadPriority::urgent);
+    const std::jthread report_thread(
+        [this](const std::stop_token& stop) { reports_.receive_until_stopped(stop, clock_); });
+    while (!is_stop_requested()) {
+      const Now now = clock_.get_now();
+      const bool has_more = control_.receive_messages(
+          now, [&](NodeId sender, const wire::Message& message) {
+            handle_message(now, sender, message);
+          });
+      if (counter_timer_.consume_expiry(now)) {
+        update_counters();
+      }
+      if (timer_.consume_expiry(now)) {
+        reports_.take_batch(batch_);
+        concentrator_.handle_reports(now, batch_);
+        concentrator_.handle_timer(now, outbox_);
+      }
+      control_.send_messages(now, outbox_);
+      if (!has_more) {
+        wait_until_readable({control_.get_descriptor()},
+                            std::min(timer_.get_deadline(), control_.get_next_release_time()));
+      }
+    }
+  }
+
+ private:
+  void handle_message(Now now, NodeId sender, const wire::Message& message) {
+    if (message.has_node_counters()) {
+      field_drops_.add_report(sender, message.node_counters());
+    } else if (message.has_report() && config_.options.naive_shared_queue) {
+      if (const std::optional<Report> report = decode_report(message.report())) {
+        reports_.absorb_report(sender, *report);
+      }
+    } else {
+      concentrator_.handle_message(now, sender, message, outbox_);
+    }
+  }
+
+  void update_counters() {
+    CounterTotals totals;
+    control_.get_counters().add_to(totals);
+    reports_.get_counters().add_to(totals);
+    for (const auto& [name, count] : field_drops_.get_totals()) {
+      totals["field_" + name] = count;
+    }
+    for (const auto& [name, count] : totals) {
+      concentrator_.set_counter(name, count);
+    }
+  }
+
+  const NodeConfig& config_;
+  const HostClock& clock_;
+  Concentrator concentrator_;
+  ControlChannel control_;
+  ReportReceiver reports_;
+  PeriodicTimer timer_{Concentrator::timer_period};
+  PeriodicTimer counter_timer_{500ms};
+  DropTotals field_drops_;
+  ReportBatch batch_;
+  Outbox outbox_;
+};
+
+}  // namespace
+
+void serve_concentrator(const NodeConfig& config) {
+  const Grid grid = load_grid(config.grid_directory, config.relay_count);
+  const HostClock clock(config.runtime_directory);
+  if (wait_for_sample_clock(clock)) {
+    ConcentratorDaemon(config, grid, clock).run_loop();
+  }
+}
+
+}  // namespace zomara

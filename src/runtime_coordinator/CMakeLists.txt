@@ -1,0 +1,2 @@
+zomara_add_library(runtime_coordinator PUBLIC zomara::runtime
+                   PRIVATE zomara::api zomara::coordinator zomara::etcd zomara::http)
