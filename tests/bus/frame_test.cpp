@@ -1,0 +1,34 @@
+#include "bus/frame.hpp"
+
+#include <gtest/gtest.h>
+
+#include "core/grid.hpp"
+
+namespace zomara {
+namespace {
+
+using namespace std::string_literals;
+
+TEST(Frame, MatchesTheDocumentedLayout) {
+  const std::string expected =
+      "\x00\x2d\x31\x01\0\0\0\0\x01\0\0\0\x02\0\0\0"
+      "\x07\0\0\0\0\0\x48\x42\0\0\x80\x3f\0\0\0\x40\x07\0\0\0"s;
+  const FramePart part{{20'000'000, 1, 2}, {{FeederId{7}, {50, 1, 2, pack_breaker({3, true})}}}};
+  EXPECT_EQ(encode_frame_part(part), expected);
+  EXPECT_EQ(encode_frame_part(parse_frame_part(expected).value()), expected);
+  EXPECT_FALSE(parse_frame_part(expected + 'x'));
+}
+
+TEST(Frame, RejectsValuesOutOfRange) {
+  for (const FramePart& part : {FramePart{{20'000'001, 0, 1}},
+                                {{0, 0, 1}},
+                                {{20'000'000, 1, 1}},
+                                {{20'000'000, 0, 1}, {{FeederId{max_feeder_count}, {}}}}}) {
+    EXPECT_FALSE(parse_frame_part(encode_frame_part(part)));
+  }
+  EXPECT_FALSE(unpack_command({.operation = 2}));
+  EXPECT_FALSE(unpack_command({.mode = 3}));
+}
+
+}  // namespace
+}  // namespace zomara

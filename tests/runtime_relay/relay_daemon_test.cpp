@@ -1,0 +1,140 @@
+#include <sys/resource.h>
+
+#include <gtest/gtest.h>
+
+#include "bus/publisher.hpp"
+#include "input/files.hpp"
+#include "input/grid_files.hpp"
+#include "process/child_process.hpp"
+#include "protocol/routing.hpp"
+#include "runtime_relay/disk_thread.hpp"
+#include "support/test_nodes.hpp"
+#include "support/wait_until.hpp"
+#include "transport/control_channel.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr NodeId plant_id{Role::plant, 0};
+constexpr NodeId relay_id{Role::relay, 0};
+constexpr NodeId coordinator_id{Role::coordinator, 0};
+
+/// A real relay and a real concentrator. The test is the plant and a coordinator.
+class RelayDaemonRealTime : public testing::Test {
+ protected:
+  RelayDaemonRealTime() {
+    const ConcentratorPair concentrators = get_concentrators(substation, 3);
+    for (const NodeId id :
+         {plant_id, relay_id, coordinator_id, concentrators[0], concentrators[1]}) {
+      nodes.add_node(id);
+    }
+    publisher.emplace(nodes.make_config(plant_id), grid);
+    coordinator.emplace(nodes.make_config(coordinator_id), publisher->get_now().grid);
+    start_node(nodes.make_config(concentrators[0]), concentrator);
+    relay_config = nodes.make_config(relay_id);
+    relay_config.substation_feeders = substation.feeders;
+    relay_config.fallback_hz = 49;
+    std::filesystem::create_directories(relay_config.data_directory);
+  }
+
+  static void start_node(const NodeConfig& config, std::optional<ChildProcess>& process) {
+    const std::string path = config.data_directory.string() + ".toml";
+    save_node_config(config, path);
+    process.emplace(std::vector{
+        fmt::format("{}/zomara-{}", ZOMARA_BINARY_DIRECTORY, to_string(config.self.id.role)),
+        path});
+  }
+
+  bool run_plant_until(const std::function<bool()>& condition, Duration timeout = 10s) {
+    return wait_until(
+        [&] {
+          advance_sample();
+          return condition();
+        },
+        timeout);
+  }
+
+  void advance_sample() {
+    const GridTime time = floor_to_sample(publisher->get_now().grid) + sample_period;
+    publisher->sleep_until(time);
+    frequency_hz = std::max(48.5, frequency_hz + rocof_hz_per_s * to_seconds(sample_period));
+    const Sample sample{time, frequency_hz + 0.001 * random.draw_normal(), 1, 2, breakers};
+    publisher->publish_samples(std::vector(grid.feeders.size(), sample));
+    if (!publisher->take_commands().empty()) {
+      breakers[0] = {1, true};
+    }
+    coordinator->receive_messages(publisher->get_now(), [&](NodeId, const wire::Message& message) {
+      received[message.body_case()].MergeFrom(message);
+    });
+  }
+
+  void expect_trip() {
+    ASSERT_TRUE(run_plant_until([&] { return get_summary().relays_size() > 0; }));
+    rocof_hz_per_s = -2;
+    EXPECT_TRUE(run_plant_until([&] { return breakers[0].is_open; }));
+  }
+
+  const wire::FleetSummary& get_summary() {
+    return received[wire::Message::kFleetSummary].fleet_summary();
+  }
+
+  bool is_opening_reported() {
+    return received.contains(wire::Message::kLogAppend) ||
+           std::ranges::any_of(get_summary().breakers(), &wire::BreakerSummary::is_open);
+  }
+
+  void set_file_size_limit(rlim_t size) {
+    const rlimit limit{size, RLIM_INFINITY};
+    ASSERT_EQ(prlimit(relay->get_pid(), RLIMIT_FSIZE, &limit, nullptr), 0);
+  }
+
+  Grid grid = load_grid();
+  Substation substation = grid[grid.feeders[0].substation];
+  std::vector<BreakerState> breakers = std::vector<BreakerState>(substation.feeders.size());
+  double frequency_hz = 50;
+  double rocof_hz_per_s = 0;
+  Random random{1};
+  TestNodes nodes;
+  NodeConfig relay_config;
+  std::optional<BusPublisher> publisher;
+  std::optional<ControlChannel> coordinator;
+  std::map<wire::Message::BodyCase, wire::Message> received;
+  std::optional<ChildProcess> concentrator;
+  std::optional<ChildProcess> relay;
+};
+
+TEST_F(RelayDaemonRealTime, TripsAndLogsWithACorruptDiskAndStopsWithoutSamples) {
+  write_file(relay_config.data_directory / relay_database_name, std::string(4096, 'x'));
+  start_node(relay_config, relay);
+  expect_trip();
+  EXPECT_TRUE(run_plant_until([&] { return received.contains(wire::Message::kLogAppend); }));
+  for (const ChildProcess* process : {&*relay, &*concentrator}) {
+    process->request_stop();
+    EXPECT_TRUE(wait_until([&] { return process->poll_exit_status() == 0; }));
+  }
+}
+
+TEST_F(RelayDaemonRealTime, TripsWithAFullDiskButReportsOnlyOnceItIsSynced) {
+  start_node(relay_config, relay);
+  set_file_size_limit(0);
+  expect_trip();
+  EXPECT_FALSE(run_plant_until([&] { return is_opening_reported(); }, 1s));
+  EXPECT_NE(get_summary().relays().rbegin()->alarms() & wire::RELAY_ALARM_DISK, 0);
+  set_file_size_limit(RLIM_INFINITY);
+  EXPECT_TRUE(run_plant_until([&] { return is_opening_reported(); }));
+}
+
+TEST_F(RelayDaemonRealTime, DatagramsThatARelayDropsAreCountedAtTheCoordinator) {
+  start_node(relay_config, relay);
+  ChannelCounters counters;
+  UdpSocket socket({relay_config.self.address, 0}, {}, counters);
+  EXPECT_TRUE(run_plant_until([&] {
+    socket.queue_datagram(to_socket_address(relay_config.self.get_endpoint()), "short");
+    socket.flush_datagrams();
+    auto& counts = *received[wire::Message::kNodeCounters].mutable_node_counters();
+    return (*counts.mutable_counters())["field_datagrams_truncated"] > 0;
+  }));
+}
+
+}  // namespace
+}  // namespace zomara
