@@ -95,10 +95,11 @@ void SecureChannel::deliver_datagram(Now now, std::string_view datagram,
     return;
   }
   const OpenedEnvelope envelope = authenticator_.open_envelope(now.grid, datagram);
-  counters_.received[to_index(envelope.status)].add_events();
   if (envelope.status == EnvelopeStatus::accepted &&
       !handle_payload(envelope.sender, envelope.payload)) {
     counters_.malformed.add_events();
+  } else {
+    counters_.received[to_index(envelope.status)].add_events();
   }
 }
 
