@@ -1,1 +1,0 @@
-zomara_add_program(zomara-coordinator zomara::runtime_coordinator)
