@@ -23,6 +23,14 @@ const stored::TableRecord& get_newest_table(const ApiRequest& request) {
   return records.back();
 }
 
+/// `version` is one of `tables.list_versions()`.
+const wire::TableHeader& get_header(const TableArchive& tables, TableVersion version) {
+  const auto later = std::partition_point(
+      tables.records.begin(), tables.records.end(),
+      [&](const auto& record) { return record.header().version() <= to_index(version); });
+  return std::prev(later)->header();
+}
+
 const stored::FeederSettings& get_overrides(const stored::Settings& settings, FeederId feeder) {
   const auto& entries = settings.feeders();
   const auto entry = std::partition_point(entries.begin(), entries.end(), [&](const auto& other) {
@@ -157,11 +165,13 @@ HttpResponse get_table(const ApiRequest& request) {
 
 HttpResponse list_table_versions(const ApiRequest& request) {
   const TableVersion after{request.find_integer("after").value_or(0)};
-  auto versions = request.get_synchronized_state().tables.list_versions(after);
+  const TableArchive& tables = request.get_synchronized_state().tables;
+  std::vector<CommittedVersion> versions = tables.list_versions(after);
   const bool has_more = versions.size() > max_page_size;
   versions.resize(std::min(versions.size(), max_page_size));
-  const auto encode_version = [](const CommittedVersion& version) -> Json {
+  const auto encode_version = [&](const CommittedVersion& version) -> Json {
     return {{"version", to_index(version.version)},
+            {"planned_s", encode_time(get_header(tables, version.version).planned_ns())},
             {"measured_s", encode_time(version.measured_time)},
             {"committed_s", encode_time(version.committed_time)}};
   };

@@ -101,6 +101,13 @@ struct CommandVisitor {
   }
 };
 
+/// Compares with the start of `program`, not with the hold time, so that an incident also stops a
+/// restore if no leader could commit the stop until long afterward.
+bool has_stayed_steady(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  return get_steady_duration(context) >
+         std::max(context.now - to_grid_time(program.started_ns()), Duration::zero());
+}
+
 using StepPlanner = bool (*)(const SwitchingContext&, wire::SwitchingState&);
 
 /// `program` is part of `state`.
@@ -136,11 +143,11 @@ bool is_switching_active(const wire::SwitchingState& state) {
 }
 
 bool advance_switching(const SwitchingContext& context, wire::SwitchingState& state) {
-  if (is_running(state.restore()) && context.steady_since) {
-    if (const Interlock steady = check_frequency_steady(context); !steady.is_satisfied) {
-      end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, steady.refusal_reason);
-      return true;
-    }
+  if (is_running(state.restore()) && context.steady_since &&
+      !has_stayed_steady(state.restore(), context)) {
+    end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED,
+                check_frequency_steady(context).refusal_reason);
+    return true;
   }
   const bool has_restore_changed = advance_program(
       *state.mutable_restore(), BreakerOperation::close, plan_restore_step, context, state);
@@ -153,7 +160,7 @@ std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& sta
                                                  const SwitchingContext& context) {
   std::vector<wire::SwitchOrder> orders;
   // Close orders cease with the first excursion, without waiting for the stop to be committed.
-  if (get_steady_duration(context) >= steady_hold_time) {
+  if (has_stayed_steady(state.restore(), context)) {
     append_step_orders(state.restore(), BreakerOperation::close, context, orders);
   }
   append_step_orders(state.manual_shed(), BreakerOperation::open, context, orders);

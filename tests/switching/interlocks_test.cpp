@@ -1,0 +1,95 @@
+#include "switching_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct RestoreInterlock : testing::Test, SwitchingFixture {
+  std::string get_refusal_reason() { return apply_command(RestoreCommand{}).reason; }
+};
+
+TEST_F(RestoreInterlock, NeedsThirtySecondsOfSteadyFrequency) {
+  context.steady_since = context.now - 29900ms;
+  EXPECT_EQ(get_refusal_reason(), "frequency_not_steady");
+  advance_time(100ms);
+  EXPECT_EQ(get_refusal_reason(), "");
+}
+
+TEST_F(RestoreInterlock, NeedsThirtySecondsWithoutAnAutomaticOpening) {
+  context.last_automatic_opening = context.now - 29900ms;
+  EXPECT_EQ(get_refusal_reason(), "frequency_not_steady");
+  advance_time(100ms);
+  EXPECT_EQ(get_refusal_reason(), "");
+}
+
+TEST_F(RestoreInterlock, NeedsACurrentFrequencyMeasurement) {
+  context.steady_since.reset();
+  EXPECT_EQ(get_refusal_reason(), "frequency_not_steady");
+}
+
+TEST_F(RestoreInterlock, NeedsEveryOpeningCommitted) {
+  context.feeders[3].is_logged = false;
+  const SwitchingResult result = apply_command(RestoreCommand{});
+  EXPECT_EQ(result.reason, "log_incomplete");
+  EXPECT_EQ(result.feeders, to_feeders({3}));
+}
+
+TEST_F(RestoreInterlock, NeedsEveryBreakerReadSinceTheIncident) {
+  disconnect_substation(2);
+  const SwitchingResult result = apply_command(RestoreCommand{});
+  EXPECT_EQ(result.reason, "log_incomplete");
+  EXPECT_EQ(result.feeders, to_feeders({8, 9, 10, 11}));
+}
+
+TEST_F(RestoreInterlock, NeedsFreshTelemetry) {
+  has_telemetry = false;
+  advance_time(5s);
+  EXPECT_EQ(get_refusal_reason(), "no_telemetry");
+}
+
+TEST_F(RestoreInterlock, NeedsHeadroomForColdLoadAboveTheReserve) {
+  context.generation_mw = 188.2;  // 10 MW of reserve and 1.8 MW of headroom.
+  EXPECT_EQ(get_refusal_reason(), "no_headroom");
+  context.generation_mw = 188.0;
+  EXPECT_EQ(get_refusal_reason(), "");
+}
+
+TEST_F(RestoreInterlock, RefusedRestoreDoesNotStartWhenTheConditionLaterHolds) {
+  context.steady_since = context.now;
+  EXPECT_EQ(get_refusal_reason(), "frequency_not_steady");
+  advance_time(60s);
+  EXPECT_THAT(switched_feeders, IsEmpty());
+}
+
+TEST_F(RestoreInterlock, FieldCheckReplacesMissingReadingsAndLogsWhatItFound) {
+  disconnect_substation(2);
+  const SwitchingResult result =
+      apply_command(FieldCheckCommand{SubstationId{2}, to_feeders({9}), "crew 4"});
+  EXPECT_EQ(result.message, "Field check of S2 recorded. Open breakers: F9. Note: crew 4");
+  ASSERT_EQ(result.log_records.size(), 1U);
+  EXPECT_EQ(result.log_records[0].feeder(), 9U);
+  EXPECT_EQ(result.log_records[0].operation_count(), 1U);
+  EXPECT_EQ(get_refusal_reason(), "");
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2, 1, 0));
+}
+
+TEST_F(RestoreInterlock, FieldCheckDoesNotCoverALaterIncident) {
+  disconnect_substation(2);
+  ASSERT_TRUE(apply_command(FieldCheckCommand{SubstationId{2}}).is_accepted);
+  context.last_incident = context.now + 1s;
+  advance_time(60s);
+  EXPECT_EQ(get_refusal_reason(), "log_incomplete");
+}
+
+TEST_F(RestoreInterlock, FieldCheckIsRefusedForAReachableSubstationOrAnotherSubstationsFeeder) {
+  EXPECT_EQ(apply_command(FieldCheckCommand{SubstationId{2}}).reason, "substation_reachable");
+  disconnect_substation(2);
+  EXPECT_EQ(apply_command(FieldCheckCommand{SubstationId{2}, to_feeders({1})}).message,
+            "feeder F1 is not in substation S2");
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,71 @@
+#include "switching_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::ElementsAre;
+
+struct ManualShed : testing::Test, SwitchingFixture {
+  void run_shed(double mw, Duration duration = 10s) {
+    ASSERT_TRUE(apply_command(ManualShedCommand{mw}).is_accepted);
+    advance_time(duration);
+  }
+};
+
+TEST_F(ManualShed, OpensTheNearestAmountInRankOrder) {
+  std::swap(context.ranking[6], context.ranking[11]);
+  run_shed(4);
+  EXPECT_THAT(switched_feeders, ElementsAre(11, 7, 8));
+  EXPECT_EQ(state.manual_shed().status(), wire::PROGRAM_COMPLETED);
+}
+
+TEST_F(ManualShed, SkipsUnsheddableBlockedExportingAndUnreachableFeeders) {
+  grid.feeders[6].is_sheddable = false;
+  context.feeders[7].is_blocked = true;
+  context.feeders[8].load_mw = -0.5;
+  context.feeders[9].is_relay_reachable = false;
+  EXPECT_EQ(apply_command(ManualShedCommand{3.1}).reason, "insufficient_load");
+  run_shed(3);
+  EXPECT_THAT(switched_feeders, ElementsAre(10, 11));
+}
+
+TEST_F(ManualShed, ReplacesAStuckBreakerWithTheNextRank) {
+  stuck_feeders = {7};
+  run_shed(4.5);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 8, 9));
+}
+
+TEST_F(ManualShed, WaitsWhileFrequencyIsAboveTheBand) {
+  run_shed(4.5, 200ms);
+  context.frequency_hz = 50.3;
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(6));
+  context.frequency_hz = 50.1;
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8));
+}
+
+TEST_F(ManualShed, SecondRequestAddsToTheRunningOne) {
+  run_shed(3, 200ms);
+  EXPECT_EQ(apply_command(RestoreCommand{}).reason, "shed_in_progress");
+  run_shed(3);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8, 9));
+}
+
+TEST_F(ManualShed, StopsARunningRestore) {
+  apply_command(RestoreCommand{});
+  advance_time(500ms);
+  run_shed(1.5);
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 4));
+  EXPECT_EQ(state.restore().stop_reason(), "manual_shed");
+}
+
+TEST_F(ManualShed, CanBeAborted) {
+  run_shed(6, 200ms);
+  apply_command(AbortCommand{});
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(6));
+}
+
+}  // namespace
+}  // namespace zomara
