@@ -14,14 +14,15 @@ namespace zomara {
 
 /// The parsed content of the store. Every coordinator holds a copy.
 struct CommittedState {
-  explicit CommittedState(std::size_t feeder_count) : log(feeder_count) {}
+  explicit CommittedState(std::size_t count) : feeder_count(count), log(count) {}
 
-  /// Applies the next record of `stream`. Returns false if `bytes` does not parse.
+  /// Applies the next record of `stream`. Returns false if `bytes` is not a valid record.
   bool apply_record(Stream stream, const std::string& bytes);
 
   /// Drops all but the newest `record_count` records of `stream`.
   void trim_stream(Stream stream, std::size_t record_count);
 
+  std::size_t feeder_count;
   stored::Settings settings;
   TableArchive tables;
   EventLog log;

@@ -19,8 +19,11 @@ struct LogEntry {
   GridTime get_opening_time() const;
 };
 
-/// Returns true if `candidate` says more than `existing` about the same opening. A relay's own
-/// record of its trip command outranks a neighbour's reading.
+/// Combines two records of one opening: the more detailed one, with its absent fields taken from
+/// the other. A relay's own record of its trip command outranks a neighbour's reading.
+wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogRecord& existing);
+
+/// Returns true if merging `candidate` adds information to `existing`.
 bool is_upgrade(const wire::LogRecord& candidate, const wire::LogRecord& existing);
 
 /// The committed openings, each listed once under (feeder, operation count).
@@ -43,9 +46,6 @@ class EventLog {
     return contiguous_counts_[to_index(feeder)] >= operation_count;
   }
 
-  /// The newest opening that is, or may be, automatic; the epoch if there is none.
-  GridTime get_last_automatic_time() const { return last_automatic_time_; }
-
  private:
   void apply_record(const wire::LogRecord& record, GridTime committed_time);
 
@@ -53,7 +53,6 @@ class EventLog {
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> entry_indexes_;
   std::vector<std::uint32_t> contiguous_counts_;
   std::size_t last_batch_index_ = 0;
-  GridTime last_automatic_time_;
 };
 
 }  // namespace zomara

@@ -10,6 +10,8 @@
 
 namespace zomara {
 
+inline constexpr Duration history_resolution = 1min;
+
 struct LoadPoint {
   GridTime start_time;
   double load_mw = 0;
@@ -27,8 +29,8 @@ struct LoadHistory {
   std::optional<double> estimate_load_mw(FeederId feeder, GridTime time) const;
 };
 
-/// Averages the tables planned in the minute from `start_time`, of which there is at least one.
-stored::LoadMinute summarize_minute(const std::deque<stored::TableRows>& tables,
-                                    GridTime start_time);
+/// Averages the tables planned in the minute from `start_time`, if there are any.
+std::optional<stored::LoadMinute> summarize_minute(const std::deque<stored::TableRows>& tables,
+                                                   GridTime start_time);
 
 }  // namespace zomara

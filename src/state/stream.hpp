@@ -32,7 +32,7 @@ std::string get_record_key(Stream stream, std::uint64_t index);
 /// Returns how many of the newest records of `stream` the store keeps.
 std::uint64_t get_retained_count(Stream stream, std::size_t feeder_count);
 
-/// Returns how many records of `stream` one read requests, so that a response stays near 1 MB.
+/// Returns how many records of `stream` one read requests, which is about 256 kB.
 std::uint64_t get_page_size(Stream stream, std::size_t feeder_count);
 
 }  // namespace zomara

@@ -18,9 +18,12 @@ struct FeederRow {
   double load_mw = 0;
 };
 
-/// Packs a row into one integer, with the load rounded away from zero to 100 W.
+/// Packs a row into one integer, with the load rounded to 100 W. A positive load stays positive.
 std::int32_t encode_row(const FeederRow& row);
 FeederRow decode_row(std::int32_t encoded);
+
+/// A table takes one version for each of its orders, from `header.version()` to this.
+std::uint64_t get_last_version(const wire::TableHeader& header);
 
 /// Returns the entry of `header.orders` that an incident with its onset at `time` uses.
 const wire::OrderHeader& get_active_order(const wire::TableHeader& header, GridTime time);
@@ -58,6 +61,9 @@ struct TableArchive {
 
   /// Returns nothing unless `version` is recent or the event log names it.
   std::optional<Ranking> find_ranking(TableVersion version) const;
+
+  /// Returns the newest table in the order that is active at `now`; empty before the first table.
+  Ranking get_current_ranking(GridTime now) const;
 
   const stored::TableRecord* find_record(GridTime time) const;
   const stored::TableRows* find_recent_rows(TableVersion version) const;

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "state/store_mirror.hpp"
+
+namespace zomara {
+
+/// The leader writes at least this often.
+inline constexpr Duration heartbeat_period = 400ms;
+
+/// After it submits a write that commits, a leader is the only one for this long, because a
+/// follower campaigns only after it has seen the same head for `election_timeout`.
+inline constexpr Duration lease_duration = 1s;
+inline constexpr Duration election_timeout = 1100ms;
+
+enum class ReplicaEvent : std::uint8_t { none, elected, committed, deposed };
+
+/// One coordinator's copy of the store, and the election of the one that writes.
+///
+/// Every write is a compare-and-swap of the head, and one is in flight at a time. A write with an
+/// unknown outcome is repeated unchanged until the head shows whether it applied. Safety needs no
+/// clock; the lease only bounds when a leader may still sign.
+class Replica {
+ public:
+  Replica(const Grid& grid, std::uint32_t index, BootId boot_id)
+      : mirror_(grid), index_(index), boot_id_(boot_id) {}
+
+  /// Polls, campaigns or repeats a write. An idle leader that is not eligible steps down.
+  ReplicaEvent advance_protocol(Now now, bool is_eligible, std::vector<StoreRequest>& requests);
+  ReplicaEvent handle_response(Now now, const StoreResponse& response);
+
+  bool can_write() const { return is_leading_ && !write_; }
+  bool is_heartbeat_due(Now now) const { return now.monotonic - lease_start_ >= heartbeat_period; }
+  /// Requires `can_write()`. The write ends in `committed` or, with an unknown outcome, `deposed`.
+  void submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>& requests);
+
+  /// True from its election until it learns of a successor or steps down.
+  bool is_leading() const { return is_leading_; }
+  bool has_lease(Now now) const {
+    return is_leading_ && now.monotonic - lease_start_ < lease_duration;
+  }
+  bool is_synchronized(Now now) const;
+  std::optional<std::uint32_t> get_leader_index(Now now) const;
+  std::uint64_t get_unavailable_count() const { return unavailable_count_; }
+
+  const StoreMirror& get_mirror() const { return mirror_; }
+  const CommittedState& get_state() const { return mirror_.get_state(); }
+  CommittedState& get_state() { return mirror_.get_state(); }
+
+ private:
+  bool should_campaign(Now now) const;
+  void send_request(Now now, StoreRequest request, std::vector<StoreRequest>& requests);
+  void apply_read(Now now, const StoreResponse& response);
+  ReplicaEvent resolve_write(Now now, const PreparedWrite& write, const StoreResponse& response);
+
+  StoreMirror mirror_;
+  std::uint32_t index_;
+  BootId boot_id_;
+
+  bool is_leading_ = false;
+  MonotonicTime lease_start_;
+  std::optional<PreparedWrite> write_;
+  MonotonicTime write_submit_time_;
+
+  std::uint64_t request_id_ = 0;
+  bool is_request_pending_ = false;
+  MonotonicTime request_time_;
+  MonotonicTime next_request_time_ = MonotonicTime::min();
+
+  MonotonicTime head_change_time_;
+  std::optional<MonotonicTime> available_since_;
+  std::optional<MonotonicTime> synchronized_time_;
+  std::uint64_t unavailable_count_ = 0;
+};
+
+}  // namespace zomara
