@@ -194,6 +194,12 @@ void draw_relief(ScenarioDraft& draft, Profile profile) {
   }
 }
 
+void draw_steady(ScenarioDraft& draft) {
+  draft.scenario.duration_s = 15;
+  draw_dispatch(draft, 0);
+  add_load_swings(draft, 0, 0);
+}
+
 void draw_profile(ScenarioDraft& draft, Profile profile) {
   switch (profile) {
     case Profile::protection:
@@ -204,6 +210,8 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_quiet(draft);
     case Profile::faults:
       return draw_faults(draft);
+    case Profile::steady:
+      return draw_steady(draft);
     default:
       return draw_relief(draft, profile);
   }

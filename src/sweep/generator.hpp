@@ -20,12 +20,13 @@ enum class Profile : std::uint8_t {
   relief_servers,
   relief_cheapest,
   relief_second,
+  steady,
 };
 
 /// Indexed by `Profile`.
-inline constexpr std::array<std::string_view, 8> profile_names = {
-    "protection", "blackout",       "quiet",           "faults",
-    "relief",     "relief_servers", "relief_cheapest", "relief_second"};
+inline constexpr std::array<std::string_view, 9> profile_names = {
+    "protection",     "blackout",        "quiet",         "faults", "relief",
+    "relief_servers", "relief_cheapest", "relief_second", "steady"};
 
 /// Throws `InputError` for an unknown name.
 Profile parse_profile(std::string_view name);

@@ -39,6 +39,8 @@ struct ScenarioResult {
   std::map<std::string, std::string> failures;  ///< The first violation of each kind.
   bool is_excluded = false;                     ///< The oracle could not save the grid either.
   std::vector<IncidentResult> incidents;
+  /// Further samples by name, such as a real run's CPU and memory use.
+  std::map<std::string, std::vector<double>> measures;
 
   bool is_broken() const { return !failures.empty() && !is_excluded; }
 };

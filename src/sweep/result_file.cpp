@@ -12,7 +12,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossResult, mw, is_relieved, relief_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncidentResult, losses, deficit_mw, shed_mw, nadir_hz,
                                    order_inversion_ms, skipped_relay_count, skipped_rank_distance)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScenarioResult, profile, seed, duration_s, line_fault_count,
-                                   false_opening_count, failures, is_excluded, incidents)
+                                   false_opening_count, failures, is_excluded, incidents, measures)
 
 namespace {
 

@@ -37,6 +37,7 @@ struct Observations {
   std::vector<double> order_inversion_ms;
   std::vector<double> skipped_relay_count;
   std::vector<double> skipped_rank_distance;
+  std::map<std::string, std::vector<double>> measures;
   std::map<std::string, Json> failures;
 
   void add_incident(const IncidentResult& incident, bool is_broken) {
@@ -76,6 +77,9 @@ struct Observations {
     false_opening_count += result.false_opening_count;
     for (const IncidentResult& incident : result.incidents) {
       add_incident(incident, result.is_broken());
+    }
+    for (const auto& [name, values] : result.measures) {
+      measures[name].insert(measures[name].end(), values.begin(), values.end());
     }
     for (const auto& [kind, message] : result.failures) {
       failures[kind].emplace("example", message);
@@ -122,7 +126,7 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"shed_within_10_percent", get_percent_within_tolerance(all.shed_error_percent)},
       {"shed_within_10_percent_15_to_30_mw",
        get_percent_within_tolerance(all.small_shed_error_percent)}};
-  const Json distributions = {
+  Json distributions = {
       {"shed_error_percent", summarize_distribution(all.shed_error_percent)},
       {"shed_error_mw", summarize_distribution(all.shed_error_mw)},
       {"nadir_hz", summarize_distribution(all.nadir_hz)},
@@ -132,6 +136,9 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"order_inversion_ms", summarize_distribution(all.order_inversion_ms)},
       {"skipped_relay_count", summarize_distribution(all.skipped_relay_count)},
       {"skipped_rank_distance", summarize_distribution(all.skipped_rank_distance)}};
+  for (const auto& [name, values] : all.measures) {
+    distributions[name] = summarize_distribution(values);
+  }
   return {{"totals", totals}, {"distributions", distributions}, {"failures", all.failures}};
 }
 
@@ -140,6 +147,9 @@ std::string format_number(const Json& number) {
     return number.dump();
   }
   const double value = number;
+  if (std::abs(value) >= 1e4) {
+    return fmt::format("{:.0f}", value);
+  }
   return std::isnan(value) ? "-" : fmt::format("{:.5g}", std::round(value * 1000) / 1000);
 }
 
@@ -161,14 +171,14 @@ std::string SweepStatistics::format_text() const {
   for (const auto& [name, value] : summary["totals"].items()) {
     text += fmt::format("{:<36}{}\n", name, format_number(value));
   }
-  text += fmt::format("\n{:<22}{:>9}{:>9}", "", "count", "mean");
+  text += fmt::format("\n{:<28}{:>9}{:>9}", "", "count", "mean");
   for (const auto& [name, quantile] : quantiles) {
     text += fmt::format("{:>9}", name);
   }
   for (const auto& [name, distribution] : summary["distributions"].items()) {
-    text += fmt::format("\n{:<22}", name);
+    text += fmt::format("\n{:<28}", name);
     for (const Json& value : distribution) {
-      text += fmt::format("{:>9}", format_number(value));
+      text += fmt::format(" {:>8}", format_number(value));
     }
   }
   text += fmt::format(
