@@ -38,6 +38,23 @@ class Brancher {
     }
   }
 
+  void add_revised_edge(double next_voltage_pu) {
+    constexpr double max_step_noise_mw = 0.01;  // The level amplifies it by 1 / (1 - dip_decay).
+    if (!has_voltage_edge() || context_.observation.get_step_noise_mw(law_) > max_step_noise_mw) {
+      return;
+    }
+    VoltageTrack voltage = *parent_.voltage;
+    voltage.start_sag(context_.observation.voltage_pu);
+    voltage.fit_level(context_.observation.voltage_pu, next_voltage_pu);
+    const double hidden_mw = measure_step_mw(context_, voltage);
+    const double edge_mw = measure_step_mw(context_, *parent_.voltage) - hidden_mw;
+    const double min_mw = context_.observation.get_min_loss_step_mw(law_) / 10;
+    if (voltage.level_pu > 0 && std::abs(hidden_mw) > min_mw && edge_mw > min_mw &&
+        std::abs(hidden_mw) < context_.dynamics.load_mw) {
+      add_step_in_edge(make_child(log_prior::sag_start), voltage, OnsetTiming::newest_period);
+    }
+  }
+
  private:
   Hypothesis make_child(double log_prior) const {
     Hypothesis child = parent_;
@@ -101,15 +118,20 @@ class Brancher {
     if (std::abs(edge_mw) < 0.01 * std::abs(step_mw)) {
       return;
     }
-    Hypothesis cleared = make_child(log_prior::sag_end);
-    cleared.voltage = voltage;
-    allow_phase_shift(get_jump_sigma_hz(), cleared);
+    // A loss that appears only now may have been hidden in the start of the sag.
+    add_step_in_edge(make_child(log_prior::sag_end), voltage, OnsetTiming::recent);
+  }
+
+  /// `voltage` has the level after the edge, so what remains of the step moved power.
+  void add_step_in_edge(Hypothesis base, const VoltageTrack& voltage, OnsetTiming timing) {
+    base.voltage = voltage;
+    allow_phase_shift(get_jump_sigma_hz(), base);
+    apply_routine_step(context_, children_.emplace_back(base));
+    const double step_mw = measure_step_mw(context_, voltage);
     if (is_possible_loss(step_mw)) {
-      Hypothesis before_loss = cleared;
-      before_loss.log_weight += log_prior::loss_with_step + log_prior::coincidence;
-      add_loss_hypotheses(context_, before_loss, add_tolerance(step_mw), children_);
+      base.log_weight += log_prior::loss_with_step;
+      add_losses_with_shed(base, step_mw, get_hidden_shed_prior(), timing);
     }
-    apply_routine_step(context_, children_.emplace_back(cleared));
   }
 
   bool is_possible_loss(double step_mw) const {
@@ -122,45 +144,66 @@ class Brancher {
                                                     StepLaw::relative_tolerance * step_mw));
   }
 
+  /// Coupled MW that may have been shed in the same period as a loss, before the phase is read.
+  Gaussian get_hidden_shed_prior() const {
+    const SwingFilter& filter = parent_.filter;
+    const double missing_mw = std::max(filter.get_mean(lost_mw) - filter.get_mean(shed_mw), 0.0);
+    const double sigma_mw =
+        0.35 * missing_mw + 0.01 * filter.get_mean(lost_mw) + context_.expected_shed_mw.get_sigma();
+    return Gaussian::from_sigma(context_.expected_shed_mw.mean / filter.get_mean(inverse_coupling),
+                                sigma_mw / filter.get_mean(inverse_coupling));
+  }
+
+  /// The voltage step is loss - ratio * shed and the phase step is loss - shed, so their difference
+  /// measures the shed load. Returns false if no plausible amount reconciles them with a loss.
   bool add_measured_losses(double step_mw) {
     constexpr double max_score = 5;
-    const Gaussian voltage_step_mw = add_tolerance(step_mw);
-    const double phase_step_mw = -spike_hz_.mean / law_.spike_hz_per_mw;
-    const double sigma_mw =
-        std::sqrt(spike_hz_.variance / (law_.spike_hz_per_mw * law_.spike_hz_per_mw) +
-                  voltage_step_mw.variance);
-    // The first period's ramp adds to the phase step, by a share that is largest at weak coupling.
-    const double ramp_mw = std::abs(step_mw) / StepLaw::min_coupling * to_seconds(sample_period) *
+    constexpr double difference_ratio = 1 - StepLaw::shed_voltage_ratio;
+    // The first period's ramp adds to the phase step: RoCoF * period / 6 on average.
+    const double ramp_mw = std::max(step_mw, 0.0) / StepLaw::mean_coupling *
+                           to_seconds(sample_period) / 6 *
                            parent_.filter.get_mean(rocof_hz_per_mw_s) / law_.spike_hz_per_mw;
-    const bool is_consistent = is_possible_loss(step_mw) &&
-                               std::abs(phase_step_mw - step_mw) < max_score * sigma_mw + ramp_mw;
-    if (is_consistent) {
-      add_loss_hypotheses(context_, make_child(log_prior::loss_with_step), voltage_step_mw,
-                          children_);
+    const double phase_step_mw = -spike_hz_.mean / law_.spike_hz_per_mw - ramp_mw;
+    const double error_mw = std::hypot(spike_hz_.get_sigma() / law_.spike_hz_per_mw,
+                                       1.5 * add_tolerance(step_mw).get_sigma(), 1.5 * ramp_mw);
+    const Gaussian measured_mw = Gaussian::from_sigma((step_mw - phase_step_mw) / difference_ratio,
+                                                      error_mw / difference_ratio);
+    const Gaussian prior_mw = get_hidden_shed_prior();
+    const double variance = prior_mw.variance + measured_mw.variance;
+    const double offset_mw = measured_mw.mean - prior_mw.mean;
+    if (std::abs(offset_mw) > max_score * std::sqrt(variance) ||
+        measured_mw.mean < -max_score * measured_mw.get_sigma()) {
+      return false;
     }
-    // With shed load in the same period: voltage step = loss - ratio * shed, phase step = loss -
-    // shed.
+    const double gain = prior_mw.variance / variance;
+    const double log_prior =
+        log_prior::loss_with_step - 0.5 * gain * offset_mw * offset_mw / variance;
+    return add_losses_with_shed(
+        make_child(log_prior), step_mw,
+        {std::max(prior_mw.mean + gain * offset_mw, 0.0), gain * measured_mw.variance},
+        OnsetTiming::newest_period);
+  }
+
+  bool add_losses_with_shed(Hypothesis base, double step_mw, Gaussian shed_step_mw,
+                            OnsetTiming timing) {
     constexpr double ratio = StepLaw::shed_voltage_ratio;
-    const double split_sigma_mw =
-        std::hypot(sigma_mw, 0.02 * phase_step_mw, ramp_mw / 4) / (1 - ratio);
-    const double shed_step_mw = (step_mw - phase_step_mw) / (1 - ratio);
-    const double loss_step_mw = step_mw + ratio * shed_step_mw;
-    if (parent_.has_step_signature && shed_step_mw > split_sigma_mw &&
-        loss_step_mw > split_sigma_mw && is_possible_loss(loss_step_mw)) {
-      Hypothesis base = make_child(log_prior::loss_with_step + log_prior::shed_after_loss);
-      const double error_mw = std::hypot(split_sigma_mw, 0.05 * loss_step_mw);
-      apply_measured_shed(context_, Gaussian::from_sigma(shed_step_mw, ratio * error_mw), base);
-      add_loss_hypotheses(context_, base, Gaussian::from_sigma(loss_step_mw, ratio * error_mw),
-                          children_);
+    Gaussian loss_mw = add_tolerance(step_mw + ratio * shed_step_mw.mean);
+    loss_mw.variance += ratio * ratio * shed_step_mw.variance;
+    if (!is_possible_loss(loss_mw.mean) || loss_mw.mean < 2 * loss_mw.get_sigma()) {
+      return false;
     }
-    return is_consistent;
+    if (shed_step_mw.variance > 0) {
+      apply_measured_shed(context_, shed_step_mw, base);
+    }
+    add_loss_hypotheses(context_, base, {loss_mw, timing}, children_);
+    return true;
   }
 
   void add_losses_without_step() {
     Hypothesis base = make_child(log_prior::loss_without_step);
     ignore_voltage(base);
     apply_routine_step(context_, base);
-    add_loss_hypotheses(context_, base, std::nullopt, children_);
+    add_loss_hypotheses(context_, base, {std::nullopt, OnsetTiming::recent}, children_);
   }
 
   /// Also repairs a filter whose balance of power is wrong for any other reason.
@@ -198,6 +241,11 @@ class Brancher {
 void add_branches(const SampleContext& context, const Hypothesis& parent,
                   std::vector<Hypothesis>& children) {
   Brancher(context, parent, children).add_all_branches();
+}
+
+void add_revised_edge(const SampleContext& context, const Hypothesis& parent,
+                      double next_voltage_pu, std::vector<Hypothesis>& children) {
+  Brancher(context, parent, children).add_revised_edge(next_voltage_pu);
 }
 
 }  // namespace zomara

@@ -12,4 +12,9 @@ namespace zomara {
 void add_branches(const SampleContext& context, const Hypothesis& parent,
                   std::vector<Hypothesis>& children);
 
+/// The start of a sag hides any step of power in the same period, but that step's recovery shows in
+/// the next voltage. Appends the explanations that `add_branches` could not know a sample earlier.
+void add_revised_edge(const SampleContext& context, const Hypothesis& parent,
+                      double next_voltage_pu, std::vector<Hypothesis>& children);
+
 }  // namespace zomara

@@ -54,7 +54,10 @@ RoutineStep classify_step(const SampleContext& context, const Hypothesis& hypoth
   // Breakers do not give the same step twice. A wrong voltage level does.
   const bool is_repeated =
       std::abs(step_mw - hypothesis.previous_step_mw) < 0.003 * std::abs(step_mw);
-  const bool is_shed = step_mw < 0 && !is_repeated && hypothesis.loss_count > 0 &&
+  if (is_repeated) {
+    return {relief_mw, log_prior::repeated_step};
+  }
+  const bool is_shed = step_mw < 0 && hypothesis.loss_count > 0 &&
                        context.observation.time - hypothesis.onset >= min_shed_delay;
   return {relief_mw, is_shed ? log_prior::shed_after_loss : log_prior::switching};
 }
@@ -73,7 +76,7 @@ void count_recovery_sample(const SampleContext& context, double step_mw, double 
   const bool is_consecutive = context.observation.time - hypothesis.last_onset ==
                               (hypothesis.recovery_sample_count + 1) * sample_period;
   if (is_consecutive && std::abs(step_mw) <= resolution_mw && recovery_mw > 2 * resolution_mw) {
-    hypothesis.has_step_signature |= ++hypothesis.recovery_sample_count >= 2;
+    ++hypothesis.recovery_sample_count;
   }
 }
 

@@ -39,11 +39,11 @@ struct Hypothesis {
   std::optional<UnitId> last_unit;
   UnitSet tripped_units = 0;
   double tripped_governor_mw = 0;  ///< What those units had added; it is part of `lost_mw`.
+  double last_loss_share = 0;      ///< Of `lost_mw`.
   double largest_loss_share = 0;   ///< Of `lost_mw`.
 
   /// Consecutive samples since the newest loss in which voltage recovered measurably, as it should.
   int recovery_sample_count = 0;
-  bool has_step_signature = false;
 
   double swing_variance_mw2 = 0;  ///< The squared steps whose swing has not yet decayed.
   double mean_score = 0;          ///< A moving mean of residuals, in standard deviations.

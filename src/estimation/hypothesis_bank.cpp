@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <tuple>
 
 #include "estimation/branching.hpp"
 
@@ -10,14 +11,19 @@ namespace zomara {
 namespace {
 
 constexpr double min_log_weight = -18;
-constexpr double min_parent_weight = 1e-3;
+constexpr double min_parent_weight = 1e-5;
 constexpr double min_routine_weight = 0.02;
-constexpr std::size_t max_parent_count = 4;
+constexpr int max_source_parent_count = 3;
+constexpr int max_merged_parent_count = 2;
 
 /// True if both tell the same events, whatever the source of each loss.
 bool has_same_events(const Hypothesis& left, const Hypothesis& right) {
   return left.loss_count == right.loss_count && left.voltage == right.voltage &&
          left.has_coupling == right.has_coupling;
+}
+
+bool has_same_sources(const Hypothesis& left, const Hypothesis& right) {
+  return left.tripped_units == right.tripped_units && has_same_events(left, right);
 }
 
 /// True if one Gaussian can stand for both without moving the bounds of the deficit much.
@@ -27,8 +33,7 @@ bool has_similar_deficit(const Hypothesis& left, const Hypothesis& right) {
   const Gaussian second = right.filter.get_marginal(SwingFilter::lost_mw);
   const auto [low, high] = std::minmax(first.variance, second.variance);
   const double offset_mw = first.mean - second.mean;
-  return left.tripped_units == right.tripped_units && high <= max_variance_ratio * low &&
-         offset_mw * offset_mw <= low;
+  return high <= max_variance_ratio * low && offset_mw * offset_mw <= low;
 }
 
 /// The result keeps the discrete fields of the more probable one.
@@ -57,19 +62,51 @@ void erase_unordered(std::vector<Hypothesis>& hypotheses, Predicate should_erase
   }
 }
 
+template <typename Predicate>
+std::vector<Hypothesis> merge_groups(const std::vector<Hypothesis>& hypotheses,
+                                     Predicate is_same_group) {
+  std::vector<Hypothesis> groups;
+  for (const Hypothesis& hypothesis : hypotheses) {
+    const auto group = std::ranges::find_if(
+        groups, [&](const Hypothesis& other) { return is_same_group(hypothesis, other); });
+    if (group == groups.end()) {
+      groups.push_back(hypothesis);
+    } else {
+      merge_into(*group, hypothesis);
+    }
+  }
+  return groups;
+}
+
+void move_most_probable(std::vector<Hypothesis>& candidates, int max_count,
+                        std::vector<Hypothesis>& parents) {
+  for (int count = 0; count < max_count && !candidates.empty(); ++count) {
+    const auto best = std::ranges::max_element(candidates, {}, &Hypothesis::weight);
+    if (best->weight < min_parent_weight) {
+      return;
+    }
+    parents.push_back(std::exchange(*best, candidates.back()));
+    candidates.pop_back();
+  }
+}
+
 }  // namespace
 
 bool HypothesisBank::process_sample(const SampleContext& context) {
+  if (!parents_.empty() && !revise_previous_sample(context)) {
+    return false;
+  }
   for (Hypothesis& hypothesis : hypotheses_) {
     predict_period(context, hypothesis);
   }
   const bool is_routine = is_sample_routine(context);
   branch_history_ = branch_history_ << 1 | (is_routine ? 0 : 1);
-  const std::vector<Hypothesis> parents = is_routine ? std::vector<Hypothesis>() : select_parents();
+  parents_ = is_routine ? std::vector<Hypothesis>() : select_parents();
+  previous_ = {context.observation, context.change_hz, context.expected_shed_mw};
   for (Hypothesis& hypothesis : hypotheses_) {
     apply_routine_step(context, hypothesis);
   }
-  for (const Hypothesis& parent : parents) {
+  for (const Hypothesis& parent : parents_) {
     add_branches(context, parent, hypotheses_);
   }
   for (Hypothesis& hypothesis : hypotheses_) {
@@ -86,7 +123,21 @@ bool HypothesisBank::process_sample(const SampleContext& context) {
   return true;
 }
 
+bool HypothesisBank::revise_previous_sample(const SampleContext& context) {
+  SampleContext previous = context;
+  std::tie(previous.observation, previous.change_hz, previous.expected_shed_mw) = previous_;
+  const std::size_t old_count = hypotheses_.size();
+  for (const Hypothesis& parent : parents_) {
+    add_revised_edge(previous, parent, context.observation.voltage_pu, hypotheses_);
+  }
+  for (Hypothesis& child : std::span(hypotheses_).subspan(old_count)) {
+    update_with_frequency(previous, child);
+  }
+  return hypotheses_.size() == old_count || normalize_and_prune();
+}
+
 void HypothesisBank::skip_sample(const SampleContext& context) {
+  parents_.clear();
   for (Hypothesis& hypothesis : hypotheses_) {
     predict_period(context, hypothesis);
     if (!hypothesis.voltage) {
@@ -106,23 +157,14 @@ bool HypothesisBank::is_sample_routine(const SampleContext& context) const {
   return false;
 }
 
-/// Each parent can have dozens of children, so hypotheses with the same events branch as one.
+/// Each parent can have dozens of children, so similar hypotheses branch as one. The most probable
+/// sources stay apart, because a Gaussian over several of them has tails that none of them has.
 std::vector<Hypothesis> HypothesisBank::select_parents() const {
+  std::vector<Hypothesis> sources = merge_groups(hypotheses_, has_same_sources);
   std::vector<Hypothesis> parents;
-  for (const Hypothesis& hypothesis : hypotheses_) {
-    const auto parent = std::ranges::find_if(
-        parents, [&](const Hypothesis& other) { return has_same_events(hypothesis, other); });
-    if (parent == parents.end()) {
-      parents.push_back(hypothesis);
-    } else {
-      merge_into(*parent, hypothesis);
-    }
-  }
-  erase_unordered(parents,
-                  [](const Hypothesis& parent) { return parent.weight < min_parent_weight; });
-  while (parents.size() > max_parent_count) {
-    parents.erase(std::ranges::min_element(parents, {}, &Hypothesis::weight));
-  }
+  move_most_probable(sources, max_source_parent_count, parents);
+  std::vector<Hypothesis> remainder = merge_groups(sources, has_same_events);
+  move_most_probable(remainder, max_merged_parent_count, parents);
   return parents;
 }
 
@@ -154,13 +196,16 @@ bool HypothesisBank::normalize_and_prune() {
     hypothesis.weight /= total;
     hypothesis.log_weight -= log_total;
   }
+  for (Hypothesis& parent : parents_) {
+    parent.log_weight -= log_total;
+  }
   return !hypotheses_.empty();
 }
 
 void HypothesisBank::merge_similar(GridTime time) {
   constexpr Duration merge_period = 100ms;
   constexpr Duration min_age = 160ms;
-  // By this age the trace has told all it can about the source.
+  // By this age the trace has told all it can about the location and the load.
   constexpr Duration settled_age = 1500ms;
   // Two explanations of one phase spike differ only at the samples after it.
   constexpr std::uint32_t unresolved_branches = 0b111;
@@ -171,7 +216,7 @@ void HypothesisBank::merge_similar(GridTime time) {
   for (auto target = hypotheses_.begin(); target != hypotheses_.end(); ++target) {
     for (auto other = target + 1; target->weight > 0 && other != hypotheses_.end(); ++other) {
       const Duration age = time - std::max(target->last_onset, other->last_onset);
-      if (other->weight > 0 && age >= min_age && has_same_events(*target, *other) &&
+      if (other->weight > 0 && age >= min_age && has_same_sources(*target, *other) &&
           (age >= settled_age || has_similar_deficit(*target, *other))) {
         merge_into(*target, *other);
         other->weight = 0;

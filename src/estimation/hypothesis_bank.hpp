@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "estimation/hypothesis.hpp"
@@ -28,12 +29,15 @@ class HypothesisBank {
   std::uint32_t get_branch_history() const { return branch_history_; }
 
  private:
+  bool revise_previous_sample(const SampleContext& context);
   bool is_sample_routine(const SampleContext& context) const;
   std::vector<Hypothesis> select_parents() const;
   bool normalize_and_prune();
   void merge_similar(GridTime time);
 
   std::vector<Hypothesis> hypotheses_;  ///< The most probable is first.
+  std::vector<Hypothesis> parents_;  ///< Those that branched at the newest sample, before its step.
+  std::tuple<Observation, double, Gaussian> previous_;  ///< The values of that sample's context.
   std::uint32_t branch_history_ = 0;
 };
 

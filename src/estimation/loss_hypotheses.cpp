@@ -8,6 +8,7 @@ namespace {
 using enum SwingFilter::State;
 
 constexpr double unit_trip_probability = 0.75;
+constexpr double other_coupling_probability = 2e-4;
 
 // The size of a loss with no unit is log-uniform over a factor of about 50. The filter is
 // linearized at its mean, so this prior is a sum of narrow Gaussians.
@@ -38,9 +39,13 @@ struct Source {
 
 class LossSpawner {
  public:
-  LossSpawner(const SampleContext& context, const Hypothesis& parent,
-              std::optional<Gaussian> step_mw, std::vector<Hypothesis>& children)
-      : context_(context), parent_(parent), step_mw_(step_mw), children_(children) {}
+  LossSpawner(const SampleContext& context, const Hypothesis& parent, const LossEvidence& evidence,
+              std::vector<Hypothesis>& children)
+      : context_(context),
+        parent_(parent),
+        step_mw_(evidence.step_mw),
+        timing_(evidence.timing),
+        children_(children) {}
 
   void add_unit_trips() {
     const TableSummary& table = context_.point.get_table();
@@ -63,6 +68,9 @@ class LossSpawner {
     if (step_mw_) {
       size_mw = step_mw_->mean / StepLaw::max_coupling;
       max_size_mw = step_mw_->mean / StepLaw::min_coupling * std::sqrt(size_ratio);
+      add_other_coupling(size_mw / 3);
+      add_other_coupling(size_mw / 1.7);
+      add_other_coupling(max_size_mw * 1.4);
     }
     while (size_mw < max_size_mw) {
       add_regions(size_mw, size_relative_sigma, std::log(size_ratio));
@@ -99,6 +107,14 @@ class LossSpawner {
     for (const wire::RegionResponse& region : context_.point.get_response().regions()) {
       add_source({std::nullopt, probability * region.share(), size, &region.loss()});
     }
+  }
+
+  /// A bus whose coupling is outside the stated range must not be forced into it.
+  void add_other_coupling(double size_mw) {
+    const Source source{std::nullopt, other_coupling_probability,
+                        Gaussian::from_sigma(size_mw, 0.25 * size_mw),
+                        &context_.point.get_response().any_location()};
+    apply_loss(source, add_child(std::log(source.probability)));
   }
 
   /// The inverse coupling at which a loss of `size_mw` gives `step_mw`.
@@ -162,12 +178,14 @@ class LossSpawner {
         .extra_swing_sigma = context_.point.compute_commitment_sigma(parent_.tripped_units)};
     if (step_mw_) {
       tie_size_to_step(source.size_mw, *step_mw_, step, child);
-    } else {
+    }
+    if (timing_ == OnsetTiming::recent) {
       allow_earlier_onset(source.size_mw.mean, child);
     }
     const double earlier_mw = child.filter.get_mean(lost_mw);
     child.filter.apply_step(context_.dynamics, step);
     const double size_mw = child.filter.get_mean(lost_mw) - earlier_mw;
+    child.last_loss_share = size_mw / (earlier_mw + size_mw);
     child.largest_loss_share =
         std::max(size_mw, child.largest_loss_share * earlier_mw) / (earlier_mw + size_mw);
     child.swing_variance_mw2 += size_mw * size_mw;
@@ -224,14 +242,15 @@ class LossSpawner {
   const SampleContext& context_;
   const Hypothesis& parent_;
   std::optional<Gaussian> step_mw_;
+  OnsetTiming timing_;
   std::vector<Hypothesis>& children_;
 };
 
 }  // namespace
 
 void add_loss_hypotheses(const SampleContext& context, const Hypothesis& parent,
-                         std::optional<Gaussian> step_mw, std::vector<Hypothesis>& children) {
-  LossSpawner spawner(context, parent, step_mw, children);
+                         const LossEvidence& evidence, std::vector<Hypothesis>& children) {
+  LossSpawner spawner(context, parent, evidence, children);
   spawner.add_unit_trips();
   spawner.add_losses_without_unit();
 }

@@ -6,10 +6,16 @@
 
 namespace zomara {
 
-/// Appends a child of `parent` for each source that a loss in the newest sample period could have:
+enum class OnsetTiming : std::uint8_t { newest_period, recent };
+
+struct LossEvidence {
+  std::optional<Gaussian> step_mw;  ///< Coupled MW, if the voltage measured it.
+  OnsetTiming timing = OnsetTiming::recent;
+};
+
+/// Appends a child of `parent` for each source that a new loss could have:
 /// a unit at its tabled output, a unit at another output, or no unit, by region and size.
-/// `step_mw` is the loss in coupled MW. Without it, the loss may also be a few periods old.
 void add_loss_hypotheses(const SampleContext& context, const Hypothesis& parent,
-                         std::optional<Gaussian> step_mw, std::vector<Hypothesis>& children);
+                         const LossEvidence& evidence, std::vector<Hypothesis>& children);
 
 }  // namespace zomara

@@ -9,12 +9,12 @@ inline constexpr double sag_end = -1;
 /// At every sample, so that measured shed load is the better explanation while it fits.
 inline constexpr double ignored_voltage = -1.5;
 inline constexpr double loss_with_step = -3;
-inline constexpr double coincidence = -3;  ///< Of two events in one sample period.
 inline constexpr double switching = -4;
 inline constexpr double sag_start = -5;
 inline constexpr double unexpected_shed = -5;
 inline constexpr double phase_jump = -7;
-inline constexpr double step_law_failure = -8;
+inline constexpr double step_law_failure = -6;
+inline constexpr double repeated_step = -7;
 inline constexpr double loss_without_step = -7;
 inline constexpr double frequency_jump = -12;
 

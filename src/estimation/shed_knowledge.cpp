@@ -31,6 +31,19 @@ constexpr std::array<CoverageClass, 5> coverage_classes = {
 constexpr double max_coverage_ratio = 2.5;
 constexpr double confirmation_sigma_mw = 0.15;
 
+/// The coupled MW that opened in the last `duration`.
+double sum_recent_shed_mw(const Hypothesis& hypothesis, Duration duration) {
+  const auto& recent_mw = hypothesis.recent_shed_mw;
+  const auto count = std::clamp<std::int64_t>(duration / sample_period, 0, std::ssize(recent_mw));
+  return std::accumulate(recent_mw.begin(), recent_mw.begin() + count, 0.0);
+}
+
+/// True until the newest loss has had time to show a ramp after its phase spike.
+bool is_last_loss_unproven(const Hypothesis& hypothesis, GridTime time) {
+  const int sample_count = hypothesis.voltage ? 2 : 6;
+  return hypothesis.loss_count > 0 && time - hypothesis.last_onset < sample_count * sample_period;
+}
+
 /// Linear functions of one filter's state: the total, the missing and the shed MW, and the MW that
 /// had been shed at the time of the confirmation.
 struct Projection {
@@ -76,6 +89,10 @@ class PosteriorWriter {
     estimate.missing_mw.clear();
   }
 
+  /// Later components get half their weight without this share of the total, so that it does not
+  /// raise any lower bound.
+  void set_unproven_share(double share) { unproven_share_ = share; }
+
   void add_component(double weight, const Projection& projection) {
     constexpr double min_relative_weight = 1e-8;
     if (!(weight > min_relative_weight * total_weight_)) {
@@ -84,8 +101,14 @@ class PosteriorWriter {
     const Gaussian total = projection.get_marginal(Projection::total);
     const Gaussian missing = projection.get_marginal(Projection::missing);
     const Gaussian shed = projection.get_marginal(Projection::shed);
-    estimate_.total_mw.add_component(weight, total.mean, total.get_sigma());
-    estimate_.missing_mw.add_component(weight, missing.mean, missing.get_sigma());
+    const int variant_count = unproven_share_ > 0 ? 2 : 1;
+    for (int variant = 0; variant < variant_count; ++variant) {
+      const double omitted_mw = variant * unproven_share_ * total.mean;
+      estimate_.total_mw.add_component(weight / variant_count, total.mean - omitted_mw,
+                                       total.get_sigma());
+      estimate_.missing_mw.add_component(weight / variant_count, missing.mean - omitted_mw,
+                                         missing.get_sigma());
+    }
     total_weight_ += weight;
     shed_sum_ += weight * shed.mean;
     shed_square_sum_ += weight * (shed.mean * shed.mean + shed.variance);
@@ -100,6 +123,7 @@ class PosteriorWriter {
 
  private:
   DeficitEstimate& estimate_;
+  double unproven_share_ = 0;
   double total_weight_ = 0;
   double shed_sum_ = 0;
   double shed_square_sum_ = 0;
@@ -138,23 +162,22 @@ Gaussian ShedKnowledge::advance_sample() {
 }
 
 /// Returns the confirmation that covers the largest share of what had opened by its time.
-ShedKnowledge::Comparison ShedKnowledge::select_confirmation(const Hypothesis& hypothesis,
-                                                             GridTime time) const {
-  Comparison best;
+ShedKnowledge::Confirmation ShedKnowledge::select_confirmation(const Hypothesis& hypothesis,
+                                                               GridTime time) const {
+  Confirmation best;
   double best_ratio = max_coverage_ratio;
-  const auto& recent_mw = hypothesis.recent_shed_mw;
   for (const Confirmation& confirmation : confirmations_) {
-    if (confirmation.shed_mw == 0) {
-      break;
+    if (confirmation.shed_mw == 0 || confirmation.as_of > time) {
+      continue;
     }
-    const auto age = std::clamp<std::int64_t>((time - confirmation.as_of) / sample_period, 0,
-                                              std::ssize(recent_mw));
-    const double later_mw = std::accumulate(recent_mw.begin(), recent_mw.begin() + age, 0.0);
     const double measured_mw = hypothesis.filter.get_mean(shed_mw) -
-                               later_mw * hypothesis.filter.get_mean(inverse_coupling);
-    if (confirmation.as_of <= time && measured_mw < best_ratio * confirmation.shed_mw) {
-      best_ratio = measured_mw / confirmation.shed_mw;
-      best = {confirmation.shed_mw, later_mw};
+                               sum_recent_shed_mw(hypothesis, time - confirmation.as_of) *
+                                   hypothesis.filter.get_mean(inverse_coupling);
+    // The error of a small confirmation counts against it.
+    const double ratio = (measured_mw + 3 * confirmation_sigma_mw) / confirmation.shed_mw;
+    if (ratio < best_ratio) {
+      best_ratio = ratio;
+      best = confirmation;
     }
   }
   return best;
@@ -164,10 +187,12 @@ void ShedKnowledge::write_posteriors(std::span<const Hypothesis> hypotheses, Gri
                                      DeficitEstimate& estimate) const {
   // A confirmation that the trace contradicts is ignored, since it could raise the cut.
   constexpr double wrong_confirmation_probability = 1e-6;
-  const auto [confirmed_mw, later_coupled_mw] = select_confirmation(hypotheses.front(), time);
+  const auto [as_of, confirmed_mw] = select_confirmation(hypotheses.front(), time);
   PosteriorWriter writer(estimate);
   for (const Hypothesis& hypothesis : hypotheses) {
-    const Projection prior(hypothesis.filter, hypothesis.voltage ? later_coupled_mw : 0);
+    const Projection prior(hypothesis.filter, sum_recent_shed_mw(hypothesis, time - as_of));
+    writer.set_unproven_share(is_last_loss_unproven(hypothesis, time) ? hypothesis.last_loss_share
+                                                                      : 0);
     if (confirmed_mw == 0) {
       writer.add_component(hypothesis.weight, prior);
       continue;

@@ -28,13 +28,7 @@ class ShedKnowledge {
     double shed_mw = 0;
   };
 
-  /// A confirmation, and the coupled MW that opened after it.
-  struct Comparison {
-    double confirmed_mw = 0;
-    double later_coupled_mw = 0;
-  };
-
-  Comparison select_confirmation(const Hypothesis& hypothesis, GridTime time) const;
+  Confirmation select_confirmation(const Hypothesis& hypothesis, GridTime time) const;
 
   double expected_mw_ = 0;
   std::array<double, 7> commanded_mw_{};         ///< By sample period, newest first.

@@ -49,6 +49,11 @@ struct VoltageTrack {
     level_pu = voltage_pu / (1 - dip_pu * StepLaw::dip_decay);
   }
 
+  /// Sets the level toward which two successive voltages recover.
+  void fit_level(double first_pu, double second_pu) {
+    level_pu = (second_pu - StepLaw::dip_decay * first_pu) / (1 - StepLaw::dip_decay);
+  }
+
   void end_sag() {
     level_pu = prefault_level_pu;
     prefault_level_pu = 0;
