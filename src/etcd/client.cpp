@@ -21,6 +21,9 @@ constexpr std::size_t max_outstanding_requests = 1024;
 constexpr Duration timer_period = 50ms;
 /// Leaves time for the timer that expires a queued request.
 constexpr Duration request_timeout = store_timeout - timer_period - 10ms;
+/// A follower forwards to a failed leader, and loses the request, until it notices the failure.
+/// After this time without a leader's answer, the fault is in this client's path to the leader.
+constexpr Duration follower_delay = 1200ms;
 constexpr Duration idle_probe_period = 1s;
 
 }  // namespace
@@ -103,7 +106,7 @@ class EtcdClient::Implementation {
     const bool is_stalled = had_outstanding_request_ && !has_recent_response_;
     had_outstanding_request_ = outstanding_count_ > 0;
     has_recent_response_ = false;
-    if (is_stalled || !has_confirmed_leader() || now >= next_probe_time_) {
+    if (!confirm_leader(now) || is_stalled || now >= next_probe_time_) {
       next_probe_time_ = now + idle_probe_period;
       for (std::size_t index = 0; index < is_probing_.size(); ++index) {
         probe_member(index);
@@ -112,9 +115,13 @@ class EtcdClient::Implementation {
     rpc_.start_timer(now + timer_period, [this] { handle_timer(); });
   }
 
-  bool has_confirmed_leader() {
+  bool confirm_leader(MonotonicTime now) {
     const std::lock_guard lock(mutex_);
-    return find_confirmed_leader(statuses_).has_value();
+    const bool is_confirmed = find_confirmed_leader(statuses_).has_value();
+    if (is_confirmed) {
+      follower_permitted_time_ = now + follower_delay;
+    }
+    return is_confirmed;
   }
 
   void probe_member(std::size_t index) {
@@ -138,7 +145,7 @@ class EtcdClient::Implementation {
   void send_queued_requests() {
     std::unique_lock lock(mutex_);
     const auto index = select_member(statuses_);
-    if (!index) {
+    if (!index || (!is_leader(*statuses_[*index]) && Clock::now() < follower_permitted_time_)) {
       return;
     }
     const auto requests = std::exchange(queue_, {});
@@ -180,7 +187,8 @@ class EtcdClient::Implementation {
   std::atomic<std::size_t> outstanding_count_ = 0;
   std::atomic<std::uint64_t> dropped_count_ = 0;
 
-  std::mutex mutex_;  ///< Guards `statuses_` and `queue_`.
+  std::mutex mutex_;  ///< Guards the next three members.
+  MonotonicTime follower_permitted_time_;
   EtcdStatuses statuses_;
   std::deque<RequestPointer> queue_;  ///< Requests that wait for a member with a leader.
 

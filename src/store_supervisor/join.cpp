@@ -7,6 +7,8 @@
 namespace zomara {
 namespace {
 
+constexpr Duration turn_poll_period = 20ms;
+constexpr Duration turn_timeout = 2s;
 constexpr Duration leader_call_timeout = 1500ms;
 constexpr Duration etcd_start_timeout = 10s;
 constexpr Duration catch_up_timeout = 120s;
@@ -19,8 +21,9 @@ class Join {
 
   void run_steps() {
     const auto directory = member_.disk.prepare_replacement();
+    wait_for_turn();
     while (!clear_membership()) {
-      member_.sleep_while_running(20ms);
+      member_.sleep_while_running(turn_poll_period);
     }
     const std::uint64_t member_id = add_learner();
     const std::uint64_t target_index = require_leader().commit_index();
@@ -56,6 +59,15 @@ class Join {
       throw MemberRestart(fmt::format("store:{} no longer leads", leader_index_));
     }
     return status;
+  }
+
+  /// Raft silently drops a membership change while another is pending, which costs a timeout.
+  void wait_for_turn() {
+    const auto deadline = std::chrono::steady_clock::now() + turn_timeout;
+    while (has_earlier_joiner(member_.get_index(), member_.query_supervisors()) &&
+           std::chrono::steady_clock::now() < deadline) {
+      member_.sleep_while_running(turn_poll_period);
+    }
   }
 
   bool is_supervisor_reachable(const etcd::Member& entry) {

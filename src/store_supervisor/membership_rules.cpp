@@ -139,6 +139,12 @@ bool is_cold_start_pending(const ClusterView& view) {
          count_members(view, [](const MemberStatus& member) { return member.has_leader(); }) == 0;
 }
 
+bool has_earlier_joiner(std::uint32_t self_index, const ClusterView& view) {
+  return std::any_of(
+      view.members.begin(), view.members.begin() + self_index,
+      [](const auto& member) { return member && member->phase() != MemberStatus::VOTING; });
+}
+
 bool has_serving_member(const ClusterView& view) {
   return count_members(view, [](const MemberStatus& member) { return member.is_serving(); }) > 0;
 }

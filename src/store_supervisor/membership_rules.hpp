@@ -41,6 +41,9 @@ bool is_cold_start_pending(const ClusterView& view);
 /// Returns the member that claims to lead in the newest term.
 std::optional<std::uint32_t> find_leading_member(const ClusterView& view);
 
+/// True if a member with an index below `self_index` answers and does not vote yet.
+bool has_earlier_joiner(std::uint32_t self_index, const ClusterView& view);
+
 bool has_serving_member(const ClusterView& view);
 
 }  // namespace zomara
