@@ -3,7 +3,6 @@
 
 #include <sys/epoll.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -12,8 +11,9 @@
 
 #include <benchmark/benchmark.h>
 
-#include "bus/futex.hpp"
+#include "bus/wake_tree.hpp"
 #include "support/temporary_directory.hpp"
+#include "transport/scheduling.hpp"
 #include "transport/shared_file.hpp"
 #include "transport/udp_socket.hpp"
 #include "transport/wait.hpp"
@@ -30,6 +30,7 @@ struct SharedState {
 
   std::atomic<std::uint64_t> version;
   Futex futex;
+  WakeTree tree;
   std::array<Receiver, 2000> receivers;
 };
 
@@ -39,6 +40,20 @@ struct FutexBus {
   void publish_sample(std::size_t /*receiver_count*/) { shared.futex.wake_waiters(); }
 
   SharedState& shared;
+};
+
+/// What the process bus uses.
+struct TreeBus {
+  void open_receiver(std::size_t index) { member = index; }
+  void wait_for_sample() {
+    const Futex& futex = shared.tree.get_futex(member);
+    futex.wait_for_change(futex.get_count());
+    shared.tree.propagate_wake(member);
+  }
+  void publish_sample(std::size_t /*receiver_count*/) { shared.tree.wake_members(); }
+
+  SharedState& shared;
+  std::size_t member = 0;
 };
 
 /// Shared memory, with one edge-triggered eventfd in every receiver's epoll set.
@@ -86,19 +101,21 @@ struct SocketBus {
   int descriptor = -1;
 };
 
-double get_cpu_time_us() {
+double get_cpu_time_us(std::vector<pid_t> processes) {
+  processes.push_back(getpid());
   double total_us = 0;
-  for (const int scope : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
-    rusage usage{};
-    getrusage(scope, &usage);
-    total_us += 1e6 * (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) + usage.ru_utime.tv_usec +
-                usage.ru_stime.tv_usec;
+  for (const pid_t process : processes) {
+    clockid_t clock = 0;
+    timespec time{};
+    clock_getcpuclockid(process, &clock);
+    clock_gettime(clock, &time);
+    total_us += 1e6 * time.tv_sec + 1e-3 * time.tv_nsec;
   }
   return total_us;
 }
 
 template <typename Bus>
-pid_t start_receiver(Bus& bus, std::size_t index) {
+pid_t start_receiver(Bus& bus, std::size_t index, bool is_batch) {
   const pid_t child = fork();
   if (child < 0) {
     throw std::system_error(errno, std::generic_category(), "fork");
@@ -107,6 +124,9 @@ pid_t start_receiver(Bus& bus, std::size_t index) {
     return child;
   }
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (is_batch) {
+    set_thread_priority(ThreadPriority::fleet);
+  }
   bus.open_receiver(index);
   while (true) {
     bus.wait_for_sample();
@@ -139,30 +159,35 @@ void wake_relays(benchmark::State& state) {
   Bus bus{*shared};
   std::vector<pid_t> children(receiver_count);
   for (std::size_t index = 0; index < receiver_count; ++index) {
-    children[index] = start_receiver(bus, index);
+    children[index] = start_receiver(bus, index, state.range(1) != 0);
   }
   std::this_thread::sleep_for(300ms);
 
-  const double start_cpu_us = get_cpu_time_us();
+  const double start_cpu_us = get_cpu_time_us(children);
   Duration worst{};
   for (auto _ : state) {
     const Duration latency = time_sample(bus, receiver_count);
     worst = std::max(worst, latency);
     state.SetIterationTime(to_seconds(latency));
   }
+  const double cpu_us = get_cpu_time_us(children) - start_cpu_us;
   for (const pid_t child : children) {
     kill(child, SIGKILL);
     waitpid(child, nullptr, 0);
   }
   state.counters["worst_ms"] = 1e3 * to_seconds(worst);
-  state.counters["cpu_us_per_wake"] =
-      (get_cpu_time_us() - start_cpu_us) / (state.iterations() * receiver_count);
+  state.counters["cpu_us_per_wake"] = cpu_us / (state.iterations() * receiver_count);
 }
 
 void configure_runs(benchmark::internal::Benchmark* runs) {
-  runs->Arg(460)->Arg(2000)->Iterations(100)->UseManualTime()->Unit(benchmark::kMillisecond);
+  runs->ArgNames({"relays", "batch"})
+      ->ArgsProduct({{460, 2000}, {0, 1}})
+      ->Iterations(50)
+      ->UseManualTime()
+      ->Unit(benchmark::kMillisecond);
 }
 
+BENCHMARK_TEMPLATE(wake_relays, TreeBus)->Apply(configure_runs);
 BENCHMARK_TEMPLATE(wake_relays, FutexBus)->Apply(configure_runs);
 BENCHMARK_TEMPLATE(wake_relays, EpollBus)->Apply(configure_runs);
 BENCHMARK_TEMPLATE(wake_relays, SocketBus)->Apply(configure_runs);

@@ -4,8 +4,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <climits>
-
 #include "transport/wait.hpp"
 
 namespace zomara {
@@ -15,9 +13,8 @@ void Futex::wait_for_change(std::uint32_t count, std::optional<Duration> timeout
   syscall(SYS_futex, &count_, FUTEX_WAIT, count, timeout ? &interval : nullptr, nullptr, 0);
 }
 
-void Futex::wake_waiters() {
-  increment_count();
-  syscall(SYS_futex, &count_, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+void Futex::wake_sleepers(int max_count) {
+  syscall(SYS_futex, &count_, FUTEX_WAKE, max_count, nullptr, nullptr, 0);
 }
 
 }  // namespace zomara

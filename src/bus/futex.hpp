@@ -2,11 +2,14 @@
 
 #include <atomic>
 #include <cstdint>
+#include <limits>
 #include <optional>
 
 #include "core/time.hpp"
 
 namespace zomara {
+
+inline constexpr std::size_t cache_line_size = 64;
 
 /// An event count in shared memory. A waiter calls `get_count`, checks its condition, and then
 /// calls `wait_for_change`. It holds no lock, so a dead or stopped process blocks nobody.
@@ -20,7 +23,13 @@ class Futex {
   /// Ends waits that are starting or that a signal interrupted, but wakes no sleeping waiter.
   void increment_count() { ++count_; }
 
-  void wake_waiters();
+  /// Does not change the count.
+  void wake_sleepers(int max_count = std::numeric_limits<int>::max());
+
+  void wake_waiters() {
+    increment_count();
+    wake_sleepers();
+  }
 
  private:
   std::atomic<std::uint32_t> count_;

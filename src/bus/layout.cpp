@@ -42,7 +42,7 @@ std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) c
 
 void BusLayout::announce_sample(GridTime time) {
   newest_sample_ns = to_nanoseconds(time);
-  sample_futex.wake_waiters();
+  wake_tree.wake_members();
 }
 
 void BusLayout::post_command(const PackedCommand& command) {

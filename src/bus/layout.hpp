@@ -9,6 +9,7 @@
 #include "bus/frame.hpp"
 #include "bus/futex.hpp"
 #include "bus/shared_slot.hpp"
+#include "bus/wake_tree.hpp"
 #include "core/grid.hpp"
 
 namespace zomara {
@@ -17,9 +18,8 @@ namespace zomara {
 /// readings, and each relay writes only its own command slot. Every operation is wait-free.
 struct BusLayout {
   static constexpr std::uint64_t current_version = 1;
-  static constexpr std::size_t ring_size = 8;
+  static constexpr std::size_t ring_size = 16;
   static constexpr std::size_t bits_per_word = 64;
-  static constexpr std::size_t cache_line_size = 64;
 
   void write_reading(FeederId feeder, GridTime time, const Reading& reading);
   std::optional<Reading> read_reading(FeederId feeder, GridTime time) const;
@@ -36,7 +36,7 @@ struct BusLayout {
   std::atomic<std::uint64_t> version;
   std::atomic<std::int64_t> clock_offset_ns;  ///< Sample clock less monotonic clock; 0 if unset.
   std::atomic<std::int64_t> newest_sample_ns;
-  alignas(cache_line_size) Futex sample_futex;
+  WakeTree wake_tree;
   alignas(cache_line_size) Futex command_futex;
   std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1> posted_command_bits;
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;

@@ -13,6 +13,7 @@ BusSubscriber::BusSubscriber(const NodeConfig& config)
       breakers_(substation_feeders_.size()) {}
 
 std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
+  layout_->wake_tree.propagate_wake(to_index(feeder_));
   constexpr Duration max_backlog = max_backlog_count * sample_period;
   const GridTime newest_time = to_grid_time(layout_->newest_sample_ns);
   if (newest_time - last_read_time_ > max_backlog) {
@@ -48,6 +49,6 @@ void BusSubscriber::send_command(const BreakerCommand& command) {
   layout_->post_command(pack_command(command, last_read_time_));
 }
 
-Futex& BusSubscriber::get_sample_futex() { return layout_->sample_futex; }
+Futex& BusSubscriber::get_sample_futex() { return layout_->wake_tree.get_futex(to_index(feeder_)); }
 
 }  // namespace zomara

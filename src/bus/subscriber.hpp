@@ -16,7 +16,7 @@ struct BusLayout;
 class BusSubscriber {
  public:
   /// A relay that is further behind than this was paused, not descheduled: it skips to the newest.
-  static constexpr int max_backlog_count = 6;
+  static constexpr int max_backlog_count = 13;
 
   explicit BusSubscriber(const NodeConfig& config);
 

@@ -8,6 +8,7 @@
 #include "estimation/response_model.hpp"
 #include "protocol/packing.hpp"
 #include "protocol/routing.hpp"
+#include "relay/pause_detector.hpp"
 #include "relay/relay.hpp"
 #include "runtime/daemon.hpp"
 #include "runtime/drop_reports.hpp"
@@ -15,6 +16,7 @@
 #include "runtime_relay/disk_thread.hpp"
 #include "runtime_relay/input_waiter.hpp"
 #include "transport/control_channel.hpp"
+#include "transport/scheduling.hpp"
 
 namespace zomara {
 namespace {
@@ -23,6 +25,9 @@ constexpr Duration disk_load_timeout = 1s;
 constexpr SocketOptions socket_options{.receive_batch_size = 8};
 /// A flood of datagrams delays a sample by at most this many batches.
 constexpr int max_batches_per_iteration = 8;
+
+static_assert(BusSubscriber::max_backlog_count * sample_period >= PauseDetector::min_pause,
+              "A stall that the relay does not treat as a pause must lose no sample");
 
 RelayConfig make_relay_config(const NodeConfig& config) {
   return {.feeder = to_id<FeederId>(config.self.id.index),
@@ -173,6 +178,7 @@ class RelayDaemon {
 }  // namespace
 
 void serve_relay(const NodeConfig& config) {
+  set_thread_priority(ThreadPriority::fleet);
   const HostClock clock(config.runtime_directory);
   if (wait_for_sample_clock(clock)) {
     RelayDaemon(config, clock).run_loop();

@@ -3,7 +3,10 @@
 namespace zomara {
 
 enum class ThreadPriority {
-  urgent,      ///< One thread that the whole fleet's trip path depends on.
+  urgent,  ///< One thread that the whole fleet's trip path depends on.
+  /// One of hundreds that wake together. It does not preempt the thread that wakes it, so a
+  /// fan-out finishes in one pass.
+  fleet,
   background,  ///< Long computations that nothing on the trip path waits for.
 };
 
