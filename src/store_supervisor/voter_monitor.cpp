@@ -16,7 +16,7 @@ constexpr Duration cold_start_delay = 1200ms;
 constexpr Duration rejoin_delay = 10s;
 
 constexpr std::int64_t min_defragmentation_bytes = 64 << 20;
-constexpr Duration defragmentation_spacing = 30s;
+constexpr Duration defragmentation_spacing = 10s;
 
 /// Reports when a condition has held in every observation for `delay`.
 class ConditionTimer {

@@ -1,0 +1,1 @@
+zomara_add_test(store zomara::store)
