@@ -1,0 +1,1 @@
+zomara_add_program(zomara-plant zomara::plant_daemon)

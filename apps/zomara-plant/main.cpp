@@ -1,0 +1,6 @@
+#include "plant_daemon/plant_daemon.hpp"
+#include "runtime/daemon.hpp"
+
+int main(int argc, char** argv) {
+  return zomara::run_daemon(argc, argv, zomara::Role::plant, zomara::serve_plant);
+}

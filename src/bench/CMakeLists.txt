@@ -1,0 +1,1 @@
+zomara_add_library(bench PUBLIC zomara::sweep PRIVATE zomara::testbed)

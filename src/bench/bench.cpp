@@ -1,0 +1,75 @@
+#include "bench/bench.hpp"
+
+#include "bench/api_observers.hpp"
+#include "core/error.hpp"
+#include "record/record_writer.hpp"
+#include "testbed/real_runner.hpp"
+
+namespace zomara {
+namespace {
+
+void add_latency_measures(const RealRun& run, Measures& measures) {
+  measures["arming_s"] = {run.arming_s};
+  measures["sample_to_command_ms"] = run.command_latencies_ms;
+  std::map<std::pair<FeederId, std::uint32_t>, double> commit_times_s;
+  for (const LogRow& row : run.record.log) {
+    commit_times_s[{row.feeder, row.operation_count}] = row.committed_s;
+  }
+  for (const BreakerRow& row : run.record.breakers) {
+    const auto commit = commit_times_s.find({row.feeder, row.operation_count});
+    if (row.operation == BreakerOperation::open && commit != commit_times_s.end()) {
+      measures["opening_to_commit_ms"].push_back(1000 * (commit->second - row.time_s));
+    }
+  }
+  for (const ViewRow& row : run.record.views) {
+    if (row.is_ok) {
+      measures["view_age_ms"].push_back(1000 * (row.received_s - row.as_of_s));
+    }
+  }
+}
+
+void add_usage_measures(const ClusterUsage& usage, double relay_count, Measures& measures) {
+  for (const auto& [role, core_count] : usage.core_counts) {
+    measures[fmt::format("cores_{}", to_string(role))] = {core_count};
+    measures[fmt::format("memory_mb_{}", to_string(role))] = {
+        usage.proportional_memory_mb.at(role)};
+    if (role == Role::relay) {
+      measures["memory_mb_per_relay"] = {usage.proportional_memory_mb.at(role) / relay_count};
+    }
+  }
+  measures["traffic_kb_per_relay_s"] = {usage.sent_bytes_per_s / 1000 / relay_count};
+}
+
+}  // namespace
+
+ScenarioResult measure_scenario(Profile profile, const Scenario& scenario,
+                                const BenchSettings& settings) {
+  const std::filesystem::path directory =
+      settings.output_directory /
+      fmt::format("{}-{}", profile_names.at(to_index(profile)), scenario.seed);
+  const std::size_t relay_count = scenario.grid->feeders.size();
+  prepare_record_directory(directory, scenario.text);
+  const Testbed testbed(scenario, settings.host_directory, directory / "nodes.log");
+  std::optional<ApiObservers> observers;
+  const RealRun run = run_scenario(
+      scenario, testbed, [&](const RunProgress& progress, double /*time_s*/, const RunRecord&) {
+        if (progress.phase != RunPhase::arming && !observers) {
+          observers.emplace(testbed.get_access().api, relay_count, settings.console_count);
+        }
+        if (progress.phase > RunPhase::running) {
+          observers->request_stop();
+        }
+      });
+  write_real_run(directory, run, *scenario.grid);
+
+  ScenarioResult result = evaluate_run(profile, scenario, run.record);
+  result.measures = observers ? observers->take_measures() : Measures();
+  add_latency_measures(run, result.measures);
+  add_usage_measures(run.usage, static_cast<double>(relay_count), result.measures);
+  if (!run.warnings.empty()) {
+    result.failures["node_error"] = run.warnings.front();
+  }
+  return result;
+}
+
+}  // namespace zomara

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "sweep/result.hpp"
+
+namespace zomara {
+
+struct BenchSettings {
+  std::filesystem::path output_directory;
+  std::filesystem::path host_directory;  ///< See `Testbed`.
+  std::size_t console_count = 0;
+};
+
+/// Runs `scenario` with real processes, writes its record to PROFILE-SEED in the output directory,
+/// checks its promises, and adds the latency and resource measures to the result.
+ScenarioResult measure_scenario(Profile profile, const Scenario& scenario,
+                                const BenchSettings& settings);
+
+}  // namespace zomara

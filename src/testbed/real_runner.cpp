@@ -1,0 +1,256 @@
+#include "testbed/real_runner.hpp"
+
+#include <atomic>
+#include <deque>
+#include <thread>
+#include <utility>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <nlohmann/json.hpp>
+
+#include "bus/clock.hpp"
+#include "core/error.hpp"
+#include "http/client.hpp"
+#include "input/files.hpp"
+#include "record/record_writer.hpp"
+#include "testbed/store_monitor.hpp"
+
+namespace zomara {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr Duration progress_period = 100ms;
+constexpr Duration api_timeout = 10s;
+constexpr Duration store_start_timeout = 60s;
+constexpr std::size_t api_thread_count = 64;
+
+/// Keeps a request far below the HTTP server's limit on a body.
+constexpr std::size_t max_request_size = 200'000;
+
+class RealRunner {
+ public:
+  RealRunner(const Scenario& scenario, const Testbed& testbed)
+      : testbed_(testbed),
+        access_(testbed.get_access()),
+        clock_(access_.host.runtime_directory),
+        store_(access_.plant_config),
+        director_(scenario, {.operator_token = access_.api.token,
+                             .find_leader =
+                                 [this](Role role) {
+                                   return role == Role::store ? store_.get_leader_index()
+                                                              : std::nullopt;
+                                 },
+                             .start_delay = 300ms}),
+        start_usages_(access_.hosts.size()) {
+    for (std::size_t index = 0; index < access_.hosts.size(); ++index) {
+      host_threads_.emplace_back(1);
+    }
+  }
+
+  RealRun conduct_run(const ProgressHandler& handle_progress) {
+    const auto work = asio::make_work_guard(completions_);
+    handle_progress({}, 0, run_.record);
+    wait_for_store();
+    GridTime next_progress_time;
+    while (progress_.phase != RunPhase::finished) {
+      const GridTime now = clock_.get_now().grid;
+      director_.handle_timer(now, output_);
+      perform_actions();
+      update_progress();
+      if (now >= next_progress_time) {
+        next_progress_time = now + progress_period;
+        handle_progress(progress_, to_seconds(now - run_.time_zero), director_.get_record());
+      }
+      completions_.run_one_for(std::min(director_.get_next_timer(), next_progress_time) -
+                               clock_.get_now().grid);
+      completions_.poll();
+    }
+    for (asio::thread_pool& thread : host_threads_) {
+      thread.join();
+    }
+    completions_.poll();
+    run_.record = director_.get_record();
+    return std::move(run_);
+  }
+
+ private:
+  /// The fault budget assumes that every store member votes at time 0.
+  void wait_for_store() const {
+    const MonotonicTime deadline = std::chrono::steady_clock::now() + store_start_timeout;
+    while (!clock_.is_synchronized() || !store_.has_formed()) {
+      for (const ControlClient& host : access_.hosts) {
+        const HostUsage usage = host.send_request(GetHostUsage{});
+        if (!usage.unexpected_exits.empty()) {
+          throw InputError("the cluster did not start: {}; see its log", usage.unexpected_exits[0]);
+        }
+      }
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw InputError("the store did not form in {} s", to_seconds(store_start_timeout));
+      }
+      std::this_thread::sleep_for(250ms);
+    }
+  }
+
+  /// Sends `request` on `thread`, then calls `handle_reply` on the runner's thread. A run cannot
+  /// continue without the plant, but it outlasts an unreachable host.
+  template <typename Request, typename Handler>
+  void post_request(asio::thread_pool& thread, const ControlClient& client, Request request,
+                    Handler handle_reply) {
+    asio::post(thread, [this, &client, request = std::move(request), handle_reply] {
+      try {
+        asio::post(completions_, std::bind_front(handle_reply, client.send_request(request)));
+      } catch (const std::exception& error) {
+        asio::post(completions_, [this, &client, message = std::string(error.what())] {
+          if (&client == &access_.plant) {
+            throw InputError("the plant failed: {}", message);
+          }
+          run_.warnings.push_back(message);
+        });
+      }
+    });
+  }
+
+  void perform_actions() {
+    for (const DirectorAction& action : std::exchange(output_, {})) {
+      std::visit([this](const auto& alternative) { perform_action(alternative); }, action);
+    }
+    flush_host_actions();
+    flush_plant_events();
+  }
+
+  void perform_action(const HostAction& action) {
+    host_actions_.push_back(action);
+    if (host_actions_.size() == InjectFaults::max_action_count) {
+      flush_host_actions();
+    }
+  }
+
+  void perform_action(const SchedulePlantEvent& action) {
+    plant_events_.push_back(action);
+    plant_events_size_ += ControlCodec<SchedulePlantEvents>::encode({{action}}).size();
+    if (plant_events_size_ > max_request_size) {
+      flush_plant_events();
+    }
+  }
+
+  void perform_action(const TakePlantRecord& /*action*/) {
+    post_request(plant_thread_, access_.plant, TakePlantRows{}, [this](const PlantRows& rows) {
+      director_.handle_plant_record(rows.record);
+      std::ranges::copy(rows.command_latencies_ms, std::back_inserter(run_.command_latencies_ms));
+    });
+  }
+
+  void perform_action(const SendHttpRequest& action) {
+    asio::post(api_threads_, [this, action] {
+      HttpResult result = send_http_request(access_.api.coordinators[action.coordinator],
+                                            access_.api.tls, action.request, api_timeout);
+      asio::post(completions_, [this, id = action.id, response = std::move(result.response)] {
+        director_.handle_response(clock_.get_now().grid, id, response, output_);
+      });
+    });
+  }
+
+  void flush_plant_events() {
+    if (!plant_events_.empty()) {
+      post_request(plant_thread_, access_.plant,
+                   SchedulePlantEvents{std::exchange(plant_events_, {})}, [](EmptyReply) {});
+      plant_events_size_ = 0;
+    }
+  }
+
+  void flush_host_actions() {
+    for (std::uint32_t host = 0; host < access_.hosts.size() && !host_actions_.empty(); ++host) {
+      post_request(host_threads_[host], access_.hosts[host], InjectFaults{host_actions_},
+                   std::bind_front(&RealRunner::confirm_actions, this, host, host_actions_));
+    }
+    host_actions_.clear();
+  }
+
+  void confirm_actions(std::uint32_t host, const std::vector<HostAction>& actions,
+                       const std::vector<GridTime>& times) {
+    const std::vector<Peer>& peers = access_.plant_config.peers;
+    for (std::size_t index = 0; index < actions.size(); ++index) {
+      const auto* action = std::get_if<ControlNode>(&actions[index]);
+      if (action != nullptr &&
+          std::ranges::lower_bound(peers, action->node, {}, &Peer::id)->host_index == host) {
+        director_.confirm_action(*action, times.at(index));
+      }
+    }
+  }
+
+  void update_progress() {
+    const RunProgress previous = std::exchange(progress_, director_.get_progress());
+    const bool is_start = progress_.time_zero && !previous.time_zero;
+    const bool is_end = progress_.phase > RunPhase::running && previous.phase <= RunPhase::running;
+    if (is_start) {
+      run_.time_zero = *progress_.time_zero;
+      run_.arming_s = to_seconds(std::chrono::steady_clock::now() - testbed_.get_start_time());
+    }
+    for (std::size_t host = 0; host < access_.hosts.size() && (is_start || is_end); ++host) {
+      post_request(host_threads_[host], access_.hosts[host], GetHostUsage{is_end},
+                   [this, host, is_end](const HostUsage& usage) {
+                     if (is_end) {
+                       add_usage(start_usages_[host], usage);
+                     } else {
+                       start_usages_[host] = usage;
+                     }
+                   });
+    }
+  }
+
+  void add_usage(HostUsage& start, const HostUsage& end) {
+    const double elapsed_s = to_seconds(end.time - start.time);
+    for (const auto& [role, usage] : end.roles) {
+      run_.usage.core_counts[role] +=
+          std::max(0.0, usage.cpu_s - start.roles[role].cpu_s) / elapsed_s;
+      run_.usage.proportional_memory_mb[role] += usage.proportional_memory_mb;
+    }
+    run_.usage.sent_bytes_per_s += (end.sent_byte_count - start.sent_byte_count) / elapsed_s;
+    std::ranges::copy(end.unexpected_exits, std::back_inserter(run_.warnings));
+  }
+
+  const Testbed& testbed_;
+  const ClusterAccess& access_;
+  HostClock clock_;
+  StoreMonitor store_;
+  Director director_;
+  DirectorOutput output_;
+  RunProgress progress_;
+  RealRun run_;
+  std::vector<HostAction> host_actions_;
+  std::vector<SchedulePlantEvent> plant_events_;
+  std::size_t plant_events_size_ = 0;
+  std::vector<HostUsage> start_usages_;
+  asio::io_context completions_;
+  // One thread for each destination keeps its requests in order.
+  std::deque<asio::thread_pool> host_threads_;
+  asio::thread_pool plant_thread_{1};
+  asio::thread_pool api_threads_{api_thread_count};
+};
+
+}  // namespace
+
+RealRun run_scenario(const Scenario& scenario, const Testbed& testbed,
+                     const ProgressHandler& handle_progress) {
+  return RealRunner(scenario, testbed).conduct_run(handle_progress);
+}
+
+void write_real_run(const std::filesystem::path& directory, const RealRun& run, const Grid& grid) {
+  write_record(directory, run.record, grid);
+  nlohmann::ordered_json document = {{"format_version", 1},
+                                     {"time_zero_ns", to_nanoseconds(run.time_zero)},
+                                     {"arming_s", run.arming_s},
+                                     {"sent_bytes_per_s", run.usage.sent_bytes_per_s},
+                                     {"warnings", run.warnings}};
+  for (const auto& [role, core_count] : run.usage.core_counts) {
+    document["roles"][std::string(to_string(role))] = {
+        {"cores", core_count}, {"memory_mb", run.usage.proportional_memory_mb.at(role)}};
+  }
+  write_file(directory / "run.json", document.dump(2) + '\n');
+}
+
+}  // namespace zomara
