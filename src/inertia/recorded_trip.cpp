@@ -9,7 +9,7 @@ namespace {
 
 constexpr int iteration_count = 4;
 constexpr double difference_step = 1e-4;
-constexpr double max_mean_square_residual = 2;
+constexpr double max_mean_square_residual = 5;
 
 /// Units err independently, so the factor of one commitment does not exactly fit another.
 constexpr double commitment_relative_sigma = 0.015;

@@ -14,16 +14,24 @@ using Eigen::ArrayXd;
 constexpr double sample_period_s = to_seconds(sample_period);
 constexpr int window_sample_count = 2;  // A relay averages frequency over 40 ms.
 
-constexpr Eigen::Index common_parameter_count = 10;
+constexpr int load_noise_interval = 14;  // In samples.
+constexpr Eigen::Index load_noise_term_count = 1 + trip_sample_count / load_noise_interval;
+constexpr Eigen::Index common_parameter_count = 11 + load_noise_term_count;
 constexpr Eigen::Index parameters_per_unit = 3;
 
-/// Later samples are not used, because the relays' load filters have started to follow.
+/// Later samples add nothing: load noise then exceeds the effect of the decaying voltage dip.
 constexpr int load_ratio_sample_count = 6;
 constexpr double load_ratio_sigma = 0.001;
 
 /// A trace averages whichever buses reported, so its error grows with the signal.
 double get_frequency_sigma_hz(double loss_mw, double step_mw) {
-  return 3e-4 + 2e-5 * loss_mw + 6e-5 * std::abs(step_mw);
+  return 3e-4 + 7e-6 * loss_mw + 6e-5 * std::abs(step_mw);
+}
+
+double interpolate_load_noise(const ArrayXd& terms, int sample) {
+  const int term = 1 + sample / load_noise_interval;
+  return terms.head(term).sum() +
+         terms[term] * (sample % load_noise_interval) / load_noise_interval;
 }
 
 std::vector<double> average_voltages(const RecordedTrip& trip) {
@@ -45,6 +53,9 @@ std::vector<double> average_voltages(const RecordedTrip& trip) {
 
 struct TripModel::Values {
   double loss_mw = 0;
+  double imbalance_mw = 0;  ///< Before the trip.
+  ArrayXd load_noise;  ///< A random walk in relative load: its start, then an increment for each
+                       ///< interval.
   double loss_lead_s = 0;  ///< From the trip to sample 0.
   double shed_scale = 1;
   double shed_lead_s = 0;  ///< The mean time from an opening to the sample that shows it.
@@ -112,9 +123,9 @@ TripModel::Values TripModel::decode_parameters(const Eigen::VectorXd& parameters
   const Eigen::Index unit_count = trace_weights_.cols();
   const double inertia_scale = take_scale(0.5);
   return {
-      .loss_mw =
-          take_value(trip_.output_mw[to_index(trip_.unit)],
-                     std::hypot(0.005 * trip_.output_mw[to_index(trip_.unit)], 5e-4 * load_mw_)),
+      .loss_mw = trip_.output_mw[to_index(trip_.unit)] * take_scale(0.005),
+      .imbalance_mw = take_value(0, 5e-4 * load_mw_),
+      .load_noise = take_array(load_noise_term_count, 2.5e-4),
       .loss_lead_s = take_value(sample_period_s / 2, 0.3 * sample_period_s),
       .shed_scale = take_scale(0.05),  // The log can still lack a cut-off substation.
       .shed_lead_s = take_value(sample_period_s / 2, 0.1 * sample_period_s),
@@ -178,9 +189,10 @@ Eigen::MatrixXd TripModel::simulate_phases(const Values& values) const {
     shed_mw += opened_mw;
     const double mean_shed_mw = shed_mw + opened_mw * (values.shed_lead_s / sample_period_s - 0.5);
     const ArrayXd load_change_mw =
-        (load_mw_ - shed_mw) * (values.voltage_exponent * voltage_deviation_pu_[sample] +
+        (load_mw_ - shed_mw) * (interpolate_load_noise(values.load_noise, sample) +
+                                values.voltage_exponent * voltage_deviation_pu_[sample] +
                                 values.frequency_exponent / nominal_hz_ * speed_hz) -
-        mean_shed_mw;
+        mean_shed_mw + values.imbalance_mw;
     turbine_mw += turbine_gain * (servo_mw - turbine_mw);
     servo_mw += servo_gain * (compute_governor_demand_mw(speed_hz) - servo_mw);
     const double mean_speed_hz = (damping_shares * speed_hz).sum();
@@ -218,7 +230,8 @@ Eigen::VectorXd TripModel::compute_residuals(const Eigen::VectorXd& parameters) 
       residuals.push_back((speed_hz + spike_hz - recorded->frequency_hz) /
                           get_frequency_sigma_hz(loss_mw, step_mw));
       if (sample < load_ratio_sample_count) {
-        const double load_ratio = values.voltage_exponent * recorded->voltage_pu +
+        const double load_ratio = interpolate_load_noise(values.load_noise, sample) +
+                                  values.voltage_exponent * recorded->voltage_pu +
                                   values.frequency_exponent * speed_hz / nominal_hz_;
         residuals.push_back((load_ratio - recorded->load_ratio) / load_ratio_sigma);
       }

@@ -6,7 +6,7 @@
 namespace zomara {
 namespace {
 
-constexpr double voltage_tolerance_pu = 0.004;
+constexpr double voltage_tolerance_pu = 0.001;
 constexpr double voltage_gain = 0.01;
 
 /// A step that lasts this long inside the normal range, such as a tap change, is the new normal.

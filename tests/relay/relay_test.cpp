@@ -1,0 +1,70 @@
+#include <cmath>
+#include <map>
+
+#include "relay/relay_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+using RelayTest = RelayFixture;
+
+TEST_F(RelayTest, SpreadsReportsAndStatusesOverBothConcentrators) {
+  restart_relay();
+  run_for(2s);
+  std::map<NodeId, std::pair<int, int>> counts;
+  for (const OutgoingReport& item : reports) {
+    ++counts[item.destination].first;
+  }
+  for (const OutgoingMessage& item : messages) {
+    counts[item.destination].second += item.message->has_relay_status() ? 1 : 0;
+  }
+  ASSERT_EQ(counts.size(), 2);
+  for (const auto& item : counts) {
+    EXPECT_EQ(item.second, std::pair(50, 2));
+  }
+}
+
+TEST_F(RelayTest, DiscardsSamplesQueuedDuringPause) {
+  const GridTime pause_time = now.grid;
+  reports.clear();
+  advance_clock(2s);
+  frequency_hz = 48.5;
+  for (int index = 1; index <= 50; ++index) {
+    deliver_sample(pause_time + index * sample_period);
+  }
+  EXPECT_TRUE(commands.empty());
+  EXPECT_TRUE(reports.empty());
+  EXPECT_EQ(relay->get_counters().pauses, 1);
+  EXPECT_EQ(relay->get_counters().discarded_samples, 50);
+}
+
+TEST_F(RelayTest, DatesLateSampleByItsOwnTime) {
+  const Now sample_time{now.monotonic + sample_period, now.grid + sample_period};
+  advance_clock(100ms);
+  deliver_sample(sample_time.grid);
+  EXPECT_EQ(reports.back().report.monotonic_time, sample_time.monotonic);
+}
+
+TEST_F(RelayTest, RepeatsTripCommandOnlyUntilItsExpiry) {
+  run_until_trip();
+  const GridTime expiry = commands.at(0).expiry;
+  run_for(expiry - now.grid);
+  EXPECT_GT(commands.size(), 1);
+  EXPECT_EQ(commands.back().expiry, expiry);
+  commands.clear();
+  run_for(2s);
+  EXPECT_TRUE(commands.empty());
+}
+
+TEST_F(RelayTest, KeepsReportingFiniteValuesWithFailedSensor) {
+  frequency_hz = NAN;
+  run_for(1s);
+  const Report& report = reports.back().report;
+  EXPECT_EQ(report.sample_time, now.grid);
+  EXPECT_TRUE(std::isfinite(report.frequency_hz + report.sampled_load_mw));
+  EXPECT_FLOAT_EQ(report.load_mw, 2);
+  EXPECT_TRUE(commands.empty());
+}
+
+}  // namespace
+}  // namespace zomara
