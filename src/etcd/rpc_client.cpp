@@ -4,9 +4,11 @@
 #include <thread>
 #include <unordered_map>
 
+#include <grpc/grpc.h>
 #include <grpcpp/alarm.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/generic/generic_stub.h>
+#include <openssl/crypto.h>
 
 #include "core/error.hpp"
 #include "etcd/byte_buffer.hpp"
@@ -17,6 +19,10 @@ namespace zomara {
 namespace {
 
 constexpr int max_response_bytes = 256 << 20;
+
+/// OpenSSL's exit handler frees state that gRPC's threads still use. It can be disabled only before
+/// the first other call to OpenSSL.
+[[maybe_unused]] const int openssl_status = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 /// gRPC's own conversion uses the wall clock, which may step.
 gpr_timespec to_grpc_time(MonotonicTime time) {
@@ -59,6 +65,9 @@ class RpcClient::Implementation {
  public:
   Implementation(const NodeConfig& config, const std::vector<std::string>& targets, bool is_local)
       : self_(config.self.id) {
+    // Without this reference, gRPC would shut down on a detached thread while the process exits.
+    static std::once_flag grpc_reference;
+    std::call_once(grpc_reference, grpc_init);
     const TlsFiles& tls = get_required_tls(config);
     const auto credentials = grpc::SslCredentials(
         {read_file(tls.authority), read_file(tls.private_key), read_file(tls.certificate)});

@@ -7,28 +7,32 @@
 namespace zomara {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr Duration turn_poll_period = 20ms;
 constexpr Duration turn_timeout = 2s;
 constexpr Duration leader_call_timeout = 1500ms;
 constexpr Duration etcd_start_timeout = 10s;
 constexpr Duration catch_up_timeout = 120s;
+constexpr Duration announcement_timeout = 300ms;
 constexpr Duration promotion_timeout = 5s;
 
 class Join {
  public:
   Join(LocalMember& member, std::uint32_t leader_index)
-      : member_(member), leader_index_(leader_index) {}
+      : member_(member),
+        leader_index_(leader_index),
+        directory_(member.disk.prepare_replacement()) {}
 
   void run_steps() {
-    const auto directory = member_.disk.prepare_replacement();
     wait_for_turn();
     while (!clear_membership()) {
       member_.sleep_while_running(turn_poll_period);
     }
     const std::uint64_t member_id = add_learner();
     const std::uint64_t target_index = require_leader().commit_index();
-    start_learner(directory);
-    wait_for_catch_up(directory, target_index);
+    start_learner();
+    wait_for_catch_up(target_index);
     member_.disk.commit_replacement(DiskContent::replica);
     promote_learner(member_id);
     spdlog::info("joined through store:{}, caught up to index {}", leader_index_, target_index);
@@ -61,11 +65,18 @@ class Join {
     return status;
   }
 
+  void wait_until(std::string_view goal, Duration timeout, const std::function<bool()>& is_done) {
+    member_.wait_until(goal, timeout, [&] {
+      require_leader();
+      return is_done();
+    });
+  }
+
   /// Raft silently drops a membership change while another is pending, which costs a timeout.
   void wait_for_turn() {
-    const auto deadline = std::chrono::steady_clock::now() + turn_timeout;
+    const auto deadline = Clock::now() + turn_timeout;
     while (has_earlier_joiner(member_.get_index(), member_.query_supervisors()) &&
-           std::chrono::steady_clock::now() < deadline) {
+           Clock::now() < deadline) {
       member_.sleep_while_running(turn_poll_period);
     }
   }
@@ -104,32 +115,41 @@ class Join {
     return call_leader(etcd::member_add_method, request).member().id();
   }
 
+  void start_etcd() {
+    member_.start_etcd(
+        make_identity_flags(member_.get_index(), directory_, call_leader(etcd::member_list_method)),
+        "--initial-cluster-state=existing");
+  }
+
   /// A new etcd takes its identity from the first peer that answers. A lagging peer would give it
   /// the former, voting identity, so it may reach only the leader until its log exists.
-  void start_learner(const std::filesystem::path& directory) {
+  void start_learner() {
     member_.network.restrict_peers(leader_index_);
-    member_.start_etcd(
-        make_identity_flags(member_.get_index(), directory, call_leader(etcd::member_list_method)),
-        "--initial-cluster-state=existing");
-    member_.wait_until("starting etcd", etcd_start_timeout, [&] {
-      require_leader();
-      return std::filesystem::exists(get_wal_directory(directory));
-    });
+    start_etcd();
+    wait_until("starting etcd", etcd_start_timeout,
+               [&] { return std::filesystem::exists(get_wal_directory(directory_)); });
     member_.network.restrict_peers(std::nullopt);
   }
 
-  void wait_for_catch_up(const std::filesystem::path& directory, std::uint64_t target_index) {
-    member_.wait_until("catching up", catch_up_timeout, [&] {
-      require_leader();
-      // etcd may apply an entry before it has written it.
-      return member_.query_etcd_status().applied_index() >= target_index &&
-             read_raft_log_tail(directory).value_or(RaftLogTail{}).last_index >= target_index;
+  void wait_for_catch_up(std::uint64_t target_index) {
+    wait_until("receiving the log", catch_up_timeout, [&] {
+      return read_raft_log_tail(directory_).value_or(RaftLogTail{}).last_index >= target_index;
+    });
+    // etcd serves once it has applied the entry that announces it. If that entry arrived inside a
+    // snapshot, it announces itself again only after 6 s, or after a restart.
+    auto restart_time = Clock::now() + announcement_timeout;
+    wait_until("applying the log", catch_up_timeout, [&] {
+      const etcd::StatusResponse status = member_.query_etcd_status();
+      if (!status.has_header() && Clock::now() > restart_time) {
+        restart_time = MonotonicTime::max();
+        start_etcd();
+      }
+      return status.applied_index() >= target_index;
     });
   }
 
   void promote_learner(std::uint64_t member_id) {
-    member_.wait_until("promotion", promotion_timeout, [&] {
-      require_leader();
+    wait_until("promotion", promotion_timeout, [&] {
       // A call that fails may still apply, so the member's own status decides.
       member_.remote_etcd.call_target(leader_index_, etcd::member_promote_method,
                                       make_id_request(member_id), leader_call_timeout);
@@ -140,6 +160,7 @@ class Join {
 
   LocalMember& member_;
   std::uint32_t leader_index_;
+  std::filesystem::path directory_;
 };
 
 }  // namespace

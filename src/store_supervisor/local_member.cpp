@@ -16,6 +16,7 @@ LocalMember::LocalMember(const NodeConfig& node_config)
       local_etcd(config, etcd_client_socket) {}
 
 void LocalMember::start_etcd(const Arguments& identity_flags, const std::string& mode_flag) {
+  etcd_process.reset();
   // etcd replaces a stale peer socket, but not a stale client socket.
   std::filesystem::remove(etcd_client_socket);
   etcd_process.emplace(make_etcd_command(config, identity_flags, mode_flag),

@@ -27,6 +27,7 @@ struct LocalMember {
 
   std::uint32_t get_index() const { return config.self.id.index; }
 
+  /// Kills a running etcd first.
   void start_etcd(const Arguments& identity_flags, const std::string& mode_flag);
 
   /// Sleeps for `duration`. Throws `MemberRestart` if etcd has exited or the daemon must stop.

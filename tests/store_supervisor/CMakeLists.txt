@@ -1,0 +1,2 @@
+zomara_add_test(store_supervisor zomara::store_supervisor zomara::deployment zomara::transport)
+add_dependencies(store_supervisor_test zomara-store)
