@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <set>
 
 #include "relay/relay_fixture.hpp"

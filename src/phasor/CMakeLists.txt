@@ -1,0 +1,1 @@
+zomara_add_library(phasor PUBLIC zomara::protocol PRIVATE Boost::boost Threads::Threads)

@@ -1,0 +1,92 @@
+#include "verdict/verdict_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+class RestoreVerdictTest : public VerdictTest {
+ protected:
+  void add_restore(double time_s, bool is_accepted) {
+    scenario.events.push_back({.at_s = time_s, .type = EventType::restore});
+    record.commands.push_back({"restore", time_s, time_s + 0.1, is_accepted});
+  }
+
+  void add_closing(double time_s) {
+    record.breakers.push_back(
+        {time_s, time_s, FeederId{3}, BreakerOperation::close, 1, 10, TripMode::operator_command});
+  }
+};
+
+TEST_F(VerdictTest, RequiresEachOpeningOnceInLog) {
+  record.log.push_back(record.log.front());
+  EXPECT_EQ(list_violation_kinds(), Kinds{"extra_entry"});
+  record.log.resize(3);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"missing_entry"});
+}
+
+TEST_F(VerdictTest, RequiresFreshAndFrequentViews) {
+  add_views();
+  record.views[10].is_ok = false;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.views[11].is_ok = false;
+  record.views[20].as_of_s = 17.9;
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"stale_view", "view_gap"}));
+}
+
+TEST_F(VerdictTest, AllowsViewToLagBreakerByTwoSeconds) {
+  add_views();
+  record.views[42].open.clear();
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.views[43].open.pop_back();
+  EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_position"});
+}
+
+TEST_F(VerdictTest, ChecksUnknownFeeders) {
+  isolate_relays(4, 7, 60);
+  add_views();
+  record.views[62].unknown.clear();
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.views[63].unknown = {FeederId{0}};
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"healthy_unknown", "unreachable_known"}));
+}
+
+TEST_F(RestoreVerdictTest, RequiresSteadyFrequency) {
+  add_restore(75, true);
+  add_closing(76);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  set_frequency(46, 47, 49.75);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"not_steady"});
+}
+
+TEST_F(RestoreVerdictTest, RequiresCompleteLog) {
+  add_restore(75, true);
+  add_closing(76);
+  record.log[2].committed_s = 75.5;
+  isolate_relays(4, 7, 39.5);
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"incomplete_log", "unread_substation"}));
+}
+
+TEST_F(RestoreVerdictTest, RequiresAcceptedRestoreToStart) {
+  add_restore(72, true);
+  add_closing(88);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"not_started"});
+}
+
+TEST_F(RestoreVerdictTest, AllowsRefusalOnlyForCause) {
+  add_restore(60, false);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  add_restore(75, false);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_refusal"});
+  record.commands.back().reason = "no_headroom";
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.commands.pop_back();
+  EXPECT_EQ(list_violation_kinds(), Kinds{"missing_request"});
+}
+
+TEST_F(RestoreVerdictTest, DetectsCloseWithoutAcceptedRestore) {
+  add_restore(60, false);
+  add_closing(76);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"unauthorized_close"});
+}
+
+}  // namespace
+}  // namespace zomara
