@@ -74,17 +74,20 @@ class Brancher {
   double get_jump_sigma_hz() const { return std::max(0.2, std::abs(spike_hz_.mean)); }
 
   bool has_voltage_edge() const {
-    if (!parent_.voltage) {
-      return false;
-    }
-    const double step_mw = measure_step_mw(context_, *parent_.voltage);
-    return !fit_.is_voltage_plausible &&
-           std::abs(step_mw) > 3 * std::abs(parent_.previous_step_mw) +
-                                   context_.observation.get_min_loss_step_mw(law_);
+    return parent_.voltage && !context_.smooth_voltage && !fit_.is_voltage_plausible &&
+           std::abs(measure_step_mw(context_, *parent_.voltage)) >
+               context_.observation.get_min_loss_step_mw(law_);
   }
 
   /// Returns true if voltage and phase agree on a loss.
   bool add_voltage_branches(const VoltageTrack& voltage) {
+    if (context_.smooth_voltage) {
+      // A step hidden in an earlier edge was taken for a change of level.
+      if (!fit_.is_voltage_plausible) {
+        add_child(log_prior::wrong_voltage_level).voltage = context_.smooth_voltage;
+      }
+      return false;
+    }
     if (voltage.is_in_sag()) {
       add_sag_end(voltage);
     }
@@ -106,9 +109,12 @@ class Brancher {
     voltage.start_sag(context_.observation.voltage_pu);
     Hypothesis& child = add_child(log_prior::sag_start);
     child.voltage = voltage;
-    child.previous_step_mw = 0;
+
     allow_phase_shift(get_jump_sigma_hz(), child);
-    apply_unmeasured_shed(context_, context_.expected_shed_mw, child);
+    const Gaussian hidden_mw = get_hidden_shed_prior();
+    if (hidden_mw.variance > 0) {
+      apply_measured_shed(context_, hidden_mw, child);
+    }
   }
 
   void add_sag_end(VoltageTrack voltage) {
@@ -146,6 +152,9 @@ class Brancher {
 
   /// Coupled MW that may have been shed in the same period as a loss, before the phase is read.
   Gaussian get_hidden_shed_prior() const {
+    if (!parent_.can_have_shed(context_.observation.time)) {
+      return {};
+    }
     const SwingFilter& filter = parent_.filter;
     const double missing_mw = std::max(filter.get_mean(lost_mw) - filter.get_mean(shed_mw), 0.0);
     const double sigma_mw =

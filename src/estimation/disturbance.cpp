@@ -35,6 +35,8 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
       governors_(point_, baseline.frequency_hz - options.nominal_hz),
       bank_(make_initial_hypothesis(options, point_, baseline, first)),
       start_hz_(baseline.frequency_hz),
+      normal_level_pu_(std::max(baseline.voltage.level_pu, baseline.voltage.prefault_level_pu)),
+      recent_voltages_pu_{baseline.voltage.get_voltage_pu(), baseline.voltage.get_voltage_pu()},
       steady_minimum_hz_(options.steady_minimum_hz),
       start_time_(first.time),
       newest_{.time = first.time - sample_period} {
@@ -46,19 +48,35 @@ SampleContext Disturbance::advance_context(const Observation& observation) {
       start_hz_ + bank_.get_best_hypothesis().filter.get_mean(SwingFilter::coi_hz);
   governors_.advance_sample(coi_hz - dynamics_.nominal_hz);
   newest_ = observation;
-  return {point_,
+  return {{observation, observation.frequency_hz - start_hz_, shed_.advance_sample()},
+          point_,
           dynamics_,
-          governors_,
-          observation,
-          observation.frequency_hz - start_hz_,
-          shed_.advance_sample()};
+          governors_};
+}
+
+std::optional<VoltageTrack> Disturbance::fit_smooth_voltage(const Observation& observation) const {
+  VoltageTrack track;
+  track.fit_level(recent_voltages_pu_[0], recent_voltages_pu_[1]);
+  track.accept_voltage(recent_voltages_pu_[1]);
+  const StepLaw& law = dynamics_.step_law;
+  const double tolerance_pu = observation.get_step_resolution_mw(law) * law.dip_pu_per_mw;
+  if (!(track.level_pu > 0 &&
+        std::abs(track.get_step_pu(observation.voltage_pu)) <= tolerance_pu)) {
+    return std::nullopt;
+  }
+  const bool is_in_sag =
+      (normal_level_pu_ - track.level_pu) * (1 - StepLaw::dip_decay) > tolerance_pu;
+  track.prefault_level_pu = is_in_sag ? normal_level_pu_ : 0;
+  return track;
 }
 
 void Disturbance::process_sample(const Observation& observation) {
   while (observation.time - newest_.time >= 2 * sample_period) {
     bank_.skip_sample(advance_context({.time = newest_.time + sample_period}));
   }
-  const SampleContext context = advance_context(observation);
+  SampleContext context = advance_context(observation);
+  context.smooth_voltage = fit_smooth_voltage(observation);
+  recent_voltages_pu_ = {recent_voltages_pu_[1], observation.voltage_pu};
   has_failed_ = !bank_.process_sample(context);
   is_estimate_current_ = false;
   if (has_failed_) {
@@ -98,8 +116,7 @@ double Disturbance::compute_loss_probability(bool needs_step_signature) const {
           steady_minimum_hz_;
   double probability = 0;
   for (const Hypothesis& hypothesis : bank_.get_hypotheses()) {
-    if (hypothesis.loss_count > 0 &&
-        (!needs_step_signature || hypothesis.recovery_sample_count >= 2)) {
+    if (hypothesis.loss_count > 0 && (!needs_step_signature || hypothesis.has_step_signature)) {
       const double limit_mw = min_loss_mw / (counts_sum ? 1 : hypothesis.largest_loss_share);
       probability +=
           hypothesis.weight *

@@ -30,6 +30,7 @@ class Disturbance {
 
  private:
   SampleContext advance_context(const Observation& observation);
+  std::optional<VoltageTrack> fit_smooth_voltage(const Observation& observation) const;
   double compute_loss_probability(bool needs_step_signature) const;
   void update_confirmation();
   void update_onsets();
@@ -41,6 +42,8 @@ class Disturbance {
   ShedKnowledge shed_;
   RampDetector ramp_;
   double start_hz_;
+  double normal_level_pu_;
+  std::array<double, 2> recent_voltages_pu_;  ///< Oldest first.
   double steady_minimum_hz_;
   GridTime start_time_;
   Observation newest_;

@@ -19,18 +19,36 @@ constexpr double wander_ratio = 0.0006;
 constexpr double swing_diffusion_ratio = 0.05;
 constexpr double swing_coherence_s = 0.6;
 
-/// No breaker opens sooner after the first sample of a loss.
-constexpr Duration min_shed_delay = 60ms;
-
 double compute_score(const SampleContext& context, Gaussian prediction) {
   const double noise_hz = context.observation.frequency_noise_hz;
   return (context.change_hz - prediction.mean) /
          std::sqrt(prediction.variance + noise_hz * noise_hz);
 }
 
-/// A smaller step counts as none.
 double compute_step_resolution_mw(const SampleContext& context) {
-  return std::max(0.003, 3.5 * context.observation.get_step_noise_mw(context.dynamics.step_law));
+  return context.observation.get_step_resolution_mw(context.dynamics.step_law);
+}
+
+/// The step that the end of the present sag would give by itself; 0 outside a sag.
+double compute_sag_end_step_mw(const SampleContext& context, const VoltageTrack& voltage) {
+  if (!voltage.is_in_sag()) {
+    return 0;
+  }
+  VoltageTrack cleared = voltage;
+  cleared.end_sag();
+  return measure_step_mw(context, voltage) - measure_step_mw(context, cleared);
+}
+
+bool is_shed_plausible(const SampleContext& context, const Hypothesis& hypothesis, double step_mw) {
+  constexpr double max_shed_ratio = 1.5;
+  constexpr double large_feeder_mw = 4;
+  const SwingFilter& filter = hypothesis.filter;
+  const double total_shed_mw = filter.get_mean(shed_mw) - step_mw / StepLaw::shed_voltage_ratio *
+                                                              filter.get_mean(inverse_coupling);
+  const double sag_end_mw = compute_sag_end_step_mw(context, *hypothesis.voltage);
+  return hypothesis.can_have_shed(context.observation.time) &&
+         total_shed_mw < max_shed_ratio * filter.get_mean(lost_mw) + large_feeder_mw &&
+         std::abs(step_mw - sag_end_mw) > compute_step_resolution_mw(context);
 }
 
 struct RoutineStep {
@@ -52,14 +70,15 @@ RoutineStep classify_step(const SampleContext& context, const Hypothesis& hypoth
     return {relief_mw, 0};
   }
   // Breakers do not give the same step twice. A wrong voltage level does.
-  const bool is_repeated =
-      std::abs(step_mw - hypothesis.previous_step_mw) < 0.003 * std::abs(step_mw);
-  if (is_repeated) {
-    return {relief_mw, log_prior::repeated_step};
+  if (context.smooth_voltage) {
+    return {relief_mw, log_prior::coincidental_step};
   }
-  const bool is_shed = step_mw < 0 && hypothesis.loss_count > 0 &&
-                       context.observation.time - hypothesis.onset >= min_shed_delay;
-  return {relief_mw, is_shed ? log_prior::shed_after_loss : log_prior::switching};
+  if (step_mw > 0 || hypothesis.loss_count == 0) {
+    return {relief_mw, log_prior::switching};
+  }
+  return {relief_mw, is_shed_plausible(context, hypothesis, step_mw)
+                         ? log_prior::shed_after_loss
+                         : log_prior::coincidental_step};
 }
 
 /// The phase shift of `power_mw` at an unknown coupling, as a mean frequency over one period.
@@ -73,10 +92,10 @@ void count_recovery_sample(const SampleContext& context, double step_mw, double 
   const double resolution_mw = compute_step_resolution_mw(context);
   const double recovery_mw =
       dip_pu * (1 - StepLaw::dip_decay) / context.dynamics.step_law.dip_pu_per_mw;
-  const bool is_consecutive = context.observation.time - hypothesis.last_onset ==
-                              (hypothesis.recovery_sample_count + 1) * sample_period;
-  if (is_consecutive && std::abs(step_mw) <= resolution_mw && recovery_mw > 2 * resolution_mw) {
-    ++hypothesis.recovery_sample_count;
+  if (std::abs(step_mw) <= resolution_mw && recovery_mw > 2 * resolution_mw) {
+    const int count = ++hypothesis.recovery_sample_count;
+    hypothesis.has_step_signature |=
+        count >= 2 && context.observation.time - hypothesis.last_onset < 2 * count * sample_period;
   }
 }
 
@@ -112,6 +131,9 @@ Hypothesis make_quiet_hypothesis(const OperatingPoint& point, const Baseline& ba
 }
 
 void predict_period(const SampleContext& context, Hypothesis& hypothesis) {
+  if (!hypothesis.voltage && hypothesis.has_coupling) {
+    hypothesis.voltage = context.smooth_voltage;
+  }
   SwingFilter& filter = hypothesis.filter;
   filter.advance_sample(context.dynamics, hypothesis.get_governor_mw(context.governors));
   const double wander_mw = wander_ratio * context.dynamics.load_mw;
@@ -147,10 +169,14 @@ RoutineFit assess_routine_fit(const SampleContext& context, const Hypothesis& hy
   Gaussian spike_hz;
   if (hypothesis.voltage) {
     const double hz_per_mw = context.dynamics.step_law.spike_hz_per_mw;
-    const RoutineStep step =
-        classify_step(context, hypothesis, measure_step_mw(context, *hypothesis.voltage));
+    const double step_mw = measure_step_mw(context, *hypothesis.voltage);
+    const RoutineStep step = classify_step(context, hypothesis, step_mw);
     spike_hz = {hz_per_mw * step.relief_mw.mean, hz_per_mw * hz_per_mw * step.relief_mw.variance};
-    fit.is_voltage_plausible = step.log_prior > log_prior::switching;
+    const double sag_end_mw = compute_sag_end_step_mw(context, *hypothesis.voltage);
+    const bool may_end_sag =
+        sag_end_mw < -compute_step_resolution_mw(context) && step_mw < sag_end_mw / 2;
+    fit.is_voltage_plausible = step.log_prior > log_prior::switching && !may_end_sag;
+
   } else {
     spike_hz = Gaussian::from_sigma(0, compute_spike_sigma_hz(context, context.expected_shed_mw));
   }
@@ -169,7 +195,7 @@ void apply_routine_step(const SampleContext& context, Hypothesis& hypothesis) {
   const double step_mw = measure_step_mw(context, *hypothesis.voltage);
   const auto [relief_mw, log_prior] = classify_step(context, hypothesis, step_mw);
   hypothesis.log_weight += log_prior;
-  hypothesis.previous_step_mw = step_mw;
+
   count_recovery_sample(context, step_mw, hypothesis.voltage->dip_pu, hypothesis);
   if (relief_mw.variance == 0) {
     return;
@@ -231,7 +257,7 @@ void update_with_frequency(const SampleContext& context, Hypothesis& hypothesis)
       Gaussian::from_sigma(context.change_hz, context.observation.frequency_noise_hz));
   if (hypothesis.voltage) {
     hypothesis.voltage->accept_voltage(context.observation.voltage_pu);
-  } else {
+  } else if (!context.smooth_voltage) {
     hypothesis.log_weight += log_prior::ignored_voltage;
   }
 }

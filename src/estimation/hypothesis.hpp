@@ -8,14 +8,19 @@
 
 namespace zomara {
 
-/// What every hypothesis needs to process one sample.
-struct SampleContext {
-  const OperatingPoint& point;
-  const SwingDynamics& dynamics;
-  const GovernorModel& governors;
+struct SampleEvidence {
   Observation observation;
   double change_hz = 0;       ///< The sample less the frequency at the start of the disturbance.
   Gaussian expected_shed_mw;  ///< In this sample period, from the trip commands alone.
+  /// If the three newest voltages recover toward one level: that track, as of the previous sample.
+  std::optional<VoltageTrack> smooth_voltage;
+};
+
+/// What every hypothesis needs to process one sample.
+struct SampleContext : SampleEvidence {
+  const OperatingPoint& point;
+  const SwingDynamics& dynamics;
+  const GovernorModel& governors;
 };
 
 /// One explanation of the trace: a sequence of losses, sags and shed load, with its filter.
@@ -28,7 +33,7 @@ struct Hypothesis {
 
   /// Empty if this hypothesis holds that the voltage does not follow `StepLaw`.
   std::optional<VoltageTrack> voltage;
-  double previous_step_mw = 0;
+
   bool has_coupling = false;  ///< A loss has tied `inverse_coupling` to the frequency trace.
   /// The coupled MW shed in each of the newest sample periods, newest first.
   std::array<float, shed_history_size> recent_shed_mw{};
@@ -42,11 +47,15 @@ struct Hypothesis {
   double last_loss_share = 0;      ///< Of `lost_mw`.
   double largest_loss_share = 0;   ///< Of `lost_mw`.
 
-  /// Consecutive samples since the newest loss in which voltage recovered measurably, as it should.
+  /// Samples since the newest loss in which voltage recovered measurably, as it should.
   int recovery_sample_count = 0;
+  bool has_step_signature = false;  ///< At least two did, and they were the majority.
 
   double swing_variance_mw2 = 0;  ///< The squared steps whose swing has not yet decayed.
   double mean_score = 0;          ///< A moving mean of residuals, in standard deviations.
+
+  /// A relay needs three samples to decide, and a breaker at least 50 ms to open.
+  bool can_have_shed(GridTime time) const { return loss_count > 0 && time - onset >= 80ms; }
 
   double get_governor_mw(const GovernorModel& governors) const {
     return governors.get_response_mw(tripped_units) + tripped_governor_mw;

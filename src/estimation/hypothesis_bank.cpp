@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
-#include <tuple>
 
 #include "estimation/branching.hpp"
 
@@ -34,6 +33,16 @@ bool has_similar_deficit(const Hypothesis& left, const Hypothesis& right) {
   const auto [low, high] = std::minmax(first.variance, second.variance);
   const double offset_mw = first.mean - second.mean;
   return high <= max_variance_ratio * low && offset_mw * offset_mw <= low;
+}
+
+/// The older a loss is, the less its trace can still tell about its location and its source.
+bool can_merge(const Hypothesis& left, const Hypothesis& right, GridTime time) {
+  const Duration age = time - std::max(left.last_onset, right.last_onset);
+  const bool has_same_units = left.tripped_units == right.tripped_units;
+  const Duration age_if_similar = has_same_units ? 120ms : 300ms;
+  const Duration age_otherwise = has_same_units ? 700ms : 2000ms;
+  return age >= age_if_similar && has_same_events(left, right) &&
+         (age >= age_otherwise || has_similar_deficit(left, right));
 }
 
 /// The result keeps the discrete fields of the more probable one.
@@ -102,7 +111,7 @@ bool HypothesisBank::process_sample(const SampleContext& context) {
   const bool is_routine = is_sample_routine(context);
   branch_history_ = branch_history_ << 1 | (is_routine ? 0 : 1);
   parents_ = is_routine ? std::vector<Hypothesis>() : select_parents();
-  previous_ = {context.observation, context.change_hz, context.expected_shed_mw};
+  parents_evidence_ = context;
   for (Hypothesis& hypothesis : hypotheses_) {
     apply_routine_step(context, hypothesis);
   }
@@ -124,8 +133,8 @@ bool HypothesisBank::process_sample(const SampleContext& context) {
 }
 
 bool HypothesisBank::revise_previous_sample(const SampleContext& context) {
-  SampleContext previous = context;
-  std::tie(previous.observation, previous.change_hz, previous.expected_shed_mw) = previous_;
+  const SampleContext previous{parents_evidence_, context.point, context.dynamics,
+                               context.governors};
   const std::size_t old_count = hypotheses_.size();
   for (const Hypothesis& parent : parents_) {
     add_revised_edge(previous, parent, context.observation.voltage_pu, hypotheses_);
@@ -204,9 +213,6 @@ bool HypothesisBank::normalize_and_prune() {
 
 void HypothesisBank::merge_similar(GridTime time) {
   constexpr Duration merge_period = 100ms;
-  constexpr Duration min_age = 160ms;
-  // By this age the trace has told all it can about the location and the load.
-  constexpr Duration settled_age = 1500ms;
   // Two explanations of one phase spike differ only at the samples after it.
   constexpr std::uint32_t unresolved_branches = 0b111;
   if (time.time_since_epoch() % merge_period >= sample_period ||
@@ -215,9 +221,7 @@ void HypothesisBank::merge_similar(GridTime time) {
   }
   for (auto target = hypotheses_.begin(); target != hypotheses_.end(); ++target) {
     for (auto other = target + 1; target->weight > 0 && other != hypotheses_.end(); ++other) {
-      const Duration age = time - std::max(target->last_onset, other->last_onset);
-      if (other->weight > 0 && age >= min_age && has_same_sources(*target, *other) &&
-          (age >= settled_age || has_similar_deficit(*target, *other))) {
+      if (other->weight > 0 && can_merge(*target, *other, time)) {
         merge_into(*target, *other);
         other->weight = 0;
       }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <span>
-#include <tuple>
+
 #include <vector>
 
 #include "estimation/hypothesis.hpp"
@@ -37,7 +37,7 @@ class HypothesisBank {
 
   std::vector<Hypothesis> hypotheses_;  ///< The most probable is first.
   std::vector<Hypothesis> parents_;  ///< Those that branched at the newest sample, before its step.
-  std::tuple<Observation, double, Gaussian> previous_;  ///< The values of that sample's context.
+  SampleEvidence parents_evidence_;
   std::uint32_t branch_history_ = 0;
 };
 

@@ -20,6 +20,11 @@ struct Observation {
     return std::numbers::sqrt2 * voltage_noise_pu / law.dip_pu_per_mw;
   }
 
+  /// A smaller step counts as none.
+  double get_step_resolution_mw(const StepLaw& law) const {
+    return std::max(0.003, 3.5 * get_step_noise_mw(law));
+  }
+
   /// A smaller step is switching or noise. A 5 MW loss at the weakest coupling is 1.5 MW.
   double get_min_loss_step_mw(const StepLaw& law) const {
     return std::max(0.6, 5 * get_step_noise_mw(law));

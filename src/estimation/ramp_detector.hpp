@@ -17,6 +17,7 @@ class RampDetector {
   static constexpr int pair_count = 4;
 
   std::array<double, 2 * pair_count> changes_hz_{};  ///< Oldest first.
+  int low_sample_count_ = 0;
 };
 
 }  // namespace zomara

@@ -104,10 +104,11 @@ class PosteriorWriter {
     const int variant_count = unproven_share_ > 0 ? 2 : 1;
     for (int variant = 0; variant < variant_count; ++variant) {
       const double omitted_mw = variant * unproven_share_ * total.mean;
+      const double scale = 1 - variant * unproven_share_;
       estimate_.total_mw.add_component(weight / variant_count, total.mean - omitted_mw,
-                                       total.get_sigma());
+                                       scale * total.get_sigma());
       estimate_.missing_mw.add_component(weight / variant_count, missing.mean - omitted_mw,
-                                         missing.get_sigma());
+                                         scale * missing.get_sigma());
     }
     total_weight_ += weight;
     shed_sum_ += weight * shed.mean;

@@ -39,6 +39,7 @@ struct VoltageTrack {
     return 1 - voltage_pu / level_pu - dip_pu * StepLaw::dip_decay;
   }
 
+  double get_voltage_pu() const { return level_pu * (1 - dip_pu); }
   bool is_in_sag() const { return prefault_level_pu > 0; }
 
   void accept_voltage(double voltage_pu) { dip_pu = 1 - voltage_pu / level_pu; }
