@@ -1,1 +1,2 @@
-zomara_add_library(runtime_concentrator PUBLIC zomara::concentrator zomara::runtime)
+zomara_add_library(runtime_concentrator PUBLIC zomara::concentrator zomara::runtime
+                   PRIVATE zomara::phasor)

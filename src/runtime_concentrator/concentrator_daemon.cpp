@@ -5,6 +5,8 @@
 
 #include "concentrator/concentrator.hpp"
 #include "input/grid_files.hpp"
+#include "phasor/server.hpp"
+#include "protocol/routing.hpp"
 #include "runtime/daemon.hpp"
 #include "runtime/drop_reports.hpp"
 #include "runtime/periodic_timer.hpp"
@@ -23,7 +25,12 @@ class ConcentratorDaemon {
         clock_(clock),
         concentrator_(grid, config.options, config.server_counts, config.self.id.index),
         control_(config, clock.get_now().grid),
-        reports_(config, grid.feeders.size(), clock.get_now().grid) {}
+        reports_(config, grid.feeders.size(), clock.get_now().grid),
+        phasors_(
+            {grid,
+             list_served_substations(grid, config.self.id, config.server_counts.concentrator_count),
+             config.options.nominal_hz},
+            config.self.get_endpoint(phasor_port_offset).port) {}
 
   void run_loop() {
     set_thread_priority(ThreadPriority::urgent);
@@ -31,8 +38,8 @@ class ConcentratorDaemon {
         [this](const std::stop_token& stop) { reports_.receive_until_stopped(stop, clock_); });
     while (!is_stop_requested()) {
       const Now now = clock_.get_now();
-      const bool has_more = control_.receive_messages(
-          now, [&](NodeId sender, const wire::Message& message) {
+      const bool has_more =
+          control_.receive_messages(now, [&](NodeId sender, const wire::Message& message) {
             handle_message(now, sender, message);
           });
       if (counter_timer_.consume_expiry(now)) {
@@ -42,6 +49,7 @@ class ConcentratorDaemon {
         reports_.take_batch(batch_);
         concentrator_.handle_reports(now, batch_);
         concentrator_.handle_timer(now, outbox_);
+        phasors_.publish_reports(now.grid, batch_.reports);
       }
       control_.send_messages(now, outbox_);
       if (!has_more) {
@@ -65,7 +73,7 @@ class ConcentratorDaemon {
   }
 
   void update_counters() {
-    CounterTotals totals;
+    CounterTotals totals{{"phasor_drops", phasors_.get_drop_count()}};
     control_.get_counters().add_to(totals);
     reports_.get_counters().add_to(totals);
     for (const auto& [name, count] : field_drops_.get_totals()) {
@@ -81,6 +89,7 @@ class ConcentratorDaemon {
   Concentrator concentrator_;
   ControlChannel control_;
   ReportReceiver reports_;
+  PhasorServer phasors_;
   PeriodicTimer timer_{Concentrator::timer_period};
   PeriodicTimer counter_timer_{500ms};
   DropTotals field_drops_;
