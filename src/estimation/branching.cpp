@@ -23,6 +23,26 @@ class Brancher {
                  4 * (prediction.variance + noise_hz * noise_hz)};
   }
 
+  void add_level_changes() {
+    if (!parent_.voltage || fit_.is_plausible()) {
+      return;
+    }
+    if (context_.smooth_voltage) {
+      // A step hidden in an earlier edge was taken for a change of level.
+      if (!fit_.is_voltage_plausible) {
+        add_child(log_prior::wrong_voltage_level).voltage = context_.smooth_voltage;
+      }
+      return;
+    }
+    if (const std::optional<Hypothesis> cleared = make_sag_end()) {
+      apply_routine_step(context_, children_.emplace_back(*cleared));
+    }
+    if (std::abs(measure_step_mw(context_, *parent_.voltage)) >
+        context_.observation.get_step_resolution_mw(law_)) {
+      add_sag_start(*parent_.voltage);
+    }
+  }
+
   void add_all_branches() {
     const bool has_measured_loss = parent_.voltage && add_voltage_branches(*parent_.voltage);
     if (fit_.is_frequency_plausible() || has_measured_loss) {
@@ -51,7 +71,9 @@ class Brancher {
     const double min_mw = context_.observation.get_min_loss_step_mw(law_) / 10;
     if (voltage.level_pu > 0 && std::abs(hidden_mw) > min_mw && edge_mw > min_mw &&
         std::abs(hidden_mw) < context_.dynamics.load_mw) {
-      add_step_in_edge(make_child(log_prior::sag_start), voltage, OnsetTiming::newest_period);
+      const Hypothesis edge = make_edge(log_prior::sag_start, voltage);
+      apply_routine_step(context_, children_.emplace_back(edge));
+      add_losses_in_edge(edge, OnsetTiming::newest_period);
     }
   }
 
@@ -82,19 +104,11 @@ class Brancher {
   /// Returns true if voltage and phase agree on a loss.
   bool add_voltage_branches(const VoltageTrack& voltage) {
     if (context_.smooth_voltage) {
-      // A step hidden in an earlier edge was taken for a change of level.
-      if (!fit_.is_voltage_plausible) {
-        add_child(log_prior::wrong_voltage_level).voltage = context_.smooth_voltage;
-      }
       return false;
     }
-    if (voltage.is_in_sag()) {
-      add_sag_end(voltage);
-    }
-    const double step_mw = measure_step_mw(context_, voltage);
-    if (std::abs(step_mw) > context_.observation.get_min_loss_step_mw(law_) ||
-        !fit_.is_voltage_plausible) {
-      add_sag_start(voltage);
+    if (const std::optional<Hypothesis> cleared = make_sag_end()) {
+      // A loss that appears only now may have been hidden in the start of the sag.
+      add_losses_in_edge(*cleared, OnsetTiming::recent);
     }
     if (!fit_.is_voltage_plausible) {
       Hypothesis& child = add_child(0);
@@ -102,41 +116,44 @@ class Brancher {
       ignore_voltage(child);
       apply_routine_step(context_, child);
     }
-    return add_measured_losses(step_mw);
+    return add_measured_losses(measure_step_mw(context_, voltage));
   }
 
   void add_sag_start(VoltageTrack voltage) {
     voltage.start_sag(context_.observation.voltage_pu);
-    Hypothesis& child = add_child(log_prior::sag_start);
-    child.voltage = voltage;
-
-    allow_phase_shift(get_jump_sigma_hz(), child);
+    Hypothesis& child = children_.emplace_back(make_edge(log_prior::sag_start, voltage));
     const Gaussian hidden_mw = get_hidden_shed_prior();
     if (hidden_mw.variance > 0) {
       apply_measured_shed(context_, hidden_mw, child);
     }
   }
 
-  void add_sag_end(VoltageTrack voltage) {
+  std::optional<Hypothesis> make_sag_end() const {
+    VoltageTrack voltage = *parent_.voltage;
+    if (!voltage.is_in_sag()) {
+      return std::nullopt;
+    }
     const double edge_mw = measure_step_mw(context_, voltage);
     voltage.end_sag();
-    const double step_mw = measure_step_mw(context_, voltage);
-    if (std::abs(edge_mw) < 0.01 * std::abs(step_mw)) {
-      return;
+    if (std::abs(edge_mw) < 0.01 * std::abs(measure_step_mw(context_, voltage))) {
+      return std::nullopt;
     }
-    // A loss that appears only now may have been hidden in the start of the sag.
-    add_step_in_edge(make_child(log_prior::sag_end), voltage, OnsetTiming::recent);
+    return make_edge(log_prior::sag_end, voltage);
   }
 
   /// `voltage` has the level after the edge, so what remains of the step moved power.
-  void add_step_in_edge(Hypothesis base, const VoltageTrack& voltage, OnsetTiming timing) {
-    base.voltage = voltage;
-    allow_phase_shift(get_jump_sigma_hz(), base);
-    apply_routine_step(context_, children_.emplace_back(base));
-    const double step_mw = measure_step_mw(context_, voltage);
+  Hypothesis make_edge(double log_prior, const VoltageTrack& voltage) const {
+    Hypothesis child = make_child(log_prior);
+    child.voltage = voltage;
+    allow_phase_shift(get_jump_sigma_hz(), child);
+    return child;
+  }
+
+  void add_losses_in_edge(Hypothesis edge, OnsetTiming timing) {
+    const double step_mw = measure_step_mw(context_, *edge.voltage);
     if (is_possible_loss(step_mw)) {
-      base.log_weight += log_prior::loss_with_step;
-      add_losses_with_shed(base, step_mw, get_hidden_shed_prior(), timing);
+      edge.log_weight += log_prior::loss_with_step;
+      add_losses_with_shed(edge, step_mw, get_hidden_shed_prior(), timing);
     }
   }
 
@@ -246,6 +263,11 @@ class Brancher {
 };
 
 }  // namespace
+
+void add_level_changes(const SampleContext& context, const Hypothesis& parent,
+                       std::vector<Hypothesis>& children) {
+  Brancher(context, parent, children).add_level_changes();
+}
 
 void add_branches(const SampleContext& context, const Hypothesis& parent,
                   std::vector<Hypothesis>& children) {

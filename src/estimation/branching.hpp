@@ -6,9 +6,14 @@
 
 namespace zomara {
 
-/// Appends the other explanations of a sample that `parent` does not find routine: a loss, the
-/// start or end of a sag, unexpected shed load, or a measurement artefact. `parent` has been
-/// predicted to the sample. The children have their step applied and await the frequency update.
+// Each function appends other explanations of a sample that is not routine. `parent` has been
+// predicted to that sample. The children have their step applied and await the frequency update.
+
+/// The start or end of a sag: at most two children.
+void add_level_changes(const SampleContext& context, const Hypothesis& parent,
+                       std::vector<Hypothesis>& children);
+
+/// A loss, unexpected shed load or a measurement artefact: up to dozens of children.
 void add_branches(const SampleContext& context, const Hypothesis& parent,
                   std::vector<Hypothesis>& children);
 

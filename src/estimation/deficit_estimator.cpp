@@ -105,9 +105,9 @@ void DeficitEstimator::set_model(std::shared_ptr<const ResponseModel> model) {
   implementation_->model_ = std::move(model);
 }
 
-void DeficitEstimator::set_confirmed_shed(GridTime as_of, double shed_mw) {
+void DeficitEstimator::set_confirmed_shed(GridTime as_of, double shed_mw, double unseen_mw) {
   if (implementation_->disturbance_) {
-    implementation_->disturbance_->set_confirmed_shed(as_of, shed_mw);
+    implementation_->disturbance_->set_confirmed_shed(as_of, shed_mw, unseen_mw);
   }
 }
 

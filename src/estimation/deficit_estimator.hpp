@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 
 #include "core/options.hpp"
@@ -28,7 +29,9 @@ class DeficitEstimator {
   void set_model(std::shared_ptr<const ResponseModel> model);
 
   /// Optional: breakers carrying at least `shed_mw` have opened in this incident by `as_of`.
-  void set_confirmed_shed(GridTime as_of, double shed_mw);
+  /// At most `unseen_mw` more can have opened by then.
+  void set_confirmed_shed(GridTime as_of, double shed_mw,
+                          double unseen_mw = std::numeric_limits<double>::infinity());
 
   /// Optional: trip commands for about `expected_mw` in all, net of relays known to be silent, have
   /// been sent in this incident by now. Call it whenever this relay's cut or a notice's grows. It

@@ -9,6 +9,7 @@ namespace {
 constexpr double min_loss_mw = 6;
 constexpr double confirmation_probability = 0.9999;
 constexpr Duration incident_gap = 10s;
+constexpr Duration settled_refresh_period = 200ms;
 
 Hypothesis make_initial_hypothesis(const SystemOptions& options, const OperatingPoint& point,
                                    const Baseline& baseline, const Observation& first) {
@@ -78,15 +79,22 @@ void Disturbance::process_sample(const Observation& observation) {
   context.smooth_voltage = fit_smooth_voltage(observation);
   recent_voltages_pu_ = {recent_voltages_pu_[1], observation.voltage_pu};
   has_failed_ = !bank_.process_sample(context);
-  is_estimate_current_ = false;
   if (has_failed_) {
     return;
   }
+  const bool is_refresh_due =
+      observation.time.time_since_epoch() % settled_refresh_period < sample_period;
+  is_estimate_current_ =
+      is_estimate_current_ && !is_refresh_due && context.smooth_voltage && is_settled();
   update_onsets();
   if (!estimate_.is_loss_confirmed) {
     ramp_.add_sample(context.change_hz);
     update_confirmation();
   }
+}
+
+bool Disturbance::is_settled() const {
+  return bank_.get_branch_history() == 0 && bank_.get_best_hypothesis().voltage.has_value();
 }
 
 void Disturbance::update_onsets() {
@@ -127,9 +135,10 @@ double Disturbance::compute_loss_probability(bool needs_step_signature) const {
   return probability;
 }
 
-void Disturbance::set_confirmed_shed(GridTime as_of, double shed_mw) {
-  shed_.set_confirmed_shed(as_of, shed_mw);
-  is_estimate_current_ = false;
+void Disturbance::set_confirmed_shed(GridTime as_of, double shed_mw, double unseen_mw) {
+  if (shed_.add_confirmation({as_of, shed_mw, unseen_mw})) {
+    is_estimate_current_ = false;
+  }
 }
 
 const DeficitEstimate& Disturbance::get_estimate() {

@@ -17,7 +17,7 @@ class Disturbance {
   void process_sample(const Observation& observation);
 
   void set_expected_shed(double expected_mw) { shed_.set_expected_shed(expected_mw); }
-  void set_confirmed_shed(GridTime as_of, double shed_mw);
+  void set_confirmed_shed(GridTime as_of, double shed_mw, double unseen_mw);
 
   /// Computes the posteriors if they are out of date.
   const DeficitEstimate& get_estimate();
@@ -34,6 +34,7 @@ class Disturbance {
   double compute_loss_probability(bool needs_step_signature) const;
   void update_confirmation();
   void update_onsets();
+  bool is_settled() const;
 
   OperatingPoint point_;
   SwingDynamics dynamics_;

@@ -6,6 +6,9 @@
 
 namespace zomara {
 
+/// The standard normal distribution function, to 0.1% of either tail; 0 or 1 beyond 6 sigma.
+double get_normal_probability(double score);
+
 struct Gaussian {
   double mean = 0;
   double variance = 0;
@@ -20,12 +23,7 @@ struct Gaussian {
   }
 
   double get_probability_below(double value) const {
-    constexpr double tail_sigmas = 6;  // The tail beyond this is under 1e-9.
-    const double offset = value - mean;
-    if (offset * offset >= tail_sigmas * tail_sigmas * variance) {
-      return offset > 0 ? 1 : 0;
-    }
-    return 0.5 * std::erfc(-offset / std::sqrt(2 * variance));
+    return get_normal_probability((value - mean) / get_sigma());
   }
 };
 

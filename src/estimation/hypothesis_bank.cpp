@@ -40,9 +40,17 @@ bool can_merge(const Hypothesis& left, const Hypothesis& right, GridTime time) {
   const Duration age = time - std::max(left.last_onset, right.last_onset);
   const bool has_same_units = left.tripped_units == right.tripped_units;
   const Duration age_if_similar = has_same_units ? 120ms : 300ms;
-  const Duration age_otherwise = has_same_units ? 700ms : 2000ms;
-  return age >= age_if_similar && has_same_events(left, right) &&
-         (age >= age_otherwise || has_similar_deficit(left, right));
+  if (age < age_if_similar || !has_same_events(left, right)) {
+    return false;
+  }
+  // An improbable smaller deficit sets the lower bound, and a merge would hide it.
+  const bool is_left_smaller =
+      left.filter.get_mean(SwingFilter::lost_mw) < right.filter.get_mean(SwingFilter::lost_mw);
+  const double smaller_odds =
+      is_left_smaller ? left.weight / right.weight : right.weight / left.weight;
+  const bool keeps_lower_bound = smaller_odds > 1e3 || smaller_odds < 1e-5;
+  return has_similar_deficit(left, right) ||
+         (age >= 700ms && (has_same_units || keeps_lower_bound));
 }
 
 /// The result keeps the discrete fields of the more probable one.
@@ -112,9 +120,14 @@ bool HypothesisBank::process_sample(const SampleContext& context) {
   branch_history_ = branch_history_ << 1 | (is_routine ? 0 : 1);
   parents_ = is_routine ? std::vector<Hypothesis>() : select_parents();
   parents_evidence_ = context;
+  std::vector<Hypothesis> level_changes;
   for (Hypothesis& hypothesis : hypotheses_) {
+    if (!is_routine) {
+      add_level_changes(context, hypothesis, level_changes);
+    }
     apply_routine_step(context, hypothesis);
   }
+  hypotheses_.insert(hypotheses_.end(), level_changes.begin(), level_changes.end());
   for (const Hypothesis& parent : parents_) {
     add_branches(context, parent, hypotheses_);
   }

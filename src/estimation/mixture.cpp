@@ -35,8 +35,7 @@ double Mixture::get_probability_below(double mw) const {
   }
   double sum = 0;
   for (const Component& component : components_) {
-    sum += component.weight *
-           Gaussian::from_sigma(component.mean_mw, component.sigma_mw).get_probability_below(mw);
+    sum += component.weight * get_normal_probability((mw - component.mean_mw) / component.sigma_mw);
   }
   return sum / total_weight_;
 }

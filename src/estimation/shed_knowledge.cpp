@@ -28,6 +28,7 @@ constexpr std::array<CoverageClass, 5> coverage_classes = {
      {0.13, Gaussian::from_sigma(1.27, 0.08)},
      {0.1, Gaussian::from_sigma(1.65, 0.17)},
      {0.07, Gaussian::from_sigma(2.6, 0.4)}}};
+constexpr double excess_unseen_probability = 0.01;
 constexpr double max_coverage_ratio = 2.5;
 constexpr double confirmation_sigma_mw = 0.15;
 
@@ -138,14 +139,21 @@ void ShedKnowledge::set_expected_shed(double expected_mw) {
   }
 }
 
-void ShedKnowledge::set_confirmed_shed(GridTime as_of, double confirmed_mw) {
-  if (!std::isfinite(confirmed_mw) || confirmed_mw <= confirmations_[0].shed_mw) {
-    return;
+bool ShedKnowledge::add_confirmation(const Confirmation& confirmation) {
+  const Confirmation& newest = confirmations_[0];
+  const bool is_new =
+      confirmation.shed_mw != newest.shed_mw || confirmation.unseen_mw < newest.unseen_mw;
+  if (!is_new || !std::isfinite(confirmation.shed_mw) || confirmation.shed_mw <= 0 ||
+      confirmation.as_of < newest.as_of) {
+    return false;
   }
-  if (as_of > confirmations_[0].as_of) {
+  if (confirmation.shed_mw < newest.shed_mw) {
+    confirmations_ = {};  // The sender has corrected itself.
+  } else if (confirmation.as_of > newest.as_of) {
     std::shift_right(confirmations_.begin(), confirmations_.end(), 1);
   }
-  confirmations_[0] = {std::max(as_of, confirmations_[0].as_of), confirmed_mw};
+  confirmations_[0] = confirmation;
+  return true;
 }
 
 Gaussian ShedKnowledge::advance_sample() {
@@ -188,7 +196,7 @@ void ShedKnowledge::write_posteriors(std::span<const Hypothesis> hypotheses, Gri
                                      DeficitEstimate& estimate) const {
   // A confirmation that the trace contradicts is ignored, since it could raise the cut.
   constexpr double wrong_confirmation_probability = 1e-6;
-  const auto [as_of, confirmed_mw] = select_confirmation(hypotheses.front(), time);
+  const auto [as_of, confirmed_mw, unseen_mw] = select_confirmation(hypotheses.front(), time);
   PosteriorWriter writer(estimate);
   for (const Hypothesis& hypothesis : hypotheses) {
     const Projection prior(hypothesis.filter, sum_recent_shed_mw(hypothesis, time - as_of));
@@ -198,7 +206,10 @@ void ShedKnowledge::write_posteriors(std::span<const Hypothesis> hypotheses, Gri
       writer.add_component(hypothesis.weight, prior);
       continue;
     }
-    for (const auto& [probability, ratio] : coverage_classes) {
+    for (auto [probability, ratio] : coverage_classes) {
+      if ((ratio.mean - 1) * confirmed_mw > 1.5 * unseen_mw + 0.02 * confirmed_mw) {
+        probability *= excess_unseen_probability;
+      }
       Projection posterior = prior;
       const double likelihood = posterior.condition_on(
           {ratio.mean * confirmed_mw, ratio.variance * confirmed_mw * confirmed_mw +

@@ -11,8 +11,17 @@ namespace zomara {
 /// What a relay has been told about shed load, as against what it measures.
 class ShedKnowledge {
  public:
+  /// From `shed_mw` to `shed_mw + unseen_mw` had opened by `as_of`.
+  struct Confirmation {
+    GridTime as_of;
+    double shed_mw = 0;
+    double unseen_mw = 0;
+  };
+
   void set_expected_shed(double expected_mw);
-  void set_confirmed_shed(GridTime as_of, double confirmed_mw);
+
+  /// Returns false if it adds nothing.
+  bool add_confirmation(const Confirmation& confirmation);
 
   /// Moves to the next sample period and returns the load that should open in it.
   Gaussian advance_sample();
@@ -23,11 +32,6 @@ class ShedKnowledge {
                         DeficitEstimate& estimate) const;
 
  private:
-  struct Confirmation {
-    GridTime as_of;
-    double shed_mw = 0;
-  };
-
   Confirmation select_confirmation(const Hypothesis& hypothesis, GridTime time) const;
 
   double expected_mw_ = 0;

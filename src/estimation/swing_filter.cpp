@@ -147,6 +147,9 @@ void SwingFilter::apply_step(const SwingDynamics& dynamics, const PowerStep& ste
   Vector timing = size_mw * rate;
   timing[period_mean_hz] += step.spike_hz / StepLaw::recovery_time_s;
   add_outer_product(timing * (period_s * period_s / 12), timing);
+  // What age^2 has beyond its best linear fit.
+  shift_state(period_mean_hz,
+              {0, bus_rocof * bus_rocof * size_mw * size_mw * period_s * period_s / 720});
 
   const double extra_variance = step.extra_swing_sigma * step.extra_swing_sigma / 2;
   std::array<Vector, 2> modes = {Vector::Zero(), Vector::Zero()};
