@@ -3,6 +3,7 @@
 
 #include <benchmark/benchmark.h>
 
+#include "etcd/member_disk.hpp"
 #include "process/resource_usage.hpp"
 #include "store_supervisor/store_cluster.hpp"
 
@@ -110,16 +111,18 @@ void measure_growth(benchmark::State& state) {
 
 BENCHMARK(measure_growth)->Iterations(30'000)->Unit(benchmark::kMillisecond);
 
-/// Reports one member's disk use after a burst of 100 MB, and 100 s later.
+/// Reports one member's database size after a burst of 100 MB, and after defragmentation.
 void measure_burst(benchmark::State& state) {
   StoreCluster cluster;
   cluster.start_all_members();
   for ([[maybe_unused]] auto iteration : state) {
     cluster.commit_request(make_put(1'000'000));
   }
-  state.counters["disk_mb"] = measure_disk_mb(cluster.get_config(0).data_directory);
-  std::this_thread::sleep_for(100s);
-  state.counters["later_disk_mb"] = measure_disk_mb(cluster.get_config(0).data_directory);
+  const auto directory =
+      MemberDisk(cluster.get_config(0).data_directory).get_replica_directory() / "member/snap";
+  state.counters["database_mb"] = measure_disk_mb(directory);
+  std::this_thread::sleep_for(33s);
+  state.counters["later_database_mb"] = measure_disk_mb(directory);
 }
 
 BENCHMARK(measure_burst)->Iterations(100)->Unit(benchmark::kMillisecond);

@@ -35,6 +35,9 @@ constexpr Duration retry_period = 20ms;
 
 /// Connections to one listening socket go to `target`.
 struct Route {
+  Route(const Stream::endpoint& target, bool is_outbound, std::function<Isolation()> get_isolation)
+      : target(target), is_outbound(is_outbound), get_isolation(std::move(get_isolation)) {}
+
   Stream::endpoint target;
   bool is_outbound;  ///< Whether the target is the remote end.
   std::function<Isolation()> get_isolation;
@@ -173,10 +176,8 @@ struct MemberNetwork::Implementation {
 
   Route& add_route(const Stream::endpoint& source, const Stream::endpoint& target,
                    bool is_outbound) {
-    Route& route = routes.emplace_back();
-    route.target = target;
-    route.is_outbound = is_outbound;
-    route.get_isolation = [this] { return link_conditions.get_isolation(self.id); };
+    Route& route = routes.emplace_back(target, is_outbound,
+                                       [this] { return link_conditions.get_isolation(self.id); });
     listeners.emplace_back(context, source, route);
     return route;
   }
