@@ -7,7 +7,8 @@
 namespace zomara {
 namespace {
 
-constexpr int iteration_count = 4;
+constexpr int max_iteration_count = 12;
+constexpr double converged_step = 0.1;  // In standard deviations of the prior.
 constexpr double difference_step = 1e-4;
 constexpr double max_mean_square_residual = 5;
 
@@ -26,7 +27,7 @@ std::optional<InertiaFactor> fit_inertia(const Grid& grid, double nominal_hz,
   Eigen::MatrixXd jacobian(residuals.size(), count);
   Eigen::VectorXd log_factor_gradient(count);
   Eigen::LLT<Eigen::MatrixXd> precision;
-  for (int iteration = 0; iteration < iteration_count; ++iteration) {
+  for (int iteration = 0; iteration < max_iteration_count; ++iteration) {
     const double factor = model.compute_inertia_factor(parameters);
     for (Eigen::Index index = 0; index < count; ++index) {
       Eigen::VectorXd shifted = parameters;
@@ -36,8 +37,12 @@ std::optional<InertiaFactor> fit_inertia(const Grid& grid, double nominal_hz,
           std::log(model.compute_inertia_factor(shifted) / factor) / difference_step;
     }
     precision.compute(jacobian.transpose() * jacobian + Eigen::MatrixXd::Identity(count, count));
-    parameters -= precision.solve(jacobian.transpose() * residuals + parameters).eval();
+    const Eigen::VectorXd step = precision.solve(jacobian.transpose() * residuals + parameters);
+    parameters -= step;
     residuals = model.compute_residuals(parameters);
+    if (step.lpNorm<Eigen::Infinity>() < converged_step) {
+      break;
+    }
   }
   const double cost = residuals.squaredNorm() + parameters.squaredNorm();
   if (!(cost < max_mean_square_residual * static_cast<double>(residuals.size()))) {

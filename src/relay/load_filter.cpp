@@ -9,8 +9,10 @@ namespace {
 constexpr double voltage_tolerance_pu = 0.001;
 constexpr double voltage_gain = 0.01;
 
-/// A step that lasts this long inside the normal range, such as a tap change, is the new normal.
-constexpr int max_disturbed_sample_count = 5s / sample_period;
+// A lasting step is the new normal: soon inside the normal range, as after a tap change, and
+// outside it only once it cannot be a line fault.
+constexpr Duration max_hold_in_range = 5s;
+constexpr Duration max_hold_out_of_range = 20s;
 constexpr double normal_range_pu = 0.1;
 
 /// Limits the effect of a bad frequency sensor.
@@ -46,8 +48,9 @@ bool LoadFilter::track_voltage(double voltage_pu) {
     disturbed_sample_count_ = 0;
     return true;
   }
-  if (std::abs(voltage_pu - 1) < normal_range_pu &&
-      ++disturbed_sample_count_ > max_disturbed_sample_count) {
+  const Duration max_hold =
+      std::abs(voltage_pu - 1) < normal_range_pu ? max_hold_in_range : max_hold_out_of_range;
+  if (++disturbed_sample_count_ * sample_period > max_hold) {
     normal_voltage_pu_ = voltage_pu;
     disturbed_sample_count_ = 0;
   }
