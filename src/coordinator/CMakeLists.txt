@@ -1,1 +1,2 @@
-zomara_add_library(coordinator PUBLIC zomara::state zomara::switching PRIVATE zomara::estimation)
+zomara_add_library(coordinator PUBLIC zomara::state zomara::switching
+                   PRIVATE zomara::estimation zomara::inertia)

@@ -7,11 +7,13 @@
 #include <vector>
 
 #include "core/ids.hpp"
+#include "core/time.hpp"
 #include "state/stored.pb.h"
 #include "switching/command.hpp"
 
 namespace zomara {
 
+inline constexpr Duration command_timeout = 3s;
 inline constexpr std::size_t max_request_id_size = 128;
 inline constexpr std::size_t max_operator_name_size = 128;
 

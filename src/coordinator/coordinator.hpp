@@ -18,8 +18,6 @@
 
 namespace zomara {
 
-inline constexpr Duration command_timeout = 3s;
-
 struct CoordinatorStatus {
   bool is_leader = false;
   std::optional<std::uint32_t> leader_index;  ///< Empty if no leader has written lately.

@@ -8,6 +8,9 @@
 
 namespace zomara {
 
+/// The least share of a loss that a cut must remove.
+inline constexpr double min_shed_share = 0.9;
+
 /// What the trip of one online unit would shed.
 struct UnitCoverage {
   UnitId unit{};
@@ -20,6 +23,8 @@ struct UnitCoverage {
   /// Armed load reaches 90% of `output_mw`, and the nadir is above the minimum frequency.
   bool is_covered = false;
 };
+
+double sum_armed_mw(const Ranking& ranking);
 
 /// Returns one entry for each online unit of `header`, largest output first.
 std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions& options,

@@ -24,6 +24,10 @@ inline constexpr Duration reading_timeout = 1500ms;
 /// Hosts' sample clocks differ by less than this. A later timestamp is invalid.
 inline constexpr Duration max_clock_skew = 500ms;
 
+inline bool is_valid_timestamp(std::int64_t time_ns, GridTime now) {
+  return time_ns > 0 && time_ns <= to_nanoseconds(now + max_clock_skew);
+}
+
 /// The newest data about one feeder. A time at the epoch means never.
 struct FeederStatus {
   GridTime report_time;
@@ -37,7 +41,9 @@ struct FeederStatus {
 
   GridTime read_time;
   BreakerState breaker;
-  GridTime opening_seen_time;  ///< The first reading with this operation count.
+  /// Stands in for the time of the last opening if the log lacks it. It is just after the last
+  /// reading with a lower count: a relay that kept running after that would have logged the time.
+  GridTime inferred_opening_time;
 
   bool is_reporting(GridTime now) const {
     return report_time != GridTime() && now - report_time <= report_timeout;

@@ -68,20 +68,30 @@ std::optional<double> LoadHistory::estimate_load_mw(FeederId feeder, GridTime ti
       return point.load_mw;
     }
   }
-  const auto newest = minutes.empty() ? std::nullopt : read_point(minutes.back(), feeder);
-  return newest && newest->load_mw != 0 ? std::optional(newest->load_mw) : std::nullopt;
+  return std::nullopt;
 }
 
-std::optional<stored::LoadMinute> summarize_minute(const std::deque<stored::TableRows>& tables,
-                                                   GridTime start_time) {
+std::optional<stored::LoadMinute> LoadHistory::summarize_next_minute(
+    const std::deque<stored::TableRows>& tables, GridTime now) const {
   const auto find_table = [&](GridTime time) {
     return std::ranges::partition_point(tables, [&](const stored::TableRows& table) {
       return to_grid_time(table.header().planned_ns()) < time;
     });
   };
+  auto table = minutes.empty()
+                   ? tables.begin()
+                   : find_table(to_grid_time(minutes.back().start_ns()) + history_resolution);
+  if (table == tables.end()) {
+    return std::nullopt;
+  }
+  const Duration planned(table->header().planned_ns());
+  const GridTime start_time(planned - planned % history_resolution);
+  if (now < start_time + history_resolution) {
+    return std::nullopt;
+  }
   std::vector<LoadSum> sums;
   const auto end = find_table(start_time + history_resolution);
-  for (auto table = find_table(start_time); table != end; ++table) {
+  for (; table != end; ++table) {
     sums.resize(std::max<std::size_t>(sums.size(), table->rows_size()));
     for (int index = 0; index < table->rows_size(); ++index) {
       const FeederRow row = decode_row(table->rows(index));
@@ -90,7 +100,7 @@ std::optional<stored::LoadMinute> summarize_minute(const std::deque<stored::Tabl
       ++sums[index].table_count;
     }
   }
-  return sums.empty() ? std::nullopt : std::optional(encode_minute(sums, start_time));
+  return encode_minute(sums, start_time);
 }
 
 }  // namespace zomara

@@ -25,12 +25,13 @@ struct LoadHistory {
   /// Returns the minutes that start in [begin, end).
   std::vector<LoadPoint> get_points(FeederId feeder, GridTime begin, GridTime end) const;
 
-  /// Returns the load at this time yesterday if it was measured, and otherwise the newest load.
+  /// Returns the load at this time yesterday, if it was measured with the breaker closed.
   std::optional<double> estimate_load_mw(FeederId feeder, GridTime time) const;
-};
 
-/// Averages the tables planned in the minute from `start_time`, if there are any.
-std::optional<stored::LoadMinute> summarize_minute(const std::deque<stored::TableRows>& tables,
-                                                   GridTime start_time);
+  /// Averages `tables` over the oldest minute that has ended, has a table and is not yet stored.
+  /// The result depends only on committed tables, so a new leader continues without a gap.
+  std::optional<stored::LoadMinute> summarize_next_minute(
+      const std::deque<stored::TableRows>& tables, GridTime now) const;
+};
 
 }  // namespace zomara

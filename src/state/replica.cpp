@@ -70,7 +70,7 @@ ReplicaEvent Replica::handle_response(Now now, const StoreResponse& response) {
   }
   is_request_pending_ = false;
   if (response.status == StoreStatus::unavailable) {
-    ++unavailable_count_;
+    ++counters_.unavailable_requests;
     available_since_.reset();
     next_request_time_ = request_time_ + retry_delay;
     return ReplicaEvent::none;
@@ -94,6 +94,9 @@ ReplicaEvent Replica::resolve_write(Now now, const PreparedWrite& write,
     return was_leading ? ReplicaEvent::deposed : ReplicaEvent::none;
   }
   mirror_.apply_write(write);
+  ++counters_.commits;
+  counters_.commit_duration += now.monotonic - write_submit_time_;
+  counters_.elections_won += was_leading ? 0 : 1;
   lease_start_ = write_submit_time_;
   head_change_time_ = now.monotonic;
   synchronized_time_ = request_time_;

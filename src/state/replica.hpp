@@ -16,6 +16,13 @@ inline constexpr Duration heartbeat_period = 400ms;
 inline constexpr Duration lease_duration = 1s;
 inline constexpr Duration election_timeout = 1100ms;
 
+struct ReplicaCounters {
+  std::uint64_t elections_won = 0;
+  std::uint64_t unavailable_requests = 0;
+  std::uint64_t commits = 0;
+  Duration commit_duration{};  ///< The sum over all commits.
+};
+
 enum class ReplicaEvent : std::uint8_t { none, elected, committed, deposed };
 
 /// One coordinator's copy of the store, and the election of the one that writes.
@@ -37,14 +44,12 @@ class Replica {
   /// Requires `can_write()`. The write ends in `committed` or, with an unknown outcome, `deposed`.
   void submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>& requests);
 
-  /// True from its election until it learns of a successor or steps down.
-  bool is_leading() const { return is_leading_; }
   bool has_lease(Now now) const {
     return is_leading_ && now.monotonic - lease_start_ < lease_duration;
   }
   bool is_synchronized(Now now) const;
   std::optional<std::uint32_t> get_leader_index(Now now) const;
-  std::uint64_t get_unavailable_count() const { return unavailable_count_; }
+  const ReplicaCounters& get_counters() const { return counters_; }
 
   const StoreMirror& get_mirror() const { return mirror_; }
   const CommittedState& get_state() const { return mirror_.get_state(); }
@@ -73,7 +78,7 @@ class Replica {
   MonotonicTime head_change_time_;
   std::optional<MonotonicTime> available_since_;
   std::optional<MonotonicTime> synchronized_time_;
-  std::uint64_t unavailable_count_ = 0;
+  ReplicaCounters counters_;
 };
 
 }  // namespace zomara

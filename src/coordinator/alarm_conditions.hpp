@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "coordinator/alarms.hpp"
+#include "coordinator/observations.hpp"
+
+namespace zomara {
+
+/// Returns an alarm, without times or acknowledgement, for each abnormal condition that holds.
+std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node);
+
+}  // namespace zomara

@@ -1,0 +1,120 @@
+#include "coordinator/command_executor.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+#include <boost/locale/encoding_utf.hpp>
+
+#include "coordinator/command_description.hpp"
+#include "coordinator/settings.hpp"
+#include "switching/switching.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::size_t max_description_size = 1'000;
+
+void set_outcome(stored::AuditEntry& entry, const std::string& refusal_reason,
+                 const std::string& message) {
+  entry.set_is_accepted(refusal_reason.empty());
+  entry.set_reason(refusal_reason);
+  entry.set_message(message);
+}
+
+CommandEffect refuse_without_audit(const std::string& reason, const std::string& message) {
+  CommandEffect effect;
+  set_outcome(effect.outcome, reason, message);
+  return effect;
+}
+
+/// Protobuf serializes a string that is not UTF-8, but then cannot parse the record.
+bool is_storable_text(const std::string& text, std::size_t max_size) {
+  return text.size() <= max_size && boost::locale::conv::utf_to_utf<char>(text) == text;
+}
+
+struct ActionVisitor {
+  const Observations& node;
+  const std::string& operator_name;
+  GridTime now;
+  CommandEffect& effect;
+
+  void operator()(const SettingsChange& change) const {
+    const SettingsPreview preview =
+        preview_settings(*node.config.grid, node.config.options, node.get_state(), change, now);
+    set_outcome(effect.outcome, preview.refusal_reason, preview.message);
+    if (effect.outcome.is_accepted()) {
+      effect.records.push_back({Stream::settings, preview.settings.SerializeAsString()});
+    }
+  }
+
+  void operator()(const AlarmAcknowledgement& command) const {
+    const Alarm* alarm = node.alarms.find_alarm(command.alarm_id);
+    if (alarm == nullptr) {
+      return set_outcome(effect.outcome, "alarm_not_active",
+                         fmt::format("Alarm {} is not active.", command.alarm_id));
+    }
+    stored::Acknowledgements acknowledgements;
+    for (const auto& entry : node.get_state().acknowledgements.entries()) {
+      if (entry.alarm_id() != alarm->id) {
+        *acknowledgements.add_entries() = entry;
+      }
+    }
+    stored::AlarmAcknowledgement& entry = *acknowledgements.add_entries();
+    entry.set_alarm_id(alarm->id);
+    entry.set_operator_name(operator_name);
+    entry.set_time_ns(to_nanoseconds(now));
+    for (const FeederId feeder : alarm->feeders) {
+      entry.add_feeders(to_index(feeder));
+    }
+    set_outcome(effect.outcome, "", "Acknowledged: " + alarm->message);
+    effect.records.push_back({Stream::acknowledgements, acknowledgements.SerializeAsString()});
+  }
+
+  void operator()(const SwitchingCommand& command) const {
+    wire::SwitchingState state = node.switching;
+    SwitchingResult result =
+        apply_switching_command(command, operator_name, node.make_switching_context(now), state);
+    set_outcome(effect.outcome, result.reason, result.message);
+    if (!result.feeders.empty()) {
+      effect.outcome.clear_feeders();
+      for (const FeederId feeder : result.feeders) {
+        effect.outcome.add_feeders(to_index(feeder));
+      }
+    }
+    if (result.is_accepted) {
+      effect.records.push_back({Stream::switching, serialize_switching_state(std::move(state))});
+      effect.log_records = std::move(result.log_records);
+    }
+  }
+};
+
+}  // namespace
+
+CommandEffect execute_command(const Observations& node, const OperatorCommand& command,
+                              GridTime now) {
+  CommandEffect effect{describe_command(*node.config.grid, command, now)};
+  if (command.request_id.empty() || !is_storable_text(command.request_id, max_request_id_size) ||
+      !is_storable_text(command.operator_name, max_operator_name_size) ||
+      !is_storable_text(effect.outcome.description(), max_description_size)) {
+    return refuse_without_audit(
+        "invalid_request",
+        fmt::format("Text must be UTF-8: 1 to {} bytes for request_id, at most {} for the operator "
+                    "name, and at most {} for the other fields together.",
+                    max_request_id_size, max_operator_name_size, max_description_size));
+  }
+  const auto& audit = node.get_state().audit;
+  const auto first = std::ranges::find(audit, command.request_id, &stored::AuditEntry::request_id);
+  if (first != audit.end()) {
+    if (first->command_hash() == effect.outcome.command_hash()) {
+      return {*first};
+    }
+    return refuse_without_audit("request_id_reused",
+                                fmt::format("request_id {} was used for another command: {}.",
+                                            command.request_id, first->description()));
+  }
+  std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
+  effect.records.push_back({Stream::audit, effect.outcome.SerializeAsString()});
+  return effect;
+}
+
+}  // namespace zomara

@@ -1,0 +1,126 @@
+#include "coordinator/log_writer.hpp"
+
+#include <cmath>
+
+#include "protocol/log_limits.hpp"
+#include "protocol/routing.hpp"
+
+namespace zomara {
+
+bool is_valid_record(const Grid& grid, const wire::LogRecord& record, GridTime now) {
+  const auto is_valid_time = [&](std::int64_t time_ns) {
+    return time_ns == 0 || is_valid_timestamp(time_ns, now);
+  };
+  return record.feeder() < grid.feeders.size() && record.reporter() < grid.feeders.size() &&
+         grid.feeders[record.feeder()].substation == grid.feeders[record.reporter()].substation &&
+         record.operation_count() > 0 && wire::OpeningCause_IsValid(record.cause()) &&
+         std::isfinite(record.estimate_mw()) && std::isfinite(record.load_mw()) &&
+         is_valid_time(record.opened_ns()) && is_valid_time(record.command_ns()) &&
+         is_valid_time(record.onset_ns());
+}
+
+LogWriter::LogWriter(Observations& node) : node_(node) {
+  // The previous leader may have failed between an entry and the pinning of its table.
+  for (const LogEntry& entry : node.get_state().log.get_entries()) {
+    versions_to_pin_.insert(TableVersion{entry.record.table_version()});
+  }
+}
+
+bool LogWriter::is_committed(const wire::LogRecord& record) const {
+  const LogEntry* entry =
+      node_.get_state().log.find_entry(FeederId{record.feeder()}, record.operation_count());
+  return entry != nullptr && !is_upgrade(record, entry->record);
+}
+
+void LogWriter::add_record(const wire::LogRecord& record) {
+  if (is_committed(record)) {
+    return acknowledge_record({record, {record.reporter()}});
+  }
+  const std::pair key(record.feeder(), record.operation_count());
+  if (queued_.size() >= max_queued_count && !queued_.contains(key)) {
+    ++node_.counters.log_records_dropped;
+    return;
+  }
+  const auto [match, is_new] = queued_.try_emplace(key);
+  PendingRecord& pending = match->second;
+  pending.record = is_new ? record : merge_records(record, pending.record);
+  pending.reporters.insert(record.reporter());
+}
+
+void LogWriter::prepare_write(Now now, WriteBatch& batch) {
+  stored::LogBatch records;
+  while (!queued_.empty() && in_flight_.size() < max_batch_count) {
+    PendingRecord pending = std::move(queued_.extract(queued_.begin()).mapped());
+    if (is_committed(pending.record)) {
+      acknowledge_record(pending);  // A duplicate that arrived during the previous write.
+      continue;
+    }
+    *records.add_records() = pending.record;
+    versions_to_pin_.insert(TableVersion{pending.record.table_version()});
+    in_flight_.push_back(std::move(pending));
+  }
+  // A batch without records still gives followers the commit time of the previous one.
+  if (!in_flight_.empty() || last_commit_time_ != GridTime()) {
+    records.set_committed_ns(to_nanoseconds(now.grid));
+    records.set_previous_committed_ns(to_nanoseconds(std::exchange(last_commit_time_, {})));
+    batch.push_back({Stream::log, records.SerializeAsString()});
+  }
+  pin_table(batch);
+}
+
+void LogWriter::pin_table(WriteBatch& batch) {
+  const TableArchive& tables = node_.get_state().tables;
+  while (!versions_to_pin_.empty()) {
+    const TableVersion version = versions_to_pin_.extract(versions_to_pin_.begin()).value();
+    const stored::TableRows* rows = tables.find_recent_rows(version);
+    if (rows != nullptr && tables.find_pinned_table(version) == nullptr) {
+      stored::PinnedTable pinned;
+      *pinned.mutable_rows() = *rows;
+      for (const wire::OrderHeader& order : rows->header().orders()) {
+        *pinned.add_orders() = *tables.find_order(order.order_id());
+      }
+      return batch.push_back({Stream::pinned_table, pinned.SerializeAsString()});
+    }
+  }
+}
+
+void LogWriter::handle_commit(Now now) {
+  if (in_flight_.empty()) {
+    return;
+  }
+  last_commit_time_ = now.grid;
+  node_.replica.get_state().log.confirm_last_batch(now.grid);
+  for (const PendingRecord& pending : std::exchange(in_flight_, {})) {
+    acknowledge_record(pending);
+  }
+}
+
+void LogWriter::acknowledge_record(const PendingRecord& pending) {
+  for (const std::uint32_t reporter : pending.reporters) {
+    acknowledgements_.emplace(pending.record.feeder(), pending.record.operation_count(), reporter);
+  }
+}
+
+void LogWriter::send_acknowledgements(Outbox& outbox) {
+  const Grid& grid = *node_.config.grid;
+  std::map<NodeId, wire::LogAcknowledgement*> open_messages;
+  for (const auto& [feeder, operation_count, reporter] : acknowledgements_) {
+    for (const NodeId concentrator :
+         get_concentrators(grid[grid.feeders[feeder].substation],
+                           node_.config.server_counts.concentrator_count)) {
+      wire::LogAcknowledgement*& keys = open_messages[concentrator];
+      if (keys == nullptr || keys->keys_size() == max_keys_per_acknowledgement) {
+        auto message = std::make_shared<wire::Message>();
+        keys = message->mutable_log_acknowledgement();
+        outbox.push_back({concentrator, std::move(message)});
+      }
+      wire::LogKey& key = *keys->add_keys();
+      key.set_feeder(feeder);
+      key.set_operation_count(operation_count);
+      key.set_reporter(reporter);
+    }
+  }
+  acknowledgements_.clear();
+}
+
+}  // namespace zomara

@@ -1,0 +1,136 @@
+#include "coordinator/observations.hpp"
+
+#include <algorithm>
+
+#include "coordinator/ranking.hpp"
+#include "core/error.hpp"
+#include "switching/switching.hpp"
+
+namespace zomara {
+namespace {
+
+/// Adds the committed record of the last opening of `feeder` to `context`.
+void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLog& log,
+                      SwitchingContext& context) {
+  SwitchingFeeder& result = context.feeders[to_index(feeder)];
+  result.is_logged = log.is_complete(feeder, status.breaker.operation_count);
+  std::optional time = status.inferred_opening_time;
+  if (const LogEntry* entry = log.find_entry(feeder, status.breaker.operation_count)) {
+    result.cause = entry->record.cause();
+    if (entry->record.has_opened_ns()) {
+      time = entry->get_opening_time();
+    }
+    if (status.breaker.is_open && entry->record.has_load_mw()) {
+      result.load_mw = entry->record.load_mw();
+    }
+  }
+  if (status.breaker.is_open && result.load_mw == 0) {
+    result.load_mw = (*context.grid)[feeder].peak_mw;
+  }
+  context.last_incident = std::max(context.last_incident, time);
+  if (result.cause != wire::CAUSE_OPERATOR && result.cause != wire::CAUSE_EXTERNAL) {
+    context.last_automatic_opening = std::max(context.last_automatic_opening, time);
+  }
+}
+
+void add_feeders(const FleetState& fleet, const CommittedState& state, SwitchingContext& context) {
+  context.feeders.reserve(fleet.get_feeders().size());
+  for (const FeederStatus& status : fleet.get_feeders()) {
+    const auto feeder = to_id<FeederId>(context.feeders.size());
+    context.feeders.push_back({.is_known = status.is_known(context.now),
+                               .is_relay_reachable = status.is_reporting(context.now),
+                               .breaker = status.breaker,
+                               .read_time = status.read_time,
+                               .load_mw = status.load_mw});
+    if (status.breaker.operation_count > 0) {
+      add_last_opening(feeder, status, state.log, context);
+    }
+  }
+  for (const RankedFeeder& entry : state.tables.get_current_ranking(context.now)) {
+    context.ranking.push_back(entry.feeder);
+  }
+  for (const std::uint32_t feeder : list_blocked_feeders(state.settings, context.now)) {
+    context.feeders[feeder].is_blocked = true;
+  }
+}
+
+}  // namespace
+
+Observations::Observations(CoordinatorConfig coordinator_config)
+    : config(std::move(coordinator_config)),
+      replica(*config.grid, config.index, config.boot_id),
+      fleet(config.grid->feeders.size(), config.server_counts.concentrator_count),
+      units(*config.grid),
+      frequency(config.options, config.server_counts.concentrator_count),
+      inertia(*config.grid, config.options, config.server_counts) {}
+
+bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace) {
+  if (!frequency.add_trace(now, concentrator.index, trace)) {
+    return false;
+  }
+  inertia.add_trace(concentrator, trace);
+  return true;
+}
+
+bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {
+  if (!units.add_telemetry(now, telemetry)) {
+    return false;
+  }
+  inertia.add_telemetry(telemetry);
+  return true;
+}
+
+void Observations::follow_store() {
+  const CommittedState& state = get_state();
+  if (!state.tables.records.empty()) {
+    units.adopt_table(state.tables.records.back().header());
+  }
+  if (state.switching == switching_bytes_) {
+    return;
+  }
+  switching_bytes_ = state.switching;
+  switching.Clear();
+  switching_error_.clear();
+  try {
+    if (!switching_bytes_.empty()) {
+      switching = parse_switching_state(switching_bytes_, *config.grid);
+    }
+  } catch (const InputError& error) {
+    switching_error_ = error.what();
+  }
+}
+
+void Observations::advance_time(Now now, CoordinatorOutput& output) {
+  models.select_commitment(units.get_state().online_units, output.model_jobs);
+  if (const std::optional<InertiaMeasurement> measurement = inertia.poll_measurement(now.grid)) {
+    inertia_measurement = measurement;
+  }
+  incidents.advance_time(now.grid, frequency, units.get_state(), get_state());
+}
+
+bool Observations::is_eligible(GridTime now) const {
+  return fleet.is_current(now) && models.get_current_set() != nullptr && switching_error_.empty();
+}
+
+const std::string& Observations::get_storage_error() const {
+  return switching_error_.empty() ? replica.get_mirror().get_error() : switching_error_;
+}
+
+SwitchingContext Observations::make_switching_context(GridTime now) const {
+  SwitchingContext context{.grid = config.grid, .options = config.options, .now = now};
+  context.frequency_hz = frequency.get_newest_hz();
+  context.steady_since = frequency.get_steady_since(now);
+  context.last_incident = frequency.get_last_excursion();
+  add_feeders(fleet, get_state(), context);
+  const UnitState& unit_state = units.get_state();
+  context.telemetry_time = unit_state.measured_time;
+  for (std::size_t unit = 0; unit < unit_state.output_mw.size(); ++unit) {
+    if (contains_unit(unit_state.online_units, unit)) {
+      context.online_capacity_mw += config.grid->units[unit].max_mw;
+      context.generation_mw += unit_state.output_mw[unit];
+    }
+  }
+  return context;
+}
+
+}  // namespace zomara

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "coordinator/alarm_monitor.hpp"
+#include "coordinator/driver.hpp"
+#include "coordinator/fleet_state.hpp"
+#include "coordinator/frequency_monitor.hpp"
+#include "coordinator/incident_recorder.hpp"
+#include "coordinator/model_library.hpp"
+#include "coordinator/unit_tracker.hpp"
+#include "inertia/inertia_estimator.hpp"
+#include "state/replica.hpp"
+#include "switching/context.hpp"
+#include "switching/switching.pb.h"
+
+namespace zomara {
+
+struct CoordinatorCounters {
+  std::uint64_t invalid_messages = 0;
+  std::uint64_t tables_committed = 0;
+  std::uint64_t log_records_dropped = 0;
+  std::uint64_t commands_dropped = 0;
+};
+
+/// What every coordinator maintains, leader or not, so that any of them can serve reads and can
+/// take over at once.
+struct Observations {
+  explicit Observations(CoordinatorConfig coordinator_config);
+
+  // These two return false for an invalid message.
+  bool add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace);
+  bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
+
+  /// Call after each store response.
+  void follow_store();
+  void advance_time(Now now, CoordinatorOutput& output);
+
+  /// A node that cannot plan a correct table must not lead.
+  bool is_eligible(GridTime now) const;
+  const CommittedState& get_state() const { return replica.get_state(); }
+  const std::string& get_storage_error() const;
+  SwitchingContext make_switching_context(GridTime now) const;
+
+  CoordinatorConfig config;
+  Replica replica;
+  wire::SwitchingState switching;  ///< `get_state().switching`, parsed.
+  FleetState fleet;
+  UnitTracker units;
+  FrequencyMonitor frequency;
+  ModelLibrary models;
+  IncidentRecorder incidents;
+  InertiaEstimator inertia;
+  std::optional<InertiaMeasurement> inertia_measurement;  ///< The newest.
+  AlarmMonitor alarms;
+  CoordinatorCounters counters;
+
+ private:
+  std::string switching_bytes_;
+  std::string switching_error_;
+};
+
+}  // namespace zomara

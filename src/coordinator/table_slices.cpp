@@ -1,0 +1,127 @@
+#include "coordinator/table_slices.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include "coordinator/model_library.hpp"
+#include "coordinator/ranking.hpp"
+
+namespace zomara {
+namespace {
+
+/// Leaves space for the signature, the coordinator's index and the field headers.
+constexpr std::size_t max_slice_size = max_message_size - 80;
+constexpr std::size_t row_overhead_size = 3;
+
+void add_positions(const Ranking& ranking, const stored::Order& order,
+                   std::vector<wire::TableRow>& rows) {
+  std::uint32_t rank = 0;
+  double preceding_mw = 0;
+  double preceding_silent_mw = 0;
+  for (const RankedFeeder& entry : ranking) {
+    wire::RankPosition& position = *rows[to_index(entry.feeder)].add_positions();
+    position.set_rank(++rank);
+    position.set_preceding_mw(static_cast<float>(preceding_mw));
+    position.set_preceding_silent_mw(static_cast<float>(preceding_silent_mw));
+    preceding_mw += entry.state != wire::FEEDER_DISARMED ? entry.load_mw : 0;
+    preceding_silent_mw += entry.state == wire::FEEDER_SILENT ? entry.load_mw : 0;
+  }
+  for (const std::uint32_t feeder : order.blocked_feeders()) {
+    rows[feeder].mutable_positions()->rbegin()->set_is_blocked(true);
+  }
+  // Feeders that were added to feeders.csv after this order.
+  for (std::size_t index = ranking.size(); index < rows.size(); ++index) {
+    wire::RankPosition& position = *rows[index].add_positions();
+    position.set_rank(++rank);
+    position.set_is_blocked(true);
+  }
+}
+
+/// Returns when the block that the active order puts on `row` ends, or 0 if there is none.
+std::int64_t get_block_end_ns(const wire::TableHeader& header, const wire::TableRow& row,
+                              const stored::Settings& settings) {
+  const GridTime planned_time = to_grid_time(header.planned_ns());
+  auto index =
+      static_cast<int>(get_active_order(header, planned_time).version() - header.version());
+  if (!row.positions(index).is_blocked()) {
+    return 0;
+  }
+  for (; index < row.positions_size(); ++index) {
+    if (!row.positions(index).is_blocked()) {
+      return header.orders(index).activation_ns();
+    }
+  }
+  const std::int64_t earliest_end_ns = to_nanoseconds(planned_time + activation_delay);
+  const auto entry = std::partition_point(
+      settings.feeders().begin(), settings.feeders().end(),
+      [&](const stored::FeederSettings& feeder) { return feeder.feeder() < row.feeder(); });
+  if (entry == settings.feeders().end() || entry->feeder() != row.feeder()) {
+    return earliest_end_ns;
+  }
+  return entry->is_protected() ? std::numeric_limits<std::int64_t>::max()
+                               : std::max(entry->inhibited_until_ns(), earliest_end_ns);
+}
+
+std::vector<wire::TableRow> build_rows(const TableArchive& tables, const stored::Settings& settings,
+                                       const std::vector<FeederStatus>& reports) {
+  const stored::TableRows& table = tables.rows.back();
+  std::vector<wire::TableRow> rows(reports.size());
+  for (const wire::OrderHeader& order_header : table.header().orders()) {
+    const stored::Order& order = *tables.find_order(order_header.order_id());
+    add_positions(build_ranking(table, order), order, rows);
+  }
+  for (int index = 0; index < table.rows_size(); ++index) {
+    const FeederRow planned = decode_row(table.rows(index));
+    const FeederStatus& report = reports[index];
+    const Duration lead = report.report_time - to_grid_time(table.header().measured_ns());
+    wire::TableRow& row = rows[index];
+    row.set_feeder(index);
+    row.set_state(planned.state);
+    row.set_load_mw(static_cast<float>(planned.load_mw));
+    row.set_echo_boot_id(to_index(report.boot_id));
+    row.set_echo_monotonic_ns(to_nanoseconds(report.relay_time));
+    row.set_oldest_input_lead_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(lead, Duration::zero())).count());
+    row.set_blocked_until_ns(get_block_end_ns(table.header(), row, settings));
+  }
+  return rows;
+}
+
+void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, Outbox& outbox) {
+  auto message = std::make_shared<wire::Message>();
+  wire::SignedTableSlice& signed_slice = *message->mutable_table_slice();
+  signed_slice.set_slice(slice.SerializeAsString());
+  signed_slice.set_coordinator(config.index);
+  signed_slice.set_signature(config.sign(SignatureKind::table_slice, signed_slice.slice()));
+  for (std::uint32_t index = 0; index < config.server_counts.concentrator_count; ++index) {
+    outbox.push_back({{Role::concentrator, index}, message});
+  }
+}
+
+}  // namespace
+
+void send_table(const CoordinatorConfig& config, const TableArchive& tables,
+                const stored::Settings& settings, const std::vector<FeederStatus>& reports,
+                const ModelSet& models, Outbox& outbox) {
+  std::vector<wire::TableRow> rows = build_rows(tables, settings, reports);
+  wire::TableSlice slice;
+  *slice.mutable_header() = tables.rows.back().header();
+  for (const Substation& substation : config.grid->substations) {
+    slice.set_model_hash(models.models[to_index(substation.bus)].get_hash());
+    for (auto feeder = substation.feeders.begin(); feeder != substation.feeders.end();) {
+      slice.clear_rows();
+      std::size_t slice_size = slice.ByteSizeLong();
+      for (; feeder != substation.feeders.end(); ++feeder) {
+        wire::TableRow& row = rows[to_index(*feeder)];
+        slice_size += row.ByteSizeLong() + row_overhead_size;
+        if (slice_size > max_slice_size && slice.rows_size() > 0) {
+          break;
+        }
+        *slice.add_rows() = std::move(row);
+      }
+      send_slice(config, slice, outbox);
+    }
+  }
+}
+
+}  // namespace zomara

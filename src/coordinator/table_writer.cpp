@@ -1,0 +1,81 @@
+#include "coordinator/table_writer.hpp"
+
+#include "coordinator/table_slices.hpp"
+
+namespace zomara {
+namespace {
+
+void add_order_header(const stored::Order& order, stored::TableRows& table) {
+  double sheddable_mw = 0;
+  for (const RankedFeeder& entry : build_ranking(table, order)) {
+    sheddable_mw += entry.state != wire::FEEDER_DISARMED ? entry.load_mw : 0;
+  }
+  wire::OrderHeader& header = *table.mutable_header()->add_orders();
+  header.set_order_id(order.order_id());
+  header.set_activation_ns(order.activation_ns());
+  header.set_sheddable_mw(static_cast<float>(sheddable_mw));
+  header.set_version(get_last_version(table.header()));
+}
+
+stored::TableRecord make_record(const stored::TableRows& table, GridTime previous_commit_time) {
+  stored::TableRecord record;
+  *record.mutable_header() = table.header();
+  for (const std::int32_t row : table.rows()) {
+    const wire::FeederState state = decode_row(row).state;
+    record.set_armed_count(record.armed_count() + (state == wire::FEEDER_ARMED ? 1 : 0));
+    record.set_silent_count(record.silent_count() + (state == wire::FEEDER_SILENT ? 1 : 0));
+  }
+  record.set_committed_ns(table.header().planned_ns());
+  record.set_previous_committed_ns(to_nanoseconds(previous_commit_time));
+  return record;
+}
+
+}  // namespace
+
+void TableWriter::prepare_write(Now now, WriteBatch& batch) {
+  const CommittedState& state = node_.get_state();
+  std::uint64_t version = 1;
+  if (!state.tables.records.empty()) {
+    const wire::TableHeader& previous = state.tables.records.back().header();
+    if (now.grid - to_grid_time(previous.planned_ns()) < table_period) {
+      return;
+    }
+    version = get_last_version(previous) + 1;
+  }
+  stored::TableRows table = row_planner_.plan_rows(node_.fleet, state, now.grid);
+  wire::TableHeader& header = *table.mutable_header();
+  header.set_version(version);
+  header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
+  set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
+                  get_inertia_or_prior(state.inertia), header);
+  for (const stored::Order* order : list_live_orders(state.tables, now.grid)) {
+    add_order_header(*order, table);
+  }
+  if (const auto order = order_scheduler_.plan_order(*node_.config.grid, state, now.grid)) {
+    add_order_header(*order, table);
+    batch.push_back({Stream::order, order->SerializeAsString()});
+  }
+  batch.push_back(
+      {Stream::table_record, make_record(table, last_commit_time_).SerializeAsString()});
+  batch.push_back({Stream::table_rows, table.SerializeAsString()});
+  planned_reports_ = node_.fleet.get_feeders();
+}
+
+void TableWriter::handle_commit(Now now, Outbox& outbox) {
+  const auto reports = std::exchange(planned_reports_, std::nullopt);
+  if (!reports) {
+    return;
+  }
+  ++node_.counters.tables_committed;
+  last_commit_time_ = now.grid;
+  CommittedState& state = node_.replica.get_state();
+  state.tables.records.back().set_committed_ns(to_nanoseconds(now.grid));
+  // A table that outlasted the lease is never sent, and its successor is already due.
+  static_assert(table_period < lease_duration);
+  if (node_.replica.has_lease(now)) {
+    send_table(node_.config, state.tables, state.settings, *reports,
+               *node_.models.get_current_set(), outbox);
+  }
+}
+
+}  // namespace zomara
