@@ -1,0 +1,1 @@
+zomara_add_program(zomara-coordinator zomara::runtime_coordinator)

@@ -1,0 +1,6 @@
+#include "runtime/daemon.hpp"
+#include "runtime_coordinator/coordinator_daemon.hpp"
+
+int main(int argc, char** argv) {
+  return zomara::run_daemon(argc, argv, zomara::Role::coordinator, zomara::serve_coordinator);
+}
