@@ -5,7 +5,7 @@
 #include "client/operator_client.hpp"
 #include "core/error.hpp"
 #include "protection/fixed_stages.hpp"
-#include "scenario/fault_injector.hpp"
+#include "scenario/fault_planner.hpp"
 #include "scenario/plant_schedule.hpp"
 #include "scenario/relay_selection.hpp"
 
@@ -58,7 +58,7 @@ class Director::Implementation {
         settings_(std::move(settings)),
         client_(*scenario.grid, scenario.server_counts.coordinator_count, settings_.operator_token,
                 record_),
-        injector_(
+        planner_(
             scenario, [this](Role role) { return find_leader(role); }, record_) {
     for (const auto& stage : assign_fixed_stages(*scenario.grid, scenario.options)) {
       record_.fixed_stages.push_back(stage ? FixedStageRow{stage->threshold_hz, stage->delay_s}
@@ -69,7 +69,7 @@ class Director::Implementation {
   void handle_timer(GridTime now, DirectorOutput& output) {
     if (time_zero_ && phase_ == RunPhase::arming && now >= *time_zero_) {
       phase_ = RunPhase::running;
-      output.emplace_back(injector_.make_snapshot_action(selections_));
+      output.emplace_back(planner_.make_snapshot_action(selections_));
     }
     for (; next_edge_ < edges_.size() && edges_[next_edge_].time <= now; ++next_edge_) {
       apply_edge(now, edges_[next_edge_], output);
@@ -158,7 +158,7 @@ class Director::Implementation {
     const std::vector<FeederId>& relays = selections_[edge.event_index];
     const double now_s = to_seconds(now - *time_zero_);
     if (!edge.is_start) {
-      injector_.end_fault(event, now_s, output);
+      planner_.end_fault(event, now_s, output);
     } else if (event.type == EventType::set_price) {
       client_.request_price(now, relays, event.continuity_price, requests_);
     } else if (event.type == EventType::manual_shed) {
@@ -166,7 +166,7 @@ class Director::Implementation {
     } else if (event.type == EventType::restore) {
       client_.request_restore(now, requests_);
     } else {
-      injector_.start_fault(event, relays, now_s, output);
+      planner_.start_fault(event, relays, now_s, output);
     }
   }
 
@@ -195,7 +195,7 @@ class Director::Implementation {
   RunRecord record_;
   OperatorClient client_;
   ClientOutput requests_;
-  FaultInjector injector_;
+  FaultPlanner planner_;
 
   RunPhase phase_ = RunPhase::arming;
   std::optional<GridTime> arming_deadline_;

@@ -9,10 +9,10 @@
 namespace zomara {
 
 /// Resolves the nodes of each fault, emits its actions and adds its rows to the record.
-class FaultInjector {
+class FaultPlanner {
  public:
-  /// `scenario` and `record` must outlive the injector.
-  FaultInjector(const Scenario& scenario, LeaderFinder find_leader, RunRecord& record)
+  /// `scenario` and `record` must outlive the planner.
+  FaultPlanner(const Scenario& scenario, LeaderFinder find_leader, RunRecord& record)
       : scenario_(scenario), find_leader_(std::move(find_leader)), record_(record) {}
 
   /// Names every node that may restart with its old disk. `selections` is from `select_relays`.

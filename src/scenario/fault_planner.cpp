@@ -1,4 +1,4 @@
-#include "scenario/fault_injector.hpp"
+#include "scenario/fault_planner.hpp"
 
 namespace zomara {
 namespace {
@@ -16,7 +16,7 @@ FaultType get_process_fault_type(const ScenarioEvent& event) {
 
 }  // namespace
 
-SnapshotDisks FaultInjector::make_snapshot_action(
+SnapshotDisks FaultPlanner::make_snapshot_action(
     const std::vector<std::vector<FeederId>>& selections) const {
   std::set<NodeId> nodes;
   for (std::size_t index = 0; index < scenario_.events.size(); ++index) {
@@ -27,8 +27,8 @@ SnapshotDisks FaultInjector::make_snapshot_action(
   return {{nodes.begin(), nodes.end()}};
 }
 
-void FaultInjector::start_fault(const ScenarioEvent& event, const std::vector<FeederId>& relays,
-                                double now_s, DirectorOutput& output) {
+void FaultPlanner::start_fault(const ScenarioEvent& event, const std::vector<FeederId>& relays,
+                               double now_s, DirectorOutput& output) {
   const double end_s = scenario_.get_end_s(event);
   if (is_network_event(event)) {
     tracker_.update_network(event, true, output);
@@ -50,7 +50,7 @@ void FaultInjector::start_fault(const ScenarioEvent& event, const std::vector<Fe
   }
 }
 
-void FaultInjector::end_fault(const ScenarioEvent& event, double now_s, DirectorOutput& output) {
+void FaultPlanner::end_fault(const ScenarioEvent& event, double now_s, DirectorOutput& output) {
   if (is_network_event(event)) {
     tracker_.update_network(event, false, output);
   }
@@ -63,9 +63,9 @@ void FaultInjector::end_fault(const ScenarioEvent& event, double now_s, Director
   active_rows_.erase(&event);
 }
 
-std::set<NodeId> FaultInjector::select_nodes(const ScenarioEvent& event,
-                                             const std::vector<FeederId>& relays,
-                                             bool is_leader_known) const {
+std::set<NodeId> FaultPlanner::select_nodes(const ScenarioEvent& event,
+                                            const std::vector<FeederId>& relays,
+                                            bool is_leader_known) const {
   std::set<NodeId> nodes;
   for (const FeederId relay : relays) {
     nodes.insert(to_node(relay));
@@ -85,7 +85,7 @@ std::set<NodeId> FaultInjector::select_nodes(const ScenarioEvent& event,
   return nodes;
 }
 
-std::uint32_t FaultInjector::select_leader(Role role) const {
+std::uint32_t FaultPlanner::select_leader(Role role) const {
   if (const std::optional<std::uint32_t> leader = find_leader_(role)) {
     return *leader;
   }
