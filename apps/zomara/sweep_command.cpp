@@ -98,6 +98,9 @@ void install_sweep_command(CLI::App& app, int& exit_code) {
       "sweep", "Study seeded random scenarios on all cores and report broken promises");
   add_draw_options(*command, arguments->system, arguments->settings);
   command
+      ->add_option("--jobs", arguments->settings.job_count, "Threads; default: one for each core")
+      ->check(CLI::Range(1, 1024));
+  command
       ->add_option("-o,--output", arguments->failure_directory,
                    "Directory for the scenario files of failures, by kind")
       ->capture_default_str();
