@@ -121,7 +121,11 @@ void measure_burst(benchmark::State& state) {
   const auto directory =
       MemberDisk(cluster.get_config(0).data_directory).get_replica_directory() / "member/snap";
   state.counters["database_mb"] = measure_disk_mb(directory);
-  std::this_thread::sleep_for(33s);
+  // etcd counts compacted pages as free only after later writes.
+  for (const auto deadline = Clock::now() + 34s; Clock::now() < deadline;) {
+    cluster.commit_request(make_put(100));
+    std::this_thread::sleep_for(200ms);
+  }
   state.counters["later_database_mb"] = measure_disk_mb(directory);
 }
 
