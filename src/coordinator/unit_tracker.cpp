@@ -81,8 +81,8 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
   return true;
 }
 
-/// Intersection of confidence intervals: the mean of the longest window whose interval overlaps
-/// those of all shorter windows. A steady output is averaged, and a ramp or a step is not.
+/// Averages the samples if the confidence intervals of the means of the newest 1, 2, ... samples
+/// all overlap. Otherwise the output is changing, and any mean would lag it.
 double UnitTracker::filter_output_mw(int unit) const {
   double estimate_mw = samples_.front().output_mw(unit);
   const double margin_mw = confidence_sigmas * relative_noise * std::abs(estimate_mw);
@@ -96,7 +96,7 @@ double UnitTracker::filter_output_mw(int unit) const {
     lower_mw = std::max(lower_mw, mean_mw - margin_mw / std::sqrt(count));
     upper_mw = std::min(upper_mw, mean_mw + margin_mw / std::sqrt(count));
     if (lower_mw > upper_mw || !sample.is_online(unit)) {
-      break;
+      return samples_.front().output_mw(unit);
     }
     estimate_mw = std::clamp(mean_mw, lower_mw, upper_mw);
   }

@@ -17,11 +17,13 @@ constexpr Duration recovery_timeout = 300ms;
 
 ReplicaEvent Replica::advance_protocol(Now now, bool is_eligible,
                                        std::vector<StoreRequest>& requests) {
+  ineligible_since_ =
+      is_eligible ? std::nullopt : std::optional(ineligible_since_.value_or(now.monotonic));
   if (is_request_pending_) {
     return ReplicaEvent::none;
   }
-  if (can_write()) {
-    is_leading_ = is_eligible;
+  if (is_leading_ && !write_) {
+    is_leading_ = !ineligible_since_ || now.monotonic - *ineligible_since_ < lease_duration;
     return is_leading_ ? ReplicaEvent::none : ReplicaEvent::deposed;
   }
   if (!write_ && is_eligible && should_campaign(now)) {

@@ -35,11 +35,12 @@ class Replica {
   Replica(const Grid& grid, std::uint32_t index, BootId boot_id)
       : mirror_(grid), index_(index), boot_id_(boot_id) {}
 
-  /// Polls, campaigns or repeats a write. An idle leader that is not eligible steps down.
+  /// Polls, campaigns or repeats a write. A leader writes nothing while it is not eligible, and
+  /// steps down if that lasts for `lease_duration`.
   ReplicaEvent advance_protocol(Now now, bool is_eligible, std::vector<StoreRequest>& requests);
   ReplicaEvent handle_response(Now now, const StoreResponse& response);
 
-  bool can_write() const { return is_leading_ && !write_; }
+  bool can_write() const { return is_leading_ && !write_ && !ineligible_since_; }
   bool is_heartbeat_due(Now now) const { return now.monotonic - lease_start_ >= heartbeat_period; }
   /// Requires `can_write()`. The write ends in `committed` or, with an unknown outcome, `deposed`.
   void submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>& requests);
@@ -66,6 +67,7 @@ class Replica {
   BootId boot_id_;
 
   bool is_leading_ = false;
+  std::optional<MonotonicTime> ineligible_since_;
   MonotonicTime lease_start_;
   std::optional<PreparedWrite> write_;
   MonotonicTime write_submit_time_;

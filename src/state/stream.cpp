@@ -14,6 +14,9 @@ namespace {
 constexpr std::uint64_t unlimited = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint64_t page_size_bytes = 256'000;
 
+/// A larger fleet exceeds the size budgets instead, because load history needs a minute of rows.
+constexpr std::size_t max_budgeted_feeder_count = 25'000;
+
 struct StreamPolicy {
   std::string_view name;
   std::uint64_t max_record_count;
@@ -51,8 +54,9 @@ std::string get_record_key(Stream stream, std::uint64_t index) {
 
 std::uint64_t get_retained_count(Stream stream, std::size_t feeder_count) {
   const StreamPolicy& policy = policies.at(to_index(stream));
-  return std::min(policy.max_record_count,
-                  policy.max_size_bytes / policy.get_record_size(feeder_count));
+  const std::uint64_t record_size =
+      policy.get_record_size(std::min(feeder_count, max_budgeted_feeder_count));
+  return std::min(policy.max_record_count, policy.max_size_bytes / record_size);
 }
 
 std::uint64_t get_page_size(Stream stream, std::size_t feeder_count) {
