@@ -73,7 +73,7 @@ class DeficitEstimator::Implementation {
     }
     const bool has_onset = (has_voltage_step && options_.use_step_evidence) ||
                            detector_.has_frequency_departure(observation);
-    if (has_onset && monitor_.has_noise_estimate() && table_.is_usable()) {
+    if (has_onset && table_.is_usable()) {
       disturbance_ =
           std::make_unique<Disturbance>(options_, OperatingPoint(options_, table_, model_),
                                         detector_.get_baseline(), observation);

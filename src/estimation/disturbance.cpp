@@ -124,7 +124,8 @@ double Disturbance::compute_loss_probability(bool needs_step_signature) const {
           steady_minimum_hz_;
   double probability = 0;
   for (const Hypothesis& hypothesis : bank_.get_hypotheses()) {
-    if (hypothesis.loss_count > 0 && (!needs_step_signature || hypothesis.has_step_signature)) {
+    if (hypothesis.loss_count > 0 &&
+        (!needs_step_signature || hypothesis.has_step_signature(newest_.time))) {
       const double limit_mw = min_loss_mw / (counts_sum ? 1 : hypothesis.largest_loss_share);
       probability +=
           hypothesis.weight *

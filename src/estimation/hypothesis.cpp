@@ -92,10 +92,8 @@ void count_recovery_sample(const SampleContext& context, double step_mw, double 
   const double resolution_mw = compute_step_resolution_mw(context);
   const double recovery_mw =
       dip_pu * (1 - StepLaw::dip_decay) / context.dynamics.step_law.dip_pu_per_mw;
-  if (std::abs(step_mw) <= resolution_mw && recovery_mw > 2 * resolution_mw) {
-    const int count = ++hypothesis.recovery_sample_count;
-    hypothesis.has_step_signature |=
-        count >= 2 && context.observation.time - hypothesis.last_onset < 2 * count * sample_period;
+  if (std::abs(step_mw) <= resolution_mw && recovery_mw > 4 * resolution_mw) {
+    ++hypothesis.recovery_sample_count;
   }
 }
 

@@ -49,10 +49,15 @@ struct Hypothesis {
 
   /// Samples since the newest loss in which voltage recovered measurably, as it should.
   int recovery_sample_count = 0;
-  bool has_step_signature = false;  ///< At least two did, and they were the majority.
 
   double swing_variance_mw2 = 0;  ///< The squared steps whose swing has not yet decayed.
   double mean_score = 0;          ///< A moving mean of residuals, in standard deviations.
+
+  /// True if voltage has followed `StepLaw` in two of three samples since the newest loss.
+  bool has_step_signature(GridTime time) const {
+    return recovery_sample_count >= 2 &&
+           3 * recovery_sample_count * sample_period >= 2 * (time - last_onset);
+  }
 
   /// A relay needs three samples to decide, and a breaker at least 50 ms to open.
   bool can_have_shed(GridTime time) const { return loss_count > 0 && time - onset >= 80ms; }

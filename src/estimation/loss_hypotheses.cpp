@@ -162,7 +162,7 @@ class LossSpawner {
     child.last_onset = context_.observation.time;
     child.onset = child.loss_count++ == 0 ? child.last_onset : child.onset;
     child.recovery_sample_count = 0;
-    child.has_step_signature = false;
+
     child.mean_score = 0;
     return child;
   }

@@ -13,7 +13,7 @@ std::shared_ptr<const ResponseModel> make_default_model(const TableSummary& tabl
                                                         double nominal_hz) {
   constexpr double typical_loading = 0.9;
   constexpr double typical_droop_pu = 0.05;
-  wire::BusResponse response = make_generic_response();
+  wire::BusResponse response;
   response.set_online_units(table.online_units);
   for (const double output_mw : table.output_mw) {
     wire::UnitResponse& unit = *response.add_units();
@@ -23,8 +23,8 @@ std::shared_ptr<const ResponseModel> make_default_model(const TableSummary& tabl
     unit.set_primary_response_mw(0.1F * unit.max_mw());
     unit.set_servo_time_s(0.4F);
     unit.set_turbine_time_s(4);
-    *unit.mutable_trip() = response.any_location();
   }
+  set_generic_swings(response);
   return std::make_shared<const ResponseModel>(std::move(response));
 }
 

@@ -193,7 +193,7 @@ void set_swings(const BusMoments& moments, wire::BusResponse& response) {
 
 wire::BusResponse make_response_without_lines(const Grid& grid, UnitSet online_units,
                                               double nominal_hz) {
-  wire::BusResponse response = make_generic_response();
+  wire::BusResponse response;
   response.set_online_units(online_units);
   double damping_mw = 0;
   double kinetic_energy_mw_s = 0;
@@ -205,10 +205,11 @@ wire::BusResponse make_response_without_lines(const Grid& grid, UnitSet online_u
     entry.set_primary_response_mw(unit.primary_response_mw);
     entry.set_servo_time_s(unit.servo_time_s);
     entry.set_turbine_time_s(unit.turbine_time_s);
-    *entry.mutable_trip() = response.any_location();
+
     damping_mw += unit.damping_pu * unit.rating_mva;
     kinetic_energy_mw_s += unit.get_kinetic_energy_mw_s();
   }
+  set_generic_swings(response);
   response.set_mode_decay_per_s(damping_mw / (4 * kinetic_energy_mw_s));  // D / (2 M).
   return response;
 }

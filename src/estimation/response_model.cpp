@@ -7,6 +7,8 @@
 
 #include <fmt/core.h>
 
+#include "estimation/unit_set.hpp"
+
 namespace zomara {
 namespace {
 
@@ -65,10 +67,31 @@ std::string parse_response(std::string_view bytes, wire::BusResponse& response) 
   return is_valid ? "" : "response model has a count or a parameter out of range";
 }
 
-wire::SwingResponse make_generic_swing(float total_mean, float total_sigma) {
+/// The initial RoCoF of a typical bus over that of the centre of inertia. Units first share a step
+/// by size, not by inertia, and weigh in the bus frequency by size too.
+float compute_rocof_ratio(const wire::BusResponse& response, UnitSet online_units) {
+  double size_mw = 0;
+  double energy_mw_s = 0;
+  double acceleration = 0;
+  for (int index = 0; index < response.units_size(); ++index) {
+    const wire::UnitResponse& unit = response.units(index);
+    if (contains_unit(online_units, index) && unit.kinetic_energy_mw_s() > 0) {
+      size_mw += unit.max_mw();
+      energy_mw_s += unit.kinetic_energy_mw_s();
+      acceleration += double{unit.max_mw()} * unit.max_mw() / unit.kinetic_energy_mw_s();
+    }
+  }
+  constexpr double uneven_stiffness_ratio = 1.04;
+  return static_cast<float>(uneven_stiffness_ratio *
+                            (size_mw > 0 ? acceleration * energy_mw_s / (size_mw * size_mw) : 1));
+}
+
+wire::SwingResponse make_generic_swing(float rocof_ratio, float relative_sigma) {
   // The sum of the amplitudes sets the initial RoCoF. Their difference is less certain.
+  const float total_mean = rocof_ratio - 1;
+  const float total_sigma = relative_sigma * (rocof_ratio + total_mean);
   const float sum_variance = total_sigma * total_sigma;
-  const float difference_variance = 0.3F * 0.3F;
+  const float difference_variance = 4 * sum_variance;
   wire::SwingResponse swing;
   swing.set_slow_mean(total_mean / 2);
   swing.set_fast_mean(total_mean / 2);
@@ -93,22 +116,25 @@ std::shared_ptr<const ResponseModel> parse_response_model(std::string_view bytes
   return nullptr;
 }
 
-wire::BusResponse make_generic_response() {
+void set_generic_swings(wire::BusResponse& response) {
   constexpr float two_pi = 2 * std::numbers::pi_v<float>;
-  // A step is first shared by stiffness, not by inertia, so the mean bus leads the centre of
-  // inertia.
-  constexpr float mean_amplitude = 0.08F;
-  wire::BusResponse response;
+  constexpr float loss_relative_sigma = 0.125F;
+  constexpr float shed_relative_sigma = 0.06F;
   response.set_format_version(response_model_format_version);
   response.set_slow_mode_rad_per_s(two_pi * 0.6F);
   response.set_fast_mode_rad_per_s(two_pi * 0.9F);
   response.set_mode_decay_per_s(0.3F);
-  *response.mutable_any_location() = make_generic_swing(mean_amplitude, 0.14F);
-  *response.mutable_shed() = make_generic_swing(mean_amplitude, 0.06F);
+  const float rocof_ratio = compute_rocof_ratio(response, response.online_units());
+  *response.mutable_any_location() = make_generic_swing(rocof_ratio, loss_relative_sigma);
+  *response.mutable_shed() = make_generic_swing(rocof_ratio, shed_relative_sigma);
+  for (int unit = 0; unit < response.units_size(); ++unit) {
+    *response.mutable_units(unit)->mutable_trip() = make_generic_swing(
+        compute_rocof_ratio(response, response.online_units() & ~to_unit_set(unit)),
+        loss_relative_sigma);
+  }
   wire::RegionResponse& region = *response.add_regions();
   region.set_share(1);
   *region.mutable_loss() = response.any_location();
-  return response;
 }
 
 }  // namespace zomara

@@ -38,7 +38,8 @@ std::vector<std::string> build_response_models(const Grid& grid, std::uint64_t o
 std::shared_ptr<const ResponseModel> parse_response_model(std::string_view bytes,
                                                           std::string* error = nullptr);
 
-/// The response of any bus without line data: a swing of 0.5 to 1 Hz. It lists no units.
-wire::BusResponse make_generic_response();
+/// Completes `response`, whose units and commitment are set, for any bus of a grid without line
+/// data: a swing of 0.5 to 1 Hz.
+void set_generic_swings(wire::BusResponse& response);
 
 }  // namespace zomara

@@ -56,6 +56,9 @@ void SensorMonitor::add_sample(double frequency_hz, double voltage_pu, bool is_i
   const bool is_explained = ++samples_since_voltage_step_ < explained_sample_count;
   unexplained_sample_count_ = is_steady || is_explained ? 0 : unexplained_sample_count_ + 1;
 
+  if (repeat_count_ >= stuck_repeat_count) {
+    return;
+  }
   const std::optional<double> frequency_sigma_hz = frequency_meter_.add_sample(frequency_hz);
   const std::optional<double> voltage_sigma_pu = voltage_meter_.add_sample(voltage_pu);
   if (!frequency_sigma_hz || !voltage_sigma_pu) {
