@@ -16,6 +16,13 @@ std::atomic<Futex*> waited_futex = nullptr;
 std::atomic<pid_t> waiting_thread = 0;
 std::atomic<bool> has_signal = false;
 
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer delays signal handlers until the next instrumented call, which follows the wait.
+constexpr std::optional<Duration> wait_timeout = 5ms;
+#else
+constexpr std::optional<Duration> wait_timeout;
+#endif
+
 void handle_io_signal(int /*signal*/) {
   has_signal = true;
   if (Futex* futex = waited_futex) {
@@ -29,7 +36,6 @@ InputWaiter::InputWaiter(Futex& sample_futex, int socket_descriptor)
     : sample_futex_(sample_futex), observed_count_(sample_futex.get_count()) {
   struct sigaction action = {};
   action.sa_handler = handle_io_signal;
-  action.sa_flags = SA_RESTART;
   const f_owner_ex owner{F_OWNER_TID, gettid()};
   if (sigaction(SIGIO, &action, nullptr) != 0 ||
       fcntl(socket_descriptor, F_SETOWN_EX, &owner) != 0 ||
@@ -49,7 +55,7 @@ InputWaiter::~InputWaiter() {
 }
 
 void InputWaiter::wait_for_input() {
-  sample_futex_.wait_for_change(observed_count_);
+  sample_futex_.wait_for_change(observed_count_, wait_timeout);
   observed_count_ = sample_futex_.get_count();
 }
 

@@ -1,3 +1,4 @@
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -67,14 +68,21 @@ TEST_F(SubscriberRealTime, CommandArrivesWholeWithTheReceiversTime) {
   EXPECT_LE(commands[0].arrival_time, publisher->get_now().grid);
 }
 
+[[noreturn]] void post_commands_forever(BusLayout& layout) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  for (std::uint32_t count = 0;; ++count) {
+    layout.post_command({.feeder = 1, .operation_count = count, .table_version = count});
+  }
+}
+
 TEST_F(SubscriberRealTime, RelayStoppedOrKilledMidCommandBlocksNobodyAndTearsNothing) {
   const auto layout = map_bus_layout(nodes.make_config(plant_id).runtime_directory);
   publisher.reset();
   for (std::uint32_t round = 0; round < 40; ++round) {
     const pid_t child = fork();
     ASSERT_GE(child, 0);
-    for (std::uint32_t count = 0; child == 0; ++count) {
-      layout->post_command({.feeder = 1, .operation_count = count, .table_version = count});
+    if (child == 0) {
+      post_commands_forever(*layout);
     }
     std::vector<PackedCommand> commands = layout->take_commands(10s);
     kill(child, round % 2 == 0 ? SIGSTOP : SIGKILL);

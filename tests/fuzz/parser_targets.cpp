@@ -1,0 +1,120 @@
+#include "bus/frame.hpp"
+#include "core/error.hpp"
+#include "fuzz/targets.hpp"
+#include "input/files.hpp"
+#include "input/grid_files.hpp"
+#include "protocol/envelope.hpp"
+#include "protocol/packing.hpp"
+#include "protocol/report.hpp"
+#include "scenario/scenario.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace zomara {
+namespace {
+
+using Seeds = std::vector<std::string>;
+
+constexpr GridTime now{1000s};
+const std::filesystem::path source_directory = ZOMARA_SOURCE_DIRECTORY;
+
+/// A node that is its own peer, and the one datagram that it has sealed.
+struct SealedDatagram {
+  SealedDatagram() {
+    authenticator.add_peer({}, keys.public_key);
+    authenticator.seal_envelope(now, {}, "payload", bytes);
+  }
+
+  KeyPair keys = derive_key_pair(generate_key_seed());
+  Authenticator authenticator{{}, keys, Channel::control, now};
+  std::string bytes = std::string(7 + envelope_overhead, '\0');
+};
+
+const SealedDatagram& get_sealed_datagram() {
+  static const SealedDatagram sealed;
+  return sealed;
+}
+
+bool run_envelope(std::string_view input) {
+  Authenticator receiver = get_sealed_datagram().authenticator;
+  const bool is_accepted = receiver.open_envelope(now, input).status == EnvelopeStatus::accepted;
+  check_property(is_accepted == (input == get_sealed_datagram().bytes),
+                 "only the sealed datagram is accepted");
+  return is_accepted;
+}
+
+bool run_report(std::string_view input) {
+  const std::optional<Report> report = decode_report(input);
+  check_property(!report || decode_report(view_bytes(encode_report(*report))),
+                 "a decoded report can be encoded and decoded again");
+  return report.has_value();
+}
+
+bool run_bus_frame(std::string_view input) {
+  const std::optional<FramePart> part = parse_frame_part(input);
+  check_property(!part || encode_frame_part(*part) == input, "a frame has one encoding");
+  const auto command = parse_struct<PackedCommand>(input);
+  return part || (command && unpack_command(*command));
+}
+
+Seeds make_bus_seeds() {
+  return {encode_frame_part({{to_nanoseconds(now), 0, 1}, {{FeederId{1}, {50, 1, 2, 0}}}}),
+          std::string(view_bytes(pack_command({}, now)))};
+}
+
+constexpr std::array grid_file_names = {"dispatch.csv", "feeders.csv", "lines.csv",
+                                        "substations.csv", "units.csv"};
+
+/// The first byte selects the file of the built-in grid that the rest replaces.
+bool run_grid_csv(std::string_view input) {
+  static const TemporaryDirectory directory;
+  const auto file_index = consume_struct<std::uint8_t>(input).value_or(0) % grid_file_names.size();
+  copy_grid_files({}, directory.get_path());
+  write_file(directory / grid_file_names[file_index], input);
+  try {
+    load_grid(directory.get_path());
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+Seeds make_csv_seeds() {
+  Seeds seeds;
+  for (const char* name : grid_file_names) {
+    seeds.push_back(static_cast<char>(seeds.size()) +
+                    read_file(source_directory / "data/zomara" / name));
+  }
+  return seeds;
+}
+
+bool run_scenario(std::string_view input) {
+  static const auto grid = std::make_shared<const Grid>(load_grid());
+  try {
+    format_scenario(parse_scenario(std::string(input), "fuzz.toml", grid));
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+Seeds make_scenario_seeds() {
+  Seeds seeds;
+  for (const auto& entry : std::filesystem::directory_iterator(source_directory / "scenarios")) {
+    if (entry.path().extension() == ".toml" && run_scenario(read_file(entry.path()))) {
+      seeds.push_back(read_file(entry.path()));
+    }
+  }
+  return seeds;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> list_parser_targets() {
+  return {{"envelope", run_envelope, [] { return Seeds{get_sealed_datagram().bytes}; }},
+          {"report", run_report, [] { return Seeds{std::string(view_bytes(encode_report({})))}; }},
+          {"bus_frame", run_bus_frame, make_bus_seeds},
+          {"grid_csv", run_grid_csv, make_csv_seeds},
+          {"scenario", run_scenario, make_scenario_seeds}};
+}
+
+}  // namespace zomara
