@@ -9,6 +9,10 @@ namespace {
 constexpr double min_loss_mw = 6;
 constexpr double confirmation_probability = 0.9999;
 constexpr Duration incident_gap = 10s;
+constexpr std::size_t max_history_size = 32;
+
+/// The added error of every estimate while the trace departs from the model.
+constexpr double misfit_relative_sigma = 0.12;
 constexpr Duration settled_refresh_period = 200ms;
 
 Hypothesis make_initial_hypothesis(const SystemOptions& options, const OperatingPoint& point,
@@ -35,61 +39,77 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
       dynamics_(point_),
       governors_(point_, baseline.frequency_hz - options.nominal_hz),
       bank_(make_initial_hypothesis(options, point_, baseline, first)),
-      start_hz_(baseline.frequency_hz),
-      normal_level_pu_(std::max(baseline.voltage.level_pu, baseline.voltage.prefault_level_pu)),
-      recent_voltages_pu_{baseline.voltage.get_voltage_pu(), baseline.voltage.get_voltage_pu()},
+      voltage_(point_.get_step_law(), baseline.voltage),
+      initial_baseline_(baseline),
+      expects_voltage_step_(bank_.get_best_hypothesis().voltage.has_value()),
       steady_minimum_hz_(options.steady_minimum_hz),
       start_time_(first.time),
       newest_{.time = first.time - sample_period} {
   estimate_.onset = estimate_.last_onset = first.time;
 }
 
-SampleContext Disturbance::advance_context(const Observation& observation) {
-  const double coi_hz =
-      start_hz_ + bank_.get_best_hypothesis().filter.get_mean(SwingFilter::coi_hz);
-  governors_.advance_sample(coi_hz - dynamics_.nominal_hz);
-  newest_ = observation;
-  return {{observation, observation.frequency_hz - start_hz_, shed_.advance_sample()},
-          point_,
-          dynamics_,
-          governors_};
-}
-
-std::optional<VoltageTrack> Disturbance::fit_smooth_voltage(const Observation& observation) const {
-  VoltageTrack track;
-  track.fit_level(recent_voltages_pu_[0], recent_voltages_pu_[1]);
-  track.accept_voltage(recent_voltages_pu_[1]);
-  const StepLaw& law = dynamics_.step_law;
-  const double tolerance_pu = observation.get_step_resolution_mw(law) * law.dip_pu_per_mw;
-  if (!(track.level_pu > 0 &&
-        std::abs(track.get_step_pu(observation.voltage_pu)) <= tolerance_pu)) {
-    return std::nullopt;
-  }
-  const bool is_in_sag =
-      (normal_level_pu_ - track.level_pu) * (1 - StepLaw::dip_decay) > tolerance_pu;
-  track.prefault_level_pu = is_in_sag ? normal_level_pu_ : 0;
-  return track;
+double Disturbance::get_coi_hz() const {
+  return initial_baseline_.frequency_hz +
+         bank_.get_best_hypothesis().filter.get_mean(SwingFilter::coi_hz);
 }
 
 void Disturbance::process_sample(const Observation& observation) {
   while (observation.time - newest_.time >= 2 * sample_period) {
-    bank_.skip_sample(advance_context({.time = newest_.time + sample_period}));
+    newest_.time += sample_period;
+    bank_.skip_sample(advance_context({newest_, 0, shed_.advance_sample()}));
   }
-  SampleContext context = advance_context(observation);
-  context.smooth_voltage = fit_smooth_voltage(observation);
-  recent_voltages_pu_ = {recent_voltages_pu_[1], observation.voltage_pu};
-  has_failed_ = !bank_.process_sample(context);
+  newest_ = observation;
+  const bool was_step_law_valid = !has_step_law_failed();
+  const SampleEvidence evidence = collect_evidence(observation);
+  if (was_step_law_valid && has_step_law_failed()) {
+    restart_without_step_law();
+  }
+  update_bank(evidence);
   if (has_failed_) {
     return;
+  }
+  if (history_.size() < max_history_size) {
+    history_.push_back(evidence);
   }
   const bool is_refresh_due =
       observation.time.time_since_epoch() % settled_refresh_period < sample_period;
   is_estimate_current_ =
-      is_estimate_current_ && !is_refresh_due && context.smooth_voltage && is_settled();
+      is_estimate_current_ && !is_refresh_due && evidence.smooth_voltage && is_settled();
   update_onsets();
   if (!estimate_.is_loss_confirmed) {
-    ramp_.add_sample(context.change_hz);
     update_confirmation();
+  }
+}
+
+SampleEvidence Disturbance::collect_evidence(const Observation& observation) {
+  voltage_.add_sample(observation);
+  return {observation, observation.frequency_hz - initial_baseline_.frequency_hz,
+          shed_.advance_sample(), voltage_.get_smooth_track(), voltage_.get_phase_noise_hz()};
+}
+
+SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {
+  governors_.advance_sample(get_coi_hz() - dynamics_.nominal_hz);
+  return {evidence, point_, dynamics_, governors_};
+}
+
+void Disturbance::update_bank(SampleEvidence evidence) {
+  if (has_step_law_failed()) {
+    evidence.observation.frequency_noise_hz += evidence.phase_noise_hz;
+  }
+  has_failed_ = has_failed_ || !bank_.process_sample(advance_context(evidence));
+}
+
+/// The hypotheses so far have read steps into a voltage that does not follow the law.
+void Disturbance::restart_without_step_law() {
+  if (std::ssize(history_) != (newest_.time - start_time_) / sample_period) {
+    bank_.ignore_voltage();
+    return;
+  }
+  bank_ = HypothesisBank(make_quiet_hypothesis(point_, initial_baseline_,
+                                               history_.front().observation.frequency_noise_hz));
+  governors_ = GovernorModel(point_, initial_baseline_.frequency_hz - dynamics_.nominal_hz);
+  for (const SampleEvidence& evidence : history_) {
+    update_bank(evidence);
   }
 }
 
@@ -110,18 +130,21 @@ void Disturbance::update_onsets() {
 }
 
 void Disturbance::update_confirmation() {
-  const bool has_fallen = newest_.frequency_hz < start_hz_ - 4 * newest_.frequency_noise_hz;
+  const double start_hz = initial_baseline_.frequency_hz;
+  // A return from above nominal is the governors' doing.
+  ramp_.add_sample(newest_.frequency_hz - std::min(start_hz, dynamics_.nominal_hz));
+  const bool has_fallen = newest_.frequency_hz < start_hz - 4 * newest_.frequency_noise_hz;
+  // A fall with no step is a slow imbalance or a drifting sensor. It can wait for the band's edge.
+  const bool can_wait =
+      expects_voltage_step_ && !voltage_.has_step() && get_coi_hz() >= steady_minimum_hz_;
   estimate_.is_loss_confirmed =
-      has_fallen &&
+      has_fallen && !can_wait &&
       compute_loss_probability(!ramp_.has_sustained_ramp()) > confirmation_probability;
 }
 
 double Disturbance::compute_loss_probability(bool needs_step_signature) const {
   // Several switching steps are not a loss, unless together they take frequency out of its band.
-  const bool counts_sum =
-      estimate_.is_loss_confirmed ||
-      start_hz_ + bank_.get_best_hypothesis().filter.get_mean(SwingFilter::coi_hz) <
-          steady_minimum_hz_;
+  const bool counts_sum = estimate_.is_loss_confirmed || get_coi_hz() < steady_minimum_hz_;
   double probability = 0;
   for (const Hypothesis& hypothesis : bank_.get_hypotheses()) {
     if (hypothesis.loss_count > 0 &&
@@ -149,9 +172,11 @@ const DeficitEstimate& Disturbance::get_estimate() {
   constexpr std::uint32_t last_ten_samples = 0x3ff;
   constexpr int max_branch_count = 6;
   estimate_.is_fit_consistent =
+      !has_step_law_failed() &&
       std::popcount(bank_.get_branch_history() & last_ten_samples) <= max_branch_count;
   estimate_.loss_probability = compute_loss_probability(false);
-  shed_.write_posteriors(bank_.get_hypotheses(), newest_.time, estimate_);
+  shed_.write_posteriors(bank_.get_hypotheses(), newest_.time,
+                         estimate_.is_fit_consistent ? 0 : misfit_relative_sigma, estimate_);
 
   const std::optional<UnitId> unit = bank_.get_best_hypothesis().last_unit;
   double unit_probability = 0;
@@ -191,7 +216,7 @@ Baseline Disturbance::compute_baseline() const {
   const Hypothesis& best = bank_.get_best_hypothesis();
   const double surplus_mw =
       best.filter.compute_surplus_mw(dynamics_, best.get_governor_mw(governors_));
-  return {start_hz_ + best.filter.predict_sample().mean,
+  return {initial_baseline_.frequency_hz + best.filter.predict_sample().mean,
           surplus_mw * best.filter.get_mean(SwingFilter::rocof_hz_per_mw_s),
           best.voltage.value_or(flat_voltage)};
 }

@@ -3,6 +3,7 @@
 #include "estimation/hypothesis_bank.hpp"
 #include "estimation/ramp_detector.hpp"
 #include "estimation/shed_knowledge.hpp"
+#include "estimation/voltage_monitor.hpp"
 
 namespace zomara {
 
@@ -29,8 +30,13 @@ class Disturbance {
   Baseline compute_baseline() const;
 
  private:
-  SampleContext advance_context(const Observation& observation);
-  std::optional<VoltageTrack> fit_smooth_voltage(const Observation& observation) const;
+  SampleEvidence collect_evidence(const Observation& observation);
+  SampleContext advance_context(const SampleEvidence& evidence);
+  void update_bank(SampleEvidence evidence);
+  void restart_without_step_law();
+  bool has_step_law_failed() const { return expects_voltage_step_ && voltage_.has_law_failed(); }
+  double get_coi_hz() const;
+
   double compute_loss_probability(bool needs_step_signature) const;
   void update_confirmation();
   void update_onsets();
@@ -42,9 +48,12 @@ class Disturbance {
   HypothesisBank bank_;
   ShedKnowledge shed_;
   RampDetector ramp_;
-  double start_hz_;
-  double normal_level_pu_;
-  std::array<double, 2> recent_voltages_pu_;  ///< Oldest first.
+  VoltageMonitor voltage_;
+  Baseline initial_baseline_;
+  /// The first samples, for `restart_without_step_law`.
+  std::vector<SampleEvidence> history_;
+  bool expects_voltage_step_;
+
   double steady_minimum_hz_;
   GridTime start_time_;
   Observation newest_;

@@ -15,8 +15,7 @@ constexpr double max_mean_score = max_score / 3;
 /// Load wanders by about 0.05% in all, with a time constant of 2 s.
 constexpr double wander_ratio = 0.0006;
 
-/// Two modes stand for many, so this share of each step turns into unpredicted swing in a second.
-constexpr double swing_diffusion_ratio = 0.05;
+/// Until this age the two modes follow the true swing closely.
 constexpr double swing_coherence_s = 0.6;
 
 double compute_score(const SampleContext& context, Gaussian prediction) {
@@ -139,7 +138,8 @@ void predict_period(const SampleContext& context, Hypothesis& hypothesis) {
 
   hypothesis.swing_variance_mw2 *= context.dynamics.mode_decay * context.dynamics.mode_decay;
   const double age_s = to_seconds(context.observation.time - hypothesis.onset);
-  const double diffusion = swing_diffusion_ratio * std::min(age_s / swing_coherence_s, 1.0);
+  const double diffusion =
+      context.dynamics.swing_diffusion_ratio * std::min(age_s / swing_coherence_s, 1.0);
   const Gaussian swing_noise{0, hypothesis.swing_variance_mw2 * diffusion * diffusion * period_s};
   filter.shift_state(slow_rocof_mw, swing_noise);
   filter.shift_state(fast_rocof_mw, swing_noise);

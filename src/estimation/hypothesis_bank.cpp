@@ -168,6 +168,13 @@ void HypothesisBank::skip_sample(const SampleContext& context) {
   }
 }
 
+void HypothesisBank::ignore_voltage() {
+  parents_.clear();
+  for (Hypothesis& hypothesis : hypotheses_) {
+    hypothesis.voltage.reset();
+  }
+}
+
 bool HypothesisBank::is_sample_routine(const SampleContext& context) const {
   double weight = 0;
   for (const Hypothesis& hypothesis : hypotheses_) {

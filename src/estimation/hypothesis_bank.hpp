@@ -22,6 +22,8 @@ class HypothesisBank {
   /// Advances over a sample that never arrived.
   void skip_sample(const SampleContext& context);
 
+  void ignore_voltage();
+
   std::span<const Hypothesis> get_hypotheses() const { return hypotheses_; }
   const Hypothesis& get_best_hypothesis() const { return hypotheses_.front(); }
 

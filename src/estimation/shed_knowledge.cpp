@@ -85,7 +85,8 @@ struct Projection {
 /// Accumulates weighted projections into the posteriors of one estimate.
 class PosteriorWriter {
  public:
-  explicit PosteriorWriter(DeficitEstimate& estimate) : estimate_(estimate) {
+  PosteriorWriter(DeficitEstimate& estimate, double extra_relative_sigma)
+      : estimate_(estimate), extra_relative_sigma_(extra_relative_sigma) {
     estimate.total_mw.clear();
     estimate.missing_mw.clear();
   }
@@ -99,8 +100,8 @@ class PosteriorWriter {
     if (!(weight > min_relative_weight * total_weight_)) {
       return;
     }
-    const Gaussian total = projection.get_marginal(Projection::total);
-    const Gaussian missing = projection.get_marginal(Projection::missing);
+    const Gaussian total = add_misfit(projection.get_marginal(Projection::total));
+    const Gaussian missing = add_misfit(projection.get_marginal(Projection::missing));
     const Gaussian shed = projection.get_marginal(Projection::shed);
     const int variant_count = unproven_share_ > 0 ? 2 : 1;
     for (int variant = 0; variant < variant_count; ++variant) {
@@ -124,7 +125,13 @@ class PosteriorWriter {
   }
 
  private:
+  Gaussian add_misfit(Gaussian value_mw) const {
+    const double sigma_mw = extra_relative_sigma_ * value_mw.mean;
+    return {value_mw.mean, value_mw.variance + sigma_mw * sigma_mw};
+  }
+
   DeficitEstimate& estimate_;
+  double extra_relative_sigma_;
   double unproven_share_ = 0;
   double total_weight_ = 0;
   double shed_sum_ = 0;
@@ -193,11 +200,11 @@ ShedKnowledge::Confirmation ShedKnowledge::select_confirmation(const Hypothesis&
 }
 
 void ShedKnowledge::write_posteriors(std::span<const Hypothesis> hypotheses, GridTime time,
-                                     DeficitEstimate& estimate) const {
+                                     double extra_relative_sigma, DeficitEstimate& estimate) const {
   // A confirmation that the trace contradicts is ignored, since it could raise the cut.
   constexpr double wrong_confirmation_probability = 1e-6;
   const auto [as_of, confirmed_mw, unseen_mw] = select_confirmation(hypotheses.front(), time);
-  PosteriorWriter writer(estimate);
+  PosteriorWriter writer(estimate, extra_relative_sigma);
   for (const Hypothesis& hypothesis : hypotheses) {
     const Projection prior(hypothesis.filter, sum_recent_shed_mw(hypothesis, time - as_of));
     writer.set_unproven_share(is_last_loss_unproven(hypothesis, time) ? hypothesis.last_loss_share

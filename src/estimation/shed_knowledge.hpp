@@ -29,7 +29,7 @@ class ShedKnowledge {
   /// Writes the posteriors of `estimate`, conditioned on the confirmed load. Successive
   /// confirmations share their errors, so they never enter the filters themselves.
   void write_posteriors(std::span<const Hypothesis> hypotheses, GridTime time,
-                        DeficitEstimate& estimate) const;
+                        double extra_relative_sigma, DeficitEstimate& estimate) const;
 
  private:
   Confirmation select_confirmation(const Hypothesis& hypothesis, GridTime time) const;

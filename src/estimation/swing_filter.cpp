@@ -16,10 +16,19 @@ double compute_damping_mw_per_hz(const SwingDynamics& dynamics, double shed_mw) 
   return std::max(dynamics.load_mw - shed_mw, 0.0) / dynamics.nominal_hz;
 }
 
+double compute_diffusion_ratio(const wire::SwingResponse& swing) {
+  constexpr double share_of_amplitude = 0.35;
+  constexpr double min_ratio = 0.05;
+  const double mean = swing.slow_mean() + swing.fast_mean();
+  const double variance = swing.slow_variance() + swing.fast_variance() + 2 * swing.covariance();
+  return std::max(share_of_amplitude * std::sqrt(mean * mean + std::abs(variance)), min_ratio);
+}
+
 }  // namespace
 
 SwingDynamics::SwingDynamics(const OperatingPoint& point)
     : mode_decay(std::exp(-point.get_response().mode_decay_per_s() * period_s)),
+      swing_diffusion_ratio(compute_diffusion_ratio(point.get_response().any_location())),
       load_mw(point.get_table().load_mw),
       nominal_hz(point.get_nominal_hz()),
       step_law(point.get_step_law()) {

@@ -21,6 +21,8 @@ struct SwingDynamics {
 
   std::array<Mode, 2> modes;
   double mode_decay = 1;  ///< Over one sample period.
+  /// Two modes stand for many, so this share of each step turns into unpredicted swing in a second.
+  double swing_diffusion_ratio = 0;
   double load_mw = 0;
   double nominal_hz = 0;
   StepLaw step_law;
