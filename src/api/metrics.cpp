@@ -21,14 +21,16 @@ class Scrape {
     family.Add(labels).Set(static_cast<double>(value));
   }
 
+  void add_counter(const std::string& name, const std::string& help, std::uint64_t count,
+                   const prometheus::Labels& labels) {
+    auto& family = prometheus::BuildCounter().Name("zomara_" + name).Help(help).Register(registry_);
+    family.Add(labels).Increment(static_cast<double>(count));
+  }
+
   void add_counters(NodeId node, const std::map<std::string, std::uint64_t>& counters) {
-    auto& family = prometheus::BuildCounter()
-                       .Name("zomara_events_total")
-                       .Help("Events that a node has counted since it started.")
-                       .Register(registry_);
     for (const auto& [name, count] : counters) {
-      family.Add({{"node", to_string(node)}, {"event", name}})
-          .Increment(static_cast<double>(count));
+      add_counter("events_total", "Events that a node has counted since it started.", count,
+                  {{"node", to_string(node)}, {"event", name}});
     }
   }
 
@@ -88,6 +90,10 @@ void add_node_counters(const ApiRequest& request, Scrape& scrape) {
   scrape.add_counters(self, request.coordinator.get_counters());
   if (request.settings.get_daemon_counters) {
     scrape.add_counters(self, request.settings.get_daemon_counters());
+  }
+  for (const auto& [status, count] : request.response_counts) {
+    scrape.add_counter("api_responses_total", "API responses by HTTP status.", count,
+                       {{"status", std::to_string(status)}});
   }
   std::uint32_t index = 0;
   for (const auto& concentrator : request.coordinator.get_fleet().get_concentrators()) {

@@ -39,6 +39,7 @@ struct ApiRequest {
   const Grid& grid;
   const FeederNames& feeder_names;
   const ApiSettings& settings;
+  const std::map<int, std::uint64_t>& response_counts;  ///< By HTTP status.
   Access access = Access::anonymous;
   Parameters parameters;
   std::string_view body;

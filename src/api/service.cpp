@@ -32,7 +32,7 @@ HttpResponse make_preflight_response() {
                       {"Access-Control-Max-Age", "7200"}}};
 }
 
-void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output) {
+void add_common_headers(HttpResponse& response) {
   auto& headers = response.headers;
   if (std::none_of(headers.begin(), headers.end(),
                    [](const auto& header) { return header.first == "Cache-Control"; })) {
@@ -45,7 +45,6 @@ void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output) {
   } else if (response.status == 429) {
     headers.emplace_back("Retry-After", "1");
   }
-  output.push_back({id, std::move(response)});
 }
 
 void authorize_request(const Route& route, Access access) {
@@ -153,6 +152,7 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
                             .grid = *coordinator_.get_config().grid,
                             .feeder_names = feeder_names_,
                             .settings = settings_,
+                            .response_counts = response_counts_,
                             .access = access,
                             .parameters = std::move(*parameters),
                             .body = request.body};
@@ -185,6 +185,12 @@ HttpResponse ApiService::serve_read(const Route& route, const ApiRequest& reques
   HttpResponse response = route.handle_read(request);
   charge_read(std::max(min_read_size, request.body.size() + response.body.size()));
   return response;
+}
+
+void ApiService::send_response(std::uint64_t id, HttpResponse response, ApiOutput& output) {
+  ++response_counts_[response.status];
+  add_common_headers(response);
+  output.push_back({id, std::move(response)});
 }
 
 Access ApiService::authenticate_token(const std::string& token) const {

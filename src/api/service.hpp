@@ -49,6 +49,7 @@ class ApiService {
 
   std::optional<HttpResponse> route_request(Now now, std::uint64_t id, const HttpRequest& request);
   HttpResponse serve_read(const Route& route, const ApiRequest& request);
+  void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output);
   Access authenticate_token(const std::string& token) const;
   bool has_reread_breakers(Now now, PendingCommand& pending) const;
   bool can_submit(Now now, PendingCommand& pending) const;
@@ -58,6 +59,7 @@ class ApiService {
   FeederNames feeder_names_;
   std::vector<Route> routes_;
   std::vector<PendingCommand> pending_commands_;
+  std::map<int, std::uint64_t> response_counts_;
   MonotonicTime read_budget_time_;  ///< When past reads will have been paid for at the rate limit.
 };
 

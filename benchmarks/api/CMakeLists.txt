@@ -1,0 +1,2 @@
+zomara_add_benchmark(api zomara::api zomara::input zomara::store)
+target_include_directories(api_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)

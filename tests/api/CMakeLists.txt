@@ -1,0 +1,1 @@
+zomara_add_test(api zomara::api zomara::input zomara::store)
