@@ -58,7 +58,8 @@ void append_faults(std::string& text, const RunRecord& record, const Grid& grid)
   for (const FaultRow& row : record.faults) {
     const std::string node =
         row.node.role == Role::relay ? grid.feeders.at(row.node.index).name : to_string(row.node);
-    append_row(text, row.start_s, row.end_s, quote_cell(node), fault_names.at(to_index(row.type)));
+    append_row(text, row.start_s, row.end_s, quote_cell(node), fault_names.at(to_index(row.type)),
+               row.type == FaultType::isolate ? direction_names.at(to_index(row.direction)) : "");
   }
 }
 
@@ -149,7 +150,7 @@ constexpr std::array<RecordFile, 10> record_files = {{
     {"breakers.csv",
      "time_s,command_time_s,feeder,operation,operation_count,mw,mode,table_version\n",
      append_breakers},
-    {"faults.csv", "start_s,end_s,node,type\n", append_faults},
+    {"faults.csv", "start_s,end_s,node,type,direction\n", append_faults},
     {"sensor_faults.csv", "start_s,end_s,feeder\n", append_sensor_faults},
     {"feeders.csv", "feeder,substation,sheddable,fallback_hz,fallback_delay_s\n", append_feeders},
     {"tables.csv", "version,measured_s,committed_s\n", append_tables},

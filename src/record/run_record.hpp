@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -37,11 +38,18 @@ struct BreakerRow {
 
 enum class FaultType : std::uint8_t { crash, pause, isolate, breaker_stuck };
 
+/// The traffic that an isolated node loses.
+enum class IsolationDirection : std::uint8_t { both, inbound, outbound };
+
+/// Indexed by `IsolationDirection`.
+inline constexpr std::array<std::string_view, 3> direction_names = {"both", "inbound", "outbound"};
+
 struct FaultRow {
   double start_s = 0;
   double end_s = 0;
   NodeId node;
   FaultType type = FaultType::crash;
+  IsolationDirection direction = IsolationDirection::both;
 };
 
 struct SensorFaultRow {

@@ -43,7 +43,8 @@ void FaultPlanner::start_fault(const ScenarioEvent& event, const std::vector<Fee
   } else if (event.is_node_fault()) {
     for (const NodeId node : select_nodes(event, relays, true)) {
       const std::size_t row_index = record_.faults.size();
-      record_.faults.push_back({now_s, end_s, node, get_process_fault_type(event)});
+      record_.faults.push_back(
+          {now_s, end_s, node, get_process_fault_type(event), event.direction});
       active_rows_.emplace(&event, row_index);
       tracker_.update_node(event, {.node = node, .fault_index = row_index}, output);
     }

@@ -13,6 +13,7 @@
 #include "core/options.hpp"
 #include "grid/events.hpp"
 #include "grid/settings.hpp"
+#include "record/run_record.hpp"
 #include "scenario/selector.hpp"
 
 namespace zomara {
@@ -45,9 +46,6 @@ enum class EventType : std::uint8_t {
 
 /// The disk that a crashed node restarts with. `old` is the disk as at time 0.
 enum class RestartDisk : std::uint8_t { keep, old, empty };
-
-/// The traffic that an isolated node loses.
-enum class IsolationDirection : std::uint8_t { both, inbound, outbound };
 
 /// One `[[event]]` table. Each field is the key of the same name, and `type` decides which apply.
 struct ScenarioEvent {

@@ -16,7 +16,6 @@ inline constexpr std::array<std::string_view, 17> event_type_names = {
     "crash",        "pause",           "isolate",    "network",     "report_storm", "breaker_stuck",
     "sensor_fault", "local_switching", "set_price",  "manual_shed", "restore"};
 inline constexpr std::array<std::string_view, 3> restart_disk_names = {"keep", "old", "empty"};
-inline constexpr std::array<std::string_view, 3> direction_names = {"both", "inbound", "outbound"};
 inline constexpr std::array<std::string_view, 4> sensor_state_names = {"healthy", "stuck",
                                                                        "drifting", "wild"};
 
