@@ -111,12 +111,8 @@ void Coordinator::handle_message(Now now, NodeId sender, const wire::Message& me
 void Coordinator::handle_store_response(Now now, const StoreResponse& response,
                                         CoordinatorOutput& output) {
   Observations& node = implementation_->node;
-  const bool had_error = !node.get_storage_error().empty();
   const ReplicaEvent event = node.replica.handle_response(now, response);
-  node.follow_store();
-  if (!had_error && !node.get_storage_error().empty()) {
-    output.log_lines.push_back("cannot use the store: " + node.get_storage_error());
-  }
+  node.follow_store(output.log_lines);
   implementation_->apply_event(now, event, output);
   implementation_->advance_protocol(now, output);
 }

@@ -80,15 +80,28 @@ bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& teleme
   return true;
 }
 
-void Observations::follow_store() {
+void Observations::follow_store(std::vector<std::string>& log_lines) {
   const CommittedState& state = get_state();
   if (!state.tables.records.empty()) {
     units.adopt_table(state.tables.records.back().header());
   }
-  if (state.switching == switching_bytes_) {
+  parse_switching();
+  const std::string& error = get_storage_error();
+  if (std::exchange(logged_error_, error) != error && !error.empty()) {
+    log_lines.push_back("cannot use the store: " + error);
+  }
+  if (state.inertia && state.inertia->trip_count() != logged_trip_count_) {
+    logged_trip_count_ = state.inertia->trip_count();
+    log_lines.push_back(fmt::format("the committed inertia factor is {:.3f} after trip {}",
+                                    state.inertia->factor(), logged_trip_count_));
+  }
+}
+
+void Observations::parse_switching() {
+  if (get_state().switching == switching_bytes_) {
     return;
   }
-  switching_bytes_ = state.switching;
+  switching_bytes_ = get_state().switching;
   switching.Clear();
   switching_error_.clear();
   try {

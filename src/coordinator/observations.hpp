@@ -33,7 +33,7 @@ struct Observations {
   bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
 
   /// Call after each store response.
-  void follow_store();
+  void follow_store(std::vector<std::string>& log_lines);
   void advance_time(Now now, CoordinatorOutput& output);
 
   /// A node that cannot plan a correct table must not lead.
@@ -56,8 +56,12 @@ struct Observations {
   CoordinatorCounters counters;
 
  private:
+  void parse_switching();
+
   std::string switching_bytes_;
   std::string switching_error_;
+  std::string logged_error_;
+  std::uint32_t logged_trip_count_ = 0;
 };
 
 }  // namespace zomara

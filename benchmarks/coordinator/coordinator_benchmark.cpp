@@ -1,0 +1,79 @@
+#include <malloc.h>
+
+#include <benchmark/benchmark.h>
+#include <fmt/core.h>
+
+#include "coordinator/row_planner.hpp"
+#include "coordinator/table_slices.hpp"
+#include "coordinator/test_cluster.hpp"
+#include "input/grid_files.hpp"
+
+namespace zomara {
+namespace {
+
+void plan_table(benchmark::State& state) {
+  TestCluster cluster(load_grid({}, state.range(0)));
+  cluster.run_until_table();
+  const Coordinator& leader = cluster.get_leader();
+  RowPlanner planner(cluster.grid, cluster.options);
+  for ([[maybe_unused]] const auto iteration : state) {
+    const auto table = planner.plan_rows(leader.get_fleet(), leader.get_state(), cluster.now.grid);
+    state.counters["stored_bytes"] = table.SerializeAsString().size();
+  }
+}
+
+void sign_table(benchmark::State& state) {
+  TestCluster cluster(load_grid({}, state.range(0)));
+  cluster.run_until_table();
+  const Coordinator& leader = cluster.get_leader();
+  CoordinatorConfig config = leader.get_config();
+  config.sign = [keys = derive_key_pair({})](SignatureKind kind, std::string_view payload) {
+    return sign_payload(kind, payload, keys);
+  };
+  const auto models = run_model_job(cluster.grid, cluster.options, {cluster.header.online_units()});
+  Outbox outbox;
+  for ([[maybe_unused]] const auto iteration : state) {
+    outbox.clear();
+    send_table(config, leader.get_state().tables, leader.get_state().settings,
+               leader.get_fleet().get_feeders(), *models, outbox);
+  }
+  for (const auto& [destination, message] : outbox) {
+    state.counters["slice_bytes"] += destination.index == 0 ? message->ByteSizeLong() : 0;
+  }
+}
+
+/// Runs every table of one coordinator for a number of hours, with an incident every six hours that
+/// opens a fifth of the fleet, and prints the sizes after each incident's period.
+void measure_growth(benchmark::State& state) {
+  TestCluster cluster(load_grid({}, state.range(0)));
+  cluster.nodes.resize(1);
+  for ([[maybe_unused]] const auto iteration : state) {
+    for (int hour = 6; hour <= state.range(1); hour += 6) {
+      cluster.step = 100ms;
+      cluster.run_for(10s);
+      for (std::uint32_t feeder = 0; feeder < cluster.feeders.size() / 5; ++feeder) {
+        cluster.deliver_records({cluster.open_breaker(feeder)});
+        cluster.feeders[feeder].breaker.is_open = false;
+      }
+      cluster.run_for(20s);
+      cluster.acknowledgements.clear();
+      cluster.step = 400ms;
+      cluster.run_for(6h - 30s);
+      const struct mallinfo2 heap = mallinfo2();
+      fmt::print(stderr, "hour {:3}: {} keys, store {:.2f} MB, heap with the store {:.2f} MB\n",
+                 hour, cluster.store.get_entries().size(), cluster.store.get_size_bytes() / 1e6,
+                 (heap.uordblks + heap.hblkhd) / 1e6);
+    }
+  }
+}
+
+BENCHMARK(plan_table)->Arg(460)->Arg(2'000)->Arg(10'000)->Unit(benchmark::kMillisecond);
+BENCHMARK(sign_table)->Arg(460)->Arg(2'000)->Arg(10'000)->Unit(benchmark::kMillisecond);
+BENCHMARK(measure_growth)
+    ->Args({460, 192})
+    ->Args({10'000, 36})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+}  // namespace
+}  // namespace zomara
