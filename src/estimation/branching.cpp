@@ -49,6 +49,10 @@ class Brancher {
       return;
     }
     add_artefacts();
+    add_background_change();
+    if (parent_.voltage && !context_.may_hide_step) {
+      return;
+    }
     if (parent_.loss_count > 0) {
       add_unexpected_shed();
     }
@@ -242,6 +246,19 @@ class Brancher {
         std::clamp(spike_hz_.mean / law_.spike_hz_per_mw / StepLaw::mean_coupling, 0.0, missing_mw);
     apply_unmeasured_shed(context_, Gaussian::from_sigma(size_mw, 0.7 * size_mw + 0.05 * total_mw),
                           child);
+  }
+
+  /// Dispatch, secondary control and starting units move power and excite the modes with no step.
+  void add_background_change() {
+    const double noise_hz = context_.observation.frequency_noise_hz;
+    const double sigma_mw = 0.003 * context_.dynamics.load_mw;
+    Hypothesis& child = add_child(log_prior::background_change);
+    for (const SwingFilter::State state : {background_mw, slow_rocof_mw, fast_rocof_mw}) {
+      child.filter.shift_state(state, Gaussian::from_sigma(0, sigma_mw));
+    }
+    child.filter.shift_state(coi_hz, Gaussian::from_sigma(0, 2 * noise_hz));
+    allow_phase_shift(4 * noise_hz, child);
+    apply_routine_step(context_, child);
   }
 
   void add_artefacts() {

@@ -60,7 +60,13 @@ class DeficitEstimator::Implementation {
       return;
     }
     disturbance_->process_sample(observation);
-    if (disturbance_->is_finished()) {
+    if (disturbance_->has_unexplained_fall()) {
+      SystemOptions options = options_;
+      options.use_step_evidence = false;
+      start_disturbance(options,
+                        {observation.frequency_hz, 0, {.level_pu = observation.voltage_pu}},
+                        observation);
+    } else if (disturbance_->is_finished()) {
       detector_.reset_baseline(disturbance_->compute_baseline());
       disturbance_.reset();
     }
@@ -73,10 +79,16 @@ class DeficitEstimator::Implementation {
     }
     const bool has_onset = (has_voltage_step && options_.use_step_evidence) ||
                            detector_.has_frequency_departure(observation);
-    if (has_onset && table_.is_usable()) {
-      disturbance_ =
-          std::make_unique<Disturbance>(options_, OperatingPoint(options_, table_, model_),
-                                        detector_.get_baseline(), observation);
+    if (has_onset) {
+      start_disturbance(options_, detector_.get_baseline(), observation);
+    }
+  }
+
+  void start_disturbance(const SystemOptions& options, const Baseline& baseline,
+                         const Observation& first) {
+    if (table_.is_usable()) {
+      disturbance_ = std::make_unique<Disturbance>(options, OperatingPoint(options, table_, model_),
+                                                   baseline, first);
     }
   }
 

@@ -43,6 +43,7 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
       initial_baseline_(baseline),
       expects_voltage_step_(bank_.get_best_hypothesis().voltage.has_value()),
       steady_minimum_hz_(options.steady_minimum_hz),
+      lagging_hz_(baseline.frequency_hz),
       start_time_(first.time),
       newest_{.time = first.time - sample_period} {
   estimate_.onset = estimate_.last_onset = first.time;
@@ -78,13 +79,18 @@ void Disturbance::process_sample(const Observation& observation) {
   update_onsets();
   if (!estimate_.is_loss_confirmed) {
     update_confirmation();
+    count_unexplained_fall();
   }
 }
 
 SampleEvidence Disturbance::collect_evidence(const Observation& observation) {
   voltage_.add_sample(observation);
-  return {observation, observation.frequency_hz - initial_baseline_.frequency_hz,
-          shed_.advance_sample(), voltage_.get_smooth_track(), voltage_.get_phase_noise_hz()};
+  return {observation,
+          observation.frequency_hz - initial_baseline_.frequency_hz,
+          shed_.advance_sample(),
+          voltage_.get_smooth_track(),
+          !expects_voltage_step_ || voltage_.has_recent_step(),
+          voltage_.get_phase_noise_hz()};
 }
 
 SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {
@@ -113,6 +119,18 @@ void Disturbance::restart_without_step_law() {
   }
 }
 
+void Disturbance::count_unexplained_fall() {
+  constexpr double lag_s = 0.2;
+  constexpr double min_deficit_mw = 10;
+  const double fall_hz = lagging_hz_ - newest_.frequency_hz;
+  lagging_hz_ -= fall_hz * to_seconds(sample_period) / lag_s;
+  const bool is_unexplained = expects_voltage_step_ && !voltage_.has_recent_step() &&
+                              !voltage_.has_law_failed() &&
+                              newest_.frequency_hz < steady_minimum_hz_ &&
+                              fall_hz > min_deficit_mw * point_.get_rocof_hz_per_mw_s() * lag_s;
+  unexplained_sample_count_ = is_unexplained ? unexplained_sample_count_ + 1 : 0;
+}
+
 bool Disturbance::is_settled() const {
   return bank_.get_branch_history() == 0 && bank_.get_best_hypothesis().voltage.has_value();
 }
@@ -134,11 +152,8 @@ void Disturbance::update_confirmation() {
   // A return from above nominal is the governors' doing.
   ramp_.add_sample(newest_.frequency_hz - std::min(start_hz, dynamics_.nominal_hz));
   const bool has_fallen = newest_.frequency_hz < start_hz - 4 * newest_.frequency_noise_hz;
-  // A fall with no step is a slow imbalance or a drifting sensor. It can wait for the band's edge.
-  const bool can_wait =
-      expects_voltage_step_ && !voltage_.has_step() && get_coi_hz() >= steady_minimum_hz_;
   estimate_.is_loss_confirmed =
-      has_fallen && !can_wait &&
+      has_fallen &&
       compute_loss_probability(!ramp_.has_sustained_ramp()) > confirmation_probability;
 }
 

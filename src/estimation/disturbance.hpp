@@ -26,6 +26,10 @@ class Disturbance {
   bool is_loss_confirmed() const { return estimate_.is_loss_confirmed; }
   bool is_finished() const;
 
+  /// A fall with no voltage step counts as dispatch at work, until it leaves the steady band at
+  /// speed. The caller then starts a new analysis that does not rely on the voltage.
+  bool has_unexplained_fall() const { return unexplained_sample_count_ > 2; }
+
   /// Where the onset detector resumes.
   Baseline compute_baseline() const;
 
@@ -40,6 +44,7 @@ class Disturbance {
   double compute_loss_probability(bool needs_step_signature) const;
   void update_confirmation();
   void update_onsets();
+  void count_unexplained_fall();
   bool is_settled() const;
 
   OperatingPoint point_;
@@ -55,11 +60,13 @@ class Disturbance {
   bool expects_voltage_step_;
 
   double steady_minimum_hz_;
+  double lagging_hz_;  ///< A moving mean of frequency.
   GridTime start_time_;
   Observation newest_;
   DeficitEstimate estimate_;
   bool is_estimate_current_ = false;
   bool has_failed_ = false;
+  int unexplained_sample_count_ = 0;
 };
 
 }  // namespace zomara

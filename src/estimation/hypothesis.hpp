@@ -14,6 +14,8 @@ struct SampleEvidence {
   Gaussian expected_shed_mw;  ///< In this sample period, from the trip commands alone.
   /// If the three newest voltages recover toward one level: that track, as of the previous sample.
   std::optional<VoltageTrack> smooth_voltage;
+  /// False if the voltage rules out an unmeasured loss or shed load in the last few periods.
+  bool may_hide_step = true;
   double phase_noise_hz = 0;  ///< Added to the noise if voltage does not follow `StepLaw`.
 };
 

@@ -10,6 +10,7 @@ inline constexpr double sag_end = -1;
 inline constexpr double ignored_voltage = -1.5;
 inline constexpr double wrong_voltage_level = -2;
 inline constexpr double loss_with_step = -3;
+inline constexpr double background_change = -3;
 inline constexpr double switching = -4;
 inline constexpr double sag_start = -5;
 inline constexpr double unexpected_shed = -5;

@@ -18,7 +18,11 @@ void VoltageMonitor::add_sample(const Observation& observation) {
   const double resolution_mw = observation.get_step_resolution_mw(law_);
   const double resolution_pu = resolution_mw * law_.dip_pu_per_mw;
   recent_pu_ = {recent_pu_[1], observation.voltage_pu};
-  has_step_ = has_step_ || step_mw > observation.get_min_loss_step_mw(law_);
+  if (step_mw > observation.get_min_loss_step_mw(law_)) {
+    samples_since_step_ = 0;
+  } else if (samples_since_step_) {
+    ++*samples_since_step_;
+  }
   phase_noise_hz_ = std::max(step_mw - resolution_mw, 0.0) * law_.spike_hz_per_mw;
 
   if (!(track.level_pu > 0) || step_mw > resolution_mw || has_law_failed()) {

@@ -20,8 +20,11 @@ class VoltageMonitor {
   /// The scale of the phase shift that goes with the newest departure from a smooth recovery.
   double get_phase_noise_hz() const { return phase_noise_hz_; }
 
-  /// True once any sample has had a step as large as that of the smallest loss.
-  bool has_step() const { return has_step_; }
+  /// True if a sample has had a step as large as that of the smallest loss.
+  bool has_step() const { return samples_since_step_.has_value(); }
+
+  /// True while the ramp of a loss hidden in such a step could still be under the noise.
+  bool has_recent_step() const { return has_step() && *samples_since_step_ < 25; }
 
   /// True, and then for good, if voltage kept moving before it ever recovered as the law says.
   bool has_law_failed() const { return rough_sample_count_ >= max_rough_sample_count; }
@@ -36,7 +39,7 @@ class VoltageMonitor {
   std::optional<VoltageTrack> smooth_track_;
   double phase_noise_hz_ = 0;
   int rough_sample_count_ = 0;
-  bool has_step_ = false;
+  std::optional<int> samples_since_step_;
   bool has_recovered_ = false;
 };
 
