@@ -1,2 +1,2 @@
 zomara_add_test(inertia zomara::inertia zomara::concentrator zomara::relay zomara::grid
-                zomara::input)
+                zomara::input zomara::study zomara::verdict)

@@ -31,7 +31,7 @@ class InertiaEstimatorTest : public testing::Test {
     for (const InertiaMeasurement& measurement : recording.collect_measurements()) {
       estimate = update_inertia_factor(estimate, measurement.factor);
     }
-    return std::abs(estimate.value / recording.compute_true_factor() - 1);
+    return std::abs(estimate.value / compute_true_factor(grid, settings, recording.plant.get_online_units()) - 1);
   }
 
   const Grid grid = load_grid();

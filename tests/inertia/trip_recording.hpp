@@ -11,6 +11,19 @@
 
 namespace zomara {
 
+  inline double compute_true_factor(const Grid& grid, const PlantSettings& settings, const std::vector<bool>& is_online) {
+    const TrueParameters truth = draw_true_parameters(grid, settings);
+    double true_mw_s = 0;
+    double nameplate_mw_s = 0;
+    for (std::size_t index = 0; index < grid.units.size(); ++index) {
+      if (is_online[index]) {
+        true_mw_s += truth.units[index].get_kinetic_energy_mw_s();
+        nameplate_mw_s += grid.units[index].get_kinetic_energy_mw_s();
+      }
+    }
+    return true_mw_s / nameplate_mw_s;
+  }
+
 /// Feeds an `InertiaEstimator` from the plant through the concentrators' trace code, with 15% of
 /// reports lost. An oracle sheds the deficit, so the result does not depend on the shed decision.
 class TripRecording {
@@ -52,19 +65,6 @@ class TripRecording {
       }
     }
     return measurements;
-  }
-
-  double compute_true_factor() const {
-    const TrueParameters truth = draw_true_parameters(grid_, settings_);
-    double true_mw_s = 0;
-    double nameplate_mw_s = 0;
-    for (std::size_t index = 0; index < grid_.units.size(); ++index) {
-      if (plant.get_online_units()[index]) {
-        true_mw_s += truth.units[index].get_kinetic_energy_mw_s();
-        nameplate_mw_s += grid_.units[index].get_kinetic_energy_mw_s();
-      }
-    }
-    return true_mw_s / nameplate_mw_s;
   }
 
   Plant plant;
