@@ -19,7 +19,7 @@ class BreakerLog {
   /// Further openings lose their details, but the counter still recovers them.
   static constexpr std::size_t max_entry_count = 256;
 
-  static constexpr Duration first_resend_interval = 200ms;
+  static constexpr Duration first_resend_interval = 100ms;
   static constexpr Duration max_resend_interval = 800ms;
   /// Deleting acknowledged records is not urgent, and waits until other relays have synced theirs.
   static constexpr Duration cleanup_delay = 3s;

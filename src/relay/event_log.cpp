@@ -13,10 +13,7 @@ constexpr Duration max_timing_gap = 100ms;
 /// Neighbours log an opening in turn, by their `distance` after the breaker in a ring. The
 /// acknowledgement reaches the whole substation, so normally at most one of them writes.
 Duration get_write_delay(std::size_t distance) {
-  if (distance == 0) {
-    return 0ms;
-  }
-  return std::min<Duration>(150ms + 150ms * static_cast<int>(distance), 1200ms);
+  return std::min<Duration>(100ms * static_cast<int>(distance), 1200ms);
 }
 
 }  // namespace

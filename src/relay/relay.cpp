@@ -18,8 +18,7 @@
 namespace zomara {
 namespace {
 
-/// Odd, so that consecutive statuses go to different concentrators.
-constexpr std::int64_t samples_per_status = 25;
+constexpr std::int64_t samples_per_status = 15;
 
 std::uint32_t find_breaker_index(const RelayConfig& config) {
   const std::vector<FeederId>& feeders = config.substation_feeders;
@@ -62,6 +61,8 @@ class Relay::Implementation {
         services_(std::move(services)),
         boot_id_(boot_id),
         breaker_index_(find_breaker_index(config_)),
+        status_offset_(breaker_index_ * samples_per_status /
+                       std::ssize(config_.substation_feeders)),
         concentrators_(get_concentrators(config_.substation_feeders.front(),
                                          config_.server_counts.concentrator_count)),
         protection_(make_protection_settings(config_)),
@@ -97,10 +98,7 @@ class Relay::Implementation {
 
     const NodeId destination = get_report_destination(concentrators_, breaker_index_, sample.time);
     output.report = {destination, make_report(now, sample)};
-    const std::int64_t sample_index = sample.time.time_since_epoch() / sample_period;
-    if ((sample_index + 2 * breaker_index_) % samples_per_status == 0) {
-      output.messages.push_back({destination, event_log_.make_status()});
-    }
+    send_status(sample.time, output);
   }
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, RelayOutput& output) {
@@ -232,6 +230,16 @@ class Relay::Implementation {
     commands_.add_command(now.grid, decision);
   }
 
+  /// A substation's relays take evenly spaced turns, and alternate between its concentrators.
+  void send_status(GridTime sample_time, RelayOutput& output) const {
+    const std::int64_t sample_index =
+        sample_time.time_since_epoch() / sample_period - status_offset_;
+    if (sample_index % samples_per_status == 0) {
+      const std::size_t turn = sample_index / samples_per_status + breaker_index_;
+      output.messages.push_back({concentrators_[turn % 2], event_log_.make_status()});
+    }
+  }
+
   void advance_log(Now now, RelayOutput& output) {
     event_log_.advance_entries(now.monotonic, disk_writer_, concentrators_, output.messages);
     disk_writer_.start_write(now.monotonic, output.write);
@@ -272,6 +280,7 @@ class Relay::Implementation {
   RelayServices services_;
   BootId boot_id_;
   std::uint32_t breaker_index_;
+  std::int64_t status_offset_;  ///< In samples.
   ConcentratorPair concentrators_;
   GridTime sample_time_ = GridTime::min();
   BreakerState breaker_;

@@ -193,7 +193,9 @@ bool RecordIndex::has_sensor_fault(FeederId feeder, double start_s, double end_s
 
 bool RecordIndex::is_unreachable(const Substation& substation, double start_s, double end_s) const {
   const auto covers_interval = [&](const FaultRow& fault) {
-    return blocks_traffic(fault) && fault.start_s <= start_s && end_s <= fault.end_s;
+    // A relay that loses only inbound traffic still reports.
+    return blocks_traffic(fault) && fault.direction != IsolationDirection::inbound &&
+           fault.start_s <= start_s && end_s <= fault.end_s;
   };
   return !substation.feeders.empty() && std::ranges::all_of(substation.feeders, [&](FeederId id) {
     return std::ranges::any_of(relay_faults_[to_index(id)], covers_interval);

@@ -116,7 +116,7 @@ TEST_F(EventLogTest, ResendsOwnRecordAfterNeighbourRecordIsCommitted) {
 TEST_F(EventLogTest, NeighboursLogInRingOrder) {
   open_breaker(0);
   open_breaker(2);
-  run_for(400ms);
+  run_for(200ms);
   EXPECT_TRUE(has_reported_opening(0));
   EXPECT_FALSE(has_reported_opening(2));
   const wire::LogRecord record = list_sent_records().at(0);
@@ -124,13 +124,13 @@ TEST_F(EventLogTest, NeighboursLogInRingOrder) {
   EXPECT_EQ(record.cause(), wire::CAUSE_UNKNOWN);
   EXPECT_TRUE(record.has_opened_ns());
   EXPECT_FALSE(record.has_load_mw());
-  run_for(400ms);
+  run_for(200ms);
   EXPECT_TRUE(has_reported_opening(2));
 }
 
 TEST_F(EventLogTest, NeighbourDoesNotLogCommittedOpening) {
   open_breaker(0);
-  run_for(100ms);
+  run_for(60ms);
   wire::LogRecord record;
   record.set_feeder(first_feeder);
   record.set_reporter(first_feeder);

@@ -10,7 +10,7 @@ using RelayTest = RelayFixture;
 
 TEST_F(RelayTest, SpreadsReportsAndStatusesOverBothConcentrators) {
   restart_relay();
-  run_for(2s);
+  run_for(3s);
   std::map<NodeId, std::pair<int, int>> counts;
   for (const OutgoingReport& item : reports) {
     ++counts[item.destination].first;
@@ -20,7 +20,7 @@ TEST_F(RelayTest, SpreadsReportsAndStatusesOverBothConcentrators) {
   }
   ASSERT_EQ(counts.size(), 2);
   for (const auto& item : counts) {
-    EXPECT_EQ(item.second, std::pair(50, 2));
+    EXPECT_EQ(item.second, std::pair(75, 5));
   }
 }
 

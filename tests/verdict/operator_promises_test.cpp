@@ -49,6 +49,15 @@ TEST_F(VerdictTest, ChecksUnknownFeeders) {
   EXPECT_EQ(list_violation_kinds(), (Kinds{"healthy_unknown", "unreachable_known"}));
 }
 
+TEST_F(VerdictTest, AllowsKnownSubstationThatLosesOnlyInboundTraffic) {
+  add_views();
+  isolate_relays(4, 7, 60);
+  record.faults[0].direction = IsolationDirection::inbound;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.faults[0].direction = IsolationDirection::outbound;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"unreachable_known"});
+}
+
 TEST_F(RestoreVerdictTest, RequiresSteadyFrequency) {
   add_restore(75, true);
   add_closing(76);
