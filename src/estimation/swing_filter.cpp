@@ -24,6 +24,38 @@ double compute_diffusion_ratio(const wire::SwingResponse& swing) {
   return std::max(share_of_amplitude * std::sqrt(mean * mean + std::abs(variance)), min_ratio);
 }
 
+using enum SwingFilter::State;
+
+constexpr std::array dynamic_states = {
+    coi_hz,        period_mean_hz,    previous_mean_hz,  slow_rocof_mw,
+    fast_rocof_mw, slow_frequency_mw, fast_frequency_mw, dip_mw};
+constexpr std::array constant_states = {
+    lost_mw,          shed_mw,          background_mw,      rocof_hz_per_mw_s,
+    inverse_coupling, voltage_exponent, frequency_exponent, governor_scale};
+static_assert(dynamic_states.size() + constant_states.size() == state_count);
+
+/// Returns the modes' mean contribution to frequency over the period, divided by the RoCoF per MW.
+template <typename States>
+double rotate_modes(const std::array<SwingDynamics::Mode, 2>& modes, States& states) {
+  const auto rotate_mode = [](const SwingDynamics::Mode& mode, double& in_rocof,
+                              double& in_frequency) {
+    const double previous = in_frequency;
+    in_frequency = mode.cosine * previous + mode.sine * in_rocof;
+    in_rocof = mode.cosine * in_rocof - mode.sine * previous;
+    return (previous + in_frequency) * (0.5 / mode.rad_per_s);
+  };
+  return rotate_mode(modes[0], states[slow_rocof_mw], states[slow_frequency_mw]) +
+         rotate_mode(modes[1], states[fast_rocof_mw], states[fast_frequency_mw]);
+}
+
+template <typename States>
+void integrate_frequency(States& states, double change_hz, double swing_hz) {
+  states[previous_mean_hz] = states[period_mean_hz];
+  states[period_mean_hz] = states[coi_hz] + 0.5 * change_hz + swing_hz;
+  states[coi_hz] += change_hz;
+  states[dip_mw] *= StepLaw::dip_decay;
+}
+
 }  // namespace
 
 SwingDynamics::SwingDynamics(const OperatingPoint& point)
@@ -65,57 +97,46 @@ void SwingFilter::scale_state(State state, double factor) {
   covariance_.col(state) *= factor;
 }
 
-void SwingFilter::advance_sample(const SwingDynamics& dynamics, double governor_mw) {
+[[gnu::flatten]] void SwingFilter::advance_sample(const SwingDynamics& dynamics,
+                                                  double governor_mw) {
   const Vector start = mean_;
+  const auto modes = dynamics.modes;
   const double rocof = start[rocof_hz_per_mw_s];
   const double surplus_mw = compute_surplus_mw(dynamics, governor_mw);
   const double relief =
       compute_relief_ratio(dynamics, start[shed_mw]) * (1 + StepLaw::dip_decay) / 2;
   const double damping = compute_damping_mw_per_hz(dynamics, start[shed_mw]);
 
-  // Returns the modes' mean contribution to frequency over the period, divided by `rocof`.
-  const auto rotate_modes = [&](auto&& states) {
-    auto swing_mw_s = (0 * states.col(coi_hz)).eval();
-    for (int index = 0; index < 2; ++index) {
-      const SwingDynamics::Mode& mode = dynamics.modes[index];
-      auto in_rocof = states.col(slow_rocof_mw + index);
-      auto in_frequency = states.col(slow_frequency_mw + index);
-      const auto previous = in_frequency.eval();
-      in_frequency = mode.cosine * previous + mode.sine * in_rocof;
-      in_rocof = mode.cosine * in_rocof - mode.sine * previous;
-      swing_mw_s += (previous + in_frequency) * (0.5 / mode.rad_per_s);
-    }
-    return swing_mw_s;
-  };
-  const auto integrate_frequency = [](auto&& states, const auto& change_hz, const auto& swing_hz) {
-    states.col(previous_mean_hz) = states.col(period_mean_hz);
-    states.col(period_mean_hz) = states.col(coi_hz) + 0.5 * change_hz + swing_hz;
-    states.col(coi_hz) += change_hz;
-    states.col(dip_mw) *= StepLaw::dip_decay;
-  };
+  const double swing_mw_s = rotate_modes(modes, mean_);
+  integrate_frequency(mean_, rocof * surplus_mw * period_s, rocof * swing_mw_s);
 
-  using Scalar = Eigen::Matrix<double, 1, 1>;
-  const double swing_mw_s = rotate_modes(mean_.transpose()).value();
-  integrate_frequency(mean_.transpose(), Scalar(rocof * surplus_mw * period_s),
-                      Scalar(rocof * swing_mw_s));
-
-  // The Jacobian F is sparse, so P F^T takes a few column operations, and F P F^T two passes.
-  const auto multiply_by_jacobian = [&](Matrix& states) {
-    const Vector surplus = states.col(shed_mw) - states.col(lost_mw) + states.col(background_mw) +
-                           governor_mw * states.col(governor_scale) +
-                           (relief * start[voltage_exponent]) * states.col(dip_mw) +
-                           (relief * start[dip_mw]) * states.col(voltage_exponent) -
-                           (damping * start[frequency_exponent]) * states.col(coi_hz) -
-                           (damping * start[coi_hz]) * states.col(frequency_exponent);
-    const Vector change_hz =
-        (period_s * rocof) * surplus + (period_s * surplus_mw) * states.col(rocof_hz_per_mw_s);
-    const Vector swing_hz =
-        rocof * rotate_modes(states) + swing_mw_s * states.col(rocof_hz_per_mw_s);
+  const auto apply_jacobian = [&](auto states) {
+    const double surplus = states[shed_mw] - states[lost_mw] + states[background_mw] +
+                           governor_mw * states[governor_scale] +
+                           (relief * start[voltage_exponent]) * states[dip_mw] +
+                           (relief * start[dip_mw]) * states[voltage_exponent] -
+                           (damping * start[frequency_exponent]) * states[coi_hz] -
+                           (damping * start[coi_hz]) * states[frequency_exponent];
+    const double change_hz =
+        (period_s * rocof) * surplus + (period_s * surplus_mw) * states[rocof_hz_per_mw_s];
+    const double swing_hz =
+        rocof * rotate_modes(modes, states) + swing_mw_s * states[rocof_hz_per_mw_s];
     integrate_frequency(states, change_hz, swing_hz);
   };
-  multiply_by_jacobian(covariance_);
-  covariance_.transposeInPlace();
-  multiply_by_jacobian(covariance_);
+
+  // The Jacobian F changes only the dynamic states. Applying it to each row gives P F^T. F P F^T
+  // then needs it on the dynamic columns alone, and symmetry gives the other columns.
+  for (int row = 0; row < state_count; ++row) {
+    apply_jacobian(covariance_.row(row));
+  }
+#pragma GCC unroll 8
+  for (const State state : dynamic_states) {
+    apply_jacobian(covariance_.col(state));
+#pragma GCC unroll 8
+    for (const State constant_state : constant_states) {
+      covariance_(state, constant_state) = covariance_(constant_state, state);
+    }
+  }
 }
 
 void SwingFilter::apply_step(const SwingDynamics& dynamics, const PowerStep& step) {
