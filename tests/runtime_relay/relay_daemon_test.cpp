@@ -90,7 +90,7 @@ class RelayDaemonRealTime : public testing::Test {
 
   Grid grid = load_grid();
   Substation substation = grid[grid.feeders[0].substation];
-  std::vector<BreakerState> breakers = std::vector<BreakerState>(substation.feeders.size());
+  std::vector<BreakerState> breakers = std::vector<BreakerState>(max_feeders_per_substation);
   double frequency_hz = 50;
   double rocof_hz_per_s = 0;
   Random random{1};
