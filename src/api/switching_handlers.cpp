@@ -59,7 +59,7 @@ HttpResponse get_restore(const ApiRequest& request) {
                                     });
   page["steady_duration_s"] = round_value(to_seconds(get_steady_duration(context)));
   page["required_steady_duration_s"] = to_seconds(steady_hold_time);
-  page["headroom_mw"] = round_value(get_headroom_mw(context));
+  page["headroom_mw"] = round_value(get_headroom_mw(context, state));
   page["spinning_reserve_mw"] = round_value(get_spinning_reserve_mw(context));
   page["restore"] = encode_program(grid, state.restore());
   page["manual_shed"] = encode_program(grid, state.manual_shed());

@@ -13,6 +13,9 @@ constexpr double spinning_reserve_share = 0.05;
 /// Telemetry arrives once a second and 1 s late, so this allows three lost messages.
 constexpr Duration max_telemetry_age = 5s;
 
+/// Unit outputs are averaged over up to 8 s, so a small change takes that long to show in full.
+constexpr Duration telemetry_settling_time = 8s;
+
 /// Returns, by substation, whether it has a field check newer than `since`.
 std::vector<bool> find_checked_substations(const Grid& grid, const wire::SwitchingState& state,
                                            GridTime since) {
@@ -91,13 +94,21 @@ double get_spinning_reserve_mw(const SwitchingContext& context) {
   return spinning_reserve_share * context.online_capacity_mw;
 }
 
-double get_headroom_mw(const SwitchingContext& context) {
-  return std::max(
-      0.0, context.online_capacity_mw - context.generation_mw - get_spinning_reserve_mw(context));
+bool is_in_telemetry(const wire::RecentPickup& pickup, const SwitchingContext& context) {
+  return context.telemetry_time >= to_grid_time(pickup.time_ns()) + telemetry_settling_time;
 }
 
-Interlock check_headroom(const SwitchingContext& context, double load_mw) {
-  const double headroom_mw = get_headroom_mw(context);
+double get_headroom_mw(const SwitchingContext& context, const wire::SwitchingState& state) {
+  double load_mw = context.generation_mw;
+  for (const wire::RecentPickup& pickup : state.recent_pickups()) {
+    load_mw += is_in_telemetry(pickup, context) ? 0 : pickup.pickup_mw();
+  }
+  return std::max(0.0, context.online_capacity_mw - load_mw - get_spinning_reserve_mw(context));
+}
+
+Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
+                         double load_mw) {
+  const double headroom_mw = get_headroom_mw(context, state);
   const double pickup_mw = get_pickup_mw(load_mw);
   return {.name = "headroom",
           .refusal_reason = "no_headroom",

@@ -37,14 +37,18 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
 Interlock check_telemetry_fresh(const SwitchingContext& context);
 
 /// Generation can pick up a feeder that carried `load_mw` and still keep the spinning reserve.
-Interlock check_headroom(const SwitchingContext& context, double load_mw);
+Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
+                         double load_mw);
 
 /// Returns for how long the frequency condition has held.
 Duration get_steady_duration(const SwitchingContext& context);
 
 double get_spinning_reserve_mw(const SwitchingContext& context);
 
-/// Returns the online capacity above generation and the spinning reserve.
-double get_headroom_mw(const SwitchingContext& context);
+/// True once the filtered unit outputs include `pickup`.
+bool is_in_telemetry(const wire::RecentPickup& pickup, const SwitchingContext& context);
+
+/// Returns the online capacity above generation, recent restore steps and the spinning reserve.
+double get_headroom_mw(const SwitchingContext& context, const wire::SwitchingState& state);
 
 }  // namespace zomara

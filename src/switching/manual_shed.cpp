@@ -11,7 +11,7 @@ namespace {
 
 /// A step's share of the connected load. Shedding a balanced grid raises its frequency, so a large
 /// request is split and each step waits for the governors.
-constexpr double max_step_share = 0.02;
+constexpr double max_step_share = 0.01;
 constexpr Duration step_interval = 500ms;
 
 /// Returns the feeders that can be opened now, cheapest first.
@@ -88,9 +88,10 @@ bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState
     end_program(program, wire::PROGRAM_COMPLETED);
     return true;
   }
+  const double maximum_hz = (context.options.nominal_hz + context.options.steady_maximum_hz) / 2;
   const bool has_frequency = context.steady_since.has_value();
   if (context.now < to_grid_time(program.last_step_ns()) + step_interval || !has_frequency ||
-      context.frequency_hz > context.options.steady_maximum_hz) {
+      context.frequency_hz > maximum_hz) {
     return false;
   }
   start_step(program, step, context);

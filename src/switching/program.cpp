@@ -96,6 +96,7 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
     if (is_done(step.targets(index))) {
       program.set_switched_mw(program.switched_mw() + step.load_mw(index));
       program.set_switched_count(program.switched_count() + 1);
+      program.set_last_switched_ns(to_nanoseconds(context.now));
     } else if (is_running(program)) {
       program.add_failed_feeders(step.targets(index).feeder());
     }

@@ -14,9 +14,11 @@
 namespace zomara {
 namespace {
 
-/// Telemetry must be measured this long after a step, so that it includes the step's load and the
-/// relays have dismissed the step's transient.
-constexpr Duration step_settling_time = 500ms;
+/// From the end of one step to the next, so that relays do not see two steps as one loss.
+constexpr Duration step_interval = 1s;
+
+/// For how long after its last closing a restore retries unreachable relays and stuck breakers.
+constexpr Duration retry_duration = 20s;
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
                                 const wire::SwitchingState& state) {
@@ -61,14 +63,17 @@ void select_pending(const RestoreCommand& command, const SwitchingContext& conte
   }
 }
 
+bool is_still_open(const wire::SwitchTarget& target, const SwitchingContext& context) {
+  return context.feeders[target.feeder()].breaker == BreakerState{target.operation_count(), true};
+}
+
 /// Returns the pending feeders that can be closed now, in the order of restoration.
 std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
                                       const SwitchingContext& context,
                                       const wire::SwitchingState& state) {
   std::vector<bool> is_pending(context.feeders.size());
   for (const wire::SwitchTarget& target : program.pending()) {
-    is_pending[target.feeder()] =
-        context.feeders[target.feeder()].breaker.operation_count == target.operation_count();
+    is_pending[target.feeder()] = is_still_open(target, context);
   }
   for (const std::uint32_t feeder : program.failed_feeders()) {
     is_pending[feeder] = false;
@@ -116,7 +121,7 @@ SwitchingResult refuse_empty_restore(const SwitchingContext& context,
   }
   return make_refusal("nothing_to_restore",
                       excluded.empty() ? "None of the requested feeders is open."
-                                       : "Each requested feeder is closed, tagged, unreachable or "
+                                       : "Each requested feeder is closed, tagged or "
                                          "not known to have been opened by this system.",
                       excluded);
 }
@@ -125,10 +130,11 @@ SwitchingResult refuse_empty_restore(const SwitchingContext& context,
 /// MW. A feeder larger than the step size closes alone.
 std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
                                   const wire::SwitchingProgram& program,
-                                  const SwitchingContext& context) {
+                                  const SwitchingContext& context,
+                                  const wire::SwitchingState& state) {
   double remaining_mw = program.has_requested_mw() ? program.requested_mw() - program.switched_mw()
                                                    : std::numeric_limits<double>::infinity();
-  const double limit_mw = std::min(max_restore_step_mw, get_headroom_mw(context));
+  const double limit_mw = std::min(max_restore_step_mw, get_headroom_mw(context, state));
   double step_mw = 0;
   std::vector<FeederId> step;
   for (const FeederId feeder : candidates) {
@@ -143,12 +149,44 @@ std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
   return step;
 }
 
-/// True once telemetry includes the previous step and frequency is back in the inner half of the
-/// band, which leaves room for the next step's dip. The first step needs only the interlocks.
+/// True after `step_interval`, once frequency is in the inner half of the band, which leaves room
+/// for the next step's dip. The first step needs no such margin.
 bool has_settled(const wire::SwitchingProgram& program, const SwitchingContext& context) {
   const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
-  return context.telemetry_time >= to_grid_time(program.last_step_ns()) + step_settling_time &&
+  return context.now >= to_grid_time(program.last_step_ns()) + step_interval &&
          (program.switched_count() == 0 || context.frequency_hz >= minimum_hz);
+}
+
+/// Handles a restore that has no feeder to close now. Returns true if `state` changed.
+bool retry_or_end_restore(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  const auto is_outstanding = [&](const wire::SwitchTarget& target) {
+    return is_still_open(target, context) && find_tag(state, FeederId{target.feeder()}) == nullptr;
+  };
+  const GridTime since = to_grid_time(std::max(program.started_ns(), program.last_switched_ns()));
+  if (std::none_of(program.pending().begin(), program.pending().end(), is_outstanding)) {
+    end_program(program, wire::PROGRAM_COMPLETED);
+  } else if (context.now - since >= retry_duration) {
+    end_program(program, wire::PROGRAM_STOPPED, "feeders_unavailable");
+  } else if (!program.failed_feeders().empty()) {
+    program.clear_failed_feeders();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void record_pickup(const std::vector<FeederId>& step, const SwitchingContext& context,
+                   wire::SwitchingState& state) {
+  auto& pickups = *state.mutable_recent_pickups();
+  while (!pickups.empty() && is_in_telemetry(pickups[0], context)) {
+    pickups.erase(pickups.begin());
+  }
+  wire::RecentPickup& pickup = *pickups.Add();
+  pickup.set_time_ns(to_nanoseconds(context.now));
+  for (const FeederId feeder : step) {
+    pickup.set_pickup_mw(pickup.pickup_mw() + get_pickup_mw(context[feeder].load_mw));
+  }
 }
 
 }  // namespace
@@ -168,7 +206,7 @@ std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
                                                 const wire::SwitchingState& state,
                                                 double next_load_mw) {
   return {check_frequency_steady(context), check_log_complete(context, state),
-          check_telemetry_fresh(context), check_headroom(context, next_load_mw)};
+          check_telemetry_fresh(context), check_headroom(context, state, next_load_mw)};
 }
 
 SwitchingResult start_restore(const RestoreCommand& command, const std::string& operator_name,
@@ -196,10 +234,10 @@ SwitchingResult start_restore(const RestoreCommand& command, const std::string& 
     return is_repeat ? make_acceptance("This restore is already running.")
                      : make_refusal("restore_in_progress", "A different restore has not ended.");
   }
-  if (candidates.empty()) {
+  if (program.pending().empty()) {
     return refuse_empty_restore(context, state);
   }
-  if (select_step(candidates, program, context).empty()) {
+  if (!candidates.empty() && select_step(candidates, program, context, state).empty()) {
     return make_refusal("mw_too_small",
                         fmt::format("The next feeder carries {:.2f} MW, more than mw = {:g}.",
                                     context[candidates.front()].load_mw, program.requested_mw()),
@@ -210,26 +248,31 @@ SwitchingResult start_restore(const RestoreCommand& command, const std::string& 
   return make_acceptance(
       fmt::format("Restore started{}. Eligible feeders: {}. Headroom: {:.1f} MW.",
                   command.mw ? fmt::format(" for up to {:g} MW", *command.mw) : "",
-                  candidates.size(), get_headroom_mw(context)));
+                  candidates.size(), get_headroom_mw(context, state)));
 }
 
 bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
   wire::SwitchingProgram& program = *state.mutable_restore();
-  if (!has_settled(program, context)) {
-    return false;
-  }
   // Missing measurements only delay a step: a new leader may still be catching up.
-  if (find_failed_interlock(context, state, {})) {
+  if (!has_settled(program, context) || find_failed_interlock(context, state, {})) {
     return false;
   }
-  const std::vector<FeederId> step =
-      select_step(list_candidates(program, context, state), program, context);
+  const std::vector<FeederId> candidates = list_candidates(program, context, state);
+  if (candidates.empty()) {
+    return retry_or_end_restore(context, state);
+  }
+  const std::vector<FeederId> step = select_step(candidates, program, context, state);
+  const std::optional<Interlock> failed = find_failed_interlock(context, state, step);
   if (step.empty()) {
     end_program(program, wire::PROGRAM_COMPLETED);
-  } else if (const auto failed = find_failed_interlock(context, state, step)) {
+  } else if (!failed) {
+    start_step(program, step, context);
+    record_pickup(step, context, state);
+  } else if (state.recent_pickups().empty() ||
+             is_in_telemetry(*state.recent_pickups().rbegin(), context)) {
     end_program(program, wire::PROGRAM_STOPPED, failed->refusal_reason);
   } else {
-    start_step(program, step, context);
+    return false;  // Recent steps count twice in part, so the headroom may still grow.
   }
   return true;
 }

@@ -37,7 +37,7 @@ TEST_F(Restore, ClosesTheHighestPriceFirstInSmallSteps) {
 
 TEST_F(Restore, StopsAtTheSpinningReserveDespiteLateTelemetry) {
   context.generation_mw = 185;
-  run_restore();
+  run_restore({}, 30s);
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3));
   EXPECT_EQ(state.restore().stop_reason(), "no_headroom");
 }
@@ -112,9 +112,23 @@ TEST_F(Restore, DoesNotUndoAnOpeningAfterTheCommand) {
 TEST_F(Restore, ContinuesPastADeadRelayAndAStuckBreaker) {
   context.feeders[5].is_relay_reachable = false;
   stuck_feeders = {4};
-  run_restore();
+  run_restore({}, 40s);
   EXPECT_THAT(switched_feeders, ElementsAre(3, 2, 1, 0));
   EXPECT_THAT(state.restore().failed_feeders(), ElementsAre(4));
+  EXPECT_EQ(state.restore().stop_reason(), "feeders_unavailable");
+}
+
+TEST_F(Restore, WaitsForRelaysAndBreakersThatRecover) {
+  for (SwitchingFeeder& feeder : context.feeders) {
+    feeder.is_relay_reachable = false;
+  }
+  stuck_feeders = {2};
+  run_restore({}, 5s);
+  context.feeders[2].is_relay_reachable = true;
+  advance_time(8s);
+  stuck_feeders.clear();
+  advance_time(2s);
+  EXPECT_THAT(switched_feeders, ElementsAre(2));
 }
 
 TEST_F(Restore, RetriesAStepThatThePreviousLeaderNeverSent) {
@@ -159,6 +173,7 @@ TEST_F(Restore, IncidentDuringAStoreOutageStillStopsIt) {
 TEST_F(Restore, WaitsWithoutTelemetryAndTimesOut) {
   run_restore({}, 500ms);
   has_telemetry = false;
+  context.telemetry_time -= 5s;
   advance_time(61s);
   has_telemetry = true;
   advance_time(20s);

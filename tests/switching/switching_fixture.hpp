@@ -90,7 +90,8 @@ struct SwitchingFixture {
     if (has_telemetry) {
       context.telemetry_time = context.now - 1s;
     }
-    while (!load_changes_.empty() && load_changes_.front().first <= context.telemetry_time) {
+    // The coordinator filters unit outputs, which delays a small change further.
+    while (!load_changes_.empty() && load_changes_.front().first + 6s <= context.telemetry_time) {
       context.generation_mw += load_changes_.front().second;
       load_changes_.erase(load_changes_.begin());
     }
