@@ -67,6 +67,7 @@ class Concentrator::Implementation {
   void handle_timer(Now now, Outbox& outbox) {
     aggregator_.handle_timer(now, outbox);
     log_.handle_timer(now.grid, outbox);
+    tables_.send_slices(now.grid, timer_period, shard_, outbox);
     tables_.resend_slices(now.grid, shard_, outbox);
     sensors_.update_alarms(now.grid, shard_);
     summaries_.send_summary(now.grid, shard_, coordinators_, outbox);
@@ -116,7 +117,7 @@ class Concentrator::Implementation {
                                   Outbox& outbox) {
     switch (message.body_case()) {
       case wire::Message::kTableSlice:
-        return handle_slice(now, sender, message, outbox);
+        return handle_slice(now, sender, message);
       case wire::Message::kSwitchOrder:
         return forward_switch_order(message, outbox);
       case wire::Message::kModelChunk:
@@ -135,12 +136,12 @@ class Concentrator::Implementation {
   }
 
   /// The channel has authenticated the coordinator, and each relay verifies the signature.
-  bool handle_slice(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
+  bool handle_slice(Now now, NodeId sender, const wire::Message& message) {
     auto slice = std::make_shared<wire::TableSlice>();
     if (!slice->ParseFromString(message.table_slice().slice()) || slice->rows().empty()) {
       return false;
     }
-    tables_.forward_slice(now.grid, message, *slice, shard_, outbox);
+    tables_.queue_slice(message, *slice, shard_);
     for (const wire::TableRow& row : slice->rows()) {
       if (shard_.find_feeder(row.feeder()) != nullptr) {
         models_.prefetch_model(now.monotonic, slice->model_hash(), sender);

@@ -7,8 +7,8 @@ constexpr int max_resend_count = 5;
 
 }  // namespace
 
-void TableDistributor::forward_slice(GridTime now, const wire::Message& message,
-                                     const wire::TableSlice& slice, Shard& shard, Outbox& outbox) {
+void TableDistributor::queue_slice(const wire::Message& message, const wire::TableSlice& slice,
+                                   Shard& shard) {
   const TableVersion version{slice.header().version()};
   const std::int64_t planned_ns = slice.header().planned_ns();
   std::shared_ptr<const wire::Message> copy;
@@ -23,8 +23,26 @@ void TableDistributor::forward_slice(GridTime now, const wire::Message& message,
     if (!copy) {
       copy = std::make_shared<wire::Message>(message);
     }
-    delivery = {copy, version, planned_ns, BootId{row.echo_boot_id()}, now, max_resend_count};
-    outbox.push_back({to_node(FeederId{row.feeder()}), copy});
+    if (!delivery.is_queued) {
+      queue_.push_back(FeederId{row.feeder()});
+    }
+    delivery = {.message = copy,
+                .version = version,
+                .planned_ns = planned_ns,
+                .boot_id = BootId{row.echo_boot_id()},
+                .is_queued = true};
+  }
+}
+
+void TableDistributor::send_slices(GridTime now, Duration elapsed, const Shard& shard,
+                                   Outbox& outbox) {
+  std::int64_t budget = 1 + std::ssize(shard.get_feeders()) * elapsed / fan_out_time;
+  for (; budget > 0 && !queue_.empty(); --budget, queue_.pop_front()) {
+    Delivery& delivery = deliveries_[to_index(queue_.front())];
+    delivery.is_queued = false;
+    delivery.sent_time = now;
+    delivery.remaining_resend_count = max_resend_count;
+    outbox.push_back({to_node(queue_.front()), delivery.message});
   }
 }
 

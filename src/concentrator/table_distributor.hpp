@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -16,11 +17,17 @@ class TableDistributor {
   /// A report of a sample this long after a transmission proves that the slice was lost.
   static constexpr Duration delivery_timeout = 60ms;
 
+  /// A version reaches the relays over this time. If all on one host verified its signature at
+  /// once, their samples would wait.
+  static constexpr Duration fan_out_time = 200ms;
+
   explicit TableDistributor(std::size_t feeder_count) : deliveries_(feeder_count) {}
 
   /// `slice` is the parsed content of `message`.
-  void forward_slice(GridTime now, const wire::Message& message, const wire::TableSlice& slice,
-                     Shard& shard, Outbox& outbox);
+  void queue_slice(const wire::Message& message, const wire::TableSlice& slice, Shard& shard);
+
+  /// Sends the share of the queue that is due after `elapsed`.
+  void send_slices(GridTime now, Duration elapsed, const Shard& shard, Outbox& outbox);
 
   void resend_slices(GridTime now, const Shard& shard, Outbox& outbox);
 
@@ -34,10 +41,12 @@ class TableDistributor {
     BootId boot_id{};  ///< No other process of the relay can use the row.
     GridTime sent_time;
     int remaining_resend_count = 0;
+    bool is_queued = false;
   };
 
   IntervalTimer timer_{40ms};
   std::vector<Delivery> deliveries_;  ///< By feeder.
+  std::deque<FeederId> queue_;        ///< Holds each feeder at most once.
   std::uint64_t resend_count_ = 0;
 };
 

@@ -39,9 +39,9 @@ using ClientPointer = std::shared_ptr<Client>;
 
 class PhasorServer::Implementation {
  public:
-  Implementation(PhasorStreams streams, std::uint16_t port)
+  Implementation(PhasorStreams streams, const Endpoint& endpoint)
       : streams_(std::move(streams)),
-        acceptor_(context_, {asio::ip::address_v4::loopback(), port}),
+        acceptor_(context_, {asio::ip::make_address_v4(endpoint.address), endpoint.port}),
         port_(acceptor_.local_endpoint().port()) {
     accept_client();
     thread_ = std::jthread([this] { context_.run(); });
@@ -168,11 +168,14 @@ class PhasorServer::Implementation {
   std::jthread thread_;  ///< Last, so that it is joined before the other members are destroyed.
 };
 
-PhasorServer::PhasorServer(PhasorStreams streams, std::uint16_t port) {
+PhasorServer::PhasorServer(PhasorStreams streams, Endpoint endpoint) {
+  if (!endpoint.is_loopback()) {
+    endpoint.address = "127.0.0.1";
+  }
   try {
-    implementation_ = std::make_unique<Implementation>(std::move(streams), port);
+    implementation_ = std::make_unique<Implementation>(std::move(streams), endpoint);
   } catch (const boost::system::system_error& error) {
-    throw InputError("cannot serve IEEE C37.118.2 on 127.0.0.1:{}: {}", port, error.what());
+    throw InputError("cannot serve IEEE C37.118.2 on {}: {}", to_string(endpoint), error.what());
   }
 }
 

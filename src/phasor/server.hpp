@@ -4,19 +4,21 @@
 #include <memory>
 #include <vector>
 
+#include "core/endpoint.hpp"
 #include "phasor/streams.hpp"
 
 namespace zomara {
 
 /// Serves `PhasorStreams` over TCP on its own thread; see docs/phasor-output.md. The protocol has
-/// no authentication, so the server listens on 127.0.0.1 only.
+/// no authentication, so the server listens on loopback only.
 class PhasorServer {
  public:
   static constexpr std::size_t max_client_count = 64;
   static constexpr std::size_t max_backlog_size = 1 << 20;  ///< Unsent bytes for one client.
 
-  /// Port 0 selects a free one. Throws `InputError` if it cannot listen.
-  PhasorServer(PhasorStreams streams, std::uint16_t port);
+  /// An address off loopback is replaced by 127.0.0.1, and port 0 by a free one.
+  /// Throws `InputError` if it cannot listen.
+  PhasorServer(PhasorStreams streams, Endpoint endpoint);
   ~PhasorServer();
 
   /// Call it with every batch, empty or not: `now` paces the frames. It never waits for a client.

@@ -30,7 +30,7 @@ class ConcentratorDaemon {
             {grid,
              list_served_substations(grid, config.self.id, config.server_counts.concentrator_count),
              config.options.nominal_hz},
-            config.self.get_endpoint(phasor_port_offset).port) {}
+            config.self.get_endpoint(phasor_port_offset)) {}
 
   void run_loop() {
     set_thread_priority(ThreadPriority::urgent);

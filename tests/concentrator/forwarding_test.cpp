@@ -8,13 +8,13 @@ constexpr NodeId first_relay{Role::relay, 0};
 
 class ForwardingTest : public ConcentratorFixture {
  protected:
-  /// Delivers the rows of feeders 0 and 1.
+  /// Delivers the first `row_count` feeders' rows.
   void deliver_slice(std::uint64_t version, const std::string& model_hash = "",
                      NodeId sender = leader) {
     wire::TableSlice slice;
     slice.mutable_header()->set_version(version);
     slice.set_model_hash(model_hash);
-    for (const std::uint32_t feeder : {0, 1}) {
+    for (std::uint32_t feeder = 0; feeder < row_count; ++feeder) {
       wire::TableRow& row = *slice.add_rows();
       row.set_feeder(feeder);
       row.set_echo_boot_id(to_index(boot_id));
@@ -40,6 +40,8 @@ class ForwardingTest : public ConcentratorFixture {
     }
     return count;
   }
+
+  std::uint32_t row_count = 2;
 };
 
 TEST_F(ForwardingTest, ResendsSliceOnlyToRelayThatMissedIt) {
@@ -53,10 +55,26 @@ TEST_F(ForwardingTest, ResendsSliceOnlyToRelayThatMissedIt) {
   EXPECT_EQ(list_sent({Role::relay, 1}, wire::Message::kTableSlice).size(), 1);
 }
 
+TEST_F(ForwardingTest, SpreadsFanOutOver200Ms) {
+  filter_report = [](Report&) { return false; };
+  const auto count_slices = [&] {
+    return std::ranges::count_if(outbox,
+                                 [](const auto& item) { return item.message->has_table_slice(); });
+  };
+  row_count = grid.feeders.size();
+  deliver_slice(1);
+  run_for(sample_period);
+  EXPECT_LT(count_slices(), row_count / 8);
+  run_for(200ms - sample_period);
+  EXPECT_EQ(count_slices(), row_count);
+}
+
 TEST_F(ForwardingTest, DropsOlderSliceAndSliceFromRelay) {
   deliver_slice(5);
+  run_for(Concentrator::timer_period);
   deliver_slice(4);
   deliver_slice(6, "", {Role::relay, 3});
+  run_for(Concentrator::timer_period);
   EXPECT_EQ(list_sent(first_relay, wire::Message::kTableSlice).size(), 1);
 }
 

@@ -131,7 +131,7 @@ TEST(PhasorTest, RejectsEveryCorruptedOrTruncatedCommand) {
 
 TEST(PhasorServerTest, SendsConfigurationThenData) {
   PhasorStreams streams = make_streams();
-  PhasorServer server(streams, 0);
+  PhasorServer server(streams, {"127.0.0.1", 0});
   TestClient client(server.get_port());
   client.send_bytes(make_command(2, PhasorRequest::start_data) +
                     make_command(2, PhasorRequest::send_configuration_2));
@@ -147,7 +147,7 @@ TEST(PhasorServerTest, SendsConfigurationThenData) {
 }
 
 TEST(PhasorServerTest, DisconnectsClientThatNamesUnknownStream) {
-  PhasorServer server(make_streams(), 0);
+  PhasorServer server(make_streams(), {"127.0.0.1", 0});
   TestClient client(server.get_port());
   client.send_bytes(make_command(4, PhasorRequest::send_header));
   EXPECT_EQ(client.receive_bytes(1), "");
@@ -155,7 +155,7 @@ TEST(PhasorServerTest, DisconnectsClientThatNamesUnknownStream) {
 }
 
 TEST(PhasorServerTest, DisconnectsClientThatDoesNotRead) {
-  PhasorServer server(make_streams(), 0);
+  PhasorServer server(make_streams(), {"127.0.0.1", 0});
   TestClient client(server.get_port());
   const std::string command = make_command(1, PhasorRequest::send_configuration_2);
   for (int count = 0; count < 2'000'000 && client.send_bytes(command); ++count) {
