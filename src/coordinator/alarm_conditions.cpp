@@ -100,6 +100,12 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
               return now - status.inferred_opening_time > alarm_delay &&
                      !node.get_state().log.is_complete(feeder, status.breaker.operation_count);
             });
+  add_alarm({"breaker_counter_reset", critical, "Breakers whose counter is below the log's"},
+            [&](FeederId feeder, const FeederStatus& status) {
+              const LogEntry* next =
+                  node.get_state().log.find_entry(feeder, status.breaker.operation_count + 1);
+              return next != nullptr && status.read_time > next->committed_time + alarm_delay;
+            });
   add_alarm({"relay_unreachable", warning, "Relays unreachable"},
             [&](FeederId, const FeederStatus& status) { return !status.is_reporting(now); });
   add_alarm({"relay_fallback", warning, "Relays on fixed stages"},

@@ -79,7 +79,7 @@ WriteBatch Leader::prepare_command(GridTime now, const OperatorCommand& command)
   CommandEffect effect = execute_command(node_, command, now);
   commands_.set_outcome(std::move(effect.outcome));
   for (const wire::LogRecord& record : effect.log_records) {
-    log_.add_record(record);
+    log_.add_local_record(record);
   }
   return std::move(effect.records);
 }

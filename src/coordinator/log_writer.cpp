@@ -6,6 +6,14 @@
 #include "protocol/routing.hpp"
 
 namespace zomara {
+namespace {
+
+/// Much longer than a relay's resend interval.
+constexpr Duration recovery_period = 10s;
+/// A larger difference between a breaker's counter and the log is a faulty counter.
+constexpr std::uint32_t max_recovered_count = 1'000;
+
+}  // namespace
 
 bool is_valid_record(const Grid& grid, const wire::LogRecord& record, GridTime now) {
   const auto is_valid_time = [&](std::int64_t time_ns) {
@@ -36,18 +44,53 @@ void LogWriter::add_record(const wire::LogRecord& record) {
   if (is_committed(record)) {
     return acknowledge_record({record, {record.reporter()}});
   }
+  if (PendingRecord* pending = queue_record(record)) {
+    pending->reporters.insert(record.reporter());
+  }
+}
+
+LogWriter::PendingRecord* LogWriter::queue_record(const wire::LogRecord& record) {
   const std::pair key(record.feeder(), record.operation_count());
   if (queued_.size() >= max_queued_count && !queued_.contains(key)) {
     ++node_.counters.log_records_dropped;
-    return;
+    return nullptr;
   }
   const auto [match, is_new] = queued_.try_emplace(key);
   PendingRecord& pending = match->second;
   pending.record = is_new ? record : merge_records(record, pending.record);
-  pending.reporters.insert(record.reporter());
+  return &pending;
+}
+
+/// A store restored from a backup lacks records that relays have deleted. Without this, the log
+/// would never again be complete and every restore would be refused.
+void LogWriter::recover_lost_records(GridTime now) {
+  const EventLog& log = node_.get_state().log;
+  for (const auto& [feeder, operation_count] : std::exchange(incomplete_breakers_, {})) {
+    wire::LogRecord record;
+    record.set_feeder(to_index(feeder));
+    record.set_reporter(to_index(feeder));
+    for (auto count = log.get_contiguous_count(feeder); count < operation_count; ++count) {
+      record.set_operation_count(count + 1);
+      if (record.operation_count() <= node_.fleet[feeder].breaker.operation_count) {
+        add_local_record(record);
+      }
+    }
+  }
+  recovery_time_ = now;
+  for (std::size_t index = 0; index < node_.fleet.get_feeders().size(); ++index) {
+    const auto feeder = to_id<FeederId>(index);
+    const std::uint32_t count = node_.fleet[feeder].breaker.operation_count;
+    if (!log.is_complete(feeder, count) &&
+        count - log.get_contiguous_count(feeder) <= max_recovered_count) {
+      incomplete_breakers_.emplace_back(feeder, count);
+    }
+  }
 }
 
 void LogWriter::prepare_write(Now now, WriteBatch& batch) {
+  if (now.grid - recovery_time_ >= recovery_period) {
+    recover_lost_records(now.grid);
+  }
   stored::LogBatch records;
   while (!queued_.empty() && in_flight_.size() < max_batch_count) {
     PendingRecord pending = std::move(queued_.extract(queued_.begin()).mapped());

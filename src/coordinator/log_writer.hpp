@@ -23,6 +23,8 @@ class LogWriter {
 
   /// `record` must be valid. It is acknowledged once the log holds all that it says.
   void add_record(const wire::LogRecord& record);
+  /// Adds a record that no relay sent. Acknowledging it would make the relay delete its own.
+  void add_local_record(const wire::LogRecord& record) { queue_record(record); }
 
   void prepare_write(Now now, WriteBatch& batch);
   void handle_commit(Now now);
@@ -36,6 +38,9 @@ class LogWriter {
 
   bool is_committed(const wire::LogRecord& record) const;
   void acknowledge_record(const PendingRecord& pending);
+  /// Returns null if the queue is full.
+  PendingRecord* queue_record(const wire::LogRecord& record);
+  void recover_lost_records(GridTime now);
   void pin_table(WriteBatch& batch);
 
   Observations& node_;
@@ -45,6 +50,9 @@ class LogWriter {
   std::set<std::tuple<std::uint32_t, std::uint32_t, std::uint32_t>> acknowledgements_;
   std::set<TableVersion> versions_to_pin_;
   GridTime last_commit_time_;
+  /// The operation count of each breaker whose log was incomplete at `recovery_time_`.
+  std::vector<std::pair<FeederId, std::uint32_t>> incomplete_breakers_;
+  GridTime recovery_time_;
 };
 
 }  // namespace zomara

@@ -9,6 +9,9 @@ namespace {
 
 constexpr int max_snapshot_count = 60;
 
+/// A relay that missed a table is silent in the previous table by this time.
+constexpr Duration silence_detection_time = 5s;
+
 /// With fewer measured feeders, a tariff's trend is mostly their own noise.
 constexpr int min_trend_feeder_count = 3;
 
@@ -98,6 +101,14 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
   return rows;
 }
 
+/// A feeder that starts to export must keep acting while a cut-off relay may hold a table that arms
+/// it, or that relay would open out of order. It is silent meanwhile, because each further table
+/// that armed it would restart the wait.
+bool must_keep_acting(const PreviousRow& previous, bool has_silent_relay, GridTime now) {
+  const GridTime last_armed_time = previous.may_act_until - table_max_age;
+  return now - last_armed_time < (has_silent_relay ? table_max_age : silence_detection_time);
+}
+
 }  // namespace
 
 stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const CommittedState& state,
@@ -108,6 +119,9 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
   if (naive_lag_ > 0s) {
     delay_loads(now, rows);
   }
+  const bool has_silent_relay = std::ranges::any_of(previous_rows, [](const PreviousRow& previous) {
+    return previous.row.state == wire::FEEDER_SILENT && previous.row.is_estimated;
+  });
   stored::TableRows table;
   GridTime measured_time = now;
   double total_mw = 0;
@@ -115,14 +129,19 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     FeederRow& row = rows[index];
     const FeederStatus& status = fleet.get_feeders()[index];
     const bool can_shed = grid_->feeders[index].is_sheddable && row.load_mw > 0;
+    const bool is_closed = row.is_estimated ? row.load_mw != 0 : !status.breaker.is_open;
+    GridTime may_act_until = previous_rows[index].may_act_until;
     if (can_shed && !row.is_estimated) {
       row.state = wire::FEEDER_ARMED;
       measured_time = std::min(measured_time, status.report_time);
-    } else if (can_shed && now < previous_rows[index].may_act_until) {
-      // The row echoes the newest report, and a relay that is cut off one way still receives it.
-      const GridTime may_act_until =
-          std::max(previous_rows[index].may_act_until, status.report_time + table_max_age);
+    } else if (can_shed && now < may_act_until) {
       row.state = wire::FEEDER_SILENT;
+      // The row echoes the newest report, and a relay that is cut off one way still receives it.
+      may_act_until = std::max(may_act_until, status.report_time + table_max_age);
+    } else if (is_closed && must_keep_acting(previous_rows[index], has_silent_relay, now)) {
+      row.state = wire::FEEDER_SILENT;
+    }
+    if (row.state == wire::FEEDER_SILENT) {
       table.add_silent_remaining_ms((may_act_until - now) / 1ms);
     }
     table.add_rows(encode_row(row));

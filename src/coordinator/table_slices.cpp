@@ -23,8 +23,8 @@ void add_positions(const Ranking& ranking, const stored::Order& order,
     position.set_rank(++rank);
     position.set_preceding_mw(static_cast<float>(preceding_mw));
     position.set_preceding_silent_mw(static_cast<float>(preceding_silent_mw));
-    preceding_mw += entry.state != wire::FEEDER_DISARMED ? entry.load_mw : 0;
-    preceding_silent_mw += entry.state == wire::FEEDER_SILENT ? entry.load_mw : 0;
+    preceding_mw += entry.get_counted_mw();
+    preceding_silent_mw += entry.state == wire::FEEDER_SILENT ? entry.get_counted_mw() : 0;
   }
   for (const std::uint32_t feeder : order.blocked_feeders()) {
     rows[feeder].mutable_positions()->rbegin()->set_is_blocked(true);

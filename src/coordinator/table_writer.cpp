@@ -8,7 +8,7 @@ namespace {
 void add_order_header(const stored::Order& order, stored::TableRows& table) {
   double sheddable_mw = 0;
   for (const RankedFeeder& entry : build_ranking(table, order)) {
-    sheddable_mw += entry.state != wire::FEEDER_DISARMED ? entry.load_mw : 0;
+    sheddable_mw += entry.get_counted_mw();
   }
   wire::OrderHeader& header = *table.mutable_header()->add_orders();
   header.set_order_id(order.order_id());

@@ -41,9 +41,14 @@ class EventLog {
 
   const LogEntry* find_entry(FeederId feeder, std::uint32_t operation_count) const;
 
+  /// Returns the count up to which every opening of `feeder` is committed.
+  std::uint32_t get_contiguous_count(FeederId feeder) const {
+    return contiguous_counts_[to_index(feeder)];
+  }
+
   /// Returns true if openings 1 to `operation_count` of `feeder` are all committed.
   bool is_complete(FeederId feeder, std::uint32_t operation_count) const {
-    return contiguous_counts_[to_index(feeder)] >= operation_count;
+    return get_contiguous_count(feeder) >= operation_count;
   }
 
  private:

@@ -1,11 +1,15 @@
 #include "state/replica.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace zomara {
 namespace {
 
-constexpr Duration poll_period = 100ms;
+/// Each request costs CPU on every store member, so polls are frequent only while a write is
+/// overdue.
+constexpr Duration poll_period = 400ms;
+constexpr Duration overdue_poll_period = 100ms;
 constexpr Duration retry_delay = 40ms;
 constexpr Duration error_poll_period = 1s;
 constexpr Duration synchronization_timeout = 1500ms;
@@ -113,7 +117,9 @@ void Replica::apply_read(Now now, const StoreResponse& response) {
   }
   if (mirror_.is_caught_up()) {
     synchronized_time_ = request_time_;
-    next_request_time_ = request_time_ + poll_period;
+    next_request_time_ =
+        std::clamp(head_change_time_ + election_timeout, request_time_ + overdue_poll_period,
+                   request_time_ + poll_period);
   } else {
     next_request_time_ = now.monotonic + (mirror_.get_error().empty() ? 0s : error_poll_period);
   }

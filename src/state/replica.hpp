@@ -8,13 +8,14 @@
 
 namespace zomara {
 
-/// The leader writes at least this often.
-inline constexpr Duration heartbeat_period = 400ms;
+/// The leader writes at least this often. Tables normally do it, so an idle store gets no other
+/// write.
+inline constexpr Duration heartbeat_period = 900ms;
 
 /// After it submits a write that commits, a leader is the only one for this long, because a
 /// follower campaigns only after it has seen the same head for `election_timeout`.
-inline constexpr Duration lease_duration = 1s;
-inline constexpr Duration election_timeout = 1100ms;
+inline constexpr Duration lease_duration = 1200ms;
+inline constexpr Duration election_timeout = 1300ms;
 
 struct ReplicaCounters {
   std::uint64_t elections_won = 0;

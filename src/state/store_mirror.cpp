@@ -47,7 +47,7 @@ std::string describe_name_mismatch(std::string_view file_name, const stored::Nam
 StoreRequest StoreMirror::make_read() const {
   StoreRequest request;
   request.reads.push_back({std::string(head_key)});
-  for (std::size_t index = 0; index < stream_count && !is_caught_up(); ++index) {
+  for (std::size_t index = 0; index < stream_count; ++index) {
     const auto stream = to_id<Stream>(index);
     request.reads.push_back(
         {get_record_key(stream, next_indexes_[index]),

@@ -31,7 +31,7 @@ class StoreMirror {
  public:
   explicit StoreMirror(const Grid& grid) : grid_(&grid), state_(grid.feeders.size()) {}
 
-  /// Reads the head and, if this copy is behind, the next page of each stream.
+  /// Reads the head and the next page of each stream.
   StoreRequest make_read() const;
   void apply_read(const StoreResponse& response);
 

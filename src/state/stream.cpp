@@ -37,7 +37,7 @@ constexpr std::array<StreamPolicy, stream_count> policies = {{
     {"table", 5'000, unlimited, 500, 0},
     {"rows", 5'000, 10'000'000, 500, 3},
     {"pinned", 1'000, 16'000'000, 600, 6},
-    {"log", unlimited, unlimited, 0, 2},
+    {"log", unlimited, unlimited, 100, 10},
     {"audit", 10'000, unlimited, 500, 1},
     {"switching", 1, unlimited, 1'000, 10},
     {"acknowledgements", 1, unlimited, 1'000, 3},

@@ -39,6 +39,11 @@ struct RankedFeeder {
   wire::FeederState state = wire::FEEDER_DISARMED;
   double load_mw = 0;
   double continuity_price = 0;
+
+  /// What this feeder adds to the thresholds of higher ranks.
+  double get_counted_mw() const {
+    return state != wire::FEEDER_DISARMED && load_mw > 0 ? load_mw : 0;
+  }
 };
 
 /// Every feeder, cheapest first: the rank is the index plus 1.

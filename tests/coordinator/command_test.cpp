@@ -1,4 +1,5 @@
 #include "coordinator/armed_cluster.hpp"
+#include "state/replica.hpp"
 
 namespace zomara {
 namespace {
@@ -84,9 +85,12 @@ TEST_F(Commands, RestoreWaitsThirtySecondsAfterAnExcursion) {
 
 TEST_F(Commands, RestoreNeedsEveryCountedOpeningAndEveryBreakerRead) {
   feeders[7].is_read = false;
-  run_for(1s);
+  run_for(35s);
   open_breaker(0);  // Only the second opening of this breaker is logged.
-  shed_feeder_and_wait(35s);
+  wire::LogRecord record = open_breaker(0);
+  record.set_cause(wire::CAUSE_OPERATOR);
+  deliver_records({record});
+  run_for(5s);
   const CommandResult result = execute_command(RestoreCommand{});
   EXPECT_EQ(result.outcome.reason(), "log_incomplete");
   EXPECT_THAT(result.outcome.feeders(), ElementsAre(0, 7));
@@ -99,7 +103,7 @@ TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {
   ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
   const std::size_t leader = get_leader_index();
   nodes[leader].store_link = StoreLink::loses_requests;
-  run_for(1s);
+  run_for(lease_duration);
   switch_orders.clear();
   observe_message = [&](std::size_t sender, const wire::Message&) { EXPECT_NE(sender, leader); };
   ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));

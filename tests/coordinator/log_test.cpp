@@ -57,6 +57,19 @@ TEST_F(ReplicatedLog, UpgradesANeighboursRecordAndKeepsItsCommitTime) {
   EXPECT_EQ(get_entries()[0].committed_time, committed_time);
 }
 
+TEST_F(ReplicatedLog, BecomesCompleteAgainAfterABackupIsRestored) {
+  const MemoryStore backup = store;
+  deliver_records({open_breaker(0), open_breaker(0)});
+  run_for(1s);
+  store = backup;
+  acknowledgements.clear();
+  feeders[1].breaker.operation_count = 4'000'000'000;
+  run_for(25s);
+  ASSERT_EQ(get_entries().size(), 2);
+  EXPECT_EQ(get_entries()[1].record.cause(), wire::CAUSE_UNKNOWN);
+  EXPECT_TRUE(acknowledgements.empty());
+}
+
 TEST_F(ReplicatedLog, RejectsARecordFromAnotherSubstation) {
   wire::LogRecord record = open_breaker(0);
   record.set_reporter(4);

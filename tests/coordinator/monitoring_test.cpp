@@ -40,6 +40,14 @@ TEST_F(Alarms, StayAcknowledgedAcrossLeadersUntilTheySpreadOrClear) {
   EXPECT_FALSE(is_acknowledged_later());
 }
 
+TEST_F(Alarms, ReportACounterThatWouldReuseLogKeys) {
+  deliver_records({open_breaker(0)});
+  run_for(1s);
+  feeders[0].breaker = {};
+  run_for(3s);
+  EXPECT_THAT(get_follower().get_alarms(), ElementsAre(Field(&Alarm::id, "breaker_counter_reset")));
+}
+
 TEST_F(Incidents, AreStoredOnceAlthoughTheLeaderFails) {
   run_for(10s);
   const GridTime onset = now.grid;

@@ -101,6 +101,7 @@ TEST_P(RandomFaults, LoseAndDuplicateNothing) {
     run_clients();
   }
   apply_held_requests();
+  observe_message = nullptr;  // Followers need one more poll to have the last version.
   restart_node(0);
   run_for(3s);
 

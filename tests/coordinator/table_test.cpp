@@ -23,11 +23,21 @@ TEST_F(Tables, SumTheLoadOfLowerRanks) {
 TEST_F(Tables, DisarmOpenExportingAndUnsheddableFeeders) {
   open_breaker(0);
   feeders[1].load_mw = -2;
-  run_until_table();
+  run_for(6s);
   for (const std::size_t feeder : {0, 1, 11}) {
     EXPECT_EQ(rows[feeder].state(), wire::FEEDER_DISARMED);
   }
   EXPECT_EQ(get_sheddable_mw(), 90);
+}
+
+TEST_F(Tables, LetAnExporterActWhileASilentRelayMayHoldATableThatArmsIt) {
+  feeders[1].is_reporting = false;
+  feeders[0].load_mw = -2;
+  run_for(29s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  EXPECT_EQ(get_sheddable_mw(), 100);
+  run_for(3s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
 }
 
 TEST_F(Tables, KeepTheirOrderWhenLoadsChange) {

@@ -57,6 +57,7 @@ TEST_F(Views, AreDeclinedJustAfterAPauseDespiteQueuedSummaries) {
   run_for(5s);
   nodes[2].is_paused = false;
   for (Duration offset = 0s; offset < 1s; offset += 100ms) {
+    advance_clock(100ms);
     wire::Message queued;
     queued.mutable_fleet_summary()->set_sent_ns(to_nanoseconds(pause_time + offset));
     deliver_message({Role::concentrator, 0}, queued);
