@@ -39,10 +39,8 @@ void AdaptiveCut::set_onsets(GridTime onset, GridTime last_onset) {
 }
 
 void AdaptiveCut::handle_status(GridTime now, const wire::IncidentStatus& status) {
-  is_excluded_ = status.participation() == wire::PARTICIPATION_EXCLUDED;
-  if (status.notice().rank() != 0) {
-    notice_time_ = std::max(notice_time_, to_grid_time(status.notice().issued_ns()));
-  }
+  participation_ = status.participation();
+  
   const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
   if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
@@ -95,19 +93,19 @@ std::optional<double> AdaptiveCut::find_cut_mw(GridTime now, const ShedPolicy& p
   if (opened_mw + pending.expected_mw > policy.get_limit_mw()) {
     return std::nullopt;
   }
-  pending.highest_mw += get_unsettled_mw(policy);
+  pending.highest_mw += get_unsettled_mw(load_.silent_closed(), policy);
   const double unobserved_mw =
       get_load_below_mw(load_.silent_unobserved(), policy.get_unconditional_bound_mw());
-  const CutSize whole = {opened_mw + pending.expected_mw + unobserved_mw / 2,
+  const CutSize whole = {opened_mw + pending.expected_mw + unobserved_mw,
                          opened_mw + pending.highest_mw + unobserved_mw};
   // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
   const bool restores_order = position.rank < load_.newly_opened_rank() && unconditional_mw_ > 0 &&
                               whole.expected_mw < policy.get_deficit_mw() &&
                               whole.highest_mw < policy.get_limit_mw();
-  const bool is_trace_settled =
-      unobserved_mw > 0 && now - std::max(notice_time_, last_onset_) >= local_round_period;
+  // Only the trace shows whether unobserved breakers have opened.
+pending.highest_mw += get_unsettled_mw(load_.silent_unobserved(), policy);
   if (restores_order || policy.allows_cut(whole) ||
-      (is_trace_settled && policy.allows_top_up(pending))) {
+      (unobserved_mw > 0 && policy.allows_top_up(pending))) {
     return whole.expected_mw + position.load_mw / 2;
   }
   return std::nullopt;
@@ -148,14 +146,14 @@ CutSize AdaptiveCut::get_pending_size(const ArmedPosition& position) const {
   return {following_mw - silent_mw + position.load_mw / 2, following_mw + position.load_mw};
 }
 
-double AdaptiveCut::get_unsettled_mw(const ShedPolicy& policy) const {
+double AdaptiveCut::get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy) const {
   const double evidence_s =
       to_seconds(load_time_ - breaker_confirmation_time - sample_period - last_onset_);
   const double settled_mw =
       get_unconditional_mw_at(last_onset_ + from_seconds(evidence_s / evidence_time_ratio));
-  const wire::LoadProfile& closed = load_.silent_closed();
-  return std::max(0.0, get_load_below_mw(closed, policy.get_unconditional_bound_mw()) -
-                           get_load_below_mw(closed, settled_mw));
+  
+  return std::max(0.0, get_load_below_mw(silent, policy.get_unconditional_bound_mw()) -
+                           get_load_below_mw(silent, settled_mw));
 }
 
 double AdaptiveCut::get_unconditional_mw_at(GridTime time) const {
@@ -165,7 +163,7 @@ double AdaptiveCut::get_unconditional_mw_at(GridTime time) const {
 }
 
 bool AdaptiveCut::has_current_load(GridTime now) const {
-  return !is_excluded_ && now <= load_expiry_ && load_time_ >= last_onset_;
+  return participation_ == wire::PARTICIPATION_HEARD && now <= load_expiry_ && load_time_ >= last_onset_;
 }
 
 bool AdaptiveCut::is_disconnected(GridTime now) const {

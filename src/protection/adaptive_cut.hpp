@@ -39,15 +39,14 @@ class AdaptiveCut {
   /// The load opened since the onset, at the newest sample for which every signal has arrived.
   std::optional<ConfirmedShed> find_confirmed_shed() const;
 
-  /// Whether the newest status says that other feeders replace this one.
-  bool is_excluded() const { return is_excluded_; }
+  
 
  private:
   double get_opened_mw() const;
   /// The load that a cut through one feeder would add to what is confirmed open.
   CutSize get_pending_size(const ArmedPosition& position) const;
   /// Silent load that is still closed and may yet open by itself.
-  double get_unsettled_mw(const ShedPolicy& policy) const;
+  double get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy) const;
   double get_unconditional_mw_at(GridTime time) const;
   bool has_current_load(GridTime now) const;
   bool is_disconnected(GridTime now) const;
@@ -61,8 +60,8 @@ class AdaptiveCut {
   GridTime load_time_ = distant_past;
   GridTime load_sent_time_ = distant_past;
   GridTime load_expiry_ = distant_past;
-  GridTime notice_time_ = distant_past;
-  bool is_excluded_ = false;
+  
+  wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
 
   /// `ShedPolicy::get_unconditional_mw`, as its running maximum, by sample index modulo the size.
   std::array<float, 64> unconditional_history_mw_{};

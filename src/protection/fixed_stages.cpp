@@ -13,7 +13,9 @@ namespace {
 constexpr double stage_delay_s = 0.06;
 constexpr int stage_count = 25;
 constexpr double staged_load_share = 0.5;
-constexpr double stage_step_hz = 0.02;
+constexpr double stage_step_hz = 0.01;
+/// Only a fast fall reaches the last stages, and it overshoots by more, so they are farther apart.
+constexpr double stage_step_growth_hz = 0.0005;
 /// Under an adaptive scheme the first stage is this far below `minimum_hz`, and so below the nadir
 /// of every incident that the scheme handles.
 constexpr double backstop_margin_hz = 0.02;
@@ -50,7 +52,7 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
     const Feeder& feeder = grid.feeders[index];
     if (feeder.is_sheddable && feeder.peak_mw > 0 && preceding_mw < stage_count * stage_mw) {
       const double stage_index = std::floor(preceding_mw / stage_mw);
-      stages[index] = {get_first_threshold_hz(options) - stage_index * stage_step_hz, stage_delay_s};
+      stages[index] = {get_first_threshold_hz(options) - stage_index * (stage_step_hz + stage_index * stage_step_growth_hz), stage_delay_s};
       preceding_mw += feeder.peak_mw;
     }
   }

@@ -38,7 +38,7 @@ LoadProfileBuilder make_rank_profile(std::size_t bin_count, std::size_t rank_cou
 }  // namespace
 
 void FleetLedger::Entry::expect_signal(GridTime time, Duration timeout) {
-  deadline = is_awaited() ? std::min(deadline, time + timeout) : time + timeout;
+  deadline = is_late() ? std::min(deadline, time + timeout) : time + timeout;
   expected_since = std::max(expected_since, time);
 }
 
@@ -103,6 +103,7 @@ void FleetLedger::begin_census(GridTime time, bool is_first) {
     if (is_first) {
       entry.expected_since = entry.excluded_until = distant_past;
       entry.was_notified = false;
+entry.load_class = LoadClass::inactive;
     }
     entry.expect_signal(time, census_timeout);
   }
@@ -148,54 +149,49 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
   bool has_changed = false;
   for (Entry& entry : entries_) {
     const GridTime heartbeat_time = entry.observation.heard + signal_period;
-    if (!entry.is_awaited() && as_of > heartbeat_time + 2 * sample_period) {
+    if (!entry.is_late() && as_of > heartbeat_time + reading_spread) {
       entry.expect_signal(heartbeat_time, heartbeat_timeout);
     }
-    const bool was_excluded = entry.participation == wire::PARTICIPATION_EXCLUDED &&
-                              entry.excluded_until != distant_past;
-    const bool is_overdue =
-        entry.is_awaited() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
-    const bool is_silent = is_overdue || (was_excluded && entry.rank <= cut_rank);
-    const bool was_silent = entry.load_class >= LoadClass::silent_closed;
-    if (is_silent || (was_excluded && was_silent)) {
+    const LoadClass load_class = get_load_class(entry, as_of, extension, cut_rank);
+    if (std::max(load_class, entry.load_class) >= LoadClass::silent_closed) {
       entry.excluded_until = as_of + rejoin_delay;
     }
-    if (as_of < entry.excluded_until) {
-      entry.participation = wire::PARTICIPATION_EXCLUDED;
-    } else {
-      entry.participation =
-          entry.is_awaited() ? wire::PARTICIPATION_AWAITED : wire::PARTICIPATION_HEARD;
-    }
-    const LoadClass load_class = get_load_class(entry, as_of, is_silent);
     has_changed = has_changed || load_class != entry.load_class;
     entry.load_class = load_class;
   }
+  classified_time_ = as_of;
   return has_changed;
 }
 
 FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime as_of,
-                                                   bool is_silent) const {
+                                                   Duration extension, std::uint32_t cut_rank) const {
   const FeederObservation& observation = entry.observation;
   if (observation.is_open && observation.read >= onset_) {
     return observation.opened >= onset_ ? LoadClass::opened : LoadClass::inactive;
   }
   // A feeder that was disarmed since the onset may have opened, so it counts until it is read.
-  const bool is_armed = entry.rank != 0 && !entry.is_blocked &&
-                        (entry.row->state() != wire::FEEDER_DISARMED || entry.armed_time > onset_ - 2s);
-  const bool has_replied = observation.heard >= census_time_;
-  if (!is_armed || (has_replied && !observation.is_following && !is_silent)) {
+  if (entry.rank == 0 || entry.is_blocked ||
+      (entry.row->state() == wire::FEEDER_DISARMED && entry.armed_time < onset_ - 2s)) {
     return LoadClass::inactive;
   }
-  if (!is_silent) {
-    return has_replied || !use_silent_allowance_ ? LoadClass::following : LoadClass::awaited;
+  const bool has_replied = observation.heard >= census_time_;
+  const bool was_excluded = classified_time_ < entry.excluded_until;
+  const bool is_overdue =
+      entry.is_late() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
+  if (is_overdue || (has_replied && !observation.is_following) ||
+      (was_excluded && (entry.rank <= cut_rank || !has_replied))) {
+    const bool is_observed =
+        observation.read >= entry.expected_since && as_of - observation.read <= heartbeat_timeout;
+    return is_observed ? LoadClass::silent_closed : LoadClass::silent_unobserved;
   }
-  const bool is_observed = observation.read >= entry.expected_since &&
-                           as_of - observation.read <= heartbeat_timeout;
-  return is_observed ? LoadClass::silent_closed : LoadClass::silent_unobserved;
+  return has_replied ? LoadClass::following : LoadClass::awaited;
 }
 
 wire::Participation FleetLedger::get_participation(FeederId feeder) const {
-  return entries_[to_index(feeder)].participation;
+  const Entry& entry = entries_[to_index(feeder)];
+if (classified_time_ < entry.excluded_until) { return wire::PARTICIPATION_EXCLUDED; }
+if (entry.observation.heard < census_time_) { return wire::PARTICIPATION_AWAITED; }
+return entry.is_late() ? wire::PARTICIPATION_LATE : wire::PARTICIPATION_HEARD;
 }
 
 bool FleetLedger::is_complete() const {
@@ -224,7 +220,7 @@ void FleetLedger::write_load(GridTime as_of, wire::FleetLoad& load) const {
   for (const Entry* entry : ranking) {
     switch (entry->load_class) {
       case LoadClass::awaited:
-        awaited.add_load(entry->rank - 1, entry->load_mw);
+        awaited.add_load(entry->rank - 1, use_silent_allowance_ ? entry->load_mw : 0);
         [[fallthrough]];
       case LoadClass::following:
         following.add_load(entry->rank - 1, entry->load_mw);

@@ -77,15 +77,15 @@ class FleetLedger {
     GridTime excluded_until = distant_past;
     bool was_notified = false;  ///< A notice covered it while it was following.
     LoadClass load_class = LoadClass::inactive;
-    wire::Participation participation = wire::PARTICIPATION_AWAITED;
+    
 
-    bool is_awaited() const { return observation.heard < expected_since; }
+    bool is_late() const { return observation.heard < expected_since; }
     void expect_signal(GridTime time, Duration timeout);
   };
 
   void assign_rank(Entry& entry) const;
   Duration get_deadline_extension() const;
-  LoadClass get_load_class(const Entry& entry, GridTime as_of, bool is_silent) const;
+  LoadClass get_load_class(const Entry& entry, GridTime as_of, Duration extension, std::uint32_t cut_rank) const;
   void write_openings(GridTime as_of, wire::FleetLoad& load) const;
 
   bool use_silent_allowance_;
@@ -94,6 +94,7 @@ class FleetLedger {
   std::uint64_t order_id_ = 0;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
+GridTime classified_time_ = distant_past;
 };
 
 }  // namespace zomara

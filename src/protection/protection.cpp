@@ -90,7 +90,7 @@ class Protection::Implementation {
       if (const auto shed = cut_->find_confirmed_shed()) {
 estimator.set_confirmed_shed(shed->as_of, shed->load_mw);
       }
-      follow_notice(now, status.notice(), output);
+      follow_notice(now, status, output);
       extend_cut(now, output);
     }
     send_signal(now, output);
@@ -195,7 +195,8 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw);
     }
   }
 
-  void follow_notice(Now now, const wire::ShedNotice& notice, ProtectionOutput& output) {
+  void follow_notice(Now now, const wire::IncidentStatus& status, ProtectionOutput& output) {
+const wire::ShedNotice& notice = status.notice();
     if (notice.rank() == 0 || !is_recent(notice.issued_ns(), now.grid, notice_lifetime)) {
       return;
     }
@@ -205,7 +206,7 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw);
         slow_round_.is_frequency_low() ||
         (estimate != nullptr && estimate->loss_probability > min_follower_loss_probability);
     const auto position = find_actionable_position(now);
-    if (has_evidence && !cut_->is_excluded() && position && position->order_id == notice.order_id() &&
+    if (has_evidence && status.participation() <= wire::PARTICIPATION_LATE && position && position->order_id == notice.order_id() &&
         position->rank <= notice.rank()) {
       command_trip(now, TripMode::adaptive, position->version, output);
     }

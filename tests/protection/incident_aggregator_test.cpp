@@ -1,0 +1,218 @@
+#include "protection/incident_aggregator.hpp"
+
+#include <cmath>
+#include <map>
+
+#include <gtest/gtest.h>
+
+#include "input/grid_files.hpp"
+#include "protection/load_profile.hpp"
+#include "protection/tables.hpp"
+
+namespace zomara {
+namespace {
+
+/// Two concentrators, of which only the first hears the relays. Feeder i has rank i + 1.
+class AggregatorPair {
+ public:
+  explicit AggregatorPair(std::size_t relay_count = 0, Duration table_time = -1s)
+      : grid(load_grid({}, relay_count)), statuses(grid.feeders.size()) {
+    const auto slice = std::make_shared<wire::TableSlice>();
+    *slice->mutable_header() = *make_header(1, table_time);
+    std::vector<FeederId> feeders;
+    for (std::uint32_t index = 0; index < grid.feeders.size(); ++index) {
+      *slice->add_rows() = make_row(index, index + 1);
+      feeders.push_back(FeederId{index});
+    }
+    for (std::uint32_t index = 0; index < 2; ++index) {
+      aggregators.emplace_back(grid, AggregatorSettings{index, 2, feeders});
+      aggregators.back().handle_slice(make_now(0s), slice);
+    }
+  }
+
+  wire::IncidentSignal make_signal() const {
+    wire::IncidentSignal signal;
+    signal.set_sample_ns(to_nanoseconds(start_time + elapsed));
+    signal.set_onset_ns(to_nanoseconds(start_time));
+    signal.set_last_onset_ns(to_nanoseconds(start_time));
+    signal.set_is_following(true);
+    signal.set_ceiling_mw(200);
+    return signal;
+  }
+
+  void send_signal(std::uint32_t feeder, const wire::IncidentSignal& signal) {
+    Outbox outbox;
+    aggregators[0].handle_signal(make_now(elapsed), FeederId{feeder}, signal, outbox);
+    deliver_messages(outbox);
+  }
+
+  void send_notice(std::uint32_t rank) {
+    wire::IncidentSignal signal = make_signal();
+    signal.mutable_notice()->set_order_id(1);
+    signal.mutable_notice()->set_rank(rank);
+    signal.mutable_notice()->set_issued_ns(signal.sample_ns());
+    signal.mutable_notice()->set_cut_mw(feeder_mw * static_cast<float>(rank));
+    send_signal(rank - 1, signal);
+  }
+
+  /// All relays but the first `silent_count` signal at each sample.
+  void run_for(Duration duration, std::uint32_t silent_count = 0) {
+    for (const Duration end = elapsed + duration; elapsed < end;) {
+      for (std::uint32_t feeder = silent_count; feeder < grid.feeders.size(); ++feeder) {
+        send_signal(feeder, make_signal());
+      }
+      elapsed += sample_period;
+      Outbox outbox;
+      aggregators[0].handle_timer(make_now(elapsed), outbox);
+      deliver_messages(outbox);
+      outbox.clear();
+      aggregators[1].handle_timer(make_now(elapsed), outbox);
+      record_peer_status(outbox);
+    }
+  }
+
+  const wire::IncidentStatus& get_status(std::uint32_t feeder = 400) const {
+    return statuses.at(feeder)->incident_status();
+  }
+
+  Grid grid;
+  std::vector<IncidentAggregator> aggregators;
+  std::vector<std::shared_ptr<const wire::Message>> statuses;  ///< The newest, by feeder.
+  wire::IncidentStatus peer_status;
+  Duration elapsed{};
+  std::size_t status_count = 0;
+  std::size_t largest_message_size = 0;
+
+ private:
+  void deliver_messages(const Outbox& outbox) {
+    for (const auto& [destination, message] : outbox) {
+      largest_message_size = std::max(largest_message_size, message->ByteSizeLong());
+      if (destination.role == Role::relay) {
+        statuses[destination.index] = message;
+        ++status_count;
+      } else {
+        Outbox peer_outbox;
+        aggregators[1].handle_share(make_now(elapsed), 0, message->incident_share(), peer_outbox);
+        record_peer_status(peer_outbox);
+      }
+    }
+  }
+
+  void record_peer_status(const Outbox& outbox) {
+    if (!outbox.empty()) {
+      peer_status = outbox.back().message->incident_status();
+    }
+  }
+};
+
+TEST(IncidentAggregator, CreatesNoCut) {
+  AggregatorPair pair;
+  pair.run_for(200ms, 46);
+  EXPECT_EQ(pair.get_status().notice().rank(), 0);
+}
+
+TEST(IncidentAggregator, MergesNoticesByMaximumAndExpiresThem) {
+  AggregatorPair pair;
+  pair.run_for(40ms);
+  for (const std::uint32_t rank : {30, 80, 50, 80}) {
+    pair.send_notice(rank);
+  }
+  pair.run_for(20ms);
+  EXPECT_EQ(pair.get_status().notice().rank(), 80);
+  EXPECT_EQ(pair.peer_status.notice().rank(), 80);
+  pair.run_for(500ms);
+  EXPECT_EQ(pair.get_status().notice().rank(), 0);
+}
+
+TEST(IncidentAggregator, DropsANoticeThatTheSendersNeighboursContradict) {
+  AggregatorPair pair;
+  pair.run_for(40ms);
+  pair.send_notice(400);
+  pair.send_notice(60);
+  pair.run_for(20ms);
+  EXPECT_EQ(pair.get_status().notice().rank(), 60);
+}
+
+TEST(IncidentAggregator, SendsNothingForOneRelayAlone) {
+  AggregatorPair pair;
+  for (; pair.elapsed < 1s; pair.elapsed += sample_period) {
+    pair.send_notice(50);
+  }
+  EXPECT_EQ(pair.status_count, 0);
+}
+
+TEST(IncidentAggregator, CountsSilentLoadUntilItsRelaysAreExcluded) {
+  AggregatorPair pair;
+  pair.run_for(60ms, 5);
+  EXPECT_NEAR(get_load_below_mw(pair.get_status().load().following(), 50), 100, 0.1);
+  EXPECT_EQ(pair.get_status(0).participation(), wire::PARTICIPATION_AWAITED);
+  pair.run_for(100ms, 5);
+  EXPECT_NEAR(get_load_below_mw(pair.get_status().load().following(), 50), 90, 0.1);
+  EXPECT_NEAR(get_load_below_mw(pair.peer_status.load().following(), 50), 90, 0.1);
+  EXPECT_NEAR(get_load_below_mw(pair.get_status().load().silent_closed(), 50), 10, 0.1);
+  EXPECT_EQ(pair.get_status(0).participation(), wire::PARTICIPATION_EXCLUDED);
+}
+
+TEST(IncidentAggregator, ExcludesAReconnectedRelayUntilTheNoticeThatReplacedItExpires) {
+  AggregatorPair pair;
+  pair.run_for(160ms, 46);
+  pair.send_notice(90);
+  pair.run_for(200ms);
+  EXPECT_EQ(pair.get_status(0).notice().rank(), 90);
+  EXPECT_EQ(pair.get_status(0).participation(), wire::PARTICIPATION_EXCLUDED);
+  pair.run_for(400ms);
+  EXPECT_EQ(pair.get_status(0).participation(), wire::PARTICIPATION_HEARD);
+}
+
+TEST(IncidentAggregator, CountsAnOpeningThatOnlyANeighbourSignals) {
+  AggregatorPair pair;
+  pair.run_for(60ms, 1);
+  wire::IncidentSignal signal = pair.make_signal();
+  signal.set_open_breakers(1);
+  signal.add_openings()->set_breaker_index(0);
+  pair.send_signal(1, signal);
+  pair.run_for(20ms, 46);
+  ASSERT_EQ(pair.get_status().load().opened_size(), 1);
+  EXPECT_EQ(pair.get_status().load().opened(0).load_mw(), feeder_mw);
+}
+
+TEST(IncidentAggregator, SendsNoLoadIfItsFirstTableFollowsTheOnset) {
+  AggregatorPair pair(0, 20ms);
+  pair.run_for(60ms);
+  EXPECT_FALSE(pair.get_status().has_load());
+}
+
+TEST(IncidentAggregator, BacksOffWhileNothingChanges) {
+  AggregatorPair pair;
+  pair.run_for(400ms);
+  pair.status_count = 0;
+  pair.run_for(1s);
+  EXPECT_GE(pair.status_count, 5 * 460);
+  EXPECT_LE(pair.status_count, 7 * 460);
+}
+
+TEST(IncidentAggregator, FitsOneDatagramAtTenThousandRelays) {
+  AggregatorPair pair(10'000);
+  pair.run_for(360ms, 6'000);
+  EXPECT_TRUE(pair.get_status().has_load());
+  EXPECT_LE(pair.largest_message_size, max_message_size);
+}
+
+TEST(IncidentAggregator, RejectsImpossibleValues) {
+  AggregatorPair pair;
+  wire::IncidentSignal signal = pair.make_signal();
+  pair.send_signal(460, signal);
+  signal.add_openings()->set_breaker_index(63);
+  pair.send_signal(0, signal);
+  signal = pair.make_signal();
+  signal.set_ceiling_mw(NAN);
+  pair.send_signal(0, signal);
+  wire::IncidentShare share;
+  share.add_feeders(0);
+  Outbox outbox;
+  pair.aggregators[0].handle_share(make_now(0s), 1, share, outbox);
+  EXPECT_EQ(pair.aggregators[0].get_rejected_count(), 4);
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,76 @@
+#include "protection/table_latch.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protection/tables.hpp"
+
+namespace zomara {
+namespace {
+
+class TableLatchTest : public testing::Test {
+ protected:
+  TableLatchTest() { latch.set_table(make_header(1, 0s), make_row(0, 101), MonotonicTime(28s)); }
+
+  /// A version planned after 170 MW has opened.
+  void set_later_table(Duration elapsed) {
+    wire::TableRow row = make_row(0, 101);
+    row.mutable_positions(0)->set_preceding_mw(30);
+    latch.set_table(make_header(2, elapsed), row, MonotonicTime(elapsed + 28s));
+  }
+
+  ArmedPosition get_position(Duration elapsed) const {
+    return latch.find_position(MonotonicTime(elapsed)).value();
+  }
+
+  TableLatch latch;
+};
+
+TEST_F(TableLatchTest, IgnoresATablePlannedDuringTheIncident) {
+  latch.begin_incident(start_time + 1s);
+  set_later_table(2s);
+  EXPECT_EQ(get_position(3s).version, TableVersion{1});
+  EXPECT_EQ(get_position(3s).preceding_mw, 200);
+}
+
+TEST_F(TableLatchTest, ExpiresTheLatchedTable) {
+  latch.begin_incident(start_time + 27s);
+  EXPECT_TRUE(latch.find_position(MonotonicTime(27999ms)));
+  EXPECT_FALSE(latch.find_position(MonotonicTime(28s)));
+}
+
+TEST_F(TableLatchTest, MovesOnlyToATableThatAccountsForTheCut) {
+  latch.begin_incident(start_time + 25s);
+  latch.record_cut(start_time + 25100ms, 170);
+  set_later_table(25120ms);
+  EXPECT_FALSE(latch.find_position(MonotonicTime(29s)));
+  set_later_table(27s);
+  EXPECT_EQ(get_position(29s).version, TableVersion{2});
+  EXPECT_EQ(get_position(29s).preceding_mw, 200);
+}
+
+TEST_F(TableLatchTest, SubtractsAnEarlierCutFromATableThatPredatesIt) {
+  latch.begin_incident(start_time + 1s);
+  latch.record_cut(start_time + 2s, 170);
+  latch.end_incident();
+  latch.begin_incident(start_time + 15s);
+  EXPECT_EQ(get_position(15s).preceding_mw, 30);
+}
+
+TEST_F(TableLatchTest, KeepsTheOrderOfTheOnsetUnlessAConcentratorNamesAnother) {
+  const auto header = make_header(5, 0s);
+  wire::OrderHeader& pending = *header->add_orders();
+  pending.set_order_id(2);
+  pending.set_version(6);
+  pending.set_activation_ns(to_nanoseconds(start_time + 1020ms));
+  wire::TableRow row = make_row(0, 101);
+  row.add_positions()->set_rank(7);
+  latch.set_table(header, row, MonotonicTime(28s));
+  latch.begin_incident(start_time + 1s);
+  EXPECT_EQ(get_position(2s).rank, 101);
+  latch.adopt_order(2);
+  EXPECT_EQ(get_position(2s).rank, 7);
+  EXPECT_EQ(get_position(2s).version, TableVersion{6});
+}
+
+}  // namespace
+}  // namespace zomara
