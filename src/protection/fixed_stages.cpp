@@ -20,7 +20,7 @@ constexpr double stage_step_growth_hz = 0.0005;
 /// of every incident that the scheme handles.
 constexpr double backstop_margin_hz = 0.02;
 /// As the only scheme, stages begin this share of the way from `nominal_hz` to `minimum_hz`.
-constexpr double baseline_first_stage_share = 0.5;
+constexpr double baseline_first_stage_share = 2.0 / 3;
 
 double get_first_threshold_hz(const SystemOptions& options) {
   return options.scheme == Scheme::fixed_stages
