@@ -22,6 +22,8 @@ constexpr double evidence_time_ratio = 1.5;
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
 
+constexpr double min_confirmed_mw = 0.01;
+
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
 std::size_t get_sample_index(GridTime time) {
@@ -136,7 +138,8 @@ double AdaptiveCut::get_opened_mw() const {
 
 std::optional<AdaptiveCut::ConfirmedShed> AdaptiveCut::find_confirmed_shed() const {
   const double load_mw = get_opened_mw() - load_.provisional_mw();
-  return load_mw > 0.01 ? std::optional(ConfirmedShed{load_time_ - reading_spread, load_mw}) : std::nullopt;
+  if (load_mw < min_confirmed_mw) { return std::nullopt; }
+return ConfirmedShed{load_time_ - reading_spread, load_mw, get_load_below_mw(load_.silent_unobserved(), 2 * unconditional_mw_ + load_mw)};
 }
 
 CutSize AdaptiveCut::get_pending_size(const ArmedPosition& position) const {

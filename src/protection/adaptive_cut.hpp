@@ -34,6 +34,7 @@ class AdaptiveCut {
   struct ConfirmedShed {
     GridTime as_of;
     double load_mw = 0;
+double unobserved_mw = 0; ///< This much more may have opened.
   };
 
   /// The load opened since the onset, at the newest sample for which every signal has arrived.

@@ -88,7 +88,7 @@ class Protection::Implementation {
       }
       cut_->handle_status(now.grid, status);
       if (const auto shed = cut_->find_confirmed_shed()) {
-estimator.set_confirmed_shed(shed->as_of, shed->load_mw);
+estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
       }
       follow_notice(now, status, output);
       extend_cut(now, output);
@@ -268,7 +268,7 @@ const wire::ShedNotice& notice = status.notice();
     if (mode == TripMode::adaptive && disturbance_) {
       trip.onset = disturbance_->onset;
       if (const DeficitEstimate* estimate = estimator.get_estimate()) {
-        trip.estimate_mw = estimate->total_mw.get_mean_mw();
+        trip.estimate_mw = estimate->total_mw.get_quantile_mw(0.5);
       }
     }
     return output.trip.emplace(trip);

@@ -28,7 +28,7 @@ constexpr double min_unconditional_share = 0.66;
 constexpr double max_unconditional_share = 0.9;
 /// The RoCoF that may remain until the first round without notices.
 constexpr double max_residual_rocof_hz_per_s = 0.55;
-constexpr double unconditional_spread = 1.05;
+constexpr double unconditional_spread = 1.1;
 
 constexpr double abandoned_share = 0.08;
 constexpr double abandoned_risk = 1e-4;
@@ -38,11 +38,11 @@ constexpr double abandoned_risk = 1e-4;
 ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header,
                        GridTime now, const SystemOptions& options)
     : estimate_(estimate),
-      deficit_mw_(std::max(0.0, estimate.total_mw.get_mean_mw())),
+      deficit_mw_(std::max(0.0, estimate.total_mw.get_quantile_mw(0.5))),
       discount_mw_(std::min(std::max(0.0, 0.1 * deficit_mw_ - rounding_margin_mw) / 2,
                             discount_share * deficit_mw_)),
       tolerance_mw_(std::max(tolerance_share * deficit_mw_, min_tolerance_mw)),
-      credit_mw_(0) {
+      credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()) {
   const double elapsed_s = to_seconds(now - estimate.last_onset);
   risk_ = std::min(final_risk, initial_risk * std::pow(10, elapsed_s / risk_growth_period_s));
   const double max_residual_mw =
@@ -83,7 +83,7 @@ double ShedPolicy::get_unconditional_mw() const {
 
 double ShedPolicy::get_unconditional_bound_mw() const {
   return unconditional_spread * unconditional_share_ *
-         (deficit_mw_ - credit_mw_ + estimate_.total_mw.get_sigma_mw());
+         (deficit_mw_ - credit_mw_);
 }
 
 bool ShedPolicy::is_cut_abandoned() const {

@@ -30,7 +30,7 @@ class ShedPolicy {
   /// The largest top-up that `allows_top_up` accepts, or 0.
   double get_top_up_mw() const;
 
-  /// The over-shed limit at the posterior mean.
+  /// The over-shed limit at the posterior median.
   double get_limit_mw() const { return deficit_mw_ + tolerance_mw_; }
 
   /// A relay whose preceding load is less than this opens whether or not it hears anything.
