@@ -1,6 +1,7 @@
 #include "protection/adaptive_cut.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "protection/load_profile.hpp"
 
@@ -9,26 +10,29 @@ namespace {
 
 /// A status may be this much later than its period before its load is too old to extend a cut on.
 constexpr Duration status_slack = 25ms;
+constexpr Duration max_network_delay = 50ms;
+constexpr Duration first_status_timeout = 120ms;
 constexpr Duration disconnection_timeout = 400ms;
 
 /// Without notices, a relay extends the cut in rounds. The first comes when a connected fleet
 /// would have finished, and each waits for the trace to show the effect of the last.
 constexpr Duration first_local_round_delay = 420ms;
-constexpr Duration local_round_period = 320ms;
+constexpr Duration local_round_period = 200ms;
 
+constexpr Duration settling_time = 100ms;
 /// Another relay may need this many times as long to gather the same evidence.
 constexpr double evidence_time_ratio = 1.5;
 
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
 
+constexpr double always_top_up = 1;
+constexpr double rebase = 1.05;
 constexpr double min_confirmed_mw = 0.01;
 
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
-std::size_t get_sample_index(GridTime time) {
-  return static_cast<std::size_t>(time.time_since_epoch() / sample_period);
-}
+constexpr std::size_t max_history_size = 256;
 
 }  // namespace
 
@@ -42,12 +46,14 @@ void AdaptiveCut::set_onsets(GridTime onset, GridTime last_onset) {
 
 void AdaptiveCut::handle_status(GridTime now, const wire::IncidentStatus& status) {
   participation_ = status.participation();
-  
+  status_time_ = now;
+
   const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
   if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
     std::tie(load_time_, load_sent_time_) = times;
-    load_expiry_ = now + status.period_ms() * 1ms + status_slack;
+    load_expiry_ = std::min(now, load_sent_time_ + max_network_delay) + status.period_ms() * 1ms +
+                   status_slack;
   }
 }
 
@@ -56,9 +62,9 @@ void AdaptiveCut::update_local_cut(GridTime now, const ShedPolicy& policy) {
   if (is_round_due(now)) {
     unconditional_mw_ = std::max(previous_mw, policy.get_unconditional_mw());
   }
-  unconditional_history_mw_[get_sample_index(now) % unconditional_history_mw_.size()] =
-      static_cast<float>(unconditional_mw_);
-  history_time_ = now;
+  if (unconditional_mw_ > previous_mw && unconditional_history_.size() < max_history_size) {
+    unconditional_history_.emplace_back(now, unconditional_mw_);
+  }
 
   is_fleet_disconnected_ = is_fleet_disconnected_ && is_disconnected(now);
   const Duration elapsed = now - last_onset_ - first_local_round_delay;
@@ -66,13 +72,19 @@ void AdaptiveCut::update_local_cut(GridTime now, const ShedPolicy& policy) {
     // A further loss adds to a cut that has already passed the unconditional share.
     local_cut_mw_ += unconditional_mw_ - previous_mw;
   }
-  local_cut_mw_ = std::max(local_cut_mw_, unconditional_mw_);
+  if (!is_fleet_disconnected_) {
+    local_cut_mw_ = std::max(local_cut_mw_, unconditional_mw_);
+  }
   if (!is_disconnected(now) || elapsed < Duration::zero() ||
-      elapsed % local_round_period >= sample_period ||
+
       now - local_round_time_ < local_round_period) {
     return;
   }
-  is_fleet_disconnected_ = is_fleet_disconnected_ || policy.is_cut_abandoned();
+  if (!is_fleet_disconnected_ && policy.is_cut_abandoned()) {
+    is_fleet_disconnected_ = true;
+    if (rebase > 0)
+      local_cut_mw_ = rebase * policy.get_shed_mw();
+  }
   if (is_fleet_disconnected_) {
     const double in_transit_mw =
         unconditional_mw_ - get_unconditional_mw_at(now - breaker_confirmation_time);
@@ -97,7 +109,7 @@ std::optional<double> AdaptiveCut::find_cut_mw(GridTime now, const ShedPolicy& p
   }
   pending.highest_mw += get_unsettled_mw(load_.silent_closed(), policy);
   const double unobserved_mw =
-      get_load_below_mw(load_.silent_unobserved(), policy.get_unconditional_bound_mw());
+      get_load_below_mw(load_.silent_unobserved(), policy.get_unconditional_bound_mw(0s));
   const CutSize whole = {opened_mw + pending.expected_mw + unobserved_mw,
                          opened_mw + pending.highest_mw + unobserved_mw};
   // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
@@ -105,9 +117,9 @@ std::optional<double> AdaptiveCut::find_cut_mw(GridTime now, const ShedPolicy& p
                               whole.expected_mw < policy.get_deficit_mw() &&
                               whole.highest_mw < policy.get_limit_mw();
   // Only the trace shows whether unobserved breakers have opened.
-pending.highest_mw += get_unsettled_mw(load_.silent_unobserved(), policy);
+  pending.highest_mw += get_unsettled_mw(load_.silent_unobserved(), policy);
   if (restores_order || policy.allows_cut(whole) ||
-      (unobserved_mw > 0 && policy.allows_top_up(pending))) {
+      ((unobserved_mw > 0 || always_top_up > 0) && policy.allows_top_up(pending))) {
     return whole.expected_mw + position.load_mw / 2;
   }
   return std::nullopt;
@@ -138,8 +150,12 @@ double AdaptiveCut::get_opened_mw() const {
 
 std::optional<AdaptiveCut::ConfirmedShed> AdaptiveCut::find_confirmed_shed() const {
   const double load_mw = get_opened_mw() - load_.provisional_mw();
-  if (load_mw < min_confirmed_mw) { return std::nullopt; }
-return ConfirmedShed{load_time_ - reading_spread, load_mw, get_load_below_mw(load_.silent_unobserved(), 2 * unconditional_mw_ + load_mw)};
+  if (load_mw < min_confirmed_mw) {
+    return std::nullopt;
+  }
+  return ConfirmedShed{
+      load_time_ - reading_spread, load_mw,
+      get_load_below_mw(load_.silent_unobserved(), 2 * unconditional_mw_ + load_mw)};
 }
 
 CutSize AdaptiveCut::get_pending_size(const ArmedPosition& position) const {
@@ -149,28 +165,36 @@ CutSize AdaptiveCut::get_pending_size(const ArmedPosition& position) const {
   return {following_mw - silent_mw + position.load_mw / 2, following_mw + position.load_mw};
 }
 
-double AdaptiveCut::get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy) const {
-  const double evidence_s =
-      to_seconds(load_time_ - breaker_confirmation_time - sample_period - last_onset_);
-  const double settled_mw =
-      get_unconditional_mw_at(last_onset_ + from_seconds(evidence_s / evidence_time_ratio));
-  
-  return std::max(0.0, get_load_below_mw(silent, policy.get_unconditional_bound_mw()) -
+double AdaptiveCut::get_unsettled_mw(const wire::LoadProfile& silent,
+                                     const ShedPolicy& policy) const {
+  // Every command given up to this long after the onset shows in the breaker positions.
+  const Duration elapsed = load_time_ - settling_time - last_onset_;
+  const double settled_mw = get_unconditional_mw_at(
+      last_onset_ + from_seconds(to_seconds(elapsed) / evidence_time_ratio));
+
+  return std::max(0.0, get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) -
                            get_load_below_mw(silent, settled_mw));
 }
 
 double AdaptiveCut::get_unconditional_mw_at(GridTime time) const {
-  const auto size = static_cast<int>(unconditional_history_mw_.size());
-  const GridTime recorded = std::clamp(time, history_time_ - (size - 1) * sample_period, history_time_);
-  return unconditional_history_mw_[get_sample_index(recorded) % size];
+  const auto step = std::find_if(unconditional_history_.rbegin(), unconditional_history_.rend(),
+                                 [&](const auto& entry) { return entry.first <= time; });
+  return step == unconditional_history_.rend() ? 0 : step->second;
 }
 
 bool AdaptiveCut::has_current_load(GridTime now) const {
-  return participation_ == wire::PARTICIPATION_HEARD && now <= load_expiry_ && load_time_ >= last_onset_;
+  return participation_ == wire::PARTICIPATION_HEARD && now <= load_expiry_ &&
+         load_time_ >= last_onset_;
+}
+
+bool AdaptiveCut::has_lost_statuses(GridTime now) const {
+  return status_time_ < last_onset_ ? now - last_onset_ >= first_status_timeout
+                                    : now - status_time_ > 2 * disconnection_timeout;
 }
 
 bool AdaptiveCut::is_disconnected(GridTime now) const {
-  return now > load_expiry_ + disconnection_timeout || (load_time_ < last_onset_ + 100ms && now > load_expiry_);
+  return now > load_expiry_ + disconnection_timeout ||
+         (load_time_ < last_onset_ + 100ms && now > load_expiry_);
 }
 
 bool AdaptiveCut::is_round_due(GridTime now) const {

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <array>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "protection/shed_policy.hpp"
+#include "protection/table_latch.hpp"
 #include "protocol/incident.pb.h"
 
 namespace zomara {
@@ -19,7 +21,7 @@ class AdaptiveCut {
   /// Keeps the fleet's load from `status`, if that is the newest.
   void handle_status(GridTime now, const wire::IncidentStatus& status);
 
-  /// Advances the part of the cut that needs no message. Call it once for each sample.
+  /// Advances the part of the cut that needs no message. `now` is the time of a sample.
   void update_local_cut(GridTime now, const ShedPolicy& policy);
 
   /// Each returns the size of the whole cut if the cut should now include `position`.
@@ -31,16 +33,17 @@ class AdaptiveCut {
   /// How much of the ranking the cut has passed by this relay's evidence alone.
   double get_local_cut_mw() const { return local_cut_mw_; }
 
+  /// Whether so many statuses are missing that a notice would not reach this relay.
+  bool has_lost_statuses(GridTime now) const;
+
   struct ConfirmedShed {
     GridTime as_of;
     double load_mw = 0;
-double unobserved_mw = 0; ///< This much more may have opened.
+    double unobserved_mw = 0;  ///< This much more may have opened.
   };
 
   /// The load opened since the onset, at the newest sample for which every signal has arrived.
   std::optional<ConfirmedShed> find_confirmed_shed() const;
-
-  
 
  private:
   double get_opened_mw() const;
@@ -61,12 +64,12 @@ double unobserved_mw = 0; ///< This much more may have opened.
   GridTime load_time_ = distant_past;
   GridTime load_sent_time_ = distant_past;
   GridTime load_expiry_ = distant_past;
-  
+  GridTime status_time_ = distant_past;
+
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
 
-  /// `ShedPolicy::get_unconditional_mw`, as its running maximum, by sample index modulo the size.
-  std::array<float, 64> unconditional_history_mw_{};
-  GridTime history_time_ = distant_past;
+  /// Each increase of `unconditional_mw_`.
+  std::vector<std::pair<GridTime, double>> unconditional_history_;
   double unconditional_mw_ = 0;
   double local_cut_mw_ = 0;
   GridTime local_round_time_ = distant_past;

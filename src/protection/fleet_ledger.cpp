@@ -63,7 +63,8 @@ void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice
       continue;
     }
     const GridTime planned = to_grid_time(header.planned_ns());
-    if (!entry.slice || planned > to_grid_time(entry.slice->header().planned_ns()) + max_table_gap) {
+    if (!entry.slice ||
+        planned > to_grid_time(entry.slice->header().planned_ns()) + max_table_gap) {
       entry.first_planned = planned;
     }
     entry.slice = slice;
@@ -71,7 +72,7 @@ void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice
     // A table planned just after an opening can still arm the feeder, with a decaying load.
     const bool is_newly_open = entry.observation.is_open && planned < entry.observation.read + 2s;
     if (row.state() != wire::FEEDER_DISARMED && !is_newly_open) {
-      entry.load_mw = std::max(0.0F, row.load_mw());
+      entry.load_mw = row.load_mw();
       entry.armed_time = planned;
     }
     if (entry.rank == 0) {
@@ -90,7 +91,8 @@ void FleetLedger::latch_order(GridTime onset) {
 
 void FleetLedger::assign_rank(Entry& entry) const {
   entry.rank = 0;
-  const auto index = entry.slice ? find_order_index(entry.slice->header(), order_id_) : std::nullopt;
+  const auto index =
+      entry.slice ? find_order_index(entry.slice->header(), order_id_) : std::nullopt;
   if (index && entry.row->positions(*index).rank() <= entries_.size()) {
     entry.rank = entry.row->positions(*index).rank();
     entry.is_blocked = entry.row->positions(*index).is_blocked();
@@ -103,7 +105,7 @@ void FleetLedger::begin_census(GridTime time, bool is_first) {
     if (is_first) {
       entry.expected_since = entry.excluded_until = distant_past;
       entry.was_notified = false;
-entry.load_class = LoadClass::inactive;
+      entry.load_class = LoadClass::inactive;
     }
     entry.expect_signal(time, census_timeout);
   }
@@ -136,9 +138,9 @@ const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
 }
 
 Duration FleetLedger::get_deadline_extension() const {
-  const auto unheard_count = std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-    return entry.observation.heard < census_time_;
-  });
+  const auto unheard_count =
+      std::count_if(entries_.begin(), entries_.end(),
+                    [&](const Entry& entry) { return entry.observation.heard < census_time_; });
   const bool is_plausible = static_cast<double>(unheard_count) <=
                             max_plausible_silent_share * static_cast<double>(entries_.size());
   return is_plausible && use_silent_allowance_ ? 0ms : slow_census_extension;
@@ -164,7 +166,8 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
 }
 
 FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime as_of,
-                                                   Duration extension, std::uint32_t cut_rank) const {
+                                                   Duration extension,
+                                                   std::uint32_t cut_rank) const {
   const FeederObservation& observation = entry.observation;
   if (observation.is_open && observation.read >= onset_) {
     return observation.opened >= onset_ ? LoadClass::opened : LoadClass::inactive;
@@ -189,9 +192,13 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
 
 wire::Participation FleetLedger::get_participation(FeederId feeder) const {
   const Entry& entry = entries_[to_index(feeder)];
-if (classified_time_ < entry.excluded_until) { return wire::PARTICIPATION_EXCLUDED; }
-if (entry.observation.heard < census_time_) { return wire::PARTICIPATION_AWAITED; }
-return entry.is_late() ? wire::PARTICIPATION_LATE : wire::PARTICIPATION_HEARD;
+  if (classified_time_ < entry.excluded_until) {
+    return wire::PARTICIPATION_EXCLUDED;
+  }
+  if (entry.observation.heard < census_time_) {
+    return wire::PARTICIPATION_AWAITED;
+  }
+  return entry.is_late() ? wire::PARTICIPATION_LATE : wire::PARTICIPATION_HEARD;
 }
 
 bool FleetLedger::is_complete() const {
@@ -259,8 +266,8 @@ void FleetLedger::write_openings(GridTime as_of, wire::FleetLoad& load) const {
   GridTime previous = distant_past;
   for (const auto& [time, load_mw] : opened_mw) {
     // Two groups are reserved for the boundaries at which a relay's own incident can begin.
-    const bool crosses_onset = (previous < onset_ && time >= onset_) ||
-                               (previous < census_time_ && time >= census_time_);
+    const bool crosses_onset =
+        (previous < onset_ && time >= onset_) || (previous < census_time_ && time >= census_time_);
     const bool has_spare_group = load.opened_size() < max_opening_group_count - 2;
     if (group == nullptr || crosses_onset ||
         (time - previous > opening_group_gap && has_spare_group)) {
@@ -269,9 +276,9 @@ void FleetLedger::write_openings(GridTime as_of, wire::FleetLoad& load) const {
     group->set_last_opened_ns(to_nanoseconds(time));
     group->set_load_mw(group->load_mw() + static_cast<float>(load_mw));
     if (as_of - time < reading_spread) {
-load.set_provisional_mw(load.provisional_mw() + static_cast<float>(load_mw));
-}
-previous = time;
+      load.set_provisional_mw(load.provisional_mw() + static_cast<float>(load_mw));
+    }
+    previous = time;
   }
 }
 

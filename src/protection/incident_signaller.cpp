@@ -43,7 +43,7 @@ void IncidentSignaller::set_notice(const wire::ShedNotice& notice) {
   is_notice_new_ = true;
 }
 
-void IncidentSignaller::schedule_signals(const Disturbance& disturbance, bool is_following) {
+void IncidentSignaller::schedule_signals(const LocalEvidence& disturbance, bool is_following) {
   if (disturbance.last_onset > signalled_onset_ + 2 * sample_period) {
     signalled_onset_ = disturbance.last_onset;
     repeat_until_ = sample_time_ + onset_repeat_duration;
@@ -56,7 +56,7 @@ void IncidentSignaller::schedule_signals(const Disturbance& disturbance, bool is
 }
 
 std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(
-    const std::optional<Disturbance>& disturbance, bool is_following) {
+    const std::optional<LocalEvidence>& disturbance, bool is_following) {
   if (disturbance) {
     schedule_signals(*disturbance, is_following);
   }

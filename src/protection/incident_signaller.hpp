@@ -11,7 +11,7 @@
 namespace zomara {
 
 /// What a relay's own trace shows while it is not quiet.
-struct Disturbance {
+struct LocalEvidence {
   GridTime onset;
   GridTime last_onset;
   double ceiling_mw = 0;
@@ -29,7 +29,7 @@ class IncidentSignaller {
   void set_notice(const wire::ShedNotice& notice);
 
   /// Returns null if no signal is due for the newest sample.
-  std::shared_ptr<const wire::Message> take_signal(const std::optional<Disturbance>& disturbance,
+  std::shared_ptr<const wire::Message> take_signal(const std::optional<LocalEvidence>& disturbance,
                                                    bool is_following);
 
  private:
@@ -38,7 +38,7 @@ class IncidentSignaller {
     GridTime opened = distant_past;
   };
 
-  void schedule_signals(const Disturbance& disturbance, bool is_following);
+  void schedule_signals(const LocalEvidence& disturbance, bool is_following);
   void write_breakers(wire::IncidentSignal& signal) const;
 
   std::vector<Breaker> breakers_;

@@ -13,7 +13,7 @@ LoadProfileBuilder::LoadProfileBuilder(std::size_t bin_count, double bin_width)
 void LoadProfileBuilder::add_load(double coordinate, double load_mw) {
   const double index = coordinate / bin_width_;
   if (index >= 0 && index < static_cast<double>(bins_mw_.size())) {
-    bins_mw_[static_cast<std::size_t>(index)] += load_mw;
+    bins_mw_[static_cast<std::size_t>(index)] += std::max(0.0, load_mw);
   }
 }
 
@@ -56,8 +56,9 @@ double get_load_below_mw(const wire::LoadProfile& profile, double coordinate) {
 }
 
 bool is_valid_profile(const wire::LoadProfile& profile) {
-  return profile.bins().empty() || (std::isfinite(profile.bin_width()) && profile.bin_width() > 0 &&
-                                    std::isfinite(profile.quantum_mw()) && profile.quantum_mw() > 0);
+  return profile.bins().empty() ||
+         (std::isfinite(profile.bin_width()) && profile.bin_width() > 0 &&
+          std::isfinite(profile.quantum_mw()) && profile.quantum_mw() > 0);
 }
 
 }  // namespace zomara

@@ -12,7 +12,7 @@ class LoadProfileBuilder {
  public:
   LoadProfileBuilder(std::size_t bin_count, double bin_width);
 
-  /// Ignores a `coordinate` past the last bin.
+  /// Ignores a `coordinate` past the last bin, and a negative `load_mw`.
   void add_load(double coordinate, double load_mw);
 
   void write_profile(wire::LoadProfile& profile) const;

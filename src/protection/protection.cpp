@@ -25,6 +25,13 @@ constexpr Duration max_stall = 200ms;
 /// A neighbour of its sender has already corroborated a notice, so weak evidence suffices.
 constexpr double min_follower_loss_probability = 0.01;
 
+/// After this long, the concentrator may have excluded a relay that has not answered a notice.
+constexpr Duration max_followed_status_age = 140ms;
+
+constexpr Duration continuous_evaluation_duration = 700ms;
+constexpr Duration late_evaluation_period = 100ms;
+constexpr Duration evaluation_duration = 4000ms;
+
 constexpr Duration first_slow_round_delay = 3s;
 constexpr Duration recovery_deadline = 9s;
 constexpr Duration min_recovery_horizon = 3s;
@@ -70,7 +77,8 @@ class Protection::Implementation {
       apply_rocof_scheme(now, sample, output);
     }
     if (fixed_stage_.handle_sample(sample) && settings_.is_sheddable && !breaker_.is_open &&
-        now.grid - sample.time <= max_stall && now.grid - command_time_ >= fixed_stage_retry_period) {
+        now.grid - sample.time <= max_stall &&
+        now.grid - command_time_ >= fixed_stage_retry_period) {
       command_trip(now, TripMode::fallback, TableVersion{}, output);
     }
   }
@@ -82,13 +90,17 @@ class Protection::Implementation {
     }
     signaller_.handle_status(status);
     census_time_ = to_grid_time(status.census_ns());
+    if (now.grid < missed_cut_until_ ||
+        (census_time_ < running_since_ && !status.load().opened().empty())) {
+      missed_cut_until_ = now.grid + 1s;
+    }
     if (cut_) {
       if (status.has_load()) {
         tables.adopt_order(status.order_id());
       }
       cut_->handle_status(now.grid, status);
       if (const auto shed = cut_->find_confirmed_shed()) {
-estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
+        estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
       }
       follow_notice(now, status, output);
       extend_cut(now, output);
@@ -96,7 +108,9 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
     send_signal(now, output);
   }
 
-  bool has_incident() const { return disturbance_.has_value(); }
+  bool has_incident() const {
+    return disturbance_ && (expected_shed_mw_ > 0 || slow_round_.is_frequency_low());
+  }
 
   DeficitEstimator estimator;
   TableLatch tables;
@@ -108,7 +122,6 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
     const bool is_slow_round_due = slow_round_.handle_sample(sample);
     set_disturbance(find_disturbance());
     if (cut_) {
-      update_local_cut(now);
       extend_cut(now, output);
       if (is_slow_round_due) {
         apply_slow_round(now, output);
@@ -120,7 +133,7 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
   void apply_rocof_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
     rocof_.handle_sample(sample);
     const std::optional<GridTime> onset = rocof_.get_onset();
-    set_disturbance(onset ? std::optional(Disturbance{*onset, *onset}) : std::nullopt);
+    set_disturbance(onset ? std::optional(LocalEvidence{*onset, *onset}) : std::nullopt);
     if (const auto position = find_actionable_position(now)) {
       const double deficit_mw = rocof_.get_deficit_mw(position->header->kinetic_energy_mw_s());
       tables.record_cut(sample.time, deficit_mw);
@@ -136,21 +149,20 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
     return health == SensorHealth::stuck || health == SensorHealth::wild;
   }
 
-  std::optional<Disturbance> find_disturbance() const {
+  std::optional<LocalEvidence> find_disturbance() const {
     if (const DeficitEstimate* estimate = estimator.get_estimate()) {
-      return Disturbance{estimate->onset, estimate->last_onset, get_ceiling_mw(*estimate)};
+      return LocalEvidence{estimate->onset, estimate->last_onset, get_ceiling_mw(*estimate)};
     }
     // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
-    if (slow_round_.get_low_duration() < (disturbance_ ? 1ms : 1s) ||
-        has_failed_sensor()) {
+    if (slow_round_.get_low_duration() < (disturbance_ ? 1ms : 1s) || has_failed_sensor()) {
       return std::nullopt;
     }
-    Disturbance disturbance = disturbance_.value_or(Disturbance{sample_time_, sample_time_});
+    LocalEvidence disturbance = disturbance_.value_or(LocalEvidence{sample_time_, sample_time_});
     disturbance.ceiling_mw = unlimited_mw;
     return disturbance;
   }
 
-  void set_disturbance(const std::optional<Disturbance>& disturbance) {
+  void set_disturbance(const std::optional<LocalEvidence>& disturbance) {
     if (disturbance_ && (!disturbance || disturbance->onset > disturbance_->last_onset + 1s)) {
       tables.end_incident();
       cut_.reset();
@@ -177,16 +189,6 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
     return tables.find_position(now.monotonic);
   }
 
-  void update_local_cut(Now now) {
-    const DeficitEstimate* estimate = estimator.get_estimate();
-    const auto position = find_actionable_position(now);
-    if (estimate != nullptr && position) {
-      cut_->update_local_cut(sample_time_,
-                             {*estimate, *position->header, sample_time_, settings_.options});
-      record_expected_shed(now.grid, cut_->get_local_cut_mw());
-    }
-  }
-
   void record_expected_shed(GridTime now, double shed_mw) {
     if (shed_mw > expected_shed_mw_) {
       expected_shed_mw_ = shed_mw;
@@ -196,8 +198,9 @@ estimator.set_confirmed_shed(shed->as_of, shed->load_mw, shed->unobserved_mw);
   }
 
   void follow_notice(Now now, const wire::IncidentStatus& status, ProtectionOutput& output) {
-const wire::ShedNotice& notice = status.notice();
-    if (notice.rank() == 0 || !is_recent(notice.issued_ns(), now.grid, notice_lifetime)) {
+    const wire::ShedNotice& notice = status.notice();
+    if (notice.rank() == 0 || !is_recent(status.sent_ns(), now.grid, max_followed_status_age) ||
+        !is_recent(notice.issued_ns(), now.grid, notice_lifetime)) {
       return;
     }
     record_expected_shed(now.grid, notice.cut_mw());
@@ -206,19 +209,32 @@ const wire::ShedNotice& notice = status.notice();
         slow_round_.is_frequency_low() ||
         (estimate != nullptr && estimate->loss_probability > min_follower_loss_probability);
     const auto position = find_actionable_position(now);
-    if (has_evidence && status.participation() <= wire::PARTICIPATION_LATE && position && position->order_id == notice.order_id() &&
-        position->rank <= notice.rank()) {
+    if (has_evidence && status.participation() <= wire::PARTICIPATION_LATE && position &&
+        position->order_id == notice.order_id() && position->rank <= notice.rank()) {
       command_trip(now, TripMode::adaptive, position->version, output);
     }
   }
 
+  /// Estimates change quickly at first, then slowly, and then only with the wander of load.
+  bool is_evaluation_due() const {
+    const Duration elapsed = sample_time_ - disturbance_->last_onset;
+    return elapsed < continuous_evaluation_duration ||
+           (elapsed < evaluation_duration &&
+            sample_time_.time_since_epoch() % late_evaluation_period == 0s);
+  }
+
   void extend_cut(Now now, ProtectionOutput& output) {
-    const DeficitEstimate* estimate = estimator.get_estimate();
-    const auto position = find_actionable_position(now);
-    if (estimate == nullptr || !position) {
+    if (!is_evaluation_due() || now.grid < missed_cut_until_) {
       return;
     }
-    const ShedPolicy policy(*estimate, *position->header, sample_time_, settings_.options);
+    const auto position = find_actionable_position(now);
+    const DeficitEstimate* estimate = position ? estimator.get_estimate() : nullptr;
+    if (estimate == nullptr || !estimate->is_loss_confirmed) {
+      return;
+    }
+    const ShedPolicy policy(*estimate, *position->header, sample_time_);
+    cut_->update_local_cut(sample_time_, policy);
+    record_expected_shed(now.grid, cut_->get_local_cut_mw());
     if (const auto cut_mw = cut_->find_cut_mw(now.grid, policy, *position)) {
       lead_cut(now, *position, *cut_mw, output);
     }
@@ -236,10 +252,9 @@ const wire::ShedNotice& notice = status.notice();
                                      header.kinetic_energy_mw_s()),
         max_slow_step_share * header.load_mw());
     const DeficitEstimate* estimate = estimator.get_estimate();
-    const double limit_mw =
-        estimate != nullptr
-            ? ShedPolicy(*estimate, header, sample_time_, settings_.options).get_limit_mw()
-            : unlimited_mw;
+    const double limit_mw = estimate != nullptr
+                                ? ShedPolicy(*estimate, header, sample_time_).get_limit_mw()
+                                : unlimited_mw;
     if (step_mw > 0) {
       if (const auto cut_mw = cut_->apply_slow_round(now.grid, step_mw, limit_mw, *position)) {
         lead_cut(now, *position, *cut_mw, output);
@@ -257,7 +272,8 @@ const wire::ShedNotice& notice = status.notice();
     command_trip(now, TripMode::adaptive, position.version, output);
   }
 
-  TripDecision& command_trip(Now now, TripMode mode, TableVersion version, ProtectionOutput& output) {
+  TripDecision& command_trip(Now now, TripMode mode, TableVersion version,
+                             ProtectionOutput& output) {
     command_time_ = now.grid;
     TripDecision trip = {.command = {.feeder = settings_.feeder,
                                      .operation = BreakerOperation::open,
@@ -277,7 +293,8 @@ const wire::ShedNotice& notice = status.notice();
   /// Whether other relays may count on this one's load.
   bool is_following(Now now) const {
     if (disturbance_) {
-      return sample_time_ - command_time_ < breaker_failure_time || find_actionable_position(now);
+      return sample_time_ - command_time_ < breaker_failure_time ||
+             (!cut_->has_lost_statuses(sample_time_) && find_actionable_position(now));
     }
     return running_since_ < census_time_ && tables.has_fresh_table(now.monotonic) &&
            !has_failed_sensor();
@@ -301,8 +318,11 @@ const wire::ShedNotice& notice = status.notice();
   GridTime running_since_ = distant_past;
   GridTime command_time_ = distant_past;
   GridTime census_time_ = distant_past;
+  /// A relay that starts or wakes during an incident can mistake the recovery for a loss, so it
+  /// only follows notices until statuses end.
+  GridTime missed_cut_until_ = distant_past;
 
-  std::optional<Disturbance> disturbance_;
+  std::optional<LocalEvidence> disturbance_;
   std::unique_ptr<AdaptiveCut> cut_;  ///< Set while `disturbance_` is.
   double expected_shed_mw_ = 0;
 };

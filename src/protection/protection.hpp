@@ -52,7 +52,7 @@ class Protection {
   /// `status` comes from a concentrator. It can cause a trip between samples.
   void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
 
-  /// Whether the trace shows a suspected or confirmed disturbance.
+  /// Whether a loss is being shed, or frequency is low after a disturbance.
   bool has_incident() const;
 
   SensorHealth get_sensor_health() const;

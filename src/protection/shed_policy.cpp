@@ -23,11 +23,15 @@ constexpr double initial_risk = 1e-4;
 constexpr double final_risk = 0.05;
 constexpr double risk_growth_period_s = 1.2;
 
-/// The promised 60%, with a margin for errors of the estimate and the table.
-constexpr double min_unconditional_share = 0.66;
-constexpr double max_unconditional_share = 0.9;
-/// The RoCoF that may remain until the first round without notices.
-constexpr double max_residual_rocof_hz_per_s = 0.55;
+// A cut-off relay must open within the first 60% of a loss of 40 MW or more. At first the share has
+// a margin for errors of the estimate and the table. After the window it is only what is promised,
+// because connected relays have begun to replace the silent ones.
+constexpr double unconditional_share = 0.66;
+constexpr Duration unconditional_window = 100ms;
+constexpr double late_unconditional_share = 0.61;
+constexpr double min_late_unconditional_deficit_mw = 37;
+constexpr double last_feeder_margin_mw = 4;
+/// Another relay's median can be this many times this one's.
 constexpr double unconditional_spread = 1.1;
 
 constexpr double abandoned_share = 0.08;
@@ -36,20 +40,16 @@ constexpr double abandoned_risk = 1e-4;
 }  // namespace
 
 ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header,
-                       GridTime now, const SystemOptions& options)
+                       GridTime now)
     : estimate_(estimate),
       deficit_mw_(std::max(0.0, estimate.total_mw.get_quantile_mw(0.5))),
       discount_mw_(std::min(std::max(0.0, 0.1 * deficit_mw_ - rounding_margin_mw) / 2,
                             discount_share * deficit_mw_)),
       tolerance_mw_(std::max(tolerance_share * deficit_mw_, min_tolerance_mw)),
-      credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()) {
-  const double elapsed_s = to_seconds(now - estimate.last_onset);
-  risk_ = std::min(final_risk, initial_risk * std::pow(10, elapsed_s / risk_growth_period_s));
-  const double max_residual_mw =
-      2 * header.kinetic_energy_mw_s() / options.nominal_hz * max_residual_rocof_hz_per_s;
-  unconditional_share_ = std::clamp(1 - max_residual_mw / std::max(deficit_mw_, min_deficit_mw),
-                                    min_unconditional_share, max_unconditional_share);
-}
+      credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()),
+      elapsed_(now - estimate.last_onset),
+      risk_(std::min(final_risk,
+                     initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
 
 bool ShedPolicy::allows(const Mixture& posterior, CutSize cut) const {
   return estimate_.is_loss_confirmed &&
@@ -70,20 +70,25 @@ double ShedPolicy::get_top_up_mw() const {
 
 double ShedPolicy::get_unconditional_mw() const {
   const Mixture& total = estimate_.total_mw;
-  if (!estimate_.is_loss_confirmed || total.get_probability_below(min_deficit_mw) > initial_risk) {
+  const double share_mw = get_unconditional_share_mw(deficit_mw_, elapsed_);
+  if (!estimate_.is_loss_confirmed || share_mw == 0) {
     return 0;
   }
-  const double share_mw = unconditional_share_ * std::max(0.0, deficit_mw_ - credit_mw_);
-  // The margin leaves room for the last feeder, and leaves small losses to connected relays.
-  const double margin_mw = min_deficit_mw;
-  return total.get_probability_below(share_mw + margin_mw) < risk_
+  return total.get_probability_below(share_mw + last_feeder_margin_mw) < risk_
              ? share_mw
-             : std::max(0.0, total.get_quantile_mw(risk_) - margin_mw);
+             : std::max(0.0, total.get_quantile_mw(risk_) - last_feeder_margin_mw);
 }
 
-double ShedPolicy::get_unconditional_bound_mw() const {
-  return unconditional_spread * unconditional_share_ *
-         (deficit_mw_ - credit_mw_);
+double ShedPolicy::get_unconditional_bound_mw(Duration elapsed) const {
+  return get_unconditional_share_mw(unconditional_spread * deficit_mw_, elapsed);
+}
+
+double ShedPolicy::get_unconditional_share_mw(double deficit_mw, Duration elapsed) const {
+  const double cut_mw = std::max(0.0, deficit_mw - credit_mw_);
+  if (elapsed < unconditional_window) {
+    return unconditional_share * cut_mw;
+  }
+  return deficit_mw >= min_late_unconditional_deficit_mw ? late_unconditional_share * cut_mw : 0;
 }
 
 bool ShedPolicy::is_cut_abandoned() const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "estimation/deficit_estimator.hpp"
-#include "protection/table_latch.hpp"
+#include "protocol/table.pb.h"
 
 namespace zomara {
 
@@ -15,10 +15,10 @@ struct CutSize {
 /// over-shed cannot, so every rule acts on a lower bound.
 class ShedPolicy {
  public:
-  ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime now,
-             const SystemOptions& options);
+  ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime now);
 
   double get_deficit_mw() const { return deficit_mw_; }
+  double get_shed_mw() const { return estimate_.shed_mw; }
 
   /// Whether `cut`, counted from the incident's onset, is short of the target and improbably past
   /// the over-shed limit.
@@ -36,22 +36,23 @@ class ShedPolicy {
   /// A relay whose preceding load is less than this opens whether or not it hears anything.
   double get_unconditional_mw() const;
 
-  /// The largest value that `get_unconditional_mw` may come to have at any other relay.
-  double get_unconditional_bound_mw() const;
+  /// The largest `get_unconditional_mw` at any relay, from `elapsed` after the newest onset on.
+  double get_unconditional_bound_mw(Duration elapsed) const;
 
   /// Whether so much is still missing that no connected fleet can be completing the cut.
   bool is_cut_abandoned() const;
 
  private:
   bool allows(const Mixture& posterior, CutSize cut) const;
+  double get_unconditional_share_mw(double deficit_mw, Duration elapsed) const;
 
   const DeficitEstimate& estimate_;
   double deficit_mw_;
   double discount_mw_;   ///< The target is this far below the deficit.
   double tolerance_mw_;  ///< The over-shed limit is this far above it.
   double credit_mw_;
+  Duration elapsed_;  ///< Since the newest onset.
   double risk_;
-  double unconditional_share_;
 };
 
 /// The largest cut that `estimate` does not contradict.

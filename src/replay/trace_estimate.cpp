@@ -52,7 +52,7 @@ std::vector<TraceEstimate> estimate_trace(const Recording& recording, const Unit
       const Mixture& total = estimate->total_mw;
       estimates.push_back({sample.time_s, total.get_quantile_mw(tail_probability),
                            total.get_quantile_mw(0.5), total.get_quantile_mw(1 - tail_probability),
-                           ShedPolicy(*estimate, header, time, options).get_top_up_mw()});
+                           ShedPolicy(*estimate, header, time).get_top_up_mw()});
     }
   }
   return estimates;
