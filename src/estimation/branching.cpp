@@ -50,7 +50,9 @@ class Brancher {
     }
     add_artefacts();
     add_background_change();
-    if (parent_.voltage && !context_.may_hide_step) {
+    // With every step measured, a misfit is an error of the model and must not become a loss.
+    constexpr Duration max_hidden_age = 500ms;
+    if (parent_.voltage && context_.observation.time > parent_.last_edge_time + max_hidden_age) {
       return;
     }
     if (parent_.loss_count > 0) {
@@ -63,8 +65,8 @@ class Brancher {
   }
 
   void add_revised_edge(double next_voltage_pu) {
-    constexpr double max_step_noise_mw = 0.01;  // The level amplifies it by 1 / (1 - dip_decay).
-    if (!has_voltage_edge() || context_.observation.get_step_noise_mw(law_) > max_step_noise_mw) {
+    // Fitting the level amplifies noise by 1 / (1 - dip_decay), which is 35.
+    if (!has_voltage_edge() || !context_.observation.is_voltage_exact(law_)) {
       return;
     }
     VoltageTrack voltage = *parent_.voltage;
@@ -149,6 +151,7 @@ class Brancher {
   Hypothesis make_edge(double log_prior, const VoltageTrack& voltage) const {
     Hypothesis child = make_child(log_prior);
     child.voltage = voltage;
+    child.last_edge_time = context_.observation.time;
     allow_phase_shift(get_jump_sigma_hz(), child);
     return child;
   }
@@ -177,7 +180,7 @@ class Brancher {
       return {};
     }
     const SwingFilter& filter = parent_.filter;
-    const double missing_mw = std::max(filter.get_mean(lost_mw) - filter.get_mean(shed_mw), 0.0);
+    const double missing_mw = parent_.get_missing_mw();
     const double sigma_mw =
         0.35 * missing_mw + 0.01 * filter.get_mean(lost_mw) + context_.expected_shed_mw.get_sigma();
     return Gaussian::from_sigma(context_.expected_shed_mw.mean / filter.get_mean(inverse_coupling),
@@ -241,7 +244,7 @@ class Brancher {
     Hypothesis& child = add_child(log_prior::unexpected_shed);
     ignore_voltage(child);
     const double total_mw = child.filter.get_mean(lost_mw);
-    const double missing_mw = std::max(total_mw - child.filter.get_mean(shed_mw), 0.0);
+    const double missing_mw = child.get_missing_mw();
     const double size_mw =
         std::clamp(spike_hz_.mean / law_.spike_hz_per_mw / StepLaw::mean_coupling, 0.0, missing_mw);
     apply_unmeasured_shed(context_, Gaussian::from_sigma(size_mw, 0.7 * size_mw + 0.05 * total_mw),

@@ -8,19 +8,23 @@
 
 namespace zomara {
 
-/// What one relay's own trace says about the present incident.
-struct DeficitEstimate {
+/// When one relay's own trace says that the losses of the present incident happened.
+struct IncidentOnsets {
   /// The first sample after the first loss. Relays can differ by one sample, and by several for a
   /// loss near the noise. It can be revised until `is_loss_confirmed`.
   GridTime onset;
   GridTime last_onset;  ///< The same for the newest loss.
   int loss_count = 1;
 
-  /// The probability that generation was lost, as against a line fault, switching or noise.
-  double loss_probability = 0;
   /// The frequency ramp, not only a phase spike, has shown a loss. Never open without it. It stays
   /// true until the incident ends.
   bool is_loss_confirmed = false;
+};
+
+/// The same, with how large the losses were.
+struct DeficitEstimate : IncidentOnsets {
+  /// The probability that generation was lost, as against a line fault, switching or noise.
+  double loss_probability = 0;
   /// False while the trace fits no hypothesis. The posteriors are then already widened.
   bool is_fit_consistent = true;
 

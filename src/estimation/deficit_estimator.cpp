@@ -34,7 +34,7 @@ class DeficitEstimator::Implementation {
     }
     previous_time_ = sample.time;
     monitor_.add_sample(sample.frequency_hz, voltage_pu,
-                        disturbance_ && disturbance_->is_loss_confirmed());
+                        disturbance_ && disturbance_->get_onsets().is_loss_confirmed);
     process_observation({sample.time, sample.frequency_hz, voltage_pu,
                          monitor_.get_frequency_noise_bound_hz(), monitor_.get_voltage_noise_pu()});
   }
@@ -135,6 +135,10 @@ void DeficitEstimator::handle_sample(const Sample& sample) {
 
 const DeficitEstimate* DeficitEstimator::get_estimate() const {
   return implementation_->disturbance_ ? &implementation_->disturbance_->get_estimate() : nullptr;
+}
+
+const IncidentOnsets* DeficitEstimator::get_incident() const {
+  return implementation_->disturbance_ ? &implementation_->disturbance_->get_onsets() : nullptr;
 }
 
 SensorHealth DeficitEstimator::get_sensor_health() const {

@@ -47,6 +47,9 @@ class DeficitEstimator {
   /// Valid until the next call of a non-const member.
   const DeficitEstimate* get_estimate() const;
 
+  /// The part of `get_estimate` that costs nothing to compute.
+  const IncidentOnsets* get_incident() const;
+
   /// A stuck or wild sensor gives no estimate. `drifting` is only an alarm, because one relay
   /// cannot tell a drift from a slow decline of the grid.
   SensorHealth get_sensor_health() const;

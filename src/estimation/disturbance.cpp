@@ -15,17 +15,10 @@ constexpr std::size_t max_history_size = 32;
 constexpr double misfit_relative_sigma = 0.12;
 constexpr Duration settled_refresh_period = 200ms;
 
-Hypothesis make_initial_hypothesis(const SystemOptions& options, const OperatingPoint& point,
-                                   const Baseline& baseline, const Observation& first) {
-  // Voltage is evidence if it resolves a single feeder, or measures this step to 3%.
-  constexpr double max_step_noise_mw = 0.3;
-  constexpr double max_relative_step_noise = 0.03;
-  const StepLaw& law = point.get_step_law();
-  const double step_mw = baseline.voltage.get_step_pu(first.voltage_pu) / law.dip_pu_per_mw;
-  const double useful_noise_mw =
-      std::clamp(max_relative_step_noise * step_mw, max_step_noise_mw, 10 * max_step_noise_mw);
+Hypothesis make_initial_hypothesis(const OperatingPoint& point, const Baseline& baseline,
+                                   const Observation& first, const VoltageMonitor& voltage) {
   Hypothesis hypothesis = make_quiet_hypothesis(point, baseline, first.frequency_noise_hz);
-  if (options.use_step_evidence && first.get_step_noise_mw(law) < useful_noise_mw) {
+  if (voltage.measures_steps()) {
     hypothesis.voltage = baseline.voltage;
   }
   return hypothesis;
@@ -38,10 +31,9 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
     : point_(std::move(point)),
       dynamics_(point_),
       governors_(point_, baseline.frequency_hz - options.nominal_hz),
-      bank_(make_initial_hypothesis(options, point_, baseline, first)),
-      voltage_(point_.get_step_law(), baseline.voltage),
+      voltage_(options, baseline.voltage, first),
+      bank_(make_initial_hypothesis(point_, baseline, first, voltage_)),
       initial_baseline_(baseline),
-      expects_voltage_step_(bank_.get_best_hypothesis().voltage.has_value()),
       steady_minimum_hz_(options.steady_minimum_hz),
       lagging_hz_(baseline.frequency_hz),
       start_time_(first.time),
@@ -60,10 +52,10 @@ void Disturbance::process_sample(const Observation& observation) {
     bank_.skip_sample(advance_context({newest_, 0, shed_.advance_sample()}));
   }
   newest_ = observation;
-  const bool was_step_law_valid = !has_step_law_failed();
+  const bool measured_steps = voltage_.measures_steps();
   const SampleEvidence evidence = collect_evidence(observation);
-  if (was_step_law_valid && has_step_law_failed()) {
-    restart_without_step_law();
+  if (measured_steps && !voltage_.measures_steps()) {
+    stop_measuring_steps();
   }
   update_bank(evidence);
   if (has_failed_) {
@@ -85,12 +77,10 @@ void Disturbance::process_sample(const Observation& observation) {
 
 SampleEvidence Disturbance::collect_evidence(const Observation& observation) {
   voltage_.add_sample(observation);
-  return {observation,
-          observation.frequency_hz - initial_baseline_.frequency_hz,
-          shed_.advance_sample(),
-          voltage_.get_smooth_track(),
-          !expects_voltage_step_ || voltage_.has_recent_step(),
-          voltage_.get_phase_noise_hz()};
+  return {observation, observation.frequency_hz - initial_baseline_.frequency_hz,
+          shed_.advance_sample(), voltage_.get_smooth_track(),
+
+          voltage_.get_roughness_mw()};
 }
 
 SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {
@@ -99,20 +89,24 @@ SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {
 }
 
 void Disturbance::update_bank(SampleEvidence evidence) {
-  if (has_step_law_failed()) {
-    evidence.observation.frequency_noise_hz += evidence.phase_noise_hz;
+  if (voltage_.measures_steps()) {
+    evidence.unmeasured_step_mw = 0;
   }
+  // A voltage that moves comes with a phase that moves, whatever the cause.
+  evidence.observation.frequency_noise_hz +=
+      evidence.unmeasured_step_mw * dynamics_.step_law.spike_hz_per_mw;
   has_failed_ = has_failed_ || !bank_.process_sample(advance_context(evidence));
 }
 
-/// The hypotheses so far have read steps into a voltage that does not follow the law.
-void Disturbance::restart_without_step_law() {
-  if (std::ssize(history_) != (newest_.time - start_time_) / sample_period) {
+void Disturbance::stop_measuring_steps() {
+  if (!voltage_.has_law_failed() ||
+      std::ssize(history_) != (newest_.time - start_time_) / sample_period) {
     bank_.ignore_voltage();
     return;
   }
-  bank_ = HypothesisBank(make_quiet_hypothesis(point_, initial_baseline_,
-                                               history_.front().observation.frequency_noise_hz));
+  // The hypotheses so far have read steps into a voltage that does not follow the law.
+  bank_ = HypothesisBank(
+      make_initial_hypothesis(point_, initial_baseline_, history_.front().observation, voltage_));
   governors_ = GovernorModel(point_, initial_baseline_.frequency_hz - dynamics_.nominal_hz);
   for (const SampleEvidence& evidence : history_) {
     update_bank(evidence);
@@ -124,8 +118,7 @@ void Disturbance::count_unexplained_fall() {
   constexpr double min_deficit_mw = 10;
   const double fall_hz = lagging_hz_ - newest_.frequency_hz;
   lagging_hz_ -= fall_hz * to_seconds(sample_period) / lag_s;
-  const bool is_unexplained = expects_voltage_step_ && !voltage_.has_recent_step() &&
-                              !voltage_.has_law_failed() &&
+  const bool is_unexplained = voltage_.measures_steps() && !voltage_.has_recent_step() &&
                               newest_.frequency_hz < steady_minimum_hz_ &&
                               fall_hz > min_deficit_mw * point_.get_rocof_hz_per_mw_s() * lag_s;
   unexplained_sample_count_ = is_unexplained ? unexplained_sample_count_ + 1 : 0;
@@ -187,7 +180,7 @@ const DeficitEstimate& Disturbance::get_estimate() {
   constexpr std::uint32_t last_ten_samples = 0x3ff;
   constexpr int max_branch_count = 6;
   estimate_.is_fit_consistent =
-      !has_step_law_failed() &&
+      !voltage_.has_law_failed() &&
       std::popcount(bank_.get_branch_history() & last_ten_samples) <= max_branch_count;
   estimate_.loss_probability = compute_loss_probability(false);
   shed_.write_posteriors(bank_.get_hypotheses(), newest_.time,

@@ -23,7 +23,7 @@ class Disturbance {
   /// Computes the posteriors if they are out of date.
   const DeficitEstimate& get_estimate();
 
-  bool is_loss_confirmed() const { return estimate_.is_loss_confirmed; }
+  const IncidentOnsets& get_onsets() const { return estimate_; }
   bool is_finished() const;
 
   /// A fall with no voltage step counts as dispatch at work, until it leaves the steady band at
@@ -37,8 +37,7 @@ class Disturbance {
   SampleEvidence collect_evidence(const Observation& observation);
   SampleContext advance_context(const SampleEvidence& evidence);
   void update_bank(SampleEvidence evidence);
-  void restart_without_step_law();
-  bool has_step_law_failed() const { return expects_voltage_step_ && voltage_.has_law_failed(); }
+  void stop_measuring_steps();
   double get_coi_hz() const;
 
   double compute_loss_probability(bool needs_step_signature) const;
@@ -50,14 +49,14 @@ class Disturbance {
   OperatingPoint point_;
   SwingDynamics dynamics_;
   GovernorModel governors_;
+  VoltageMonitor voltage_;
   HypothesisBank bank_;
   ShedKnowledge shed_;
   RampDetector ramp_;
-  VoltageMonitor voltage_;
+
   Baseline initial_baseline_;
-  /// The first samples, for `restart_without_step_law`.
+  /// The first samples, for `stop_measuring_steps`.
   std::vector<SampleEvidence> history_;
-  bool expects_voltage_step_;
 
   double steady_minimum_hz_;
   double lagging_hz_;  ///< A moving mean of frequency.

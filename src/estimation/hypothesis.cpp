@@ -86,6 +86,18 @@ double compute_spike_sigma_hz(const SampleContext& context, Gaussian power_mw) {
          std::sqrt(power_mw.mean * power_mw.mean + 4 * power_mw.variance);
 }
 
+Gaussian predict_unmeasured_shed_mw(const SampleContext& context, const Hypothesis& hypothesis) {
+  Gaussian shed = context.expected_shed_mw;
+  if (hypothesis.can_have_shed(context.observation.time)) {
+    const double step_mw =
+        context.unmeasured_step_mw / (StepLaw::shed_voltage_ratio * StepLaw::mean_coupling);
+    const double sigma_mw =
+        std::clamp(step_mw - 2 * shed.mean, 0.0, hypothesis.get_missing_mw() / 2);
+    shed.variance += sigma_mw * sigma_mw;
+  }
+  return shed;
+}
+
 void count_recovery_sample(const SampleContext& context, double step_mw, double dip_pu,
                            Hypothesis& hypothesis) {
   const double resolution_mw = compute_step_resolution_mw(context);
@@ -110,6 +122,7 @@ Hypothesis make_quiet_hypothesis(const OperatingPoint& point, const Baseline& ba
       std::max(point.get_table().inertia_relative_sigma, min_inertia_sigma);
 
   Hypothesis hypothesis;
+  hypothesis.commitment_sigma = point.compute_commitment_sigma(0);
   SwingFilter& filter = hypothesis.filter;
   const auto set_prior = [&](SwingFilter::State state, double mean, double sigma) {
     filter.shift_state(state, Gaussian::from_sigma(mean, sigma));
@@ -121,7 +134,7 @@ Hypothesis make_quiet_hypothesis(const OperatingPoint& point, const Baseline& ba
             std::hypot(wander_mw, rocof_error_per_s * frequency_noise_hz / rocof));
   set_prior(rocof_hz_per_mw_s, rocof, rocof * inertia_sigma);
   set_prior(inverse_coupling, 1.8, 0.6);
-  set_prior(voltage_exponent, 1.2, 0.5);
+  set_prior(voltage_exponent, 1.15, 0.42);
   set_prior(frequency_exponent, 1, 0.25);
   set_prior(governor_scale, 1, 0.15);
   return hypothesis;
@@ -176,7 +189,8 @@ RoutineFit assess_routine_fit(const SampleContext& context, const Hypothesis& hy
     fit.is_voltage_plausible = step.log_prior > log_prior::switching && !may_end_sag;
 
   } else {
-    spike_hz = Gaussian::from_sigma(0, compute_spike_sigma_hz(context, context.expected_shed_mw));
+    spike_hz = Gaussian::from_sigma(
+        0, compute_spike_sigma_hz(context, predict_unmeasured_shed_mw(context, hypothesis)));
   }
   const Gaussian prediction = hypothesis.filter.predict_sample();
   fit.score = compute_score(
@@ -187,7 +201,7 @@ RoutineFit assess_routine_fit(const SampleContext& context, const Hypothesis& hy
 
 void apply_routine_step(const SampleContext& context, Hypothesis& hypothesis) {
   if (!hypothesis.voltage) {
-    apply_unmeasured_shed(context, context.expected_shed_mw, hypothesis);
+    apply_unmeasured_shed(context, predict_unmeasured_shed_mw(context, hypothesis), hypothesis);
     return;
   }
   const double step_mw = measure_step_mw(context, *hypothesis.voltage);
@@ -225,7 +239,7 @@ void apply_measured_shed(const SampleContext& context, Gaussian coupled_mw,
        .sigma_mw = coupled_mw.get_sigma() * hypothesis.filter.get_mean(inverse_coupling),
        .spike_hz = hz_per_mw * coupled_mw.mean,
        .swing = &context.point.get_response().shed(),
-       .extra_swing_sigma = context.point.compute_commitment_sigma(hypothesis.tripped_units)});
+       .extra_swing_sigma = hypothesis.commitment_sigma});
   allow_phase_shift(hz_per_mw * coupled_mw.get_sigma(), hypothesis);
   hypothesis.recent_shed_mw[0] = static_cast<float>(coupled_mw.mean);
 }
@@ -234,13 +248,12 @@ void apply_unmeasured_shed(const SampleContext& context, Gaussian shed_mw, Hypot
   if (shed_mw.variance == 0) {
     return;
   }
-  hypothesis.filter.apply_step(
-      context.dynamics,
-      {.kind = PowerStep::Kind::shed,
-       .mean_mw = shed_mw.mean,
-       .sigma_mw = shed_mw.get_sigma(),
-       .swing = &context.point.get_response().shed(),
-       .extra_swing_sigma = context.point.compute_commitment_sigma(hypothesis.tripped_units)});
+  hypothesis.filter.apply_step(context.dynamics,
+                               {.kind = PowerStep::Kind::shed,
+                                .mean_mw = shed_mw.mean,
+                                .sigma_mw = shed_mw.get_sigma(),
+                                .swing = &context.point.get_response().shed(),
+                                .extra_swing_sigma = hypothesis.commitment_sigma});
   allow_phase_shift(compute_spike_sigma_hz(context, shed_mw), hypothesis);
 }
 

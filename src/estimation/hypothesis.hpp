@@ -14,9 +14,8 @@ struct SampleEvidence {
   Gaussian expected_shed_mw;  ///< In this sample period, from the trip commands alone.
   /// If the three newest voltages recover toward one level: that track, as of the previous sample.
   std::optional<VoltageTrack> smooth_voltage;
-  /// False if the voltage rules out an unmeasured loss or shed load in the last few periods.
-  bool may_hide_step = true;
-  double phase_noise_hz = 0;  ///< Added to the noise if voltage does not follow `StepLaw`.
+  /// The coupled MW by which voltage moved, if it is too noisy or irregular to measure steps.
+  double unmeasured_step_mw = 0;
 };
 
 /// What every hypothesis needs to process one sample.
@@ -37,6 +36,7 @@ struct Hypothesis {
   /// Empty if this hypothesis holds that the voltage does not follow `StepLaw`.
   std::optional<VoltageTrack> voltage;
 
+  GridTime last_edge_time;    ///< Of a sag, which can hide a step of power.
   bool has_coupling = false;  ///< A loss has tied `inverse_coupling` to the frequency trace.
   /// The coupled MW shed in each of the newest sample periods, newest first.
   std::array<float, shed_history_size> recent_shed_mw{};
@@ -46,6 +46,7 @@ struct Hypothesis {
   GridTime last_onset;
   std::optional<UnitId> last_unit;
   UnitSet tripped_units = 0;
+  double commitment_sigma = 0;     ///< `OperatingPoint::compute_commitment_sigma` of those units.
   double tripped_governor_mw = 0;  ///< What those units had added; it is part of `lost_mw`.
   double last_loss_share = 0;      ///< Of `lost_mw`.
   double largest_loss_share = 0;   ///< Of `lost_mw`.
@@ -64,6 +65,11 @@ struct Hypothesis {
 
   /// A relay needs three samples to decide, and a breaker at least 50 ms to open.
   bool can_have_shed(GridTime time) const { return loss_count > 0 && time - onset >= 80ms; }
+
+  double get_missing_mw() const {
+    return std::max(filter.get_mean(SwingFilter::lost_mw) - filter.get_mean(SwingFilter::shed_mw),
+                    0.0);
+  }
 
   double get_governor_mw(const GovernorModel& governors) const {
     return governors.get_response_mw(tripped_units) + tripped_governor_mw;

@@ -9,7 +9,7 @@
 namespace zomara {
 namespace {
 
-constexpr double min_log_weight = -18;
+constexpr double min_log_weight = -16;
 constexpr double min_parent_weight = 1e-5;
 constexpr double min_routine_weight = 0.02;
 constexpr int max_source_parent_count = 3;
@@ -39,7 +39,7 @@ bool has_similar_deficit(const Hypothesis& left, const Hypothesis& right) {
 bool can_merge(const Hypothesis& left, const Hypothesis& right, GridTime time) {
   const Duration age = time - std::max(left.last_onset, right.last_onset);
   const bool has_same_units = left.tripped_units == right.tripped_units;
-  const Duration age_if_similar = has_same_units ? 120ms : 300ms;
+  const Duration age_if_similar = has_same_units ? 60ms : 200ms;
   if (age < age_if_similar || !has_same_events(left, right)) {
     return false;
   }
@@ -108,6 +108,12 @@ void move_most_probable(std::vector<Hypothesis>& candidates, int max_count,
 }
 
 }  // namespace
+
+HypothesisBank::HypothesisBank(const Hypothesis& initial) {
+  constexpr std::size_t usual_count = 32;
+  hypotheses_.reserve(usual_count);
+  hypotheses_.push_back(initial);
+}
 
 bool HypothesisBank::process_sample(const SampleContext& context) {
   if (!parents_.empty() && !revise_previous_sample(context)) {
@@ -235,8 +241,9 @@ void HypothesisBank::merge_similar(GridTime time) {
   constexpr Duration merge_period = 100ms;
   // Two explanations of one phase spike differ only at the samples after it.
   constexpr std::uint32_t unresolved_branches = 0b111;
-  if (time.time_since_epoch() % merge_period >= sample_period ||
-      (branch_history_ & unresolved_branches) != 0) {
+  const bool is_due = time.time_since_epoch() % merge_period < sample_period ||
+                      (branch_history_ & (unresolved_branches + 1)) != 0;
+  if (!is_due || (branch_history_ & unresolved_branches) != 0) {
     return;
   }
   for (auto target = hypotheses_.begin(); target != hypotheses_.end(); ++target) {

@@ -14,7 +14,7 @@ class HypothesisBank {
  public:
   static constexpr std::size_t max_hypothesis_count = 128;
 
-  explicit HypothesisBank(const Hypothesis& initial) : hypotheses_{initial} {}
+  explicit HypothesisBank(const Hypothesis& initial);
 
   /// Returns false if no hypothesis has a finite likelihood. The bank is then unusable.
   bool process_sample(const SampleContext& context);

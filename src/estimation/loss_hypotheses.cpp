@@ -13,22 +13,12 @@ constexpr double other_coupling_probability = 2e-4;
 // The size of a loss with no unit is log-uniform over a factor of about 50. The filter is
 // linearized at its mean, so this prior is a sum of narrow Gaussians.
 constexpr double log_size_range = 4;
-constexpr double size_ratio = 1.35;
-constexpr double size_relative_sigma = 0.13;
+constexpr double size_ratio = 1.5;
+constexpr double size_relative_sigma = 0.17;
 constexpr double min_size_mw = 3;
 
 /// A source that is this improbable, given the step, is not worth a filter.
-constexpr double min_log_probability = -17;
-
-struct ExponentClass {
-  double probability = 0;
-  Gaussian exponent;
-};
-
-/// The load's voltage exponent is from 0.3 to 2.8. A single Gaussian would reach below 0, and the
-/// lowest exponent sets the lower bound of a loss.
-constexpr std::array<ExponentClass, 2> exponent_classes = {
-    {{0.55, Gaussian::from_sigma(0.85, 0.24)}, {0.45, Gaussian::from_sigma(1.65, 0.42)}}};
+constexpr double min_log_probability = -14;
 
 struct Source {
   std::optional<UnitId> unit;
@@ -66,10 +56,9 @@ class LossSpawner {
     double size_mw = min_size_mw;
     double max_size_mw = context_.dynamics.load_mw / 2;
     if (step_mw_) {
-      size_mw = step_mw_->mean / StepLaw::max_coupling;
-      max_size_mw = step_mw_->mean / StepLaw::min_coupling * std::sqrt(size_ratio);
-      add_other_coupling(size_mw / 3);
-      add_other_coupling(size_mw / 1.7);
+      size_mw = step_mw_->mean / StepLaw::max_coupling * std::sqrt(size_ratio);
+      max_size_mw = step_mw_->mean / StepLaw::min_coupling;
+      add_other_coupling(size_mw / 2.2);
       add_other_coupling(max_size_mw * 1.4);
     }
     while (size_mw < max_size_mw) {
@@ -97,8 +86,12 @@ class LossSpawner {
     const auto id = to_id<UnitId>(unit);
     add_source({id, probability * (1 - moved_probability),
                 Gaussian::from_sigma(output_mw, sigma_mw), &response.trip()});
-    add_source({id, probability * moved_probability,
-                Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw), &response.trip()});
+    // Without its tabled output, a small unit is no different from a loss with no unit.
+    constexpr double min_inertia_share = 0.08;
+    if (context_.point.compute_inertia_share(to_unit_set(unit)) > min_inertia_share) {
+      add_source({id, probability * moved_probability,
+                  Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw), &response.trip()});
+    }
   }
 
   void add_regions(double size_mw, double relative_sigma, double log_size_width) {
@@ -112,7 +105,7 @@ class LossSpawner {
   /// A bus whose coupling is outside the stated range must not be forced into it.
   void add_other_coupling(double size_mw) {
     const Source source{std::nullopt, other_coupling_probability,
-                        Gaussian::from_sigma(size_mw, 0.25 * size_mw),
+                        Gaussian::from_sigma(size_mw, 0.3 * size_mw),
                         &context_.point.get_response().any_location()};
     apply_loss(source, add_child(std::log(source.probability)));
   }
@@ -142,17 +135,8 @@ class LossSpawner {
       log_probability +=
           compute_step_log_likelihood(infer_inverse_coupling(source.size_mw, *step_mw_));
     }
-    if (!(log_probability > min_log_probability)) {
-      return;
-    }
-    if (parent_.loss_count > 0 || !step_mw_ || source.probability < 1e-3) {
+    if (log_probability > min_log_probability) {
       apply_loss(source, add_child(log_probability));
-      return;
-    }
-    for (const ExponentClass& exponent_class : exponent_classes) {
-      Hypothesis& child = add_child(log_probability + std::log(exponent_class.probability));
-      child.filter.reset_state(voltage_exponent, exponent_class.exponent);
-      apply_loss(source, child);
     }
   }
 
@@ -172,11 +156,10 @@ class LossSpawner {
     if (source.unit) {
       remove_unit_inertia(to_index(*source.unit), child);
     }
-    PowerStep step{
-        .mean_mw = source.size_mw.mean,
-        .sigma_mw = source.size_mw.get_sigma(),
-        .swing = source.swing,
-        .extra_swing_sigma = context_.point.compute_commitment_sigma(parent_.tripped_units)};
+    PowerStep step{.mean_mw = source.size_mw.mean,
+                   .sigma_mw = source.size_mw.get_sigma(),
+                   .swing = source.swing,
+                   .extra_swing_sigma = parent_.commitment_sigma};
     if (step_mw_) {
       tie_size_to_step(source.size_mw, *step_mw_, step, child);
     }
@@ -199,6 +182,7 @@ class LossSpawner {
     const double before = 1 - point.compute_inertia_share(child.tripped_units);
     const double share = std::min(point.compute_inertia_share(to_unit_set(unit)) / before, 0.95);
     child.tripped_units |= to_unit_set(unit);
+    child.commitment_sigma = point.compute_commitment_sigma(child.tripped_units);
     child.tripped_governor_mw += context_.governors.get_unit_response_mw(unit);
     SwingFilter& filter = child.filter;
     filter.scale_state(rocof_hz_per_mw_s, 1 / (1 - share));

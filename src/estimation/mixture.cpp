@@ -10,7 +10,7 @@ namespace zomara {
 namespace {
 
 constexpr double min_sigma_mw = 1e-3;
-constexpr double quantile_tolerance_mw = 0.01;
+constexpr double quantile_tolerance_mw = 0.1;
 constexpr double tail_sigmas = 6;
 
 }  // namespace

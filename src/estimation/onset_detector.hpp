@@ -20,6 +20,9 @@ struct Observation {
     return std::numbers::sqrt2 * voltage_noise_pu / law.dip_pu_per_mw;
   }
 
+  /// True if the noise is far below the step of a single feeder.
+  bool is_voltage_exact(const StepLaw& law) const { return get_step_noise_mw(law) < 0.01; }
+
   /// A smaller step counts as none.
   double get_step_resolution_mw(const StepLaw& law) const {
     return std::max(0.003, 3.5 * get_step_noise_mw(law));

@@ -1,12 +1,36 @@
 #include "estimation/voltage_monitor.hpp"
 
+#include <limits>
+
 namespace zomara {
 
-VoltageMonitor::VoltageMonitor(const StepLaw& law, const VoltageTrack& initial)
-    : law_(law),
+namespace {
+
+/// A noisy voltage can still measure the first step, but would lose the small steps of shed load.
+int count_measuring_samples(const SystemOptions& options, const VoltageTrack& initial,
+                            const Observation& first) {
+  constexpr double max_relative_noise = 0.03;
+  constexpr int samples_before_shed = 5;
+  const StepLaw law(options);
+  if (!options.use_step_evidence) {
+    return 0;
+  }
+  if (first.is_voltage_exact(law)) {
+    return std::numeric_limits<int>::max();
+  }
+  const double step_mw = initial.get_step_pu(first.voltage_pu) / law.dip_pu_per_mw;
+  return first.get_step_noise_mw(law) < max_relative_noise * step_mw ? samples_before_shed : 0;
+}
+
+}  // namespace
+
+VoltageMonitor::VoltageMonitor(const SystemOptions& options, const VoltageTrack& initial,
+                               const Observation& first)
+    : law_(options),
       normal_level_pu_(std::max(initial.level_pu, initial.prefault_level_pu)),
       recent_pu_{initial.level_pu * (1 - initial.dip_pu / StepLaw::dip_decay),
-                 initial.get_voltage_pu()} {}
+                 initial.get_voltage_pu()},
+      measuring_sample_count_(count_measuring_samples(options, initial, first)) {}
 
 void VoltageMonitor::add_sample(const Observation& observation) {
   VoltageTrack track;
@@ -20,14 +44,15 @@ void VoltageMonitor::add_sample(const Observation& observation) {
   recent_pu_ = {recent_pu_[1], observation.voltage_pu};
   if (step_mw > observation.get_min_loss_step_mw(law_)) {
     samples_since_step_ = 0;
-  } else if (samples_since_step_) {
-    ++*samples_since_step_;
+  } else {
+    ++samples_since_step_;
   }
-  phase_noise_hz_ = std::max(step_mw - resolution_mw, 0.0) * law_.spike_hz_per_mw;
+  roughness_mw_ = std::max(step_mw - 2 * resolution_mw, 0.0);
+  --measuring_sample_count_;
 
-  if (!(track.level_pu > 0) || step_mw > resolution_mw || has_law_failed()) {
+  if (!(track.level_pu > 0) || step_mw > resolution_mw || !measures_steps()) {
     smooth_track_.reset();
-    rough_sample_count_ += has_recovered_ ? 0 : 1;
+    rough_sample_count_ += has_recovered_ || !measures_steps() ? 0 : 1;
     return;
   }
   const bool is_in_sag =

@@ -10,21 +10,21 @@ namespace zomara {
 /// Checks the voltage of one disturbance against `StepLaw`, whatever events caused it.
 class VoltageMonitor {
  public:
-  VoltageMonitor(const StepLaw& law, const VoltageTrack& initial);
+  VoltageMonitor(const SystemOptions& options, const VoltageTrack& initial,
+                 const Observation& first);
 
   void add_sample(const Observation& observation);
 
   /// If the three newest voltages recover toward one level: that track, as of the previous sample.
   const std::optional<VoltageTrack>& get_smooth_track() const { return smooth_track_; }
 
-  /// The scale of the phase shift that goes with the newest departure from a smooth recovery.
-  double get_phase_noise_hz() const { return phase_noise_hz_; }
+  /// The newest departure from a smooth recovery beyond the noise, in coupled MW.
+  double get_roughness_mw() const { return roughness_mw_; }
 
-  /// True if a sample has had a step as large as that of the smallest loss.
-  bool has_step() const { return samples_since_step_.has_value(); }
+  bool has_recent_step() const { return samples_since_step_ < recent_sample_count; }
 
-  /// True while the ramp of a loss hidden in such a step could still be under the noise.
-  bool has_recent_step() const { return has_step() && *samples_since_step_ < 25; }
+  /// Whether steps of voltage count as measurements of power. Once false, it stays false.
+  bool measures_steps() const { return measuring_sample_count_ > 0 && !has_law_failed(); }
 
   /// True, and then for good, if voltage kept moving before it ever recovered as the law says.
   bool has_law_failed() const { return rough_sample_count_ >= max_rough_sample_count; }
@@ -32,14 +32,16 @@ class VoltageMonitor {
  private:
   /// Each step disturbs two samples, and a loss may come with both edges of a sag.
   static constexpr int max_rough_sample_count = 7;
+  static constexpr int recent_sample_count = 25;
 
   StepLaw law_;
   double normal_level_pu_;
   std::array<double, 2> recent_pu_;  ///< Oldest first.
   std::optional<VoltageTrack> smooth_track_;
-  double phase_noise_hz_ = 0;
+  double roughness_mw_ = 0;
+  int measuring_sample_count_;  ///< How many remain.
   int rough_sample_count_ = 0;
-  std::optional<int> samples_since_step_;
+  int samples_since_step_ = recent_sample_count;
   bool has_recovered_ = false;
 };
 

@@ -1,0 +1,80 @@
+#include <benchmark/benchmark.h>
+
+#include "estimation/estimator_rig.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr int quiet_sample_count = 200;
+constexpr int incident_sample_count = 500;
+
+/// The samples of each estimator of the rig, while the largest unit trips and its output is shed.
+std::vector<std::vector<Sample>> record_traces(EstimatorRig& rig) {
+  rig.schedule_event(EstimatorRig::loss_time_s, UnitTrip{UnitId{0}});
+  std::vector<std::vector<Sample>> traces(rig.estimators.size());
+  for (int sample = 1 - quiet_sample_count; sample <= incident_sample_count; ++sample) {
+    rig.plant.advance_sample();
+    rig.extend_cut(sample >= 3 ? 165 : 0);
+    for (std::size_t index = 0; index < traces.size(); ++index) {
+      traces[index].push_back(rig.plant.get_samples()[index * EstimatorRig::feeder_stride]);
+    }
+  }
+  return traces;
+}
+
+void process_samples(DeficitEstimator& estimator, std::span<const Sample> samples) {
+  for (const Sample& sample : samples) {
+    estimator.handle_sample(sample);
+    if (const IncidentOnsets* incident = estimator.get_incident();
+        incident && incident->is_loss_confirmed) {
+      benchmark::DoNotOptimize(estimator.get_estimate()->total_mw.get_quantile_mw(1e-4));
+    }
+  }
+}
+
+/// The mean time of one sample, with one quantile, from sample `first` to `last` after the loss.
+void measure_samples(benchmark::State& state) {
+  EstimatorRig rig;
+  const auto traces = record_traces(rig);
+  const std::size_t start_index = quiet_sample_count + state.range(0) - 1;
+  const std::size_t sample_count = state.range(1) - state.range(0) + 1;
+  while (state.KeepRunning()) {
+    std::ranges::generate(rig.estimators, [] { return DeficitEstimator(SystemOptions()); });
+    rig.publish_table();
+    Duration elapsed{};
+    for (std::size_t index = 0; index < traces.size(); ++index) {
+      const std::span trace(traces[index]);
+      process_samples(rig.estimators[index], trace.first(start_index));
+      const auto start_time = std::chrono::steady_clock::now();
+      process_samples(rig.estimators[index], trace.subspan(start_index, sample_count));
+      elapsed += std::chrono::steady_clock::now() - start_time;
+    }
+    state.SetIterationTime(to_seconds(elapsed) / static_cast<double>(sample_count * traces.size()));
+  }
+}
+
+BENCHMARK(measure_samples)
+    ->ArgNames({"first", "last"})
+    ->Args({-100, 0})
+    ->Args({1, 1})
+    ->Args({2, 2})
+    ->Args({3, 3})
+    ->Args({4, 5})
+    ->Args({6, 7})
+    ->Args({8, 50})
+    ->Args({51, incident_sample_count})
+    ->UseManualTime()
+    ->Iterations(100)
+    ->Unit(benchmark::kMicrosecond);
+
+void measure_model_building(benchmark::State& state) {
+  const EstimatorRig rig;
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(build_response_models(rig.grid, rig.header.online_units(), {}));
+  }
+}
+
+BENCHMARK(measure_model_building)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace zomara
