@@ -30,6 +30,10 @@ tenfold storm. The target is a p99 of 1,500 ms.
 |---|---|---|
 | No resend | 1,000 / 1,822 | 1,661 / 3,500 |
 | Resend (kept) | 982 / 1,181 | 1,082 / 1,562 |
+| And delivery spread over 200 ms (kept) | 1,140 / 1,360 | 1,241 / 1,740 |
+
+Spreading costs 160 ms of age. Without it, all the relays of a host verify a signature in the same
+instant, and on a small machine their samples wait behind that.
 
 ## Views
 
