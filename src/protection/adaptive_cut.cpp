@@ -11,7 +11,7 @@ namespace {
 /// A status may be this much later than its period before its load is too old to extend a cut on.
 constexpr Duration status_slack = 25ms;
 constexpr Duration max_network_delay = 50ms;
-constexpr Duration first_status_timeout = 120ms;
+constexpr Duration first_status_timeout = 300ms;
 constexpr Duration disconnection_timeout = 400ms;
 
 /// Without notices, a relay extends the cut in rounds. The first comes when a connected fleet
@@ -52,8 +52,8 @@ void AdaptiveCut::handle_status(GridTime now, const wire::IncidentStatus& status
   if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
     std::tie(load_time_, load_sent_time_) = times;
-    load_expiry_ = std::min(now, load_sent_time_ + max_network_delay) + status.period_ms() * 1ms +
-                   status_slack;
+    load_expiry_ =
+        std::min(now, load_sent_time_ + max_network_delay) + status_period + status_slack;
   }
 }
 

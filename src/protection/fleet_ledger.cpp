@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "protection/load_profile.hpp"
+#include "protection/scope.hpp"
 #include "protection/table_latch.hpp"
 
 namespace zomara {
@@ -18,8 +20,12 @@ constexpr Duration heartbeat_timeout = 2 * signal_period;
 /// An excluded relay is counted again for this long before it may follow, so that no notice in
 /// transit has already replaced its load.
 constexpr Duration rejoin_delay = 100ms;
-/// More silence than twice the fault budget is more probably a slow concentrator.
-constexpr double max_plausible_silent_share = 0.2;
+/// A top-up is at most this share of the load, besides what replaces silent relays.
+constexpr double candidate_load_share = 0.05;
+/// The scope moves past the cut, ready for a further loss, once the busiest samples are over.
+constexpr Duration scope_extension_delay = 300ms;
+/// More silence than the fault budget is more probably an overloaded host.
+constexpr double max_plausible_silent_share = 0.11;
 constexpr Duration slow_census_extension = 200ms;
 /// After a longer gap in its tables, a concentrator does not know what an open feeder carried.
 constexpr Duration max_table_gap = 10s;
@@ -43,7 +49,9 @@ void FleetLedger::Entry::expect_signal(GridTime time, Duration timeout) {
 }
 
 FleetLedger::FleetLedger(std::size_t feeder_count, const SystemOptions& options)
-    : use_silent_allowance_(options.use_silent_allowance), entries_(feeder_count) {}
+    : use_silent_allowance_(options.use_silent_allowance),
+      entries_(feeder_count),
+      ranking_(feeder_count + 1) {}
 
 void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice) {
   const wire::TableHeader& header = slice->header();
@@ -83,18 +91,20 @@ void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice
 
 void FleetLedger::latch_order(GridTime onset) {
   onset_ = onset;
+  std::fill(ranking_.begin(), ranking_.end(), nullptr);
   order_id_ = newest_slice_ ? get_active_order_id(newest_slice_->header(), onset) : 0;
   for (Entry& entry : entries_) {
     assign_rank(entry);
   }
 }
 
-void FleetLedger::assign_rank(Entry& entry) const {
+void FleetLedger::assign_rank(Entry& entry) {
   entry.rank = 0;
   const auto index =
       entry.slice ? find_order_index(entry.slice->header(), order_id_) : std::nullopt;
   if (index && entry.row->positions(*index).rank() <= entries_.size()) {
     entry.rank = entry.row->positions(*index).rank();
+    ranking_[entry.rank] = &entry;
     entry.is_blocked = entry.row->positions(*index).is_blocked();
   }
 }
@@ -104,11 +114,49 @@ void FleetLedger::begin_census(GridTime time, bool is_first) {
   for (Entry& entry : entries_) {
     if (is_first) {
       entry.expected_since = entry.excluded_until = distant_past;
-      entry.was_notified = false;
+      entry.was_notified = entry.is_in_scope = false;
       entry.load_class = LoadClass::inactive;
+      highest_cut_rank_ = 0;
+    } else if (entry.is_in_scope) {
+      entry.expect_signal(time, census_timeout);
     }
-    entry.expect_signal(time, census_timeout);
   }
+  extend_scope(time);
+}
+
+void FleetLedger::extend_scope(GridTime as_of) {
+  double remaining_mw = newest_slice_ ? get_scope_mw(newest_slice_->header()) : 0;
+  for (Entry* entry : ranking_) {
+    if (entry == nullptr || remaining_mw < 0) {
+      continue;
+    }
+    if (!std::exchange(entry->is_in_scope, true)) {
+      entry->expect_signal(as_of, as_of == census_time_ ? census_timeout : follower_timeout);
+    }
+    if (entry->rank > highest_cut_rank_ && entry->row->state() != wire::FEEDER_DISARMED) {
+      remaining_mw -= entry->load_mw;
+    }
+  }
+}
+
+void FleetLedger::select_candidates() {
+  double remaining_mw =
+      newest_slice_ ? candidate_load_share * newest_slice_->header().load_mw() : 0;
+  for (const Entry* entry : ranking_) {
+    if (entry == nullptr || remaining_mw < 0) {
+      continue;
+    }
+    last_candidate_rank_ = entry->rank;
+    if (entry->load_class >= LoadClass::awaited) {
+      remaining_mw += entry->load_mw;
+    } else if (entry->load_class == LoadClass::following && entry->rank > highest_cut_rank_) {
+      remaining_mw -= entry->load_mw;
+    }
+  }
+}
+
+void FleetLedger::record_command(FeederId feeder, GridTime time) {
+  entries_[to_index(feeder)].command_time = time;
 }
 
 void FleetLedger::expect_followers(GridTime time, std::uint32_t rank) {
@@ -139,19 +187,28 @@ const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
 
 Duration FleetLedger::get_deadline_extension() const {
   const auto unheard_count =
-      std::count_if(entries_.begin(), entries_.end(),
-                    [&](const Entry& entry) { return entry.observation.heard < census_time_; });
+      std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+        return entry.load_class >= LoadClass::awaited && entry.observation.heard < census_time_;
+      });
   const bool is_plausible = static_cast<double>(unheard_count) <=
                             max_plausible_silent_share * static_cast<double>(entries_.size());
   return is_plausible && use_silent_allowance_ ? 0ms : slow_census_extension;
 }
 
 bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
+  cut_rank_ = cut_rank;
+  highest_cut_rank_ = std::max(highest_cut_rank_, cut_rank);
+  const Entry* next =
+      ranking_[std::min<std::size_t>(highest_cut_rank_ + entries_.size() / 50, entries_.size())];
+  const bool is_scope_exhausted = next != nullptr && !next->is_in_scope;
+  if (is_scope_exhausted || as_of - census_time_ >= scope_extension_delay) {
+    extend_scope(as_of);
+  }
   const Duration extension = get_deadline_extension();
   bool has_changed = false;
   for (Entry& entry : entries_) {
     const GridTime heartbeat_time = entry.observation.heard + signal_period;
-    if (!entry.is_late() && as_of > heartbeat_time + reading_spread) {
+    if (entry.is_in_scope && !entry.is_late() && as_of > heartbeat_time + reading_spread) {
       entry.expect_signal(heartbeat_time, heartbeat_timeout);
     }
     const LoadClass load_class = get_load_class(entry, as_of, extension, cut_rank);
@@ -162,6 +219,7 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
     entry.load_class = load_class;
   }
   classified_time_ = as_of;
+  select_candidates();
   return has_changed;
 }
 
@@ -173,7 +231,7 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
     return observation.opened >= onset_ ? LoadClass::opened : LoadClass::inactive;
   }
   // A feeder that was disarmed since the onset may have opened, so it counts until it is read.
-  if (entry.rank == 0 || entry.is_blocked ||
+  if (!entry.is_in_scope || entry.rank == 0 || entry.is_blocked ||
       (entry.row->state() == wire::FEEDER_DISARMED && entry.armed_time < onset_ - 2s)) {
     return LoadClass::inactive;
   }
@@ -190,15 +248,26 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
   return has_replied ? LoadClass::following : LoadClass::awaited;
 }
 
-wire::Participation FleetLedger::get_participation(FeederId feeder) const {
+RelayStanding FleetLedger::get_standing(FeederId feeder) const {
   const Entry& entry = entries_[to_index(feeder)];
+  RelayStanding standing;
   if (classified_time_ < entry.excluded_until) {
-    return wire::PARTICIPATION_EXCLUDED;
+    standing.participation = wire::PARTICIPATION_EXCLUDED;
+  } else if (entry.observation.heard >= census_time_) {
+    standing.participation = entry.is_late() ? wire::PARTICIPATION_LATE : wire::PARTICIPATION_HEARD;
   }
-  if (entry.observation.heard < census_time_) {
-    return wire::PARTICIPATION_AWAITED;
+  if (entry.load_class < LoadClass::following ||
+      (entry.command_time >= onset_ &&
+       classified_time_ - entry.command_time <= breaker_confirmation_time)) {
+    return standing;
   }
-  return entry.is_late() ? wire::PARTICIPATION_LATE : wire::PARTICIPATION_HEARD;
+  if (entry.rank <= cut_rank_) {
+    standing.relevance = Relevance::covered;
+  } else {
+    standing.relevance =
+        entry.rank <= last_candidate_rank_ ? Relevance::candidate : Relevance::reserve;
+  }
+  return standing;
 }
 
 bool FleetLedger::is_complete() const {
@@ -208,23 +277,17 @@ bool FleetLedger::is_complete() const {
 }
 
 void FleetLedger::write_load(GridTime as_of, wire::FleetLoad& load) const {
-  std::vector<const Entry*> ranking(entries_.size() + 1);
-  double ranked_mw = 0;
-  for (const Entry& entry : entries_) {
-    if (entry.load_class != LoadClass::inactive) {
-      ranking[entry.rank] = &entry;
-      ranked_mw += entry.load_mw;
-    }
-  }
-  std::erase(ranking, nullptr);
-
   LoadProfileBuilder following = make_rank_profile(following_bin_count, entries_.size());
   LoadProfileBuilder awaited = make_rank_profile(awaited_bin_count, entries_.size());
   // No relay acts alone beyond the first half of the ranking.
-  LoadProfileBuilder closed(silent_bin_count, ranked_mw / 2 / silent_bin_count);
+  LoadProfileBuilder closed(silent_bin_count,
+                            newest_slice_->header().load_mw() / 2 / silent_bin_count);
   LoadProfileBuilder unobserved = closed;
   double preceding_mw = 0;
-  for (const Entry* entry : ranking) {
+  for (const Entry* entry : ranking_) {
+    if (entry == nullptr || entry->load_class == LoadClass::inactive) {
+      continue;
+    }
     switch (entry->load_class) {
       case LoadClass::awaited:
         awaited.add_load(entry->rank - 1, use_silent_allowance_ ? entry->load_mw : 0);

@@ -21,10 +21,26 @@ struct FeederObservation {
   bool is_open = false;            ///< As of `read`.
 };
 
+/// What a status is to one relay.
+enum class Relevance : std::uint8_t {
+  none,       ///< It is open, opening, disarmed or outside the scope.
+  reserve,    ///< A cut can reach it.
+  candidate,  ///< It is just past the cut, so it decides on a top-up.
+  covered,    ///< The notice tells it to open.
+};
+
+struct RelayStanding {
+  wire::Participation participation = wire::PARTICIPATION_AWAITED;
+  Relevance relevance = Relevance::none;
+
+  bool operator==(const RelayStanding&) const = default;
+};
+
 /// A concentrator's account of which ranked load is open, would follow a notice, or is silent.
 class FleetLedger {
  public:
   FleetLedger(std::size_t feeder_count, const SystemOptions& options);
+  FleetLedger(const FleetLedger&) = delete;
 
   void add_slice(const std::shared_ptr<const wire::TableSlice>& slice);
 
@@ -46,7 +62,11 @@ class FleetLedger {
   /// or 0. Returns whether load has moved between classes.
   bool classify_feeders(GridTime as_of, std::uint32_t cut_rank);
 
-  wire::Participation get_participation(FeederId feeder) const;
+  /// The relay signalled at `time` that it has commanded its breaker.
+  void record_command(FeederId feeder, GridTime time);
+
+  bool is_in_scope(FeederId feeder) const { return entries_[to_index(feeder)].is_in_scope; }
+  RelayStanding get_standing(FeederId feeder) const;
 
   /// Whether every feeder's rank, and its load before the onset, are known.
   bool is_complete() const;
@@ -66,35 +86,43 @@ class FleetLedger {
   struct Entry {
     std::shared_ptr<const wire::TableSlice> slice;
     const wire::TableRow* row = nullptr;
-    GridTime first_planned;  ///< The start of its unbroken sequence of rows.
-    double load_mw = 0;                   ///< From the newest table that did not disarm it.
-    GridTime armed_time = distant_past;   ///< When that table was planned.
-    std::uint32_t rank = 0;               ///< 0 if unknown.
+    GridTime first_planned;              ///< The start of its unbroken sequence of rows.
+    double load_mw = 0;                  ///< From the newest table that did not disarm it.
+    GridTime armed_time = distant_past;  ///< When that table was planned.
+    std::uint32_t rank = 0;              ///< 0 if unknown.
     bool is_blocked = false;
     FeederObservation observation;
     GridTime expected_since = distant_past;  ///< A signal for this sample or a later one is due...
     GridTime deadline = distant_past;        ///< ...by this sample.
     GridTime excluded_until = distant_past;
     bool was_notified = false;  ///< A notice covered it while it was following.
+    bool is_in_scope = false;
+    GridTime command_time = distant_past;
     LoadClass load_class = LoadClass::inactive;
-    
 
     bool is_late() const { return observation.heard < expected_since; }
     void expect_signal(GridTime time, Duration timeout);
   };
 
-  void assign_rank(Entry& entry) const;
+  void assign_rank(Entry& entry);
+  void extend_scope(GridTime as_of);
+  void select_candidates();
   Duration get_deadline_extension() const;
-  LoadClass get_load_class(const Entry& entry, GridTime as_of, Duration extension, std::uint32_t cut_rank) const;
+  LoadClass get_load_class(const Entry& entry, GridTime as_of, Duration extension,
+                           std::uint32_t cut_rank) const;
   void write_openings(GridTime as_of, wire::FleetLoad& load) const;
 
   bool use_silent_allowance_;
   std::vector<Entry> entries_;
+  std::vector<Entry*> ranking_;  ///< By rank; null where no row has that rank.
+  std::uint32_t cut_rank_ = 0;
+  std::uint32_t highest_cut_rank_ = 0;  ///< Of all notices of the incident.
+  std::uint32_t last_candidate_rank_ = 0;
   std::shared_ptr<const wire::TableSlice> newest_slice_;
   std::uint64_t order_id_ = 0;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
-GridTime classified_time_ = distant_past;
+  GridTime classified_time_ = distant_past;
 };
 
 }  // namespace zomara

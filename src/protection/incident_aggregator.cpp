@@ -7,6 +7,7 @@
 
 #include "protection/fleet_ledger.hpp"
 #include "protection/incident_share.hpp"
+#include "protection/status_schedule.hpp"
 
 namespace zomara {
 namespace {
@@ -21,11 +22,11 @@ constexpr Duration incident_gap = 9500ms;
 constexpr Duration idle_timeout = 500ms;
 constexpr Duration max_onset_age = 24h;
 
-// Fan-out is the most expensive step, so the period grows while nothing changes.
-constexpr Duration min_status_gap = 10ms;
-constexpr Duration fast_status_period = 20ms;
-constexpr Duration slow_status_period = 160ms;
-constexpr Duration fast_status_duration = 160ms;
+/// The notices of one sample arrive in a burst, and are forwarded together.
+constexpr Duration min_publication_gap = 2ms;
+constexpr Duration share_period = 10ms;
+constexpr Duration slow_share_period = 40ms;
+constexpr Duration fast_share_duration = 300ms;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ class IncidentAggregator::Implementation {
       : grid_(grid),
         settings_(std::move(settings)),
         ledger_(grid.feeders.size(), settings_.options),
+        schedule_(grid.feeders.size(), settings_.concentrator_index),
         evidence_(grid.feeders.size()) {}
 
   void add_slice(const std::shared_ptr<const wire::TableSlice>& slice) { ledger_.add_slice(slice); }
@@ -52,9 +54,12 @@ class IncidentAggregator::Implementation {
     const GridTime time = to_grid_time(signal.sample_ns());
     as_of_ = std::max(as_of_, time);
     record_observations(sender, signal);
+    if (signal.is_opening()) {
+      ledger_.record_command(sender, time);
+    }
     if (signal.onset_ns() != 0) {
       evidence_[to_index(sender)] = {time, signal.ceiling_mw()};
-      record_onset(sender, signal);
+      record_onset(now, sender, signal);
     }
     if (is_active_ && raises_cut(now, signal.notice()) &&
         is_corroborated(sender, signal.notice().cut_mw())) {
@@ -81,10 +86,17 @@ class IncidentAggregator::Implementation {
     disturbed_time_ = std::max(disturbed_time_, to_grid_time(share.disturbed_ns()));
     for (int index = 0; index < share.feeders_size(); ++index) {
       ledger_.merge_observation(FeederId{share.feeders(index)}, read_observation(share, index));
+      if (share.is_complete()) {
+        schedule_.record_peer(FeederId{share.feeders(index)}, sender_index,
+                              to_grid_time(share.as_of_ns()));
+      }
     }
     const GridTime onset = to_grid_time(share.onset_ns());
     if (!is_active_) {
-      begin_census(onset, as_of_);
+      begin_census(now, onset,
+                   is_recent(share.census_ns(), now, onset_tolerance)
+                       ? to_grid_time(share.census_ns())
+                       : as_of_);
     } else if (onset < onset_ && onset_ - onset < idle_timeout) {
       // Concentrators converge on the earliest onset, and so on one order.
       onset_ = onset;
@@ -98,12 +110,9 @@ class IncidentAggregator::Implementation {
 
   void handle_timer(GridTime now, Outbox& outbox) {
     expire_state(now);
-    publish_if_urgent(now, outbox);
-    if (is_active_ && now - classified_time_ >= fast_status_period) {
-      classify_feeders(now);
-      if (now - published_time_ >= get_status_period(now)) {
-        publish_state(now, outbox);
-      }
+    const bool is_quiet = now - changed_time_ >= fast_share_duration && !is_urgent_;
+    if (is_active_ && now - published_time_ >= (is_quiet ? sample_period : min_publication_gap)) {
+      publish_state(now, outbox);
     }
   }
 
@@ -123,8 +132,9 @@ class IncidentAggregator::Implementation {
     const std::size_t breaker_count = grid_[grid_[sender].substation].feeders.size();
     return (signal.onset_ns() == 0 || (is_recent(signal.onset_ns(), now, max_onset_age) &&
                                        is_recent(signal.last_onset_ns(), now, max_onset_age))) &&
-           std::all_of(signal.openings().begin(), signal.openings().end(),
-                       [&](const auto& opening) { return opening.breaker_index() < breaker_count; });
+           std::all_of(
+               signal.openings().begin(), signal.openings().end(),
+               [&](const auto& opening) { return opening.breaker_index() < breaker_count; });
   }
 
   void expire_state(GridTime now) {
@@ -152,7 +162,7 @@ class IncidentAggregator::Implementation {
     }
   }
 
-  void record_onset(FeederId sender, const wire::IncidentSignal& signal) {
+  void record_onset(GridTime now, FeederId sender, const wire::IncidentSignal& signal) {
     const GridTime time = to_grid_time(signal.sample_ns());
     // One relay alone cannot prolong an incident.
     if (std::exchange(last_disturbed_feeder_, sender) != sender) {
@@ -166,17 +176,18 @@ class IncidentAggregator::Implementation {
     });
     onset_voters_.push_back(sender);
     if (onset_voters_.size() >= std::min(onset_quorum, settings_.served_feeders.size())) {
-      begin_census(to_grid_time(signal.onset_ns()), time);
+      begin_census(now, to_grid_time(signal.onset_ns()), time);
     }
   }
 
-  void begin_census(GridTime onset, GridTime time) {
+  void begin_census(GridTime now, GridTime onset, GridTime time) {
     const bool is_new_incident = !is_active_ || onset > census_time_ + incident_gap;
     if (is_new_incident) {
       onset_ = onset;
       ledger_.latch_order(onset);
     }
     ledger_.begin_census(time, is_new_incident);
+    schedule_.record_census(now);
     census_time_ = time;
     onset_voters_.clear();
     is_active_ = is_urgent_ = true;
@@ -210,31 +221,25 @@ class IncidentAggregator::Implementation {
     is_urgent_ = true;
   }
 
-  void classify_feeders(GridTime now) {
-    if (ledger_.classify_feeders(as_of_, notice_.rank())) {
-      changed_time_ = now;
-    }
-    if (notice_.rank() != 0) {
-      ledger_.expect_followers(as_of_, notice_.rank());
-    }
-    classified_time_ = now;
-  }
-
-  Duration get_status_period(GridTime now) const {
-    return now - changed_time_ < fast_status_duration ? fast_status_period : slow_status_period;
-  }
-
   void publish_if_urgent(GridTime now, Outbox& outbox) {
-    if (is_active_ && is_urgent_ && now - published_time_ >= min_status_gap) {
-      changed_time_ = now;
-      classify_feeders(now);
+    if (is_active_ && is_urgent_ && now - published_time_ >= min_publication_gap) {
       publish_state(now, outbox);
     }
   }
 
   void publish_state(GridTime now, Outbox& outbox) {
-    if (settings_.concentrator_count > 1) {
+    if (ledger_.classify_feeders(as_of_, notice_.rank()) || is_urgent_) {
+      changed_time_ = now;
+      schedule_.record_change(now);
+    }
+    if (notice_.rank() != 0) {
+      ledger_.expect_followers(as_of_, notice_.rank());
+    }
+    const Duration period =
+        now - changed_time_ < fast_share_duration ? share_period : slow_share_period;
+    if (settings_.concentrator_count > 1 && (is_urgent_ || now - shared_time_ >= period)) {
       send_shares(outbox);
+      shared_time_ = now;
     }
     send_statuses(now, outbox);
     published_time_ = now;
@@ -242,9 +247,12 @@ class IncidentAggregator::Implementation {
   }
 
   void send_shares(Outbox& outbox) const {
-    wire::IncidentShare* share = nullptr;
+    wire::IncidentShare* share = &append_share(outbox);
     for (const FeederId feeder : settings_.served_feeders) {
-      if (share == nullptr || share->feeders_size() == max_share_feeder_count) {
+      if (!ledger_.is_in_scope(feeder) && !ledger_.get_observation(feeder).is_open) {
+        continue;
+      }
+      if (share->feeders_size() == max_share_feeder_count) {
         share = &append_share(outbox);
       }
       append_observation(feeder, ledger_.get_observation(feeder), *share);
@@ -259,6 +267,7 @@ class IncidentAggregator::Implementation {
     share.set_onset_ns(to_nanoseconds(onset_));
     share.set_census_ns(to_nanoseconds(census_time_));
     share.set_disturbed_ns(to_nanoseconds(disturbed_time_));
+    share.set_is_complete(ledger_.is_complete());
     *share.mutable_notice() = notice_;
     for (std::uint32_t index = 0; index < settings_.concentrator_count; ++index) {
       if (index != settings_.concentrator_index) {
@@ -268,36 +277,41 @@ class IncidentAggregator::Implementation {
     return share;
   }
 
-  void send_statuses(GridTime now, Outbox& outbox) const {
-    wire::IncidentStatus status;
+  wire::Message make_status(GridTime now, wire::Participation participation) const {
+    wire::Message message;
+    wire::IncidentStatus& status = *message.mutable_incident_status();
     status.set_sent_ns(to_nanoseconds(now));
     status.set_as_of_ns(to_nanoseconds(as_of_));
     status.set_census_ns(to_nanoseconds(census_time_));
-    status.set_period_ms(static_cast<std::uint32_t>(get_status_period(now + fast_status_period) / 1ms));
-    *status.mutable_notice() = notice_;
+    status.set_participation(participation);
+    if (notice_.rank() != 0) {
+      *status.mutable_notice() = notice_;
+    }
     if (ledger_.is_complete()) {
       status.set_order_id(ledger_.get_order_id());
       ledger_.write_load(as_of_, *status.mutable_load());
     }
-    std::array<std::shared_ptr<wire::Message>, wire::Participation_ARRAYSIZE> messages;
+    return message;
+  }
+
+  void send_statuses(GridTime now, Outbox& outbox) {
+    std::array<std::shared_ptr<const wire::Message>, wire::Participation_ARRAYSIZE> messages;
     for (const FeederId feeder : settings_.served_feeders) {
-      const wire::Participation participation = ledger_.get_participation(feeder);
-      if (ledger_.get_observation(feeder).is_open && participation == wire::PARTICIPATION_HEARD) {
-        continue;
+      const RelayStanding standing = ledger_.get_standing(feeder);
+      if (schedule_.take_status(now, as_of_, feeder, standing)) {
+        auto& message = messages[standing.participation];
+        if (!message) {
+          message = std::make_shared<wire::Message>(make_status(now, standing.participation));
+        }
+        outbox.push_back({to_node(feeder), message});
       }
-      std::shared_ptr<wire::Message>& message = messages[participation];
-      if (!message) {
-        message = std::make_shared<wire::Message>();
-        status.set_participation(participation);
-        *message->mutable_incident_status() = status;
-      }
-      outbox.push_back({to_node(feeder), message});
     }
   }
 
   const Grid& grid_;
   AggregatorSettings settings_;
   FleetLedger ledger_;
+  StatusSchedule schedule_;
   std::vector<Evidence> evidence_;  ///< By feeder.
   std::vector<FeederId> onset_voters_;
   FeederId last_disturbed_feeder_{max_feeder_count};
@@ -310,7 +324,7 @@ class IncidentAggregator::Implementation {
   GridTime as_of_ = distant_past;
   GridTime disturbed_time_ = distant_past;
   GridTime changed_time_ = distant_past;
-  GridTime classified_time_ = distant_past;
+  GridTime shared_time_ = distant_past;
   GridTime published_time_ = distant_past;
   std::uint64_t rejected_count_ = 0;
 };

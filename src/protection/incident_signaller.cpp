@@ -5,8 +5,10 @@
 namespace zomara {
 namespace {
 
-/// An onset is signalled at each sample for this long, or until a status acknowledges it.
+/// Until a status acknowledges it, an onset is signalled again at each sample in this interval.
+constexpr Duration onset_repeat_delay = 40ms;
 constexpr Duration onset_repeat_duration = 120ms;
+constexpr Duration notice_repeat_duration = 80ms;
 /// The ceiling has more margin than this, so a neighbour's notice never waits for a new one.
 constexpr double ceiling_growth_ratio = 1.15;
 
@@ -31,45 +33,49 @@ void IncidentSignaller::handle_status(const wire::IncidentStatus& status) {
   if (status.participation() != wire::PARTICIPATION_HEARD) {
     is_reply_due_ = true;
   } else if (to_grid_time(status.census_ns()) >= signalled_onset_) {
-    repeat_until_ = distant_past;
+    unacknowledged_since_ = distant_past;
   }
   if (status.notice().rank() >= notice_.rank()) {
     notice_.Clear();
   }
 }
 
-void IncidentSignaller::set_notice(const wire::ShedNotice& notice) {
+void IncidentSignaller::set_notice(const wire::ShedNotice& notice, bool is_repeated) {
   notice_ = notice;
-  is_notice_new_ = true;
+  notice_until_ = sample_time_ + (is_repeated ? notice_repeat_duration : sample_period);
 }
 
-void IncidentSignaller::schedule_signals(const LocalEvidence& disturbance, bool is_following) {
+bool IncidentSignaller::is_signal_due(const LocalEvidence& disturbance, RelayRole role) {
+  // An opening relay's next signal will carry its neighbours' changes too.
+  if (role.is_open || role.is_opening) {
+    return role != signalled_role_ || (role.is_open && breaker_change_time_ > sent_time_);
+  }
   if (disturbance.last_onset > signalled_onset_ + 2 * sample_period) {
     signalled_onset_ = disturbance.last_onset;
-    repeat_until_ = sample_time_ + onset_repeat_duration;
+    unacknowledged_since_ = sample_time_;
+    return true;
   }
-  if (sample_time_ - sent_time_ >= signal_period || breaker_change_time_ == sample_time_ ||
-      is_following != signalled_following_ ||
-      disturbance.ceiling_mw > ceiling_growth_ratio * signalled_ceiling_mw_) {
-    repeat_until_ = std::max(repeat_until_, sample_time_ + sample_period);
-  }
+  const Duration unacknowledged = sample_time_ - unacknowledged_since_;
+  return (unacknowledged >= onset_repeat_delay && unacknowledged < onset_repeat_duration) ||
+         sample_time_ - sent_time_ >= signal_period || breaker_change_time_ > sent_time_ ||
+         role != signalled_role_ ||
+         disturbance.ceiling_mw > ceiling_growth_ratio * signalled_ceiling_mw_;
 }
 
 std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(
-    const std::optional<LocalEvidence>& disturbance, bool is_following) {
-  if (disturbance) {
-    schedule_signals(*disturbance, is_following);
-  }
-  const bool has_notice =
-      notice_.rank() != 0 && sample_time_ - to_grid_time(notice_.issued_ns()) < notice_lifetime;
-  const bool is_due = has_notice || is_reply_due_ || sample_time_ < repeat_until_;
-  if (!is_notice_new_ && (!is_due || sent_time_ == sample_time_)) {
+    const std::optional<LocalEvidence>& disturbance, RelayRole role) {
+  const bool has_news = disturbance && role.is_in_scope && is_signal_due(*disturbance, role);
+  const bool has_notice = notice_.rank() != 0 && sample_time_ < notice_until_;
+  const bool is_due = has_notice || is_reply_due_ || has_news;
+  const bool is_command_new = role.is_opening && !signalled_role_.is_opening;
+  if (!is_command_new && (!is_due || sent_time_ == sample_time_)) {
     return nullptr;
   }
   auto message = std::make_shared<wire::Message>();
   wire::IncidentSignal& signal = *message->mutable_incident_signal();
   signal.set_sample_ns(to_nanoseconds(sample_time_));
-  signal.set_is_following(is_following);
+  signal.set_is_following(role.is_following);
+  signal.set_is_opening(role.is_opening);
   if (disturbance) {
     signal.set_onset_ns(to_nanoseconds(disturbance->onset));
     signal.set_last_onset_ns(to_nanoseconds(disturbance->last_onset));
@@ -81,8 +87,8 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(
   write_breakers(signal);
   sent_time_ = sample_time_;
   signalled_ceiling_mw_ = signal.ceiling_mw();
-  signalled_following_ = is_following;
-  is_reply_due_ = is_notice_new_ = false;
+  signalled_role_ = role;
+  is_reply_due_ = false;
   return message;
 }
 

@@ -17,6 +17,16 @@ struct LocalEvidence {
   double ceiling_mw = 0;
 };
 
+/// A relay's part in the cut.
+struct RelayRole {
+  bool is_in_scope = false;  ///< If not, it signals only in reply.
+  bool is_following = false;
+  bool is_opening = false;
+  bool is_open = false;
+
+  bool operator==(const RelayRole&) const = default;
+};
+
 /// Decides when a relay sends a `wire::IncidentSignal`, and builds it.
 class IncidentSignaller {
  public:
@@ -25,12 +35,12 @@ class IncidentSignaller {
 
   void handle_status(const wire::IncidentStatus& status);
 
-  /// The next signals carry `notice`, until a status echoes it or it expires.
-  void set_notice(const wire::ShedNotice& notice);
+  /// The next signal carries `notice`. If `is_repeated`, so do those of the next samples.
+  void set_notice(const wire::ShedNotice& notice, bool is_repeated);
 
   /// Returns null if no signal is due for the newest sample.
   std::shared_ptr<const wire::Message> take_signal(const std::optional<LocalEvidence>& disturbance,
-                                                   bool is_following);
+                                                   RelayRole role);
 
  private:
   struct Breaker {
@@ -38,20 +48,21 @@ class IncidentSignaller {
     GridTime opened = distant_past;
   };
 
-  void schedule_signals(const LocalEvidence& disturbance, bool is_following);
+  bool is_signal_due(const LocalEvidence& disturbance, RelayRole role);
   void write_breakers(wire::IncidentSignal& signal) const;
 
   std::vector<Breaker> breakers_;
   GridTime sample_time_ = distant_past;
   GridTime breaker_change_time_ = distant_past;
   GridTime sent_time_ = distant_past;
-  GridTime repeat_until_ = distant_past;  ///< Every sample before this time is signalled.
+  GridTime unacknowledged_since_ = distant_past;  ///< When the newest onset was first signalled.
   GridTime signalled_onset_ = distant_past;
   double signalled_ceiling_mw_ = 0;
-  bool signalled_following_ = false;
+  RelayRole signalled_role_;
   bool is_reply_due_ = false;
-  bool is_notice_new_ = false;
+
   wire::ShedNotice notice_;
+  GridTime notice_until_ = distant_past;
 };
 
 }  // namespace zomara

@@ -9,15 +9,16 @@
 #include "protection/incident_signaller.hpp"
 #include "protection/load_profile.hpp"
 #include "protection/rocof_scheme.hpp"
+
 #include "protection/slow_round.hpp"
 
 namespace zomara {
 namespace {
 
 /// A pause can fall between deciding and sending, and other relays soon replace the load.
-constexpr Duration command_lifetime = 100ms;
+constexpr Duration command_lifetime = 80ms;
 /// A breaker that is still closed this long after a command is stuck.
-constexpr Duration breaker_failure_time = 120ms;
+constexpr Duration breaker_failure_time = command_lifetime + breaker_confirmation_time;
 constexpr Duration fixed_stage_retry_period = 1s;
 /// A relay that has not run for longer takes no further part in the losses that it slept through.
 constexpr Duration max_stall = 200ms;
@@ -27,6 +28,8 @@ constexpr double min_follower_loss_probability = 0.01;
 
 /// After this long, the concentrator may have excluded a relay that has not answered a notice.
 constexpr Duration max_followed_status_age = 140ms;
+
+constexpr double repeated_notice_share = 0.9;
 
 constexpr Duration continuous_evaluation_duration = 700ms;
 constexpr Duration late_evaluation_period = 100ms;
@@ -42,7 +45,7 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
   const wire::FleetLoad& load = status.load();
   return is_recent(status.sent_ns(), now, max_signal_age) &&
          is_recent(status.as_of_ns(), now, max_signal_age + signal_period) &&
-         status.period_ms() * 1ms <= max_signal_age && std::isfinite(status.notice().cut_mw()) &&
+         std::isfinite(status.notice().cut_mw()) &&
          (status.notice().rank() == 0 || is_recent(status.notice().issued_ns(), now, 1s)) &&
          is_valid_profile(load.following()) && is_valid_profile(load.awaited()) &&
          is_valid_profile(load.silent_closed()) && is_valid_profile(load.silent_unobserved()) &&
@@ -88,6 +91,10 @@ class Protection::Implementation {
         now.grid - sample_time_ > max_stall || !is_valid_status(now.grid, status)) {
       return;
     }
+    if (!is_in_scope(now.grid)) {
+      set_disturbance(find_disturbance());
+    }
+    status_time_ = now.grid;
     signaller_.handle_status(status);
     census_time_ = to_grid_time(status.census_ns());
     if (now.grid < missed_cut_until_ ||
@@ -119,7 +126,15 @@ class Protection::Implementation {
   void apply_adaptive_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
     estimator.handle_sample(sample);
     signaller_.handle_sample(sample);
+    is_frequency_high_ = std::min(sample.frequency_hz, slow_round_.get_mean_hz()) >
+                         settings_.options.steady_maximum_hz;
     const bool is_slow_round_due = slow_round_.handle_sample(sample);
+    // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
+    const Duration phase =
+        sample.time.time_since_epoch() + to_index(settings_.feeder) * sample_period;
+    if (!is_in_scope(now.grid) && !is_slow_round_due && phase % late_evaluation_period != 0s) {
+      return;
+    }
     set_disturbance(find_disturbance());
     if (cut_) {
       extend_cut(now, output);
@@ -220,11 +235,12 @@ class Protection::Implementation {
     const Duration elapsed = sample_time_ - disturbance_->last_onset;
     return elapsed < continuous_evaluation_duration ||
            (elapsed < evaluation_duration &&
-            sample_time_.time_since_epoch() % late_evaluation_period == 0s);
+            (sample_time_.time_since_epoch() % late_evaluation_period == 0s ||
+             !is_in_scope(sample_time_)));
   }
 
   void extend_cut(Now now, ProtectionOutput& output) {
-    if (!is_evaluation_due() || now.grid < missed_cut_until_) {
+    if (!is_evaluation_due() || now.grid < missed_cut_until_ || is_frequency_high_) {
       return;
     }
     const auto position = find_actionable_position(now);
@@ -268,7 +284,8 @@ class Protection::Implementation {
     notice.set_rank(position.rank);
     notice.set_issued_ns(to_nanoseconds(now.grid));
     notice.set_cut_mw(static_cast<float>(cut_mw));
-    signaller_.set_notice(notice);
+    // Higher notices supersede those from far inside the cut.
+    signaller_.set_notice(notice, cut_mw > repeated_notice_share * cut_->get_local_cut_mw());
     command_trip(now, TripMode::adaptive, position.version, output);
   }
 
@@ -300,9 +317,20 @@ class Protection::Implementation {
            !has_failed_sensor();
   }
 
+  bool is_in_scope(GridTime now) const {
+    const bool has_further_loss = disturbance_ && disturbance_->last_onset > disturbance_->onset;
+    return now - status_time_ < 2 * status_period || now - command_time_ < 1s ||
+           tables.is_in_scope(has_further_loss ? 2 * expected_shed_mw_ : 0);
+  }
+
   void send_signal(Now now, ProtectionOutput& output) {
     if (settings_.options.use_notices) {
-      if (auto signal = signaller_.take_signal(disturbance_, is_following(now))) {
+      const RelayRole role = {
+          .is_in_scope = is_in_scope(now.grid),
+          .is_following = !breaker_.is_open && is_following(now),
+          .is_opening = !breaker_.is_open && sample_time_ - command_time_ < breaker_failure_time,
+          .is_open = breaker_.is_open};
+      if (auto signal = signaller_.take_signal(disturbance_, role)) {
         output.signal = std::move(signal);
       }
     }
@@ -314,9 +342,11 @@ class Protection::Implementation {
   RocofScheme rocof_;
   IncidentSignaller signaller_;
   BreakerState breaker_;
+  bool is_frequency_high_ = false;  ///< No estimate justifies a cut above the steady band.
   GridTime sample_time_ = distant_past;
   GridTime running_since_ = distant_past;
   GridTime command_time_ = distant_past;
+  GridTime status_time_ = distant_past;
   GridTime census_time_ = distant_past;
   /// A relay that starts or wakes during an incident can mistake the recovery for a loss, so it
   /// only follows notices until statuses end.

@@ -16,6 +16,9 @@ class SlowRound {
   /// Returns whether a round is due. Rounds fall on the same samples for every relay.
   bool handle_sample(const Sample& sample);
 
+  /// The mean of the last half second.
+  double get_mean_hz() const { return blocks_hz_.back(); }
+
   /// Whether frequency is below the steady band or near its edge.
   bool is_frequency_low() const;
 

@@ -3,7 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "protection/scope.hpp"
+
 namespace zomara {
+namespace {
+
+/// Negative inside the scope of any order.
+double get_scope_distance_mw(const wire::TableHeader& header, const wire::TableRow& row) {
+  // A concentrator may hold the next version, and must not wait for a relay that stays silent.
+  constexpr double scope_margin = 1.03;
+  double preceding_mw = std::numeric_limits<double>::infinity();
+  for (const wire::RankPosition& position : row.positions()) {
+    preceding_mw = std::min<double>(preceding_mw, position.preceding_mw());
+  }
+  return preceding_mw - scope_margin * get_scope_mw(header);
+}
+
+}  // namespace
 
 std::uint64_t get_active_order_id(const wire::TableHeader& header, GridTime time) {
   std::uint64_t order_id = header.orders(0).order_id();
@@ -31,6 +47,7 @@ void TableLatch::set_table(std::shared_ptr<const wire::TableHeader> header,
     newest_.row = row;
     newest_.expiry = expiry;
     newest_.consumed_mw = 0;
+    scope_distance_mw_ = get_scope_distance_mw(*newest_.header, row);
   }
 }
 
@@ -47,6 +64,7 @@ void TableLatch::record_cut(GridTime time, double cut_mw) {
 void TableLatch::end_incident() {
   if (newest_.header == latched_.header) {
     newest_.consumed_mw += cut_mw_;
+    scope_distance_mw_ -= cut_mw_;
   }
   latched_.header.reset();
   record_cut(distant_past, 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 
@@ -34,6 +35,9 @@ class TableLatch {
                  MonotonicTime expiry);
 
   bool has_fresh_table(MonotonicTime now) const { return newest_.is_fresh(now); }
+
+  /// Whether a loss can reach the feeder after `shed_mw` more of the newest table has opened.
+  bool is_in_scope(double shed_mw) const { return shed_mw > scope_distance_mw_; }
 
   void begin_incident(GridTime onset);
 
@@ -69,6 +73,7 @@ class TableLatch {
   std::uint64_t order_id_ = 0;
   GridTime cut_time_ = distant_past;
   double cut_mw_ = 0;
+  double scope_distance_mw_ = std::numeric_limits<double>::infinity();
 };
 
 }  // namespace zomara

@@ -10,6 +10,9 @@ inline constexpr GridTime distant_past = to_grid_time(-(std::int64_t{1} << 60));
 /// A relay signals at least this often during an incident.
 inline constexpr Duration signal_period = 200ms;
 
+/// A closed relay that a cut can reach gets a status at least this often.
+inline constexpr Duration status_period = 200ms;
+
 /// No node acts on an older notice, so a relay that reconnects adds no late cut.
 inline constexpr Duration notice_lifetime = 240ms;
 

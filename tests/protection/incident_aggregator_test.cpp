@@ -71,7 +71,7 @@ class AggregatorPair {
     }
   }
 
-  const wire::IncidentStatus& get_status(std::uint32_t feeder = 400) const {
+  const wire::IncidentStatus& get_status(std::uint32_t feeder = 10) const {
     return statuses.at(feeder)->incident_status();
   }
 
@@ -99,7 +99,7 @@ class AggregatorPair {
   }
 
   void record_peer_status(const Outbox& outbox) {
-    if (!outbox.empty()) {
+    if (!outbox.empty() && outbox.back().destination.role == Role::relay) {
       peer_status = outbox.back().message->incident_status();
     }
   }
@@ -108,7 +108,7 @@ class AggregatorPair {
 TEST(IncidentAggregator, CreatesNoCut) {
   AggregatorPair pair;
   pair.run_for(200ms, 46);
-  EXPECT_EQ(pair.get_status().notice().rank(), 0);
+  EXPECT_EQ(pair.get_status(55).notice().rank(), 0);
 }
 
 TEST(IncidentAggregator, MergesNoticesByMaximumAndExpiresThem) {
@@ -121,7 +121,7 @@ TEST(IncidentAggregator, MergesNoticesByMaximumAndExpiresThem) {
   EXPECT_EQ(pair.get_status().notice().rank(), 80);
   EXPECT_EQ(pair.peer_status.notice().rank(), 80);
   pair.run_for(500ms);
-  EXPECT_EQ(pair.get_status().notice().rank(), 0);
+  EXPECT_EQ(pair.get_status(55).notice().rank(), 0);
 }
 
 TEST(IncidentAggregator, DropsANoticeThatTheSendersNeighboursContradict) {
@@ -171,7 +171,7 @@ TEST(IncidentAggregator, CountsAnOpeningThatOnlyANeighbourSignals) {
   signal.set_open_breakers(1);
   signal.add_openings()->set_breaker_index(0);
   pair.send_signal(1, signal);
-  pair.run_for(20ms, 46);
+  pair.run_for(20ms, 2);
   ASSERT_EQ(pair.get_status().load().opened_size(), 1);
   EXPECT_EQ(pair.get_status().load().opened(0).load_mw(), feeder_mw);
 }
@@ -187,8 +187,8 @@ TEST(IncidentAggregator, BacksOffWhileNothingChanges) {
   pair.run_for(400ms);
   pair.status_count = 0;
   pair.run_for(1s);
-  EXPECT_GE(pair.status_count, 5 * 460);
-  EXPECT_LE(pair.status_count, 7 * 460);
+  EXPECT_GE(pair.status_count, 4 * 150);
+  EXPECT_LE(pair.status_count, 6 * 155);
 }
 
 TEST(IncidentAggregator, FitsOneDatagramAtTenThousandRelays) {
