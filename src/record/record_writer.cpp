@@ -15,6 +15,9 @@ namespace zomara {
 namespace {
 
 constexpr std::string_view scenario_file_name = "scenario.toml";
+/// Files of a record that the runners write themselves.
+constexpr std::array<std::string_view, 3> runner_file_names = {"report.html", "run.json",
+                                                               "nodes.log"};
 constexpr std::array<std::string_view, 4> fault_names = {"crash", "pause", "isolate",
                                                          "breaker_stuck"};
 constexpr std::array<std::string_view, 3> state_names = {"disarmed", "armed", "silent"};
@@ -24,6 +27,10 @@ std::string quote_cell(const std::string& text) {
     return text;
   }
   return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
+}
+
+std::string format_optional(std::optional<double> value) {
+  return value ? fmt::to_string(*value) : "";
 }
 
 /// Numbers keep every digit, so a verdict on the files equals a verdict on the `RunRecord`.
@@ -74,7 +81,7 @@ void append_feeders(std::string& text, const RunRecord& record, const Grid& grid
     const Feeder& feeder = grid.feeders[index];
     const FixedStageRow& stage = record.fixed_stages.at(index);
     append_row(text, quote_cell(feeder.name), quote_cell(grid[feeder.substation].name),
-               feeder.is_sheddable, stage.fallback_hz ? fmt::to_string(*stage.fallback_hz) : "",
+               feeder.is_sheddable, format_optional(stage.fallback_hz),
                stage.fallback_hz ? fmt::to_string(stage.fallback_delay_s) : "");
   }
 }
@@ -96,7 +103,8 @@ void append_rankings(std::string& text, const RunRecord& record, const Grid& gri
 
 void append_log(std::string& text, const RunRecord& record, const Grid& grid) {
   for (const LogRow& row : record.log) {
-    append_row(text, quote_cell(grid[row.feeder].name), row.operation_count, row.committed_s);
+    append_row(text, quote_cell(grid[row.feeder].name), row.operation_count, row.committed_s,
+               format_optional(row.estimate_mw));
   }
 }
 
@@ -155,7 +163,7 @@ constexpr std::array<RecordFile, 10> record_files = {{
     {"feeders.csv", "feeder,substation,sheddable,fallback_hz,fallback_delay_s\n", append_feeders},
     {"tables.csv", "version,measured_s,committed_s\n", append_tables},
     {"rankings.csv", "version,rank,feeder,state,mw,continuity_price\n", append_rankings},
-    {"log.csv", "feeder,operation_count,committed_s\n", append_log},
+    {"log.csv", "feeder,operation_count,committed_s,estimate_mw\n", append_log},
     {"client.jsonl", "", append_client},
 }};
 
@@ -176,6 +184,11 @@ void reject_unrelated_files(const std::filesystem::path& directory,
   for (const RecordFile& file : record_files) {
     if (exists(directory / file.name)) {
       reject_file(directory / file.name);
+    }
+  }
+  for (const std::string_view name : runner_file_names) {
+    if (exists(directory / name)) {
+      reject_file(directory / name);
     }
   }
   const std::filesystem::path scenario_path = directory / scenario_file_name;
@@ -199,6 +212,9 @@ void prepare_record_directory(const std::filesystem::path& directory,
   // A run that fails must not leave an earlier run's rows to be read as its result.
   for (const RecordFile& file : record_files) {
     write_file(directory / file.name, file.header);
+  }
+  for (const std::string_view name : runner_file_names) {
+    remove(directory / name);
   }
   write_file(directory / scenario_file_name, scenario_text);
 }

@@ -83,6 +83,7 @@ struct LogRow {
   FeederId feeder{};
   std::uint32_t operation_count = 0;
   double committed_s = 0;
+  std::optional<double> estimate_mw;  ///< Empty if the opening had none or it was lost.
 };
 
 struct ViewRow {

@@ -13,6 +13,8 @@ namespace zomara {
 namespace {
 
 constexpr Duration plant_record_period = 1s;
+/// A relay that the final heal restarts may still open, so the export waits this long after it.
+constexpr double export_delay_s = 1;
 
 /// The start or the end of `Scenario::events[event_index]`.
 struct EventEdge {
@@ -74,7 +76,7 @@ class Director::Implementation {
     for (; next_edge_ < edges_.size() && edges_[next_edge_].time <= now; ++next_edge_) {
       apply_edge(now, edges_[next_edge_], output);
     }
-    if (phase_ == RunPhase::running && to_seconds(now - *time_zero_) >= scenario_.duration_s) {
+    if (phase_ == RunPhase::running && to_seconds(now - *time_zero_) >= get_export_time_s()) {
       phase_ = RunPhase::exporting;
       client_.start_export(now);
     }
@@ -131,6 +133,10 @@ class Director::Implementation {
   std::optional<std::uint32_t> find_leader(Role role) const {
     const auto leader = settings_.find_leader ? settings_.find_leader(role) : std::nullopt;
     return !leader && role == Role::coordinator ? client_.get_leader() : leader;
+  }
+
+  double get_export_time_s() const {
+    return scenario_.duration_s + (record_.faults.empty() ? 0 : export_delay_s);
   }
 
   void start_when_armed(GridTime now, DirectorOutput& output) {

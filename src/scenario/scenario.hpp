@@ -94,6 +94,8 @@ struct Scenario {
   ServerCounts server_counts;
   /// In a study, the reports that one concentrator can authenticate each second.
   double report_capacity_per_s = 500'000;
+  /// In a study, relays wait up to this long for a processor at each sample.
+  double max_relay_lag_ms = 0;
   PlantSettings plant;                ///< Complete, with the seed and every unit's output.
   std::vector<ScenarioEvent> events;  ///< By `at_s`, then in file order.
 

@@ -113,6 +113,9 @@ std::string format_scenario(const Scenario& scenario) {
   if (scenario.report_capacity_per_s != Scenario().report_capacity_per_s) {
     append_value(text, "report_capacity_per_s", scenario.report_capacity_per_s);
   }
+  if (scenario.max_relay_lag_ms != 0) {
+    append_value(text, "max_relay_lag_ms", scenario.max_relay_lag_ms);
+  }
   text += format_system_options(scenario.options);
   const std::string servers = format_server_counts(scenario.server_counts);
   if (servers != format_server_counts(get_default_server_counts(scenario.grid->feeders.size()))) {

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "scenario/director.hpp"
+#include "study/virtual_bus.hpp"
 #include "study/virtual_coordinator.hpp"
 #include "study/virtual_relay.hpp"
 
@@ -91,12 +92,7 @@ class Study {
     if (const auto& telemetry = environment_.plant.get_telemetry()) {
       send_telemetry(*telemetry);
     }
-    environment_.scheduler.schedule_after(sample_latency.draw_latency(environment_.random), [this] {
-      auto sample = environment_.plant.get_samples().begin();
-      for (VirtualRelay& relay : relays_) {
-        relay.receive_sample(*sample++);
-      }
-    });
+    bus_.publish_samples();
     environment_.scheduler.schedule_after(sample_period, [this] { advance_plant(); });
   }
 
@@ -173,6 +169,7 @@ class Study {
   std::deque<VirtualCoordinator> coordinators_;
   std::deque<VirtualConcentrator> concentrators_;
   std::deque<VirtualRelay> relays_;
+  VirtualBus bus_{environment_, relays_};
   bool is_finished_ = false;
 };
 

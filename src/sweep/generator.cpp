@@ -47,6 +47,14 @@ double add_later_losses(ScenarioDraft& draft, double loss_s) {
   return loss_s;
 }
 
+void move_losses_to_sample_instants(Scenario& scenario) {
+  for (ScenarioEvent& event : scenario.events) {
+    if (event.is_loss()) {
+      event.at_s = to_seconds(from_seconds(event.at_s) / sample_period * sample_period);
+    }
+  }
+}
+
 void draw_protection(ScenarioDraft& draft) {
   draw_dispatch(draft, draft.draw_choice({0.0, 0.15}));
   draw_plant_settings(draft);
@@ -75,6 +83,12 @@ void draw_protection(ScenarioDraft& draft) {
   }
   if (draft.draw_bernoulli(0.3)) {
     add_incident_server_faults(draft, loss_s);
+  }
+  if (draft.draw_bernoulli(1.0 / 3)) {
+    draft.scenario.max_relay_lag_ms = draft.draw_value(5, 30);
+  }
+  if (draft.draw_bernoulli(0.1)) {
+    move_losses_to_sample_instants(draft.scenario);
   }
 }
 
