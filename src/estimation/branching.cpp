@@ -255,7 +255,8 @@ class Brancher {
   void add_background_change() {
     const double noise_hz = context_.observation.frequency_noise_hz;
     const double sigma_mw = 0.003 * context_.dynamics.load_mw;
-    Hypothesis& child = add_child(log_prior::background_change);
+    Hypothesis& child = add_child(parent_.voltage ? log_prior::background_change
+                                                  : log_prior::unverified_background_change);
     for (const SwingFilter::State state : {background_mw, slow_rocof_mw, fast_rocof_mw}) {
       child.filter.shift_state(state, Gaussian::from_sigma(0, sigma_mw));
     }

@@ -67,7 +67,7 @@ void Disturbance::process_sample(const Observation& observation) {
   const bool is_refresh_due =
       observation.time.time_since_epoch() % settled_refresh_period < sample_period;
   is_estimate_current_ =
-      is_estimate_current_ && !is_refresh_due && evidence.smooth_voltage && is_settled();
+      is_estimate_current_ && !is_refresh_due && evidence.smooth_voltage && bank_.is_settled();
   update_onsets();
   if (!estimate_.is_loss_confirmed) {
     update_confirmation();
@@ -88,13 +88,7 @@ SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {
   return {evidence, point_, dynamics_, governors_};
 }
 
-void Disturbance::update_bank(SampleEvidence evidence) {
-  if (voltage_.measures_steps()) {
-    evidence.unmeasured_step_mw = 0;
-  }
-  // A voltage that moves comes with a phase that moves, whatever the cause.
-  evidence.observation.frequency_noise_hz +=
-      evidence.unmeasured_step_mw * dynamics_.step_law.spike_hz_per_mw;
+void Disturbance::update_bank(const SampleEvidence& evidence) {
   has_failed_ = has_failed_ || !bank_.process_sample(advance_context(evidence));
 }
 
@@ -122,10 +116,6 @@ void Disturbance::count_unexplained_fall() {
                               newest_.frequency_hz < steady_minimum_hz_ &&
                               fall_hz > min_deficit_mw * point_.get_rocof_hz_per_mw_s() * lag_s;
   unexplained_sample_count_ = is_unexplained ? unexplained_sample_count_ + 1 : 0;
-}
-
-bool Disturbance::is_settled() const {
-  return bank_.get_branch_history() == 0 && bank_.get_best_hypothesis().voltage.has_value();
 }
 
 void Disturbance::update_onsets() {

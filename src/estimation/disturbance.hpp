@@ -36,7 +36,7 @@ class Disturbance {
  private:
   SampleEvidence collect_evidence(const Observation& observation);
   SampleContext advance_context(const SampleEvidence& evidence);
-  void update_bank(SampleEvidence evidence);
+  void update_bank(const SampleEvidence& evidence);
   void stop_measuring_steps();
   double get_coi_hz() const;
 
@@ -44,7 +44,6 @@ class Disturbance {
   void update_confirmation();
   void update_onsets();
   void count_unexplained_fall();
-  bool is_settled() const;
 
   OperatingPoint point_;
   SwingDynamics dynamics_;

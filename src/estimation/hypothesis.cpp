@@ -18,8 +18,15 @@ constexpr double wander_ratio = 0.0006;
 /// Until this age the two modes follow the true swing closely.
 constexpr double swing_coherence_s = 0.6;
 
-double compute_score(const SampleContext& context, Gaussian prediction) {
-  const double noise_hz = context.observation.frequency_noise_hz;
+/// Without a measure of the step, a voltage that moves still warns that the phase moves.
+double compute_noise_hz(const SampleContext& context, const Hypothesis& hypothesis) {
+  const double phase_noise_hz = context.roughness_mw * context.dynamics.step_law.spike_hz_per_mw;
+  return context.observation.frequency_noise_hz + (hypothesis.voltage ? 0 : phase_noise_hz);
+}
+
+double compute_score(const SampleContext& context, const Hypothesis& hypothesis,
+                     Gaussian prediction) {
+  const double noise_hz = compute_noise_hz(context, hypothesis);
   return (context.change_hz - prediction.mean) /
          std::sqrt(prediction.variance + noise_hz * noise_hz);
 }
@@ -90,7 +97,7 @@ Gaussian predict_unmeasured_shed_mw(const SampleContext& context, const Hypothes
   Gaussian shed = context.expected_shed_mw;
   if (hypothesis.can_have_shed(context.observation.time)) {
     const double step_mw =
-        context.unmeasured_step_mw / (StepLaw::shed_voltage_ratio * StepLaw::mean_coupling);
+        context.roughness_mw / (StepLaw::shed_voltage_ratio * StepLaw::mean_coupling);
     const double sigma_mw =
         std::clamp(step_mw - 2 * shed.mean, 0.0, hypothesis.get_missing_mw() / 2);
     shed.variance += sigma_mw * sigma_mw;
@@ -194,7 +201,8 @@ RoutineFit assess_routine_fit(const SampleContext& context, const Hypothesis& hy
   }
   const Gaussian prediction = hypothesis.filter.predict_sample();
   fit.score = compute_score(
-      context, {prediction.mean + spike_hz.mean / 2, prediction.variance + spike_hz.variance / 4});
+      context, hypothesis,
+      {prediction.mean + spike_hz.mean / 2, prediction.variance + spike_hz.variance / 4});
   fit.mean_score = std::lerp(hypothesis.mean_score, fit.score, score_gain);
   return fit;
 }
@@ -262,10 +270,10 @@ void allow_phase_shift(double sigma_hz, Hypothesis& hypothesis) {
 }
 
 void update_with_frequency(const SampleContext& context, Hypothesis& hypothesis) {
-  const double score = compute_score(context, hypothesis.filter.predict_sample());
+  const double score = compute_score(context, hypothesis, hypothesis.filter.predict_sample());
   hypothesis.mean_score = std::lerp(hypothesis.mean_score, score, score_gain);
   hypothesis.log_weight += hypothesis.filter.update_with_sample(
-      Gaussian::from_sigma(context.change_hz, context.observation.frequency_noise_hz));
+      Gaussian::from_sigma(context.change_hz, compute_noise_hz(context, hypothesis)));
   if (hypothesis.voltage) {
     hypothesis.voltage->accept_voltage(context.observation.voltage_pu);
   } else if (!context.smooth_voltage) {

@@ -14,8 +14,8 @@ struct SampleEvidence {
   Gaussian expected_shed_mw;  ///< In this sample period, from the trip commands alone.
   /// If the three newest voltages recover toward one level: that track, as of the previous sample.
   std::optional<VoltageTrack> smooth_voltage;
-  /// The coupled MW by which voltage moved, if it is too noisy or irregular to measure steps.
-  double unmeasured_step_mw = 0;
+  /// The coupled MW by which voltage departed from a smooth recovery.
+  double roughness_mw = 0;
 };
 
 /// What every hypothesis needs to process one sample.
@@ -45,6 +45,7 @@ struct Hypothesis {
   GridTime onset;
   GridTime last_onset;
   std::optional<UnitId> last_unit;
+  bool has_multiple_trip = false;  ///< Several units at once, which `tripped_units` omits.
   UnitSet tripped_units = 0;
   double commitment_sigma = 0;     ///< `OperatingPoint::compute_commitment_sigma` of those units.
   double tripped_governor_mw = 0;  ///< What those units had added; it is part of `lost_mw`.

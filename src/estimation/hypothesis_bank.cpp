@@ -22,7 +22,8 @@ bool has_same_events(const Hypothesis& left, const Hypothesis& right) {
 }
 
 bool has_same_sources(const Hypothesis& left, const Hypothesis& right) {
-  return left.tripped_units == right.tripped_units && has_same_events(left, right);
+  return left.tripped_units == right.tripped_units &&
+         left.has_multiple_trip == right.has_multiple_trip && has_same_events(left, right);
 }
 
 /// True if one Gaussian can stand for both without moving the bounds of the deficit much.
@@ -38,7 +39,7 @@ bool has_similar_deficit(const Hypothesis& left, const Hypothesis& right) {
 /// The older a loss is, the less its trace can still tell about its location and its source.
 bool can_merge(const Hypothesis& left, const Hypothesis& right, GridTime time) {
   const Duration age = time - std::max(left.last_onset, right.last_onset);
-  const bool has_same_units = left.tripped_units == right.tripped_units;
+  const bool has_same_units = has_same_sources(left, right);
   const Duration age_if_similar = has_same_units ? 60ms : 200ms;
   if (age < age_if_similar || !has_same_events(left, right)) {
     return false;
@@ -140,6 +141,7 @@ bool HypothesisBank::process_sample(const SampleContext& context) {
   for (Hypothesis& hypothesis : hypotheses_) {
     update_with_frequency(context, hypothesis);
   }
+  temper_settled_weights();
   if (!normalize_and_prune()) {
     return false;
   }
@@ -182,14 +184,22 @@ void HypothesisBank::ignore_voltage() {
 }
 
 bool HypothesisBank::is_sample_routine(const SampleContext& context) const {
-  double weight = 0;
+  double routine_weight = 0;
+  double edge_weight = 0;
   for (const Hypothesis& hypothesis : hypotheses_) {
-    weight += assess_routine_fit(context, hypothesis).is_plausible() ? hypothesis.weight : 0;
-    if (weight >= min_routine_weight) {
+    if (hypothesis.weight < min_routine_weight / 10) {
+      continue;
+    }
+    const RoutineFit fit = assess_routine_fit(context, hypothesis);
+    routine_weight += fit.is_plausible() ? hypothesis.weight : 0;
+    edge_weight += fit.is_voltage_plausible ? 0 : hypothesis.weight;
+    if (routine_weight >= min_routine_weight && context.smooth_voltage) {
       return true;
     }
   }
-  return false;
+  // A hypothesis that ignores the voltage finds every edge routine, and must not speak for the
+  // rest.
+  return routine_weight >= min_routine_weight && edge_weight < min_routine_weight;
 }
 
 /// Each parent can have dozens of children, so similar hypotheses branch as one. The most probable
@@ -201,6 +211,18 @@ std::vector<Hypothesis> HypothesisBank::select_parents() const {
   std::vector<Hypothesis> remainder = merge_groups(sources, has_same_events);
   move_most_probable(remainder, max_merged_parent_count, parents);
   return parents;
+}
+
+/// Long after a measured loss, likelihoods differ mostly by errors of the governor model. Summed
+/// over seconds they would make a wrong source certain.
+void HypothesisBank::temper_settled_weights() {
+  constexpr double evidence_share = 0.1;
+  if (is_settled() && get_best_hypothesis().has_coupling) {
+    for (Hypothesis& hypothesis : hypotheses_) {
+      hypothesis.log_weight =
+          std::lerp(std::log(hypothesis.weight), hypothesis.log_weight, evidence_share);
+    }
+  }
 }
 
 bool HypothesisBank::normalize_and_prune() {

@@ -30,10 +30,14 @@ class HypothesisBank {
   /// Bit i is set if the bank branched i samples ago.
   std::uint32_t get_branch_history() const { return branch_history_; }
 
+  /// True if voltage is measuring every step, and the last 32 samples were routine.
+  bool is_settled() const { return branch_history_ == 0 && get_best_hypothesis().voltage; }
+
  private:
   bool revise_previous_sample(const SampleContext& context);
   bool is_sample_routine(const SampleContext& context) const;
   std::vector<Hypothesis> select_parents() const;
+  void temper_settled_weights();
   bool normalize_and_prune();
   void merge_similar(GridTime time);
 

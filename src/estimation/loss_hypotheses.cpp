@@ -8,7 +8,12 @@ namespace {
 using enum SwingFilter::State;
 
 constexpr double unit_trip_probability = 0.75;
+constexpr double starting_trip_probability = 0.02;
+constexpr double multiple_trip_probability = 0.01;
 constexpr double other_coupling_probability = 2e-4;
+
+/// The loss of less inertia than this makes no difference to the trace.
+constexpr double min_inertia_share = 0.08;
 
 // The size of a loss with no unit is log-uniform over a factor of about 50. The filter is
 // linearized at its mean, so this prior is a sum of narrow Gaussians.
@@ -25,6 +30,8 @@ struct Source {
   double probability = 0;
   Gaussian size_mw;
   const wire::SwingResponse* swing = nullptr;
+  double inertia_share = 0;  ///< Lost with a source that is not one unit.
+  double ramp_mw_per_s = 0;
 };
 
 class LossSpawner {
@@ -85,20 +92,34 @@ class LossSpawner {
     const double moved_probability = std::min(0.001 * age_s * age_s, 0.3);
     const auto id = to_id<UnitId>(unit);
     add_source({id, probability * (1 - moved_probability),
-                Gaussian::from_sigma(output_mw, sigma_mw), &response.trip()});
+                Gaussian::from_sigma(output_mw, sigma_mw), &response.trip(), 0, ramp_mw / age_s});
     // Without its tabled output, a small unit is no different from a loss with no unit.
-    constexpr double min_inertia_share = 0.08;
+
     if (context_.point.compute_inertia_share(to_unit_set(unit)) > min_inertia_share) {
       add_source({id, probability * moved_probability,
-                  Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw), &response.trip()});
+                  Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw), &response.trip(), 0,
+                  ramp_mw / age_s});
     }
   }
 
   void add_regions(double size_mw, double relative_sigma, double log_size_width) {
-    const double probability = (1 - unit_trip_probability) * log_size_width / log_size_range;
+    // Units that trip together take inertia with them, about in proportion to their output.
+    const double inertia_share = std::min(size_mw / context_.dynamics.load_mw, 0.5);
+    const double probability = log_size_width / log_size_range;
     const Gaussian size = Gaussian::from_sigma(size_mw, relative_sigma * size_mw);
+    if (size_mw * (1 - 2 * relative_sigma) < context_.point.get_max_starting_mw()) {
+      constexpr double min_ramp_duration_s = 1.2;
+      add_source({std::nullopt, starting_trip_probability * probability, size,
+                  &context_.point.get_response().any_location(), 0, size_mw / min_ramp_duration_s});
+    }
     for (const wire::RegionResponse& region : context_.point.get_response().regions()) {
-      add_source({std::nullopt, probability * region.share(), size, &region.loss()});
+      const double region_probability = probability * region.share();
+      add_source(
+          {std::nullopt, (1 - unit_trip_probability) * region_probability, size, &region.loss()});
+      if (inertia_share > min_inertia_share) {
+        add_source({std::nullopt, multiple_trip_probability * region_probability, size,
+                    &region.loss(), inertia_share});
+      }
     }
   }
 
@@ -154,12 +175,17 @@ class LossSpawner {
   void apply_loss(const Source& source, Hypothesis& child) const {
     child.last_unit = source.unit;
     if (source.unit) {
-      remove_unit_inertia(to_index(*source.unit), child);
+      remove_unit(to_index(*source.unit), child);
+    } else if (source.inertia_share > 0) {
+      child.has_multiple_trip = true;
+      remove_inertia(source.inertia_share, 0.2, child);
     }
     PowerStep step{.mean_mw = source.size_mw.mean,
                    .sigma_mw = source.size_mw.get_sigma(),
                    .swing = source.swing,
                    .extra_swing_sigma = parent_.commitment_sigma};
+    step.extra_swing_sigma += OperatingPoint::swing_sigma_per_inertia_share * source.inertia_share;
+    allow_rotor_lead(source.ramp_mw_per_s, child);
     if (step_mw_) {
       tie_size_to_step(source.size_mw, *step_mw_, step, child);
     }
@@ -175,20 +201,23 @@ class LossSpawner {
     child.swing_variance_mw2 += size_mw * size_mw;
   }
 
-  void remove_unit_inertia(std::size_t unit, Hypothesis& child) const {
+  void remove_unit(std::size_t unit, Hypothesis& child) const {
     constexpr double unit_inertia_sigma = 0.06;
-    constexpr double swing_jump_s = 0.15;
     const OperatingPoint& point = context_.point;
     const double before = 1 - point.compute_inertia_share(child.tripped_units);
     const double share = std::min(point.compute_inertia_share(to_unit_set(unit)) / before, 0.95);
     child.tripped_units |= to_unit_set(unit);
     child.commitment_sigma = point.compute_commitment_sigma(child.tripped_units);
     child.tripped_governor_mw += context_.governors.get_unit_response_mw(unit);
+    remove_inertia(share, unit_inertia_sigma, child);
+  }
+
+  static void remove_inertia(double share, double relative_sigma, Hypothesis& child) {
+    constexpr double swing_jump_s = 0.15;
     SwingFilter& filter = child.filter;
     filter.scale_state(rocof_hz_per_mw_s, 1 / (1 - share));
     const double rocof = filter.get_mean(rocof_hz_per_mw_s);
-    filter.shift_state(rocof_hz_per_mw_s,
-                       Gaussian::from_sigma(0, rocof * share * unit_inertia_sigma));
+    filter.shift_state(rocof_hz_per_mw_s, Gaussian::from_sigma(0, rocof * share * relative_sigma));
     // A rotor that was swinging leaves the mean that forms the bus frequency, which therefore
     // jumps.
     const double swing_mw = share * std::sqrt(child.swing_variance_mw2);
@@ -214,6 +243,15 @@ class LossSpawner {
     const double hz_per_mw = context_.dynamics.step_law.spike_hz_per_mw;
     step.spike_hz = -hz_per_mw * step_mw.mean;
     allow_phase_shift(hz_per_mw * step_mw.get_sigma(), child);
+  }
+
+  /// A unit that is ramping up runs faster than the rest, so bus frequency drops when it leaves.
+  void allow_rotor_lead(double ramp_mw_per_s, Hypothesis& child) const {
+    constexpr double stiffness_per_load_per_rad = 0.6;
+    const double stiffness_mw_per_rad = stiffness_per_load_per_rad * context_.dynamics.load_mw;
+    const double jump_hz = ramp_mw_per_s / (2 * std::numbers::pi * stiffness_mw_per_rad);
+    child.filter.shift_state(coi_hz, Gaussian::from_sigma(0, jump_hz));
+    allow_phase_shift(jump_hz / 2, child);
   }
 
   void allow_earlier_onset(double size_mw, Hypothesis& child) const {

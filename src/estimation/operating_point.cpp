@@ -52,7 +52,7 @@ void TableSummary::read_header(const wire::TableHeader& header) {
 
 bool TableSummary::is_usable() const {
   const double generation_mw = std::accumulate(output_mw.begin(), output_mw.end(), 0.0);
-  return kinetic_energy_mw_s > 0 && generation_mw > 0 &&
+  return kinetic_energy_mw_s > 0 && generation_mw > 0 && load_mw > 0 &&
          std::isfinite(generation_mw + load_mw + kinetic_energy_mw_s + inertia_relative_sigma);
 }
 
@@ -64,6 +64,13 @@ OperatingPoint::OperatingPoint(const SystemOptions& options, TableSummary table,
       nominal_hz_(options.nominal_hz) {
   if (!model_ || get_response().units_size() != std::ssize(table_.output_mw)) {
     model_ = make_default_model(table_, options.nominal_hz);
+  }
+  constexpr double max_starting_share = 0.3;
+  for (int unit = 0; unit < get_response().units_size(); ++unit) {
+    const double max_mw = get_response().units(unit).max_mw();
+    if (table_.output_mw[unit] < max_starting_share * max_mw) {
+      max_starting_mw_ = std::max(max_starting_mw_, max_mw);
+    }
   }
 }
 
@@ -79,9 +86,8 @@ double OperatingPoint::compute_inertia_share(UnitSet units) const {
 }
 
 double OperatingPoint::compute_commitment_sigma(UnitSet tripped_units) const {
-  constexpr double sigma_per_inertia_share = 0.35;
   const UnitSet differing = (table_.online_units & ~tripped_units) ^ get_response().online_units();
-  return sigma_per_inertia_share * std::min(compute_inertia_share(differing), 1.0);
+  return swing_sigma_per_inertia_share * std::min(compute_inertia_share(differing), 1.0);
 }
 
 }  // namespace zomara

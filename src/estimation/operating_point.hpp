@@ -30,6 +30,9 @@ struct TableSummary {
 /// The table and the response model, latched at the start of a disturbance.
 class OperatingPoint {
  public:
+  /// The error of swing amplitudes when units with this share of the inertia are not as modelled.
+  static constexpr double swing_sigma_per_inertia_share = 0.35;
+
   /// `model` may be null, or be for another commitment.
   OperatingPoint(const SystemOptions& options, TableSummary table,
                  std::shared_ptr<const ResponseModel> model);
@@ -43,6 +46,9 @@ class OperatingPoint {
   /// The centre-of-inertia RoCoF of 1 MW before any trip.
   double get_rocof_hz_per_mw_s() const { return nominal_hz_ / (2 * table_.kinetic_energy_mw_s); }
 
+  /// The size of the largest unit that may have been ramping up since the table was planned.
+  double get_max_starting_mw() const { return max_starting_mw_; }
+
   /// The kinetic energy of `units` over that of the table's online units.
   double compute_inertia_share(UnitSet units) const;
 
@@ -54,6 +60,7 @@ class OperatingPoint {
   std::shared_ptr<const ResponseModel> model_;
   StepLaw step_law_;
   double nominal_hz_;
+  double max_starting_mw_ = 0;
 };
 
 }  // namespace zomara

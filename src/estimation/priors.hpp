@@ -19,6 +19,8 @@ inline constexpr double step_law_failure = -6;
 /// Shed load that is too early, too large, or equal to a step with another cause.
 inline constexpr double coincidental_step = -7;
 inline constexpr double loss_without_step = -7;
+/// With no measured steps it competes with a small loss, which must not be explained away.
+inline constexpr double unverified_background_change = -9;
 inline constexpr double frequency_jump = -12;
 
 }  // namespace zomara::log_prior
