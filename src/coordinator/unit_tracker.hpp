@@ -28,7 +28,7 @@ void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitS
                      const stored::Inertia& inertia, wire::TableHeader& header);
 
 /// Removes noise from unit telemetry without adding lag. The result keeps the telemetry's own
-/// time, from which each relay extrapolates to the onset.
+/// time, so that each relay can allow for its age at the onset.
 class UnitTracker {
  public:
   explicit UnitTracker(const Grid& grid) : grid_(&grid) {}
