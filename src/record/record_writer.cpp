@@ -18,8 +18,6 @@ constexpr std::string_view scenario_file_name = "scenario.toml";
 /// Files of a record that the runners write themselves.
 constexpr std::array<std::string_view, 3> runner_file_names = {"report.html", "run.json",
                                                                "nodes.log"};
-constexpr std::array<std::string_view, 4> fault_names = {"crash", "pause", "isolate",
-                                                         "breaker_stuck"};
 constexpr std::array<std::string_view, 3> state_names = {"disarmed", "armed", "silent"};
 
 std::string quote_cell(const std::string& text) {
@@ -65,7 +63,7 @@ void append_faults(std::string& text, const RunRecord& record, const Grid& grid)
   for (const FaultRow& row : record.faults) {
     const std::string node =
         row.node.role == Role::relay ? grid.feeders.at(row.node.index).name : to_string(row.node);
-    append_row(text, row.start_s, row.end_s, quote_cell(node), fault_names.at(to_index(row.type)),
+    append_row(text, row.start_s, row.end_s, quote_cell(node), to_string(row.type),
                row.type == FaultType::isolate ? direction_names.at(to_index(row.direction)) : "");
   }
 }

@@ -38,6 +38,11 @@ struct BreakerRow {
 
 enum class FaultType : std::uint8_t { crash, pause, isolate, breaker_stuck };
 
+constexpr std::string_view to_string(FaultType type) {
+  constexpr std::array<std::string_view, 4> names = {"crash", "pause", "isolate", "breaker_stuck"};
+  return names.at(to_index(type));
+}
+
 /// The traffic that an isolated node loses.
 enum class IsolationDirection : std::uint8_t { both, inbound, outbound };
 
