@@ -26,6 +26,8 @@ constexpr double evidence_time_ratio = 1.5;
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
 
+/// Once breakers have confirmed this share of the deficit, a lost network starts no local rounds.
+constexpr double abandoned_opened_share = 0.85;
 constexpr double always_top_up = 1;
 constexpr double rebase = 1.05;
 constexpr double min_confirmed_mw = 0.01;
@@ -80,7 +82,9 @@ void AdaptiveCut::update_local_cut(GridTime now, const ShedPolicy& policy) {
       now - local_round_time_ < local_round_period) {
     return;
   }
-  if (!is_fleet_disconnected_ && policy.is_cut_abandoned()) {
+  if (!is_fleet_disconnected_ &&
+      get_opened_mw() < abandoned_opened_share * policy.get_deficit_mw() &&
+      policy.is_cut_abandoned()) {
     is_fleet_disconnected_ = true;
     if (rebase > 0)
       local_cut_mw_ = rebase * policy.get_shed_mw();
@@ -89,6 +93,7 @@ void AdaptiveCut::update_local_cut(GridTime now, const ShedPolicy& policy) {
     const double in_transit_mw =
         unconditional_mw_ - get_unconditional_mw_at(now - breaker_confirmation_time);
     local_cut_mw_ += std::max(0.0, policy.get_top_up_mw() - in_transit_mw);
+    local_cut_mw_ = std::min(local_cut_mw_, policy.get_max_reach_mw());
     local_round_time_ = now;
   }
 }
@@ -129,8 +134,9 @@ std::optional<double> AdaptiveCut::apply_slow_round(GridTime now, double step_mw
                                                     const ArmedPosition& position) {
   if (is_disconnected(now)) {
     local_cut_mw_ += step_mw;
-    return position.preceding_mw + position.load_mw / 2 < local_cut_mw_ ? std::optional(step_mw)
-                                                                        : std::nullopt;
+    return position.preceding_mw + position.load_mw / 2 < local_cut_mw_
+               ? std::optional(local_cut_mw_)
+               : std::nullopt;
   }
   const double pending_mw = get_pending_size(position).highest_mw;
   const double cut_mw = get_opened_mw() + pending_mw;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "protection/load_profile.hpp"
@@ -268,6 +269,17 @@ RelayStanding FleetLedger::get_standing(FeederId feeder) const {
         entry.rank <= last_candidate_rank_ ? Relevance::candidate : Relevance::reserve;
   }
   return standing;
+}
+
+double FleetLedger::get_cut_mw(std::uint32_t rank) const {
+  double cut_mw = 0;
+  for (const Entry* entry : std::span(ranking_).first(rank + 1)) {
+    if (entry != nullptr &&
+        (entry->load_class == LoadClass::opened || entry->load_class == LoadClass::following)) {
+      cut_mw += entry->load_mw;
+    }
+  }
+  return cut_mw;
 }
 
 bool FleetLedger::is_complete() const {

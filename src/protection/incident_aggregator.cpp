@@ -18,7 +18,7 @@ constexpr std::size_t onset_quorum = 3;
 /// Relays detect one loss up to this long apart.
 constexpr Duration onset_tolerance = 60ms;
 /// An onset this long after the previous census begins a separate incident.
-constexpr Duration incident_gap = 9500ms;
+constexpr Duration incident_gap = 9900ms;
 constexpr Duration idle_timeout = 500ms;
 constexpr Duration max_onset_age = 24h;
 
@@ -62,7 +62,7 @@ class IncidentAggregator::Implementation {
       record_onset(now, sender, signal);
     }
     if (is_active_ && raises_cut(now, signal.notice()) &&
-        is_corroborated(sender, signal.notice().cut_mw())) {
+        is_corroborated(sender, ledger_.get_cut_mw(signal.notice().rank()))) {
       accept_notice(signal.notice());
     }
     publish_if_urgent(now, outbox);
@@ -283,6 +283,7 @@ class IncidentAggregator::Implementation {
     status.set_sent_ns(to_nanoseconds(now));
     status.set_as_of_ns(to_nanoseconds(as_of_));
     status.set_census_ns(to_nanoseconds(census_time_));
+    status.set_onset_ns(to_nanoseconds(onset_));
     status.set_participation(participation);
     if (notice_.rank() != 0) {
       *status.mutable_notice() = notice_;

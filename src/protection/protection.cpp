@@ -97,10 +97,14 @@ class Protection::Implementation {
     status_time_ = now.grid;
     signaller_.handle_status(status);
     census_time_ = to_grid_time(status.census_ns());
-    if (now.grid < missed_cut_until_ ||
-        (census_time_ < running_since_ && !status.load().opened().empty())) {
-      missed_cut_until_ = now.grid + 1s;
-    }
+    const auto& opened = status.load().opened();
+    const bool has_missed_cut =
+        to_grid_time(status.onset_ns()) < running_since_ &&
+        std::any_of(opened.begin(), opened.end(), [&](const wire::OpenedLoad& group) {
+          return group.last_opened_ns() >= status.onset_ns() &&
+                 to_grid_time(group.last_opened_ns()) < running_since_ + 1s;
+        });
+    missed_cut_until_ = has_missed_cut ? now.grid + 1s : distant_past;
     if (cut_) {
       if (status.has_load()) {
         tables.adopt_order(status.order_id());
@@ -117,6 +121,12 @@ class Protection::Implementation {
 
   bool has_incident() const {
     return disturbance_ && (expected_shed_mw_ > 0 || slow_round_.is_frequency_low());
+  }
+
+  bool is_urgent(Now now) const {
+    return !breaker_.is_open && now.grid - command_time_ >= breaker_failure_time &&
+           (settings_.options.scheme != Scheme::adaptive || is_in_scope(now.grid) ||
+            !tables.has_fresh_table(now.monotonic));
   }
 
   DeficitEstimator estimator;
@@ -165,8 +175,13 @@ class Protection::Implementation {
   }
 
   std::optional<LocalEvidence> find_disturbance() const {
-    if (const DeficitEstimate* estimate = estimator.get_estimate()) {
-      return LocalEvidence{estimate->onset, estimate->last_onset, get_ceiling_mw(*estimate)};
+    if (const IncidentOnsets* incident = estimator.get_incident()) {
+      // The posterior is costly, so an old ceiling serves once the relay needs no estimate itself.
+      const bool keeps_ceiling = disturbance_ && disturbance_->last_onset == incident->last_onset &&
+                                 (command_time_ >= incident->onset || !is_evaluation_due());
+      return LocalEvidence{
+          incident->onset, incident->last_onset,
+          keeps_ceiling ? disturbance_->ceiling_mw : get_ceiling_mw(*estimator.get_estimate())};
     }
     // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
     if (slow_round_.get_low_duration() < (disturbance_ ? 1ms : 1s) || has_failed_sensor()) {
@@ -197,8 +212,8 @@ class Protection::Implementation {
   std::optional<ArmedPosition> find_actionable_position(Now now) const {
     // One command in an incident: a stuck breaker that frees later must add no late cut.
     if (!disturbance_ || command_time_ >= disturbance_->onset || breaker_.is_open ||
-        running_since_ >= disturbance_->last_onset || !settings_.is_sheddable ||
-        tables.is_blocked(now.grid)) {
+        running_since_ >= disturbance_->last_onset || now.grid < missed_cut_until_ ||
+        !settings_.is_sheddable || tables.is_blocked(now.grid)) {
       return std::nullopt;
     }
     return tables.find_position(now.monotonic);
@@ -240,7 +255,7 @@ class Protection::Implementation {
   }
 
   void extend_cut(Now now, ProtectionOutput& output) {
-    if (!is_evaluation_due() || now.grid < missed_cut_until_ || is_frequency_high_) {
+    if (!is_evaluation_due() || is_frequency_high_) {
       return;
     }
     const auto position = find_actionable_position(now);
@@ -313,8 +328,9 @@ class Protection::Implementation {
       return sample_time_ - command_time_ < breaker_failure_time ||
              (!cut_->has_lost_statuses(sample_time_) && find_actionable_position(now));
     }
-    return running_since_ < census_time_ && tables.has_fresh_table(now.monotonic) &&
-           !has_failed_sensor();
+    // Its trace may show the loss a few samples after the others do.
+    return running_since_ < census_time_ && sample_time_ - census_time_ < status_period &&
+           tables.has_fresh_table(now.monotonic) && !has_failed_sensor();
   }
 
   bool is_in_scope(GridTime now) const {
@@ -348,8 +364,7 @@ class Protection::Implementation {
   GridTime command_time_ = distant_past;
   GridTime status_time_ = distant_past;
   GridTime census_time_ = distant_past;
-  /// A relay that starts or wakes during an incident can mistake the recovery for a loss, so it
-  /// only follows notices until statuses end.
+  /// A relay that starts or wakes during an incident can mistake the recovery for a loss.
   GridTime missed_cut_until_ = distant_past;
 
   std::optional<LocalEvidence> disturbance_;
@@ -381,6 +396,8 @@ void Protection::handle_status(Now now, const wire::IncidentStatus& status,
                                ProtectionOutput& output) {
   implementation_->handle_status(now, status, output);
 }
+
+bool Protection::is_urgent(Now now) const { return implementation_->is_urgent(now); }
 
 bool Protection::has_incident() const { return implementation_->has_incident(); }
 

@@ -55,6 +55,9 @@ class Protection {
   /// Whether a loss is being shed, or frequency is low after a disturbance.
   bool has_incident() const;
 
+  /// False while a delay of a few samples cannot delay a trip.
+  bool is_urgent(Now now) const;
+
   SensorHealth get_sensor_health() const;
 
  private:

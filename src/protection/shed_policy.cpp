@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protection/scope.hpp"
+
 namespace zomara {
 namespace {
 
@@ -47,6 +49,7 @@ ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader&
                             discount_share * deficit_mw_)),
       tolerance_mw_(std::max(tolerance_share * deficit_mw_, min_tolerance_mw)),
       credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()),
+      max_reach_mw_(deficit_mw_ + tolerance_mw_ + failed_load_share * header.load_mw()),
       elapsed_(now - estimate.last_onset),
       risk_(std::min(final_risk,
                      initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
@@ -55,6 +58,7 @@ bool ShedPolicy::allows(const Mixture& posterior, CutSize cut) const {
   return estimate_.is_loss_confirmed &&
          posterior.get_probability_below(cut.expected_mw + discount_mw_ + credit_mw_) < 0.5 &&
          posterior.get_probability_below(cut.highest_mw - tolerance_mw_) < risk_ &&
+         estimate_.missing_mw.get_probability_below(discount_mw_) < 0.5 &&
          estimate_.total_mw.get_probability_below(min_deficit_mw) < min_deficit_risk;
 }
 

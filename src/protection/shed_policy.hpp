@@ -33,6 +33,9 @@ class ShedPolicy {
   /// The over-shed limit at the posterior median.
   double get_limit_mw() const { return deficit_mw_ + tolerance_mw_; }
 
+  /// No cut needs to pass more of the ranking than this, whichever relays have failed.
+  double get_max_reach_mw() const { return max_reach_mw_; }
+
   /// A relay whose preceding load is less than this opens whether or not it hears anything.
   double get_unconditional_mw() const;
 
@@ -51,6 +54,7 @@ class ShedPolicy {
   double discount_mw_;   ///< The target is this far below the deficit.
   double tolerance_mw_;  ///< The over-shed limit is this far above it.
   double credit_mw_;
+  double max_reach_mw_;
   Duration elapsed_;  ///< Since the newest onset.
   double risk_;
 };
