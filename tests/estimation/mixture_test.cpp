@@ -1,0 +1,34 @@
+#include "estimation/mixture.hpp"
+
+#include <cmath>
+
+#include <gtest/gtest.h>
+
+namespace zomara {
+namespace {
+
+TEST(Mixture, IsZeroWhenEmpty) {
+  const Mixture mixture;
+  EXPECT_EQ(mixture.get_quantile_mw(0.9), 0);
+  EXPECT_EQ(mixture.get_probability_below(1), 1);
+}
+
+TEST(Mixture, MatchesNormalTail) {
+  Mixture mixture;
+  mixture.add_component(3, 100, 10);
+  EXPECT_NEAR(mixture.get_probability_below(60), 3.1671e-5, 5e-8);
+  EXPECT_NEAR(mixture.get_quantile_mw(1e-3), 69.098, 0.1);
+}
+
+TEST(Mixture, ImprobableComponentSetsLowerBound) {
+  Mixture mixture;
+  mixture.add_component(0.998, 170, 1);
+  mixture.add_component(0.002, 110, 1);
+  mixture.add_component(1, std::nan(""), 1);
+  EXPECT_NEAR(mixture.get_quantile_mw(1e-3), 110, 0.1);
+  EXPECT_NEAR(mixture.get_mean_mw(), 169.88, 1e-9);
+  EXPECT_NEAR(mixture.get_sigma_mw(), std::sqrt(1 + 0.998 * 0.002 * 60 * 60), 1e-9);
+}
+
+}  // namespace
+}  // namespace zomara

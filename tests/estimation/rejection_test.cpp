@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "core/random.hpp"
+#include "estimation/estimator_rig.hpp"
+
+namespace zomara {
+namespace {
+
+void expect_no_loss_until(EstimatorRig& rig, double time_s) {
+  int confirmed_count = 0;
+  rig.run_until(time_s, [&](const DeficitEstimate&) { ++confirmed_count; });
+  EXPECT_EQ(confirmed_count, 0);
+}
+
+TEST(Rejection, MeasuresNoiseAndIgnoresWander) {
+  for (const double noise_hz : {0.001, 0.003}) {
+    PlantSettings settings = make_peak_settings();
+    settings.frequency_noise_hz = noise_hz;
+    EstimatorRig rig(settings);
+    expect_no_loss_until(rig, 30);
+    for (const DeficitEstimator& estimator : rig.estimators) {
+      EXPECT_NEAR(estimator.get_noise_hz(), noise_hz, 0.2 * noise_hz);
+      EXPECT_EQ(estimator.get_sensor_health(), SensorHealth::healthy);
+    }
+  }
+}
+
+TEST(Rejection, IgnoresRandomSags) {
+  EstimatorRig rig;
+  Random random(1);
+  for (int index = 0; index < 40; ++index) {
+    rig.schedule_event(2 + index + random.draw_uniform(),
+                       VoltageSag{to_id<BusId>(index), random.draw_uniform(0, 0.99),
+                                  random.draw_uniform(-30, 30), random.draw_uniform(0.01, 0.6)});
+  }
+  expect_no_loss_until(rig, 45);
+}
+
+TEST(Rejection, IgnoresSagWithDipAndSpikeOfLargestUnit) {
+  for (const double duration_s : {0.02, 0.04, 0.06, 0.1, 3.0}) {
+    EstimatorRig rig;
+    rig.schedule_event(EstimatorRig::loss_time_s, VoltageSag{BusId{0}, 0.97, -5, duration_s});
+    expect_no_loss_until(rig, 9);
+  }
+}
+
+TEST(Rejection, IgnoresRepeatedSwitching) {
+  EstimatorRig rig;
+  rig.schedule_event(3.001, LoadStep{BusId{0}, 5});
+  rig.schedule_event(6.013, LoadStep{BusId{29}, 5});
+  rig.schedule_event(9, LoadStep{BusId{0}, -5});
+  expect_no_loss_until(rig, 20);
+}
+
+TEST(Rejection, ReportsFaultySensor) {
+  const std::vector<std::tuple<SensorState, double, SensorHealth>> cases = {
+      {SensorState::stuck, -0.8, SensorHealth::stuck},
+      {SensorState::drifting, -0.05, SensorHealth::drifting},
+      {SensorState::wild, 0.3, SensorHealth::wild}};
+  for (const auto& [state, magnitude, expected] : cases) {
+    EstimatorRig rig;
+    rig.schedule_event(3, SensorFault{{FeederId{0}}, state, magnitude});
+    rig.schedule_event(10, SensorFault{{FeederId{0}}, SensorState::healthy});
+    expect_no_loss_until(rig, 9.9);
+    EXPECT_EQ(rig.estimators[0].get_sensor_health(), expected);
+    EXPECT_EQ(rig.estimators[1].get_sensor_health(), SensorHealth::healthy);
+    expect_no_loss_until(rig, 13);
+    EXPECT_EQ(rig.estimators[0].get_sensor_health(), SensorHealth::healthy);
+  }
+}
+
+TEST(Rejection, HasNoEstimateWithUnusableTable) {
+  for (const float energy_mw_s : {0.0F, -1.0F, std::numeric_limits<float>::quiet_NaN()}) {
+    EstimatorRig rig;
+    rig.header.set_kinetic_energy_mw_s(energy_mw_s);
+    rig.publish_table();
+    rig.schedule_event(2, UnitTrip{UnitId{0}});
+    expect_no_loss_until(rig, 2.5);
+  }
+}
+
+RC_GTEST_PROP(Rejection, ArbitrarySamplesGiveFiniteEstimates, (std::uint64_t seed)) {
+  static const EstimatorRig rig;
+  constexpr std::array extremes = {0.0, -1.0, 1e300, std::numeric_limits<double>::quiet_NaN()};
+  Random random(seed);
+  DeficitEstimator estimator({});
+  estimator.set_table(rig.header);
+  estimator.set_model(parse_response_model(rig.models.front()));
+  Sample sample{EstimatorRig::to_time(0), 50, 1};
+  for (int index = 0; index < 120; ++index) {
+    const double scale =
+        index > 60 && random.draw_bernoulli(0.2) ? std::pow(10, random.draw_uniform(-4, 0)) : 0;
+    sample.time += sample_period * (random.draw_bernoulli(0.03) ? 3 : 1);
+    sample.frequency_hz += (scale + 0.001) * random.draw_normal();
+    sample.voltage_pu = std::abs(sample.voltage_pu + scale * random.draw_normal());
+    Sample delivered = sample;
+    if (random.draw_bernoulli(0.005)) {
+      (random.draw_bernoulli(0.5) ? delivered.frequency_hz : delivered.voltage_pu) =
+          extremes[random.draw_index(extremes.size())];
+    }
+    estimator.handle_sample(delivered);
+    if (const DeficitEstimate* estimate = estimator.get_estimate()) {
+      RC_ASSERT(std::isfinite(estimate->total_mw.get_quantile_mw(0.01) +
+                              estimate->missing_mw.get_mean_mw() + estimate->shed_mw +
+                              estimate->loss_probability));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace zomara
