@@ -2,6 +2,7 @@
 
 #include "command.hpp"
 #include "record/record_writer.hpp"
+#include "run_report/run_report.hpp"
 #include "testbed/real_runner.hpp"
 #include "verdict/verdict.hpp"
 
@@ -54,6 +55,7 @@ int run_in_real_time(const RunArguments& arguments) {
     fmt::print(stderr, "warning: {}\n", warning);
   }
   const Verdict verdict = judge_run(scenario, run.record);
+  write_run_report(output_directory, scenario, run.record, verdict);
   fmt::print("Armed {:.1f} s after the start\n{}", run.arming_s, format_verdict(verdict));
   return verdict.is_passed() ? exit_success : exit_failure;
 }
