@@ -2,6 +2,7 @@
 
 #include "command.hpp"
 #include "record/record_writer.hpp"
+#include "run_report/run_report.hpp"
 #include "study/study.hpp"
 #include "verdict/verdict.hpp"
 
@@ -25,10 +26,11 @@ int run_study_command(const StudyArguments& arguments) {
       fmt::print(stderr, "{}\n", line);
     }
   });
+  const Verdict verdict = judge_run(scenario, record);
   if (has_output) {
     write_record(arguments.output_directory, record, *scenario.grid);
+    write_run_report(arguments.output_directory, scenario, record, verdict);
   }
-  const Verdict verdict = judge_run(scenario, record);
   fmt::print("{}", format_verdict(verdict));
   return verdict.is_passed() ? exit_success : exit_failure;
 }
