@@ -1,6 +1,6 @@
 #include "estimation/branching.hpp"
 
-#include "estimation/loss_hypotheses.hpp"
+#include "estimation/measured_loss.hpp"
 #include "estimation/priors.hpp"
 
 namespace zomara {
@@ -16,12 +16,8 @@ class Brancher {
         law_(context.dynamics.step_law),
         parent_(parent),
         children_(children),
-        fit_(assess_routine_fit(context, parent)) {
-    const Gaussian prediction = parent.filter.predict_sample();
-    const double noise_hz = context.observation.frequency_noise_hz;
-    spike_hz_ = {2 * (context.change_hz - prediction.mean),
-                 4 * (prediction.variance + noise_hz * noise_hz)};
-  }
+        fit_(assess_routine_fit(context, parent)),
+        spike_hz_(measure_spike_hz(context, parent)) {}
 
   void add_level_changes() {
     if (!parent_.voltage || fit_.is_plausible()) {
@@ -43,8 +39,8 @@ class Brancher {
     }
   }
 
-  void add_all_branches() {
-    const bool has_measured_loss = parent_.voltage && add_voltage_branches(*parent_.voltage);
+  void add_branches() {
+    const bool has_measured_loss = parent_.voltage && add_voltage_branches();
     if (fit_.is_frequency_plausible() || has_measured_loss) {
       return;
     }
@@ -79,7 +75,7 @@ class Brancher {
         std::abs(hidden_mw) < context_.dynamics.load_mw) {
       const Hypothesis edge = make_edge(log_prior::sag_start, voltage);
       apply_routine_step(context_, children_.emplace_back(edge));
-      add_losses_in_edge(edge, OnsetTiming::newest_period);
+      add_measured_losses(context_, edge, OnsetTiming::newest_period, children_);
     }
   }
 
@@ -108,13 +104,13 @@ class Brancher {
   }
 
   /// Returns true if voltage and phase agree on a loss.
-  bool add_voltage_branches(const VoltageTrack& voltage) {
+  bool add_voltage_branches() {
     if (context_.smooth_voltage) {
       return false;
     }
     if (const std::optional<Hypothesis> cleared = make_sag_end()) {
       // A loss that appears only now may have been hidden in the start of the sag.
-      add_losses_in_edge(*cleared, OnsetTiming::recent);
+      add_measured_losses(context_, *cleared, OnsetTiming::recent, children_);
     }
     if (!fit_.is_voltage_plausible) {
       Hypothesis& child = add_child(0);
@@ -122,13 +118,13 @@ class Brancher {
       ignore_voltage(child);
       apply_routine_step(context_, child);
     }
-    return add_measured_losses(measure_step_mw(context_, voltage));
+    return add_measured_losses(context_, parent_, OnsetTiming::newest_period, children_);
   }
 
   void add_sag_start(VoltageTrack voltage) {
     voltage.start_sag(context_.observation.voltage_pu);
     Hypothesis& child = children_.emplace_back(make_edge(log_prior::sag_start, voltage));
-    const Gaussian hidden_mw = get_hidden_shed_prior();
+    const Gaussian hidden_mw = compute_hidden_shed_prior(context_, parent_);
     if (hidden_mw.variance > 0) {
       apply_measured_shed(context_, hidden_mw, child);
     }
@@ -156,82 +152,6 @@ class Brancher {
     return child;
   }
 
-  void add_losses_in_edge(Hypothesis edge, OnsetTiming timing) {
-    const double step_mw = measure_step_mw(context_, *edge.voltage);
-    if (is_possible_loss(step_mw)) {
-      edge.log_weight += log_prior::loss_with_step;
-      add_losses_with_shed(edge, step_mw, get_hidden_shed_prior(), timing);
-    }
-  }
-
-  bool is_possible_loss(double step_mw) const {
-    return step_mw > context_.observation.get_min_loss_step_mw(law_) &&
-           step_mw < context_.dynamics.load_mw * StepLaw::max_coupling;
-  }
-
-  Gaussian add_tolerance(double step_mw) const {
-    return Gaussian::from_sigma(step_mw, std::hypot(context_.observation.get_step_noise_mw(law_),
-                                                    StepLaw::relative_tolerance * step_mw));
-  }
-
-  /// Coupled MW that may have been shed in the same period as a loss, before the phase is read.
-  Gaussian get_hidden_shed_prior() const {
-    if (!parent_.can_have_shed(context_.observation.time)) {
-      return {};
-    }
-    const SwingFilter& filter = parent_.filter;
-    const double missing_mw = parent_.get_missing_mw();
-    const double sigma_mw =
-        0.35 * missing_mw + 0.01 * filter.get_mean(lost_mw) + context_.expected_shed_mw.get_sigma();
-    return Gaussian::from_sigma(context_.expected_shed_mw.mean / filter.get_mean(inverse_coupling),
-                                sigma_mw / filter.get_mean(inverse_coupling));
-  }
-
-  /// The voltage step is loss - ratio * shed and the phase step is loss - shed, so their difference
-  /// measures the shed load. Returns false if no plausible amount reconciles them with a loss.
-  bool add_measured_losses(double step_mw) {
-    constexpr double max_score = 5;
-    constexpr double difference_ratio = 1 - StepLaw::shed_voltage_ratio;
-    // The first period's ramp adds to the phase step: RoCoF * period / 6 on average.
-    const double ramp_mw = std::max(step_mw, 0.0) / StepLaw::mean_coupling *
-                           to_seconds(sample_period) / 6 *
-                           parent_.filter.get_mean(rocof_hz_per_mw_s) / law_.spike_hz_per_mw;
-    const double phase_step_mw = -spike_hz_.mean / law_.spike_hz_per_mw - ramp_mw;
-    const double error_mw = std::hypot(spike_hz_.get_sigma() / law_.spike_hz_per_mw,
-                                       1.5 * add_tolerance(step_mw).get_sigma(), 1.5 * ramp_mw);
-    const Gaussian measured_mw = Gaussian::from_sigma((step_mw - phase_step_mw) / difference_ratio,
-                                                      error_mw / difference_ratio);
-    const Gaussian prior_mw = get_hidden_shed_prior();
-    const double variance = prior_mw.variance + measured_mw.variance;
-    const double offset_mw = measured_mw.mean - prior_mw.mean;
-    if (std::abs(offset_mw) > max_score * std::sqrt(variance) ||
-        measured_mw.mean < -max_score * measured_mw.get_sigma()) {
-      return false;
-    }
-    const double gain = prior_mw.variance / variance;
-    const double log_prior =
-        log_prior::loss_with_step - 0.5 * gain * offset_mw * offset_mw / variance;
-    return add_losses_with_shed(
-        make_child(log_prior), step_mw,
-        {std::max(prior_mw.mean + gain * offset_mw, 0.0), gain * measured_mw.variance},
-        OnsetTiming::newest_period);
-  }
-
-  bool add_losses_with_shed(Hypothesis base, double step_mw, Gaussian shed_step_mw,
-                            OnsetTiming timing) {
-    constexpr double ratio = StepLaw::shed_voltage_ratio;
-    Gaussian loss_mw = add_tolerance(step_mw + ratio * shed_step_mw.mean);
-    loss_mw.variance += ratio * ratio * shed_step_mw.variance;
-    if (!is_possible_loss(loss_mw.mean) || loss_mw.mean < 2 * loss_mw.get_sigma()) {
-      return false;
-    }
-    if (shed_step_mw.variance > 0) {
-      apply_measured_shed(context_, shed_step_mw, base);
-    }
-    add_loss_hypotheses(context_, base, {loss_mw, timing}, children_);
-    return true;
-  }
-
   void add_losses_without_step() {
     Hypothesis base = make_child(log_prior::loss_without_step);
     ignore_voltage(base);
@@ -254,7 +174,8 @@ class Brancher {
   /// Dispatch, secondary control and starting units move power and excite the modes with no step.
   void add_background_change() {
     const double noise_hz = context_.observation.frequency_noise_hz;
-    const double sigma_mw = 0.003 * context_.dynamics.load_mw;
+    constexpr double share_of_load = 0.003;
+    const double sigma_mw = share_of_load * context_.dynamics.load_mw;
     Hypothesis& child = add_child(parent_.voltage ? log_prior::background_change
                                                   : log_prior::unverified_background_change);
     for (const SwingFilter::State state : {background_mw, slow_rocof_mw, fast_rocof_mw}) {
@@ -292,7 +213,7 @@ void add_level_changes(const SampleContext& context, const Hypothesis& parent,
 
 void add_branches(const SampleContext& context, const Hypothesis& parent,
                   std::vector<Hypothesis>& children) {
-  Brancher(context, parent, children).add_all_branches();
+  Brancher(context, parent, children).add_branches();
 }
 
 void add_revised_edge(const SampleContext& context, const Hypothesis& parent,

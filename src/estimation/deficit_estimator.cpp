@@ -5,7 +5,9 @@
 namespace zomara {
 namespace {
 
-constexpr Duration max_sample_gap = 200ms;
+/// A longer gap can hold both a loss and the load shed for it, which look like a smaller loss.
+constexpr Duration max_gap = 60ms;
+constexpr Duration max_gap_in_incident = 180ms;
 
 /// Keeps ratios of voltages finite during a bolted fault.
 constexpr double min_voltage_pu = 1e-3;
@@ -27,16 +29,18 @@ class DeficitEstimator::Implementation {
       return;
     }
     const double voltage_pu = std::max(sample.voltage_pu, min_voltage_pu);
-    if (!previous_time_ || sample.time - *previous_time_ > max_sample_gap) {
+    const bool is_in_incident = disturbance_ && disturbance_->get_onsets().is_loss_confirmed;
+    const Duration gap = previous_time_ ? sample.time - *previous_time_ - sample_period : 0s;
+    if (!previous_time_ || gap > (is_in_incident ? max_gap_in_incident : max_gap)) {
       disturbance_.reset();
       detector_.reset_baseline({sample.frequency_hz, 0, {.level_pu = voltage_pu}});
       ready_time_ = sample.time + NoiseMeter::block_size * sample_period;
     }
     previous_time_ = sample.time;
-    monitor_.add_sample(sample.frequency_hz, voltage_pu,
-                        disturbance_ && disturbance_->get_onsets().is_loss_confirmed);
+    monitor_.add_sample(sample.frequency_hz, voltage_pu, is_in_incident);
     process_observation({sample.time, sample.frequency_hz, voltage_pu,
-                         monitor_.get_frequency_noise_bound_hz(), monitor_.get_voltage_noise_pu()});
+                         monitor_.get_frequency_noise_bound_hz(), monitor_.get_voltage_noise_pu(),
+                         gap});
   }
 
  private:

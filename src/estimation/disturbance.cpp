@@ -48,7 +48,7 @@ double Disturbance::get_coi_hz() const {
 
 void Disturbance::process_sample(const Observation& observation) {
   while (observation.time - newest_.time >= 2 * sample_period) {
-    newest_.time += sample_period;
+    newest_ = {.time = newest_.time + sample_period};
     bank_.skip_sample(advance_context({newest_, 0, shed_.advance_sample()}));
   }
   newest_ = observation;

@@ -64,17 +64,14 @@ struct RoutineStep {
 
 RoutineStep classify_step(const SampleContext& context, const Hypothesis& hypothesis,
                           double step_mw) {
-  const double noise_mw = context.observation.get_step_noise_mw(context.dynamics.step_law);
-  const bool is_resolved = std::abs(step_mw) > compute_step_resolution_mw(context);
-  if (!is_resolved && (context.expected_shed_mw.variance == 0 || noise_mw < 1e-3)) {
+  if (std::abs(step_mw) <= compute_step_resolution_mw(context)) {
     return {};
   }
-  const double ratio = step_mw > 0 && is_resolved ? 1 : StepLaw::shed_voltage_ratio;
+  const double ratio = step_mw > 0 ? 1 : StepLaw::shed_voltage_ratio;
   const Gaussian relief_mw = Gaussian::from_sigma(
-      -step_mw / ratio, std::hypot(noise_mw, StepLaw::relative_tolerance * step_mw) / ratio);
-  if (!is_resolved) {
-    return {relief_mw, 0};
-  }
+      -step_mw / ratio,
+      context.observation.get_step_sigma_mw(context.dynamics.step_law, step_mw) / ratio);
+
   // Breakers do not give the same step twice. A wrong voltage level does.
   if (context.smooth_voltage) {
     return {relief_mw, log_prior::coincidental_step};
@@ -103,6 +100,16 @@ Gaussian predict_unmeasured_shed_mw(const SampleContext& context, const Hypothes
     shed.variance += sigma_mw * sigma_mw;
   }
   return shed;
+}
+
+/// Steps in a gap show together in the next voltage, but their spikes and their times are lost.
+void allow_steps_in_gap(Duration gap, Hypothesis& hypothesis) {
+  constexpr Gaussian spike_hz = Gaussian::from_sigma(0, 0.3);
+  SwingFilter& filter = hypothesis.filter;
+  filter.shift_state(period_mean_hz, spike_hz);
+  filter.shift_state(previous_mean_hz, spike_hz);
+  const double rocof_hz_per_s = hypothesis.get_missing_mw() * filter.get_mean(rocof_hz_per_mw_s);
+  filter.shift_state(coi_hz, Gaussian::from_sigma(0, rocof_hz_per_s * to_seconds(gap) / 2));
 }
 
 void count_recovery_sample(const SampleContext& context, double step_mw, double dip_pu,
@@ -166,12 +173,23 @@ void predict_period(const SampleContext& context, Hypothesis& hypothesis) {
 
   std::shift_right(hypothesis.recent_shed_mw.begin(), hypothesis.recent_shed_mw.end(), 1);
   hypothesis.recent_shed_mw[0] = 0;
+  if (context.observation.gap > 0s) {
+    allow_steps_in_gap(context.observation.gap, hypothesis);
+  }
 }
 
 double measure_step_mw(const SampleContext& context, const VoltageTrack& voltage) {
-  // On average a step has recovered for half a period when it is first sampled.
-  return voltage.get_step_pu(context.observation.voltage_pu) /
-         (context.dynamics.step_law.dip_pu_per_mw * (1 + StepLaw::dip_decay) / 2);
+  // On average a step has recovered for half of the time since the previous sample.
+  const double age_s = to_seconds(sample_period + context.observation.gap) / 2;
+  return voltage.get_step_pu(context.observation.voltage_pu) *
+         (1 + age_s / StepLaw::recovery_time_s) / context.dynamics.step_law.dip_pu_per_mw;
+}
+
+Gaussian measure_spike_hz(const SampleContext& context, const Hypothesis& hypothesis) {
+  const Gaussian prediction = hypothesis.filter.predict_sample();
+  const double noise_hz = context.observation.frequency_noise_hz;
+  return {2 * (context.change_hz - prediction.mean),
+          4 * (prediction.variance + noise_hz * noise_hz)};
 }
 
 bool RoutineFit::is_frequency_low() const {
@@ -220,7 +238,7 @@ void apply_routine_step(const SampleContext& context, Hypothesis& hypothesis) {
   if (relief_mw.variance == 0) {
     return;
   }
-  if (hypothesis.loss_count > 0 && (relief_mw.mean > 0 || log_prior == 0)) {
+  if (hypothesis.loss_count > 0 && relief_mw.mean > 0) {
     apply_measured_shed(context, relief_mw, hypothesis);
     return;
   }
@@ -249,7 +267,9 @@ void apply_measured_shed(const SampleContext& context, Gaussian coupled_mw,
        .swing = &context.point.get_response().shed(),
        .extra_swing_sigma = hypothesis.commitment_sigma});
   allow_phase_shift(hz_per_mw * coupled_mw.get_sigma(), hypothesis);
-  hypothesis.recent_shed_mw[0] = static_cast<float>(coupled_mw.mean);
+  // Load dated too late would make a confirmation of it inflate the total.
+  hypothesis.recent_shed_mw[0] =
+      context.observation.gap > 0s ? 0 : static_cast<float>(coupled_mw.mean);
 }
 
 void apply_unmeasured_shed(const SampleContext& context, Gaussian shed_mw, Hypothesis& hypothesis) {

@@ -87,6 +87,9 @@ void predict_period(const SampleContext& context, Hypothesis& hypothesis);
 /// The step that the sample's voltage shows, in coupled MW; positive for a loss.
 double measure_step_mw(const SampleContext& context, const VoltageTrack& voltage);
 
+/// The phase shift that would explain the sample, as a mean frequency over one period.
+Gaussian measure_spike_hz(const SampleContext& context, const Hypothesis& hypothesis);
+
 /// How well shed load or nothing at all explains a sample.
 struct RoutineFit {
   double score = 0;  ///< The frequency residual in standard deviations.

@@ -170,7 +170,9 @@ void HypothesisBank::skip_sample(const SampleContext& context) {
   parents_.clear();
   for (Hypothesis& hypothesis : hypotheses_) {
     predict_period(context, hypothesis);
-    if (!hypothesis.voltage) {
+    if (hypothesis.voltage) {
+      hypothesis.voltage->dip_pu *= StepLaw::dip_decay;
+    } else {
       apply_routine_step(context, hypothesis);
     }
   }

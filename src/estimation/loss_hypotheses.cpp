@@ -94,7 +94,6 @@ class LossSpawner {
     add_source({id, probability * (1 - moved_probability),
                 Gaussian::from_sigma(output_mw, sigma_mw), &response.trip(), 0, ramp_mw / age_s});
     // Without its tabled output, a small unit is no different from a loss with no unit.
-
     if (context_.point.compute_inertia_share(to_unit_set(unit)) > min_inertia_share) {
       add_source({id, probability * moved_probability,
                   Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw), &response.trip(), 0,
@@ -167,7 +166,6 @@ class LossSpawner {
     child.last_onset = context_.observation.time;
     child.onset = child.loss_count++ == 0 ? child.last_onset : child.onset;
     child.recovery_sample_count = 0;
-
     child.mean_score = 0;
     return child;
   }
@@ -189,7 +187,7 @@ class LossSpawner {
     if (step_mw_) {
       tie_size_to_step(source.size_mw, *step_mw_, step, child);
     }
-    if (timing_ == OnsetTiming::recent) {
+    if (timing_ == OnsetTiming::recent || context_.observation.gap > 0s) {
       allow_earlier_onset(source.size_mw.mean, child);
     }
     const double earlier_mw = child.filter.get_mean(lost_mw);
@@ -255,7 +253,7 @@ class LossSpawner {
   }
 
   void allow_earlier_onset(double size_mw, Hypothesis& child) const {
-    constexpr double onset_sigma_s = 0.04;
+    const double onset_sigma_s = to_seconds(2 * sample_period + context_.observation.gap / 2);
     const double fall_hz = size_mw * child.filter.get_mean(rocof_hz_per_mw_s) * onset_sigma_s +
                            3 * context_.observation.frequency_noise_hz;
     child.filter.shift_state(coi_hz, Gaussian::from_sigma(0, fall_hz));

@@ -14,10 +14,18 @@ struct Observation {
   double voltage_pu = 0;
   double frequency_noise_hz = 0;
   double voltage_noise_pu = 0;
+  Duration gap{};  ///< The sample periods that were missed just before it.
 
   /// The noise of a step, which is a difference of two voltages, in coupled MW.
   double get_step_noise_mw(const StepLaw& law) const {
     return std::numbers::sqrt2 * voltage_noise_pu / law.dip_pu_per_mw;
+  }
+
+  /// The error of a measured step. One that fell in a gap has recovered for an unknown time.
+  double get_step_sigma_mw(const StepLaw& law, double step_mw) const {
+    const double tolerance =
+        StepLaw::relative_tolerance + to_seconds(gap) / (3 * StepLaw::recovery_time_s);
+    return std::hypot(get_step_noise_mw(law), tolerance * step_mw);
   }
 
   /// True if the noise is far below the step of a single feeder.

@@ -33,10 +33,13 @@ VoltageMonitor::VoltageMonitor(const SystemOptions& options, const VoltageTrack&
       measuring_sample_count_(count_measuring_samples(options, initial, first)) {}
 
 void VoltageMonitor::add_sample(const Observation& observation) {
+  for (Duration gap = observation.gap; gap >= sample_period; gap -= sample_period) {
+    recent_pu_ = {recent_pu_[1], recent_pu_[1] + predict_recovery_pu()};
+  }
   VoltageTrack track;
   track.fit_level(recent_pu_[0], recent_pu_[1]);
   track.accept_voltage(recent_pu_[1]);
-  const double recovery_pu = StepLaw::dip_decay * (recent_pu_[1] - recent_pu_[0]);
+  const double recovery_pu = predict_recovery_pu();
   const double step_mw =
       std::abs(observation.voltage_pu - recent_pu_[1] - recovery_pu) / law_.dip_pu_per_mw;
   const double resolution_mw = observation.get_step_resolution_mw(law_);

@@ -34,6 +34,10 @@ class VoltageMonitor {
   static constexpr int max_rough_sample_count = 7;
   static constexpr int recent_sample_count = 25;
 
+  double predict_recovery_pu() const {
+    return StepLaw::dip_decay * (recent_pu_[1] - recent_pu_[0]);
+  }
+
   StepLaw law_;
   double normal_level_pu_;
   std::array<double, 2> recent_pu_;  ///< Oldest first.

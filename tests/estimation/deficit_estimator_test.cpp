@@ -212,6 +212,20 @@ TEST(DeficitEstimator, EndsIncidentTenSecondsAfterLastLoss) {
   EXPECT_EQ(rig.count_confirmed(), 0);
 }
 
+TEST(DeficitEstimator, KeepsBoundsAcrossMissedSamples) {
+  for (const int missed_count : {1, 2, 3, 5, 9}) {
+    SCOPED_TRACE(missed_count);
+    EstimatorRig rig(make_peak_settings(missed_count));
+    rig.is_paused = [&](std::size_t index, GridTime time) {
+      const GridTime start_time =
+          EstimatorRig::to_time(3.96) + static_cast<int>(index) * sample_period;
+      return time >= start_time && time < start_time + missed_count * sample_period;
+    };
+    rig.schedule_event(loss_s, GenerationLoss{BusId{8}, 110});
+    expect_correct_cut(rig, 7);
+  }
+}
+
 TEST(DeficitEstimator, HasNoEstimateAfterWakingInIncident) {
   EstimatorRig rig;
   rig.schedule_event(loss_s, UnitTrip{largest_unit});

@@ -57,6 +57,9 @@ class EstimatorRig {
     while (plant.get_time() < to_time(time_s)) {
       plant.advance_sample();
       for (std::size_t index = 0; index < estimators.size(); ++index) {
+        if (is_paused && is_paused(index, plant.get_time())) {
+          continue;
+        }
         estimators[index].handle_sample(plant.get_samples()[index * feeder_stride]);
         if (visit && is_confirmed(estimators[index])) {
           visit(*estimators[index].get_estimate());
@@ -90,6 +93,7 @@ class EstimatorRig {
   wire::TableHeader header;
   std::vector<std::string> models;
   std::vector<DeficitEstimator> estimators;
+  std::function<bool(std::size_t estimator_index, GridTime time)> is_paused;
   double commanded_mw = 0;
 
  private:
