@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "protection/fleet_evidence.hpp"
 #include "protection/fleet_ledger.hpp"
 #include "protection/incident_share.hpp"
 #include "protection/status_schedule.hpp"
@@ -12,15 +13,11 @@
 namespace zomara {
 namespace {
 
-/// This many relays must signal an onset before the fleet is polled, so one bad sensor or one
-/// noisy sample causes no fan-out.
-constexpr std::size_t onset_quorum = 3;
 /// Relays detect one loss up to this long apart.
 constexpr Duration onset_tolerance = 60ms;
 /// An onset this long after the previous census begins a separate incident.
 constexpr Duration incident_gap = 9900ms;
 constexpr Duration idle_timeout = 500ms;
-constexpr Duration max_onset_age = 24h;
 
 /// The notices of one sample arrive in a burst, and are forwarded together.
 constexpr Duration min_publication_gap = 2ms;
@@ -37,7 +34,7 @@ class IncidentAggregator::Implementation {
         settings_(std::move(settings)),
         ledger_(grid.feeders.size(), settings_.options),
         schedule_(grid.feeders.size(), settings_.concentrator_index),
-        evidence_(grid.feeders.size()) {}
+        evidence_(grid, settings_.served_feeders) {}
 
   void add_slice(const std::shared_ptr<const wire::TableSlice>& slice) { ledger_.add_slice(slice); }
 
@@ -58,11 +55,12 @@ class IncidentAggregator::Implementation {
       ledger_.record_command(sender, time);
     }
     if (signal.onset_ns() != 0) {
-      evidence_[to_index(sender)] = {time, signal.ceiling_mw()};
+      evidence_.record_ceiling(sender, time, signal.ceiling_mw());
       record_onset(now, sender, signal);
     }
     if (is_active_ && raises_cut(now, signal.notice()) &&
-        is_corroborated(sender, ledger_.get_cut_mw(signal.notice().rank()))) {
+        evidence_.is_corroborated(sender, ledger_.get_cut_mw(signal.notice().rank()),
+                                  std::max(census_time_, as_of_ - max_signal_age))) {
       accept_notice(signal.notice());
     }
     publish_if_urgent(now, outbox);
@@ -120,11 +118,6 @@ class IncidentAggregator::Implementation {
   std::uint64_t get_rejected_count() const { return rejected_count_; }
 
  private:
-  struct Evidence {
-    GridTime time = distant_past;
-    double ceiling_mw = 0;
-  };
-
   bool is_valid_signal(GridTime now, FeederId sender, const wire::IncidentSignal& signal) const {
     if (to_index(sender) >= grid_.feeders.size() || !std::isfinite(signal.ceiling_mw())) {
       return false;
@@ -171,11 +164,7 @@ class IncidentAggregator::Implementation {
     if (is_active_ && to_grid_time(signal.last_onset_ns()) <= census_time_ + onset_tolerance) {
       return;
     }
-    std::erase_if(onset_voters_, [&](FeederId voter) {
-      return voter == sender || time - evidence_[to_index(voter)].time > signal_period;
-    });
-    onset_voters_.push_back(sender);
-    if (onset_voters_.size() >= std::min(onset_quorum, settings_.served_feeders.size())) {
+    if (evidence_.count_onset(sender)) {
       begin_census(now, to_grid_time(signal.onset_ns()), time);
     }
   }
@@ -189,7 +178,7 @@ class IncidentAggregator::Implementation {
     ledger_.begin_census(time, is_new_incident);
     schedule_.record_census(now);
     census_time_ = time;
-    onset_voters_.clear();
+
     is_active_ = is_urgent_ = true;
   }
 
@@ -198,22 +187,6 @@ class IncidentAggregator::Implementation {
     return notice.rank() > notice_.rank() && notice.rank() <= grid_.feeders.size() &&
            std::isfinite(notice.cut_mw()) && is_recent(notice.issued_ns(), now, notice_lifetime) &&
            (is_same_order || !ledger_.is_complete());
-  }
-
-  /// A notice needs the support of a neighbour, which measures the same bus. Any other relay's
-  /// support counts only if no neighbour has signalled.
-  bool is_corroborated(FeederId sender, double cut_mw) const {
-    const auto has_signalled = [&](FeederId feeder) {
-      return feeder != sender && evidence_[to_index(feeder)].time >= census_time_ &&
-             as_of_ - evidence_[to_index(feeder)].time <= max_signal_age;
-    };
-    const std::vector<FeederId>& neighbours = grid_[grid_[sender].substation].feeders;
-    const std::vector<FeederId>& witnesses =
-        std::any_of(neighbours.begin(), neighbours.end(), has_signalled) ? neighbours
-                                                                         : settings_.served_feeders;
-    return std::any_of(witnesses.begin(), witnesses.end(), [&](FeederId feeder) {
-      return has_signalled(feeder) && evidence_[to_index(feeder)].ceiling_mw >= cut_mw;
-    });
   }
 
   void accept_notice(const wire::ShedNotice& notice) {
@@ -313,8 +286,7 @@ class IncidentAggregator::Implementation {
   AggregatorSettings settings_;
   FleetLedger ledger_;
   StatusSchedule schedule_;
-  std::vector<Evidence> evidence_;  ///< By feeder.
-  std::vector<FeederId> onset_voters_;
+  FleetEvidence evidence_;
   FeederId last_disturbed_feeder_{max_feeder_count};
   wire::ShedNotice notice_;
   bool is_active_ = false;

@@ -45,13 +45,13 @@ void IncidentSignaller::set_notice(const wire::ShedNotice& notice, bool is_repea
   notice_until_ = sample_time_ + (is_repeated ? notice_repeat_duration : sample_period);
 }
 
-bool IncidentSignaller::is_signal_due(const LocalEvidence& disturbance, RelayRole role) {
+bool IncidentSignaller::is_signal_due(const LocalEvidence& evidence, RelayRole role) {
   // An opening relay's next signal will carry its neighbours' changes too.
   if (role.is_open || role.is_opening) {
     return role != signalled_role_ || (role.is_open && breaker_change_time_ > sent_time_);
   }
-  if (disturbance.last_onset > signalled_onset_ + 2 * sample_period) {
-    signalled_onset_ = disturbance.last_onset;
+  if (evidence.last_onset > signalled_onset_ + 2 * sample_period) {
+    signalled_onset_ = evidence.last_onset;
     unacknowledged_since_ = sample_time_;
     return true;
   }
@@ -59,12 +59,12 @@ bool IncidentSignaller::is_signal_due(const LocalEvidence& disturbance, RelayRol
   return (unacknowledged >= onset_repeat_delay && unacknowledged < onset_repeat_duration) ||
          sample_time_ - sent_time_ >= signal_period || breaker_change_time_ > sent_time_ ||
          role != signalled_role_ ||
-         disturbance.ceiling_mw > ceiling_growth_ratio * signalled_ceiling_mw_;
+         evidence.ceiling_mw > ceiling_growth_ratio * signalled_ceiling_mw_;
 }
 
-std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(
-    const std::optional<LocalEvidence>& disturbance, RelayRole role) {
-  const bool has_news = disturbance && role.is_in_scope && is_signal_due(*disturbance, role);
+std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalEvidence* evidence,
+                                                                    RelayRole role) {
+  const bool has_news = evidence && role.is_in_scope && is_signal_due(*evidence, role);
   const bool has_notice = notice_.rank() != 0 && sample_time_ < notice_until_;
   const bool is_due = has_notice || is_reply_due_ || has_news;
   const bool is_command_new = role.is_opening && !signalled_role_.is_opening;
@@ -76,10 +76,10 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(
   signal.set_sample_ns(to_nanoseconds(sample_time_));
   signal.set_is_following(role.is_following);
   signal.set_is_opening(role.is_opening);
-  if (disturbance) {
-    signal.set_onset_ns(to_nanoseconds(disturbance->onset));
-    signal.set_last_onset_ns(to_nanoseconds(disturbance->last_onset));
-    signal.set_ceiling_mw(static_cast<float>(disturbance->ceiling_mw));
+  if (evidence) {
+    signal.set_onset_ns(to_nanoseconds(evidence->onset));
+    signal.set_last_onset_ns(to_nanoseconds(evidence->last_onset));
+    signal.set_ceiling_mw(static_cast<float>(evidence->ceiling_mw));
   }
   if (has_notice) {
     *signal.mutable_notice() = notice_;

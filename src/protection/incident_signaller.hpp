@@ -38,9 +38,8 @@ class IncidentSignaller {
   /// The next signal carries `notice`. If `is_repeated`, so do those of the next samples.
   void set_notice(const wire::ShedNotice& notice, bool is_repeated);
 
-  /// Returns null if no signal is due for the newest sample.
-  std::shared_ptr<const wire::Message> take_signal(const std::optional<LocalEvidence>& disturbance,
-                                                   RelayRole role);
+  /// Returns null if no signal is due for the newest sample. `evidence` is null while quiet.
+  std::shared_ptr<const wire::Message> take_signal(const LocalEvidence* evidence, RelayRole role);
 
  private:
   struct Breaker {
@@ -48,7 +47,7 @@ class IncidentSignaller {
     GridTime opened = distant_past;
   };
 
-  bool is_signal_due(const LocalEvidence& disturbance, RelayRole role);
+  bool is_signal_due(const LocalEvidence& evidence, RelayRole role);
   void write_breakers(wire::IncidentSignal& signal) const;
 
   std::vector<Breaker> breakers_;

@@ -1,37 +1,11 @@
 #pragma once
 
 #include <memory>
-#include <optional>
-#include <vector>
 
-#include "core/options.hpp"
-#include "core/process_bus.hpp"
 #include "estimation/deficit_estimator.hpp"
-#include "protection/fixed_stages.hpp"
-#include "protocol/message.pb.h"
+#include "protection/trip_control.hpp"
 
 namespace zomara {
-
-struct ProtectionSettings {
-  FeederId feeder{};
-  std::uint32_t breaker_index = 0;
-  bool is_sheddable = true;
-  std::optional<FixedStage> fixed_stage;
-  SystemOptions options;
-};
-
-struct TripDecision {
-  BreakerCommand command;             ///< Complete, with its expiry.
-  std::optional<double> estimate_mw;  ///< Absent for a fixed stage, as is `onset`.
-  std::optional<GridTime> onset;
-};
-
-/// The caller sends `signal` to both of the relay's concentrators, then sends `trip`, and then
-/// clears both. In that order, a crash cannot open a breaker without telling the lower ranks.
-struct ProtectionOutput {
-  std::shared_ptr<const wire::Message> signal;
-  std::optional<TripDecision> trip;
-};
 
 /// One relay's shed decision, under every scheme. It does no I/O and is deterministic.
 class Protection {
@@ -61,7 +35,7 @@ class Protection {
   SensorHealth get_sensor_health() const;
 
  private:
-  class Implementation;
+  struct Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
 

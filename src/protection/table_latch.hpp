@@ -24,6 +24,9 @@ struct ArmedPosition {
   std::uint32_t rank = 0;
   double preceding_mw = 0;  ///< Lower-ranked load that was connected at the onset.
   double load_mw = 0;
+
+  /// With half of the feeder's own load, so that a cut rounds to the nearest feeder.
+  double get_threshold_mw() const { return preceding_mw + load_mw / 2; }
 };
 
 /// Holds a relay's newest table and the one in force at the onset. A version planned during an

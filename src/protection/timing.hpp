@@ -28,6 +28,8 @@ inline constexpr Duration reading_spread = 40ms;
 /// Signals and statuses describe openings for this long.
 inline constexpr Duration opening_retention = 60s;
 
+inline constexpr Duration max_onset_age = 24h;
+
 /// Whether a message's time is plausible at `now`. Hosts' sample clocks differ slightly.
 constexpr bool is_recent(std::int64_t time_ns, GridTime now, Duration max_age) {
   return time_ns >= to_nanoseconds(now - max_age) && time_ns <= to_nanoseconds(now + 100ms);

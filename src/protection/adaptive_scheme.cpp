@@ -1,0 +1,309 @@
+#include "protection/adaptive_scheme.hpp"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <utility>
+
+namespace zomara {
+namespace {
+
+/// A neighbour of its sender has already corroborated a notice, so weak evidence suffices.
+constexpr double min_follower_loss_probability = 0.01;
+/// After this long, the concentrator may have excluded a relay that has not answered a notice.
+constexpr Duration max_followed_status_age = 140ms;
+/// A notice below this share of the local reach is sent once, since higher ones supersede it.
+constexpr double repeated_notice_share = 0.9;
+
+// Estimates change quickly at first, then slowly, and then only with the wander of load.
+constexpr Duration continuous_evaluation_duration = 700ms;
+constexpr Duration slow_evaluation_period = 100ms;
+constexpr Duration evaluation_duration = 4000ms;
+constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
+
+constexpr Duration first_slow_round_delay = 3s;
+constexpr Duration recovery_deadline = 9s;
+constexpr Duration min_recovery_horizon = 3s;
+constexpr double max_slow_step_share = 0.01;
+constexpr double unlimited_mw = std::numeric_limits<float>::max();
+
+}  // namespace
+
+AdaptiveScheme::AdaptiveScheme(const ProtectionSettings& settings, DeficitEstimator& estimator,
+                               TableLatch& tables, TripControl& control)
+    : options_(settings.options),
+      evaluation_phase_(to_index(settings.feeder) * sample_period),
+      estimator_(estimator),
+      tables_(tables),
+      control_(control),
+      slow_round_(settings.options) {}
+
+void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
+  estimator_.handle_sample(sample);
+  signaller_.handle_sample(sample);
+  const bool is_slow_round_due = slow_round_.handle_sample(sample);
+  is_frequency_high_ =
+      std::min(sample.frequency_hz, slow_round_.get_mean_hz()) > options_.steady_maximum_hz;
+  // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
+  if (!is_in_scope(now.grid) && !is_slow_round_due &&
+      (sample.time.time_since_epoch() + evaluation_phase_) % slow_evaluation_period != 0s) {
+    return;
+  }
+  update_incident();
+  if (incident_) {
+    extend_cut(now, output);
+    if (is_slow_round_due) {
+      run_slow_round(now, output);
+    }
+  }
+  send_signal(now, output);
+}
+
+void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
+                                   ProtectionOutput& output) {
+  if (!options_.use_notices || !control_.has_current_sample(now.grid) ||
+      !is_valid_status(now.grid, status)) {
+    return;
+  }
+  if (!is_in_scope(now.grid)) {
+    update_incident();
+  }
+  status_time_ = now.grid;
+  census_time_ = to_grid_time(status.census_ns());
+  missed_cut_until_ = has_missed_cut(status) ? now.grid + 1s : distant_past;
+  signaller_.handle_status(status);
+  if (incident_) {
+    if (status.has_load()) {
+      tables_.adopt_order(status.order_id());
+    }
+    incident_->fleet.handle_status(now.grid, status);
+    incident_->fleet.confirm_shed(estimator_, incident_->local_cut);
+    follow_notice(now, status, output);
+    extend_cut(now, output);
+  }
+  send_signal(now, output);
+}
+
+bool AdaptiveScheme::has_incident() const {
+  return incident_ && (incident_->expected_shed_mw > 0 || slow_round_.is_frequency_low());
+}
+
+bool AdaptiveScheme::is_in_scope(GridTime now) const {
+  const bool has_further_loss =
+      incident_ && incident_->evidence.last_onset > incident_->evidence.onset;
+  // Outside the scope, only the unconditional cut is known, and the whole cut is under twice that.
+  return tables_.is_in_scope(has_further_loss ? 2 * incident_->expected_shed_mw : 0) ||
+         now - status_time_ < 2 * status_period || now - control_.get_command_time() < 1s;
+}
+
+/// A drifting sensor still counts, because a slow real decline looks the same.
+bool AdaptiveScheme::has_failed_sensor() const {
+  const SensorHealth health = estimator_.get_sensor_health();
+  return health == SensorHealth::stuck || health == SensorHealth::wild;
+}
+
+std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
+  if (const IncidentOnsets* onsets = estimator_.get_incident()) {
+    // The posterior is costly, so an old ceiling serves once the relay needs no estimate itself.
+    const bool keeps_ceiling =
+        incident_ && incident_->evidence.last_onset == onsets->last_onset &&
+        (control_.get_command_time() >= onsets->onset || !is_evaluation_due());
+    return LocalEvidence{onsets->onset, onsets->last_onset,
+                         keeps_ceiling ? incident_->evidence.ceiling_mw
+                                       : get_ceiling_mw(*estimator_.get_estimate())};
+  }
+  // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
+  if (slow_round_.get_low_duration() < (incident_ ? 1ms : 1s) || has_failed_sensor()) {
+    return std::nullopt;
+  }
+  const GridTime time = control_.get_sample_time();
+  LocalEvidence evidence = incident_ ? incident_->evidence : LocalEvidence{time, time};
+  evidence.ceiling_mw = unlimited_mw;
+  return evidence;
+}
+
+void AdaptiveScheme::update_incident() {
+  const std::optional<LocalEvidence> evidence = find_evidence();
+  if (incident_ && (!evidence || evidence->onset > incident_->evidence.last_onset + 1s)) {
+    tables_.end_incident();
+    incident_.reset();
+  }
+  if (!evidence) {
+    return;
+  }
+  if (!incident_) {
+    tables_.begin_incident(evidence->onset);
+    incident_ = std::make_unique<Incident>();
+  }
+  incident_->evidence = *evidence;
+  incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
+}
+
+bool AdaptiveScheme::has_missed_cut(const wire::IncidentStatus& status) const {
+  const GridTime start_time = control_.get_start_time();
+  const auto& opened = status.load().opened();
+  return to_grid_time(status.onset_ns()) < start_time &&
+         std::any_of(opened.begin(), opened.end(), [&](const wire::OpenedLoad& group) {
+           return group.last_opened_ns() >= status.onset_ns() &&
+                  to_grid_time(group.last_opened_ns()) < start_time + 1s;
+         });
+}
+
+std::optional<ArmedPosition> AdaptiveScheme::find_actionable_position(Now now) const {
+  if (!control_.may_trip_adaptively(incident_->evidence.onset, incident_->evidence.last_onset) ||
+      now.grid < missed_cut_until_ || tables_.is_blocked(now.grid)) {
+    return std::nullopt;
+  }
+  return tables_.find_position(now.monotonic);
+}
+
+Duration AdaptiveScheme::get_elapsed_time() const {
+  return control_.get_sample_time() - incident_->evidence.last_onset;
+}
+
+bool AdaptiveScheme::is_evaluation_due() const {
+  const Duration elapsed = get_elapsed_time();
+  if (options_.use_fixed_rounds) {
+    return std::find(fixed_round_times.begin(), fixed_round_times.end(), elapsed) !=
+           fixed_round_times.end();
+  }
+  const GridTime time = control_.get_sample_time();
+  return elapsed < continuous_evaluation_duration ||
+         (elapsed < evaluation_duration &&
+          (time.time_since_epoch() % slow_evaluation_period == 0s || !is_in_scope(time)));
+}
+
+void AdaptiveScheme::record_expected_shed(GridTime now, double shed_mw) {
+  if (shed_mw > incident_->expected_shed_mw) {
+    incident_->expected_shed_mw = shed_mw;
+    estimator_.set_expected_shed(shed_mw);
+    tables_.record_cut(now, shed_mw);
+  }
+}
+
+void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
+                                   ProtectionOutput& output) {
+  const wire::ShedNotice& notice = status.notice();
+  if (!is_recent(status.sent_ns(), now.grid, max_followed_status_age) ||
+      !is_recent(notice.issued_ns(), now.grid, notice_lifetime)) {
+    return;
+  }
+  record_expected_shed(now.grid, notice.cut_mw());
+  const auto position = find_actionable_position(now);
+  if (!position || status.participation() > wire::PARTICIPATION_LATE ||
+      position->order_id != notice.order_id() || position->rank > notice.rank()) {
+    return;
+  }
+  const DeficitEstimate* estimate = estimator_.get_estimate();
+  if (slow_round_.is_frequency_low() ||
+      (estimate != nullptr && estimate->loss_probability > min_follower_loss_probability)) {
+    command_trip(now.grid, *position, output);
+  }
+}
+
+void AdaptiveScheme::extend_cut(Now now, ProtectionOutput& output) {
+  if (!is_evaluation_due() || is_frequency_high_) {
+    return;
+  }
+  const auto position = find_actionable_position(now);
+  const DeficitEstimate* estimate = position ? estimator_.get_estimate() : nullptr;
+  if (estimate == nullptr || !estimate->is_loss_confirmed) {
+    return;
+  }
+  const GridTime time = control_.get_sample_time();
+  const ShedPolicy policy(*estimate, *position->header, time);
+  LocalCut& local_cut = incident_->local_cut;
+  const FleetKnowledge& fleet = incident_->fleet;
+  const bool is_disconnected = fleet.is_disconnected(time);
+  local_cut.extend_unconditional_cut(time, policy);
+  if (is_disconnected) {
+    local_cut.run_round(time, policy, fleet.get_opened_mw());
+  } else {
+    local_cut.stop_rounds();
+  }
+  record_expected_shed(now.grid, local_cut.get_reach_mw());
+
+  if (position->preceding_mw < local_cut.get_unconditional_mw() ||
+      (is_disconnected && position->get_threshold_mw() < local_cut.get_reach_mw())) {
+    lead_cut(now.grid, *position, position->preceding_mw + position->load_mw, output);
+  } else if (const auto cut_mw = fleet.find_cut_mw(now.grid, policy, local_cut, *position)) {
+    lead_cut(now.grid, *position, *cut_mw, output);
+  }
+}
+
+void AdaptiveScheme::run_slow_round(Now now, ProtectionOutput& output) {
+  const auto position = find_actionable_position(now);
+  if (!position || get_elapsed_time() < first_slow_round_delay) {
+    return;
+  }
+  const wire::TableHeader& header = *position->header;
+  const Duration horizon = std::max(recovery_deadline - get_elapsed_time(), min_recovery_horizon);
+  const double step_mw =
+      std::min(slow_round_.get_shortfall_mw(horizon, header.kinetic_energy_mw_s()),
+               max_slow_step_share * header.load_mw());
+  if (step_mw <= 0) {
+    return;
+  }
+  if (incident_->fleet.is_disconnected(now.grid)) {
+    incident_->local_cut.extend_reach(step_mw);
+    if (position->get_threshold_mw() < incident_->local_cut.get_reach_mw()) {
+      lead_cut(now.grid, *position, position->preceding_mw + position->load_mw, output);
+    }
+    return;
+  }
+  const DeficitEstimate* estimate = estimator_.get_estimate();
+  const double limit_mw =
+      estimate != nullptr ? ShedPolicy(*estimate, header, control_.get_sample_time()).get_limit_mw()
+                          : unlimited_mw;
+  if (const auto cut_mw =
+          incident_->fleet.find_slow_cut_mw(now.grid, step_mw, limit_mw, *position)) {
+    lead_cut(now.grid, *position, *cut_mw, output);
+  }
+}
+
+void AdaptiveScheme::lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
+                              ProtectionOutput& output) {
+  wire::ShedNotice notice;
+  notice.set_order_id(position.order_id);
+  notice.set_rank(position.rank);
+  notice.set_issued_ns(to_nanoseconds(now));
+  notice.set_cut_mw(static_cast<float>(cut_mw));
+  signaller_.set_notice(notice,
+                        cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());
+  command_trip(now, position, output);
+}
+
+void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,
+                                  ProtectionOutput& output) {
+  TripDecision& trip = control_.command_trip(now, TripMode::adaptive, position.version, output);
+  trip.onset = incident_->evidence.onset;
+  if (const DeficitEstimate* estimate = estimator_.get_estimate()) {
+    trip.estimate_mw = estimate->total_mw.get_quantile_mw(0.5);
+  }
+}
+
+bool AdaptiveScheme::is_following(Now now) const {
+  const GridTime time = control_.get_sample_time();
+  if (incident_) {
+    return control_.is_opening() ||
+           (!incident_->fleet.has_lost_statuses(time) && find_actionable_position(now));
+  }
+  // Its trace may show the loss a few samples after the others do.
+  return control_.get_start_time() < census_time_ && time - census_time_ < status_period &&
+         tables_.has_fresh_table(now.monotonic) && !has_failed_sensor();
+}
+
+void AdaptiveScheme::send_signal(Now now, ProtectionOutput& output) {
+  if (!options_.use_notices) {
+    return;
+  }
+  const RelayRole role = {.is_in_scope = is_in_scope(now.grid),
+                          .is_following = is_following(now),
+                          .is_opening = control_.is_opening(),
+                          .is_open = control_.is_open()};
+  if (auto signal = signaller_.take_signal(incident_ ? &incident_->evidence : nullptr, role)) {
+    output.signal = std::move(signal);
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protection/fleet_knowledge.hpp"
+#include "protection/incident_signaller.hpp"
+#include "protection/slow_round.hpp"
+#include "protection/trip_control.hpp"
+
+namespace zomara {
+
+/// The adaptive scheme at one relay. The relay leads the cut when its own estimate passes its
+/// threshold, and follows when a notice from a higher rank covers it.
+class AdaptiveScheme {
+ public:
+  /// The references must outlive the scheme.
+  AdaptiveScheme(const ProtectionSettings& settings, DeficitEstimator& estimator,
+                 TableLatch& tables, TripControl& control);
+
+  void handle_sample(Now now, const Sample& sample, ProtectionOutput& output);
+  void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
+
+  bool has_incident() const;
+
+  /// Whether a loss can reach this relay's rank.
+  bool is_in_scope(GridTime now) const;
+
+ private:
+  struct Incident {
+    LocalEvidence evidence;
+    LocalCut local_cut;
+    FleetKnowledge fleet;
+    double expected_shed_mw = 0;
+  };
+
+  bool has_failed_sensor() const;
+  std::optional<LocalEvidence> find_evidence() const;
+  void update_incident();
+  bool has_missed_cut(const wire::IncidentStatus& status) const;
+  /// Returns nothing if the relay must not open adaptively now.
+  std::optional<ArmedPosition> find_actionable_position(Now now) const;
+
+  Duration get_elapsed_time() const;
+  bool is_evaluation_due() const;
+  void record_expected_shed(GridTime now, double shed_mw);
+  void follow_notice(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
+  void extend_cut(Now now, ProtectionOutput& output);
+  void run_slow_round(Now now, ProtectionOutput& output);
+  void lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
+                ProtectionOutput& output);
+  void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
+
+  /// Whether other relays may count on this one's load.
+  bool is_following(Now now) const;
+  void send_signal(Now now, ProtectionOutput& output);
+
+  SystemOptions options_;
+  Duration evaluation_phase_;
+  DeficitEstimator& estimator_;
+  TableLatch& tables_;
+  TripControl& control_;
+  SlowRound slow_round_;
+  IncidentSignaller signaller_;
+  bool is_frequency_high_ = false;  ///< No estimate justifies a cut above the steady band.
+  GridTime status_time_ = distant_past;
+  GridTime census_time_ = distant_past;
+  /// A relay that starts or wakes during an incident can mistake the recovery for a loss.
+  GridTime missed_cut_until_ = distant_past;
+  std::unique_ptr<Incident> incident_;
+};
+
+}  // namespace zomara

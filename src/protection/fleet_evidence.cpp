@@ -1,0 +1,41 @@
+#include "protection/fleet_evidence.hpp"
+
+#include <algorithm>
+
+namespace zomara {
+
+FleetEvidence::FleetEvidence(const Grid& grid, const std::vector<FeederId>& served_feeders)
+    : grid_(grid), served_feeders_(served_feeders), ceilings_(grid.feeders.size()) {}
+
+void FleetEvidence::record_ceiling(FeederId feeder, GridTime time, double ceiling_mw) {
+  ceilings_[to_index(feeder)] = {time, ceiling_mw};
+}
+
+bool FleetEvidence::count_onset(FeederId feeder) {
+  constexpr std::size_t onset_quorum = 3;
+  const GridTime oldest = ceilings_[to_index(feeder)].time - signal_period;
+  std::erase_if(onset_feeders_, [&](FeederId other) {
+    return other == feeder || ceilings_[to_index(other)].time < oldest;
+  });
+  onset_feeders_.push_back(feeder);
+  if (onset_feeders_.size() < std::min(onset_quorum, served_feeders_.size())) {
+    return false;
+  }
+  onset_feeders_.clear();
+  return true;
+}
+
+bool FleetEvidence::is_corroborated(FeederId sender, double cut_mw, GridTime since) const {
+  const auto has_signalled = [&](FeederId feeder) {
+    return feeder != sender && ceilings_[to_index(feeder)].time >= since;
+  };
+  const std::vector<FeederId>& neighbours = grid_[grid_[sender].substation].feeders;
+  const std::vector<FeederId>& witnesses =
+      std::any_of(neighbours.begin(), neighbours.end(), has_signalled) ? neighbours
+                                                                       : served_feeders_;
+  return std::any_of(witnesses.begin(), witnesses.end(), [&](FeederId feeder) {
+    return has_signalled(feeder) && ceilings_[to_index(feeder)].load_mw >= cut_mw;
+  });
+}
+
+}  // namespace zomara

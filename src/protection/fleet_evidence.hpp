@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "core/grid.hpp"
+#include "protection/timing.hpp"
+
+namespace zomara {
+
+/// What the traces of a concentrator's relays show. It keeps one bad sensor from starting a census
+/// or extending a cut.
+class FleetEvidence {
+ public:
+  /// Both arguments must outlive it.
+  FleetEvidence(const Grid& grid, const std::vector<FeederId>& served_feeders);
+
+  void record_ceiling(FeederId feeder, GridTime time, double ceiling_mw);
+
+  /// `feeder` has just signalled a new onset. Returns true, and starts a new count, once enough
+  /// relays have.
+  bool count_onset(FeederId feeder);
+
+  /// Whether another relay's ceiling, signalled at `since` or later, supports a cut of `cut_mw`. It
+  /// must be a neighbour of `sender`, which measures the same bus, unless none has signalled.
+  bool is_corroborated(FeederId sender, double cut_mw, GridTime since) const;
+
+ private:
+  struct Ceiling {
+    GridTime time = distant_past;
+    double load_mw = 0;
+  };
+
+  const Grid& grid_;
+  const std::vector<FeederId>& served_feeders_;
+  std::vector<Ceiling> ceilings_;  ///< By feeder.
+  std::vector<FeederId> onset_feeders_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,54 @@
+#include "protection/trip_control.hpp"
+
+namespace zomara {
+namespace {
+
+/// A pause can fall between deciding and sending, and other relays soon replace the load.
+constexpr Duration command_lifetime = 80ms;
+constexpr Duration fixed_stage_retry_period = 1s;
+/// A relay that has not run for longer has been paused.
+constexpr Duration max_stall = 200ms;
+
+}  // namespace
+
+TripControl::TripControl(const ProtectionSettings& settings)
+    : feeder_(settings.feeder),
+      breaker_index_(settings.breaker_index),
+      is_sheddable_(settings.is_sheddable) {}
+
+void TripControl::handle_sample(GridTime now, const Sample& sample) {
+  if (!has_current_sample(now - sample_period)) {
+    start_time_ = now;
+  }
+  sample_time_ = sample.time;
+  breaker_ = sample.breakers[breaker_index_];
+}
+
+bool TripControl::may_trip_adaptively(GridTime onset, GridTime last_onset) const {
+  return is_sheddable_ && !breaker_.is_open && command_time_ < onset && start_time_ < last_onset;
+}
+
+bool TripControl::may_trip_on_stage(GridTime now) const {
+  return is_sheddable_ && !breaker_.is_open && has_current_sample(now) &&
+         now - command_time_ >= fixed_stage_retry_period;
+}
+
+TripDecision& TripControl::command_trip(GridTime now, TripMode mode, TableVersion version,
+                                        ProtectionOutput& output) {
+  command_time_ = now;
+  return output.trip.emplace(TripDecision{.command = {.feeder = feeder_,
+                                                      .operation = BreakerOperation::open,
+                                                      .mode = mode,
+                                                      .table_version = version,
+                                                      .operation_count = breaker_.operation_count,
+                                                      .expiry = now + command_lifetime}});
+}
+
+bool TripControl::has_current_sample(GridTime now) const { return now - sample_time_ <= max_stall; }
+
+bool TripControl::is_opening() const {
+  return !breaker_.is_open &&
+         sample_time_ - command_time_ < command_lifetime + breaker_confirmation_time;
+}
+
+}  // namespace zomara
