@@ -7,6 +7,10 @@ build_packages=(
   libsodium-dev libspdlog-dev libsqlite3-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
   prometheus-cpp-dev
 )
+# The console is bundled with npm. Debian's package conflicts with other builds of Node.js.
+if ! command -v node >/dev/null || ! command -v npm >/dev/null; then
+  build_packages+=(ca-certificates npm)
+fi
 # shellcheck disable=SC2034  # Used by the scripts that source this file.
 test_packages=("${build_packages[@]}" libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev)
 
@@ -51,6 +55,13 @@ install_packages() {
 apt-get install -qq --no-install-recommends ${missing_packages[*]}"
   if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
     disable_etcd_service
+  fi
+}
+
+# Installs the console's lint and test tools, unless they are newer than the lock file.
+install_web_tools() {
+  if [[ web/package-lock.json -nt web/node_modules/.package-lock.json ]]; then
+    (cd web && npm ci --include=dev --prefer-offline --loglevel=error)
   fi
 }
 

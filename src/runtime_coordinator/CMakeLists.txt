@@ -1,2 +1,3 @@
 zomara_add_library(runtime_coordinator PUBLIC zomara::runtime
-                   PRIVATE zomara::api zomara::coordinator zomara::etcd zomara::http)
+                   PRIVATE zomara::api zomara::console zomara::coordinator zomara::etcd
+                   zomara::http)

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/service.hpp"
+#include "console/routes.hpp"
 #include "coordinator/coordinator.hpp"
 #include "etcd/client.hpp"
 #include "http/server.hpp"
@@ -53,6 +54,7 @@ ApiSettings make_api_settings(const NodeConfig& config,
           (endpoint.is_loopback() ? "http://" : "https://") + to_string(endpoint);
     }
   }
+  settings.extra_routes = make_console_routes(settings.coordinator_urls);
   return settings;
 }
 

@@ -1,0 +1,1 @@
+zomara_add_test(console zomara::console zomara::input)

@@ -1,0 +1,153 @@
+import { sleep } from "../time";
+import type { Schemas, Status } from "./types";
+
+/** Short enough to pass over a paused coordinator before the view is stale. */
+const STATUS_TIMEOUT_MS = 700;
+const READ_TIMEOUT_MS = 1_000;
+const TRANSFER_TIMEOUT_MS = 30_000;
+const COMMAND_ATTEMPT_TIMEOUT_MS = 4_000;
+const COMMAND_TIMEOUT_MS = 12_000;
+const COMMAND_RETRY_DELAY_MS = 200;
+
+export type Query = Record<string, string | number>;
+
+/** A response that every coordinator would repeat, such as status 400 or 401. */
+export class RequestError extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+interface Call<Result> {
+  path: string;
+  body?: object;
+  /** The timeout for each coordinator's response header. */
+  timeoutMs: number;
+  /** The timeout for its response body. */
+  transferTimeoutMs?: number;
+  firstUrl?: string;
+  /** May throw to continue with the next coordinator. */
+  parseResponse: (response: Response, sentMs: number) => Promise<Result>;
+}
+
+function parseJson<Result>(response: Response) {
+  return response.json() as Promise<Result>;
+}
+
+/** Calls the operator API, and fails over to any coordinator that the last status listed. */
+export class ApiClient {
+  private urls: string[] = [];
+  private currentUrl: string;
+  private leaderUrl?: string;
+
+  constructor(
+    private readonly origin: string,
+    private readonly token: string,
+  ) {
+    this.currentUrl = origin;
+  }
+
+  /** Prefers a coordinator with a current view. `sentMs` is when that one was asked. */
+  async readStatus(): Promise<{ status: Status; sentMs: number }> {
+    let fallback;
+    try {
+      return await this.sendWithFailover({
+        path: "/status",
+        timeoutMs: STATUS_TIMEOUT_MS,
+        transferTimeoutMs: STATUS_TIMEOUT_MS,
+        parseResponse: async (response, sentMs) => {
+          const status = await parseJson<Status>(response);
+          this.urls = status.coordinator_urls;
+          this.leaderUrl = status.leader === null ? undefined : this.urls[status.leader];
+          fallback = { status, sentMs };
+          if (status.as_of_s === null) throw new Error("The coordinator has no current view.");
+          return fallback;
+        },
+      });
+    } catch (error) {
+      if (fallback) return fallback;
+      throw error;
+    }
+  }
+
+  readJson<Result>(path: string, query: Query = {}, body?: object) {
+    const parameters = new URLSearchParams(
+      Object.entries(query).map(([name, value]) => [name, String(value)]),
+    );
+    return this.sendWithFailover({
+      path: `${path}?${parameters}`,
+      body,
+      timeoutMs: READ_TIMEOUT_MS,
+      parseResponse: parseJson<Result>,
+    });
+  }
+
+  readFile(path: string) {
+    return this.sendWithFailover({
+      path,
+      timeoutMs: COMMAND_ATTEMPT_TIMEOUT_MS,
+      parseResponse: (response) => response.blob(),
+    });
+  }
+
+  /** Retries with the same `request_id`. After any error but `RequestError`, the outcome is unknown. */
+  async sendCommand(path: string, body: Schemas["Command"]) {
+    const deadlineMs = performance.now() + COMMAND_TIMEOUT_MS;
+    for (;;) {
+      try {
+        return await this.sendWithFailover({
+          path,
+          body,
+          timeoutMs: COMMAND_ATTEMPT_TIMEOUT_MS,
+          firstUrl: this.leaderUrl,
+          parseResponse: parseJson<Schemas["CommandOutcome"]>,
+        });
+      } catch (error) {
+        if (error instanceof RequestError || performance.now() >= deadlineMs) throw error;
+      }
+      await sleep(COMMAND_RETRY_DELAY_MS);
+    }
+  }
+
+  private async sendWithFailover<Result>(call: Call<Result>) {
+    let message = "No coordinator answered.";
+    for (const url of new Set([call.firstUrl ?? this.currentUrl, ...this.urls, this.origin])) {
+      const controller = new AbortController();
+      const startTimer = (timeoutMs: number) => setTimeout(() => controller.abort(), timeoutMs);
+      let timer = startTimer(call.timeoutMs);
+      try {
+        const sentMs = performance.now();
+        const response = await this.sendRequest(url, call, controller.signal);
+        clearTimeout(timer);
+        timer = startTimer(call.transferTimeoutMs ?? TRANSFER_TIMEOUT_MS);
+        // Status 409 carries the outcome of a refused command.
+        if (response.ok || response.status === 409) {
+          const result = await call.parseResponse(response, sentMs);
+          // Commands do not move reads to the leader.
+          if (!call.firstUrl) this.currentUrl = url;
+          return result;
+        }
+        message = (await parseJson<Schemas["Error"]>(response)).message;
+        if (response.status < 500 && response.status !== 429)
+          throw new RequestError(response.status, message);
+      } catch (error) {
+        if (error instanceof RequestError) throw error;
+      } finally {
+        clearTimeout(timer);
+      }
+    }
+    throw new Error(message);
+  }
+
+  private sendRequest(url: string, { path, body }: Call<unknown>, signal: AbortSignal) {
+    return fetch(`${url}/api/v1${path}`, {
+      method: body ? "POST" : "GET",
+      headers: { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" },
+      body: body && JSON.stringify(body),
+      signal,
+    });
+  }
+}

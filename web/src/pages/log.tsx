@@ -1,0 +1,89 @@
+import type { Schemas } from "../api/types";
+import { Badge } from "../components/badge";
+import type { Column, TableProps } from "../components/data_table";
+import { DownloadButton } from "../components/download_button";
+import { PagedPanel } from "../components/paged_panel";
+import { formatNumber, formatTime } from "../format";
+
+type LogEntry = Schemas["LogEntry"];
+
+function renderUnlessLost(field: keyof LogEntry, renderCell: Column<LogEntry>["renderCell"]) {
+  return (entry: LogEntry) =>
+    entry.lost_fields.includes(field) ? <Badge severity="warning">lost</Badge> : renderCell(entry);
+}
+
+const logTable: TableProps<LogEntry> = {
+  getKey: (entry) => `${entry.feeder}/${entry.operation_count}`,
+  emptyText: "No breaker has opened.",
+  columns: [
+    {
+      title: "Opened (UTC)",
+      width: "15em",
+      renderCell: renderUnlessLost("opened_s", (entry) => formatTime(entry.opened_s, "ms")),
+    },
+    { title: "Feeder", renderCell: (entry) => entry.feeder },
+    { title: "Substation", renderCell: (entry) => entry.substation },
+    {
+      title: "Cause",
+      renderCell: renderUnlessLost("cause", (entry) => (
+        <Badge severity={entry.cause === "fallback" && "warning"}>{entry.cause}</Badge>
+      )),
+    },
+    { title: "Reported by", renderCell: (entry) => entry.reporter },
+    {
+      title: "Load MW",
+      isNumeric: true,
+      renderCell: renderUnlessLost("load_mw", (entry) => formatNumber(entry.load_mw, 2)),
+    },
+    {
+      title: "Estimate MW",
+      isNumeric: true,
+      renderCell: renderUnlessLost("estimate_mw", (entry) => formatNumber(entry.estimate_mw, 1)),
+    },
+    {
+      title: "Table",
+      isNumeric: true,
+      renderCell: renderUnlessLost("table_version", (entry) =>
+        formatNumber(entry.table_version, 0),
+      ),
+    },
+    { title: "Operation", isNumeric: true, renderCell: (entry) => entry.operation_count },
+  ],
+};
+
+const auditTable: TableProps<Schemas["AuditEntry"]> = {
+  getKey: (entry) => entry.request_id,
+  emptyText: "No command is recorded.",
+  columns: [
+    { title: "Time (UTC)", width: "15em", renderCell: (entry) => formatTime(entry.time_s) },
+    { title: "Operator", width: "11%", renderCell: (entry) => entry.operator },
+    { title: "Command", width: "25%", renderCell: (entry) => entry.description },
+    {
+      title: "Outcome",
+      width: "8em",
+      renderCell: (entry) =>
+        entry.accepted ? "accepted" : <Badge severity="warning">refused</Badge>,
+    },
+    { title: "Message", renderCell: (entry) => entry.message },
+  ],
+};
+
+export function LogPage() {
+  return (
+    <main class="stacked">
+      <PagedPanel
+        title="Event log"
+        path="/log"
+        query={{ order: "newest" }}
+        {...logTable}
+        controls={<DownloadButton label="Download CSV" path="/log.csv" fileName="event-log.csv" />}
+      />
+      <PagedPanel
+        title="Operator commands"
+        path="/audit"
+        query={{ order: "newest" }}
+        {...auditTable}
+      />
+    </main>
+  );
+}

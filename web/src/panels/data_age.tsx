@@ -1,0 +1,37 @@
+import { Badge } from "../components/badge";
+import { formatError, formatNumber, formatTimeOfDay } from "../format";
+import { useClock } from "../polling";
+import { useStatus } from "../session";
+import { getGridTime, MAX_VIEW_AGE_S } from "../time";
+
+function useViewAge() {
+  const timedStatus = useStatus();
+  const nowMs = useClock();
+  const ageS = timedStatus.viewMs === undefined ? undefined : (nowMs - timedStatus.viewMs) / 1000;
+  return {
+    ageS,
+    isStale: ageS === undefined || ageS > MAX_VIEW_AGE_S,
+    timeS: getGridTime(timedStatus, nowMs),
+  };
+}
+
+export function DataAge() {
+  const { ageS, isStale, timeS } = useViewAge();
+  return (
+    <>
+      <Badge severity={isStale && "critical"}>Data age {formatNumber(ageS, 1, "s")}</Badge>
+      <span class="muted">{formatTimeOfDay(timeS)} UTC</span>
+    </>
+  );
+}
+
+/** `error` is that of the last status request. */
+export function StaleBanner({ error }: { error: unknown }) {
+  if (!useViewAge().isStale) return null;
+  return (
+    <div class="stale-banner" role="alert">
+      STALE: this view may not show the present state of the grid.{" "}
+      {error ? formatError(error) : "No coordinator has delivered current readings."}
+    </div>
+  );
+}

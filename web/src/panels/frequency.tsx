@@ -1,0 +1,31 @@
+import type { Schemas } from "../api/types";
+import { FrequencyChart } from "../components/frequency_chart";
+import { Panel } from "../components/panel";
+import { usePoll } from "../polling";
+import { useSession } from "../session";
+import { appendTrace, type Sample } from "../trace";
+
+/** The duration that a coordinator retains. */
+const WINDOW_S = 120;
+/** Recent samples are requested again, because a late concentrator can still change them. */
+const OVERLAP_S = 1;
+
+export function FrequencyPanel() {
+  const { client } = useSession();
+  const poll = usePoll<Sample[]>(
+    async (samples = []) => {
+      const since_s = Math.max(0, (samples.at(-1)?.timeS ?? 0) - OVERLAP_S);
+      return appendTrace(
+        samples,
+        await client.readJson<Schemas["FrequencyTrace"]>("/frequency", { since_s }),
+        WINDOW_S,
+      );
+    },
+    { periodMs: 200 },
+  );
+  return (
+    <Panel title="Live frequency" poll={poll}>
+      <FrequencyChart samples={poll.data ?? []} />
+    </Panel>
+  );
+}

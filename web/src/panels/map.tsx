@@ -1,0 +1,162 @@
+import { useRef } from "preact/hooks";
+import type { Schemas } from "../api/types";
+import { Badge } from "../components/badge";
+import { type Size, useElementSize } from "../components/element_size";
+import { Panel } from "../components/panel";
+import { formatNumber } from "../format";
+import { useResource } from "../polling";
+import { useSession } from "../session";
+
+const MARGIN_PX = 26;
+const RADIUS_PX = 8;
+
+type FleetTotals = Schemas["FleetTotals"];
+
+interface Point {
+  x: number;
+  y: number;
+}
+
+/** Fits the buses into `size`, north up, with the same scale on both axes. */
+function projectBuses(buses: Schemas["Bus"][], { width, height }: Size) {
+  const fitAxis = (valuesKm: number[], lengthPx: number) => {
+    const [minimum, maximum] = [Math.min(...valuesKm), Math.max(...valuesKm)];
+    return {
+      centerKm: (minimum + maximum) / 2,
+      scale: Math.max(1, lengthPx - 2 * MARGIN_PX) / Math.max(maximum - minimum, 1e-6),
+    };
+  };
+  const xAxis = fitAxis(
+    buses.map((bus) => bus.x_km),
+    width,
+  );
+  const yAxis = fitAxis(
+    buses.map((bus) => bus.y_km),
+    height,
+  );
+  const scale = Math.min(xAxis.scale, yAxis.scale);
+  return new Map<string, Point>(
+    buses.map((bus) => [
+      bus.name,
+      {
+        x: width / 2 + (bus.x_km - xAxis.centerKm) * scale,
+        y: height / 2 - (bus.y_km - yAxis.centerKm) * scale,
+      },
+    ]),
+  );
+}
+
+function hasUnarmedRelay(fleet: FleetTotals) {
+  return fleet.armed_count < fleet.feeder_count;
+}
+
+function describeFleet(fleet: FleetTotals) {
+  return (
+    `${formatNumber(fleet.connected_mw, 1, "MW")} connected, ${formatNumber(fleet.shed_mw, 1, "MW")} shed. ` +
+    `Of ${fleet.feeder_count} feeders: ${fleet.armed_count} armed, ${fleet.open_count} open, ${fleet.unknown_count} unknown.`
+  );
+}
+
+/** A label is below its marker, unless another marker is there. */
+function getLabelOffset(point: Point, points: Point[]) {
+  const isObstructed = points.some(
+    ({ x, y }) =>
+      Math.abs(x - point.x) < 2.5 * RADIUS_PX && y > point.y && y - point.y < 4.5 * RADIUS_PX,
+  );
+  return isObstructed ? -RADIUS_PX - 6 : RADIUS_PX + 14;
+}
+
+interface BusMarkerProps {
+  name: string;
+  point: Point;
+  labelOffsetPx: number;
+  fleet?: FleetTotals;
+  units: string[];
+}
+
+function BusMarker({ name, point, labelOffsetPx, fleet, units }: BusMarkerProps) {
+  const squareSizePx = 2 * RADIUS_PX + 6;
+  return (
+    <a href={`#table?${new URLSearchParams({ search: name })}`} aria-label={name}>
+      <g transform={`translate(${point.x} ${point.y})`}>
+        <title>
+          {[name, fleet && describeFleet(fleet), units.join(", ")].filter(Boolean).join("\n")}
+        </title>
+        {units.length > 0 && (
+          <rect
+            x={-squareSizePx / 2}
+            y={-squareSizePx / 2}
+            width={squareSizePx}
+            height={squareSizePx}
+          />
+        )}
+        <circle class={fleet && hasUnarmedRelay(fleet) ? "warning" : undefined} r={RADIUS_PX} />
+        {fleet && fleet.open_count > 0 && (
+          <circle
+            class="open-share"
+            r={RADIUS_PX / 2}
+            stroke-width={RADIUS_PX}
+            pathLength={fleet.feeder_count}
+            stroke-dasharray={`${fleet.open_count} ${fleet.feeder_count}`}
+          />
+        )}
+        {fleet && fleet.unknown_count > 0 && (
+          <text class="unknown" y={4}>
+            ?
+          </text>
+        )}
+        <text y={labelOffsetPx}>{name}</text>
+      </g>
+    </a>
+  );
+}
+
+const legend = (
+  <>
+    <span class="muted">□ units</span>
+    <span class="muted">◔ share open</span>
+    <span class="muted">? unknown</span>
+  </>
+);
+
+export function MapPanel() {
+  const { grid } = useSession();
+  const poll = useResource<Schemas["BusList"]>("/buses");
+  const container = useRef<HTMLDivElement>(null);
+  const size = useElementSize(container);
+  const points = projectBuses(grid.buses, size);
+  const fleets = new Map(poll.data?.items.map(({ bus, fleet }) => [bus, fleet]));
+  return (
+    <Panel
+      title="Substations"
+      poll={poll}
+      controls={
+        <>
+          {[...fleets.values()].some(hasUnarmedRelay) && (
+            <Badge severity="warning">relay not armed</Badge>
+          )}
+          {legend}
+        </>
+      }
+    >
+      <div class="figure" ref={container}>
+        <svg class="map" {...size}>
+          {grid.lines.map((line) => {
+            const [from, to] = [points.get(line.from_bus), points.get(line.to_bus)];
+            return <line key={line.name} x1={from?.x} y1={from?.y} x2={to?.x} y2={to?.y} />;
+          })}
+          {[...points].map(([name, point]) => (
+            <BusMarker
+              key={name}
+              name={name}
+              point={point}
+              labelOffsetPx={getLabelOffset(point, [...points.values()])}
+              fleet={fleets.get(name)}
+              units={grid.units.filter((unit) => unit.bus === name).map((unit) => unit.name)}
+            />
+          ))}
+        </svg>
+      </div>
+    </Panel>
+  );
+}

@@ -1,0 +1,51 @@
+import type { Schemas } from "../api/types";
+import { Badge } from "../components/badge";
+import { CommandButton } from "../components/form";
+import { formatCount, formatIdentifier, formatNames, formatNumber, formatTime } from "../format";
+
+const severities = {
+  running: "advisory",
+  stopped: "warning",
+  completed: false,
+  aborted: false,
+} as const;
+
+/** The progress of the newest restore or manual shed. Abort needs no confirmation. */
+export function ProgramProgress({
+  name,
+  program,
+}: {
+  name: string;
+  program?: Schemas["SwitchingProgram"] | null;
+}) {
+  if (!program) return null;
+  return (
+    <div class="program" role="group" aria-label="Progress">
+      <p>
+        <Badge severity={severities[program.status]}>
+          {name} {program.status}
+          {program.stop_reason && `: ${formatIdentifier(program.stop_reason)}`}
+        </Badge>{" "}
+        <span class="muted">
+          (started {formatTime(program.started_s)} by {program.operator})
+        </span>
+      </p>
+      <p>
+        Switched {formatCount(program.switched_count, "feeder")},{" "}
+        {formatNumber(program.switched_mw, 1, "MW")}
+        {program.requested_mw !== null && ` of ${formatNumber(program.requested_mw, 1, "MW")}`}.
+        {program.status === "running" &&
+          program.step_feeders.length > 0 &&
+          ` Current step: ${formatNames(program.step_feeders)}.`}
+      </p>
+      {program.failed_feeders.length > 0 && (
+        <p>
+          <Badge severity="warning">Did not operate</Badge> {program.failed_feeders.join(", ")}
+        </p>
+      )}
+      {program.status === "running" && (
+        <CommandButton label="Abort" command={{ path: "/abort", title: "Abort" }} />
+      )}
+    </div>
+  );
+}

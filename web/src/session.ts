@@ -1,0 +1,57 @@
+import { type Context, createContext } from "preact";
+import { useContext } from "preact/hooks";
+import { ApiClient } from "./api/client";
+import type { Grid } from "./api/types";
+import { addViewTime, type TimedStatus } from "./time";
+
+export interface Credentials {
+  operator: string;
+  token: string;
+}
+
+export interface Session {
+  client: ApiClient;
+  operator: string;
+  canOperate: boolean;
+  grid: Grid;
+  initialStatus: TimedStatus;
+}
+
+export const SessionContext = createContext<Session | undefined>(undefined);
+export const StatusContext = createContext<TimedStatus | undefined>(undefined);
+
+export function useRequiredContext<Value>(context: Context<Value | undefined>) {
+  const value = useContext(context);
+  if (value === undefined) throw new Error("The context has no provider.");
+  return value;
+}
+
+export const useSession = () => useRequiredContext(SessionContext);
+export const useStatus = () => useRequiredContext(StatusContext);
+
+/** Checks the token, and stores the credentials until the browser tab closes. */
+export async function openSession({ operator, token }: Credentials): Promise<Session> {
+  const client = new ApiClient(location.origin, token);
+  const initialStatus = addViewTime(await client.readStatus());
+  const grid = await client.readJson<Grid>("/grid");
+  sessionStorage.setItem("operator", operator);
+  sessionStorage.setItem("token", token);
+  return {
+    client,
+    operator,
+    canOperate: initialStatus.status.access === "operator",
+    grid,
+    initialStatus,
+  };
+}
+
+export function loadCredentials(): Credentials {
+  return {
+    operator: sessionStorage.getItem("operator") ?? "",
+    token: sessionStorage.getItem("token") ?? "",
+  };
+}
+
+export function clearCredentials() {
+  sessionStorage.clear();
+}

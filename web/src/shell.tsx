@@ -1,0 +1,82 @@
+import type { FunctionComponent } from "preact";
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { RequestError } from "./api/client";
+import { IncidentsPage } from "./pages/incidents";
+import { LogPage } from "./pages/log";
+import { ManualShedPage } from "./pages/manual_shed";
+import { OverviewPage } from "./pages/overview";
+import { RestorePage } from "./pages/restore";
+import { SettingsPage } from "./pages/settings";
+import { TablePage } from "./pages/table";
+import { DataAge, StaleBanner } from "./panels/data_age";
+import { Summary } from "./panels/summary";
+import { usePoll } from "./polling";
+import { StatusContext, useSession } from "./session";
+import { addViewTime, type TimedStatus } from "./time";
+
+const STATUS_PERIOD_MS = 200;
+
+const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearchParams }>]>([
+  ["#overview", ["Overview", OverviewPage]],
+  ["#table", ["Table", TablePage]],
+  ["#restore", ["Restore", RestorePage]],
+  ["#shed", ["Manual shed", ManualShedPage]],
+  ["#settings", ["Settings", SettingsPage]],
+  ["#log", ["Log", LogPage]],
+  ["#incidents", ["Incidents", IncidentsPage]],
+]);
+
+/** Selects the page from a URL fragment such as "#table?search=North". */
+function useRoute() {
+  const [fragment, setFragment] = useState(location.hash);
+  useEffect(() => {
+    const updateFragment = () => setFragment(location.hash);
+    updateFragment();
+    addEventListener("hashchange", updateFragment);
+    return () => removeEventListener("hashchange", updateFragment);
+  }, []);
+  // Preact skips an unchanged element, so a new status does not render the whole page.
+  return useMemo(() => {
+    const [requestedPath = "", query] = fragment.split("?");
+    const path = pages.has(requestedPath) ? requestedPath : "#overview";
+    const [, Page] = pages.get(path)!;
+    return { path, page: <Page key={fragment} parameters={new URLSearchParams(query)} /> };
+  }, [fragment]);
+}
+
+export function Shell({ onSignOut }: { onSignOut: () => void }) {
+  const { client, operator, initialStatus } = useSession();
+  const route = useRoute();
+  const { data = initialStatus, error } = usePoll<TimedStatus>(
+    async (previous = initialStatus) => addViewTime(await client.readStatus(), previous),
+    { periodMs: STATUS_PERIOD_MS },
+  );
+  useEffect(() => {
+    if (error instanceof RequestError && error.status === 401) onSignOut();
+  }, [error, onSignOut]);
+
+  return (
+    <StatusContext.Provider value={data}>
+      <header class="top">
+        <div class="toolbar">
+          <h1>Zomara</h1>
+          <nav>
+            {[...pages].map(([path, [title]]) => (
+              <a key={path} href={path} aria-current={path === route.path ? "page" : undefined}>
+                {title}
+              </a>
+            ))}
+          </nav>
+          <DataAge />
+          <span class="user muted">
+            {operator} ({data.status.access})
+          </span>
+          <button onClick={onSignOut}>Sign out</button>
+        </div>
+        <StaleBanner error={error} />
+        <Summary />
+      </header>
+      {route.page}
+    </StatusContext.Provider>
+  );
+}

@@ -1,0 +1,79 @@
+import { execFileSync } from "node:child_process";
+import { readFile } from "node:fs/promises";
+import { fileURLToPath } from "node:url";
+import { chromium, type Locator, type Page } from "playwright-core";
+import { expect, onTestFinished } from "vitest";
+
+export const buildDirectory = fileURLToPath(new URL("../../build", import.meta.url));
+
+/** Starts Chromium for the current test. An uncaught error or a policy violation fails the test. */
+export async function openPage() {
+  const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], {
+    encoding: "utf8",
+  }).trim();
+  const browser = await chromium.launch({
+    executablePath,
+    args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
+  });
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  page.setDefaultTimeout(20_000);
+  const errors: string[] = [];
+  page.on("pageerror", (error) => errors.push(error.message));
+  page.on("console", (message) => {
+    if (/Content.Security.Policy|Trusted/.test(message.text())) errors.push(message.text());
+  });
+  onTestFinished(async ({ task }) => {
+    if (task.result?.state === "fail") await saveScreenshot(page, `failed-${task.id}`);
+    await browser.close();
+    expect(errors).toEqual([]);
+  });
+  return page;
+}
+
+export function getPanel(page: Page, name: string) {
+  return page.getByRole("region", { name, exact: true });
+}
+
+export function getGroup(page: Page, name: string) {
+  return page.getByRole("group", { name });
+}
+
+export function clickButton(scope: Page | Locator, name: string) {
+  return scope.getByRole("button", { name, exact: true }).first().click();
+}
+
+export async function confirmCommand(page: Page, buttonName: string) {
+  await clickButton(page, buttonName);
+  await clickButton(page, "Confirm");
+}
+
+export function selectPage(page: Page, name: string) {
+  return page.getByRole("navigation").getByRole("link", { name }).click();
+}
+
+export function expectText(locator: Locator, expected: string | RegExp, timeout?: number) {
+  return expect.poll(() => locator.innerText(), { timeout }).toMatch(expected);
+}
+
+export function expectNotice(page: Page, expected: string | RegExp) {
+  return expectText(page.getByRole("log", { includeHidden: true }), expected);
+}
+
+export async function signIn(page: Page, url: string, token: string, operator = "Ana") {
+  await page.goto(url);
+  await page.getByLabel("Your name").fill(operator);
+  await page.getByLabel("token").fill(token);
+  await clickButton(page, "Sign in");
+}
+
+export async function downloadFile(page: Page, buttonName: string) {
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    clickButton(page, buttonName),
+  ]);
+  return readFile(await download.path(), "utf8");
+}
+
+export function saveScreenshot(page: Page, name: string) {
+  return page.screenshot({ path: `${buildDirectory}/screenshots/${name}.png` });
+}

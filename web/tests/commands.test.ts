@@ -1,0 +1,112 @@
+import { expect, test } from "vitest";
+import {
+  clickButton,
+  confirmCommand,
+  expectNotice,
+  expectText,
+  getPanel,
+  selectPage,
+} from "./browser";
+import { openMockedConsole } from "./mock_cluster";
+
+const commonFields = { operator: "Ana", request_id: expect.any(String) };
+
+test("lets a viewer preview settings but not apply them", async () => {
+  const { page } = await openMockedConsole({ token: "viewer" });
+  await selectPage(page, "Settings");
+  await page.getByLabel("Reserve credit").fill("0.5");
+  await clickButton(page, "Preview");
+  await expectText(getPanel(page, "Preview"), "Previewed.");
+  expect(await page.getByRole("button", { name: "Apply" }).isDisabled()).toBe(true);
+});
+
+test("sends a manual shed only after confirmation", async () => {
+  const { cluster, page } = await openMockedConsole();
+  await selectPage(page, "Manual shed");
+  await page.getByLabel("Amount in MW").fill("200");
+  // A repeated Enter activates Cancel.
+  await page.keyboard.press("Enter");
+  await expectText(page.getByRole("dialog"), "Shed 200 MW");
+  await page.keyboard.press("Enter");
+  await page.locator("dialog").waitFor({ state: "detached" });
+  await page.getByLabel("Amount in MW").fill("20");
+  await confirmCommand(page, "Shed");
+  await expectNotice(page, "Accepted: Shed 20 MW");
+  expect(cluster.commands).toEqual([{ ...commonFields, path: "/shed", mw: 20 }]);
+});
+
+test("retries a command with the same request_id after its responses are lost", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.shouldDropCommandResponses = true;
+  await selectPage(page, "Manual shed");
+  await page.getByLabel("Amount in MW").fill("20");
+  await confirmCommand(page, "Shed");
+  await expectNotice(page, "Outcome unknown");
+  cluster.shouldDropCommandResponses = false;
+  await clickButton(page, "Retry");
+  await expectNotice(page, "Accepted");
+  expect(cluster.commands.length).toBeGreaterThan(2);
+  expect(new Set(cluster.commands.map((command) => command.request_id)).size).toBe(1);
+});
+
+test("applies only the previewed settings, with 0 as a value", async () => {
+  const { cluster, page } = await openMockedConsole();
+  await selectPage(page, "Settings");
+  await page.getByLabel("Feeders, separated").fill("Mill/1 #A, Mill/2 #A,");
+  await page.getByLabel("Continuity price").fill("9");
+  await page.getByLabel("Inhibit in minutes").fill("90");
+  await clickButton(page, "Preview");
+  await expectText(getPanel(page, "Preview"), "Price 9.");
+  await page.getByLabel("Continuity price").fill("0");
+  await expect.poll(() => page.getByRole("button", { name: "Apply" }).count()).toBe(0);
+  await clickButton(page, "Preview");
+  await confirmCommand(page, "Apply");
+  await expectNotice(page, "Accepted");
+  expect(cluster.commands).toEqual([
+    {
+      ...commonFields,
+      path: "/settings",
+      feeders: ["Mill/1 #A", "Mill/2 #A"],
+      continuity_price: 0,
+      inhibit_duration_s: 5400,
+    },
+  ]);
+});
+
+test.each([
+  { scope: "mw", text: "0", expected: { mw: 0 } },
+  { scope: "feeders", text: " ", expected: { feeders: [] } },
+])(
+  "does not turn an empty $scope scope into a restore of all feeders",
+  async ({ scope, text, expected }) => {
+    const { cluster, page } = await openMockedConsole();
+    await selectPage(page, "Restore");
+    await page.getByLabel("Scope").selectOption(scope);
+    await getPanel(page, "3. Restore").locator("input").fill(text);
+    await confirmCommand(page, "Restore");
+    await expect
+      .poll(() => cluster.commands)
+      .toEqual([{ ...commonFields, path: "/restore", ...expected }]);
+  },
+);
+
+test("requires the position of every breaker in a field check", async () => {
+  const { cluster, page } = await openMockedConsole({ feederCount: 2 });
+  await selectPage(page, "Restore");
+  await page.getByLabel("Substation with").selectOption("Bay 0-0");
+  await page.getByLabel("Mill/1 #A").selectOption("open");
+  await clickButton(page, "Record check");
+  expect(await page.getByRole("dialog").count()).toBe(0);
+  await page.getByLabel("Mill/2 #A").selectOption("closed");
+  await confirmCommand(page, "Record check");
+  await expect
+    .poll(() => cluster.commands)
+    .toEqual([
+      {
+        ...commonFields,
+        path: "/field-checks",
+        substation: "Bay 0-0",
+        open_feeders: ["Mill/1 #A"],
+      },
+    ]);
+});

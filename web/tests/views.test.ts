@@ -1,0 +1,107 @@
+import { expect, test } from "vitest";
+import { clickButton, expectText, getGroup, getPanel, saveScreenshot, selectPage } from "./browser";
+import { openMockedConsole } from "./mock_cluster";
+import { makeArray, makeCoverage } from "./mock_grid";
+
+test("rejects a wrong token", async () => {
+  const { page } = await openMockedConsole({ token: "wrong" });
+  await expectText(page.getByRole("alert"), "The token is not valid.");
+});
+
+test("keeps the session across a reload, until sign-out", async () => {
+  const { page } = await openMockedConsole();
+  await expectText(page.getByRole("banner"), "Ana (operator)");
+  await page.reload();
+  await clickButton(page, "Sign out");
+  await page.reload();
+  expect(await page.getByLabel("token").inputValue()).toBe("");
+});
+
+test("uses no colour for a normal 60 Hz grid, and marks an uncovered unit", async () => {
+  const { cluster, page } = await openMockedConsole();
+  await expectText(getPanel(page, "Are we covered?"), "Yes, for the trip of any online unit");
+  await expect
+    .poll(() => page.locator(".critical, .warning, .advisory, .open-share").count())
+    .toBe(0);
+  await saveScreenshot(page, "other-grid");
+  cluster.responses.set("/coverage", {
+    items: [{ ...makeCoverage(cluster.grid)[3], is_covered: false }],
+  });
+  await expectText(getPanel(page, "Are we covered?"), "No: Dam 3");
+});
+
+test.each(["crashed", "paused", "isolated"] as const)(
+  "fails over from a coordinator that is %s",
+  async (condition) => {
+    const { cluster, page } = await openMockedConsole();
+    await expectText(getGroup(page, "Connected to"), "Coordinator");
+    cluster.conditions = [condition, "crashed", "healthy"];
+    await expectText(getGroup(page, "Connected to"), "Coordinator 2");
+    await expect.poll(() => page.getByText("STALE").count()).toBe(0);
+  },
+);
+
+test.each(["paused", "isolated"] as const)(
+  "marks the view stale while every coordinator is %s",
+  async (condition) => {
+    const { cluster, page } = await openMockedConsole();
+    await expectText(page.getByRole("banner"), /Data age 0\.\d s/);
+    cluster.conditions.fill(condition);
+    await expectText(page.getByRole("alert"), "STALE");
+    await expectText(page.getByRole("banner"), /Data age [3-9]\.\d s/);
+    cluster.conditions[1] = "healthy";
+    await expect.poll(() => page.getByText("STALE").count()).toBe(0);
+  },
+);
+
+test("marks a prompt response stale if its readings are older than 2 s", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.viewAgeS = 2.01;
+  await expectText(page.getByRole("alert"), "STALE");
+});
+
+test("marks one panel stale if only its requests fail", async () => {
+  const { cluster, page } = await openMockedConsole();
+  await expectText(getPanel(page, "Are we covered?"), "Dam 0");
+  cluster.unavailablePaths.add("/coverage");
+  await expectText(getPanel(page, "Are we covered?"), /STALE.*not_synchronized/);
+  await expect.poll(() => page.getByText("STALE").count()).toBe(1);
+});
+
+test("renders markup in users' text as text", async () => {
+  const { cluster, page } = await openMockedConsole();
+  const text = "<b>Crew & Co</b>";
+  cluster.responses.set("/tags", {
+    items: [{ feeder: text, operator: text, note: text, created_s: 1e9 }],
+  });
+  await selectPage(page, "Restore");
+  await expect.poll(() => page.getByRole("cell", { name: text }).count()).toBe(3);
+  await clickButton(page, "Remove");
+  await expectText(page.getByRole("dialog"), `Remove the tag of ${text}`);
+  expect(await page.locator("b").count()).toBe(0);
+});
+
+test("scrolls and searches 10,000 relays with a bounded number of rendered rows", async () => {
+  const { cluster, page } = await openMockedConsole({ feederCount: 10_000 });
+  await selectPage(page, "Table");
+  const table = getPanel(page, "Ranked table");
+  await expectText(table, "10,000 rows");
+  await table.locator(".viewport").evaluate((element) => element.scrollTo(0, element.scrollHeight));
+  await expectText(table, "Mill/10000 #A");
+  expect(await table.getByRole("row").count()).toBeLessThan(60);
+  expect((await table.getByRole("row").last().boundingBox())?.y).toBeLessThan(
+    page.viewportSize()!.height,
+  );
+
+  await page.getByLabel("Search").fill("/777 #");
+  await expectText(table, /1 row\b/);
+  const items = makeArray(1440, (index) => ({
+    start_s: 1e9 + 60 * index,
+    load_mw: 1 + Math.sin(index / 200) / 3,
+    is_estimated: index > 1300,
+  }));
+  cluster.responses.set("/feeders/Mill%2F777%20%23A/history", { items });
+  await clickButton(table, "Mill/777 #A");
+  await expectText(getPanel(page, "Load history of Mill/777 #A"), "Estimated");
+  await saveScreenshot(page, "load-history");
+});

@@ -1,0 +1,14 @@
+export default {
+  logLevel: "warn",
+  build: {
+    modulePreload: false,
+    // src/console embeds these files by name.
+    rollupOptions: { output: { entryFileNames: "console.js", assetFileNames: "console[extname]" } },
+  },
+  test: {
+    fileParallelism: false,
+    testTimeout: 120_000,
+    hookTimeout: 120_000,
+    expect: { poll: { timeout: 20_000 } },
+  },
+};
