@@ -77,7 +77,12 @@ std::optional<double> FleetKnowledge::find_cut_mw(GridTime now, const ShedPolicy
                               whole.highest_mw < policy.get_limit_mw();
   // Only the trace shows whether unobserved breakers have opened.
   pending.highest_mw += get_unsettled_mw(load_.silent_unobserved(), policy, local_cut);
-  if (restores_order || policy.allows_cut(whole) || policy.allows_top_up(pending)) {
+  // The trace shows an opening one sample later than the breaker's position does.
+  pending.expected_mw += load_.provisional_mw();
+  pending.highest_mw += load_.provisional_mw();
+  const bool is_trace_current = last_onset_ + policy.get_elapsed_time() >= load_time_;
+  if (restores_order || policy.allows_cut(whole) ||
+      (is_trace_current && policy.allows_top_up(pending))) {
     return whole.expected_mw + position.load_mw / 2;
   }
   return std::nullopt;

@@ -10,8 +10,8 @@ namespace {
 
 // journal/shed-policy.md has the measurements behind these values.
 constexpr double discount_share = 0.03;
-constexpr double tolerance_share = 0.08;
-constexpr double min_tolerance_mw = 2.4;
+constexpr double tolerance_share = 0.06;
+constexpr double min_tolerance_mw = 2.0;
 /// The part of the 10% band that rounding to whole feeders needs.
 constexpr double rounding_margin_mw = 2.5;
 
