@@ -6,9 +6,13 @@
 
 namespace zomara::api {
 
-HttpResponse make_json_response(const Json& body, int status) {
+std::string serialize_json(const Json& value) {
   // An error message can quote request bytes that are not UTF-8.
-  return {status, body.dump(-1, ' ', false, Json::error_handler_t::replace)};
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+HttpResponse make_json_response(const Json& body, int status) {
+  return {status, serialize_json(body)};
 }
 
 HttpResponse make_error_response(int status, std::string_view reason, std::string_view message) {

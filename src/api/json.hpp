@@ -18,6 +18,7 @@ using Json = nlohmann::json;
 inline constexpr std::size_t default_page_size = 100;
 inline constexpr std::size_t max_page_size = 1'000;
 
+std::string serialize_json(const Json& value);
 HttpResponse make_json_response(const Json& body, int status = 200);
 HttpResponse make_error_response(int status, std::string_view reason, std::string_view message);
 

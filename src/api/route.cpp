@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "api/handlers.hpp"
+#include "api/report_handlers.hpp"
 #include "core/error.hpp"
 
 namespace zomara {
@@ -96,6 +97,8 @@ std::vector<Route> make_api_routes() {
       make_read("/audit", api::list_audit_entries, {"order", "offset", "limit"}),
       make_read("/incidents", api::list_incidents, {"order", "offset", "limit"}),
       make_read("/incidents/{id}", api::get_incident),
+      make_read("/incidents/{id}/report", api::get_incident_report),
+      make_read("/incidents/{id}/comtrade", api::get_incident_comtrade),
       make_read("/alarms", api::list_alarms),
       make_command("/alarms/{id}/acknowledgement", api::parse_acknowledgement),
       make_read("/settings", api::get_settings, {"offset", "limit"}),

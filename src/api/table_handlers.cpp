@@ -93,14 +93,14 @@ Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::si
   return row;
 }
 
+/// `search` is in lower case.
 bool matches_search(const Grid& grid, const Feeder& feeder, std::string_view search) {
+  const auto is_equal = [](char letter, char expected) {
+    return (letter >= 'A' && letter <= 'Z' ? letter - 'A' + 'a' : letter) == expected;
+  };
   const auto contains_search = [&](std::string_view text) {
-    for (; text.size() >= search.size(); text.remove_prefix(1)) {
-      if (equals_ignoring_case(text.substr(0, search.size()), search)) {
-        return true;
-      }
-    }
-    return false;
+    return std::search(text.begin(), text.end(), search.begin(), search.end(), is_equal) !=
+           text.end();
   };
   return contains_search(feeder.name) || contains_search(grid[feeder.substation].name) ||
          contains_search(feeder.tariff);
@@ -138,7 +138,7 @@ HttpResponse get_coverage(const ApiRequest& request) {
 }
 
 HttpResponse get_table(const ApiRequest& request) {
-  const std::string_view search = request.get_text("search");
+  const std::string search = to_lower_case(request.get_text("search"));
   const std::string_view state = request.get_text("state");
   if (!state.empty() && std::count(state_names.begin(), state_names.end(), state) == 0) {
     throw InputError("state must be armed, silent or disarmed, got \"{}\"", state);
@@ -188,11 +188,16 @@ HttpResponse get_ranking(const ApiRequest& request) {
                    fmt::format("Table version {} is neither recent nor named by the event log.",
                                to_index(version)));
   }
-  Json items = Json::array();
+  // This response lists every feeder, so it is written without building a JSON tree.
+  std::string body = fmt::format(R"({{"version":{},"items":[)", to_index(version));
   for (std::size_t index = 0; index < ranking->size(); ++index) {
-    items.push_back(encode_ranked_feeder(request.grid, *ranking, index));
+    const RankedFeeder& row = (*ranking)[index];
+    body += fmt::format(
+        R"({}{{"rank":{},"feeder":{},"state":"{}","load_mw":{},"continuity_price":{}}})",
+        index == 0 ? "" : ",", index + 1, serialize_json(request.grid[row.feeder].name),
+        state_names.at(row.state), round_value(row.load_mw), row.continuity_price);
   }
-  return make_json_response({{"version", to_index(version)}, {"items", std::move(items)}});
+  return {.body = std::move(body) + "]}"};
 }
 
 HttpResponse get_load_history(const ApiRequest& request) {

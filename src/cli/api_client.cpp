@@ -33,6 +33,13 @@ std::string encode_url_component(std::string_view text) {
   return encoded;
 }
 
+void ApiClient::select_leader() {
+  const Json leader = get_status().at("leader");
+  if (leader.is_number() && leader < config_.coordinators.size()) {
+    coordinator_ = leader;
+  }
+}
+
 std::string ApiClient::get_text(const std::string& path) {
   return send_request({.target = path}).body;
 }

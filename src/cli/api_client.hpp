@@ -29,6 +29,9 @@ class ApiClient {
   ApiClient(ClientConfig config, Duration timeout)
       : config_(std::move(config)), timeout_(timeout) {}
 
+  /// Makes later calls start at the leader, whose reads include the commands that it has accepted.
+  void select_leader();
+
   std::string get_text(const std::string& path);
   Json get_json(const std::string& path) { return Json::parse(get_text(path)); }
 

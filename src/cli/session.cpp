@@ -14,7 +14,9 @@ std::string generate_request_id() {
 
 Session::Session(SessionOptions options)
     : options_(std::move(options)),
-      client_(load_client_config(options_.config_path), from_seconds(options_.timeout_s)) {}
+      client_(load_client_config(options_.config_path), from_seconds(options_.timeout_s)) {
+  client_.select_leader();
+}
 
 void Session::print_response(const Json& response, Formatter format_text) const {
   fmt::print("{}", options_.is_json ? response.dump(2) + '\n' : format_text(response));

@@ -13,11 +13,22 @@ namespace {
 
 constexpr std::size_t max_listed_count = 24;
 
-std::string format_number(const std::string& key, double value) {
+bool is_time_key(const std::string& key) {
   static const std::set<std::string> time_keys = {
       "activation_s", "checked_s", "committed_s", "created_s", "inhibited_until_s",
       "onset_s",      "opened_s",  "raised_s",    "start_s",   "time_s"};
-  if (time_keys.contains(key)) {
+  return time_keys.contains(key);
+}
+
+std::string format_heading(const std::string& key) {
+  if (is_time_key(key)) {
+    return key.substr(0, key.rfind('_')) + "_utc";
+  }
+  return key.starts_with("is_") ? key.substr(3) : key;
+}
+
+std::string format_number(const std::string& key, double value) {
+  if (is_time_key(key)) {
     return format_utc(GridTime(std::chrono::round<std::chrono::milliseconds>(from_seconds(value))));
   }
   if (key.ends_with("_hz")) {
@@ -69,7 +80,7 @@ std::string format_table(const Json& items, const std::vector<std::string>& keys
   }
   std::vector<std::string> lines(items.size() + 1);
   for (const std::string& key : keys) {
-    std::vector<std::string> cells = {key.starts_with("is_") ? key.substr(3) : key};
+    std::vector<std::string> cells = {format_heading(key)};
     std::size_t width = cells.front().size();
     bool is_numeric = false;
     for (const Json& item : items) {

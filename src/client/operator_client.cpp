@@ -233,8 +233,11 @@ class OperatorClient::Implementation {
     read_json(fmt::format("/log?limit=1000&offset={}", record_.log.size()),
               [this](const Json& page) {
                 for (const Json& row : page.at("items")) {
-                  record_.log.push_back({decode_feeder(row.at("feeder")), row.at("operation_count"),
-                                         decode_seconds(row.at("committed_s"))});
+                  const Json estimate = row.value("estimate_mw", Json());
+                  record_.log.push_back(
+                      {decode_feeder(row.at("feeder")), row.at("operation_count"),
+                       decode_seconds(row.at("committed_s")),
+                       estimate.is_null() ? std::nullopt : std::optional(estimate.get<double>())});
                 }
                 if (record_.log.size() < page.at("total_count")) {
                   read_log();

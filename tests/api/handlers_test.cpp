@@ -95,6 +95,9 @@ TEST_F(Handlers, IncidentListsOnlyItsOwnOpenings) {
   EXPECT_EQ(detail.at("openings").size(), 3U);
   EXPECT_EQ(detail["incident"]["losses"][0]["unit"], "G14");
   EXPECT_NEAR(detail["incident"]["nadir_hz"], 49.6, 1e-3);
+  const std::string report = send_request(make_read("/incidents/1/report")).body;
+  EXPECT_THAT(report, testing::AllOf(HasSubstr("<svg"), HasSubstr("G14"), HasSubstr("F003")));
+  EXPECT_THAT(send_request(make_read("/incidents/1/comtrade")).body, HasSubstr("file type: CFG"));
 }
 
 TEST_F(Handlers, AlertRulesUseOnlyMetricsThatAreServed) {

@@ -16,11 +16,10 @@ namespace {
 
 using testing::HasSubstr;
 
-/// Runs the `zomara` program against an `ApiCluster` behind HTTP servers. The follower is listed
-/// first, so every command has to fail over.
+/// Runs the `zomara` program against an `ApiCluster` behind HTTP servers.
 struct OperatorCommands : testing::Test {
   OperatorCommands() {
-    for (const std::uint32_t index : {1 - cluster.get_leader(), cluster.get_leader()}) {
+    for (const std::uint32_t index : {0U, 1U}) {
       const auto handler = [this, index](const HttpRequest& request, const HttpResponder& respond) {
         const std::lock_guard guard(mutex);
         cluster.advance_time(500ms);
@@ -112,10 +111,14 @@ TEST_F(OperatorCommands, ViewerReadsButCannotCommand) {
   EXPECT_THAT(run_zomara("shed 5", 2), HasSubstr("operator token"));
 }
 
+TEST_F(OperatorCommands, CommandReachesTheLeaderAfterAFollowerRefusesIt) {
+  std::swap(config.coordinators[0], config.coordinators[1]);
+  EXPECT_THAT(run_zomara("shed 5"), HasSubstr("Accepted."));
+}
+
 TEST_F(OperatorCommands, FailsOverAndReportsAnUnknownOutcome) {
-  servers.pop_front();
+  cluster.get_leader() == 0 ? servers.pop_front() : servers.pop_back();
   EXPECT_THAT(run_zomara("status"), HasSubstr("460 of 460 reporting"));
-  cluster.is_store_available = false;
   EXPECT_THAT(run_zomara("shed 5 --timeout 0.1", 2), HasSubstr("add --request-id cli-"));
 }
 
