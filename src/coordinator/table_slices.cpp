@@ -13,13 +13,17 @@ namespace {
 constexpr std::size_t max_slice_size = max_message_size - 80;
 constexpr std::size_t row_overhead_size = 3;
 
-void add_positions(const Ranking& ranking, const stored::Order& order,
-                   std::vector<wire::TableRow>& rows) {
+/// Each feeder's position in one order, by feeder.
+using Positions = std::vector<wire::RankPosition>;
+
+Positions compute_positions(const stored::TableRows& table, const stored::Order& order) {
+  const Ranking ranking = build_ranking(table, order);
+  Positions positions(table.rows_size());
   std::uint32_t rank = 0;
   double preceding_mw = 0;
   double preceding_silent_mw = 0;
   for (const RankedFeeder& entry : ranking) {
-    wire::RankPosition& position = *rows[to_index(entry.feeder)].add_positions();
+    wire::RankPosition& position = positions[to_index(entry.feeder)];
     position.set_rank(++rank);
     position.set_preceding_mw(static_cast<float>(preceding_mw));
     position.set_preceding_silent_mw(static_cast<float>(preceding_silent_mw));
@@ -27,14 +31,14 @@ void add_positions(const Ranking& ranking, const stored::Order& order,
     preceding_silent_mw += entry.state == wire::FEEDER_SILENT ? entry.get_counted_mw() : 0;
   }
   for (const std::uint32_t feeder : order.blocked_feeders()) {
-    rows[feeder].mutable_positions()->rbegin()->set_is_blocked(true);
+    positions[feeder].set_is_blocked(true);
   }
   // Feeders that were added to feeders.csv after this order.
-  for (std::size_t index = ranking.size(); index < rows.size(); ++index) {
-    wire::RankPosition& position = *rows[index].add_positions();
-    position.set_rank(++rank);
-    position.set_is_blocked(true);
+  for (std::size_t index = ranking.size(); index < positions.size(); ++index) {
+    positions[index].set_rank(++rank);
+    positions[index].set_is_blocked(true);
   }
+  return positions;
 }
 
 /// Returns when the block that the active order puts on `row` ends, or 0 if there is none.
@@ -62,30 +66,41 @@ std::int64_t get_block_end_ns(const wire::TableHeader& header, const wire::Table
                                : std::max(entry->inhibited_until_ns(), earliest_end_ns);
 }
 
-std::vector<wire::TableRow> build_rows(const TableArchive& tables, const stored::Settings& settings,
-                                       const std::vector<FeederStatus>& reports) {
-  const stored::TableRows& table = tables.rows.back();
-  std::vector<wire::TableRow> rows(reports.size());
-  for (const wire::OrderHeader& order_header : table.header().orders()) {
-    const stored::Order& order = *tables.find_order(order_header.order_id());
-    add_positions(build_ranking(table, order), order, rows);
+/// Builds one row at a time in the same message, so a table needs no allocation for each feeder.
+class RowBuilder {
+ public:
+  RowBuilder(const TableArchive& tables, const stored::Settings& settings)
+      : table_(tables.rows.back()), settings_(settings) {
+    for (const wire::OrderHeader& order : table_.header().orders()) {
+      orders_.push_back(compute_positions(table_, *tables.find_order(order.order_id())));
+    }
   }
-  for (int index = 0; index < table.rows_size(); ++index) {
-    const FeederRow planned = decode_row(table.rows(index));
-    const FeederStatus& report = reports[index];
-    const Duration lead = report.report_time - to_grid_time(table.header().measured_ns());
-    wire::TableRow& row = rows[index];
-    row.set_feeder(index);
-    row.set_state(planned.state);
-    row.set_load_mw(static_cast<float>(planned.load_mw));
-    row.set_echo_boot_id(to_index(report.boot_id));
-    row.set_echo_monotonic_ns(to_nanoseconds(report.relay_time));
-    row.set_oldest_input_lead_ms(
+
+  /// The result is valid until the next call.
+  const wire::TableRow& build_row(std::uint32_t feeder, const FeederStatus& report) {
+    const FeederRow planned = decode_row(table_.rows(static_cast<int>(feeder)));
+    const Duration lead = report.report_time - to_grid_time(table_.header().measured_ns());
+    row_.clear_positions();
+    for (const Positions& positions : orders_) {
+      *row_.add_positions() = positions[feeder];
+    }
+    row_.set_feeder(feeder);
+    row_.set_state(planned.state);
+    row_.set_load_mw(static_cast<float>(planned.load_mw));
+    row_.set_echo_boot_id(to_index(report.boot_id));
+    row_.set_echo_monotonic_ns(to_nanoseconds(report.relay_time));
+    row_.set_oldest_input_lead_ms(
         std::chrono::ceil<std::chrono::milliseconds>(std::max(lead, Duration::zero())).count());
-    row.set_blocked_until_ns(get_block_end_ns(table.header(), row, settings));
+    row_.set_blocked_until_ns(get_block_end_ns(table_.header(), row_, settings_));
+    return row_;
   }
-  return rows;
-}
+
+ private:
+  const stored::TableRows& table_;
+  const stored::Settings& settings_;
+  std::vector<Positions> orders_;
+  wire::TableRow row_;
+};
 
 void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, Outbox& outbox) {
   auto message = std::make_shared<wire::Message>();
@@ -103,7 +118,7 @@ void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, 
 void send_table(const CoordinatorConfig& config, const TableArchive& tables,
                 const stored::Settings& settings, const std::vector<FeederStatus>& reports,
                 const ModelSet& models, Outbox& outbox) {
-  std::vector<wire::TableRow> rows = build_rows(tables, settings, reports);
+  RowBuilder builder(tables, settings);
   wire::TableSlice slice;
   *slice.mutable_header() = tables.rows.back().header();
   for (const Substation& substation : config.grid->substations) {
@@ -112,12 +127,13 @@ void send_table(const CoordinatorConfig& config, const TableArchive& tables,
       slice.clear_rows();
       std::size_t slice_size = slice.ByteSizeLong();
       for (; feeder != substation.feeders.end(); ++feeder) {
-        wire::TableRow& row = rows[to_index(*feeder)];
+        const wire::TableRow& row =
+            builder.build_row(to_index(*feeder), reports[to_index(*feeder)]);
         slice_size += row.ByteSizeLong() + row_overhead_size;
         if (slice_size > max_slice_size && slice.rows_size() > 0) {
           break;
         }
-        *slice.add_rows() = std::move(row);
+        *slice.add_rows() = row;
       }
       send_slice(config, slice, outbox);
     }

@@ -272,8 +272,8 @@ void TestCluster::record_message(const wire::Message& message) {
     header = slice.header();
     model_hash = slice.model_hash();
     rows.resize(feeders.size());
-    for (wire::TableRow& row : *slice.mutable_rows()) {
-      rows.at(row.feeder()).Swap(&row);
+    for (const wire::TableRow& row : slice.rows()) {
+      rows.at(row.feeder()) = row;
     }
   } else if (message.has_switch_order()) {
     switch_orders.emplace_back().ParseFromString(message.switch_order().order());
