@@ -2,6 +2,8 @@
 
 #include "estimation/disturbance.hpp"
 
+#include "core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -27,6 +29,9 @@ class DeficitEstimator::Implementation {
     }
     if (previous_time_ && sample.time <= *previous_time_) {
       return;
+    }
+    if (disturbance_) {
+      prefetch_object(*disturbance_);
     }
     const double voltage_pu = std::max(sample.voltage_pu, min_voltage_pu);
     const bool is_in_incident = disturbance_ && disturbance_->get_onsets().is_loss_confirmed;
@@ -134,6 +139,7 @@ void DeficitEstimator::set_expected_shed(double expected_mw) {
 }
 
 void DeficitEstimator::handle_sample(const Sample& sample) {
+  prefetch_object(*implementation_);
   implementation_->handle_sample(sample);
 }
 

@@ -6,6 +6,8 @@
 
 #include "estimation/branching.hpp"
 
+#include "core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -117,11 +119,17 @@ HypothesisBank::HypothesisBank(const Hypothesis& initial) {
 }
 
 bool HypothesisBank::process_sample(const SampleContext& context) {
+  if (!hypotheses_.empty()) {
+    prefetch_object(hypotheses_.front());
+  }
   if (!parents_.empty() && !revise_previous_sample(context)) {
     return false;
   }
-  for (Hypothesis& hypothesis : hypotheses_) {
-    predict_period(context, hypothesis);
+  for (std::size_t index = 0; index < hypotheses_.size(); ++index) {
+    if (index + 1 < hypotheses_.size()) {
+      prefetch_object(hypotheses_[index + 1]);
+    }
+    predict_period(context, hypotheses_[index]);
   }
   const bool is_routine = is_sample_routine(context);
   branch_history_ = branch_history_ << 1 | (is_routine ? 0 : 1);

@@ -5,6 +5,8 @@
 #include "protection/adaptive_scheme.hpp"
 #include "protection/rocof_scheme.hpp"
 
+#include "core/prefetch.hpp"
+
 namespace zomara {
 
 struct Protection::Implementation {
@@ -68,6 +70,7 @@ void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
 
 void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   Implementation& state = *implementation_;
+  prefetch_object(state);
   state.control.handle_sample(now.grid, sample);
   if (state.scheme == Scheme::adaptive) {
     state.adaptive.handle_sample(now, sample, output);

@@ -15,6 +15,8 @@
 #include "relay/switch_order.hpp"
 #include "relay/table_holder.hpp"
 
+#include "core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -312,6 +314,7 @@ Relay& Relay::operator=(Relay&&) noexcept = default;
 Relay::~Relay() = default;
 
 void Relay::handle_sample(Now now, const Sample& sample, RelayOutput& output) {
+  prefetch_object(*implementation_);
   implementation_->handle_sample(now, sample, output);
 }
 
