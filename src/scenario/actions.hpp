@@ -34,6 +34,7 @@ struct ControlNode {
   // These two identify the time that `Director::confirm_action` records.
   std::size_t fault_index = 0;
   bool is_fault_start = true;
+  GridTime time;  ///< When to apply it; at most `DirectorSettings::fault_lead` ahead.
 };
 
 /// Replaces the conditions of each datagram between relays and concentrators. The delay is

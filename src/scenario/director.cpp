@@ -21,9 +21,11 @@ struct EventEdge {
   GridTime time;
   std::size_t event_index = 0;
   bool is_start = true;
+  GridTime emission_time;
 };
 
-std::vector<EventEdge> list_event_edges(const Scenario& scenario, GridTime time_zero) {
+std::vector<EventEdge> list_event_edges(const Scenario& scenario, GridTime time_zero,
+                                        Duration fault_lead) {
   std::vector<EventEdge> edges;
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const ScenarioEvent& event = scenario.events[index];
@@ -31,6 +33,11 @@ std::vector<EventEdge> list_event_edges(const Scenario& scenario, GridTime time_
     edges.push_back({time_zero + from_seconds(scenario.get_end_s(event)), index, false});
   }
   std::ranges::stable_sort(edges, {}, &EventEdge::time);
+  for (EventEdge& edge : edges) {
+    const bool is_node_fault = scenario.events[edge.event_index].is_node_fault();
+    edge.emission_time = is_node_fault ? std::max(time_zero, edge.time - fault_lead) : edge.time;
+  }
+  std::ranges::stable_sort(edges, {}, &EventEdge::emission_time);
   return edges;
 }
 
@@ -73,7 +80,7 @@ class Director::Implementation {
       phase_ = RunPhase::running;
       output.emplace_back(planner_.make_snapshot_action(selections_));
     }
-    for (; next_edge_ < edges_.size() && edges_[next_edge_].time <= now; ++next_edge_) {
+    for (; next_edge_ < edges_.size() && edges_[next_edge_].emission_time <= now; ++next_edge_) {
       apply_edge(now, edges_[next_edge_], output);
     }
     if (phase_ == RunPhase::running && to_seconds(now - *time_zero_) >= get_export_time_s()) {
@@ -97,7 +104,7 @@ class Director::Implementation {
     if (time_zero_ && phase_ == RunPhase::arming) {
       time = std::min(time, *time_zero_);
     }
-    return next_edge_ < edges_.size() ? std::min(time, edges_[next_edge_].time) : time;
+    return next_edge_ < edges_.size() ? std::min(time, edges_[next_edge_].emission_time) : time;
   }
 
   void handle_response(GridTime now, std::uint64_t id, const std::optional<HttpResponse>& response,
@@ -153,7 +160,7 @@ class Director::Implementation {
     time_zero_ = GridTime(sample_index * sample_period);
     record_.initial_ranking = *client_.get_ranking();
     selections_ = select_relays(scenario_, record_.initial_ranking);
-    edges_ = list_event_edges(scenario_, *time_zero_);
+    edges_ = list_event_edges(scenario_, *time_zero_, settings_.fault_lead);
     std::ranges::move(make_plant_schedule(scenario_, selections_, *time_zero_),
                       std::back_inserter(output));
     client_.start_recording(*time_zero_);
@@ -162,9 +169,10 @@ class Director::Implementation {
   void apply_edge(GridTime now, const EventEdge& edge, DirectorOutput& output) {
     const ScenarioEvent& event = scenario_.events[edge.event_index];
     const std::vector<FeederId>& relays = selections_[edge.event_index];
-    const double now_s = to_seconds(now - *time_zero_);
+    const double time_s = to_seconds(std::max(now, edge.time) - *time_zero_);
+    const std::size_t first_action = output.size();
     if (!edge.is_start) {
-      planner_.end_fault(event, now_s, output);
+      planner_.end_fault(event, time_s, output);
     } else if (event.type == EventType::set_price) {
       client_.request_price(now, relays, event.continuity_price, requests_);
     } else if (event.type == EventType::manual_shed) {
@@ -172,7 +180,12 @@ class Director::Implementation {
     } else if (event.type == EventType::restore) {
       client_.request_restore(now, requests_);
     } else {
-      planner_.start_fault(event, relays, now_s, output);
+      planner_.start_fault(event, relays, time_s, output);
+    }
+    for (DirectorAction& action : std::span(output).subspan(first_action)) {
+      if (auto* control = std::get_if<ControlNode>(&action)) {
+        control->time = edge.time;
+      }
     }
   }
 

@@ -23,6 +23,9 @@ struct DirectorSettings {
   Duration arming_timeout = 60s;
   /// From the last relay being armed to time 0: the time to deliver the plant events.
   Duration start_delay = 100ms;
+  /// Each `ControlNode` is emitted this early, but not before time 0, to reach a remote host in
+  /// time.
+  Duration fault_lead{};
 };
 
 enum class RunPhase : std::uint8_t { arming, running, exporting, finished };
