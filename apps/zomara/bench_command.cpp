@@ -14,6 +14,7 @@ struct BenchArguments {
   SystemUnderTest system;
   SweepSettings draws{.profile = Profile::relief, .first_seed = std::random_device()(), .count = 5};
   BenchSettings settings;
+  std::size_t lost_host_count = 0;
   bool prints_json = false;
 };
 
@@ -26,7 +27,10 @@ int run_benchmark(const BenchArguments& arguments) {
   SweepStatistics statistics;
   std::string result_lines;
   for (std::size_t index = 0; index < draws.count; ++index) {
-    const Scenario scenario = generate_scenario(draws.profile, base, draws.first_seed + index);
+    Scenario scenario = generate_scenario(draws.profile, base, draws.first_seed + index);
+    if (arguments.lost_host_count > 0) {
+      crash_relay_hosts(scenario, arguments.settings.host_directory, arguments.lost_host_count);
+    }
     const ScenarioResult result = measure_scenario(draws.profile, scenario, arguments.settings);
     write_file(result_path, result_lines += format_result_line(result));
     statistics.add_result(result);
@@ -51,6 +55,11 @@ void add_bench_command(CLI::App& app, int& exit_code) {
                    "How many consoles poll the API during each run")
       ->check(CLI::Range(0, 200));
   command->add_option("--testbed", arguments->settings.host_directory, "As for `zomara run`");
+  command
+      ->add_option(
+          "--lost-hosts", arguments->lost_host_count,
+          "Instead of random relay faults, crash every relay of this many hosts at the loss")
+      ->needs("--testbed");
   command->add_flag("--json", arguments->prints_json, "Print the summary as JSON");
   command->footer(
       "`zomara sweep --merge FILE...` summarizes the result files of several machines.");

@@ -1,7 +1,10 @@
 #include "bench/bench.hpp"
 
+#include <fmt/format.h>
+
 #include "bench/api_observers.hpp"
 #include "core/error.hpp"
+#include "core/random.hpp"
 #include "record/record_writer.hpp"
 #include "testbed/real_runner.hpp"
 
@@ -41,6 +44,35 @@ void add_usage_measures(const ClusterUsage& usage, double relay_count, Measures&
 }
 
 }  // namespace
+
+void crash_relay_hosts(Scenario& scenario, const std::filesystem::path& host_directory,
+                       std::size_t host_count) {
+  const ClusterAccess access = load_cluster_access(host_directory);
+  std::vector<std::vector<std::string>> feeders_by_host(access.hosts.size());
+  for (const Peer& peer : access.plant_config.peers) {
+    if (peer.id.role == Role::relay && peer.id.index < scenario.grid->feeders.size()) {
+      feeders_by_host.at(peer.host_index).push_back(scenario.grid->feeders[peer.id.index].name);
+    }
+  }
+  std::erase_if(feeders_by_host, [](const auto& names) { return names.empty(); });
+  const auto loss = std::ranges::find_if(scenario.events, &ScenarioEvent::is_loss);
+  if (host_count > feeders_by_host.size() || loss == scenario.events.end()) {
+    throw InputError(
+        "--lost-hosts {} needs a profile with a loss and that many relay hosts, got {}", host_count,
+        feeders_by_host.size());
+  }
+  Random(scenario.seed).shuffle(feeders_by_host);
+  ScenarioEvent crash{.at_s = loss->at_s, .type = EventType::crash};
+  for (std::size_t index = 0; index < host_count; ++index) {
+    crash.relays.text +=
+        fmt::format("{}{}", index == 0 ? "feeder:" : ",", fmt::join(feeders_by_host[index], ","));
+  }
+  std::erase_if(scenario.events, [](const ScenarioEvent& event) {
+    return event.is_node_fault() && !event.relays.text.empty();
+  });
+  scenario.events.push_back(crash);
+  scenario = parse_scenario(format_scenario(scenario), "scenario.toml", scenario.grid);
+}
 
 ScenarioResult measure_scenario(Profile profile, const Scenario& scenario,
                                 const BenchSettings& settings) {

@@ -56,7 +56,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantRows, record, command_latencies_ms)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotDisks, nodes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlNode, node, operation, disk, is_inbound_lost,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlNode, time, node, operation, disk, is_inbound_lost,
                                    is_outbound_lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetNetworkConditions, loss_percent, duplicate_percent, delay_ms,
                                    jitter_ms)

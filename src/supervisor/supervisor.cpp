@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <thread>
 
 #include "control/control_router.hpp"
 #include "core/error.hpp"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr Duration supervision_period = 200ms;
 constexpr Duration stop_timeout = 5s;
+constexpr Duration max_fault_lead = 1s;
 
 class Supervisor {
  public:
@@ -70,6 +72,11 @@ class Supervisor {
   InjectFaults::Reply handle_request(const InjectFaults& request) {
     InjectFaults::Reply times;
     for (const HostAction& action : request.actions) {
+      // Faults are sent early, so that every host applies them at the same instant.
+      if (const auto* control = std::get_if<ControlNode>(&action)) {
+        std::this_thread::sleep_for(
+            std::min(control->time - clock_.get_now().grid, max_fault_lead));
+      }
       std::visit([this](const auto& alternative) { injector_->apply_action(alternative); }, action);
       times.push_back(clock_.get_now().grid);
     }

@@ -44,7 +44,8 @@ class RealRunner {
                                    return role == Role::store ? store_.get_leader_index()
                                                               : std::nullopt;
                                  },
-                             .start_delay = 300ms}),
+                             .start_delay = 300ms,
+                             .fault_lead = 200ms}),
         start_usages_(access_.hosts.size()) {
     for (std::size_t index = 0; index < access_.hosts.size(); ++index) {
       host_threads_.emplace_back(1);
