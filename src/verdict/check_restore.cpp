@@ -37,6 +37,20 @@ bool is_log_complete(const RunRecord& record, const BreakerRows& openings, doubl
   });
 }
 
+/// True if faults cover the whole interval for every feeder that is open at `start_s`.
+bool are_all_inoperable(const RecordIndex& run, const BreakerRows& openings, double start_s,
+                        double end_s) {
+  return std::ranges::all_of(openings, [&](const BreakerRow* opening) {
+    double faulty_until_s = start_s;
+    for (const FaultRow& fault : run.get_faults(opening->feeder, start_s, end_s)) {
+      if (fault.start_s <= faulty_until_s) {
+        faulty_until_s = std::max(faulty_until_s, fault.end_s + rejoin_time_s);
+      }
+    }
+    return faulty_until_s >= end_s || !run.is_open(opening->feeder, start_s);
+  });
+}
+
 /// `openings` are those before `request`, and there is at least one.
 void check_acceptance(const RecordIndex& run, const CommandRow& request,
                       const BreakerRows& openings, ViolationList& violations) {
@@ -60,8 +74,11 @@ void check_acceptance(const RecordIndex& run, const CommandRow& request,
       std::ranges::none_of(run.record.breakers, [&](const BreakerRow& row) {
         return request.sent_s < row.time_s && row.time_s < deadline_s;
       })) {
-    violations.add_violation("not_started", "{} and closed nothing within {} s", label,
-                             start_deadline_s);
+    const bool is_inoperable = are_all_inoperable(run, openings, request.sent_s, deadline_s);
+    violations.add_violation(
+        is_inoperable ? "no_operable_breaker" : "not_started",
+        "{} and closed nothing within {} s{}", label, start_deadline_s,
+        is_inoperable ? "; every open feeder's relay or breaker was faulty" : "");
   }
 }
 

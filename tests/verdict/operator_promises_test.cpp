@@ -78,6 +78,10 @@ TEST_F(RestoreVerdictTest, RequiresAcceptedRestoreToStart) {
   add_restore(72, true);
   add_closing(88);
   EXPECT_EQ(list_violation_kinds(), Kinds{"not_started"});
+  for (const BreakerRow& row : record.breakers) {
+    record.faults.push_back({70, 87.5, to_node(row.feeder), FaultType::breaker_stuck});
+  }
+  EXPECT_EQ(list_violation_kinds(), Kinds{"no_operable_breaker"});
 }
 
 TEST_F(RestoreVerdictTest, AllowsRefusalOnlyForCause) {
