@@ -1,1 +1,16 @@
-zomara_add_program(zomara-relay zomara::runtime_relay)
+if(ZOMARA_SANITIZERS)  # Sanitizers need dynamic linking.
+  zomara_add_program(zomara-relay zomara::runtime_relay)
+  return()
+endif()
+
+# A static relay takes half the memory and starts faster (journal/two-core-cluster.md). The library
+# targets would bring their shared dependencies, so this names their archives instead.
+zomara_add_program(zomara-relay)
+target_sources(zomara-relay PRIVATE static/libraries.cpp)
+foreach(name runtime_relay relay protection estimation dynamics runtime bus transport config
+             protocol input core)
+  target_link_libraries(zomara-relay PRIVATE $<TARGET_FILE:zomara::${name}>)
+  add_dependencies(zomara-relay zomara_${name})
+endforeach()
+target_link_libraries(zomara-relay PRIVATE protobuf-lite sodium csv sqlite3)
+target_link_options(zomara-relay PRIVATE -static-pie -Wl,--wrap=dlopen,--gc-sections)

@@ -7,8 +7,15 @@
 namespace zomara {
 namespace {
 
-std::size_t get_ring_index(GridTime time) {
-  return static_cast<std::size_t>(time.time_since_epoch() / sample_period) % BusLayout::ring_size;
+// Each block of feeders has its own ring, so a substation's readings of one sample share cache
+// lines, and its whole ring shares pages.
+std::size_t get_reading_index(FeederId feeder, GridTime time) {
+  constexpr std::size_t block_size = 16;
+  static_assert(max_feeder_count % block_size == 0);
+  const auto sample_index = static_cast<std::size_t>(time.time_since_epoch() / sample_period);
+  const std::size_t ring_start = to_index(feeder) / block_size * BusLayout::ring_size;
+  return (ring_start + sample_index % BusLayout::ring_size) * block_size +
+         to_index(feeder) % block_size;
 }
 
 std::vector<PackedCommand> collect_commands(BusLayout& layout) {
@@ -33,11 +40,11 @@ std::vector<PackedCommand> collect_commands(BusLayout& layout) {
 }  // namespace
 
 void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading) {
-  readings.at(to_index(feeder))[get_ring_index(time)].write_value(to_nanoseconds(time), reading);
+  readings.at(get_reading_index(feeder, time)).write_value(to_nanoseconds(time), reading);
 }
 
 std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) const {
-  return readings.at(to_index(feeder))[get_ring_index(time)].read_value(to_nanoseconds(time));
+  return readings.at(get_reading_index(feeder, time)).read_value(to_nanoseconds(time));
 }
 
 void BusLayout::announce_sample(GridTime time) {

@@ -40,7 +40,7 @@ struct BusLayout {
   alignas(cache_line_size) Futex command_futex;
   std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1> posted_command_bits;
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;
-  std::array<std::array<SharedSlot<Reading>, ring_size>, max_feeder_count> readings;
+  std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
 };
 
 std::shared_ptr<BusLayout> map_bus_layout(const std::filesystem::path& runtime_directory);

@@ -71,7 +71,7 @@ Authenticator::Authenticator(NodeId self, const KeyPair& keys, Channel channel, 
 }
 
 void Authenticator::add_peer(NodeId peer, const PublicKey& public_key) {
-  sessions_[peer].public_key = public_key;
+  sessions_.add_value(peer).public_key = public_key;
 }
 
 bool Authenticator::seal_envelope(GridTime now, NodeId destination, std::string_view payload,
@@ -133,15 +133,14 @@ OpenedEnvelope Authenticator::open_envelope(GridTime now, std::string_view datag
 }
 
 Authenticator::Session* Authenticator::find_session(NodeId peer) {
-  const auto entry = sessions_.find(peer);
-  if (entry == sessions_.end()) {
+  Session* session = sessions_.find_value(peer);
+  if (session == nullptr) {
     return nullptr;
   }
-  Session& session = entry->second;
-  if (session.key_state == KeyState::pending) {
-    session.key_state = derive_keys(peer, session) ? KeyState::derived : KeyState::invalid;
+  if (session->key_state == KeyState::pending) {
+    session->key_state = derive_keys(peer, *session) ? KeyState::derived : KeyState::invalid;
   }
-  return session.key_state == KeyState::derived ? &session : nullptr;
+  return session->key_state == KeyState::derived ? session : nullptr;
 }
 
 bool Authenticator::derive_keys(NodeId peer, Session& session) const {

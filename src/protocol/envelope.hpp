@@ -5,11 +5,11 @@
 #include <optional>
 #include <span>
 #include <string_view>
-#include <unordered_map>
 
 #include "core/ids.hpp"
 #include "core/time.hpp"
 #include "protocol/keys.hpp"
+#include "protocol/node_map.hpp"
 #include "protocol/replay_window.hpp"
 
 namespace zomara {
@@ -45,12 +45,6 @@ enum class EnvelopeStatus : std::uint8_t {
 inline constexpr std::array<std::string_view, 8> envelope_status_names = {
     "accepted",       "truncated", "oversized", "unknown_version",
     "unknown_sender", "forged",    "replayed",  "stale"};
-
-struct NodeIdHash {
-  std::size_t operator()(NodeId node) const noexcept {
-    return (std::size_t{to_index(node.role)} << 24) ^ node.index;
-  }
-};
 
 struct OpenedEnvelope {
   EnvelopeStatus status = EnvelopeStatus::truncated;
@@ -103,7 +97,7 @@ class Authenticator {
   GridTime start_time_;
   BootId boot_id_;
   std::array<std::uint8_t, 32> exchange_secret_{};
-  std::unordered_map<NodeId, Session, NodeIdHash> sessions_;
+  NodeMap<Session> sessions_;
 };
 
 }  // namespace zomara

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "relay/disk_writer.hpp"
+#include "transport/scheduling.hpp"
 
 namespace zomara {
 
@@ -23,6 +24,7 @@ DiskContents DiskThread::load_contents(Duration timeout) {
       });
     }
     promise->set_value(confirmed_contents_);
+    set_thread_priority(ThreadPriority::idle);
     // Creating the file takes several syncs. Neither the start nor the first opening waits for them.
     access_database([](RelayDatabase&) {});
   });

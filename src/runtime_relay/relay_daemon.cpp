@@ -15,12 +15,15 @@
 #include "runtime/periodic_timer.hpp"
 #include "runtime_relay/disk_thread.hpp"
 #include "runtime_relay/input_waiter.hpp"
+#include "runtime_relay/report_throttle.hpp"
+#include "runtime_relay/resident_memory.hpp"
 #include "transport/control_channel.hpp"
 #include "transport/scheduling.hpp"
 
 namespace zomara {
 namespace {
 
+constexpr std::size_t resident_heap_size = 384 << 10;
 constexpr Duration disk_load_timeout = 1s;
 constexpr SocketOptions socket_options{.receive_batch_size = 8};
 /// A flood of datagrams delays a sample by at most this many batches.
@@ -120,7 +123,7 @@ class RelayDaemon {
     if (output_.command) {
       bus_.send_command(*output_.command);
     }
-    if (output_.report) {
+    if (output_.report && report_throttle_.admit_report(now.grid, output_.report->report.sample_time)) {
       send_report(now, *output_.report);
     }
     if (output_.write) {
@@ -171,6 +174,7 @@ class RelayDaemon {
   Relay relay_;
   RelayOutput output_;
   PeriodicTimer drop_report_timer_{drop_report_period};
+  ReportThrottle report_throttle_;
   bool is_socket_readable_ = false;
   double report_credit_ = 0;  ///< The fraction of a report left over from a storm factor.
 };
@@ -179,6 +183,7 @@ class RelayDaemon {
 
 void serve_relay(const NodeConfig& config) {
   set_thread_priority(ThreadPriority::fleet);
+  make_memory_resident(resident_heap_size);
   const HostClock clock(config.runtime_directory);
   if (wait_for_sample_clock(clock)) {
     RelayDaemon(config, clock).run_loop();

@@ -42,7 +42,7 @@ Arguments make_network_flags(const Peer& self) {
 }
 
 Arguments make_tuning_flags() {
-  return {"--heartbeat-interval=50", "--election-timeout=500", "--pre-vote",
+  return {"--heartbeat-interval=100", "--election-timeout=500", "--pre-vote",
           // The check refuses membership changes for 5 s after any member connects.
           "--strict-reconfig-check=false",
           // No one reads old revisions, and the log is kept in memory until a snapshot.
@@ -59,7 +59,7 @@ std::string get_peer_url(std::size_t member_index) {
 
 Arguments make_clean_command(const std::string& program, const std::string& package,
                              std::initializer_list<Arguments> argument_groups) {
-  Arguments command{"/usr/bin/env", "-i", "GOMAXPROCS=2"};
+  Arguments command{"/usr/bin/env", "-i", "GOMAXPROCS=1"};
 #ifdef __aarch64__
   command.emplace_back("ETCD_UNSUPPORTED_ARCH=arm64");
 #endif

@@ -9,7 +9,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration serving_poll_period = 250ms;
+constexpr Duration serving_poll_period = 500ms;
 constexpr Duration waiting_poll_period = 25ms;
 /// Longer than an election, which takes at most twice etcd's election timeout.
 constexpr Duration cold_start_delay = 1200ms;

@@ -5,13 +5,13 @@
 #include <atomic>
 
 #include "core/grid.hpp"
+#include "protocol/node_map.hpp"
 #include "transport/shared_file.hpp"
 
 namespace zomara {
 
 struct LinkConditionsLayout {
   static constexpr std::uint64_t current_version = 1;
-  static constexpr std::size_t role_count = to_index(Role::bus) + 1;
 
   std::atomic<std::uint64_t> version;
   std::atomic<double> storm_factor;

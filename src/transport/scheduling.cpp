@@ -8,13 +8,20 @@
 namespace zomara {
 
 void set_thread_priority(ThreadPriority priority) {
-  if (priority == ThreadPriority::urgent) {
-    prctl(PR_SET_TIMERSLACK, 1000);
-  } else if (priority == ThreadPriority::fleet) {
-    const sched_param parameters{};
-    sched_setscheduler(0, SCHED_BATCH, &parameters);
-  } else {
-    setpriority(PRIO_PROCESS, gettid(), 5);
+  const sched_param parameters{};
+  switch (priority) {
+    case ThreadPriority::urgent:
+      prctl(PR_SET_TIMERSLACK, 1000);
+      break;
+    case ThreadPriority::fleet:
+      sched_setscheduler(0, SCHED_BATCH, &parameters);
+      break;
+    case ThreadPriority::background:
+      setpriority(PRIO_PROCESS, gettid(), 5);
+      break;
+    case ThreadPriority::idle:
+      sched_setscheduler(0, SCHED_IDLE, &parameters);
+      break;
   }
 }
 

@@ -28,7 +28,7 @@ SecureChannel::SecureChannel(const NodeConfig& config, Channel channel, GridTime
   for (const Peer& peer : config.peers) {
     if (is_wide_area_ || peer.id.role == Role::plant || peer.id.role == Role::bus) {
       authenticator_.add_peer(peer.id, peer.public_key);
-      addresses_[peer.id] = to_socket_address(get_channel_endpoint(peer, channel));
+      addresses_.add_value(peer.id) = to_socket_address(get_channel_endpoint(peer, channel));
     }
   }
 }
@@ -49,13 +49,13 @@ void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view 
   if (impairment != Impairment{} && destination.role == Role::relay) {
     outbound_link_.add_datagram(now.monotonic, impairment, destination, datagram);
   } else {
-    socket_.queue_datagram(addresses_.at(destination), datagram);
+    socket_.queue_datagram(*addresses_.find_value(destination), datagram);
   }
 }
 
 void SecureChannel::flush_payloads(Now now) {
   outbound_link_.release_datagrams(now.monotonic, [&](NodeId destination, std::string_view bytes) {
-    socket_.queue_datagram(addresses_.at(destination), bytes);
+    socket_.queue_datagram(*addresses_.find_value(destination), bytes);
   });
   socket_.flush_datagrams();
 }

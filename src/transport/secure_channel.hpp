@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <string_view>
-#include <unordered_map>
 
 #include "config/node_config.hpp"
 #include "protocol/envelope.hpp"
@@ -58,7 +57,7 @@ class SecureChannel {
   bool is_wide_area_;
   ChannelCounters counters_;
   Authenticator authenticator_;
-  std::unordered_map<NodeId, sockaddr_in, NodeIdHash> addresses_;
+  NodeMap<sockaddr_in> addresses_;
   LinkConditions conditions_;
   ImpairedLink inbound_link_;
   ImpairedLink outbound_link_;

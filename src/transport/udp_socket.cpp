@@ -131,6 +131,16 @@ bool UdpSocket::can_extend_burst(const sockaddr_in& destination, std::size_t dat
 }
 
 void UdpSocket::flush_datagrams() {
+  if (bursts_.size() == 1 && bursts_.front().datagram_count == 1) {
+    send_without_offload(bursts_.front());  // For one datagram, sendto is the shorter path.
+  } else {
+    send_batch();
+  }
+  bursts_.clear();
+  send_buffer_.clear();
+}
+
+void UdpSocket::send_batch() {
   MessageBatch batch;
   for (std::size_t index = 0; index < bursts_.size(); ++index) {
     Burst& burst = bursts_[index];
@@ -153,8 +163,6 @@ void UdpSocket::flush_datagrams() {
       counters_.sent.add_events(bursts_[index++].datagram_count);
     }
   }
-  bursts_.clear();
-  send_buffer_.clear();
 }
 
 // The kernel refuses segmentation on some routes, such as those with IPsec or a small MTU.

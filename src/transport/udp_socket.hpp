@@ -55,6 +55,7 @@ class UdpSocket {
   };
 
   bool can_extend_burst(const sockaddr_in& destination, std::size_t datagram_size) const;
+  void send_batch();
   void send_without_offload(const Burst& burst);
   void split_buffer(msghdr& header, std::size_t size, const Handler& handle_datagram);
 
