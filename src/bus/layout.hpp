@@ -36,12 +36,18 @@ struct BusLayout {
   std::atomic<std::uint64_t> version;
   std::atomic<std::int64_t> clock_offset_ns;  ///< Sample clock less monotonic clock; 0 if unset.
   std::atomic<std::int64_t> newest_sample_ns;
+  std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
   WakeTree wake_tree;
   alignas(cache_line_size) Futex command_futex;
   std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1> posted_command_bits;
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;
   std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
 };
+
+/// Samples take turns over the bits of the futex mask, so a relay can choose which ones wake it.
+constexpr std::uint32_t get_wake_bit(GridTime sample_time) {
+  return 1U << (sample_time.time_since_epoch() / sample_period % 32);
+}
 
 std::shared_ptr<BusLayout> map_bus_layout(const std::filesystem::path& runtime_directory);
 

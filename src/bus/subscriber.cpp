@@ -51,4 +51,22 @@ void BusSubscriber::send_command(const BreakerCommand& command) {
 
 Futex& BusSubscriber::get_sample_futex() { return layout_->wake_tree.get_futex(to_index(feeder_)); }
 
+std::uint32_t BusSubscriber::defer_samples(int count) {
+  deferred_count_ = count;
+  std::uint32_t mask = Futex::full_mask;
+  for (int offset = 0; offset <= count; ++offset) {
+    mask &= ~get_wake_bit(last_read_time_ + offset * sample_period);
+  }
+  return mask;
+}
+
+Duration BusSubscriber::get_lag(MonotonicTime now) const {
+  const GridTime due_time = last_read_time_ + (deferred_count_ + 1) * sample_period;
+  const Duration backlog = to_grid_time(layout_->newest_sample_ns) - due_time;
+  if (backlog < 0s || last_read_time_ == GridTime{}) {
+    return {};
+  }
+  return backlog + (now - to_monotonic_time(layout_->announcement_ns));
+}
+
 }  // namespace zomara

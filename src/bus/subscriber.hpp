@@ -28,6 +28,14 @@ class BusSubscriber {
   /// Its count changes with each new sample.
   Futex& get_sample_futex();
 
+  /// Returns the futex mask with which the relay sleeps through the next `count` samples.
+  std::uint32_t defer_samples(int count);
+
+  /// How long the oldest unread sample that was not deferred has waited on this host.
+  Duration get_lag(MonotonicTime now) const;
+
+  GridTime get_last_read_time() const { return last_read_time_; }
+
  private:
   std::optional<Sample> read_sample_at(GridTime time);
 
@@ -36,6 +44,7 @@ class BusSubscriber {
   std::vector<FeederId> substation_feeders_;
   std::vector<BreakerState> breakers_;
   GridTime last_read_time_;
+  int deferred_count_ = 0;
 };
 
 }  // namespace zomara

@@ -16,15 +16,16 @@ class WakeTree {
 
   Futex& get_futex(std::size_t member) { return groups_[member % group_count].futex; }
 
-  void wake_members() {
+  void wake_members(std::uint32_t mask = Futex::full_mask) {
     for (Group& group : groups_) {
       group.futex.increment_count();
+      group.mask = mask;
       group.state = State::pending;
-      group.futex.wake_sleepers(1);
+      group.futex.wake_sleepers(1, mask);
     }
     for (Group& group : groups_) {
       if (group.state != State::finished) {
-        group.futex.wake_sleepers();
+        group.futex.wake_sleepers(Futex::all_sleepers, group.mask);
         group.state = State::finished;
       }
     }
@@ -34,7 +35,7 @@ class WakeTree {
   void propagate_wake(std::size_t member) {
     Group& group = groups_[member % group_count];
     if (group.state == State::pending && replace_state(group, State::pending, State::claimed)) {
-      group.futex.wake_sleepers();
+      group.futex.wake_sleepers(Futex::all_sleepers, group.mask);
       replace_state(group, State::claimed, State::finished);
     }
   }
@@ -44,6 +45,7 @@ class WakeTree {
 
   struct alignas(cache_line_size) Group {
     Futex futex;
+    std::atomic<std::uint32_t> mask;
     std::atomic<State> state;
   };
 

@@ -20,7 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t max_outstanding_requests = 1024;
 constexpr Duration timer_period = 50ms;
 /// Leaves time for the timer that expires a queued request.
-constexpr Duration request_timeout = store_timeout - timer_period - 10ms;
+constexpr Duration request_timeout = store_timeout - timer_period - 30ms;
 /// A follower forwards to a failed leader, and loses the request, until it notices the failure.
 /// After this time without a leader's answer, the fault is in this client's path to the leader.
 constexpr Duration follower_delay = 1200ms;

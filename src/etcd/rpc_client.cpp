@@ -1,7 +1,5 @@
 #include "etcd/rpc_client.hpp"
 
-#include <sys/prctl.h>
-
 #include <mutex>
 #include <thread>
 #include <unordered_map>
@@ -14,6 +12,7 @@
 
 #include "core/error.hpp"
 #include "etcd/byte_buffer.hpp"
+#include "etcd/grpc_timers.hpp"
 #include "input/files.hpp"
 #include "transport/link_conditions.hpp"
 
@@ -31,14 +30,6 @@ gpr_timespec to_grpc_time(MonotonicTime time) {
   const Duration remaining = time - std::chrono::steady_clock::now();
   return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
                       gpr_time_from_nanos(remaining.count(), GPR_TIMESPAN));
-}
-
-/// gRPC's timer thread spins through the last fraction of a millisecond before each timer. It
-/// inherits this timer slack, which makes it sleep instead.
-void initialize_grpc() {
-  prctl(PR_SET_TIMERSLACK, Duration(2ms).count());
-  grpc_init();
-  prctl(PR_SET_TIMERSLACK, 0);
 }
 
 grpc::ChannelArguments make_channel_arguments(bool is_local) {
@@ -75,9 +66,7 @@ class RpcClient::Implementation {
  public:
   Implementation(const NodeConfig& config, const std::vector<std::string>& targets, bool is_local)
       : self_(config.self.id) {
-    // Without this reference, gRPC would shut down on a detached thread while the process exits.
-    static std::once_flag grpc_reference;
-    std::call_once(grpc_reference, initialize_grpc);
+    initialize_grpc();
     const TlsFiles& tls = get_required_tls(config);
     const auto credentials = grpc::SslCredentials(
         {read_file(tls.authority), read_file(tls.private_key), read_file(tls.certificate)});

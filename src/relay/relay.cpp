@@ -120,6 +120,8 @@ class Relay::Implementation {
     return table_.is_fresh(now.monotonic) && (has_model_ || !needs_model_);
   }
 
+  bool is_urgent(Now now) const { return protection_.is_urgent(now); }
+
   const RelayCounters& get_counters() const { return counters_; }
 
  private:
@@ -328,6 +330,8 @@ void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& outpu
 }
 
 bool Relay::has_fresh_table(Now now) const { return implementation_->has_fresh_table(now); }
+
+bool Relay::is_urgent(Now now) const { return implementation_->is_urgent(now); }
 
 const RelayCounters& Relay::get_counters() const { return implementation_->get_counters(); }
 

@@ -62,6 +62,9 @@ class Relay {
   /// True while the relay holds an unexpired table, and its response model if the scheme needs one.
   bool has_fresh_table(Now now) const;
 
+  /// False while a delay of a few samples cannot delay a trip.
+  bool is_urgent(Now now) const;
+
   const RelayCounters& get_counters() const;
 
  private:

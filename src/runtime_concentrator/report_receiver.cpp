@@ -9,7 +9,7 @@ namespace zomara {
 namespace {
 
 /// The pause after the socket is drained. Without it nearly every report wakes the thread.
-constexpr Duration batching_delay = 1ms;
+constexpr Duration batching_delay = 4ms;
 constexpr Duration stop_poll_period = 50ms;
 
 }  // namespace
@@ -20,13 +20,14 @@ ReportReceiver::ReportReceiver(const NodeConfig& config, std::size_t feeder_coun
 
 bool ReportReceiver::receive_reports(Now now) {
   received_reports_.clear();
-  const bool has_more = channel_.receive_payloads(now, [this](NodeId sender, std::string_view bytes) {
-    const std::optional<Report> report = decode_report(bytes);
-    if (report) {
-      received_reports_.emplace_back(sender, *report);
-    }
-    return report.has_value();
-  });
+  const bool has_more =
+      channel_.receive_payloads(now, [this](NodeId sender, std::string_view bytes) {
+        const std::optional<Report> report = decode_report(bytes);
+        if (report) {
+          received_reports_.emplace_back(sender, *report);
+        }
+        return report.has_value();
+      });
   const std::scoped_lock lock(buffer_mutex_);
   for (const auto& [sender, report] : received_reports_) {
     buffer_.absorb_report(sender, report);

@@ -19,13 +19,13 @@ DiskContents DiskThread::load_contents(Duration timeout) {
   std::future<DiskContents> future = promise->get_future();
   worker_.post_task([this, promise] {
     if (std::error_code error; std::filesystem::exists(path_, error)) {
-      access_database([&](RelayDatabase& database) {
-        confirmed_contents_ = database.read_contents();
-      });
+      access_database(
+          [&](RelayDatabase& database) { confirmed_contents_ = database.read_contents(); });
     }
     promise->set_value(confirmed_contents_);
-    set_thread_priority(ThreadPriority::idle);
-    // Creating the file takes several syncs. Neither the start nor the first opening waits for them.
+    set_thread_priority(ThreadPriority::background);
+    // Creating the file takes several syncs. Neither the start nor the first opening waits for
+    // them.
     access_database([](RelayDatabase&) {});
   });
   if (future.wait_for(timeout) != std::future_status::ready) {

@@ -54,8 +54,8 @@ InputWaiter::~InputWaiter() {
   waited_futex = nullptr;
 }
 
-void InputWaiter::wait_for_input() {
-  sample_futex_.wait_for_change(observed_count_, wait_timeout);
+void InputWaiter::wait_for_input(std::uint32_t sample_mask) {
+  sample_futex_.wait_for_change(observed_count_, wait_timeout, sample_mask);
   observed_count_ = sample_futex_.get_count();
 }
 

@@ -19,7 +19,7 @@ class InputWaiter {
   ~InputWaiter();
 
   /// Returns at once if anything happened since the previous call returned.
-  void wait_for_input();
+  void wait_for_input(std::uint32_t sample_mask = Futex::full_mask);
 
   /// True if a datagram may have arrived since the previous call.
   static bool consume_socket_signal();

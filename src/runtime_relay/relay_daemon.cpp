@@ -15,7 +15,7 @@
 #include "runtime/periodic_timer.hpp"
 #include "runtime_relay/disk_thread.hpp"
 #include "runtime_relay/input_waiter.hpp"
-#include "runtime_relay/report_throttle.hpp"
+#include "runtime_relay/overload_control.hpp"
 #include "runtime_relay/resident_memory.hpp"
 #include "transport/control_channel.hpp"
 #include "transport/scheduling.hpp"
@@ -77,16 +77,24 @@ class RelayDaemon {
 
   void run_loop() {
     while (!is_stop_requested()) {
-      // Messages come first, so that a decision on the sample uses the newest incident status.
+      const Now wake_time = clock_.get_now();
+      overload_.record_wake(wake_time.grid, bus_.get_lag(wake_time.monotonic));
+      // Older samples precede messages, since a relay follows a notice only on its own evidence.
+      // The newest follows them, so that its decision uses the newest incident status.
+      while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
+      }
       const bool has_more_messages = receive_messages();
-      read_samples();
+      while (read_sample()) {
+      }
       if (const std::optional<bool> is_durable = disk_.take_completion()) {
         const Now now = clock_.get_now();
         relay_.handle_write_completion(now, *is_durable, output_);
         perform_output(now);
       }
       if (!has_more_messages) {
-        waiter_.wait_for_input();
+        const int deferred_count =
+            overload_.get_deferred_count(bus_.get_last_read_time(), relay_.is_urgent(wake_time));
+        waiter_.wait_for_input(bus_.defer_samples(deferred_count));
       }
     }
   }
@@ -105,15 +113,18 @@ class RelayDaemon {
     return is_socket_readable_;
   }
 
-  void read_samples() {
-    while (const std::optional<Sample> sample = bus_.read_sample(clock_.get_now().grid)) {
-      const Now now = clock_.get_now();
-      relay_.handle_sample(now, *sample, output_);
-      if (drop_report_timer_.consume_expiry(now)) {
-        report_drops();
-      }
-      perform_output(now);
+  bool read_sample() {
+    const Now now = clock_.get_now();
+    const std::optional<Sample> sample = bus_.read_sample(now.grid);
+    if (!sample) {
+      return false;
     }
+    relay_.handle_sample(now, *sample, output_);
+    if (drop_report_timer_.consume_expiry(now)) {
+      report_drops();
+    }
+    perform_output(now);
+    return true;
   }
 
   void perform_output(Now now) {
@@ -123,7 +134,7 @@ class RelayDaemon {
     if (output_.command) {
       bus_.send_command(*output_.command);
     }
-    if (output_.report && report_throttle_.admit_report(now.grid, output_.report->report.sample_time)) {
+    if (output_.report && overload_.admit_report(output_.report->report.sample_time)) {
       send_report(now, *output_.report);
     }
     if (output_.write) {
@@ -174,7 +185,7 @@ class RelayDaemon {
   Relay relay_;
   RelayOutput output_;
   PeriodicTimer drop_report_timer_{drop_report_period};
-  ReportThrottle report_throttle_;
+  OverloadControl overload_{config_.self.id.index};
   bool is_socket_readable_ = false;
   double report_credit_ = 0;  ///< The fraction of a report left over from a storm factor.
 };

@@ -19,9 +19,6 @@ void set_thread_priority(ThreadPriority priority) {
     case ThreadPriority::background:
       setpriority(PRIO_PROCESS, gettid(), 5);
       break;
-    case ThreadPriority::idle:
-      sched_setscheduler(0, SCHED_IDLE, &parameters);
-      break;
   }
 }
 

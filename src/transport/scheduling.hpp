@@ -8,7 +8,6 @@ enum class ThreadPriority {
   /// fan-out finishes in one pass.
   fleet,
   background,  ///< Long computations that nothing on the trip path waits for.
-  idle,  ///< One of hundreds that must yield to the trip path.
 };
 
 /// Applies to the calling thread and to threads that it starts later. It does what the process's

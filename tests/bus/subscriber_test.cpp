@@ -40,6 +40,19 @@ TEST_F(Subscriber, CatchesUpAShortBacklogAndDiscardsALongOne) {
   EXPECT_THAT(read_sample_times(subscriber), ElementsAre(sample_time));
 }
 
+TEST_F(Subscriber, DeferredSamplesNeitherWakeNorCountAsLagAndAreStillRead) {
+  BusSubscriber subscriber = make_subscriber(0);
+  publish_samples();
+  read_sample_times(subscriber);
+  const std::uint32_t mask = subscriber.defer_samples(2);
+  for (const bool is_deferred : {true, true, false}) {
+    publish_samples();
+    EXPECT_EQ((mask & get_wake_bit(sample_time)) == 0, is_deferred);
+    EXPECT_EQ(subscriber.get_lag(publisher->get_now().monotonic + 1s) == 0s, is_deferred);
+  }
+  EXPECT_THAT(read_sample_times(subscriber), SizeIs(3));
+}
+
 TEST_F(Subscriber, IgnoresTheLastSampleOfAStoppedPlant) {
   publish_samples();
   EXPECT_FALSE(make_subscriber(0).read_sample(sample_time + 1s));
