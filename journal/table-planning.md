@@ -45,3 +45,10 @@ overlapping.
 The plain interval filter was written first, on the guess that it would not lag. Any ramp passes for
 steady over two or three samples, so it did. The chosen row has the smallest worst case. Its effect on shed
 error was not measured. The table keeps the telemetry's own time, and relays allow for its age.
+
+## Building slices
+
+The first version allocated a message for every row before slicing. In the growth benchmark at 10,000
+relays, allocation took about half of all samples. Rows are now built one at a time in one message.
+Building and signing a table at that size, alternately on a loaded machine, took 23, 39 and 32 ms before,
+and 19, 24 and 24 ms after. The first version took 17 ms at a quieter moment.
