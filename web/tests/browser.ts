@@ -51,8 +51,8 @@ export function selectPage(page: Page, name: string) {
   return page.getByRole("navigation").getByRole("link", { name }).click();
 }
 
-export function expectText(locator: Locator, expected: string | RegExp, timeout?: number) {
-  return expect.poll(() => locator.innerText(), { timeout }).toMatch(expected);
+export function expectText(locator: Locator, expected: string | RegExp) {
+  return expect.poll(() => locator.innerText()).toMatch(expected);
 }
 
 export function expectNotice(page: Page, expected: string | RegExp) {

@@ -87,7 +87,7 @@ async function checkRestore(page: Page, standIn: StandIn) {
   const firstFeeder = await openFeeders.getByRole("cell").first().innerText();
   await tags.getByLabel("Feeders").fill(firstFeeder);
   await clickButton(tags, "Add tag");
-  await expectText(tags, firstFeeder);
+  await expectNotice(page, `Accepted: Tag ${firstFeeder}`);
 
   await selectPage(page, "Overview");
   await expect

@@ -7,7 +7,9 @@ import { makeArray, makeCoverage, makeFleet, makeGrid, makeTable } from "./mock_
 const urls = makeArray(3, (index) => `https://coordinator-${index}.test`);
 
 /** Years from the browser's wall clock, which the console must ignore. */
-const getGridTime = () => 1e9 + performance.now() / 1000;
+export const START_TIME_S = 1.2e9;
+
+const getGridTime = () => START_TIME_S + performance.now() / 1000;
 
 type Condition = "healthy" | "crashed" | "paused" | "isolated";
 

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { clickButton, expectText, getGroup, getPanel, saveScreenshot, selectPage } from "./browser";
-import { openMockedConsole } from "./mock_cluster";
+import { openMockedConsole, START_TIME_S } from "./mock_cluster";
 import { makeArray, makeCoverage } from "./mock_grid";
 
 test("rejects a wrong token", async () => {
@@ -96,12 +96,14 @@ test("scrolls and searches 10,000 relays with a bounded number of rendered rows"
   await page.getByLabel("Search").fill("/777 #");
   await expectText(table, /1 row\b/);
   const items = makeArray(1440, (index) => ({
-    start_s: 1e9 + 60 * index,
+    start_s: START_TIME_S + 60 * (index - 1440),
     load_mw: 1 + Math.sin(index / 200) / 3,
     is_estimated: index > 1300,
   }));
   cluster.responses.set("/feeders/Mill%2F777%20%23A/history", { items });
   await clickButton(table, "Mill/777 #A");
-  await expectText(getPanel(page, "Load history of Mill/777 #A"), "Estimated");
+  const history = getPanel(page, "Load history of Mill/777 #A");
+  await history.locator(".u-over").hover();
+  await expectText(history, /Measured\s*\d\.\d+ MW/);
   await saveScreenshot(page, "load-history");
 });

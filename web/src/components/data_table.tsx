@@ -55,7 +55,12 @@ export function DataTable<Row>({
         <thead>
           <tr>
             {columns.map((column) => (
-              <th key={column.title} class={getClass(column)} style={{ width: column.width }}>
+              <th
+                key={column.title}
+                scope="col"
+                class={getClass(column)}
+                style={{ width: column.width }}
+              >
                 {column.title}
               </th>
             ))}

@@ -13,7 +13,12 @@ import { Panel } from "./panel";
 const ROW_HEIGHT_PX = 28;
 /** Requests are aligned to blocks of rows, with one block of prefetch on each side. */
 const BLOCK_ROW_COUNT = 30;
-const OVERSCAN_ROW_COUNT = 5;
+/** The rendered range moves in steps of this size, so that most frames need no layout. */
+const STEP_ROW_COUNT = 6;
+
+function getFirstRenderedIndex(scrollTopPx: number) {
+  return Math.max(0, Math.floor(scrollTopPx / ROW_HEIGHT_PX / STEP_ROW_COUNT) - 1) * STEP_ROW_COUNT;
+}
 
 interface PagedPanelProps<Row> extends TableProps<Row> {
   title: string;
@@ -34,8 +39,7 @@ export function PagedPanel<Row>({
   const { client } = useSession();
   const viewport = useRef<HTMLDivElement>(null);
   const [firstIndex, setFirstIndex] = useState(0);
-  const rowCount =
-    Math.ceil(useElementSize(viewport).height / ROW_HEIGHT_PX) + 2 * OVERSCAN_ROW_COUNT;
+  const rowCount = Math.ceil(useElementSize(viewport).height / ROW_HEIGHT_PX) + 3 * STEP_ROW_COUNT;
   const offset = Math.max(0, Math.floor(firstIndex / BLOCK_ROW_COUNT) - 1) * BLOCK_ROW_COUNT;
   const pageQuery = { ...query, offset, limit: rowCount + 3 * BLOCK_ROW_COUNT };
   const poll = usePoll(
@@ -71,14 +75,7 @@ export function PagedPanel<Row>({
         class="viewport"
         ref={viewport}
         tabIndex={0}
-        onScroll={(event) =>
-          setFirstIndex(
-            Math.max(
-              0,
-              Math.floor(event.currentTarget.scrollTop / ROW_HEIGHT_PX) - OVERSCAN_ROW_COUNT,
-            ),
-          )
-        }
+        onScroll={(event) => setFirstIndex(getFirstRenderedIndex(event.currentTarget.scrollTop))}
       >
         <DataTable
           {...table}

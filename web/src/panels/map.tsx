@@ -61,7 +61,7 @@ function describeFleet(fleet: FleetTotals) {
 function getLabelOffset(point: Point, points: Point[]) {
   const isObstructed = points.some(
     ({ x, y }) =>
-      Math.abs(x - point.x) < 2.5 * RADIUS_PX && y > point.y && y - point.y < 4.5 * RADIUS_PX,
+      Math.abs(x - point.x) < 1.75 * RADIUS_PX && y > point.y && y - point.y < 4.5 * RADIUS_PX,
   );
   return isObstructed ? -RADIUS_PX - 6 : RADIUS_PX + 14;
 }
