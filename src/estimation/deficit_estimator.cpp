@@ -11,6 +11,9 @@ namespace {
 constexpr Duration max_gap = 60ms;
 constexpr Duration max_gap_in_incident = 180ms;
 
+/// After a start or a gap, the baseline and the noise need this long without a step.
+constexpr Duration settling_time = 2 * NoiseMeter::block_size * sample_period;
+
 /// Keeps ratios of voltages finite during a bolted fault.
 constexpr double min_voltage_pu = 1e-3;
 
@@ -39,7 +42,7 @@ class DeficitEstimator::Implementation {
     if (!previous_time_ || gap > (is_in_incident ? max_gap_in_incident : max_gap)) {
       disturbance_.reset();
       detector_.reset_baseline({sample.frequency_hz, 0, {.level_pu = voltage_pu}});
-      ready_time_ = sample.time + NoiseMeter::block_size * sample_period;
+      ready_time_ = sample.time + settling_time;
     }
     previous_time_ = sample.time;
     monitor_.add_sample(sample.frequency_hz, voltage_pu, is_in_incident);
@@ -57,6 +60,10 @@ class DeficitEstimator::Implementation {
   }
 
   void process_observation(const Observation& observation) {
+    if (observation.time < ready_time_ && monitor_.has_noise_estimate() &&
+        detector_.has_voltage_step(observation)) {
+      ready_time_ = observation.time + settling_time;
+    }
     const SensorHealth health = monitor_.get_health();
     if (health == SensorHealth::stuck || health == SensorHealth::wild ||
         observation.time < ready_time_) {
@@ -89,7 +96,8 @@ class DeficitEstimator::Implementation {
     const bool has_onset = (has_voltage_step && options_.use_step_evidence) ||
                            detector_.has_frequency_departure(observation);
     if (has_onset) {
-      start_disturbance(options_, detector_.get_baseline(), observation);
+      start_disturbance(options_, detector_.compute_baseline(observation.frequency_noise_hz),
+                        observation);
     }
   }
 

@@ -192,7 +192,10 @@ bool Disturbance::is_finished() const {
   if (has_failed_) {
     return true;
   }
-  const Duration age = newest_.time - estimate_.last_onset;
+  // Without measured steps, errors of the model accumulate into a series of small losses.
+  const bool follows_losses = estimate_.is_loss_confirmed || voltage_.measures_steps();
+  const Duration age =
+      newest_.time - (follows_losses ? estimate_.last_onset : start_time_ - incident_gap / 2);
   if (age >= incident_gap) {
     return (bank_.get_branch_history() & last_three_samples) == 0 || age >= incident_gap + 1s;
   }

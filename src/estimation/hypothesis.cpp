@@ -138,24 +138,30 @@ Hypothesis make_quiet_hypothesis(const OperatingPoint& point, const Baseline& ba
   Hypothesis hypothesis;
   hypothesis.commitment_sigma = point.compute_commitment_sigma(0);
   SwingFilter& filter = hypothesis.filter;
-  const auto set_prior = [&](SwingFilter::State state, double mean, double sigma) {
+  const auto add_prior = [&](SwingFilter::State state, double mean, double sigma) {
     filter.shift_state(state, Gaussian::from_sigma(mean, sigma));
   };
   // A sample lags the true frequency by one period.
-  set_prior(coi_hz, baseline.rocof_hz_per_s * period_s, frequency_error_ratio * frequency_noise_hz);
-  set_prior(period_mean_hz, baseline.rocof_hz_per_s * period_s / 2, frequency_noise_hz);
-  set_prior(background_mw, baseline.rocof_hz_per_s / rocof,
+  add_prior(coi_hz, baseline.rocof_hz_per_s * period_s, frequency_error_ratio * frequency_noise_hz);
+  add_prior(period_mean_hz, baseline.rocof_hz_per_s * period_s / 2, frequency_noise_hz);
+  add_prior(background_mw, baseline.rocof_hz_per_s / rocof,
             std::hypot(wander_mw, rocof_error_per_s * frequency_noise_hz / rocof));
-  set_prior(rocof_hz_per_mw_s, rocof, rocof * inertia_sigma);
-  set_prior(inverse_coupling, 1.8, 0.6);
-  set_prior(voltage_exponent, 1.15, 0.42);
-  set_prior(frequency_exponent, 1, 0.25);
-  set_prior(governor_scale, 1, 0.15);
+  const double swing_mw = baseline.swing_hz * point.get_response().fast_mode_rad_per_s() / rocof;
+  for (const SwingFilter::State state : {background_mw, slow_rocof_mw, fast_rocof_mw}) {
+    add_prior(state, 0, swing_mw);
+  }
+  add_prior(coi_hz, 0, 1.5 * baseline.swing_hz);
+  add_prior(period_mean_hz, 0, 1.5 * baseline.swing_hz);
+  add_prior(rocof_hz_per_mw_s, rocof, rocof * inertia_sigma);
+  add_prior(inverse_coupling, 1.8, 0.6);
+  add_prior(voltage_exponent, 1.15, 0.42);
+  add_prior(frequency_exponent, 1, 0.25);
+  add_prior(governor_scale, 1, 0.15);
   return hypothesis;
 }
 
 void predict_period(const SampleContext& context, Hypothesis& hypothesis) {
-  if (!hypothesis.voltage && hypothesis.has_coupling) {
+  if (!hypothesis.voltage) {
     hypothesis.voltage = context.smooth_voltage;
   }
   SwingFilter& filter = hypothesis.filter;

@@ -14,6 +14,9 @@ constexpr double residual_gain = 0.2;
 constexpr double max_residual_sigmas = 5;
 constexpr double max_mean_residual_sigmas = max_residual_sigmas / 3;
 
+// The filter does not follow a swing, which therefore remains in the residuals.
+constexpr double power_gain = 0.025;
+
 // A wrong level shows as the same step at every sample: (1 - dip_decay) times the error.
 constexpr double level_gain = 2;
 
@@ -22,6 +25,13 @@ constexpr double level_gain = 2;
 void OnsetDetector::reset_baseline(const Baseline& baseline) {
   baseline_ = baseline;
   mean_residual_hz_ = 0;
+}
+
+Baseline OnsetDetector::compute_baseline(double frequency_noise_hz) const {
+  Baseline baseline = baseline_;
+  baseline.swing_hz =
+      std::sqrt(std::max(residual_power_hz2_ - frequency_noise_hz * frequency_noise_hz / 9, 0.0));
+  return baseline;
 }
 
 double OnsetDetector::compute_residual_hz(const Observation& observation) const {
@@ -44,6 +54,8 @@ void OnsetDetector::update_baseline(const Observation& observation) {
   baseline_.frequency_hz += baseline_.rocof_hz_per_s * period_s + frequency_gain * residual_hz;
   baseline_.rocof_hz_per_s += rocof_gain / period_s * residual_hz;
   mean_residual_hz_ += residual_gain * (residual_hz - mean_residual_hz_);
+
+  residual_power_hz2_ += power_gain * (mean_residual_hz_ * mean_residual_hz_ - residual_power_hz2_);
 
   VoltageTrack& voltage = baseline_.voltage;
   const double max_step_pu = observation.get_min_loss_step_mw(law_) * law_.dip_pu_per_mw;

@@ -47,6 +47,7 @@ struct Baseline {
   double frequency_hz = 0;
   double rocof_hz_per_s = 0;
   VoltageTrack voltage;
+  double swing_hz = 0;  ///< The root mean square of a swing left by an earlier event.
 };
 
 /// Follows the baseline at a few operations a sample, and says when a sample departs from it.
@@ -54,7 +55,7 @@ class OnsetDetector {
  public:
   explicit OnsetDetector(const SystemOptions& options) : law_(options) {}
 
-  const Baseline& get_baseline() const { return baseline_; }
+  Baseline compute_baseline(double frequency_noise_hz) const;
   void reset_baseline(const Baseline& baseline);
 
   bool has_voltage_step(const Observation& observation) const;
@@ -68,6 +69,7 @@ class OnsetDetector {
   StepLaw law_;
   Baseline baseline_;
   double mean_residual_hz_ = 0;
+  double residual_power_hz2_ = 0;  ///< A slow moving mean of the square of `mean_residual_hz_`.
 };
 
 }  // namespace zomara

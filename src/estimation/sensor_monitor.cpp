@@ -77,7 +77,10 @@ void SensorMonitor::add_block(double frequency_sigma_hz, double voltage_sigma_pu
   constexpr double block_relative_error = 0.3;
   block_count_ = std::min(block_count_ + 1, averaged_block_count);
   frequency_noise_hz_ = blend_noise(frequency_noise_hz_, frequency_sigma_hz, block_count_);
-  voltage_noise_pu_ = blend_noise(voltage_noise_pu_, voltage_sigma_pu, block_count_);
+  // Steps of shed load can fill most of one block, but not of two.
+  const double quieter_pu =
+      std::min(voltage_sigma_pu, std::exchange(previous_block_noise_pu_, voltage_sigma_pu));
+  voltage_noise_pu_ = blend_noise(voltage_noise_pu_, quieter_pu, block_count_);
   frequency_noise_bound_hz_ = std::max(
       frequency_noise_hz_ / (1 - 2 * block_relative_error / std::sqrt(block_count_)), min_noise_hz);
 }

@@ -44,6 +44,7 @@ class SensorMonitor {
   void record_voltage_step() { samples_since_voltage_step_ = 0; }
 
   SensorHealth get_health() const;
+  bool has_noise_estimate() const { return block_count_ > 0; }
 
   double get_frequency_noise_hz() const { return frequency_noise_hz_; }
   double get_voltage_noise_pu() const { return voltage_noise_pu_; }
@@ -61,6 +62,7 @@ class SensorMonitor {
   double frequency_noise_hz_ = 0;
   double frequency_noise_bound_hz_ = 0.004;  ///< The value until the first block is complete.
   double voltage_noise_pu_ = 0;
+  double previous_block_noise_pu_ = 1;
   double previous_frequency_hz_ = 0;
   int block_count_ = 0;
   int wild_block_count_ = 0;

@@ -30,7 +30,7 @@ constexpr std::array<CoverageClass, 5> coverage_classes = {
      {0.07, Gaussian::from_sigma(2.6, 0.4)}}};
 constexpr double excess_unseen_probability = 0.01;
 constexpr double max_coverage_ratio = 2.5;
-constexpr double confirmation_sigma_mw = 0.15;
+constexpr double confirmation_sigma_mw = 0.3;
 
 /// The coupled MW that opened in the last `duration`.
 double sum_recent_shed_mw(const Hypothesis& hypothesis, Duration duration) {

@@ -226,6 +226,20 @@ TEST(DeficitEstimator, KeepsBoundsAcrossMissedSamples) {
   }
 }
 
+TEST(DeficitEstimator, KeepsBoundsWhenSecondLossFollowsWaking) {
+  for (const double delay_s : {0.6, 1.1, 1.5, 2.5}) {
+    SCOPED_TRACE(delay_s);
+    EstimatorRig rig;
+    rig.is_paused = [](std::size_t index, GridTime time) {
+      return index % 2 == 1 &&
+             time < EstimatorRig::to_time(3.9) + static_cast<int>(index) * sample_period;
+    };
+    rig.schedule_event(loss_s, UnitTrip{largest_unit});
+    rig.schedule_event(loss_s + delay_s, UnitTrip{UnitId{12}});
+    expect_correct_cut(rig, 17);
+  }
+}
+
 TEST(DeficitEstimator, HasNoEstimateAfterWakingInIncident) {
   EstimatorRig rig;
   rig.schedule_event(loss_s, UnitTrip{largest_unit});
