@@ -8,12 +8,13 @@ import subprocess
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SCHEME_COLORS = {"fixed_stages": "#d55e00", "local_rocof": "#999933", "adaptive": "#0072b2"}
-VARIANTS = {
+VARIANTS: dict[str, list[str]] = {
     "adaptive": [],
     "adaptive, no line data": ["--set", "use_line_data=false"],
     "adaptive, no notices": ["--set", "use_notices=false"],
@@ -60,7 +61,7 @@ def format_table_row(name: str, summary: dict[str, Any]) -> str:
 
 
 def read_shed_points(result_path: Path) -> list[Point]:
-    results = sorted(map(json.loads, result_path.read_text().splitlines()), key=lambda r: r["seed"])
+    results = sorted(map(json.loads, result_path.read_text().splitlines()), key=itemgetter("seed"))
     incidents = [incident for result in results for incident in result["incidents"]]
     return [(row["deficit_mw"], row["shed_mw"]) for row in incidents[:MAX_PLOTTED_INCIDENT_COUNT]]
 
@@ -135,7 +136,7 @@ def format_plot(traces: dict[str, list[Point]], shed_points: dict[str, list[Poin
         "Frequency after the largest unit trips (Hz)",
         "Time since the trip (s); dashed: 48.8 Hz",
         range(-1, 11),
-        [48 + index / 2 for index in range(9)],
+        [48.5, 49, 49.5, 50, 50.5, 51],
     )
     mw_ticks = range(0, 301, 50)
     shed = Panel(480, "Load shed (MW)", "Deficit (MW); dashed: within 10%", mw_ticks, mw_ticks)
