@@ -190,7 +190,7 @@ std::string format_field_checks(const Json& checks) {
 
 std::string format_outcome(const Json& outcome) {
   std::string pattern = outcome.at("accepted") ? "Accepted." : "Refused ({reason}).";
-  pattern += outcome.at("message") == "" ? "\n" : " {message}\n";
+  pattern += outcome.value("message", "").empty() ? "\n" : " {message}\n";
   pattern += outcome.at("feeders").empty() ? "" : "Feeders: {feeders}\n";
   return format_fields(pattern, outcome);
 }

@@ -24,6 +24,7 @@ struct SwitchingFeeder {
   bool is_logged = true;
   /// The cause in the committed record of opening `breaker.operation_count`.
   wire::OpeningCause cause = wire::CAUSE_UNKNOWN;
+  bool is_stuck = false;  ///< The relay reports that the breaker ignored a command.
 };
 
 /// The inputs of every switching decision, at one instant.

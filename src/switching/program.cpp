@@ -7,10 +7,10 @@ namespace zomara {
 namespace {
 
 /// It also bounds how long a deposed leader's orders could be valid.
-constexpr Duration step_timeout = 1500ms;
+constexpr Duration step_timeout = 750ms;
 
-/// The second attempt covers a leader that failed between committing a step and sending it.
-constexpr std::uint32_t max_attempt_count = 2;
+/// Later attempts cover lost orders, and a leader that failed between committing and sending them.
+constexpr std::uint32_t max_attempt_count = 4;
 
 /// How long after an abort or a stop an order in flight can still take effect.
 constexpr Duration order_lifetime = 500ms;
@@ -86,7 +86,11 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
     if (context.now <= expiry) {
       return false;
     }
-    if (is_running(program) && step.attempt_count() < max_attempt_count) {
+    const auto may_obey = [&](const wire::SwitchTarget& target) {
+      return !is_done(target) && !context.feeders[target.feeder()].is_stuck;
+    };
+    if (is_running(program) && step.attempt_count() < max_attempt_count &&
+        std::any_of(step.targets().begin(), step.targets().end(), may_obey)) {
       step.set_attempt_count(step.attempt_count() + 1);
       step.set_expiry_ns(to_nanoseconds(context.now + step_timeout));
       return true;

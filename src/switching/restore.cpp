@@ -17,6 +17,14 @@ namespace {
 /// From the end of one step to the next, so that relays do not see two steps as one loss.
 constexpr Duration step_interval = 1s;
 
+/// From the last opening to a closing, so that motors' residual voltage has decayed.
+constexpr Duration reclose_dead_time = 5s;
+
+/// A restore must start within 15 s, and passing 46 stuck breakers in order takes longer. If
+/// nothing has closed after this time, it therefore tries the other end of the order until one step
+/// closes.
+constexpr Duration start_timeout = 10s;
+
 /// For how long after its last closing a restore retries unreachable relays and stuck breakers.
 constexpr Duration retry_duration = 20s;
 
@@ -149,11 +157,12 @@ std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
   return step;
 }
 
-/// True after `step_interval`, once frequency is in the inner half of the band, which leaves room
-/// for the next step's dip. The first step needs no such margin.
+/// True after `step_interval` and `reclose_dead_time`, once frequency is in the inner half of the
+/// band, which leaves room for the next step's dip. The first step needs no such margin.
 bool has_settled(const wire::SwitchingProgram& program, const SwitchingContext& context) {
   const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
-  return context.now >= to_grid_time(program.last_step_ns()) + step_interval &&
+  return context.now >= to_grid_time(program.last_switched_ns()) + step_interval &&
+         context.now >= context.last_incident.value_or(GridTime()) + reclose_dead_time &&
          (program.switched_count() == 0 || context.frequency_hz >= minimum_hz);
 }
 
@@ -211,9 +220,6 @@ std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
 
 SwitchingResult start_restore(const RestoreCommand& command, const std::string& operator_name,
                               const SwitchingContext& context, wire::SwitchingState& state) {
-  if (is_running(state.manual_shed()) || state.manual_shed().has_step()) {
-    return make_refusal("shed_in_progress", "A manual shed is running.");
-  }
   wire::SwitchingProgram program = make_program(operator_name, context.now);
   if (command.mw) {
     program.set_requested_mw(*command.mw);
@@ -243,7 +249,10 @@ SwitchingResult start_restore(const RestoreCommand& command, const std::string& 
                                     context[candidates.front()].load_mw, program.requested_mw()),
                         {candidates.front()});
   }
-  program.set_last_step_ns(state.restore().last_step_ns());
+  if (is_running(state.manual_shed())) {
+    end_program(*state.mutable_manual_shed(), wire::PROGRAM_STOPPED, "restore");
+  }
+  program.set_last_switched_ns(state.restore().last_switched_ns());
   *state.mutable_restore() = std::move(program);
   return make_acceptance(
       fmt::format("Restore started{}. Eligible feeders: {}. Headroom: {:.1f} MW.",
@@ -257,9 +266,13 @@ bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& st
   if (!has_settled(program, context) || find_failed_interlock(context, state, {})) {
     return false;
   }
-  const std::vector<FeederId> candidates = list_candidates(program, context, state);
+  std::vector<FeederId> candidates = list_candidates(program, context, state);
   if (candidates.empty()) {
     return retry_or_end_restore(context, state);
+  }
+  if (program.switched_count() == 0 && !program.failed_feeders().empty() &&
+      context.now > to_grid_time(program.started_ns()) + start_timeout) {
+    std::reverse(candidates.begin(), candidates.end());
   }
   const std::vector<FeederId> step = select_step(candidates, program, context, state);
   const std::optional<Interlock> failed = find_failed_interlock(context, state, step);

@@ -41,6 +41,7 @@ std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
                                                 const wire::SwitchingState& state,
                                                 double next_load_mw);
 
+/// An accepted restore stops a running manual shed.
 SwitchingResult start_restore(const RestoreCommand& command, const std::string& operator_name,
                               const SwitchingContext& context, wire::SwitchingState& state);
 

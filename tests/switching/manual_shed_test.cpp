@@ -47,7 +47,6 @@ TEST_F(ManualShed, WaitsWhileFrequencyIsAboveTheBand) {
 
 TEST_F(ManualShed, SecondRequestAddsToTheRunningOne) {
   run_shed(3, 200ms);
-  EXPECT_EQ(apply_command(RestoreCommand{}).reason, "shed_in_progress");
   run_shed(3);
   EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8, 9));
 }
@@ -58,6 +57,16 @@ TEST_F(ManualShed, StopsARunningRestore) {
   run_shed(1.5);
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 4));
   EXPECT_EQ(state.restore().stop_reason(), "manual_shed");
+}
+
+TEST_F(ManualShed, IsStoppedByARestoreThatWaitsForTheDeadTime) {
+  run_shed(6, 200ms);
+  EXPECT_TRUE(apply_command(RestoreCommand{.mw = 2}).is_accepted);
+  context.last_incident = context.now;
+  advance_time(4900ms);
+  EXPECT_THAT(switched_feeders, ElementsAre(6));
+  advance_time(10s);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 6));
 }
 
 TEST_F(ManualShed, CanBeAborted) {

@@ -131,6 +131,23 @@ TEST_F(Restore, WaitsForRelaysAndBreakersThatRecover) {
   EXPECT_THAT(switched_feeders, ElementsAre(2));
 }
 
+TEST_F(Restore, MakesOneAttemptAtABreakerThatIsReportedStuck) {
+  stuck_feeders = {4, 5};
+  context.feeders[4].is_stuck = context.feeders[5].is_stuck = true;
+  run_restore({}, 1200ms);
+  EXPECT_THAT(switched_feeders, ElementsAre(3, 2));
+}
+
+TEST_F(Restore, StartsWithinFifteenSecondsBehindManyStuckBreakers) {
+  for (std::uint32_t index = 1; index < 12; ++index) {
+    context.feeders[index] = context.feeders[0];
+    context.feeders[index].load_mw = 3;
+    stuck_feeders.insert(index);
+  }
+  run_restore({}, 14s);
+  EXPECT_THAT(switched_feeders, ElementsAre(0));
+}
+
 TEST_F(Restore, RetriesAStepThatThePreviousLeaderNeverSent) {
   start_first_step();
   context.now += 4s;

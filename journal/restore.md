@@ -1,0 +1,77 @@
+# Restore and manual shed
+
+Problem: close breakers only when two interlocks hold, never cause a shed, and stay correct when the
+leader, the store or the relays fail in the middle. All figures are from `zomara study`.
+
+## Committed steps
+
+A restore is a record in the store: the openings that it may undo (feeder and operation count) and
+one step with an expiry. The leader signs orders only for a committed step. A new leader continues
+from the record, and a deposed one has nothing to sign 0.75 s later.
+
+The first version stopped when the 30 s interlock was false. A test with an incident during a 40 s
+store outage showed the restore resuming afterward, because by then the interlock held again. It now
+stops unless frequency has been steady since the restore started.
+
+## Judging "steady" from measured frequency
+
+A line fault or a switching step corrupts up to three samples by tenths of a hertz, so a plain
+comparison would restart the 30 s at each one. An average would smear a spike into a false excursion.
+A majority of 11 samples on one side of the band ignores 100 line faults at 49.81 Hz with 3 mHz of
+noise, and still catches a 1 Hz swing that passes the limit by 10 mHz (`steady_monitor_test.cpp`).
+
+A restarted coordinator has not watched for 30 s. Relays run the same monitor and report the result,
+so a restore is accepted 8 s after every coordinator and concentrator restarts.
+
+A breaker can open just before a restore request, with its report still in transit. The API therefore
+holds the request until every readable breaker has been read again. Answers took 30 to 135 ms.
+
+## Pace
+
+G01 trips at peak; about 70 MW fits under the spinning reserve.
+
+| Version | Restored | Time |
+|---|---|---|
+| Each step waits for newer telemetry | 43.6 MW, out of order | unfinished after 92 s |
+| A 1 s interval; recent steps count against the headroom | 46.1 MW, out of order | unfinished after 88 s |
+| Also, relays accept a close order during a merely suspected disturbance | 69.2 MW | 58 s |
+
+Wrong guess: that waiting for telemetry made it slow. The cause was that each step made nearby relays
+suspect a loss and refuse the next close order, so healthy feeders were passed over as stuck. Every
+promise held in those runs, which is why `tests/restore` also checks amount and order. The second
+change stayed anyway: unit outputs are averaged over up to 8 s, so waiting for one newer message
+would have overstated the headroom.
+
+## Stuck breakers
+
+| Policy | Failure in the fault sweep |
+|---|---|
+| Two attempts of 1.5 s, then skip for good | Relays that returned a few seconds later were never retried |
+| Also retry for 20 s when nothing else is left | 13 to 19 stuck breakers used up the 15 s in which a restore must start |
+| One attempt of 0.75 s if the relay reports the breaker stuck, otherwise four; after 10 s, try the cheapest end | Those scenarios pass, except one in which no open feeder could operate |
+
+Ordering more breakers after each failure would be faster, but if they all obeyed, the step would
+exceed 5 MW.
+
+## Manual shed
+
+Dispatch does not follow an opening, so a shed raises frequency until governors and secondary control
+act. 50 MW, and the peak frequency:
+
+| Step, interval, wait above | Night | Peak |
+|---|---|---|
+| 2% of load, 0.5 s, 50.2 Hz | 7.6 s, 50.43 Hz | 6.1 s, 50.47 Hz |
+| **1%, 0.5 s, 50.1 Hz** | 14.9 s, 50.26 Hz | 7.2 s, 50.25 Hz |
+| 2%, 1.5 s, 50.1 Hz | 16.9 s, 50.21 Hz | 12.5 s, 50.21 Hz |
+| 1%, 0.5 s, 50.05 Hz | 26.7 s, 50.20 Hz | 12.6 s, 50.20 Hz |
+
+The second row removes most of the overshoot and stays quick at peak, when a shed is most likely to
+be urgent. With the first row, in one run relays took the fall from 50.43 Hz for a loss and shed at
+50.31 Hz.
+
+## The tests can fail
+
+Each of nine guards was removed in turn, and one to three tests of `switching_test` failed each time:
+the 30 s hold, its restart at an automatic opening, the committed-opening check, the
+read-since-incident check, telemetry age, headroom, the allowance for recent steps, tags, and
+external openings.
