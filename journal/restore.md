@@ -42,6 +42,11 @@ promise held in those runs, which is why `tests/restore` also checks amount and 
 change stayed anyway: unit outputs are averaged over up to 8 s, so waiting for one newer message
 would have overstated the headroom.
 
+Steps must not look like a loss. Runs covered three dispatches and 1 or 3 mHz of noise, half of them
+with 46 dead relays, a lossy network and a leader failure. With an early estimator, 1 of 36 opened one
+feeder falsely. With a later one none of 120 did, those 36 included; they averaged 1.7 MW/s, passed
+over no healthy feeder, and kept frequency above 49.96 Hz.
+
 ## Stuck breakers
 
 | Policy | Failure in the fault sweep |
