@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <benchmark/benchmark.h>
 
 #include "estimation/estimator_rig.hpp"
@@ -34,6 +36,9 @@ void process_samples(DeficitEstimator& estimator, std::span<const Sample> sample
 
 /// The mean time of one sample, with one quantile, from sample `first` to `last` after the loss.
 void measure_samples(benchmark::State& state) {
+  // The relay daemon keeps its heap mapped too, so page faults are not on the trip path.
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
   EstimatorRig rig;
   const auto traces = record_traces(rig);
   const std::size_t start_index = quiet_sample_count + state.range(0) - 1;

@@ -84,6 +84,7 @@ class DeficitEstimator::Implementation {
                         observation);
     } else if (disturbance_->is_finished()) {
       detector_.reset_baseline(disturbance_->compute_baseline());
+      disturbance_->correct_table(table_);
       disturbance_.reset();
     }
   }

@@ -209,6 +209,15 @@ bool Disturbance::is_finished() const {
   });
 }
 
+void Disturbance::correct_table(TableSummary& table) const {
+  if (estimate_.is_loss_confirmed && !has_failed_ && table.telemetry_time < estimate_.last_onset) {
+    const SwingFilter& filter = bank_.get_best_hypothesis().filter;
+    table.subtract_incident(
+        filter.get_mean(SwingFilter::lost_mw),
+        1 - point_.get_rocof_hz_per_mw_s() / filter.get_mean(SwingFilter::rocof_hz_per_mw_s));
+  }
+}
+
 Baseline Disturbance::compute_baseline() const {
   const VoltageTrack flat_voltage{.level_pu = newest_.voltage_pu};
   if (has_failed_) {

@@ -30,6 +30,9 @@ class Disturbance {
   /// speed. The caller then starts a new analysis that does not rely on the voltage.
   bool has_unexplained_fall() const { return unexplained_sample_count_ > 2; }
 
+  /// Subtracts a confirmed incident from a table that was measured before it.
+  void correct_table(TableSummary& table) const;
+
   /// Where the onset detector resumes.
   Baseline compute_baseline() const;
 

@@ -113,7 +113,7 @@ void move_most_probable(std::vector<Hypothesis>& candidates, int max_count,
 }  // namespace
 
 HypothesisBank::HypothesisBank(const Hypothesis& initial) {
-  constexpr std::size_t usual_count = 32;
+  constexpr std::size_t usual_count = 48;
   hypotheses_.reserve(usual_count);
   hypotheses_.push_back(initial);
 }

@@ -106,11 +106,7 @@ class LossSpawner {
     const double inertia_share = std::min(size_mw / context_.dynamics.load_mw, 0.5);
     const double probability = log_size_width / log_size_range;
     const Gaussian size = Gaussian::from_sigma(size_mw, relative_sigma * size_mw);
-    if (size_mw * (1 - 2 * relative_sigma) < context_.point.get_max_starting_mw()) {
-      constexpr double min_ramp_duration_s = 1.2;
-      add_source({std::nullopt, starting_trip_probability * probability, size,
-                  &context_.point.get_response().any_location(), 0, size_mw / min_ramp_duration_s});
-    }
+    add_starting_units(size, starting_trip_probability * probability);
     for (const wire::RegionResponse& region : context_.point.get_response().regions()) {
       const double region_probability = probability * region.share();
       add_source(
@@ -118,6 +114,20 @@ class LossSpawner {
       if (inertia_share > min_inertia_share) {
         add_source({std::nullopt, multiple_trip_probability * region_probability, size,
                     &region.loss(), inertia_share});
+      }
+    }
+  }
+
+  /// The table says little about the output of a unit that is ramping up.
+  void add_starting_units(Gaussian size_mw, double probability) {
+    constexpr double min_ramp_duration_s = 1.0;
+    const wire::BusResponse& response = context_.point.get_response();
+    for (const auto& [unit, max_mw] : context_.point.get_starting_units()) {
+      const bool has_tripped = unit && contains_unit(parent_.tripped_units, to_index(*unit));
+      if (!has_tripped && size_mw.mean - 2 * size_mw.get_sigma() < max_mw) {
+        add_source({unit, probability, size_mw,
+                    unit ? &response.units(to_index(*unit)).trip() : &response.any_location(), 0,
+                    size_mw.mean / min_ramp_duration_s});
       }
     }
   }
@@ -250,6 +260,9 @@ class LossSpawner {
     const double jump_hz = ramp_mw_per_s / (2 * std::numbers::pi * stiffness_mw_per_rad);
     child.filter.shift_state(coi_hz, Gaussian::from_sigma(0, jump_hz));
     allow_phase_shift(jump_hz / 2, child);
+    // The end of the ramp also starts a swing.
+    const double swing_mw = ramp_mw_per_s / context_.dynamics.modes[0].rad_per_s;
+    child.filter.shift_state(slow_rocof_mw, Gaussian::from_sigma(0, swing_mw));
   }
 
   void allow_earlier_onset(double size_mw, Hypothesis& child) const {

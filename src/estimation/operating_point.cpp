@@ -56,6 +56,14 @@ bool TableSummary::is_usable() const {
          std::isfinite(generation_mw + load_mw + kinetic_energy_mw_s + inertia_relative_sigma);
 }
 
+void TableSummary::subtract_incident(double lost_mw, double lost_inertia_share) {
+  // The source may be misidentified, and too much inertia would overstate the next loss.
+  const double share = std::min(std::max(lost_inertia_share, lost_mw / load_mw), 0.9);
+  kinetic_energy_mw_s *= 1 - share;
+  inertia_relative_sigma = std::hypot(inertia_relative_sigma, share / 4);
+  load_mw -= lost_mw;
+}
+
 OperatingPoint::OperatingPoint(const SystemOptions& options, TableSummary table,
                                std::shared_ptr<const ResponseModel> model)
     : table_(std::move(table)),
@@ -65,12 +73,24 @@ OperatingPoint::OperatingPoint(const SystemOptions& options, TableSummary table,
   if (!model_ || get_response().units_size() != std::ssize(table_.output_mw)) {
     model_ = make_default_model(table_, options.nominal_hz);
   }
-  constexpr double max_starting_share = 0.3;
+  find_starting_units();
+}
+
+void OperatingPoint::find_starting_units() {
+  constexpr double low_output_share = 0.3;
+  constexpr double fast_ramp_share_per_s = 0.03;
+  double max_offline_mw = 0;
   for (int unit = 0; unit < get_response().units_size(); ++unit) {
     const double max_mw = get_response().units(unit).max_mw();
-    if (table_.output_mw[unit] < max_starting_share * max_mw) {
-      max_starting_mw_ = std::max(max_starting_mw_, max_mw);
+    if (!contains_unit(table_.online_units, unit)) {
+      max_offline_mw = std::max(max_offline_mw, max_mw);
+    } else if (table_.output_mw[unit] < low_output_share * max_mw ||
+               table_.ramp_mw_per_s[unit] > fast_ramp_share_per_s * max_mw) {
+      starting_units_.push_back({to_id<UnitId>(unit), max_mw});
     }
+  }
+  if (max_offline_mw > 0) {
+    starting_units_.push_back({std::nullopt, max_offline_mw});
   }
 }
 

@@ -25,6 +25,9 @@ struct TableSummary {
 
   void read_header(const wire::TableHeader& header);
   bool is_usable() const;
+
+  /// Allows for an incident that the table does not yet reflect.
+  void subtract_incident(double lost_mw, double lost_inertia_share);
 };
 
 /// The table and the response model, latched at the start of a disturbance.
@@ -46,8 +49,13 @@ class OperatingPoint {
   /// The centre-of-inertia RoCoF of 1 MW before any trip.
   double get_rocof_hz_per_mw_s() const { return nominal_hz_ / (2 * table_.kinetic_energy_mw_s); }
 
-  /// The size of the largest unit that may have been ramping up since the table was planned.
-  double get_max_starting_mw() const { return max_starting_mw_; }
+  /// A unit that may have been ramping up since its output was measured.
+  struct StartingUnit {
+    std::optional<UnitId> unit;  ///< Empty for any unit that is offline in the table.
+    double max_mw = 0;
+  };
+
+  const std::vector<StartingUnit>& get_starting_units() const { return starting_units_; }
 
   /// The kinetic energy of `units` over that of the table's online units.
   double compute_inertia_share(UnitSet units) const;
@@ -56,11 +64,13 @@ class OperatingPoint {
   double compute_commitment_sigma(UnitSet tripped_units) const;
 
  private:
+  void find_starting_units();
+
   TableSummary table_;
   std::shared_ptr<const ResponseModel> model_;
   StepLaw step_law_;
   double nominal_hz_;
-  double max_starting_mw_ = 0;
+  std::vector<StartingUnit> starting_units_;
 };
 
 }  // namespace zomara

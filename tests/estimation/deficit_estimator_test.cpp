@@ -203,6 +203,19 @@ TEST(DeficitEstimator, KeepsTableOfOnset) {
   EXPECT_NEAR(rig.estimators.front().get_estimate()->total_mw.get_quantile_mw(0.05), 170, 10);
 }
 
+TEST(DeficitEstimator, AllowsForEarlierIncidentMissingFromTable) {
+  EstimatorRig rig;
+  rig.schedule_event(loss_s, UnitTrip{largest_unit});
+  rig.schedule_event(loss_s + 1, UnitTrip{UnitId{1}});
+  rig.schedule_event(20.005, GenerationLoss{BusId{25}, 60});
+  expect_correct_cut(rig, 14);
+  rig.run_until(20);
+  rig.run_until(20.3, [](const DeficitEstimate& estimate) {
+    ASSERT_LT(estimate.total_mw.get_quantile_mw(risk), 60);
+  });
+  EXPECT_EQ(rig.count_confirmed(), rig.estimators.size());
+}
+
 TEST(DeficitEstimator, EndsIncidentTenSecondsAfterLastLoss) {
   EstimatorRig rig;
   rig.schedule_event(loss_s, UnitTrip{UnitId{4}});

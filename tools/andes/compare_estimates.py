@@ -16,8 +16,10 @@ import numpy as np
 MAX_CUT_RATIO = 1.1
 # The built-in grid's step_reference_mw over its load. Nothing is fitted to the simulated grid.
 STEP_REFERENCE_SHARE = 170 / 780
-# The textbook RoCoF is a least-squares slope over 100 ms, after the phase spike.
-ROCOF_WINDOW_S = (0.05, 0.16)
+# The textbook RoCoF is a least-squares slope over 100 ms. The early window follows the phase
+# spike, and the late one ends when the estimator typically gives its first cut.
+EARLY_WINDOW_S = (0.05, 0.16)
+LATE_WINDOW_S = (0.15, 0.26)
 LATER_AGE_S = 1.0
 
 
@@ -35,7 +37,8 @@ class Trip:
 class BusResult:
     """Ratios are to the true loss. They are NaN where the estimator confirmed no loss."""
 
-    textbook_ratio: float
+    early_textbook_ratio: float
+    late_textbook_ratio: float
     first_cut_ratio: float = np.nan
     first_median_ratio: float = np.nan
     later_median_ratio: float = np.nan
@@ -50,11 +53,11 @@ def load_trip(directory: Path) -> Trip:
     return Trip(directory, **loss, load_mw=load_mw, kinetic_energy_mw_s=energy_mw_s)
 
 
-def compute_textbook_mw(trip: Trip, recording: Path) -> float:
+def compute_textbook_mw(trip: Trip, recording: Path, window_s: tuple[float, float]) -> float:
     """Returns -2 E / f0 times the local RoCoF, with the kinetic energy E from before the trip."""
     time_s, frequency_hz, _ = np.loadtxt(recording, delimiter=",", skiprows=1, unpack=True)
     age_s = time_s - trip.time_s
-    in_window = (age_s > ROCOF_WINDOW_S[0]) & (age_s < ROCOF_WINDOW_S[1])
+    in_window = (age_s > window_s[0]) & (age_s < window_s[1])
     rocof_hz_per_s = np.polyfit(age_s[in_window], frequency_hz[in_window], 1)[0]
     return float(-2 * trip.kinetic_energy_mw_s / trip.nominal_hz * rocof_hz_per_s)
 
@@ -73,16 +76,18 @@ def run_estimator(program: Path, trip: Trip, recording: Path) -> list[dict[str, 
 
 
 def evaluate_bus(program: Path, trip: Trip, recording: Path) -> BusResult:
-    textbook_ratio = compute_textbook_mw(trip, recording) / trip.mw
+    early_ratio = compute_textbook_mw(trip, recording, EARLY_WINDOW_S) / trip.mw
+    late_ratio = compute_textbook_mw(trip, recording, LATE_WINDOW_S) / trip.mw
     rows = [
         row
         for row in run_estimator(program, trip, recording)
         if row["cut_mw"] > 0 and row["time_s"] < trip.time_s + LATER_AGE_S
     ]
     if not rows:
-        return BusResult(textbook_ratio)
+        return BusResult(early_ratio, late_ratio)
     return BusResult(
-        textbook_ratio,
+        early_ratio,
+        late_ratio,
         first_cut_ratio=rows[0]["cut_mw"] / trip.mw,
         first_median_ratio=rows[0]["median_mw"] / trip.mw,
         later_median_ratio=rows[-1]["median_mw"] / trip.mw,
