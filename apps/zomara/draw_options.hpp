@@ -25,7 +25,8 @@ inline void add_draw_options(CLI::App& command, SystemUnderTest& system, SweepSe
   command.add_option_function<std::string>(
       "--grid", [&system](const std::string& path) { system.grid_directory = path; },
       "Directory of grid files; default: the built-in grid");
-  command.add_option("--relay-count", system.relay_count, "Split the feeders into this many");
+  command.add_option("--relay-count", system.relay_count, "Split the feeders into this many")
+      ->check(CLI::Range(std::size_t{1}, max_feeder_count));
   command.add_option("--scheme", system.scheme, fmt::format("{}", fmt::join(scheme_names, ", ")))
       ->capture_default_str();
   command.add_option("--set", system.assignments,

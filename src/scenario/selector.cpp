@@ -3,8 +3,7 @@
 #include <charconv>
 #include <map>
 
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "core/error.hpp"
@@ -43,10 +42,24 @@ std::vector<std::string_view> get_feeder_labels(std::string_view kind, const Fee
   return {feeder.tariff};
 }
 
+/// Splits at each single comma. A doubled comma is part of a name.
+std::vector<std::string> split_names(std::string_view list) {
+  std::vector<std::string> names(1);
+  while (!list.empty()) {
+    const bool is_doubled = list.starts_with(",,");
+    if (list.front() == ',' && !is_doubled) {
+      names.emplace_back();
+    } else {
+      names.back() += list.front();
+    }
+    list.remove_prefix(is_doubled ? 2 : 1);
+  }
+  return names;
+}
+
 std::vector<FeederId> find_feeders(std::string_view kind, const std::string& list,
                                    const Grid& grid) {
-  std::vector<std::string> names;
-  boost::split(names, list, boost::is_any_of(","));
+  std::vector<std::string> names = split_names(list);
   std::map<std::string, bool> is_matched;
   for (std::string& name : names) {
     boost::trim(name);
@@ -125,6 +138,10 @@ NodeSelector parse_node_selector(std::string_view text, const ServerCounts& coun
     selector.index = parse_integer(which, "the " + role_name + " index", 0, count - 1);
   }
   return selector;
+}
+
+std::string escape_selector_name(const std::string& name) {
+  return boost::replace_all_copy(name, ",", ",,");
 }
 
 std::string to_string(const NodeSelector& selector) {

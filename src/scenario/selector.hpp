@@ -34,6 +34,9 @@ struct NodeSelector {
 RelaySelector parse_relay_selector(std::string_view text, const Grid& grid);
 NodeSelector parse_node_selector(std::string_view text, const ServerCounts& counts);
 
+/// Returns `name` as an item of a selector's list.
+std::string escape_selector_name(const std::string& name);
+
 std::string to_string(const NodeSelector& selector);
 
 /// Returns 0 if `role` is not a server role.

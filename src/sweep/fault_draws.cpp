@@ -51,9 +51,9 @@ std::vector<std::string> draw_rank_groups(ScenarioDraft& draft, std::size_t firs
 
 /// Lists the feeders by name, so that several events can select the same ones.
 std::vector<std::string> draw_feeder_groups(ScenarioDraft& draft, std::size_t budget) {
-  std::vector<std::string_view> names;
+  std::vector<std::string> names;
   for (const Feeder& feeder : draft.get_grid().feeders) {
-    names.push_back(feeder.name);
+    names.push_back(escape_selector_name(feeder.name));
   }
   draft.random.shuffle(names);
   std::vector<std::string> groups;
@@ -72,7 +72,7 @@ std::vector<std::string> draw_substation_groups(ScenarioDraft& draft, std::size_
   for (const Substation& substation : substations) {
     if (substation.feeders.size() <= budget) {
       budget -= substation.feeders.size();
-      groups.push_back("substation:" + substation.name);
+      groups.push_back("substation:" + escape_selector_name(substation.name));
     }
   }
   return groups;

@@ -257,7 +257,13 @@ Scenario make_base_scenario(const SystemUnderTest& system) {
   if (system.relay_count != 0) {
     text += fmt::format("relay_count = {}\n", system.relay_count);
   }
-  return parse_scenario(text, "the command's options,");
+  try {
+    return parse_scenario(text, "options");
+  } catch (const InputError& error) {
+    // The user never saw `text`, so its line number is dropped.
+    const std::string_view message = error.what();
+    throw InputError("bad option{}", message.substr(message.find(':')));
+  }
 }
 
 Scenario generate_scenario(Profile profile, const Scenario& base, std::uint64_t seed) {

@@ -78,13 +78,11 @@ std::string draw_load_selector(ScenarioDraft& draft) {
   const std::size_t count = draft.draw_count(1, relay_count / 3);
   const std::size_t first_rank = draft.draw_count(1, relay_count / 3);
   const Feeder& feeder = draft.draw_feeder();
-  const std::string selector = draft.draw_choice(
-      {fmt::format("rank:1-{}", count),
-       fmt::format("rank:{}-{}", first_rank, first_rank + count - 1),
-       fmt::format("random:{}", count), "substation:" + draft.get_grid()[feeder.bus].name,
-       "tariff:" + feeder.tariff});
-  // A selector cannot express a name that contains a comma.
-  return selector.find(',') == std::string::npos ? selector : "all";
+  return draft.draw_choice({fmt::format("rank:1-{}", count),
+                            fmt::format("rank:{}-{}", first_rank, first_rank + count - 1),
+                            fmt::format("random:{}", count),
+                            "substation:" + escape_selector_name(draft.get_grid()[feeder.bus].name),
+                            "tariff:" + escape_selector_name(feeder.tariff)});
 }
 
 double estimate_selected_mw(const Scenario& scenario, const std::string& text) {

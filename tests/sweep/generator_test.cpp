@@ -49,6 +49,19 @@ TEST(Generator, DrawsDependOnTheSeedAndNotOnTheOptions) {
             format_scenario(generate_scenario(Profile::protection, base, 8)));
 }
 
+TEST(Generator, SelectsNamesThatContainCommas) {
+  Scenario base = make_base_scenario({});
+  const auto grid = std::make_shared<Grid>(*base.grid);
+  for (Feeder& feeder : grid->feeders) {
+    feeder.name = feeder.original_name = "Main St, " + feeder.name;
+    feeder.tariff += ", rural";
+  }
+  base.grid = grid;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_GT(count_faulty_relays(generate_scenario(Profile::faults, base, seed)), 0);
+  }
+}
+
 TEST(Generator, RejectsBadOptions) {
   EXPECT_THROW(make_base_scenario({.assignments = {"use_notices"}}), InputError);
   EXPECT_THROW(make_base_scenario({.assignments = {"unknown=1"}}), InputError);
