@@ -33,9 +33,6 @@ class DeficitEstimator::Implementation {
     if (previous_time_ && sample.time <= *previous_time_) {
       return;
     }
-    if (disturbance_) {
-      prefetch_object(*disturbance_);
-    }
     const double voltage_pu = std::max(sample.voltage_pu, min_voltage_pu);
     const bool is_in_incident = disturbance_ && disturbance_->get_onsets().is_loss_confirmed;
     const Duration gap = previous_time_ ? sample.time - *previous_time_ - sample_period : 0s;

@@ -1,7 +1,5 @@
 #include "study/virtual_bus.hpp"
 
-#include "core/prefetch.hpp"
-
 namespace zomara {
 namespace {
 
@@ -50,9 +48,6 @@ void VirtualBus::publish_lagged_samples(GridTime earliest_time, Duration max_lag
 void VirtualBus::deliver_samples(const std::vector<Sample>& samples, std::size_t first_index,
                                  std::size_t stride) {
   for (std::size_t index = first_index; index < samples.size(); index += stride) {
-    if (index + stride < samples.size()) {
-      prefetch_object(relays_[index + stride]);
-    }
     relays_[index].receive_sample(samples[index]);
   }
 }

@@ -1,0 +1,43 @@
+# What a sweep draws and what it counts
+
+## Problem
+
+"No broken promise" means something only if the scenarios reach the edge of the fault budget without
+passing it, and if nothing is excused after the fact.
+
+## Decisions
+
+- **Generate, format, parse.** A sweep runs the parse of the text that it would save, so a saved failure
+  cannot differ from the run that failed.
+- **Spend the whole budget.** A scenario with relay faults fails a full 10%, in disjoint groups.
+- **Load ramps use at most half the headroom.** Load beyond the units' capacity is a deficit with no loss,
+  and the promise has nothing to measure its cut against.
+- **The oracle runs only after a failure,** and has every breaker open by 250 ms, not on average at 250 ms.
+  Both choices make exclusions rarer.
+
+## What the first sweeps found
+
+All four original scenario files held on the first complete build. The first 160 `faults` scenarios did not:
+
+| Kind | Count | Cause |
+|---|---|---|
+| Unreachable substation shown as known | 7 | The check was wrong: relays that only cannot hear still report. `faults.csv` gained `direction` |
+| False opening | 3 | Frequency returning from above nominal, as after a manual shed, looked like a loss |
+| Over-shed and collapse | 1 | Relays that hear but cannot send acted, and were replaced as well |
+| Restore closed nothing | 1 | It gave up on feeders whose relays were paused |
+
+The next 1,440 had 31 failures. Of these, 22 were restores that closed nothing, because stuck breakers used
+up the 15 s or no open feeder had a working relay. Two were restores refused during a manual shed, one was a
+reclosure 1.4 s after an opening, and six were wrong cuts, such as after a restart just before the trip.
+
+Files with round numbers found what continuous draws never produce: two trips at the same instant shed 191
+for 160 MW, and a plant with no model error, noise or voltage dependence shed 207 for 170 MW. A tenth of
+`protection` scenarios now put each loss exactly on a sample instant. A grid with commas in its feeder names
+stopped the generator, so selectors gained an escape.
+
+## A case that no system can pass
+
+After a small cut, every open feeder may be among the faulty 10%. Restore must be accepted, since both
+interlocks hold, and must close something within 15 s, which nothing can. Refusing with `no_headroom` would
+pass the check with a false reason, and not drawing the case would hide it. It stays in the profile and counts
+as broken, under its own kind, `no_operable_breaker`.

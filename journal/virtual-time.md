@@ -1,0 +1,57 @@
+# Running the fleet in virtual time
+
+## Problem
+
+A real run takes its scenario's duration and a whole machine, and never repeats. Tuning needs thousands
+of scenarios and a failure that replays. The simulator must also not flatter the system.
+
+## Design
+
+One `Director` conducts both runners, so selectors, overlapping faults, the operator client and the
+record cannot differ between them. The study replaces only the drivers.
+
+- Messages are shared pointers, with no serialization or MAC, and a 64-byte checksum stands in for
+  Ed25519. The size limit is still checked on every message.
+- Arrival times are rounded up to 250 us, so a fan-out is a few scheduler tasks, not one for each relay.
+- A storm is a factor on each report's service time, not ten copies.
+- A store request that timed out applies later with probability 0.3, because that is the outcome that
+  fencing must survive.
+
+## What the first model got wrong
+
+**Computation took no time.** Every relay handled a sample 0.5 to 2.5 ms after it. The main scenario
+held in a study, and failed with real processes on 4 cores, where sample to command took 15 ms at p50 and
+70 to 150 ms at p99. `max_relay_lag_ms` now delays each of 16 groups of relays by a new draw at each sample.
+At 30 ms, the policy of that day shed 108.6% in the main scenario, and 97.2% without the lag. Only samples
+lag; messages to a relay do not, so an overloaded host is still worse than any study.
+
+**The log was read too soon.** A relay restarted by the final heal opened 150 to 200 ms later, after the
+log had been exported as complete. The export now starts 1 s after the heal.
+
+**A shared queue does not starve at this fleet's size.** A tenfold storm is 77,000 reports a second for
+each concentrator, against a modelled capacity of 500,000. `scenarios/naive/shared-queue.toml` therefore
+lowers the capacity to 20,000, for both the naive and the real design. The naive queue is unbounded, so its
+delay grows by 0.74 s each second and tables expire after about 38 s.
+
+## Speed
+
+The first version studied `scenarios/largest-unit-trip.toml` (16 s, 460 relays) in 2.7 s. The drivers were
+a few percent of the profile, so the work was in node logic. The machine was shared: one binary ranged from
+0.7 to 3.8 s, and only comparisons made in the same minute mean anything.
+
+| Change, by itself | Result | Kept |
+|---|---|---|
+| `-O3` and link-time optimization | 8 scenarios: 18.9 and 20.2 s of CPU before, 18.7 and 17.5 s after | No: near the noise, and slower to build |
+| Covariance in one row pass, with symmetry in place of a transpose | 14.9% of the profile before, 13.2% after | Yes |
+| Huge pages for `malloc` | 2.4 to 3.4 s before, 2.9 to 4.6 s after | No |
+| Prefetch the next hypothesis | Median of 16 shuffled runs: 1.08 s before, 1.05 s after | Yes |
+| Prefetch the relay's, protection's and estimator's state | 1.05 s before, 0.89 s after | Yes |
+| Also prefetch the disturbance and the next relay's driver | 0.89 s before, 0.91 s after | No |
+
+Two wrong guesses. The Kalman filter looked bound by arithmetic, but 63% of the samples in its caller were
+on the first load of a hypothesis: 460 relays with several 2 kB hypotheses each do not fit a 1 MB cache, so
+each is fetched again at every sample. And the last row first appeared to gain 30%. The variants had been
+started together in a fixed order, and reversing that order reversed the result.
+
+What remains is spread over the first touch of each object. Giving one relay several samples in a row would
+keep it in cache, but would reorder samples against messages, so it was not tried.
