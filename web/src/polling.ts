@@ -78,3 +78,8 @@ export function useClock() {
   }, []);
   return performance.now();
 }
+
+export function usePollAge({ sentMs, maxAgeMs }: Poll<unknown>) {
+  const ageMs = useClock() - sentMs;
+  return { ageS: ageMs / 1000, isStale: ageMs > maxAgeMs };
+}

@@ -64,7 +64,7 @@ test("marks one panel stale if only its requests fail", async () => {
   const { cluster, page } = await openMockedConsole();
   await expectText(getPanel(page, "Are we covered?"), "Dam 0");
   cluster.unavailablePaths.add("/coverage");
-  await expectText(getPanel(page, "Are we covered?"), /STALE.*not_synchronized/);
+  await expectText(getPanel(page, "Are we covered?"), /STALE.*not_synchronized\s+Unknown/);
   await expect.poll(() => page.getByText("STALE").count()).toBe(1);
 });
 

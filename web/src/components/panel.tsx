@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { formatError, formatNumber } from "../format";
-import { type Poll, useClock } from "../polling";
+import { type Poll, usePollAge } from "../polling";
 
 interface PanelProps {
   title: string;
@@ -11,9 +11,9 @@ interface PanelProps {
 }
 
 function StaleMark({ poll }: { poll: Poll<unknown> }) {
-  const ageMs = useClock() - poll.sentMs;
-  if (ageMs <= poll.maxAgeMs) return null;
-  const label = poll.data ? `STALE: ${formatNumber(ageMs / 1000, 0, "s")} old.` : "No data.";
+  const { ageS, isStale } = usePollAge(poll);
+  if (!isStale) return null;
+  const label = poll.data ? `STALE: ${formatNumber(ageS, 0, "s")} old.` : "No data.";
   return (
     <span class="stale-mark warning">
       {label} {poll.error ? formatError(poll.error) : ""}

@@ -3,7 +3,7 @@ import { Badge } from "../components/badge";
 import { type Column, DataTable } from "../components/data_table";
 import { Panel } from "../components/panel";
 import { formatCount, formatNames, formatNumber } from "../format";
-import { useResource } from "../polling";
+import { type Poll, useResource } from "../polling";
 import { useStatus } from "../session";
 import { isTableOverdue } from "../time";
 
@@ -59,16 +59,14 @@ export function CoverageTable({
   );
 }
 
-function CoverageVerdict({ coverage }: { coverage: Schemas["Coverage"] }) {
+function CoverageVerdict({ poll }: { poll: Poll<Schemas["Coverage"]> }) {
   const { status } = useStatus();
-  const uncovered = coverage.items.filter((row) => !row.is_covered).map((row) => row.unit);
+  const { isStale } = usePollAge(poll);
+  const units = poll.data?.items ?? [];
+  const uncovered = units.filter((row) => !row.is_covered).map((row) => row.unit);
   if (uncovered.length > 0) return <Badge severity="critical">No: {formatNames(uncovered)}</Badge>;
-  if (isTableOverdue(status) || coverage.items.length === 0) {
-    return (
-      <Badge severity="warning">
-        Unknown: measured {formatNumber(status.time_s - coverage.measured_s, 0, "s")} ago
-      </Badge>
-    );
+  if (isStale || isTableOverdue(status) || units.length === 0) {
+    return <Badge severity="warning">Unknown</Badge>;
   }
   return <span>Yes, for the trip of any online unit</span>;
 }
@@ -79,7 +77,7 @@ export function CoveragePanel() {
     <Panel
       title="Are we covered?"
       poll={poll}
-      controls={poll.data && <CoverageVerdict coverage={poll.data} />}
+      controls={poll.data && <CoverageVerdict poll={poll} />}
     >
       <CoverageTable units={poll.data?.items} />
     </Panel>

@@ -1,8 +1,9 @@
 import type { Grid } from "../api/types";
 import type { Severity } from "../components/badge";
 import { formatCount, formatNumber } from "../format";
+import { useClock } from "../polling";
 import { useSession, useStatus } from "../session";
-import { isTableOverdue } from "../time";
+import { getGridTime, isTableOverdue } from "../time";
 
 interface TileProps {
   label: string;
@@ -35,7 +36,9 @@ function classifyFrequency(
 
 export function Summary() {
   const { grid } = useSession();
-  const { status } = useStatus();
+  const timedStatus = useStatus();
+  const timeS = getGridTime(timedStatus, useClock());
+  const { status } = timedStatus;
   const { fleet, table } = status;
   const activity =
     (status.is_restoring ? ", restoring" : "") + (status.is_shedding ? ", shedding" : "");
@@ -61,7 +64,7 @@ export function Summary() {
       />
       <Tile
         label="Shed table"
-        value={table ? formatNumber(status.time_s - table.measured_s, 1, "s old") : "None"}
+        value={table ? formatNumber(timeS - table.measured_s, 1, "s old") : "None"}
         detail={`Version ${formatNumber(table?.version, 0)}`}
         severity={isTableOverdue(status) && "critical"}
       />
