@@ -3,7 +3,7 @@ import { Badge } from "../components/badge";
 import { type Column, DataTable } from "../components/data_table";
 import { Panel } from "../components/panel";
 import { formatCount, formatNames, formatNumber } from "../format";
-import { type Poll, useResource } from "../polling";
+import { type Poll, usePollAge, useResource } from "../polling";
 import { useStatus } from "../session";
 import { isTableOverdue } from "../time";
 
