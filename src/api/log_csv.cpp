@@ -1,9 +1,9 @@
-#include <csv.h>
 #include <fmt/format.h>
 
 #include "api/handlers.hpp"
 #include "api/json.hpp"
 #include "core/time_format.hpp"
+#include "input/csv_cell.hpp"
 
 namespace zomara::api {
 namespace {
@@ -14,9 +14,7 @@ std::string format_text_cell(std::string text) {
   if (first != std::string::npos && text.find_first_of("=+-@\t\r\n") == first) {
     text.insert(0, 1, '\'');
   }
-  std::string cell(csv_write(nullptr, 0, text.data(), text.size()), '\0');
-  csv_write(cell.data(), cell.size(), text.data(), text.size());
-  return cell;
+  return quote_csv_cell(text);
 }
 
 std::string format_time_cell(GridTime time) { return time == GridTime() ? "" : format_utc(time); }

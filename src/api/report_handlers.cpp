@@ -142,7 +142,7 @@ HttpResponse get_incident_report(const ApiRequest& request) {
   const stored::Incident& stored = get_requested_incident(request);
   const SystemOptions& options = request.coordinator.get_config().options;
   const IncidentReport incident = describe_incident(request, stored);
-  const Report report{
+  const ReportDocument report{
       fmt::format("Load-shedding incident {}", stored.id()),
       "From the relays' measurements, unit telemetry and the event log. Measured frequency "
       "includes the 40 ms spikes of phase jumps; the nadir excludes them.",

@@ -2,26 +2,17 @@
 
 #include <algorithm>
 
-#include <sodium.h>
-
 #include "api/handlers.hpp"
 #include "api/json.hpp"
 #include "api/target.hpp"
 #include "core/error.hpp"
-#include "protocol/keys.hpp"
+#include "protocol/token.hpp"
 
 namespace zomara {
 namespace {
 
 /// Reads may run this far ahead of the rate limit.
 constexpr Duration max_read_burst = 1s;
-
-/// Compares digests, so the time taken reveals neither the content nor the length of `expected`.
-bool is_same_token(const std::string& actual_hash, const std::string& expected) {
-  const std::string expected_hash = hash_content(expected);
-  return sodium_memcmp(actual_hash.data(), expected_hash.data(), expected_hash.size()) == 0 &&
-         !expected.empty();
-}
 
 /// A console that one coordinator served calls the others. Any origin may, because a request's
 /// only credential is a bearer token, which a browser never adds by itself.
@@ -194,11 +185,10 @@ void ApiService::send_response(std::uint64_t id, HttpResponse response, ApiOutpu
 }
 
 Access ApiService::authenticate_token(const std::string& token) const {
-  const std::string token_hash = hash_content(token);
-  if (is_same_token(token_hash, settings_.operator_token)) {
+  if (is_valid_token(token, settings_.operator_token)) {
     return Access::operator_role;
   }
-  return is_same_token(token_hash, settings_.viewer_token) ? Access::viewer : Access::anonymous;
+  return is_valid_token(token, settings_.viewer_token) ? Access::viewer : Access::anonymous;
 }
 
 /// Each breaker is read again or becomes unknown, so this turns true within `reading_timeout`.

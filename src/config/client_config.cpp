@@ -26,10 +26,14 @@ fs::path resolve_config_path(fs::path path) {
                        path.string());
     }
   }
-  return fs::is_directory(path) ? path / "operator.toml" : path;
+  return fs::is_directory(path) ? path / operator_file_name : path;
 }
 
 }  // namespace
+
+std::string format_api_url(const Endpoint& endpoint) {
+  return (endpoint.is_loopback() ? "http://" : "https://") + to_string(endpoint);
+}
 
 fs::path get_stand_in_directory() {
   const fs::path state_directory = get_environment_path("XDG_STATE_HOME");

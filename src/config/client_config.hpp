@@ -9,12 +9,17 @@
 
 namespace zomara {
 
+inline constexpr const char* operator_file_name = "operator.toml";
+
 /// How a client reaches a deployment: the file operator.toml or viewer.toml of `zomara init`.
 struct ClientConfig {
   std::vector<Endpoint> coordinators;
   std::optional<TlsFiles> tls;  ///< Empty on loopback.
   std::string token;
 };
+
+/// Returns the base URL of a coordinator's API: HTTP on loopback, and HTTPS otherwise.
+std::string format_api_url(const Endpoint& endpoint);
 
 /// Where `zomara up` keeps the stand-in: zomara under $XDG_STATE_HOME, or under ~/.local/state.
 std::filesystem::path get_stand_in_directory();

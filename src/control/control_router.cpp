@@ -1,6 +1,6 @@
 #include "control/control_router.hpp"
 
-#include <sodium.h>
+#include "protocol/token.hpp"
 
 namespace zomara {
 
@@ -9,9 +9,8 @@ void ControlRouter::operator()(const HttpRequest& request, const HttpResponder& 
 }
 
 HttpResponse ControlRouter::route_request(const HttpRequest& request) const {
-  if (token_.empty() || request.token.size() != token_.size() ||
-      sodium_memcmp(request.token.data(), token_.data(), token_.size()) != 0) {
-    return {401, "the control token is wrong", "text/plain"};
+  if (!is_valid_token(request.token, token_)) {
+    return {401, "the control token is invalid", "text/plain"};
   }
   const auto route = routes_.find(request.target);
   if (route == routes_.end() || request.method != "POST") {

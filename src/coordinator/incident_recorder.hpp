@@ -9,7 +9,7 @@
 
 namespace zomara {
 
-/// Cuts incidents out of the frequency trace. A frequency excursion, an automatic opening or the
+/// Extracts incidents from the frequency trace. A frequency excursion, an automatic opening or the
 /// loss of a loaded unit starts or extends one, and it ends 10 s after the last of these.
 class IncidentRecorder {
  public:

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t max_host_count = 1000;
 constexpr std::uint32_t min_server_count = 3;
+constexpr std::uint32_t max_server_count = 32;
 
 /// Returns the dotted IPv4 address of `name`, or an empty string.
 std::string resolve_address(const std::string& name) {
@@ -148,7 +149,8 @@ class DeploymentReader {
     check_count(Role::store, store_count == 3 || store_count == 5, "3 or 5 times");
     for (const Role role : {Role::coordinator, Role::concentrator}) {
       const std::uint32_t count = deployment_.count_nodes(role);
-      check_count(role, count >= min_server_count && count <= 32, "3 to 32 times");
+      check_count(role, count >= min_server_count && count <= max_server_count,
+                  fmt::format("{} to {} times", min_server_count, max_server_count));
     }
   }
 

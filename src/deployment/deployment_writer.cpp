@@ -74,7 +74,7 @@ class DeploymentWriter {
                     .control_endpoints = control_endpoints_,
                     .control_token = deployment_.has_fault_injection ? control_token_ : ""};
     for (const Endpoint& endpoint : api_endpoints_) {
-      host.console_urls.push_back((uses_https_ ? "https://" : "http://") + to_string(endpoint));
+      host.console_urls.push_back(format_api_url(endpoint));
     }
     create_private_directory(directory);
     create_private_directory(directory / "nodes");
@@ -100,7 +100,7 @@ class DeploymentWriter {
     if (uses_https_) {
       authority_.write_certificate(directory / authority_file_name);
     }
-    write_client_file(directory / "operator.toml", operator_token_);
+    write_client_file(directory / operator_file_name, operator_token_);
     write_client_file(directory / "viewer.toml", viewer_token_);
   }
 
@@ -129,7 +129,7 @@ class DeploymentWriter {
     save_node_config(config, host.get_node_file(node));
     // The scenario runner and `zomara fail` work from the plant's host.
     if (node.role == Role::plant && host.has_fault_injection) {
-      write_client_file(host.directory / "operator.toml", operator_token_);
+      write_client_file(host.directory / operator_file_name, operator_token_);
     }
   }
 

@@ -23,7 +23,7 @@ namespace {
 /// The saved time is this far ahead, so the sample clock never repeats after a power loss.
 constexpr Duration saved_time_lead = 10s;
 
-/// Rows that nobody takes are dropped after 10 minutes.
+/// Rows that no `TakePlantRows` request reads are dropped after 10 minutes.
 constexpr std::size_t max_record_row_count = 30'000;
 
 GridTime round_up_to_sample(GridTime time) {

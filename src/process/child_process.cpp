@@ -19,7 +19,7 @@ namespace {
   if (options.leads_process_group) {
     ::setpgid(0, 0);
   }
-  // The parent's handler would swallow a signal that arrives before exec.
+  // The parent's handler would consume a signal that arrives before exec.
   ::signal(SIGTERM, SIG_DFL);
   ::prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
   if (options.output_descriptor >= 0) {
@@ -42,7 +42,7 @@ ChildProcess::ChildProcess(const std::vector<std::string>& arguments, const Spaw
     pointers.push_back(const_cast<char*>(argument.c_str()));
   }
   pointers.push_back(nullptr);
-  // This process adopts the child's own children, so that the destructor can wait for them too.
+  // As a subreaper, this process can also wait for the child's descendants in the destructor.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   const pid_t parent_pid = ::getpid();
   pid_ = ::access(pointers[0], X_OK) == 0 ? ::fork() : -1;

@@ -5,10 +5,10 @@
 #include <fstream>
 
 #include <fmt/format.h>
-#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "core/error.hpp"
+#include "input/csv_cell.hpp"
 #include "input/files.hpp"
 
 namespace zomara {
@@ -21,10 +21,7 @@ constexpr std::array<std::string_view, 3> runner_file_names = {"report.html", "r
 constexpr std::array<std::string_view, 3> state_names = {"disarmed", "armed", "silent"};
 
 std::string quote_cell(const std::string& text) {
-  if (text.find_first_of(",\"\r\n") == std::string::npos) {
-    return text;
-  }
-  return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
+  return text.find_first_of(",\"\r\n") == std::string::npos ? text : quote_csv_cell(text);
 }
 
 std::string format_optional(std::optional<double> value) {

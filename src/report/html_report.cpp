@@ -165,7 +165,7 @@ std::string format_incident(const IncidentReport& incident, const Grid& grid,
 
 }  // namespace
 
-std::string format_html_report(const Report& report, const Grid& grid,
+std::string format_html_report(const ReportDocument& report, const Grid& grid,
                                const SystemOptions& options) {
   std::string html = fmt::format(
       "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>{0}</title>\n"

@@ -65,7 +65,7 @@ struct PromiseResult {
   std::string detail;
 };
 
-struct Report {
+struct ReportDocument {
   std::string title;
   std::string source;  ///< Where the data comes from.
   std::vector<PromiseResult> promises;
@@ -73,7 +73,7 @@ struct Report {
 };
 
 /// Returns one HTML file with no script and no external reference.
-std::string format_html_report(const Report& report, const Grid& grid,
+std::string format_html_report(const ReportDocument& report, const Grid& grid,
                                const SystemOptions& options);
 
 /// Returns a single-file COMTRADE record (IEEE C37.111-2013, .cff, ASCII data): three frequency

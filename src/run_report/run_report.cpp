@@ -68,7 +68,7 @@ IncidentReport describe_incident(const RunRecord& record, const IncidentSummary&
 
 void write_run_report(const std::filesystem::path& directory, const Scenario& scenario,
                       const RunRecord& record, const Verdict& verdict) {
-  Report report{
+  ReportDocument report{
       "Load-shedding run report",
       fmt::format(
           "Scheme {}, dispatch {}, seed {}, {} relays, {} s. Frequency, losses and "

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/service.hpp"
+#include "config/client_config.hpp"
 #include "console/routes.hpp"
 #include "coordinator/coordinator.hpp"
 #include "etcd/client.hpp"
@@ -49,9 +50,8 @@ ApiSettings make_api_settings(const NodeConfig& config,
   settings.coordinator_urls.resize(config.server_counts.coordinator_count);
   for (const Peer& peer : config.peers) {
     if (peer.id.role == Role::coordinator) {
-      const Endpoint endpoint = peer.get_endpoint(http_port_offset);
       settings.coordinator_urls.at(peer.id.index) =
-          (endpoint.is_loopback() ? "http://" : "https://") + to_string(endpoint);
+          format_api_url(peer.get_endpoint(http_port_offset));
     }
   }
   settings.extra_routes = make_console_routes(settings.coordinator_urls);

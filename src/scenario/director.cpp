@@ -132,7 +132,7 @@ class Director::Implementation {
     }
   }
 
-  RunProgress get_progress() const { return {phase_, client_.get_armed_relay_count(), time_zero_}; }
+  RunProgress get_progress() const { return {phase_, time_zero_}; }
 
   const RunRecord& get_record() const { return record_; }
 

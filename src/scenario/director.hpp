@@ -32,11 +32,10 @@ enum class RunPhase : std::uint8_t { arming, running, exporting, finished };
 
 struct RunProgress {
   RunPhase phase = RunPhase::arming;
-  std::size_t armed_relay_count = 0;
   std::optional<GridTime> time_zero;
 };
 
-/// Conducts one scenario for either runner, without I/O. It waits until every relay holds a table,
+/// Executes one scenario for either runner, without I/O. It waits until every relay holds a table,
 /// injects the events, acts as the operator, heals every fault at the end, waits for a complete
 /// log and assembles the record.
 class Director {

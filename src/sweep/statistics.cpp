@@ -8,13 +8,14 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "verdict/verdict.hpp"
+
 namespace zomara {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
-constexpr double optional_loss_mw = 10;
 constexpr double large_loss_mw = 100;
 constexpr std::size_t max_printed_seed_count = 8;
 constexpr std::array<std::pair<const char*, double>, 6> quantiles = {

@@ -27,7 +27,7 @@ struct RealRun {
 /// Called several times a second. `time_s` is the scenario's time, once there is a time 0.
 using ProgressHandler = std::function<void(const RunProgress&, double time_s, const RunRecord&)>;
 
-/// Conducts `scenario` in real time. Throws `InputError` if the cluster does not arm.
+/// Runs `scenario` in real time. Throws `InputError` if the cluster does not arm.
 RealRun run_scenario(const Scenario& scenario, const Testbed& testbed,
                      const ProgressHandler& handle_progress);
 

@@ -7,7 +7,6 @@ namespace {
 
 constexpr double relative_tolerance = 0.1;
 constexpr double min_tolerance_mw = 3;
-constexpr double optional_loss_mw = 10;  // A smaller loss may shed nothing.
 
 // The limits with the whole fleet on fixed stages, from nominal frequency.
 constexpr double fallback_drop_hz = 2.0;
