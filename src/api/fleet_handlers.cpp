@@ -54,6 +54,12 @@ Json encode_grid_feeder(const Grid& grid, const Feeder& feeder) {
 
 HttpResponse get_view(const ApiRequest& request) {
   const BreakerView view = get_current_view(request);
+  if (!view.unknown.empty() &&
+      !request.coordinator.get_fleet().has_concentrator_majority(request.now.grid)) {
+    throw ApiError(503, "view_partial",
+                   "This coordinator reaches no majority of the concentrators. /table shows the "
+                   "breakers that it can read.");
+  }
   return make_json_response(
       {{"time_s", encode_time(request.now.grid)},
        {"as_of_s", encode_time(view.as_of)},

@@ -12,7 +12,6 @@ namespace {
 using enum AlarmSeverity;
 
 constexpr Duration max_commit_gap = 5s;
-constexpr Duration max_telemetry_gap = 5s;
 /// A shorter delay of a summary or a log record is normal.
 constexpr Duration alarm_delay = 2s;
 
@@ -39,7 +38,7 @@ void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>&
                       fmt::format("Frequency is outside {:g} to {:g} Hz.",
                                   options.steady_minimum_hz, options.steady_maximum_hz)});
   }
-  if (now - node.units.get_state().measured_time > max_telemetry_gap) {
+  if (!node.units.is_current(now)) {
     alarms.push_back({"telemetry_stale", warning,
                       "Unit telemetry has stopped. Tables carry the last known outputs."});
   }

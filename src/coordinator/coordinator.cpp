@@ -11,12 +11,32 @@ struct Coordinator::Implementation {
   explicit Implementation(CoordinatorConfig config) : node(std::move(config)) {}
 
   void advance_protocol(Now now, CoordinatorOutput& output) {
-    const bool is_eligible = node.is_eligible(now.grid);
+    resign_if_telemetry_stopped(now);
+    const bool is_eligible = node.is_eligible(now.grid) && !is_abstaining(now);
     apply_event(now, node.replica.advance_protocol(now, is_eligible, output.store_requests),
                 output);
     if (leader) {
       leader->advance_time(now, output);
     }
+  }
+
+  /// A leader that is cut off from the field can still reach the store and other hosts'
+  /// concentrators. One that was elected without telemetry stays, so an outage of the telemetry
+  /// itself costs one election.
+  void resign_if_telemetry_stopped(Now now) {
+    const bool has_telemetry = node.units.is_current(now.grid);
+    if (std::exchange(had_telemetry, has_telemetry) && !has_telemetry && leader) {
+      abstention_end = now.monotonic + abstention_duration;
+    }
+  }
+
+  bool is_abstaining(Now now) const { return now.monotonic < abstention_end; }
+
+  std::string_view describe_deposition(Now now) const {
+    if (!node.fleet.is_current(now.grid)) {
+      return "concentrator summaries stopped";
+    }
+    return is_abstaining(now) ? "unit telemetry stopped" : "another node changed the store";
   }
 
   void apply_event(Now now, ReplicaEvent event, CoordinatorOutput& output) {
@@ -30,9 +50,7 @@ struct Coordinator::Implementation {
     } else if (event == ReplicaEvent::deposed) {
       leader->end_term(output);
       leader.reset();
-      output.log_lines.emplace_back(node.fleet.is_current(now.grid)
-                                        ? "no longer the leader: another node changed the store"
-                                        : "no longer the leader: concentrator summaries stopped");
+      output.log_lines.push_back(fmt::format("no longer the leader: {}", describe_deposition(now)));
     }
   }
 
@@ -84,8 +102,13 @@ struct Coordinator::Implementation {
     }
   }
 
+  /// Longer than the lease plus the election timeout.
+  static constexpr Duration abstention_duration = 4s;
+
   Observations node;
   std::optional<Leader> leader;
+  bool had_telemetry = false;
+  MonotonicTime abstention_end;
 };
 
 Coordinator::Coordinator(CoordinatorConfig config)

@@ -90,6 +90,13 @@ bool FleetState::is_current(GridTime now) const {
          newest_summary_time_ - continuous_since_ >= warm_up_duration;
 }
 
+bool FleetState::has_concentrator_majority(GridTime now) const {
+  const auto is_reachable = [now](const ConcentratorStatus& concentrator) {
+    return now - concentrator.summary_time <= report_timeout;
+  };
+  return 2 * std::ranges::count_if(concentrators_, is_reachable) > std::ssize(concentrators_);
+}
+
 std::optional<BreakerView> FleetState::get_view(GridTime now) const {
   if (!is_current(now)) {
     return std::nullopt;

@@ -78,6 +78,10 @@ class FleetState {
   /// Otherwise a missing report says nothing about the relay: this node may be the one cut off.
   bool is_current(GridTime now) const;
 
+  /// False on the minority side of a partition, where a breaker is unknown although its relay is
+  /// healthy and other coordinators hear it.
+  bool has_concentrator_majority(GridTime now) const;
+
   /// Returns nothing unless `is_current(now)`.
   std::optional<BreakerView> get_view(GridTime now) const;
 

@@ -40,8 +40,11 @@ class UnitTracker {
   void adopt_table(const wire::TableHeader& header);
 
   const UnitState& get_state() const { return state_; }
+  bool is_current(GridTime now) const { return now - state_.measured_time <= max_telemetry_gap; }
 
  private:
+  static constexpr Duration max_telemetry_gap = 5s;
+
   double filter_output_mw(int unit) const;
 
   const Grid* grid_;

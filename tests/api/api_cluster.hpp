@@ -124,6 +124,7 @@ class ApiCluster {
   std::vector<double> output_mw;
   float frequency_hz = 50;
   bool is_fleet_connected = true;
+  std::uint32_t reachable_concentrator_count = 2;  ///< Of 3, so one alarm is active.
   bool is_store_available = true;
 
  private:
@@ -160,9 +161,9 @@ class ApiCluster {
     }
   }
 
-  void send_message(Role role, const wire::Message& message) {
+  void send_message(Role role, const wire::Message& message, std::uint32_t index = 0) {
     for (Node& node : nodes_) {
-      node.coordinator.handle_message(now, {role, 0}, message, node.output);
+      node.coordinator.handle_message(now, {role, index}, message, node.output);
       perform_output(node);
     }
   }
@@ -187,7 +188,9 @@ class ApiCluster {
   }
 
   void send_measurements() {
-    send_message(Role::concentrator, make_fleet_summary());
+    for (std::uint32_t index = 0; index < reachable_concentrator_count; ++index) {
+      send_message(Role::concentrator, make_fleet_summary(), index);
+    }
     if (unsent_log_.has_log_append()) {
       send_message(Role::concentrator, std::exchange(unsent_log_, {}));
     }

@@ -170,5 +170,16 @@ TEST_F(Service, PendingCommandsAreBounded) {
               HasSubstr(R"(zomara_api_responses_total{status="429"} 1)"));
 }
 
+TEST(PartitionedView, ShowsAnUnknownBreakerOnlyOnTheMajoritySide) {
+  ApiCluster cluster;
+  cluster.breakers.pop_back();
+  cluster.advance_time(2s);
+  EXPECT_EQ(cluster.read_json("/view").at("unknown").size(), 1);
+  cluster.reachable_concentrator_count = 1;
+  cluster.advance_time(reading_timeout - 200ms);
+  EXPECT_EQ(cluster.read_json("/view").at("reason"), "view_partial");
+  EXPECT_EQ(cluster.read_json("/status").at("fleet").at("unknown_count"), 1);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -36,6 +36,23 @@ TEST_F(Leadership, StaysWithOneNodeWithoutFaults) {
   EXPECT_LT(get_longest_commit_gap(), 1s);
 }
 
+TEST_F(Leadership, MovesToANodeThatReceivesTelemetry) {
+  run_for(1s);
+  const std::size_t former_index = get_leader_index();
+  nodes[former_index].receives_telemetry = false;
+  run_for(9s);
+  EXPECT_NE(get_leader_index(), former_index);
+  EXPECT_LT(get_longest_commit_gap(), 2s);
+}
+
+TEST_F(Leadership, ChangesOnceWhenNoNodeReceivesTelemetry) {
+  run_for(1s);
+  has_telemetry = false;
+  run_for(60s);
+  EXPECT_EQ(get_leader().get_status(now).term, 2);
+  EXPECT_LT(get_longest_commit_gap(), 2s);
+}
+
 TEST_F(Leadership, SurvivesTheLossOfBothLeaders) {
   run_for(760ms);
   nodes[get_leader_index()].coordinator.reset();

@@ -180,7 +180,8 @@ void TestCluster::send_telemetry() {
 void TestCluster::deliver_message(NodeId sender, const wire::Message& message) {
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (const TestNode& node = nodes[index];
-        node.coordinator && !node.is_paused && node.hears_concentrators) {
+        node.coordinator && !node.is_paused && node.hears_concentrators &&
+        (node.receives_telemetry || sender.role != Role::plant)) {
       CoordinatorOutput output;
       node.coordinator->handle_message(now, sender, message, output);
       perform_output(index, output);

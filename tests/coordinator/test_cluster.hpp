@@ -35,6 +35,7 @@ struct TestNode {
   std::unique_ptr<Coordinator> coordinator;  ///< Null while crashed.
   StoreLink store_link = StoreLink::connected;
   bool hears_concentrators = true;
+  bool receives_telemetry = true;
   bool is_paused = false;
   std::deque<std::pair<GridTime, StoreResponse>> responses;
 };

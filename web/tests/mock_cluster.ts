@@ -11,7 +11,7 @@ export const START_TIME_S = 1.2e9;
 
 const getGridTime = () => START_TIME_S + performance.now() / 1000;
 
-type Condition = "healthy" | "crashed" | "paused" | "isolated";
+type Condition = "healthy" | "crashed" | "paused" | "isolated" | "partitioned";
 
 /** Three coordinators that serve the built console. Coordinator 1 is the leader. */
 export class MockCluster {
@@ -63,6 +63,8 @@ export class MockCluster {
   private makeStatus(coordinator: number, access: Status["access"]): Status {
     const timeS = getGridTime();
     const fleet = makeFleet(this.table.length);
+    const isPartitioned = this.conditions[coordinator] === "partitioned";
+    if (isPartitioned) fleet.unknown_count = 1;
     return {
       time_s: timeS,
       as_of_s: this.conditions[coordinator] === "isolated" ? null : timeS - this.viewAgeS,
@@ -71,7 +73,7 @@ export class MockCluster {
       coordinator_urls: urls,
       leader: 1,
       term: 1,
-      is_synchronized: true,
+      is_synchronized: !isPartitioned,
       storage_error: null,
       frequency_hz: 60,
       steady_duration_s: 100,

@@ -30,7 +30,7 @@ test("uses no colour for a normal 60 Hz grid, and marks an uncovered unit", asyn
   await expectText(getPanel(page, "Are we covered?"), "No: Dam 3");
 });
 
-test.each(["crashed", "paused", "isolated"] as const)(
+test.each(["crashed", "paused", "isolated", "partitioned"] as const)(
   "fails over from a coordinator that is %s",
   async (condition) => {
     const { cluster, page } = await openMockedConsole();

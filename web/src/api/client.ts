@@ -52,7 +52,7 @@ export class ApiClient {
 
   /** Prefers a coordinator with a current view. `sentMs` is when that one was asked. */
   async readStatus(): Promise<{ status: Status; sentMs: number }> {
-    let fallback;
+    let fallback: { status: Status; sentMs: number } | undefined;
     try {
       return await this.sendWithFailover({
         path: "/status",
@@ -62,9 +62,12 @@ export class ApiClient {
           const status = await parseJson<Status>(response);
           this.urls = status.coordinator_urls;
           this.leaderUrl = status.leader === null ? undefined : this.urls[status.leader];
-          fallback = { status, sentMs };
+          if (status.as_of_s !== null || !fallback) fallback = { status, sentMs };
           if (status.as_of_s === null) throw new Error("The coordinator has no current view.");
-          return fallback;
+          if (!status.is_synchronized && status.fleet.unknown_count > 0) {
+            throw new Error("The coordinator may be on the minority side of a partition.");
+          }
+          return { status, sentMs };
         },
       });
     } catch (error) {
