@@ -11,9 +11,9 @@ namespace zomara {
 /// late does less of both for a while. See journal/two-core-cluster.md.
 class OverloadControl {
  public:
-  static constexpr Duration batching_lag = 8ms;
+  static constexpr Duration batching_lag = 5ms;
   static constexpr Duration batching_duration = 2s;
-  static constexpr std::int64_t batch_size = 3;
+  static constexpr std::int64_t batch_size = 4;
 
   static constexpr Duration throttling_lag = 15ms;
   static constexpr Duration throttling_duration = 200ms;
