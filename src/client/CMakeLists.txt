@@ -1,1 +1,1 @@
-zomara_add_library(client zomara::core PRIVATE nlohmann_json::nlohmann_json)
+zomara_add_library(client PUBLIC zomara::record PRIVATE nlohmann_json::nlohmann_json)

@@ -52,7 +52,7 @@ class RealRunner {
     }
   }
 
-  RealRun conduct_run(const ProgressHandler& handle_progress) {
+  RealRun execute_scenario(const ProgressHandler& handle_progress) {
     const auto work = asio::make_work_guard(completions_);
     handle_progress({}, 0, run_.record);
     wait_for_store();
@@ -237,7 +237,7 @@ class RealRunner {
 
 RealRun run_scenario(const Scenario& scenario, const Testbed& testbed,
                      const ProgressHandler& handle_progress) {
-  return RealRunner(scenario, testbed).conduct_run(handle_progress);
+  return RealRunner(scenario, testbed).execute_scenario(handle_progress);
 }
 
 void write_real_run(const std::filesystem::path& directory, const RealRun& run, const Grid& grid) {

@@ -1,1 +1,1 @@
-zomara_add_library(transport PUBLIC zomara::protocol Threads::Threads)
+zomara_add_library(transport PUBLIC zomara::config zomara::protocol Threads::Threads)
