@@ -57,8 +57,8 @@ HttpResponse get_view(const ApiRequest& request) {
   if (!view.unknown.empty() &&
       !request.coordinator.get_fleet().has_concentrator_majority(request.now.grid)) {
     throw ApiError(503, "view_partial",
-                   "This coordinator reaches no majority of the concentrators. /table shows the "
-                   "breakers that it can read.");
+                   "This coordinator reaches no majority of the concentrators. /buses shows "
+                   "what it can read.");
   }
   return make_json_response(
       {{"time_s", encode_time(request.now.grid)},

@@ -112,9 +112,11 @@ HttpResponse get_metrics(const ApiRequest& request) {
                    summary.status.is_synchronized);
   scrape.add_gauge("view_available", "1 if this coordinator has a current view.",
                    summary.view_time.has_value());
-  scrape.add_gauge("log_entries", "Openings in the event log.",
-                   request.coordinator.get_state().log.get_entries().size());
   // A value that this coordinator cannot vouch for is absent, not stale.
+  if (summary.status.is_loaded) {
+    scrape.add_gauge("log_entries", "Openings in the event log.",
+                     request.coordinator.get_state().log.get_entries().size());
+  }
   if (summary.view_time) {
     add_fleet_metrics(summary, request.now.grid, scrape);
   }

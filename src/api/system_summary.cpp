@@ -41,7 +41,8 @@ SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
   if (context.steady_since) {
     summary.frequency_hz = context.frequency_hz;
   }
-  if (const auto& records = coordinator.get_state().tables.records; !records.empty()) {
+  if (const auto& records = coordinator.get_state().tables.records;
+      summary.status.is_loaded && !records.empty()) {
     summary.table = &records.back();
   }
   return summary;

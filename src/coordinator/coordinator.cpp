@@ -162,6 +162,7 @@ CoordinatorStatus Coordinator::get_status(Now now) const {
           .leader_index = replica.get_leader_index(now),
           .term = replica.get_mirror().get_head().term(),
           .is_synchronized = replica.is_synchronized(now),
+          .is_loaded = replica.is_loaded(),
           .storage_error = implementation_->node.get_storage_error()};
 }
 

@@ -25,6 +25,8 @@ struct CoordinatorStatus {
   /// The committed state equalled the store's within the last 1.5 s. If false, it is old or
   /// partial, and a log or audit trail read from it may lack entries.
   bool is_synchronized = false;
+  /// False while it reads the store from the oldest record on, as after a restart.
+  bool is_loaded = false;
   /// Why the store's content cannot be used: another format version, other grid files or damage.
   std::string storage_error;
 };

@@ -50,6 +50,8 @@ class Replica {
     return is_leading_ && now.monotonic - lease_start_ < lease_duration;
   }
   bool is_synchronized(Now now) const;
+  /// True if it has been synchronized at any time since it started.
+  bool is_loaded() const { return synchronized_time_.has_value(); }
   std::optional<std::uint32_t> get_leader_index(Now now) const;
   const ReplicaCounters& get_counters() const { return counters_; }
 

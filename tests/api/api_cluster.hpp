@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include <nlohmann/json.hpp>
@@ -31,6 +32,12 @@ class ApiCluster {
           .sign = [](SignatureKind, std::string_view) { return std::string("signature"); }});
     }
     advance_time(4s);
+  }
+
+  void restart_last_coordinator() {
+    const CoordinatorConfig config = nodes_.back().coordinator.get_config();
+    nodes_.pop_back();
+    nodes_.emplace_back(config);
   }
 
   std::uint32_t get_leader() const {
@@ -126,6 +133,7 @@ class ApiCluster {
   bool is_fleet_connected = true;
   std::uint32_t reachable_concentrator_count = 2;  ///< Of 3, so one alarm is active.
   bool is_store_available = true;
+  std::function<void(const Coordinator&)> observe_store_response;
 
  private:
   static constexpr Duration summary_period = 100ms;
@@ -149,6 +157,9 @@ class ApiCluster {
         node.coordinator.handle_store_response(
             now, is_store_available ? store_.apply_request(request) : StoreResponse{request.id},
             node.output);
+        if (observe_store_response) {
+          observe_store_response(node.coordinator);
+        }
       }
       for (const ModelJob job : output.model_jobs) {
         auto& models = models_[job.online_units];

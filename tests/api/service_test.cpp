@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "api/system_summary.hpp"
 #include "api_cluster.hpp"
 #include "core/random.hpp"
+#include "state/stream.hpp"
 
 namespace zomara {
 namespace {
@@ -168,6 +170,27 @@ TEST_F(Service, PendingCommandsAreBounded) {
   EXPECT_EQ(send_request(make_command("/restore")).status, 429);
   EXPECT_THAT(send_request({"GET", "/metrics", viewer_token}).body,
               HasSubstr(R"(zomara_api_responses_total{status="429"} 1)"));
+}
+
+TEST(RestartedCoordinator, ShowsNoOldTableWhileItReadsTheStore) {
+  ApiCluster cluster;
+  const std::uint64_t page_size = get_page_size(Stream::table_record, cluster.grid.feeders.size());
+  std::uint64_t version = 0;
+  while (version <= page_size) {
+    cluster.advance_time(60s);
+    version = cluster.read_json("/status").at("table").at("version");
+  }
+  cluster.restart_last_coordinator();
+  int table_count = 0;
+  cluster.observe_store_response = [&](const Coordinator& coordinator) {
+    const auto* table = api::summarize_system(coordinator, cluster.now).table;
+    if (table != nullptr && coordinator.get_config().index == 1) {
+      EXPECT_GE(table->header().version(), version);
+      ++table_count;
+    }
+  };
+  cluster.advance_time(1s);
+  EXPECT_GT(table_count, 0);
 }
 
 TEST(PartitionedView, ShowsAnUnknownBreakerOnlyOnTheMajoritySide) {
