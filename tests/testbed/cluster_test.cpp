@@ -85,6 +85,19 @@ TEST_F(ClusterRealTime, RunHoldsEveryPromiseAndLeavesNoProcess) {
   EXPECT_EQ(count_processes(), 0);
 }
 
+// This fleet is small enough to keep real time under a sanitizer.
+using SmallFleetRealTime = ClusterRealTime;
+
+TEST_F(SmallFleetRealTime, TwoRunsOfAnotherGridShareTheMachine) {
+  constexpr const char* scenario = ZOMARA_SOURCE_DIRECTORY "/examples/small-island/trip.toml";
+  const Command& first = start_command({"run", scenario, "--output", directory / "first"});
+  const Command& second = start_command({"run", scenario, "--output", directory / "second"});
+  EXPECT_EQ(first.wait_for_status(), 0) << first.read_output();
+  EXPECT_EQ(second.wait_for_status(), 0) << second.read_output();
+  EXPECT_THAT(read_file(directory / "first/nodes.log"),
+              testing::Not(HasSubstr("exited with status")));
+}
+
 TEST_F(ClusterRealTime, KilledRunLeavesNoProcessOrKey) {
   const Command& run = start_command({"run", main_scenario, "--output", directory / "record"});
   ASSERT_TRUE(wait_until([&] { return count_processes() > 470; }, 60s));
