@@ -2,7 +2,7 @@
 
 #include <benchmark/benchmark.h>
 
-#include "estimation/estimator_rig.hpp"
+#include "estimation/estimator_fixture.hpp"
 
 namespace zomara {
 namespace {
@@ -10,15 +10,16 @@ namespace {
 constexpr int quiet_sample_count = 200;
 constexpr int incident_sample_count = 500;
 
-/// The samples of each estimator of the rig, while the largest unit trips and its output is shed.
-std::vector<std::vector<Sample>> record_traces(EstimatorRig& rig) {
-  rig.schedule_event(EstimatorRig::loss_time_s, UnitTrip{UnitId{0}});
-  std::vector<std::vector<Sample>> traces(rig.estimators.size());
+/// The samples of each estimator of the fixture, while the largest unit trips and its output is
+/// shed.
+std::vector<std::vector<Sample>> record_traces(EstimatorFixture& fixture) {
+  fixture.schedule_event(EstimatorFixture::loss_time_s, UnitTrip{UnitId{0}});
+  std::vector<std::vector<Sample>> traces(fixture.estimators.size());
   for (int sample = 1 - quiet_sample_count; sample <= incident_sample_count; ++sample) {
-    rig.plant.advance_sample();
-    rig.extend_cut(sample >= 3 ? 165 : 0);
+    fixture.plant.advance_sample();
+    fixture.extend_cut(sample >= 3 ? 165 : 0);
     for (std::size_t index = 0; index < traces.size(); ++index) {
-      traces[index].push_back(rig.plant.get_samples()[index * EstimatorRig::feeder_stride]);
+      traces[index].push_back(fixture.plant.get_samples()[index * EstimatorFixture::feeder_stride]);
     }
   }
   return traces;
@@ -39,19 +40,19 @@ void measure_samples(benchmark::State& state) {
   // The relay daemon keeps its heap mapped too, so page faults are not on the trip path.
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
-  EstimatorRig rig;
-  const auto traces = record_traces(rig);
+  EstimatorFixture fixture;
+  const auto traces = record_traces(fixture);
   const std::size_t start_index = quiet_sample_count + state.range(0) - 1;
   const std::size_t sample_count = state.range(1) - state.range(0) + 1;
   while (state.KeepRunning()) {
-    std::ranges::generate(rig.estimators, [] { return DeficitEstimator(SystemOptions()); });
-    rig.publish_table();
+    std::ranges::generate(fixture.estimators, [] { return DeficitEstimator(SystemOptions()); });
+    fixture.publish_table();
     Duration elapsed{};
     for (std::size_t index = 0; index < traces.size(); ++index) {
       const std::span trace(traces[index]);
-      process_samples(rig.estimators[index], trace.first(start_index));
+      process_samples(fixture.estimators[index], trace.first(start_index));
       const auto start_time = std::chrono::steady_clock::now();
-      process_samples(rig.estimators[index], trace.subspan(start_index, sample_count));
+      process_samples(fixture.estimators[index], trace.subspan(start_index, sample_count));
       elapsed += std::chrono::steady_clock::now() - start_time;
     }
     state.SetIterationTime(to_seconds(elapsed) / static_cast<double>(sample_count * traces.size()));
@@ -73,9 +74,10 @@ BENCHMARK(measure_samples)
     ->Unit(benchmark::kMicrosecond);
 
 void measure_model_building(benchmark::State& state) {
-  const EstimatorRig rig;
+  const EstimatorFixture fixture;
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(build_response_models(rig.grid, rig.header.online_units(), {}));
+    benchmark::DoNotOptimize(
+        build_response_models(fixture.grid, fixture.header.online_units(), {}));
   }
 }
 

@@ -55,7 +55,9 @@ class Brancher {
       add_unexpected_shed();
     }
     // The edge of a sag hides a loss for two samples. Its ramp then causes another branching.
-    if (fit_.is_frequency_low() && !has_voltage_edge()) {
+    if (fit_.is_frequency_low() && !has_voltage_edge() &&
+        (parent_.loss_count == 0 ||
+         context_.observation.frequency_hz < context_.dynamics.nominal_hz)) {
       add_losses_without_step();
     }
   }
@@ -163,6 +165,7 @@ class Brancher {
   void add_unexpected_shed() {
     Hypothesis& child = add_child(log_prior::unexpected_shed);
     ignore_voltage(child);
+    allow_earlier_change(2 * context_.observation.frequency_noise_hz, child);
     const double total_mw = child.filter.get_mean(lost_mw);
     const double missing_mw = child.get_missing_mw();
     const double size_mw =
@@ -181,8 +184,7 @@ class Brancher {
     for (const SwingFilter::State state : {background_mw, slow_rocof_mw, fast_rocof_mw}) {
       child.filter.shift_state(state, Gaussian::from_sigma(0, sigma_mw));
     }
-    child.filter.shift_state(coi_hz, Gaussian::from_sigma(0, 2 * noise_hz));
-    allow_phase_shift(4 * noise_hz, child);
+    allow_earlier_change(2 * noise_hz, child);
     apply_routine_step(context_, child);
   }
 

@@ -77,10 +77,13 @@ void Disturbance::process_sample(const Observation& observation) {
 
 SampleEvidence Disturbance::collect_evidence(const Observation& observation) {
   voltage_.add_sample(observation);
-  return {observation, observation.frequency_hz - initial_baseline_.frequency_hz,
-          shed_.advance_sample(), voltage_.get_smooth_track(),
+  return {observation,
+          observation.frequency_hz - initial_baseline_.frequency_hz,
+          shed_.advance_sample(),
+          voltage_.get_smooth_track(),
 
-          voltage_.get_roughness_mw()};
+          voltage_.get_roughness_mw(),
+          voltage_.get_rise_mw()};
 }
 
 SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {

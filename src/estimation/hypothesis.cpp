@@ -93,8 +93,7 @@ double compute_spike_sigma_hz(const SampleContext& context, Gaussian power_mw) {
 Gaussian predict_unmeasured_shed_mw(const SampleContext& context, const Hypothesis& hypothesis) {
   Gaussian shed = context.expected_shed_mw;
   if (hypothesis.can_have_shed(context.observation.time)) {
-    const double step_mw =
-        context.roughness_mw / (StepLaw::shed_voltage_ratio * StepLaw::mean_coupling);
+    const double step_mw = context.rise_mw / (StepLaw::shed_voltage_ratio * StepLaw::mean_coupling);
     const double sigma_mw =
         std::clamp(step_mw - 2 * shed.mean, 0.0, hypothesis.get_missing_mw() / 2);
     shed.variance += sigma_mw * sigma_mw;
@@ -289,17 +288,34 @@ void apply_unmeasured_shed(const SampleContext& context, Gaussian shed_mw, Hypot
                                 .swing = &context.point.get_response().shed(),
                                 .extra_swing_sigma = hypothesis.commitment_sigma});
   allow_phase_shift(compute_spike_sigma_hz(context, shed_mw), hypothesis);
+  // Until then the swing of the loss still tells its size.
+  constexpr Duration sizing_time = 1500ms;
+  hypothesis.has_unmeasured_shed = context.observation.time - hypothesis.last_onset >= sizing_time;
 }
 
 void allow_phase_shift(double sigma_hz, Hypothesis& hypothesis) {
   hypothesis.filter.shift_state(period_mean_hz, Gaussian::from_sigma(0, sigma_hz));
 }
 
+void allow_earlier_change(double sigma_hz, Hypothesis& hypothesis) {
+  hypothesis.filter.shift_state(coi_hz, Gaussian::from_sigma(0, sigma_hz));
+  allow_phase_shift(2 * sigma_hz, hypothesis);
+  // Samples overlap by one period. An error fixed in this state would alternate through all later
+  // periods, and read as a steep ramp.
+  hypothesis.filter.shift_state(previous_mean_hz, Gaussian::from_sigma(0, 2 * sigma_hz));
+}
+
 void update_with_frequency(const SampleContext& context, Hypothesis& hypothesis) {
   const double score = compute_score(context, hypothesis, hypothesis.filter.predict_sample());
   hypothesis.mean_score = std::lerp(hypothesis.mean_score, score, score_gain);
+  const Gaussian total_mw = hypothesis.filter.get_marginal(lost_mw);
   hypothesis.log_weight += hypothesis.filter.update_with_sample(
       Gaussian::from_sigma(context.change_hz, compute_noise_hz(context, hypothesis)));
+  if (hypothesis.has_unmeasured_shed) {
+    // Frequency now shows only the difference. Expected load that never opens must not raise the
+    // total, because that would raise the cut and the expected load again.
+    hypothesis.filter.restore_total(total_mw);
+  }
   if (hypothesis.voltage) {
     hypothesis.voltage->accept_voltage(context.observation.voltage_pu);
   } else if (!context.smooth_voltage) {

@@ -16,6 +16,7 @@ struct SampleEvidence {
   std::optional<VoltageTrack> smooth_voltage;
   /// The coupled MW by which voltage departed from a smooth recovery.
   double roughness_mw = 0;
+  double rise_mw = 0;  ///< The part of `roughness_mw` by which voltage rose.
 };
 
 /// What every hypothesis needs to process one sample.
@@ -36,8 +37,9 @@ struct Hypothesis {
   /// Empty if this hypothesis holds that the voltage does not follow `StepLaw`.
   std::optional<VoltageTrack> voltage;
 
-  GridTime last_edge_time;    ///< Of a sag, which can hide a step of power.
-  bool has_coupling = false;  ///< A loss has tied `inverse_coupling` to the frequency trace.
+  GridTime last_edge_time;           ///< Of a sag, which can hide a step of power.
+  bool has_unmeasured_shed = false;  ///< Long after the newest loss.
+  bool has_coupling = false;         ///< A loss has tied `inverse_coupling` to the frequency trace.
   /// The coupled MW shed in each of the newest sample periods, newest first.
   std::array<float, shed_history_size> recent_shed_mw{};
 
@@ -113,6 +115,9 @@ void apply_unmeasured_shed(const SampleContext& context, Gaussian shed_mw, Hypot
 void apply_measured_shed(const SampleContext& context, Gaussian coupled_mw, Hypothesis& hypothesis);
 
 void allow_phase_shift(double sigma_hz, Hypothesis& hypothesis);
+
+/// Allows for a change of frequency that began before the newest period and went unnoticed.
+void allow_earlier_change(double sigma_hz, Hypothesis& hypothesis);
 
 /// Completes the sample: conditions the filter on its frequency, and updates `log_weight`.
 void update_with_frequency(const SampleContext& context, Hypothesis& hypothesis);

@@ -8,7 +8,7 @@ namespace {
 using enum SwingFilter::State;
 
 constexpr double unit_trip_probability = 0.75;
-constexpr double starting_trip_probability = 0.02;
+constexpr double starting_trip_probability = 0.05;
 constexpr double multiple_trip_probability = 0.01;
 constexpr double other_coupling_probability = 2e-4;
 
@@ -176,6 +176,7 @@ class LossSpawner {
     child.last_onset = context_.observation.time;
     child.onset = child.loss_count++ == 0 ? child.last_onset : child.onset;
     child.recovery_sample_count = 0;
+    child.has_unmeasured_shed = false;
     child.mean_score = 0;
     return child;
   }
@@ -269,8 +270,8 @@ class LossSpawner {
     const double onset_sigma_s = to_seconds(2 * sample_period + context_.observation.gap / 2);
     const double fall_hz = size_mw * child.filter.get_mean(rocof_hz_per_mw_s) * onset_sigma_s +
                            3 * context_.observation.frequency_noise_hz;
-    child.filter.shift_state(coi_hz, Gaussian::from_sigma(0, fall_hz));
-    allow_phase_shift(2 * fall_hz + context_.dynamics.step_law.spike_hz_per_mw * size_mw, child);
+    allow_earlier_change(fall_hz, child);
+    allow_phase_shift(context_.dynamics.step_law.spike_hz_per_mw * size_mw, child);
   }
 
   const SampleContext& context_;

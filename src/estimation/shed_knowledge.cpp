@@ -174,7 +174,9 @@ Gaussian ShedKnowledge::advance_sample() {
   }
   std::shift_right(commanded_mw_.begin(), commanded_mw_.end(), 1);
   commanded_mw_[0] = 0;
-  return Gaussian::from_sigma(mean_mw, sigma_mw);
+  // Feeders open whole or not at all, so many small increments are no more certain than one.
+  constexpr double feeder_mw = 3;
+  return {mean_mw, sigma_mw * sigma_mw + feeder_mw * mean_mw};
 }
 
 /// Returns the confirmation that covers the largest share of what had opened by its time.

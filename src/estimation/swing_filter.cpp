@@ -210,6 +210,12 @@ double SwingFilter::update_state(State state, Gaussian measurement) {
   return apply_update(covariance_.col(state), get_marginal(state), measurement);
 }
 
+void SwingFilter::restore_total(Gaussian total_mw) {
+  const Vector both = Vector::Unit(lost_mw) + Vector::Unit(shed_mw);
+  mean_ += (total_mw.mean - mean_[lost_mw]) * both;
+  add_outer_product((total_mw.variance - covariance_(lost_mw, lost_mw)) * both, both);
+}
+
 void SwingFilter::merge_with(const SwingFilter& other, double other_share) {
   const Vector offset = other.mean_ - mean_;
   mean_ += other_share * offset;

@@ -91,6 +91,9 @@ class SwingFilter {
   double update_with_sample(Gaussian sample_hz);
   double update_state(State state, Gaussian measurement);
 
+  /// Returns `lost_mw` to an earlier, wider value, and moves `shed_mw` with it.
+  void restore_total(Gaussian total_mw);
+
   /// Becomes the Gaussian with the moments of a mixture in which `other` has `other_share`.
   void merge_with(const SwingFilter& other, double other_share);
 

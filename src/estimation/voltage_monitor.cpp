@@ -51,6 +51,7 @@ void VoltageMonitor::add_sample(const Observation& observation) {
     ++samples_since_step_;
   }
   roughness_mw_ = std::max(step_mw - 2 * resolution_mw, 0.0);
+  rise_mw_ = std::clamp((recent_pu_[1] - recent_pu_[0]) / law_.dip_pu_per_mw, 0.0, roughness_mw_);
   --measuring_sample_count_;
 
   if (!(track.level_pu > 0) || step_mw > resolution_mw || !measures_steps()) {

@@ -21,6 +21,9 @@ class VoltageMonitor {
   /// The newest departure from a smooth recovery beyond the noise, in coupled MW.
   double get_roughness_mw() const { return roughness_mw_; }
 
+  /// The part of it by which voltage rose.
+  double get_rise_mw() const { return rise_mw_; }
+
   bool has_recent_step() const { return samples_since_step_ < recent_sample_count; }
 
   /// Whether steps of voltage count as measurements of power. Once false, it stays false.
@@ -43,6 +46,7 @@ class VoltageMonitor {
   std::array<double, 2> recent_pu_;  ///< Oldest first.
   std::optional<VoltageTrack> smooth_track_;
   double roughness_mw_ = 0;
+  double rise_mw_ = 0;
   int measuring_sample_count_;  ///< How many remain.
   int rough_sample_count_ = 0;
   int samples_since_step_ = recent_sample_count;

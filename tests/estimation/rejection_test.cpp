@@ -2,14 +2,14 @@
 #include <rapidcheck/gtest.h>
 
 #include "core/random.hpp"
-#include "estimation/estimator_rig.hpp"
+#include "estimation/estimator_fixture.hpp"
 
 namespace zomara {
 namespace {
 
-void expect_no_loss_until(EstimatorRig& rig, double time_s) {
+void expect_no_loss_until(EstimatorFixture& fixture, double time_s) {
   int confirmed_count = 0;
-  rig.run_until(time_s, [&](const DeficitEstimate&) { ++confirmed_count; });
+  fixture.run_until(time_s, [&](const DeficitEstimate&) { ++confirmed_count; });
   EXPECT_EQ(confirmed_count, 0);
 }
 
@@ -17,9 +17,9 @@ TEST(Rejection, MeasuresNoiseAndIgnoresWander) {
   for (const double noise_hz : {0.001, 0.003}) {
     PlantSettings settings = make_peak_settings();
     settings.frequency_noise_hz = noise_hz;
-    EstimatorRig rig(settings);
-    expect_no_loss_until(rig, 30);
-    for (const DeficitEstimator& estimator : rig.estimators) {
+    EstimatorFixture fixture(settings);
+    expect_no_loss_until(fixture, 30);
+    for (const DeficitEstimator& estimator : fixture.estimators) {
       EXPECT_NEAR(estimator.get_noise_hz(), noise_hz, 0.2 * noise_hz);
       EXPECT_EQ(estimator.get_sensor_health(), SensorHealth::healthy);
     }
@@ -27,30 +27,32 @@ TEST(Rejection, MeasuresNoiseAndIgnoresWander) {
 }
 
 TEST(Rejection, IgnoresRandomSags) {
-  EstimatorRig rig;
+  EstimatorFixture fixture;
   Random random(1);
   for (int index = 0; index < 40; ++index) {
-    rig.schedule_event(2 + index + random.draw_uniform(),
-                       VoltageSag{to_id<BusId>(index), random.draw_uniform(0, 0.99),
-                                  random.draw_uniform(-30, 30), random.draw_uniform(0.01, 0.6)});
+    fixture.schedule_event(
+        2 + index + random.draw_uniform(),
+        VoltageSag{to_id<BusId>(index), random.draw_uniform(0, 0.99), random.draw_uniform(-30, 30),
+                   random.draw_uniform(0.01, 0.6)});
   }
-  expect_no_loss_until(rig, 45);
+  expect_no_loss_until(fixture, 45);
 }
 
 TEST(Rejection, IgnoresSagWithDipAndSpikeOfLargestUnit) {
   for (const double duration_s : {0.02, 0.04, 0.06, 0.1, 3.0}) {
-    EstimatorRig rig;
-    rig.schedule_event(EstimatorRig::loss_time_s, VoltageSag{BusId{0}, 0.97, -5, duration_s});
-    expect_no_loss_until(rig, 9);
+    EstimatorFixture fixture;
+    fixture.schedule_event(EstimatorFixture::loss_time_s,
+                           VoltageSag{BusId{0}, 0.97, -5, duration_s});
+    expect_no_loss_until(fixture, 9);
   }
 }
 
 TEST(Rejection, IgnoresRepeatedSwitching) {
-  EstimatorRig rig;
-  rig.schedule_event(3.001, LoadStep{BusId{0}, 5});
-  rig.schedule_event(6.013, LoadStep{BusId{29}, 5});
-  rig.schedule_event(9, LoadStep{BusId{0}, -5});
-  expect_no_loss_until(rig, 20);
+  EstimatorFixture fixture;
+  fixture.schedule_event(3.001, LoadStep{BusId{0}, 5});
+  fixture.schedule_event(6.013, LoadStep{BusId{29}, 5});
+  fixture.schedule_event(9, LoadStep{BusId{0}, -5});
+  expect_no_loss_until(fixture, 20);
 }
 
 TEST(Rejection, ReportsFaultySensor) {
@@ -59,35 +61,35 @@ TEST(Rejection, ReportsFaultySensor) {
       {SensorState::drifting, -0.05, SensorHealth::drifting},
       {SensorState::wild, 0.3, SensorHealth::wild}};
   for (const auto& [state, magnitude, expected] : cases) {
-    EstimatorRig rig;
-    rig.schedule_event(3, SensorFault{{FeederId{0}}, state, magnitude});
-    rig.schedule_event(10, SensorFault{{FeederId{0}}, SensorState::healthy});
-    expect_no_loss_until(rig, 9.9);
-    EXPECT_EQ(rig.estimators[0].get_sensor_health(), expected);
-    EXPECT_EQ(rig.estimators[1].get_sensor_health(), SensorHealth::healthy);
-    expect_no_loss_until(rig, 13);
-    EXPECT_EQ(rig.estimators[0].get_sensor_health(), SensorHealth::healthy);
+    EstimatorFixture fixture;
+    fixture.schedule_event(3, SensorFault{{FeederId{0}}, state, magnitude});
+    fixture.schedule_event(10, SensorFault{{FeederId{0}}, SensorState::healthy});
+    expect_no_loss_until(fixture, 9.9);
+    EXPECT_EQ(fixture.estimators[0].get_sensor_health(), expected);
+    EXPECT_EQ(fixture.estimators[1].get_sensor_health(), SensorHealth::healthy);
+    expect_no_loss_until(fixture, 13);
+    EXPECT_EQ(fixture.estimators[0].get_sensor_health(), SensorHealth::healthy);
   }
 }
 
 TEST(Rejection, HasNoEstimateWithUnusableTable) {
   for (const float energy_mw_s : {0.0F, -1.0F, std::numeric_limits<float>::quiet_NaN()}) {
-    EstimatorRig rig;
-    rig.header.set_kinetic_energy_mw_s(energy_mw_s);
-    rig.publish_table();
-    rig.schedule_event(2, UnitTrip{UnitId{0}});
-    expect_no_loss_until(rig, 2.5);
+    EstimatorFixture fixture;
+    fixture.header.set_kinetic_energy_mw_s(energy_mw_s);
+    fixture.publish_table();
+    fixture.schedule_event(2, UnitTrip{UnitId{0}});
+    expect_no_loss_until(fixture, 2.5);
   }
 }
 
 RC_GTEST_PROP(Rejection, ArbitrarySamplesGiveFiniteEstimates, (std::uint64_t seed)) {
-  static const EstimatorRig rig;
+  static const EstimatorFixture fixture;
   constexpr std::array extremes = {0.0, -1.0, 1e300, std::numeric_limits<double>::quiet_NaN()};
   Random random(seed);
   DeficitEstimator estimator({});
-  estimator.set_table(rig.header);
-  estimator.set_model(parse_response_model(rig.models.front()));
-  Sample sample{EstimatorRig::to_time(0), 50, 1};
+  estimator.set_table(fixture.header);
+  estimator.set_model(parse_response_model(fixture.models.front()));
+  Sample sample{EstimatorFixture::to_time(0), 50, 1};
   for (int index = 0; index < 120; ++index) {
     const double scale =
         index > 60 && random.draw_bernoulli(0.2) ? std::pow(10, random.draw_uniform(-4, 0)) : 0;

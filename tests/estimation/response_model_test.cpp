@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "estimation/estimator_rig.hpp"
+#include "estimation/estimator_fixture.hpp"
 #include "estimation/swing_modes.hpp"
 
 namespace zomara {
@@ -34,18 +34,20 @@ TEST(ResponseModel, PredictsInitialRocofOfPlantAtEveryBus) {
   PlantSettings settings = make_peak_settings();
   settings.model_error = settings.frequency_noise_hz = settings.load_voltage_exponent = 0;
   settings.has_load_noise = false;
-  EstimatorRig rig(settings);
-  rig.schedule_event(0.0199, UnitTrip{UnitId{0}});
-  rig.run_until(0.06);
-  const std::vector<Sample> earlier = rig.plant.get_samples();
-  rig.run_until(0.08);
+  EstimatorFixture fixture(settings);
+  fixture.schedule_event(0.0199, UnitTrip{UnitId{0}});
+  fixture.run_until(0.06);
+  const std::vector<Sample> earlier = fixture.plant.get_samples();
+  fixture.run_until(0.08);
   const double coi_hz_per_s =
-      -170 * 25 / (rig.header.kinetic_energy_mw_s() - rig.grid.units[0].get_kinetic_energy_mw_s());
+      -170 * 25 /
+      (fixture.header.kinetic_energy_mw_s() - fixture.grid.units[0].get_kinetic_energy_mw_s());
   for (std::size_t feeder = 0; feeder < earlier.size(); ++feeder) {
-    const auto model = parse_response_model(rig.models[to_index(rig.grid.feeders[feeder].bus)]);
+    const auto model =
+        parse_response_model(fixture.models[to_index(fixture.grid.feeders[feeder].bus)]);
     const wire::SwingResponse& swing = model->get_response().units(0).trip();
     const double hz_per_s =
-        (rig.plant.get_samples()[feeder].frequency_hz - earlier[feeder].frequency_hz) / 0.02;
+        (fixture.plant.get_samples()[feeder].frequency_hz - earlier[feeder].frequency_hz) / 0.02;
     EXPECT_NEAR(hz_per_s / coi_hz_per_s, 1 + swing.slow_mean() + swing.fast_mean(), 0.04);
   }
 }

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/random.hpp"
-#include "estimation/estimator_rig.hpp"
+#include "estimation/estimator_fixture.hpp"
 #include "input/files.hpp"
 #include "replay/relay_replay.hpp"
 #include "replay/trace_estimate.hpp"
@@ -20,13 +20,13 @@ const RelayReplay& get_replay() {
 }
 
 Recording record_largest_trip() {
-  EstimatorRig rig;
-  rig.schedule_event(event_s, UnitTrip{UnitId{0}});
+  EstimatorFixture fixture;
+  fixture.schedule_event(event_s, UnitTrip{UnitId{0}});
   Recording recording;
   for (int index = 0; index < sample_count; ++index) {
-    const Sample& sample = rig.plant.get_samples().front();
+    const Sample& sample = fixture.plant.get_samples().front();
     recording.push_back({0.02 * index, sample.frequency_hz, sample.voltage_pu});
-    rig.plant.advance_sample();
+    fixture.plant.advance_sample();
   }
   return recording;
 }

@@ -21,13 +21,13 @@ inline PlantSettings make_peak_settings(std::uint64_t seed = 1) {
 }
 
 /// The built-in plant with an estimator on some of its feeders. Times are seconds from the start.
-class EstimatorRig {
+class EstimatorFixture {
  public:
   static constexpr std::size_t feeder_stride = 23;
   static constexpr double loss_time_s = 4.007;
 
-  explicit EstimatorRig(const PlantSettings& settings = make_peak_settings(),
-                        const SystemOptions& options = {})
+  explicit EstimatorFixture(const PlantSettings& settings = make_peak_settings(),
+                            const SystemOptions& options = {})
       : plant(grid, settings, to_time(0)),
         header(make_steady_header(grid.units, settings.output_mw, to_time(loss_time_s - 1))),
         models(build_response_models(grid, header.online_units(), options)) {

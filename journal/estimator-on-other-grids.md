@@ -1,0 +1,46 @@
+# The estimator on traces that we did not simulate
+
+## Problem
+
+The estimator leans on the simulated plant's voltage law. On any other trace it must become cautious, not wrong.
+
+## ANDES, IEEE 39-bus
+
+First cuts above 110% of the loss, in 380 traces (`tools/andes/`):
+
+| Version | Above 110% | Largest |
+|---|---|---|
+| As tuned on the built-in grid | 34 | 3.92 |
+| Swing prior computed from unit sizes and inertia | 15 | 3.12 |
+| Restart without the step law, 12% added error, and swing diffusion in proportion to the amplitude | 0 | 0.99 |
+
+- **A zero-mean swing was a wrong guess.** Units first share a step by stiffness. Here nine generators have
+  nine tenths of the size and a third of the inertia, so a typical bus starts falling about 2.5 times as
+  fast as the centre of inertia. The sum of size share squared over inertia share predicts that without line data.
+- **Letting each hypothesis drop the voltage by itself failed.** Voltage keeps sinking for 100 ms as flux
+  decays, and each sample became another measured loss: 2,892 MW for a loss of 725. The check is now outside
+  the bank. After seven irregular samples it replays the disturbance with voltage as a noise weight only.
+- The three parts of the last row were added together, so their separate gains are not known.
+- The cost is a first cut of about a fifth to two fifths of the loss. These traces guided the changes, so they
+  are not a held-out test.
+
+## Real sags
+
+None of the 32 PMU records ever opened the relay. Copies with the frequency excursion scaled by 0.25 to 3 or
+inverted, the sag scaled by 0.06 to 1.4, an offset of up to 0.1 Hz and noise of up to 3 mHz opened it in 1 of
+1,280. The step signature then was latched after two matching samples, which a noisy voltage can give by
+chance. It now needs a recovery four times the resolution, in two of every three samples since the loss.
+Since then 0 of 6,400 have opened.
+
+## A noisy voltage
+
+With 10^-5 pu of noise, measuring every step over-shed in 4 of 200 closed-loop runs: single feeders fell under
+the resolution, so shed load was undercounted. With 10^-4 pu and a loss at the start of a sag, 40 of 200 missed
+the band, some by 78%. A noisy voltage now measures only the first step. That gave 0 and 5 of 200, and those 5
+were small losses that were under-shed.
+
+## A ramp with no voltage step
+
+Treating every such ramp as dispatch left a 1.6 Hz/s ramp at constant voltage to the fixed stage, 850 ms after
+its start. Once frequency leaves the steady band at the speed of a 10 MW deficit, the analysis now restarts
+without the voltage, and the relay opens after 330 ms. A sensor that drifts this fast can open its own breaker.
