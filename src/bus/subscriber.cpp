@@ -69,8 +69,4 @@ Duration BusSubscriber::get_lag(MonotonicTime now) const {
   return backlog + (now - to_monotonic_time(layout_->announcement_ns));
 }
 
-MonotonicTime BusSubscriber::get_newest_command_time() const {
-  return to_monotonic_time(layout_->newest_command_ns);
-}
-
 }  // namespace zomara

@@ -34,9 +34,6 @@ class BusSubscriber {
   /// How long the oldest unread sample that was not deferred has waited on this host.
   Duration get_lag(MonotonicTime now) const;
 
-  /// When any relay of this host last commanded its breaker.
-  MonotonicTime get_newest_command_time() const;
-
   GridTime get_last_read_time() const { return last_read_time_; }
 
  private:

@@ -17,8 +17,6 @@ class OverloadControl {
 
   static constexpr Duration throttling_lag = 15ms;
   static constexpr Duration throttling_duration = 200ms;
-  /// The order of a cut is decided within this time of its commands.
-  static constexpr Duration cut_duration = 100ms;
   /// An odd number of samples, so that the remaining reports still alternate between concentrators.
   static constexpr Duration throttled_report_period = 5 * sample_period;
 
@@ -26,12 +24,11 @@ class OverloadControl {
   explicit OverloadControl(std::uint32_t phase) : phase_(phase) {}
 
   /// `lag` is how long the relay waited for a core after its sample reached the host.
-  /// `command_age` is the time since any relay of the host commanded its breaker.
-  void record_wake(GridTime now, Duration lag, Duration command_age) {
+  void record_wake(GridTime now, Duration lag) {
     if (lag > batching_lag) {
       batching_until_ = now + batching_duration;
     }
-    if (lag > throttling_lag || (now < batching_until_ && command_age < cut_duration)) {
+    if (lag > throttling_lag) {
       throttling_until_ = now + throttling_duration;
     }
   }

@@ -78,7 +78,7 @@ class RelayDaemon {
   void run_loop() {
     while (!is_stop_requested()) {
       const Now wake_time = clock_.get_now();
-      overload_.record_wake(wake_time.grid, bus_.get_lag(wake_time.monotonic), wake_time.monotonic - bus_.get_newest_command_time());
+      overload_.record_wake(wake_time.grid, bus_.get_lag(wake_time.monotonic));
       // Older samples precede messages, since a relay follows a notice only on its own evidence.
       // The newest follows them, so that its decision uses the newest incident status.
       while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {

@@ -13,7 +13,7 @@ int count_reports_in_one_second(Duration lag) {
   OverloadControl control(0);
   int count = 0;
   for (GridTime time = start_time; time < start_time + 1s; time += sample_period) {
-    control.record_wake(time + lag, lag, 1h);
+    control.record_wake(time + lag, lag);
     count += control.admit_report(time) ? 1 : 0;
   }
   return count;
@@ -28,9 +28,9 @@ TEST(OverloadControl, OnlyLateRelaysThatCannotTripDeferSamplesAndTheyTakeTurns) 
   std::set<int> deferred_counts;
   for (std::uint32_t phase = 0; phase < OverloadControl::batch_size; ++phase) {
     OverloadControl control(phase);
-    control.record_wake(start_time, OverloadControl::batching_lag, 1h);
+    control.record_wake(start_time, OverloadControl::batching_lag);
     EXPECT_EQ(control.get_deferred_count(start_time, false), 0);
-    control.record_wake(start_time, 100ms, 1h);
+    control.record_wake(start_time, 100ms);
     EXPECT_EQ(control.get_deferred_count(start_time, true), 0);
     EXPECT_EQ(control.get_deferred_count(start_time + OverloadControl::batching_duration, false),
               0);
