@@ -1,22 +1,8 @@
 #include "bus/clock.hpp"
 
-#include <sys/syscall.h>
-
 #include "bus/bus_fixture.hpp"
 #include "bus/clock_filter.hpp"
-
-namespace {
-
-std::atomic<time_t> wall_clock_step_s = 0;
-
-}  // namespace
-
-// Replaces the C library's function in this test program, so that a test can step the wall clock.
-extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  const auto status = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
-  time->tv_sec += clock == CLOCK_REALTIME ? wall_clock_step_s.load() : 0;
-  return status;
-}
+#include "support/wall_clock_step.hpp"
 
 namespace zomara {
 namespace {
@@ -32,14 +18,13 @@ TEST_F(SampleClock, IgnoresAWallClockStepOfAnHourEvenAcrossAPlantRestart) {
   const HostClock clock(nodes.make_config(plant_id).runtime_directory);
   const Duration offset = get_offset(clock);
   for (const time_t step_s : {3600, -3600}) {
-    wall_clock_step_s = step_s;
+    const WallClockStep step(step_s * 1s);
     const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
     EXPECT_NEAR(to_seconds(wall_time - sample_time.time_since_epoch()), step_s, 600);
     EXPECT_EQ(get_offset(clock), offset);
     start_publisher();
     EXPECT_EQ(get_offset(clock), offset);
   }
-  wall_clock_step_s = 0;
 }
 
 TEST_F(SampleClock, IsUnsetOnAHostWithoutItsBridge) {

@@ -1,1 +1,1 @@
-zomara_add_test(etcd zomara::etcd)
+zomara_add_test(etcd zomara::etcd PkgConfig::grpc)

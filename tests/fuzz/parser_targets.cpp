@@ -66,7 +66,7 @@ constexpr std::array grid_file_names = {"dispatch.csv", "feeders.csv", "lines.cs
 
 /// The first byte selects the file of the built-in grid that the rest replaces.
 bool run_grid_csv(std::string_view input) {
-  static const TemporaryDirectory directory;
+  const TemporaryDirectory directory;
   const auto file_index = consume_struct<std::uint8_t>(input).value_or(0) % grid_file_names.size();
   copy_grid_files({}, directory.get_path());
   write_file(directory / grid_file_names[file_index], input);
