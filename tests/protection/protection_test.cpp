@@ -64,7 +64,8 @@ class SingleRelay {
   void record_output() {
     if (output_.trip) {
       trips.push_back(*output_.trip);
-      rank_noticed_with_trip = output_.signal ? output_.signal->incident_signal().notice().rank() : 0;
+      rank_noticed_with_trip =
+          output_.signal ? output_.signal->incident_signal().notice().rank() : 0;
     }
     output_ = {};
   }
@@ -126,6 +127,28 @@ TEST(Protection, OpensNothingForALineFault) {
   SingleRelay relay(1);
   relay.schedule_event(VoltageSag{.voltage_pu = 0.3, .phase_deg = -30, .duration_s = 0.3});
   relay.run_until(loss_time + 2s);
+  EXPECT_TRUE(relay.trips.empty());
+}
+
+TEST(Protection, IgnoresANoticeWhileItsOwnTraceShowsALineFault) {
+  SingleRelay relay(1);
+  relay.schedule_event(VoltageSag{.voltage_pu = 0.97, .phase_deg = -5, .duration_s = 0.3});
+  for (Duration elapsed = 140ms; elapsed < 1s; elapsed += sample_period) {
+    relay.run_until(loss_time + elapsed);
+    relay.receive_notice(80);
+  }
+  EXPECT_TRUE(relay.trips.empty());
+}
+
+TEST(Protection, AddsNoLateCutAfterAPauseThatFollowsTheOnset) {
+  SingleRelay relay(75);
+  relay.schedule_event();
+  relay.run_until(loss_time + 100ms);
+  relay.run_until(loss_time + 400ms, true);
+  for (Duration elapsed = 420ms; elapsed < 800ms; elapsed += sample_period) {
+    relay.run_until(loss_time + elapsed);
+    relay.receive_notice(80);
+  }
   EXPECT_TRUE(relay.trips.empty());
 }
 

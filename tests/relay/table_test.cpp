@@ -100,10 +100,12 @@ TEST_F(TableTest, IgnoresEchoFromFuture) {
 }
 
 TEST_F(TableTest, RejectsInvalidTablesAndKeepsAcceptingValidOnes) {
-  std::vector<wire::TableSlice> slices(3, make_slice(9));
+  std::vector<wire::TableSlice> slices(5, make_slice(9));
   slices[0].mutable_header()->set_kinetic_energy_mw_s(NAN);
   slices[1].mutable_rows(0)->clear_positions();
   slices[2].mutable_rows(0)->set_feeder(own_feeder + 1);
+  slices[3].mutable_rows(0)->mutable_positions(0)->set_preceding_mw(NAN);
+  slices[4].mutable_header()->add_unit_output_mw(INFINITY);
   for (const wire::TableSlice& slice : slices) {
     deliver_message(sign_slice(slice));
   }
@@ -111,7 +113,7 @@ TEST_F(TableTest, RejectsInvalidTablesAndKeepsAcceptingValidOnes) {
   altered.mutable_table_slice()->set_slice(make_slice(9).SerializeAsString());
   deliver_message(altered);
   deliver_message(sign_slice(make_slice(9)), {Role::relay, first_feeder});
-  EXPECT_EQ(relay->get_counters().rejected_messages, 5);
+  EXPECT_EQ(relay->get_counters().rejected_messages, 7);
   deliver_message(sign_slice(make_slice(2)));
   EXPECT_EQ(read_reported_version(), 2);
 }
