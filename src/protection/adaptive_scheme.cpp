@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -20,6 +21,9 @@ constexpr Duration continuous_evaluation_duration = 700ms;
 constexpr Duration slow_evaluation_period = 100ms;
 constexpr Duration evaluation_duration = 4000ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
+
+/// Local rounds cannot wait once frequency has fallen this share of the way to its minimum.
+constexpr double urgent_fall_share = 0.38;
 
 constexpr Duration first_slow_round_delay = 3s;
 constexpr Duration recovery_deadline = 9s;
@@ -41,9 +45,9 @@ AdaptiveScheme::AdaptiveScheme(const ProtectionSettings& settings, DeficitEstima
 void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   estimator_.handle_sample(sample);
   signaller_.handle_sample(sample);
+if (control_.is_open()) { tables_.record_open_breaker(sample.time); }
   const bool is_slow_round_due = slow_round_.handle_sample(sample);
-  is_frequency_high_ =
-      std::min(sample.frequency_hz, slow_round_.get_mean_hz()) > options_.steady_maximum_hz;
+  frequency_hz_ = sample.frequency_hz;
   // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
   if (!is_in_scope(now.grid) && !is_slow_round_due &&
       (sample.time.time_since_epoch() + evaluation_phase_) % slow_evaluation_period != 0s) {
@@ -131,10 +135,9 @@ void AdaptiveScheme::update_incident() {
   if (!evidence) {
     return;
   }
-  if (!incident_) {
-    tables_.begin_incident(evidence->onset);
-    incident_ = std::make_unique<Incident>();
-  }
+  if (!incident_) { incident_ = std::make_unique<Incident>(); }
+// Until something is cut, a suspicion that lasts must not hold on to an old table.
+if (incident_->expected_shed_mw == 0 && incident_->evidence.last_onset != evidence->last_onset) { tables_.begin_incident(evidence->onset); }
   incident_->evidence = *evidence;
   incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
 }
@@ -202,7 +205,8 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
 }
 
 void AdaptiveScheme::extend_cut(Now now, ProtectionOutput& output) {
-  if (!is_evaluation_due() || is_frequency_high_) {
+  // No estimate justifies a cut above the steady band.
+if (!is_evaluation_due() || std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
     return;
   }
   const auto position = find_actionable_position(now);
@@ -217,14 +221,14 @@ void AdaptiveScheme::extend_cut(Now now, ProtectionOutput& output) {
   const bool is_disconnected = fleet.is_disconnected(time);
   local_cut.extend_unconditional_cut(time, policy);
   if (is_disconnected) {
-    local_cut.run_round(time, policy, fleet.get_opened_mw());
+    local_cut.run_round(time, policy, fleet.get_opened_mw(), frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share));
   } else {
     local_cut.stop_rounds();
   }
   record_expected_shed(now.grid, local_cut.get_reach_mw());
 
-  if (position->preceding_mw < local_cut.get_unconditional_mw() ||
-      (is_disconnected && position->get_threshold_mw() < local_cut.get_reach_mw())) {
+  const bool is_unconditional = position->is_latched && position->preceding_mw < local_cut.get_unconditional_mw() && !control_.has_run_late_since(estimate->last_onset);
+if (is_unconditional || (local_cut.has_rounds() && position->get_threshold_mw() < local_cut.get_reach_mw())) {
     lead_cut(now.grid, *position, position->preceding_mw + position->load_mw, output);
   } else if (const auto cut_mw = fleet.find_cut_mw(now.grid, policy, local_cut, *position)) {
     lead_cut(now.grid, *position, *cut_mw, output);

@@ -62,7 +62,7 @@ class AdaptiveScheme {
   TripControl& control_;
   SlowRound slow_round_;
   IncidentSignaller signaller_;
-  bool is_frequency_high_ = false;  ///< No estimate justifies a cut above the steady band.
+  double frequency_hz_ = 0;
   GridTime status_time_ = distant_past;
   GridTime census_time_ = distant_past;
   /// A relay that starts or wakes during an incident can mistake the recovery for a loss.

@@ -12,13 +12,15 @@ namespace {
 /// A status may be this much later than its period before its load is too old to extend a cut on.
 constexpr Duration status_slack = 25ms;
 constexpr Duration max_network_delay = 50ms;
-constexpr Duration first_status_timeout = 300ms;
+constexpr Duration first_status_timeout = 160ms;
 constexpr Duration disconnection_timeout = 400ms;
 
 /// From a silent relay's command to the status that shows its breaker open.
-constexpr Duration settling_time = 100ms;
-/// Another relay may need this many times as long to gather the same evidence.
-constexpr double evidence_time_ratio = 1.5;
+constexpr Duration settling_time = 140ms;
+/// The same if no relay runs late. This share of the deficit may be replaced so soon, because the
+/// cut stays within its limit even if that load then opens.
+constexpr Duration early_settling_time = 100ms;
+constexpr double early_settling_share = 0.1;
 
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
@@ -125,12 +127,12 @@ CutSize FleetKnowledge::get_pending_size(const ArmedPosition& position) const {
 
 double FleetKnowledge::get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy,
                                         const LocalCut& local_cut) const {
-  // Every command given up to this long after the onset shows in the breaker positions.
-  const Duration elapsed = load_time_ - settling_time - last_onset_;
-  const double settled_mw = local_cut.get_unconditional_mw_at(
-      last_onset_ + from_seconds(to_seconds(elapsed) / evidence_time_ratio));
-  return std::max(0.0, get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) -
-                           get_load_below_mw(silent, settled_mw));
+const auto get_load_mw = [&](Duration delay) {
+// Every command given up to this long after the onset shows in the breaker positions.
+const Duration elapsed = load_time_ - delay - last_onset_;
+return get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) - get_load_below_mw(silent, local_cut.get_unconditional_mw_at(last_onset_ + elapsed));
+};
+return std::max({0.0, get_load_mw(early_settling_time), get_load_mw(settling_time) - early_settling_share * policy.get_deficit_mw()});
 }
 
 bool FleetKnowledge::has_current_load(GridTime now) const {

@@ -16,7 +16,8 @@ namespace {
 constexpr Duration census_timeout = 100ms;
 /// Also allows for the round trip of the notice.
 constexpr Duration follower_timeout = 180ms;
-constexpr Duration heartbeat_timeout = 2 * signal_period;
+constexpr Duration heartbeat_timeout = 180ms;
+constexpr Duration max_reading_age = 2 * signal_period;
 /// An excluded relay is counted again for this long before it may follow, so that no notice in
 /// transit has already replaced its load.
 constexpr Duration rejoin_delay = 100ms;
@@ -26,7 +27,10 @@ constexpr double candidate_load_share = 0.05;
 constexpr Duration scope_extension_delay = 300ms;
 /// More silence than the fault budget is more probably an overloaded host.
 constexpr double max_plausible_silent_share = 0.11;
-constexpr Duration slow_census_extension = 200ms;
+/// Likewise while late replies from this share of the fleet have just arrived.
+constexpr double backlog_reply_share = 0.005;
+constexpr Duration backlog_timeout = 40ms;
+constexpr Duration slow_census_extension = 300ms;
 /// After a longer gap in its tables, a concentrator does not know what an open feeder carried.
 constexpr Duration max_table_gap = 10s;
 
@@ -174,14 +178,18 @@ const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
   return entries_[to_index(feeder)].observation;
 }
 
-Duration FleetLedger::get_deadline_extension() const {
-  const auto unheard_count =
-      std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-        return entry.load_class >= LoadClass::awaited && entry.observation.heard < census_time_;
-      });
-  const bool is_plausible = static_cast<double>(unheard_count) <=
-                            max_plausible_silent_share * static_cast<double>(entries_.size());
-  return is_plausible && use_silent_allowance_ ? 0ms : slow_census_extension;
+Duration FleetLedger::update_deadline_extension(GridTime as_of) {
+const auto unheard_count = std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+return entry.load_class >= LoadClass::following && (entry.is_late() || !entry.observation.is_following);
+});
+const auto to_share = [&](std::ptrdiff_t count) { return static_cast<double>(count) / static_cast<double>(entries_.size()); };
+if (to_share(unheard_count_ - unheard_count) >= backlog_reply_share) {
+reply_time_ = as_of;
+unheard_count_ = unheard_count;
+}
+unheard_count_ = std::max(unheard_count_, unheard_count);
+const bool is_overloaded = to_share(unheard_count) > max_plausible_silent_share || as_of - reply_time_ < backlog_timeout;
+return is_overloaded || !use_silent_allowance_ ? slow_census_extension : 0ms;
 }
 
 bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
@@ -193,7 +201,7 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
   if (is_scope_exhausted || as_of - census_time_ >= scope_extension_delay) {
     extend_scope(as_of);
   }
-  const Duration extension = get_deadline_extension();
+  const Duration extension = update_deadline_extension(as_of);
   bool has_changed = false;
   for (Entry& entry : entries_) {
     const GridTime heartbeat_time = entry.observation.heard + signal_period;
@@ -228,10 +236,12 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
   const bool was_excluded = classified_time_ < entry.excluded_until;
   const bool is_overdue =
       entry.is_late() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
-  if (is_overdue || (has_replied && !observation.is_following) ||
+  // Relays also withdraw when an overloaded concentrator is slow to answer them.
+const bool has_withdrawn = has_replied && !observation.is_following && (was_excluded || as_of >= census_time_ + extension);
+if (is_overdue || has_withdrawn ||
       (was_excluded && (entry.rank <= cut_rank || !has_replied))) {
     const bool is_observed =
-        observation.read >= entry.expected_since && as_of - observation.read <= heartbeat_timeout;
+        observation.read >= entry.expected_since && as_of - observation.read <= max_reading_age;
     return is_observed ? LoadClass::silent_closed : LoadClass::silent_unobserved;
   }
   return has_replied ? LoadClass::following : LoadClass::awaited;

@@ -110,7 +110,8 @@ class FleetLedger {
   void assign_rank(Entry& entry);
   void extend_scope(GridTime as_of);
   void select_candidates();
-  Duration get_deadline_extension() const;
+  /// Returns how much longer than usual a late relay is awaited.
+Duration update_deadline_extension(GridTime as_of);
   LoadClass get_load_class(const Entry& entry, GridTime as_of, Duration extension,
                            std::uint32_t cut_rank) const;
   void write_openings(GridTime as_of, wire::FleetLoad& load) const;
@@ -125,7 +126,9 @@ class FleetLedger {
   std::uint64_t order_id_ = 0;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
-  GridTime classified_time_ = distant_past;
+  std::ptrdiff_t unheard_count_ = 0;
+GridTime reply_time_ = distant_past; ///< When `unheard_count_` last fell.
+GridTime classified_time_ = distant_past;
 };
 
 }  // namespace zomara

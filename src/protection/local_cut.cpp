@@ -8,6 +8,8 @@ namespace {
 /// The first round comes when a connected fleet would have finished, and each waits for the trace
 /// to show the effect of the last.
 constexpr Duration first_round_delay = 420ms;
+/// A connected fleet that meets further faults needs longer, and gets it while frequency allows.
+constexpr Duration relaxed_round_delay = 900ms;
 constexpr Duration local_round_period = 200ms;
 /// Once breakers have confirmed this share of the deficit, a lost network starts no rounds.
 constexpr double sufficient_opened_share = 0.85;
@@ -35,12 +37,12 @@ void LocalCut::extend_unconditional_cut(GridTime now, const ShedPolicy& policy) 
   }
 }
 
-void LocalCut::run_round(GridTime now, const ShedPolicy& policy, double opened_mw) {
+void LocalCut::run_round(GridTime now, const ShedPolicy& policy, double opened_mw, bool is_frequency_urgent) {
   if (policy.get_elapsed_time() < first_round_delay || now - round_time_ < local_round_period) {
     return;
   }
   if (!is_fleet_disconnected_) {
-    if (opened_mw >= sufficient_opened_share * policy.get_deficit_mw() ||
+    if ((!is_frequency_urgent && policy.get_elapsed_time() < relaxed_round_delay) || opened_mw >= sufficient_opened_share * policy.get_deficit_mw() ||
         !policy.is_cut_abandoned()) {
       return;
     }

@@ -28,15 +28,22 @@ constexpr double risk_growth_period_s = 1.2;
 // A cut-off relay must open within the first 60% of a loss of 40 MW or more. At first the share has
 // a margin for errors of the estimate and the table. After the window it is only what is promised,
 // because connected relays have begun to replace the silent ones.
-constexpr double unconditional_share = 0.66;
-constexpr Duration unconditional_window = 100ms;
-constexpr double late_unconditional_share = 0.61;
+constexpr double unconditional_share = 0.72;
+constexpr Duration unconditional_window = 80ms;
+constexpr double late_unconditional_share = 0.66;
 constexpr double min_late_unconditional_deficit_mw = 37;
 constexpr double last_feeder_margin_mw = 4;
+/// The probability that the unconditional cut alone passes the deficit.
+constexpr double unconditional_risk = 0.003;
+/// Loads can fall this fast, so an old table overstates a threshold.
+constexpr double load_drift_per_s = 0.004;
 /// Another relay's median can be this many times this one's.
 constexpr double unconditional_spread = 1.1;
 
-constexpr double abandoned_share = 0.08;
+// A connected fleet leaves less than this missing. A smaller loss is left to the slow round.
+constexpr double abandoned_share = 0.06;
+constexpr double min_abandoned_mw = 2.5;
+constexpr double min_abandoned_deficit_mw = 20;
 constexpr double abandoned_risk = 1e-4;
 
 }  // namespace
@@ -50,7 +57,7 @@ ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader&
       tolerance_mw_(std::max(tolerance_share * deficit_mw_, min_tolerance_mw)),
       credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()),
       max_reach_mw_(deficit_mw_ + tolerance_mw_ + failed_load_share * header.load_mw()),
-      elapsed_(now - estimate.last_onset),
+      table_age_s_(std::clamp(to_seconds(estimate.onset - to_grid_time(header.planned_ns())), 0.0, 30.0)), elapsed_(now - estimate.last_onset),
       risk_(std::min(final_risk,
                      initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
 
@@ -73,18 +80,16 @@ double ShedPolicy::get_top_up_mw() const {
 }
 
 double ShedPolicy::get_unconditional_mw() const {
-  const Mixture& total = estimate_.total_mw;
-  const double share_mw = get_unconditional_share_mw(deficit_mw_, elapsed_);
-  if (!estimate_.is_loss_confirmed || share_mw == 0) {
-    return 0;
-  }
-  return total.get_probability_below(share_mw + last_feeder_margin_mw) < risk_
-             ? share_mw
-             : std::max(0.0, total.get_quantile_mw(risk_) - last_feeder_margin_mw);
+const Mixture& total = estimate_.total_mw;
+const double share_mw = (1 + load_drift_per_s * table_age_s_) * get_unconditional_share_mw(deficit_mw_, elapsed_);
+if (!estimate_.is_loss_confirmed || share_mw == 0) { return 0; }
+return total.get_probability_below(share_mw + last_feeder_margin_mw) < unconditional_risk ? share_mw
+ : std::max(0.0, total.get_quantile_mw(unconditional_risk) - last_feeder_margin_mw);
 }
 
 double ShedPolicy::get_unconditional_bound_mw(Duration elapsed) const {
-  return get_unconditional_share_mw(unconditional_spread * deficit_mw_, elapsed);
+const double spread = elapsed < unconditional_window ? unconditional_spread : 1;
+return get_unconditional_share_mw(spread * deficit_mw_, elapsed);
 }
 
 double ShedPolicy::get_unconditional_share_mw(double deficit_mw, Duration elapsed) const {
@@ -96,9 +101,8 @@ double ShedPolicy::get_unconditional_share_mw(double deficit_mw, Duration elapse
 }
 
 bool ShedPolicy::is_cut_abandoned() const {
-  const double margin_mw = abandoned_share * deficit_mw_ + min_tolerance_mw + credit_mw_;
-  return estimate_.is_loss_confirmed &&
-         estimate_.missing_mw.get_probability_below(margin_mw) < abandoned_risk;
+  const double margin_mw = std::max(abandoned_share * deficit_mw_, min_abandoned_mw) + credit_mw_;
+  return deficit_mw_ >= min_abandoned_deficit_mw && estimate_.missing_mw.get_probability_below(margin_mw) < abandoned_risk;
 }
 
 double get_ceiling_mw(const DeficitEstimate& estimate) {

@@ -56,6 +56,7 @@ class ShedPolicy {
   double tolerance_mw_;  ///< The over-shed limit is this far above it.
   double credit_mw_;
   double max_reach_mw_;
+double table_age_s_;
   Duration elapsed_;  ///< Since the newest onset.
   double risk_;
 };

@@ -8,6 +8,7 @@ constexpr Duration command_lifetime = 80ms;
 constexpr Duration fixed_stage_retry_period = 1s;
 /// A relay that has not run for longer has been paused.
 constexpr Duration max_stall = 200ms;
+constexpr Duration max_lateness = 80ms;
 
 }  // namespace
 
@@ -20,7 +21,8 @@ void TripControl::handle_sample(GridTime now, const Sample& sample) {
   if (!has_current_sample(now - sample_period)) {
     start_time_ = now;
   }
-  sample_time_ = sample.time;
+  if (now - sample_time_ > max_lateness) { late_time_ = now; }
+sample_time_ = sample.time;
   breaker_ = sample.breakers[breaker_index_];
 }
 

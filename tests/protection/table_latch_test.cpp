@@ -42,7 +42,7 @@ TEST_F(TableLatchTest, MovesOnlyToATableThatAccountsForTheCut) {
   latch.begin_incident(start_time + 25s);
   latch.record_cut(start_time + 25100ms, 170);
   set_later_table(25120ms);
-  EXPECT_FALSE(latch.find_position(MonotonicTime(29s)));
+  EXPECT_GT(get_position(29s).preceding_mw, 780);
   set_later_table(27s);
   EXPECT_EQ(get_position(29s).version, TableVersion{2});
   EXPECT_EQ(get_position(29s).preceding_mw, 200);
