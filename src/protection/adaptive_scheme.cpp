@@ -11,6 +11,8 @@ namespace {
 
 /// A neighbour of its sender has already corroborated a notice, so weak evidence suffices.
 constexpr double min_follower_loss_probability = 0.01;
+constexpr double fall_sigmas = 3.5;
+constexpr double smoothing_gain = 0.125;
 /// After this long, the concentrator may have excluded a relay that has not answered a notice.
 constexpr Duration max_followed_status_age = 140ms;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
@@ -48,6 +50,8 @@ void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutp
 if (control_.is_open()) { tables_.record_open_breaker(sample.time); }
   const bool is_slow_round_due = slow_round_.handle_sample(sample);
   frequency_hz_ = sample.frequency_hz;
+if (frequency_hz_ < smoothed_hz_ - fall_sigmas * estimator_.get_noise_hz()) { fall_time_ = sample.time; }
+smoothed_hz_ = std::abs(frequency_hz_ - smoothed_hz_) < 1 ? std::lerp(smoothed_hz_, frequency_hz_, smoothing_gain) : frequency_hz_;
   // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
   if (!is_in_scope(now.grid) && !is_slow_round_due &&
       (sample.time.time_since_epoch() + evaluation_phase_) % slow_evaluation_period != 0s) {
@@ -69,11 +73,10 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
       !is_valid_status(now.grid, status)) {
     return;
   }
-  if (!is_in_scope(now.grid)) {
-    update_incident();
-  }
-  status_time_ = now.grid;
-  census_time_ = to_grid_time(status.census_ns());
+  fleet_onset_ = to_grid_time(status.onset_ns());
+census_time_ = to_grid_time(status.census_ns());
+if (!incident_ || !is_in_scope(now.grid)) { update_incident(); }
+status_time_ = now.grid;
   missed_cut_until_ = has_missed_cut(status) ? now.grid + 1s : distant_past;
   signaller_.handle_status(status);
   if (incident_) {
@@ -116,13 +119,18 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
                          keeps_ceiling ? incident_->evidence.ceiling_mw
                                        : get_ceiling_mw(*estimator_.get_estimate())};
   }
-  // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
+  // A relay whose estimator missed the onset still follows notices, to keep the order.
+if (control_.get_sample_time() - census_time_ < continuous_evaluation_duration && has_seen_fall() && !has_failed_sensor()) {
+return LocalEvidence{fleet_onset_, census_time_, unlimited_mw, false};
+}
+// Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
   if (slow_round_.get_low_duration() < (incident_ ? 1ms : 1s) || has_failed_sensor()) {
     return std::nullopt;
   }
   const GridTime time = control_.get_sample_time();
   LocalEvidence evidence = incident_ ? incident_->evidence : LocalEvidence{time, time};
   evidence.ceiling_mw = unlimited_mw;
+evidence.is_independent = true;
   return evidence;
 }
 
@@ -145,9 +153,9 @@ if (incident_->expected_shed_mw == 0 && incident_->evidence.last_onset != eviden
 bool AdaptiveScheme::has_missed_cut(const wire::IncidentStatus& status) const {
   const GridTime start_time = control_.get_start_time();
   const auto& opened = status.load().opened();
-  return to_grid_time(status.onset_ns()) < start_time &&
+  return fleet_onset_ < start_time &&
          std::any_of(opened.begin(), opened.end(), [&](const wire::OpenedLoad& group) {
-           return group.last_opened_ns() >= status.onset_ns() &&
+           return to_grid_time(group.last_opened_ns()) >= std::max(fleet_onset_, census_time_ - 9s) &&
                   to_grid_time(group.last_opened_ns()) < start_time + 1s;
          });
 }
@@ -198,7 +206,7 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
     return;
   }
   const DeficitEstimate* estimate = estimator_.get_estimate();
-  if (slow_round_.is_frequency_low() ||
+  if (has_seen_fall() || slow_round_.is_frequency_low() ||
       (estimate != nullptr && estimate->loss_probability > min_follower_loss_probability)) {
     command_trip(now.grid, *position, output);
   }
@@ -281,9 +289,8 @@ void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,
                                   ProtectionOutput& output) {
   TripDecision& trip = control_.command_trip(now, TripMode::adaptive, position.version, output);
   trip.onset = incident_->evidence.onset;
-  if (const DeficitEstimate* estimate = estimator_.get_estimate()) {
-    trip.estimate_mw = estimate->total_mw.get_quantile_mw(0.5);
-  }
+  const DeficitEstimate* estimate = estimator_.get_estimate();
+trip.estimate_mw = estimate != nullptr && estimate->is_loss_confirmed ? estimate->total_mw.get_quantile_mw(0.5) : incident_->expected_shed_mw;
 }
 
 bool AdaptiveScheme::is_following(Now now) const {

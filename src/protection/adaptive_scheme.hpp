@@ -35,6 +35,8 @@ class AdaptiveScheme {
   };
 
   bool has_failed_sensor() const;
+/// Whether frequency fell here when other relays signalled their newest onset.
+bool has_seen_fall() const { return fall_time_ >= census_time_ - reading_spread; }
   std::optional<LocalEvidence> find_evidence() const;
   void update_incident();
   bool has_missed_cut(const wire::IncidentStatus& status) const;
@@ -63,8 +65,11 @@ class AdaptiveScheme {
   SlowRound slow_round_;
   IncidentSignaller signaller_;
   double frequency_hz_ = 0;
+double smoothed_hz_ = 0;
+GridTime fall_time_ = distant_past; ///< The newest sample that was clearly below `smoothed_hz_`.
   GridTime status_time_ = distant_past;
-  GridTime census_time_ = distant_past;
+  GridTime fleet_onset_ = distant_past;
+GridTime census_time_ = distant_past;
   /// A relay that starts or wakes during an incident can mistake the recovery for a loss.
   GridTime missed_cut_until_ = distant_past;
   std::unique_ptr<Incident> incident_;

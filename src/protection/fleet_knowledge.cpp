@@ -24,7 +24,8 @@ constexpr double early_settling_share = 0.1;
 
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
-constexpr double min_confirmed_mw = 0.01;
+/// One small feeder is too little to calibrate an estimate by.
+constexpr double min_confirmed_mw = 2;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
   const wire::FleetLoad& load = status.load();
   return is_recent(status.sent_ns(), now, max_signal_age) &&
          is_recent(status.as_of_ns(), now, max_signal_age + signal_period) &&
-         is_recent(status.census_ns(), now, max_onset_age) &&
+         is_recent(status.onset_ns(), now, max_onset_age) && is_recent(status.census_ns(), now, max_onset_age) &&
          std::isfinite(status.notice().cut_mw()) && is_valid_profile(load.following()) &&
          is_valid_profile(load.awaited()) && is_valid_profile(load.silent_closed()) &&
          is_valid_profile(load.silent_unobserved()) &&

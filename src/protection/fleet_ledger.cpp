@@ -148,10 +148,6 @@ void FleetLedger::select_candidates() {
   }
 }
 
-void FleetLedger::record_command(FeederId feeder, GridTime time) {
-  entries_[to_index(feeder)].command_time = time;
-}
-
 void FleetLedger::expect_followers(GridTime time, std::uint32_t rank) {
   for (Entry& entry : entries_) {
     if (entry.rank <= rank && entry.load_class == LoadClass::following && !entry.was_notified) {
@@ -164,7 +160,8 @@ void FleetLedger::expect_followers(GridTime time, std::uint32_t rank) {
 void FleetLedger::merge_observation(FeederId feeder, const FeederObservation& observation) {
   FeederObservation& merged = entries_[to_index(feeder)].observation;
   if (observation.heard >= merged.heard) {
-    merged.heard = observation.heard;
+    merged.is_opening = observation.is_opening || (merged.is_opening && observation.heard == merged.heard);
+merged.heard = observation.heard;
     merged.is_following = observation.is_following;
   }
   if (observation.read > merged.read) {
@@ -188,6 +185,10 @@ reply_time_ = as_of;
 unheard_count_ = unheard_count;
 }
 unheard_count_ = std::max(unheard_count_, unheard_count);
+const auto withdrawn_count = std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+return entry.load_class >= LoadClass::following && !entry.observation.is_following && entry.observation.heard >= census_time_;
+});
+is_withdrawal_general_ = to_share(withdrawn_count) > max_plausible_silent_share;
 const bool is_overloaded = to_share(unheard_count) > max_plausible_silent_share || as_of - reply_time_ < backlog_timeout;
 return is_overloaded || !use_silent_allowance_ ? slow_census_extension : 0ms;
 }
@@ -232,12 +233,13 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
       (entry.row->state() == wire::FEEDER_DISARMED && entry.armed_time < onset_ - 2s)) {
     return LoadClass::inactive;
   }
-  const bool has_replied = observation.heard >= census_time_;
+  if (entry.is_opening(as_of)) { return LoadClass::following; }
+const bool has_replied = observation.heard >= census_time_;
   const bool was_excluded = classified_time_ < entry.excluded_until;
   const bool is_overdue =
       entry.is_late() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
   // Relays also withdraw when an overloaded concentrator is slow to answer them.
-const bool has_withdrawn = has_replied && !observation.is_following && (was_excluded || as_of >= census_time_ + extension);
+const bool has_withdrawn = has_replied && !observation.is_following && !is_withdrawal_general_ && (was_excluded || as_of >= census_time_ + extension);
 if (is_overdue || has_withdrawn ||
       (was_excluded && (entry.rank <= cut_rank || !has_replied))) {
     const bool is_observed =
@@ -256,8 +258,7 @@ RelayStanding FleetLedger::get_standing(FeederId feeder) const {
     standing.participation = entry.is_late() ? wire::PARTICIPATION_LATE : wire::PARTICIPATION_HEARD;
   }
   if (entry.load_class < LoadClass::following ||
-      (entry.command_time >= onset_ &&
-       classified_time_ - entry.command_time <= breaker_confirmation_time)) {
+      entry.is_opening(classified_time_)) {
     return standing;
   }
   if (entry.rank <= cut_rank_) {

@@ -18,7 +18,8 @@ struct FeederObservation {
   GridTime read = distant_past;    ///< The newest reading of its breaker by any relay.
   GridTime opened = distant_past;  ///< The first sample that showed its newest opening.
   bool is_following = false;       ///< As of `heard`.
-  bool is_open = false;            ///< As of `read`.
+  bool is_opening = false; ///< As of `heard`.
+bool is_open = false;            ///< As of `read`.
 };
 
 /// What a status is to one relay.
@@ -62,8 +63,7 @@ class FleetLedger {
   /// or 0. Returns whether load has moved between classes.
   bool classify_feeders(GridTime as_of, std::uint32_t cut_rank);
 
-  /// The relay signalled at `time` that it has commanded its breaker.
-  void record_command(FeederId feeder, GridTime time);
+  
 
   bool is_in_scope(FeederId feeder) const { return entries_[to_index(feeder)].is_in_scope; }
   RelayStanding get_standing(FeederId feeder) const;
@@ -100,11 +100,12 @@ class FleetLedger {
     GridTime excluded_until = distant_past;
     bool was_notified = false;  ///< A notice covered it while it was following.
     bool is_in_scope = false;
-    GridTime command_time = distant_past;
+    
     LoadClass load_class = LoadClass::inactive;
 
     bool is_late() const { return observation.heard < expected_since; }
-    void expect_signal(GridTime time, Duration timeout);
+    bool is_opening(GridTime as_of) const { return observation.is_opening && as_of - observation.heard <= breaker_confirmation_time + reading_spread; }
+void expect_signal(GridTime time, Duration timeout);
   };
 
   void assign_rank(Entry& entry);
@@ -126,7 +127,9 @@ Duration update_deadline_extension(GridTime as_of);
   std::uint64_t order_id_ = 0;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
-  std::ptrdiff_t unheard_count_ = 0;
+  /// So many relays decline to follow that they cannot be faulty, and no cut may pass over them.
+bool is_withdrawal_general_ = false;
+std::ptrdiff_t unheard_count_ = 0;
 GridTime reply_time_ = distant_past; ///< When `unheard_count_` last fell.
 GridTime classified_time_ = distant_past;
 };

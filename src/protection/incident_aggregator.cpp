@@ -51,9 +51,8 @@ class IncidentAggregator::Implementation {
     const GridTime time = to_grid_time(signal.sample_ns());
     as_of_ = std::max(as_of_, time);
     record_observations(sender, signal);
-    if (signal.is_opening()) {
-      ledger_.record_command(sender, time);
-    }
+    if (signal.is_unacknowledged()) { schedule_.record_request(sender, time); }
+
     if (signal.onset_ns() != 0) {
       evidence_.record_ceiling(sender, time, signal.ceiling_mw());
       record_onset(now, sender, signal);
@@ -145,7 +144,7 @@ class IncidentAggregator::Implementation {
         ledger_.merge_observation(feeder, observation);
       }
     };
-    merge_reading(sender, {.heard = time, .is_following = signal.is_following()});
+    merge_reading(sender, {.heard = time, .is_following = signal.is_following(), .is_opening = signal.is_opening()});
     for (std::size_t index = 0; index < feeders.size(); ++index) {
       merge_reading(feeders[index],
                     {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});

@@ -7,7 +7,7 @@ namespace {
 
 /// Until a status acknowledges it, an onset is signalled again at each sample in this interval.
 constexpr Duration onset_repeat_delay = 40ms;
-constexpr Duration onset_repeat_duration = 120ms;
+constexpr Duration onset_repeat_duration = 160ms;
 constexpr Duration notice_repeat_duration = 80ms;
 /// The ceiling has more margin than this, so a neighbour's notice never waits for a new one.
 constexpr double ceiling_growth_ratio = 1.15;
@@ -64,7 +64,7 @@ bool IncidentSignaller::is_signal_due(const LocalEvidence& evidence, RelayRole r
 
 std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalEvidence* evidence,
                                                                     RelayRole role) {
-  const bool has_news = evidence && role.is_in_scope && is_signal_due(*evidence, role);
+  const bool has_news = evidence != nullptr && role.is_in_scope && is_signal_due(*evidence, role);
   const bool has_notice = notice_.rank() != 0 && sample_time_ < notice_until_;
   const bool is_due = has_notice || is_reply_due_ || has_news;
   const bool is_command_new = role.is_opening && !signalled_role_.is_opening;
@@ -76,7 +76,8 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   signal.set_sample_ns(to_nanoseconds(sample_time_));
   signal.set_is_following(role.is_following);
   signal.set_is_opening(role.is_opening);
-  if (evidence) {
+signal.set_is_unacknowledged(unacknowledged_since_ != distant_past);
+  if (evidence != nullptr && evidence->is_independent) {
     signal.set_onset_ns(to_nanoseconds(evidence->onset));
     signal.set_last_onset_ns(to_nanoseconds(evidence->last_onset));
     signal.set_ceiling_mw(static_cast<float>(evidence->ceiling_mw));

@@ -15,6 +15,7 @@ struct LocalEvidence {
   GridTime onset;
   GridTime last_onset;
   double ceiling_mw = 0;
+bool is_independent = true; ///< If not, the onsets are those of a status, and are not signalled.
 };
 
 /// A relay's part in the cut.

@@ -6,6 +6,8 @@ namespace {
 /// Most signals of a census arrive within the first delay, and nearly all within the second.
 constexpr Duration acknowledgement_delay = 10ms;
 constexpr Duration poll_delay = 30ms;
+/// A status that has not arrived after this long is lost.
+constexpr Duration delivery_time = 20ms;
 constexpr Duration notice_repeat_period = 15ms;
 /// Candidates are updated at each sample for this long after a change, while silent load settles.
 constexpr Duration update_duration = 160ms;
@@ -50,7 +52,8 @@ bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& reci
   if (standing.relevance == Relevance::covered) {
     return standing != recipient.sent_standing || age >= notice_repeat_period;
   }
-  if (!is_primary || now - census_time_ < acknowledgement_delay) {
+  if (recipient.request_time >= std::max(recipient.sent_time, census_time_ + poll_delay) + delivery_time) { return true; }
+if (!is_primary || now - census_time_ < acknowledgement_delay) {
     return false;
   }
   const bool needs_updates =
