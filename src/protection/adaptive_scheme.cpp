@@ -13,6 +13,7 @@ namespace {
 constexpr double min_follower_loss_probability = 0.01;
 constexpr double fall_sigmas = 3.5;
 constexpr double smoothing_gain = 0.125;
+constexpr Duration estimator_start_time = 1500ms;
 /// After this long, the concentrator may have excluded a relay that has not answered a notice.
 constexpr Duration max_followed_status_age = 140ms;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
@@ -25,7 +26,7 @@ constexpr Duration evaluation_duration = 4000ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
 /// Local rounds cannot wait once frequency has fallen this share of the way to its minimum.
-constexpr double urgent_fall_share = 0.38;
+constexpr double urgent_fall_share = 0.3;
 
 constexpr Duration first_slow_round_delay = 3s;
 constexpr Duration recovery_deadline = 9s;
@@ -109,6 +110,11 @@ bool AdaptiveScheme::has_failed_sensor() const {
   return health == SensorHealth::stuck || health == SensorHealth::wild;
 }
 
+/// Relays that restart together have no estimate, so none of them could lead a cut through the rest.
+bool AdaptiveScheme::can_follow_without_estimate() const {
+return control_.get_start_time() < census_time_ - estimator_start_time && !has_failed_sensor();
+}
+
 std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
   if (const IncidentOnsets* onsets = estimator_.get_incident()) {
     // The posterior is costly, so an old ceiling serves once the relay needs no estimate itself.
@@ -120,7 +126,7 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
                                        : get_ceiling_mw(*estimator_.get_estimate())};
   }
   // A relay whose estimator missed the onset still follows notices, to keep the order.
-if (control_.get_sample_time() - census_time_ < continuous_evaluation_duration && has_seen_fall() && !has_failed_sensor()) {
+if (control_.get_sample_time() - census_time_ < continuous_evaluation_duration && has_seen_fall() && can_follow_without_estimate()) {
 return LocalEvidence{fleet_onset_, census_time_, unlimited_mw, false};
 }
 // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
@@ -300,8 +306,7 @@ bool AdaptiveScheme::is_following(Now now) const {
            (!incident_->fleet.has_lost_statuses(time) && find_actionable_position(now));
   }
   // Its trace may show the loss a few samples after the others do.
-  return control_.get_start_time() < census_time_ && time - census_time_ < status_period &&
-         tables_.has_fresh_table(now.monotonic) && !has_failed_sensor();
+  return can_follow_without_estimate() && now.grid >= missed_cut_until_ && tables_.has_fresh_table(now.monotonic);
 }
 
 void AdaptiveScheme::send_signal(Now now, ProtectionOutput& output) {

@@ -35,6 +35,7 @@ class AdaptiveScheme {
   };
 
   bool has_failed_sensor() const;
+bool can_follow_without_estimate() const;
 /// Whether frequency fell here when other relays signalled their newest onset.
 bool has_seen_fall() const { return fall_time_ >= census_time_ - reading_spread; }
   std::optional<LocalEvidence> find_evidence() const;

@@ -273,8 +273,7 @@ RelayStanding FleetLedger::get_standing(FeederId feeder) const {
 double FleetLedger::get_cut_mw(std::uint32_t rank) const {
   double cut_mw = 0;
   for (const Entry* entry : std::span(ranking_).first(rank + 1)) {
-    if (entry != nullptr &&
-        (entry->load_class == LoadClass::opened || entry->load_class == LoadClass::following)) {
+    if (entry != nullptr && (entry->observation.opened >= census_time_ || entry->load_class == LoadClass::following)) {
       cut_mw += entry->load_mw;
     }
   }

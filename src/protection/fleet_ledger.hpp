@@ -68,7 +68,7 @@ class FleetLedger {
   bool is_in_scope(FeederId feeder) const { return entries_[to_index(feeder)].is_in_scope; }
   RelayStanding get_standing(FeederId feeder) const;
 
-  /// The load through `rank` that has opened in this incident or is known to follow a notice.
+  /// The load through `rank` that has opened since the census or is known to follow a notice.
   double get_cut_mw(std::uint32_t rank) const;
 
   /// Whether every feeder's rank, and its load before the onset, are known.

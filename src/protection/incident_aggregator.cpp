@@ -15,7 +15,7 @@ namespace {
 
 /// Relays detect one loss up to this long apart.
 constexpr Duration onset_tolerance = 60ms;
-/// An onset this long after the previous census begins a separate incident.
+/// An onset this long after the last loss that was shed begins a separate incident.
 constexpr Duration incident_gap = 9900ms;
 constexpr Duration idle_timeout = 500ms;
 
@@ -94,7 +94,7 @@ class IncidentAggregator::Implementation {
                    is_recent(share.census_ns(), now, onset_tolerance)
                        ? to_grid_time(share.census_ns())
                        : as_of_);
-    } else if (onset < onset_ && onset_ - onset < idle_timeout) {
+    } else if (onset < onset_ && onset_ - onset < signal_period) {
       // Concentrators converge on the earliest onset, and so on one order.
       onset_ = onset;
       ledger_.latch_order(onset);
@@ -169,7 +169,7 @@ class IncidentAggregator::Implementation {
   }
 
   void begin_census(GridTime now, GridTime onset, GridTime time) {
-    const bool is_new_incident = !is_active_ || onset > census_time_ + incident_gap;
+    const bool is_new_incident = !is_active_ || (onset > cut_census_time_ + incident_gap && onset > census_time_ + signal_period);
     if (is_new_incident) {
       onset_ = onset;
       ledger_.latch_order(onset);
@@ -190,6 +190,7 @@ class IncidentAggregator::Implementation {
 
   void accept_notice(const wire::ShedNotice& notice) {
     notice_ = notice;
+if (to_grid_time(notice.issued_ns()) - census_time_ < 1s) { cut_census_time_ = census_time_; }
     is_urgent_ = true;
   }
 
@@ -292,6 +293,7 @@ class IncidentAggregator::Implementation {
   bool is_urgent_ = false;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
+GridTime cut_census_time_ = distant_past; ///< The newest census that a notice followed.
   /// Timeouts run on the samples that signals describe, so a backlog here excludes no relay.
   GridTime as_of_ = distant_past;
   GridTime disturbed_time_ = distant_past;

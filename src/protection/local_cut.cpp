@@ -9,7 +9,7 @@ namespace {
 /// to show the effect of the last.
 constexpr Duration first_round_delay = 420ms;
 /// A connected fleet that meets further faults needs longer, and gets it while frequency allows.
-constexpr Duration relaxed_round_delay = 900ms;
+constexpr Duration relaxed_round_delay = 640ms;
 constexpr Duration local_round_period = 200ms;
 /// Once breakers have confirmed this share of the deficit, a lost network starts no rounds.
 constexpr double sufficient_opened_share = 0.85;

@@ -21,9 +21,9 @@ constexpr double min_deficit_risk = 1e-3;
 
 // One relay's probability of passing the over-shed limit. It grows tenfold in each period, so that
 // a posterior that stays wide ends in a centred cut and not in an under-shed.
-constexpr double initial_risk = 1e-4;
+constexpr double initial_risk = 1e-3;
 constexpr double final_risk = 0.05;
-constexpr double risk_growth_period_s = 1.2;
+constexpr double risk_growth_period_s = 2;
 
 // A cut-off relay must open within the first 60% of a loss of 40 MW or more. At first the share has
 // a margin for errors of the estimate and the table. After the window it is only what is promised,
