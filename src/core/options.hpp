@@ -27,17 +27,22 @@ struct SystemOptions {
   /// bus.
   double step_reference_mw = 170;
 
-  bool use_line_data = true;
-  bool use_notices = true;
-  bool use_step_evidence = true;
-  bool use_silent_allowance = true;
-  bool use_breaker_positions = true;
+  // Turning one of these off only measures what it gains (journal/relief-time.md).
+  bool use_line_data = true;  ///< Response models use lines.csv.
+  bool use_notices = true;  ///< Relays exchange signals and statuses during an incident.
+  bool use_step_evidence = true;  ///< The phase spike and the voltage dip are evidence.
+  bool use_silent_allowance = true;  ///< The first cut allows for relays that miss the census.
+  bool use_breaker_positions = true;  ///< Neighbours' readings show whether a silent relay opened.
+
+  /// Decides at seven fixed times after the onset and not at each sample. It saves computation and
+  /// is off because it delays relief. Turn it on only to compare (journal/relief-time.md).
   bool use_fixed_rounds = false;
 
-  // The next three reproduce the failures of a naive design. They gain nothing in service.
-  double naive_load_lag_s = 0;
-  bool naive_independent_shares = false;
-  bool naive_shared_queue = false;
+  // The next three are off because they gain nothing in service. Turn one on to reproduce a failure
+  // of a naive design (docs/studies.md, journal/naive-designs.md).
+  double naive_load_lag_s = 0;  ///< Tables use loads that are this old.
+  bool naive_independent_shares = false;  ///< Each relay adds up its own RoCoF readings.
+  bool naive_shared_queue = false;  ///< Tables queue behind reports.
 };
 
 /// Calls `visit(key, field)` for each `double` and `bool` option. File readers and writers use it,

@@ -13,6 +13,7 @@ namespace {
 constexpr double min_follower_loss_probability = 0.01;
 constexpr double fall_sigmas = 3.5;
 constexpr double smoothing_gain = 0.125;
+constexpr double sag_voltage_pu = 0.9;
 constexpr Duration estimator_start_time = 1500ms;
 /// After this long, the concentrator may have excluded a relay that has not answered a notice.
 constexpr Duration max_followed_status_age = 140ms;
@@ -22,7 +23,7 @@ constexpr double repeated_notice_share = 0.9;
 // Estimates change quickly at first, then slowly, and then only with the wander of load.
 constexpr Duration continuous_evaluation_duration = 700ms;
 constexpr Duration slow_evaluation_period = 100ms;
-constexpr Duration evaluation_duration = 4000ms;
+constexpr Duration evaluation_duration = 7000ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
 /// Local rounds cannot wait once frequency has fallen this share of the way to its minimum.
@@ -51,6 +52,7 @@ void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutp
 if (control_.is_open()) { tables_.record_open_breaker(sample.time); }
   const bool is_slow_round_due = slow_round_.handle_sample(sample);
   frequency_hz_ = sample.frequency_hz;
+if (sample.voltage_pu < sag_voltage_pu) { sag_time_ = sample.time; }
 if (frequency_hz_ < smoothed_hz_ - fall_sigmas * estimator_.get_noise_hz()) { fall_time_ = sample.time; }
 smoothed_hz_ = std::abs(frequency_hz_ - smoothed_hz_) < 1 ? std::lerp(smoothed_hz_, frequency_hz_, smoothing_gain) : frequency_hz_;
   // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
@@ -212,7 +214,8 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
     return;
   }
   const DeficitEstimate* estimate = estimator_.get_estimate();
-  if (has_seen_fall() || slow_round_.is_frequency_low() ||
+  // A nearby line fault hides a loss, so its relays rely on the notice's witnesses.
+if (has_seen_fall() || now.grid - sag_time_ < breaker_confirmation_time || slow_round_.is_frequency_low() ||
       (estimate != nullptr && estimate->loss_probability > min_follower_loss_probability)) {
     command_trip(now.grid, *position, output);
   }

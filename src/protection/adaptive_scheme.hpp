@@ -68,7 +68,8 @@ bool has_seen_fall() const { return fall_time_ >= census_time_ - reading_spread;
   double frequency_hz_ = 0;
 double smoothed_hz_ = 0;
 GridTime fall_time_ = distant_past; ///< The newest sample that was clearly below `smoothed_hz_`.
-  GridTime status_time_ = distant_past;
+  GridTime sag_time_ = distant_past;
+GridTime status_time_ = distant_past;
   GridTime fleet_onset_ = distant_past;
 GridTime census_time_ = distant_past;
   /// A relay that starts or wakes during an incident can mistake the recovery for a loss.

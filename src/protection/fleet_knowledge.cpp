@@ -21,6 +21,7 @@ constexpr Duration settling_time = 140ms;
 /// cut stays within its limit even if that load then opens.
 constexpr Duration early_settling_time = 100ms;
 constexpr double early_settling_share = 0.1;
+constexpr Duration min_evidence_time = 40ms;
 
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
@@ -131,7 +132,9 @@ double FleetKnowledge::get_unsettled_mw(const wire::LoadProfile& silent, const S
 const auto get_load_mw = [&](Duration delay) {
 // Every command given up to this long after the onset shows in the breaker positions.
 const Duration elapsed = load_time_ - delay - last_onset_;
-return get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) - get_load_below_mw(silent, local_cut.get_unconditional_mw_at(last_onset_ + elapsed));
+// A relay that stayed closed for an earlier loss may still open for this one.
+const double settled_mw = elapsed < min_evidence_time ? 0 : local_cut.get_unconditional_mw_at(last_onset_ + elapsed);
+return get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) - get_load_below_mw(silent, settled_mw);
 };
 return std::max({0.0, get_load_mw(early_settling_time), get_load_mw(settling_time) - early_settling_share * policy.get_deficit_mw()});
 }

@@ -168,7 +168,8 @@ merged.heard = observation.heard;
     merged.read = observation.read;
     merged.is_open = observation.is_open;
   }
-  merged.opened = std::max(merged.opened, observation.opened);
+  merged.is_replaced = merged.is_replaced || observation.is_replaced;
+merged.opened = std::max(merged.opened, observation.opened);
 }
 
 const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
@@ -215,6 +216,7 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
     }
     has_changed = has_changed || load_class != entry.load_class;
     entry.load_class = load_class;
+entry.observation.is_replaced = load_class >= LoadClass::silent_closed && entry.rank <= cut_rank;
   }
   classified_time_ = as_of;
   select_candidates();
@@ -235,7 +237,7 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
   }
   if (entry.is_opening(as_of)) { return LoadClass::following; }
 const bool has_replied = observation.heard >= census_time_;
-  const bool was_excluded = classified_time_ < entry.excluded_until;
+  const bool was_excluded = classified_time_ < entry.excluded_until || observation.is_replaced;
   const bool is_overdue =
       entry.is_late() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
   // Relays also withdraw when an overloaded concentrator is slow to answer them.

@@ -6,8 +6,8 @@
 
 namespace zomara {
 
-/// A feeder takes at most 12 bytes of a share.
-inline constexpr int max_share_feeder_count = 100;
+/// A feeder takes at most 13 bytes of a share.
+inline constexpr int max_share_feeder_count = 90;
 
 /// Appends one feeder to `share`, whose `as_of_ns` is already set.
 void append_observation(FeederId feeder, const FeederObservation& observation,
