@@ -124,8 +124,10 @@ class Brancher {
   }
 
   void add_sag_start(VoltageTrack voltage) {
+    const bool is_swell = !voltage.is_in_sag() && measure_step_mw(context_, voltage) < 0;
     voltage.start_sag(context_.observation.voltage_pu);
-    Hypothesis& child = children_.emplace_back(make_edge(log_prior::sag_start, voltage));
+    Hypothesis& child = children_.emplace_back(
+        make_edge(is_swell ? log_prior::swell_start : log_prior::sag_start, voltage));
     const Gaussian hidden_mw = compute_hidden_shed_prior(context_, parent_);
     if (hidden_mw.variance > 0) {
       apply_measured_shed(context_, hidden_mw, child);

@@ -13,6 +13,7 @@ inline constexpr double loss_with_step = -3;
 inline constexpr double background_change = -3;
 inline constexpr double switching = -4;
 inline constexpr double sag_start = -5;
+inline constexpr double swell_start = -9;
 inline constexpr double unexpected_shed = -5;
 inline constexpr double phase_jump = -7;
 inline constexpr double step_law_failure = -6;

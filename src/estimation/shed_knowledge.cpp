@@ -185,7 +185,8 @@ ShedKnowledge::Confirmation ShedKnowledge::select_confirmation(const Hypothesis&
   Confirmation best;
   double best_ratio = max_coverage_ratio;
   for (const Confirmation& confirmation : confirmations_) {
-    if (confirmation.shed_mw == 0 || confirmation.as_of > time) {
+    if (confirmation.shed_mw == 0 || confirmation.as_of > time ||
+        confirmation.as_of <= hypothesis.onset) {
       continue;
     }
     const double measured_mw = hypothesis.filter.get_mean(shed_mw) -
