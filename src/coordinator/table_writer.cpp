@@ -67,9 +67,10 @@ void TableWriter::handle_commit(Now now, Outbox& outbox) {
     return;
   }
   ++node_.counters.tables_committed;
-  last_commit_time_ = now.grid;
   CommittedState& state = node_.replica.get_state();
-  state.tables.records.back().set_committed_ns(to_nanoseconds(now.grid));
+  stored::TableRecord& record = state.tables.records.back();
+  last_commit_time_ = get_commit_time_bound(to_grid_time(record.header().planned_ns()), now.grid);
+  record.set_committed_ns(to_nanoseconds(last_commit_time_));
   // A table that outlasted the lease is never sent, and its successor is already due.
   static_assert(table_period < lease_duration);
   if (node_.replica.has_lease(now)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -14,6 +15,12 @@ inline constexpr std::size_t max_transaction_operations = 128;
 
 /// Every request gets exactly one response, within this time.
 inline constexpr Duration store_timeout = 600ms;
+
+/// The latest time at which a successful request can have applied. A process that was paused reads
+/// its response much later than that.
+constexpr GridTime get_commit_time_bound(GridTime submit_time, GridTime response_time) {
+  return std::min(response_time, submit_time + store_timeout);
+}
 
 struct KeyValue {
   std::string key;

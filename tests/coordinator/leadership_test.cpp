@@ -89,6 +89,8 @@ TEST_F(Leadership, PausedLeaderSignsNothingWhenItsResponseArrives) {
   run_for(3s);
   EXPECT_NE(get_leader_index(), leader);
   EXPECT_EQ(nodes[leader].coordinator->get_status(now).term, 2);
+  EXPECT_TRUE(std::ranges::is_sorted(nodes[leader].coordinator->get_state().tables.records, {},
+                                     &stored::TableRecord::committed_ns));
 }
 
 TEST_F(Leadership, DelayedWriteOfADeposedLeaderChangesNothing) {
