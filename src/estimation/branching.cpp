@@ -73,8 +73,11 @@ class Brancher {
     const double hidden_mw = measure_step_mw(context_, voltage);
     const double edge_mw = measure_step_mw(context_, *parent_.voltage) - hidden_mw;
     const double min_mw = context_.observation.get_min_loss_step_mw(law_) / 10;
+    // A further step in the next period would read as a hidden one 35 times its size.
+    const double max_shed_step_mw =
+        StepLaw::shed_voltage_ratio * StepLaw::max_coupling * parent_.get_missing_mw();
     if (voltage.level_pu > 0 && std::abs(hidden_mw) > min_mw && edge_mw > min_mw &&
-        std::abs(hidden_mw) < context_.dynamics.load_mw) {
+        -hidden_mw < max_shed_step_mw) {
       const Hypothesis edge = make_edge(log_prior::sag_start, voltage);
       apply_routine_step(context_, children_.emplace_back(edge));
       add_measured_losses(context_, edge, OnsetTiming::newest_period, children_);

@@ -83,7 +83,8 @@ SampleEvidence Disturbance::collect_evidence(const Observation& observation) {
           voltage_.get_smooth_track(),
 
           voltage_.get_roughness_mw(),
-          voltage_.get_rise_mw()};
+          voltage_.get_rise_mw(),
+          voltage_.get_max_hidden_loss_mw()};
 }
 
 SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {
@@ -188,6 +189,14 @@ const DeficitEstimate& Disturbance::get_estimate() {
   return estimate_;
 }
 
+GridTime Disturbance::get_end_time() const {
+  if (estimate_.is_loss_confirmed) {
+    return estimate_.last_onset + incident_gap;
+  }
+  // Errors of the model accumulate, and without measured steps they become a series of losses.
+  return start_time_ + (voltage_.measures_steps() ? incident_gap : incident_gap / 2);
+}
+
 bool Disturbance::is_finished() const {
   constexpr Duration min_duration = 400ms;
   constexpr std::uint32_t min_duration_samples = (1U << min_duration / sample_period) - 1;
@@ -195,12 +204,11 @@ bool Disturbance::is_finished() const {
   if (has_failed_) {
     return true;
   }
-  // Without measured steps, errors of the model accumulate into a series of small losses.
-  const bool follows_losses = estimate_.is_loss_confirmed || voltage_.measures_steps();
-  const Duration age =
-      newest_.time - (follows_losses ? estimate_.last_onset : start_time_ - incident_gap / 2);
-  if (age >= incident_gap) {
-    return (bank_.get_branch_history() & last_three_samples) == 0 || age >= incident_gap + 1s;
+  const Duration overdue = newest_.time - get_end_time();
+  if (overdue >= 0s) {
+    return (bank_.get_branch_history() &
+            (estimate_.is_loss_confirmed ? last_three_samples : min_duration_samples)) == 0 ||
+           (overdue >= 1s && !voltage_.has_recent_step()) || overdue >= incident_gap;
   }
   if (estimate_.is_loss_confirmed || newest_.time - start_time_ < min_duration ||
       (bank_.get_branch_history() & min_duration_samples) != 0) {

@@ -42,6 +42,7 @@ class Disturbance {
   void update_bank(const SampleEvidence& evidence);
   void stop_measuring_steps();
   double get_coi_hz() const;
+  GridTime get_end_time() const;
 
   double compute_loss_probability(bool needs_step_signature) const;
   void update_confirmation();

@@ -17,6 +17,7 @@ struct SampleEvidence {
   /// The coupled MW by which voltage departed from a smooth recovery.
   double roughness_mw = 0;
   double rise_mw = 0;  ///< The part of `roughness_mw` by which voltage rose.
+  double max_hidden_loss_mw = 0;
 };
 
 /// What every hypothesis needs to process one sample.

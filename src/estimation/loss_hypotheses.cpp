@@ -164,6 +164,8 @@ class LossSpawner {
     if (step_mw_) {
       log_probability +=
           compute_step_log_likelihood(infer_inverse_coupling(source.size_mw, *step_mw_));
+    } else if (source.size_mw.mean - 2 * source.size_mw.get_sigma() > context_.max_hidden_loss_mw) {
+      return;
     }
     if (log_probability > min_log_probability) {
       apply_loss(source, add_child(log_probability));

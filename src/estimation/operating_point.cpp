@@ -73,6 +73,12 @@ OperatingPoint::OperatingPoint(const SystemOptions& options, TableSummary table,
   if (!model_ || get_response().units_size() != std::ssize(table_.output_mw)) {
     model_ = make_default_model(table_, options.nominal_hz);
   }
+  // Too much inertia turns any switching step into a large loss, so one bad table could shed load.
+  constexpr double max_nameplate_ratio = 1.5;
+  nameplate_mw_s_ = sum_kinetic_energy_mw_s(table_.online_units);
+  if (nameplate_mw_s_ > 0 && table_.kinetic_energy_mw_s > max_nameplate_ratio * nameplate_mw_s_) {
+    table_.kinetic_energy_mw_s = nameplate_mw_s_;
+  }
   find_starting_units();
 }
 
@@ -94,15 +100,16 @@ void OperatingPoint::find_starting_units() {
   }
 }
 
-double OperatingPoint::compute_inertia_share(UnitSet units) const {
-  double selected_mw_s = 0;
-  double online_mw_s = 0;
-  for (int unit = 0; units != 0 && unit < get_response().units_size(); ++unit) {
-    const double energy_mw_s = get_response().units(unit).kinetic_energy_mw_s();
-    selected_mw_s += contains_unit(units, unit) ? energy_mw_s : 0;
-    online_mw_s += contains_unit(table_.online_units, unit) ? energy_mw_s : 0;
+double OperatingPoint::sum_kinetic_energy_mw_s(UnitSet units) const {
+  double sum_mw_s = 0;
+  for (int unit = 0; unit < get_response().units_size() && units >> unit != 0; ++unit) {
+    sum_mw_s += contains_unit(units, unit) ? get_response().units(unit).kinetic_energy_mw_s() : 0;
   }
-  return online_mw_s > 0 ? selected_mw_s / online_mw_s : 0;
+  return sum_mw_s;
+}
+
+double OperatingPoint::compute_inertia_share(UnitSet units) const {
+  return nameplate_mw_s_ > 0 ? sum_kinetic_energy_mw_s(units) / nameplate_mw_s_ : 0;
 }
 
 double OperatingPoint::compute_commitment_sigma(UnitSet tripped_units) const {

@@ -65,11 +65,13 @@ class OperatingPoint {
 
  private:
   void find_starting_units();
+  double sum_kinetic_energy_mw_s(UnitSet units) const;
 
   TableSummary table_;
   std::shared_ptr<const ResponseModel> model_;
   StepLaw step_law_;
   double nominal_hz_;
+  double nameplate_mw_s_ = 0;  ///< Of the table's online units.
   std::vector<StartingUnit> starting_units_;
 };
 

@@ -32,6 +32,13 @@ VoltageMonitor::VoltageMonitor(const SystemOptions& options, const VoltageTrack&
                  initial.get_voltage_pu()},
       measuring_sample_count_(count_measuring_samples(options, initial, first)) {}
 
+double VoltageMonitor::get_max_hidden_loss_mw() const {
+  if (!measures_steps()) {
+    return std::numeric_limits<double>::infinity();
+  }
+  return has_recent_step() ? largest_recent_step_mw_ / StepLaw::min_coupling : 0;
+}
+
 void VoltageMonitor::add_sample(const Observation& observation) {
   for (Duration gap = observation.gap; gap >= sample_period; gap -= sample_period) {
     recent_pu_ = {recent_pu_[1], recent_pu_[1] + predict_recovery_pu()};
@@ -46,6 +53,7 @@ void VoltageMonitor::add_sample(const Observation& observation) {
   const double resolution_pu = resolution_mw * law_.dip_pu_per_mw;
   recent_pu_ = {recent_pu_[1], observation.voltage_pu};
   if (step_mw > observation.get_min_loss_step_mw(law_)) {
+    largest_recent_step_mw_ = std::max(has_recent_step() ? largest_recent_step_mw_ : 0, step_mw);
     samples_since_step_ = 0;
   } else {
     ++samples_since_step_;

@@ -26,6 +26,9 @@ class VoltageMonitor {
 
   bool has_recent_step() const { return samples_since_step_ < recent_sample_count; }
 
+  /// The largest loss that the recent steps could hide.
+  double get_max_hidden_loss_mw() const;
+
   /// Whether steps of voltage count as measurements of power. Once false, it stays false.
   bool measures_steps() const { return measuring_sample_count_ > 0 && !has_law_failed(); }
 
@@ -47,6 +50,7 @@ class VoltageMonitor {
   std::optional<VoltageTrack> smooth_track_;
   double roughness_mw_ = 0;
   double rise_mw_ = 0;
+  double largest_recent_step_mw_ = 0;
   int measuring_sample_count_;  ///< How many remain.
   int rough_sample_count_ = 0;
   int samples_since_step_ = recent_sample_count;

@@ -55,6 +55,35 @@ TEST(Rejection, IgnoresRepeatedSwitching) {
   expect_no_loss_until(fixture, 20);
 }
 
+TEST(Rejection, IgnoresSwitchingWhenTableOverstatesInertia) {
+  EstimatorFixture fixture;
+  fixture.header.set_kinetic_energy_mw_s(35 * fixture.header.kinetic_energy_mw_s());
+  fixture.publish_table();
+  fixture.schedule_event(3.001, LoadStep{BusId{0}, 4});
+  expect_no_loss_until(fixture, 8);
+}
+
+TEST(Rejection, IgnoresRestoredFeeders) {
+  constexpr int feeder_count = 90;
+
+  EstimatorFixture fixture;
+  Random random(1);
+  for (int index = 0; index < feeder_count; ++index) {
+    const auto feeder = to_id<FeederId>(5 * index);
+    const int step = index / 3;
+    fixture.schedule_event(1 + index, LocalSwitching{feeder, true});
+    fixture.schedule_event(130 + 1.3 * step + random.draw_uniform(0, 0.04),
+                           LocalSwitching{feeder, false});
+  }
+  for (int second = 130; second < 175; ++second) {
+    expect_no_loss_until(fixture, second);
+    for (const DeficitEstimator& estimator : fixture.estimators) {
+      const DeficitEstimate* estimate = estimator.get_estimate();
+      ASSERT_LT(estimate ? estimate->total_mw.get_quantile_mw(0.01) : 0, 10) << second << " s";
+    }
+  }
+}
+
 TEST(Rejection, ReportsFaultySensor) {
   const std::vector<std::tuple<SensorState, double, SensorHealth>> cases = {
       {SensorState::stuck, -0.8, SensorHealth::stuck},
