@@ -129,7 +129,12 @@ void Disturbance::update_onsets() {
       (estimate_.is_loss_confirmed && newest_.time - best.last_onset < 2 * sample_period)) {
     return;
   }
-  estimate_.onset = estimate_.is_loss_confirmed ? estimate_.onset : best.onset;
+  if (!estimate_.is_loss_confirmed) {
+    // A loss with no measured step is found by its ramp, but every relay saw its spike first.
+    constexpr Duration max_ramp_delay = 100ms;
+    const bool began_with_spike = !best.has_coupling && best.onset - start_time_ <= max_ramp_delay;
+    estimate_.onset = began_with_spike ? start_time_ : best.onset;
+  }
   estimate_.last_onset = best.loss_count == 1 ? estimate_.onset : best.last_onset;
   estimate_.loss_count = best.loss_count;
 }
