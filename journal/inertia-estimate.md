@@ -44,3 +44,11 @@ docs/inertia.md has the result on new seeds.
 Tables start with a sigma of 3%, because a wider one would cost every first trip a second round. A plain
 Kalman update from that prior would move only about 60% of the way to a measurement 20% away. The update
 therefore raises the prior's sigma to the size of the innovation.
+
+## A trip that the coordinator did not see
+
+Two of 2,400 `faults` scenarios shed 64 and 81 MW during a restore, with no loss. A coordinator that had been
+paused or isolated across the trip saw the unit go offline between two readings many seconds apart. It took
+the steepest noise in its trace for the onset, fitted a nearly flat line, and as the next leader committed
+factors of 41 and 79. Relays then read a 3.5 MW restore step as a loss of over 100 MW. A trip now counts only
+between consecutive readings, and a fit outside 0.6 to 1.5 is discarded.

@@ -19,6 +19,11 @@ constexpr double min_loss_share = 0.015;
 
 constexpr std::size_t max_fitted_trace_count = 3;
 
+/// After a longer gap the trace may lack the trip, and noise would be fitted as a huge inertia.
+constexpr Duration max_telemetry_gap = 1500ms;
+/// A fit further from the nameplates than this is wrong itself.
+constexpr double min_plausible_factor = 0.6;
+constexpr double max_plausible_factor = 1.5;
 /// How much the factor may change between trips.
 constexpr double drift_relative_sigma = 0.015;
 
@@ -59,7 +64,8 @@ class InertiaEstimator::Implementation {
         telemetry.measured_ns() <= telemetry_.measured_ns()) {
       return;
     }
-    if (!pending_) {
+    if (!pending_ &&
+        Duration(telemetry.measured_ns() - telemetry_.measured_ns()) <= max_telemetry_gap) {
       pending_ = detect_trip(telemetry_, telemetry);
     }
     telemetry_ = telemetry;
@@ -92,7 +98,7 @@ class InertiaEstimator::Implementation {
     collect_shed(*onset, pending.trip);
     const std::optional<InertiaFactor> factor =
         pending.trip.traces.empty() ? std::nullopt : fit_inertia(grid_, nominal_hz_, pending.trip);
-    if (!factor) {
+    if (!factor || factor->value < min_plausible_factor || factor->value > max_plausible_factor) {
       return std::nullopt;
     }
     return InertiaMeasurement{GridTime(*onset * sample_period), *factor};

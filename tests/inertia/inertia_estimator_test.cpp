@@ -31,7 +31,9 @@ class InertiaEstimatorTest : public testing::Test {
     for (const InertiaMeasurement& measurement : recording.collect_measurements()) {
       estimate = update_inertia_factor(estimate, measurement.factor);
     }
-    return std::abs(estimate.value / compute_true_factor(grid, settings, recording.plant.get_online_units()) - 1);
+    return std::abs(estimate.value /
+                        compute_true_factor(grid, settings, recording.plant.get_online_units()) -
+                    1);
   }
 
   const Grid grid = load_grid();
@@ -79,6 +81,21 @@ TEST_F(InertiaEstimatorTest, RejectsTripInsideVoltageSag) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) - 60ms,
                                  VoltageSag{BusId{3}, 0.5, -15, 0.15});
+  EXPECT_TRUE(recording.collect_measurements().empty());
+}
+
+TEST_F(InertiaEstimatorTest, IgnoresTripDuringAnOutage) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TripRecording recording(grid, {.seed = seed, .output_mw = peak.output_mw});
+    recording.schedule_trip(UnitId{5});
+    EXPECT_TRUE(recording.collect_measurements(26s, 1900ms, 19s + seed * 50ms).empty())
+        << "seed " << seed;
+  }
+}
+
+TEST_F(InertiaEstimatorTest, RejectsImplausibleFactor) {
+  TripRecording recording(grid, {.output_mw = peak.output_mw, .inertia_scale = 2});
+  recording.schedule_trip(UnitId{0});
   EXPECT_TRUE(recording.collect_measurements().empty());
 }
 

@@ -11,18 +11,19 @@
 
 namespace zomara {
 
-  inline double compute_true_factor(const Grid& grid, const PlantSettings& settings, const std::vector<bool>& is_online) {
-    const TrueParameters truth = draw_true_parameters(grid, settings);
-    double true_mw_s = 0;
-    double nameplate_mw_s = 0;
-    for (std::size_t index = 0; index < grid.units.size(); ++index) {
-      if (is_online[index]) {
-        true_mw_s += truth.units[index].get_kinetic_energy_mw_s();
-        nameplate_mw_s += grid.units[index].get_kinetic_energy_mw_s();
-      }
+inline double compute_true_factor(const Grid& grid, const PlantSettings& settings,
+                                  const std::vector<bool>& is_online) {
+  const TrueParameters truth = draw_true_parameters(grid, settings);
+  double true_mw_s = 0;
+  double nameplate_mw_s = 0;
+  for (std::size_t index = 0; index < grid.units.size(); ++index) {
+    if (is_online[index]) {
+      true_mw_s += truth.units[index].get_kinetic_energy_mw_s();
+      nameplate_mw_s += grid.units[index].get_kinetic_energy_mw_s();
     }
-    return true_mw_s / nameplate_mw_s;
   }
+  return true_mw_s / nameplate_mw_s;
+}
 
 /// Feeds an `InertiaEstimator` from the plant through the concentrators' trace code, with 15% of
 /// reports lost. An oracle sheds the deficit, so the result does not depend on the shed decision.
@@ -55,11 +56,17 @@ class TripRecording {
     return time;
   }
 
-  std::vector<InertiaMeasurement> collect_measurements() {
+  /// The estimator receives nothing during the outage.
+  std::vector<InertiaMeasurement> collect_measurements(Duration duration = 8s,
+                                                       Duration outage_start = {},
+                                                       Duration outage_end = {}) {
     std::vector<InertiaMeasurement> measurements;
-    while (plant.get_time() < start_time + 8s) {
+    while (plant.get_time() < start_time + duration) {
       plant.advance_sample();
-      feed_estimator();
+      const Duration elapsed = plant.get_time() - start_time;
+      if (elapsed < outage_start || elapsed >= outage_end) {
+        feed_estimator();
+      }
       if (const auto measurement = estimator_.poll_measurement(plant.get_time())) {
         measurements.push_back(*measurement);
       }
