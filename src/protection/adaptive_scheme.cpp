@@ -95,7 +95,7 @@ status_time_ = now.grid;
 }
 
 bool AdaptiveScheme::has_incident() const {
-  return incident_ && (incident_->expected_shed_mw > 0 || slow_round_.is_frequency_low());
+  return incident_ && (incident_->expected_shed_mw > 0 || get_elapsed_time() < breaker_confirmation_time || slow_round_.is_frequency_low());
 }
 
 bool AdaptiveScheme::is_in_scope(GridTime now) const {
@@ -247,9 +247,10 @@ if (!is_evaluation_due() || std::min(frequency_hz_, slow_round_.get_mean_hz()) >
   const bool is_unconditional = position->is_latched && position->preceding_mw < local_cut.get_unconditional_mw() && !control_.has_run_late_since(estimate->last_onset);
 if (is_unconditional || (local_cut.has_rounds() && position->get_threshold_mw() < local_cut.get_reach_mw())) {
     lead_cut(now.grid, *position, position->preceding_mw + position->load_mw, output);
-  } else if (const auto cut_mw = fleet.find_cut_mw(now.grid, policy, local_cut, *position)) {
-    lead_cut(now.grid, *position, *cut_mw, output);
-  }
+  } else if (const auto cut_mw = fleet.find_cut_mw(now.grid, policy, local_cut, *position)) { lead_cut(now.grid, *position, *cut_mw, output);
+} else if (const auto stalled = fleet.find_stalled_position(now.grid, policy, local_cut, *position)) {
+issue_notice(now.grid, *stalled, fleet.find_cut_mw(now.grid, policy, local_cut, *stalled).value_or(0));
+}
 }
 
 void AdaptiveScheme::run_slow_round(Now now, ProtectionOutput& output) {
@@ -282,8 +283,12 @@ void AdaptiveScheme::run_slow_round(Now now, ProtectionOutput& output) {
   }
 }
 
-void AdaptiveScheme::lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
-                              ProtectionOutput& output) {
+void AdaptiveScheme::lead_cut(GridTime now, const ArmedPosition& position, double cut_mw, ProtectionOutput& output) {
+issue_notice(now, position, cut_mw);
+command_trip(now, position, output);
+}
+
+void AdaptiveScheme::issue_notice(GridTime now, const ArmedPosition& position, double cut_mw) {
   wire::ShedNotice notice;
   notice.set_order_id(position.order_id);
   notice.set_rank(position.rank);
@@ -291,7 +296,6 @@ void AdaptiveScheme::lead_cut(GridTime now, const ArmedPosition& position, doubl
   notice.set_cut_mw(static_cast<float>(cut_mw));
   signaller_.set_notice(notice,
                         cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());
-  command_trip(now, position, output);
 }
 
 void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,

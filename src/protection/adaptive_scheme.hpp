@@ -52,7 +52,8 @@ bool has_seen_fall() const { return fall_time_ >= census_time_ - reading_spread;
   void run_slow_round(Now now, ProtectionOutput& output);
   void lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
                 ProtectionOutput& output);
-  void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
+  void issue_notice(GridTime now, const ArmedPosition& position, double cut_mw);
+void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
 
   /// Whether other relays may count on this one's load.
   bool is_following(Now now) const;

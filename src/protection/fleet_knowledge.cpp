@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <tuple>
 
 #include "protection/load_profile.hpp"
@@ -13,7 +14,9 @@ namespace {
 constexpr Duration status_slack = 25ms;
 constexpr Duration max_network_delay = 50ms;
 constexpr Duration first_status_timeout = 160ms;
-constexpr Duration disconnection_timeout = 400ms;
+/// Long enough for connected relays to replace one that was cut off during the incident.
+constexpr Duration disconnection_timeout = 700ms;
+constexpr Duration stall_delay = 400ms;
 
 /// From a silent relay's command to the status that shows its breaker open.
 constexpr Duration settling_time = 140ms;
@@ -92,6 +95,22 @@ std::optional<double> FleetKnowledge::find_cut_mw(GridTime now, const ShedPolicy
   return std::nullopt;
 }
 
+std::optional<ArmedPosition> FleetKnowledge::find_stalled_position(GridTime now, const ShedPolicy& policy, const LocalCut& local_cut, ArmedPosition position) const {
+if (policy.get_elapsed_time() < stall_delay || !policy.is_under_shed(get_opened_mw())) { return std::nullopt; }
+std::optional<ArmedPosition> stalled;
+std::uint32_t low_rank = 0;
+for (std::uint32_t high_rank = position.rank; high_rank - low_rank > 1;) {
+position.rank = std::midpoint(low_rank, high_rank);
+const double following_mw = get_load_below_mw(load_.following(), position.rank);
+position.load_mw = following_mw - get_load_below_mw(load_.following(), position.rank - 1);
+if (find_cut_mw(now, policy, local_cut, position)) {
+low_rank = position.rank;
+stalled = following_mw > 0 ? std::optional(position) : std::nullopt;
+} else { high_rank = position.rank; }
+}
+return stalled;
+}
+
 std::optional<double> FleetKnowledge::find_slow_cut_mw(GridTime now, double step_mw,
                                                        double limit_mw,
                                                        const ArmedPosition& position) const {
@@ -146,12 +165,11 @@ bool FleetKnowledge::has_current_load(GridTime now) const {
 
 bool FleetKnowledge::has_lost_statuses(GridTime now) const {
   return status_time_ < last_onset_ ? now - last_onset_ >= first_status_timeout
-                                    : now - status_time_ > 2 * disconnection_timeout;
+                                    : now - status_time_ > status_timeout;
 }
 
 bool FleetKnowledge::is_disconnected(GridTime now) const {
-  const bool has_seen_cut = load_time_ >= last_onset_ + breaker_confirmation_time;
-  return now > load_expiry_ + (has_seen_cut ? disconnection_timeout : 0s);
+  return now > load_expiry_ + (load_time_ >= last_onset_ ? disconnection_timeout : 0s);
 }
 
 }  // namespace zomara

@@ -16,7 +16,7 @@ namespace {
 constexpr Duration census_timeout = 100ms;
 /// Also allows for the round trip of the notice.
 constexpr Duration follower_timeout = 180ms;
-constexpr Duration heartbeat_timeout = 180ms;
+constexpr Duration heartbeat_timeout = 140ms;
 constexpr Duration max_reading_age = 2 * signal_period;
 /// An excluded relay is counted again for this long before it may follow, so that no notice in
 /// transit has already replaced its load.
@@ -208,15 +208,16 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
   for (Entry& entry : entries_) {
     const GridTime heartbeat_time = entry.observation.heard + signal_period;
     if (entry.is_in_scope && !entry.is_late() && as_of > heartbeat_time + reading_spread) {
-      entry.expect_signal(heartbeat_time, heartbeat_timeout);
+      // The timeout runs from now, in case it is this concentrator that was paused.
+entry.expect_signal(heartbeat_time, as_of - heartbeat_time + heartbeat_timeout);
     }
     const LoadClass load_class = get_load_class(entry, as_of, extension, cut_rank);
-    if (std::max(load_class, entry.load_class) >= LoadClass::silent_closed) {
+    if (std::max(load_class, entry.load_class) >= LoadClass::silent_closed || entry.observation.is_replaced) {
       entry.excluded_until = as_of + rejoin_delay;
     }
     has_changed = has_changed || load_class != entry.load_class;
     entry.load_class = load_class;
-entry.observation.is_replaced = load_class >= LoadClass::silent_closed && entry.rank <= cut_rank;
+entry.observation.is_replaced = load_class >= LoadClass::silent_closed;
   }
   classified_time_ = as_of;
   select_candidates();

@@ -20,7 +20,7 @@ struct FeederObservation {
   bool is_following = false;       ///< As of `heard`.
   bool is_opening = false; ///< As of `heard`.
 bool is_open = false;            ///< As of `read`.
-bool is_replaced = false; ///< A concentrator excludes it from the unexpired notice.
+bool is_replaced = false; ///< A concentrator counts it as silent.
 };
 
 /// What a status is to one relay.

@@ -48,13 +48,15 @@ class IncidentSignaller {
     GridTime opened = distant_past;
   };
 
-  bool is_signal_due(const LocalEvidence& evidence, RelayRole role);
+  bool is_status_overdue() const;
+bool is_signal_due(const LocalEvidence& evidence, RelayRole role);
   void write_breakers(wire::IncidentSignal& signal) const;
 
   std::vector<Breaker> breakers_;
   GridTime sample_time_ = distant_past;
   GridTime breaker_change_time_ = distant_past;
-  GridTime sent_time_ = distant_past;
+  GridTime status_time_ = distant_past;
+GridTime sent_time_ = distant_past;
   GridTime unacknowledged_since_ = distant_past;  ///< When the newest onset was first signalled.
   GridTime signalled_onset_ = distant_past;
   double signalled_ceiling_mw_ = 0;

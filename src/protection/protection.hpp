@@ -26,7 +26,7 @@ class Protection {
   /// `status` comes from a concentrator. It can cause a trip between samples.
   void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
 
-  /// Whether a loss is being shed, or frequency is low after a disturbance.
+  /// Whether a disturbance has just begun, a loss is being shed, or frequency is low after either.
   bool has_incident() const;
 
   /// False while a delay of a few samples cannot delay a trip.

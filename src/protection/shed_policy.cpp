@@ -15,9 +15,7 @@ constexpr double min_tolerance_mw = 2.0;
 /// The part of the 10% band that rounding to whole feeders needs.
 constexpr double rounding_margin_mw = 2.5;
 
-/// Load switching of up to 5 MW must open nothing, and a loss of 10 MW must be shed.
-constexpr double min_deficit_mw = 6.0;
-constexpr double min_deficit_risk = 1e-3;
+
 
 // One relay's probability of passing the over-shed limit. It grows tenfold in each period, so that
 // a posterior that stays wide ends in a centred cut and not in an under-shed.
@@ -65,8 +63,7 @@ bool ShedPolicy::allows(const Mixture& posterior, CutSize cut) const {
   return estimate_.is_loss_confirmed &&
          posterior.get_probability_below(cut.expected_mw + discount_mw_ + credit_mw_) < 0.5 &&
          posterior.get_probability_below(cut.highest_mw - tolerance_mw_) < risk_ &&
-         estimate_.missing_mw.get_probability_below(discount_mw_) < 0.5 &&
-         estimate_.total_mw.get_probability_below(min_deficit_mw) < min_deficit_risk;
+         estimate_.missing_mw.get_probability_below(discount_mw_) < 0.5 ;
 }
 
 bool ShedPolicy::allows_cut(CutSize cut) const { return allows(estimate_.total_mw, cut); }
@@ -106,8 +103,12 @@ bool ShedPolicy::is_cut_abandoned() const {
 }
 
 double get_ceiling_mw(const DeficitEstimate& estimate) {
-  return 1.3 * (estimate.total_mw.get_mean_mw() + 4 * estimate.total_mw.get_sigma_mw()) +
-         min_deficit_mw;
+  // Wide, because a notice that is wrongly dropped breaks the order.
+constexpr double margin_ratio = 1.3;
+constexpr double margin_sigmas = 4;
+constexpr double margin_mw = 6;
+const Mixture& total = estimate.total_mw;
+return margin_ratio * (total.get_mean_mw() + margin_sigmas * total.get_sigma_mw()) + margin_mw;
 }
 
 }  // namespace zomara

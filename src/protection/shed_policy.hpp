@@ -31,7 +31,9 @@ class ShedPolicy {
   /// The largest top-up that `allows_top_up` accepts, or 0.
   double get_top_up_mw() const;
 
-  /// The over-shed limit at the posterior median.
+  bool is_under_shed(double shed_mw) const { return shed_mw < deficit_mw_ - credit_mw_ - tolerance_mw_; }
+
+/// The over-shed limit at the posterior median.
   double get_limit_mw() const { return deficit_mw_ + tolerance_mw_; }
 
   /// No cut needs to pass more of the ranking than this, whichever relays have failed.

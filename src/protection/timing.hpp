@@ -13,6 +13,9 @@ inline constexpr Duration signal_period = 200ms;
 /// A closed relay that a cut can reach gets a status at least this often.
 inline constexpr Duration status_period = 200ms;
 
+/// A relay asks for a status that is overdue, and withdraws if it has had none for this long.
+inline constexpr Duration status_timeout = 420ms;
+
 /// No node acts on an older notice, so a relay that reconnects adds no late cut.
 inline constexpr Duration notice_lifetime = 240ms;
 
