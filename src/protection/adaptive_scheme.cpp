@@ -11,9 +11,6 @@ namespace {
 
 /// A neighbour of its sender has already corroborated a notice, so weak evidence suffices.
 constexpr double min_follower_loss_probability = 0.01;
-constexpr double fall_sigmas = 3.5;
-constexpr double smoothing_gain = 0.125;
-constexpr double sag_voltage_pu = 0.9;
 constexpr Duration estimator_start_time = 1500ms;
 /// After this long, the concentrator may have excluded a relay that has not answered a notice.
 constexpr Duration max_followed_status_age = 140ms;
@@ -49,12 +46,12 @@ AdaptiveScheme::AdaptiveScheme(const ProtectionSettings& settings, DeficitEstima
 void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   estimator_.handle_sample(sample);
   signaller_.handle_sample(sample);
-if (control_.is_open()) { tables_.record_open_breaker(sample.time); }
+  if (control_.is_open()) {
+    tables_.record_open_breaker(sample.time);
+  }
   const bool is_slow_round_due = slow_round_.handle_sample(sample);
   frequency_hz_ = sample.frequency_hz;
-if (sample.voltage_pu < sag_voltage_pu) { sag_time_ = sample.time; }
-if (frequency_hz_ < smoothed_hz_ - fall_sigmas * estimator_.get_noise_hz()) { fall_time_ = sample.time; }
-smoothed_hz_ = std::abs(frequency_hz_ - smoothed_hz_) < 1 ? std::lerp(smoothed_hz_, frequency_hz_, smoothing_gain) : frequency_hz_;
+  fall_detector_.handle_sample(sample, estimator_.get_noise_hz());
   // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
   if (!is_in_scope(now.grid) && !is_slow_round_due &&
       (sample.time.time_since_epoch() + evaluation_phase_) % slow_evaluation_period != 0s) {
@@ -77,9 +74,11 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
     return;
   }
   fleet_onset_ = to_grid_time(status.onset_ns());
-census_time_ = to_grid_time(status.census_ns());
-if (!incident_ || !is_in_scope(now.grid)) { update_incident(); }
-status_time_ = now.grid;
+  census_time_ = to_grid_time(status.census_ns());
+  if (!incident_ || !is_in_scope(now.grid)) {
+    update_incident();
+  }
+  status_time_ = now.grid;
   missed_cut_until_ = has_missed_cut(status) ? now.grid + 1s : distant_past;
   signaller_.handle_status(status);
   if (incident_) {
@@ -95,7 +94,9 @@ status_time_ = now.grid;
 }
 
 bool AdaptiveScheme::has_incident() const {
-  return incident_ && (incident_->expected_shed_mw > 0 || get_elapsed_time() < breaker_confirmation_time || slow_round_.is_frequency_low());
+  return incident_ &&
+         (incident_->expected_shed_mw > 0 || get_elapsed_time() < breaker_confirmation_time ||
+          slow_round_.is_frequency_low());
 }
 
 bool AdaptiveScheme::is_in_scope(GridTime now) const {
@@ -112,9 +113,10 @@ bool AdaptiveScheme::has_failed_sensor() const {
   return health == SensorHealth::stuck || health == SensorHealth::wild;
 }
 
-/// Relays that restart together have no estimate, so none of them could lead a cut through the rest.
+/// Relays that restart together have no estimate, so none of them could lead a cut through the
+/// rest.
 bool AdaptiveScheme::can_follow_without_estimate() const {
-return control_.get_start_time() < census_time_ - estimator_start_time && !has_failed_sensor();
+  return control_.get_start_time() < census_time_ - estimator_start_time && !has_failed_sensor();
 }
 
 std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
@@ -128,17 +130,19 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
                                        : get_ceiling_mw(*estimator_.get_estimate())};
   }
   // A relay whose estimator missed the onset still follows notices, to keep the order.
-if (control_.get_sample_time() - census_time_ < continuous_evaluation_duration && has_seen_fall() && can_follow_without_estimate()) {
-return LocalEvidence{fleet_onset_, census_time_, unlimited_mw, false};
-}
-// Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
+  if (control_.get_sample_time() - census_time_ < continuous_evaluation_duration &&
+      (has_seen_fall() || (incident_ && !incident_->evidence.is_independent)) &&
+      can_follow_without_estimate()) {
+    return LocalEvidence{fleet_onset_, census_time_, unlimited_mw, false};
+  }
+  // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
   if (slow_round_.get_low_duration() < (incident_ ? 1ms : 1s) || has_failed_sensor()) {
     return std::nullopt;
   }
   const GridTime time = control_.get_sample_time();
   LocalEvidence evidence = incident_ ? incident_->evidence : LocalEvidence{time, time};
   evidence.ceiling_mw = unlimited_mw;
-evidence.is_independent = true;
+  evidence.is_independent = true;
   return evidence;
 }
 
@@ -151,9 +155,13 @@ void AdaptiveScheme::update_incident() {
   if (!evidence) {
     return;
   }
-  if (!incident_) { incident_ = std::make_unique<Incident>(); }
-// Until something is cut, a suspicion that lasts must not hold on to an old table.
-if (incident_->expected_shed_mw == 0 && incident_->evidence.last_onset != evidence->last_onset) { tables_.begin_incident(evidence->onset); }
+  if (!incident_) {
+    incident_ = std::make_unique<Incident>();
+  }
+  // Until something is cut, a suspicion that lasts must not hold on to an old table.
+  if (incident_->expected_shed_mw == 0 && incident_->evidence.last_onset != evidence->last_onset) {
+    tables_.begin_incident(evidence->onset);
+  }
   incident_->evidence = *evidence;
   incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
 }
@@ -163,7 +171,8 @@ bool AdaptiveScheme::has_missed_cut(const wire::IncidentStatus& status) const {
   const auto& opened = status.load().opened();
   return fleet_onset_ < start_time &&
          std::any_of(opened.begin(), opened.end(), [&](const wire::OpenedLoad& group) {
-           return to_grid_time(group.last_opened_ns()) >= std::max(fleet_onset_, census_time_ - 9s) &&
+           return to_grid_time(group.last_opened_ns()) >=
+                      std::max(fleet_onset_, census_time_ - 9s) &&
                   to_grid_time(group.last_opened_ns()) < start_time + 1s;
          });
 }
@@ -214,8 +223,7 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
     return;
   }
   const DeficitEstimate* estimate = estimator_.get_estimate();
-  // A nearby line fault hides a loss, so its relays rely on the notice's witnesses.
-if (has_seen_fall() || now.grid - sag_time_ < breaker_confirmation_time || slow_round_.is_frequency_low() ||
+  if (has_seen_fall() || slow_round_.is_frequency_low() ||
       (estimate != nullptr && estimate->loss_probability > min_follower_loss_probability)) {
     command_trip(now.grid, *position, output);
   }
@@ -223,7 +231,8 @@ if (has_seen_fall() || now.grid - sag_time_ < breaker_confirmation_time || slow_
 
 void AdaptiveScheme::extend_cut(Now now, ProtectionOutput& output) {
   // No estimate justifies a cut above the steady band.
-if (!is_evaluation_due() || std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
+  if (!is_evaluation_due() ||
+      std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
     return;
   }
   const auto position = find_actionable_position(now);
@@ -238,19 +247,27 @@ if (!is_evaluation_due() || std::min(frequency_hz_, slow_round_.get_mean_hz()) >
   const bool is_disconnected = fleet.is_disconnected(time);
   local_cut.extend_unconditional_cut(time, policy);
   if (is_disconnected) {
-    local_cut.run_round(time, policy, fleet.get_opened_mw(), frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share));
+    local_cut.run_round(
+        time, policy, fleet.get_opened_mw(),
+        frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share));
   } else {
     local_cut.stop_rounds();
   }
   record_expected_shed(now.grid, local_cut.get_reach_mw());
 
-  const bool is_unconditional = position->is_latched && position->preceding_mw < local_cut.get_unconditional_mw() && !control_.has_run_late_since(estimate->last_onset);
-if (is_unconditional || (local_cut.has_rounds() && position->get_threshold_mw() < local_cut.get_reach_mw())) {
+  const bool is_unconditional = position->is_latched &&
+                                position->preceding_mw < local_cut.get_unconditional_mw() &&
+                                !control_.has_run_late_since(estimate->last_onset);
+  if (is_unconditional ||
+      (local_cut.has_rounds() && position->get_threshold_mw() < local_cut.get_reach_mw())) {
     lead_cut(now.grid, *position, position->preceding_mw + position->load_mw, output);
-  } else if (const auto cut_mw = fleet.find_cut_mw(now.grid, policy, local_cut, *position)) { lead_cut(now.grid, *position, *cut_mw, output);
-} else if (const auto stalled = fleet.find_stalled_position(now.grid, policy, local_cut, *position)) {
-issue_notice(now.grid, *stalled, fleet.find_cut_mw(now.grid, policy, local_cut, *stalled).value_or(0));
-}
+  } else if (const auto cut_mw = fleet.find_cut_mw(now.grid, policy, local_cut, *position)) {
+    lead_cut(now.grid, *position, *cut_mw, output);
+  } else if (const auto stalled =
+                 fleet.find_stalled_position(now.grid, policy, local_cut, *position)) {
+    issue_notice(now.grid, *stalled,
+                 fleet.find_cut_mw(now.grid, policy, local_cut, *stalled).value_or(0));
+  }
 }
 
 void AdaptiveScheme::run_slow_round(Now now, ProtectionOutput& output) {
@@ -283,9 +300,10 @@ void AdaptiveScheme::run_slow_round(Now now, ProtectionOutput& output) {
   }
 }
 
-void AdaptiveScheme::lead_cut(GridTime now, const ArmedPosition& position, double cut_mw, ProtectionOutput& output) {
-issue_notice(now, position, cut_mw);
-command_trip(now, position, output);
+void AdaptiveScheme::lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
+                              ProtectionOutput& output) {
+  issue_notice(now, position, cut_mw);
+  command_trip(now, position, output);
 }
 
 void AdaptiveScheme::issue_notice(GridTime now, const ArmedPosition& position, double cut_mw) {
@@ -303,7 +321,9 @@ void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,
   TripDecision& trip = control_.command_trip(now, TripMode::adaptive, position.version, output);
   trip.onset = incident_->evidence.onset;
   const DeficitEstimate* estimate = estimator_.get_estimate();
-trip.estimate_mw = estimate != nullptr && estimate->is_loss_confirmed ? estimate->total_mw.get_quantile_mw(0.5) : incident_->expected_shed_mw;
+  trip.estimate_mw = estimate != nullptr && estimate->is_loss_confirmed
+                         ? estimate->total_mw.get_quantile_mw(0.5)
+                         : incident_->expected_shed_mw;
 }
 
 bool AdaptiveScheme::is_following(Now now) const {
@@ -313,7 +333,8 @@ bool AdaptiveScheme::is_following(Now now) const {
            (!incident_->fleet.has_lost_statuses(time) && find_actionable_position(now));
   }
   // Its trace may show the loss a few samples after the others do.
-  return can_follow_without_estimate() && now.grid >= missed_cut_until_ && tables_.has_fresh_table(now.monotonic);
+  return can_follow_without_estimate() && now.grid >= missed_cut_until_ &&
+         tables_.has_fresh_table(now.monotonic);
 }
 
 void AdaptiveScheme::send_signal(Now now, ProtectionOutput& output) {

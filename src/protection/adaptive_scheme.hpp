@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "protection/fall_detector.hpp"
 #include "protection/fleet_knowledge.hpp"
 #include "protection/incident_signaller.hpp"
 #include "protection/slow_round.hpp"
@@ -35,9 +36,8 @@ class AdaptiveScheme {
   };
 
   bool has_failed_sensor() const;
-bool can_follow_without_estimate() const;
-/// Whether frequency fell here when other relays signalled their newest onset.
-bool has_seen_fall() const { return fall_time_ >= census_time_ - reading_spread; }
+  bool can_follow_without_estimate() const;
+  bool has_seen_fall() const { return fall_detector_.is_falling(control_.get_sample_time()); }
   std::optional<LocalEvidence> find_evidence() const;
   void update_incident();
   bool has_missed_cut(const wire::IncidentStatus& status) const;
@@ -53,7 +53,7 @@ bool has_seen_fall() const { return fall_time_ >= census_time_ - reading_spread;
   void lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
                 ProtectionOutput& output);
   void issue_notice(GridTime now, const ArmedPosition& position, double cut_mw);
-void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
+  void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
 
   /// Whether other relays may count on this one's load.
   bool is_following(Now now) const;
@@ -67,12 +67,10 @@ void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput&
   SlowRound slow_round_;
   IncidentSignaller signaller_;
   double frequency_hz_ = 0;
-double smoothed_hz_ = 0;
-GridTime fall_time_ = distant_past; ///< The newest sample that was clearly below `smoothed_hz_`.
-  GridTime sag_time_ = distant_past;
-GridTime status_time_ = distant_past;
+  FallDetector fall_detector_;
+  GridTime status_time_ = distant_past;
   GridTime fleet_onset_ = distant_past;
-GridTime census_time_ = distant_past;
+  GridTime census_time_ = distant_past;
   /// A relay that starts or wakes during an incident can mistake the recovery for a loss.
   GridTime missed_cut_until_ = distant_past;
   std::unique_ptr<Incident> incident_;

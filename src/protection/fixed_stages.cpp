@@ -5,7 +5,6 @@
 #include <numeric>
 #include <tuple>
 
-
 namespace zomara {
 namespace {
 
@@ -36,7 +35,8 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
   std::iota(ranking.begin(), ranking.end(), 0);
   // Ordering ties by breaker index spreads each stage over the substations.
   const auto get_key = [&](std::size_t index) {
-    return std::tuple(grid.feeders[index].continuity_price, grid.feeders[index].breaker_index, index);
+    return std::tuple(grid.feeders[index].continuity_price, grid.feeders[index].breaker_index,
+                      index);
   };
   std::sort(ranking.begin(), ranking.end(),
             [&](std::size_t left, std::size_t right) { return get_key(left) < get_key(right); });
@@ -52,7 +52,9 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
     const Feeder& feeder = grid.feeders[index];
     if (feeder.is_sheddable && feeder.peak_mw > 0 && preceding_mw < stage_count * stage_mw) {
       const double stage_index = std::floor(preceding_mw / stage_mw);
-      stages[index] = {get_first_threshold_hz(options) - stage_index * (stage_step_hz + stage_index * stage_step_growth_hz), stage_delay_s};
+      stages[index] = {get_first_threshold_hz(options) -
+                           stage_index * (stage_step_hz + stage_index * stage_step_growth_hz),
+                       stage_delay_s};
       preceding_mw += feeder.peak_mw;
     }
   }

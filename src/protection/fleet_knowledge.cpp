@@ -37,7 +37,8 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
   const wire::FleetLoad& load = status.load();
   return is_recent(status.sent_ns(), now, max_signal_age) &&
          is_recent(status.as_of_ns(), now, max_signal_age + signal_period) &&
-         is_recent(status.onset_ns(), now, max_onset_age) && is_recent(status.census_ns(), now, max_onset_age) &&
+         is_recent(status.onset_ns(), now, max_onset_age) &&
+         is_recent(status.census_ns(), now, max_onset_age) &&
          std::isfinite(status.notice().cut_mw()) && is_valid_profile(load.following()) &&
          is_valid_profile(load.awaited()) && is_valid_profile(load.silent_closed()) &&
          is_valid_profile(load.silent_unobserved()) &&
@@ -70,7 +71,8 @@ std::optional<double> FleetKnowledge::find_cut_mw(GridTime now, const ShedPolicy
   }
   CutSize pending = get_pending_size(position);
   const double opened_mw = get_opened_mw();
-  if (opened_mw + pending.expected_mw > policy.get_limit_mw()) {
+  if (opened_mw + pending.expected_mw > policy.get_limit_mw() ||
+      policy.contradicts_top_up(pending.expected_mw)) {
     return std::nullopt;
   }
   pending.highest_mw += get_unsettled_mw(load_.silent_closed(), policy, local_cut);
@@ -95,20 +97,27 @@ std::optional<double> FleetKnowledge::find_cut_mw(GridTime now, const ShedPolicy
   return std::nullopt;
 }
 
-std::optional<ArmedPosition> FleetKnowledge::find_stalled_position(GridTime now, const ShedPolicy& policy, const LocalCut& local_cut, ArmedPosition position) const {
-if (policy.get_elapsed_time() < stall_delay || !policy.is_under_shed(get_opened_mw())) { return std::nullopt; }
-std::optional<ArmedPosition> stalled;
-std::uint32_t low_rank = 0;
-for (std::uint32_t high_rank = position.rank; high_rank - low_rank > 1;) {
-position.rank = std::midpoint(low_rank, high_rank);
-const double following_mw = get_load_below_mw(load_.following(), position.rank);
-position.load_mw = following_mw - get_load_below_mw(load_.following(), position.rank - 1);
-if (find_cut_mw(now, policy, local_cut, position)) {
-low_rank = position.rank;
-stalled = following_mw > 0 ? std::optional(position) : std::nullopt;
-} else { high_rank = position.rank; }
-}
-return stalled;
+std::optional<ArmedPosition> FleetKnowledge::find_stalled_position(GridTime now,
+                                                                   const ShedPolicy& policy,
+                                                                   const LocalCut& local_cut,
+                                                                   ArmedPosition position) const {
+  if (policy.get_elapsed_time() < stall_delay || !policy.is_under_shed()) {
+    return std::nullopt;
+  }
+  std::optional<ArmedPosition> stalled;
+  std::uint32_t low_rank = 0;
+  for (std::uint32_t high_rank = position.rank; high_rank - low_rank > 1;) {
+    position.rank = std::midpoint(low_rank, high_rank);
+    const double following_mw = get_load_below_mw(load_.following(), position.rank);
+    position.load_mw = following_mw - get_load_below_mw(load_.following(), position.rank - 1);
+    if (find_cut_mw(now, policy, local_cut, position)) {
+      low_rank = position.rank;
+      stalled = following_mw > 0 ? std::optional(position) : std::nullopt;
+    } else {
+      high_rank = position.rank;
+    }
+  }
+  return stalled;
 }
 
 std::optional<double> FleetKnowledge::find_slow_cut_mw(GridTime now, double step_mw,
@@ -148,14 +157,17 @@ CutSize FleetKnowledge::get_pending_size(const ArmedPosition& position) const {
 
 double FleetKnowledge::get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy,
                                         const LocalCut& local_cut) const {
-const auto get_load_mw = [&](Duration delay) {
-// Every command given up to this long after the onset shows in the breaker positions.
-const Duration elapsed = load_time_ - delay - last_onset_;
-// A relay that stayed closed for an earlier loss may still open for this one.
-const double settled_mw = elapsed < min_evidence_time ? 0 : local_cut.get_unconditional_mw_at(last_onset_ + elapsed);
-return get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) - get_load_below_mw(silent, settled_mw);
-};
-return std::max({0.0, get_load_mw(early_settling_time), get_load_mw(settling_time) - early_settling_share * policy.get_deficit_mw()});
+  const auto get_load_mw = [&](Duration delay) {
+    // Every command given up to this long after the onset shows in the breaker positions.
+    const Duration elapsed = load_time_ - delay - last_onset_;
+    // A relay that stayed closed for an earlier loss may still open for this one.
+    const double settled_mw =
+        elapsed < min_evidence_time ? 0 : local_cut.get_unconditional_mw_at(last_onset_ + elapsed);
+    return get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) -
+           get_load_below_mw(silent, settled_mw);
+  };
+  return std::max({0.0, get_load_mw(early_settling_time),
+                   get_load_mw(settling_time) - early_settling_share * policy.get_deficit_mw()});
 }
 
 bool FleetKnowledge::has_current_load(GridTime now) const {

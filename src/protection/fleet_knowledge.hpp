@@ -22,10 +22,13 @@ class FleetKnowledge {
                                     const LocalCut& local_cut, const ArmedPosition& position) const;
 
   /// If the cut has stayed well short, the relays at its end cannot lead it. Returns the highest
-/// position below `position` that `policy` extends it through.
-std::optional<ArmedPosition> find_stalled_position(GridTime now, const ShedPolicy& policy, const LocalCut& local_cut, ArmedPosition position) const;
+  /// position below `position` that `policy` extends it through.
+  std::optional<ArmedPosition> find_stalled_position(GridTime now, const ShedPolicy& policy,
+                                                     const LocalCut& local_cut,
+                                                     ArmedPosition position) const;
 
-/// As `find_cut_mw`, for a slow round that adds `step_mw`, and must not take the cut past `limit_mw`.
+  /// As `find_cut_mw`, for a slow round that adds `step_mw`, and must not take the cut past
+  /// `limit_mw`.
   std::optional<double> find_slow_cut_mw(GridTime now, double step_mw, double limit_mw,
                                          const ArmedPosition& position) const;
 

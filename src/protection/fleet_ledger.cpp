@@ -107,7 +107,7 @@ void FleetLedger::begin_census(GridTime time, bool is_first) {
   for (Entry& entry : entries_) {
     if (is_first) {
       entry.expected_since = entry.excluded_until = distant_past;
-      entry.was_notified = entry.is_in_scope = false;
+      entry.was_notified = entry.is_in_scope = entry.observation.is_replaced = false;
       entry.load_class = LoadClass::inactive;
       highest_cut_rank_ = 0;
     } else if (entry.is_in_scope) {
@@ -160,8 +160,9 @@ void FleetLedger::expect_followers(GridTime time, std::uint32_t rank) {
 void FleetLedger::merge_observation(FeederId feeder, const FeederObservation& observation) {
   FeederObservation& merged = entries_[to_index(feeder)].observation;
   if (observation.heard >= merged.heard) {
-    merged.is_opening = observation.is_opening || (merged.is_opening && observation.heard == merged.heard);
-merged.heard = observation.heard;
+    merged.is_opening =
+        observation.is_opening || (merged.is_opening && observation.heard == merged.heard);
+    merged.heard = observation.heard;
     merged.is_following = observation.is_following;
   }
   if (observation.read > merged.read) {
@@ -169,7 +170,7 @@ merged.heard = observation.heard;
     merged.is_open = observation.is_open;
   }
   merged.is_replaced = merged.is_replaced || observation.is_replaced;
-merged.opened = std::max(merged.opened, observation.opened);
+  merged.opened = std::max(merged.opened, observation.opened);
 }
 
 const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
@@ -177,21 +178,28 @@ const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
 }
 
 Duration FleetLedger::update_deadline_extension(GridTime as_of) {
-const auto unheard_count = std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-return entry.load_class >= LoadClass::following && (entry.is_late() || !entry.observation.is_following);
-});
-const auto to_share = [&](std::ptrdiff_t count) { return static_cast<double>(count) / static_cast<double>(entries_.size()); };
-if (to_share(unheard_count_ - unheard_count) >= backlog_reply_share) {
-reply_time_ = as_of;
-unheard_count_ = unheard_count;
-}
-unheard_count_ = std::max(unheard_count_, unheard_count);
-const auto withdrawn_count = std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-return entry.load_class >= LoadClass::following && !entry.observation.is_following && entry.observation.heard >= census_time_;
-});
-is_withdrawal_general_ = to_share(withdrawn_count) > max_plausible_silent_share;
-const bool is_overloaded = to_share(unheard_count) > max_plausible_silent_share || as_of - reply_time_ < backlog_timeout;
-return is_overloaded || !use_silent_allowance_ ? slow_census_extension : 0ms;
+  const auto unheard_count =
+      std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+        return entry.load_class >= LoadClass::following &&
+               (entry.is_late() || !entry.observation.is_following);
+      });
+  const auto to_share = [&](std::ptrdiff_t count) {
+    return static_cast<double>(count) / static_cast<double>(entries_.size());
+  };
+  if (to_share(unheard_count_ - unheard_count) >= backlog_reply_share) {
+    reply_time_ = as_of;
+    unheard_count_ = unheard_count;
+  }
+  unheard_count_ = std::max(unheard_count_, unheard_count);
+  const auto withdrawn_count =
+      std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+        return entry.load_class >= LoadClass::following && !entry.observation.is_following &&
+               entry.observation.heard >= census_time_;
+      });
+  is_withdrawal_general_ = to_share(withdrawn_count) > max_plausible_silent_share;
+  const bool is_overloaded =
+      to_share(unheard_count) > max_plausible_silent_share || as_of - reply_time_ < backlog_timeout;
+  return is_overloaded || !use_silent_allowance_ ? slow_census_extension : 0ms;
 }
 
 bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
@@ -209,15 +217,16 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
     const GridTime heartbeat_time = entry.observation.heard + signal_period;
     if (entry.is_in_scope && !entry.is_late() && as_of > heartbeat_time + reading_spread) {
       // The timeout runs from now, in case it is this concentrator that was paused.
-entry.expect_signal(heartbeat_time, as_of - heartbeat_time + heartbeat_timeout);
+      entry.expect_signal(heartbeat_time, as_of - heartbeat_time + heartbeat_timeout);
     }
     const LoadClass load_class = get_load_class(entry, as_of, extension, cut_rank);
-    if (std::max(load_class, entry.load_class) >= LoadClass::silent_closed || entry.observation.is_replaced) {
+    if (std::max(load_class, entry.load_class) >= LoadClass::silent_closed ||
+        entry.observation.is_replaced) {
       entry.excluded_until = as_of + rejoin_delay;
     }
     has_changed = has_changed || load_class != entry.load_class;
     entry.load_class = load_class;
-entry.observation.is_replaced = load_class >= LoadClass::silent_closed;
+    entry.observation.is_replaced = load_class >= LoadClass::silent_closed;
   }
   classified_time_ = as_of;
   select_candidates();
@@ -236,15 +245,17 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
       (entry.row->state() == wire::FEEDER_DISARMED && entry.armed_time < onset_ - 2s)) {
     return LoadClass::inactive;
   }
-  if (entry.is_opening(as_of)) { return LoadClass::following; }
-const bool has_replied = observation.heard >= census_time_;
+  if (entry.is_opening(as_of)) {
+    return LoadClass::following;
+  }
+  const bool has_replied = observation.heard >= census_time_;
   const bool was_excluded = classified_time_ < entry.excluded_until || observation.is_replaced;
   const bool is_overdue =
       entry.is_late() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
   // Relays also withdraw when an overloaded concentrator is slow to answer them.
-const bool has_withdrawn = has_replied && !observation.is_following && !is_withdrawal_general_ && (was_excluded || as_of >= census_time_ + extension);
-if (is_overdue || has_withdrawn ||
-      (was_excluded && (entry.rank <= cut_rank || !has_replied))) {
+  const bool has_withdrawn = has_replied && !observation.is_following && !is_withdrawal_general_ &&
+                             (was_excluded || as_of >= census_time_ + extension);
+  if (is_overdue || has_withdrawn || (was_excluded && (entry.rank <= cut_rank || !has_replied))) {
     const bool is_observed =
         observation.read >= entry.expected_since && as_of - observation.read <= max_reading_age;
     return is_observed ? LoadClass::silent_closed : LoadClass::silent_unobserved;
@@ -260,8 +271,7 @@ RelayStanding FleetLedger::get_standing(FeederId feeder) const {
   } else if (entry.observation.heard >= census_time_) {
     standing.participation = entry.is_late() ? wire::PARTICIPATION_LATE : wire::PARTICIPATION_HEARD;
   }
-  if (entry.load_class < LoadClass::following ||
-      entry.is_opening(classified_time_)) {
+  if (entry.load_class < LoadClass::following || entry.is_opening(classified_time_)) {
     return standing;
   }
   if (entry.rank <= cut_rank_) {
@@ -276,7 +286,8 @@ RelayStanding FleetLedger::get_standing(FeederId feeder) const {
 double FleetLedger::get_cut_mw(std::uint32_t rank) const {
   double cut_mw = 0;
   for (const Entry* entry : std::span(ranking_).first(rank + 1)) {
-    if (entry != nullptr && (entry->observation.opened >= census_time_ || entry->load_class == LoadClass::following)) {
+    if (entry != nullptr &&
+        (entry->observation.opened >= census_time_ || entry->load_class == LoadClass::following)) {
       cut_mw += entry->load_mw;
     }
   }
@@ -285,7 +296,9 @@ double FleetLedger::get_cut_mw(std::uint32_t rank) const {
 
 bool FleetLedger::is_complete() const {
   return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-    return entry.rank != 0 && entry.first_planned <= onset_;
+    const bool is_load_unknown =
+        entry.armed_time == distant_past && onset_ - entry.observation.opened < max_table_gap;
+    return entry.rank != 0 && entry.first_planned <= onset_ && !is_load_unknown;
   });
 }
 

@@ -18,9 +18,9 @@ struct FeederObservation {
   GridTime read = distant_past;    ///< The newest reading of its breaker by any relay.
   GridTime opened = distant_past;  ///< The first sample that showed its newest opening.
   bool is_following = false;       ///< As of `heard`.
-  bool is_opening = false; ///< As of `heard`.
-bool is_open = false;            ///< As of `read`.
-bool is_replaced = false; ///< A concentrator counts it as silent.
+  bool is_opening = false;         ///< As of `heard`.
+  bool is_open = false;            ///< As of `read`.
+  bool is_replaced = false;        ///< A concentrator counts it as silent.
 };
 
 /// What a status is to one relay.
@@ -64,8 +64,6 @@ class FleetLedger {
   /// or 0. Returns whether load has moved between classes.
   bool classify_feeders(GridTime as_of, std::uint32_t cut_rank);
 
-  
-
   bool is_in_scope(FeederId feeder) const { return entries_[to_index(feeder)].is_in_scope; }
   RelayStanding get_standing(FeederId feeder) const;
 
@@ -101,19 +99,22 @@ class FleetLedger {
     GridTime excluded_until = distant_past;
     bool was_notified = false;  ///< A notice covered it while it was following.
     bool is_in_scope = false;
-    
+
     LoadClass load_class = LoadClass::inactive;
 
     bool is_late() const { return observation.heard < expected_since; }
-    bool is_opening(GridTime as_of) const { return observation.is_opening && as_of - observation.heard <= breaker_confirmation_time + reading_spread; }
-void expect_signal(GridTime time, Duration timeout);
+    bool is_opening(GridTime as_of) const {
+      return observation.is_opening &&
+             as_of - observation.heard <= breaker_confirmation_time + reading_spread;
+    }
+    void expect_signal(GridTime time, Duration timeout);
   };
 
   void assign_rank(Entry& entry);
   void extend_scope(GridTime as_of);
   void select_candidates();
   /// Returns how much longer than usual a late relay is awaited.
-Duration update_deadline_extension(GridTime as_of);
+  Duration update_deadline_extension(GridTime as_of);
   LoadClass get_load_class(const Entry& entry, GridTime as_of, Duration extension,
                            std::uint32_t cut_rank) const;
   void write_openings(GridTime as_of, wire::FleetLoad& load) const;
@@ -129,10 +130,10 @@ Duration update_deadline_extension(GridTime as_of);
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
   /// So many relays decline to follow that they cannot be faulty, and no cut may pass over them.
-bool is_withdrawal_general_ = false;
-std::ptrdiff_t unheard_count_ = 0;
-GridTime reply_time_ = distant_past; ///< When `unheard_count_` last fell.
-GridTime classified_time_ = distant_past;
+  bool is_withdrawal_general_ = false;
+  std::ptrdiff_t unheard_count_ = 0;
+  GridTime reply_time_ = distant_past;  ///< When `unheard_count_` last fell.
+  GridTime classified_time_ = distant_past;
 };
 
 }  // namespace zomara

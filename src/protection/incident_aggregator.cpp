@@ -51,7 +51,9 @@ class IncidentAggregator::Implementation {
     const GridTime time = to_grid_time(signal.sample_ns());
     as_of_ = std::max(as_of_, time);
     record_observations(sender, signal);
-    if (signal.is_unacknowledged()) { schedule_.record_request(sender, time); }
+    if (signal.is_unacknowledged()) {
+      schedule_.record_request(sender, time);
+    }
 
     if (signal.onset_ns() != 0) {
       evidence_.record_ceiling(sender, time, signal.ceiling_mw());
@@ -144,7 +146,9 @@ class IncidentAggregator::Implementation {
         ledger_.merge_observation(feeder, observation);
       }
     };
-    merge_reading(sender, {.heard = time, .is_following = signal.is_following(), .is_opening = signal.is_opening()});
+    merge_reading(
+        sender,
+        {.heard = time, .is_following = signal.is_following(), .is_opening = signal.is_opening()});
     for (std::size_t index = 0; index < feeders.size(); ++index) {
       merge_reading(feeders[index],
                     {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
@@ -169,7 +173,8 @@ class IncidentAggregator::Implementation {
   }
 
   void begin_census(GridTime now, GridTime onset, GridTime time) {
-    const bool is_new_incident = !is_active_ || (onset > cut_census_time_ + incident_gap && onset > census_time_ + signal_period);
+    const bool is_new_incident = !is_active_ || (onset > cut_census_time_ + incident_gap &&
+                                                 onset > census_time_ + signal_period);
     if (is_new_incident) {
       onset_ = onset;
       ledger_.latch_order(onset);
@@ -190,7 +195,9 @@ class IncidentAggregator::Implementation {
 
   void accept_notice(const wire::ShedNotice& notice) {
     notice_ = notice;
-if (to_grid_time(notice.issued_ns()) - census_time_ < 1s) { cut_census_time_ = census_time_; }
+    if (to_grid_time(notice.issued_ns()) - census_time_ < 1s) {
+      cut_census_time_ = census_time_;
+    }
     is_urgent_ = true;
   }
 
@@ -293,7 +300,7 @@ if (to_grid_time(notice.issued_ns()) - census_time_ < 1s) { cut_census_time_ = c
   bool is_urgent_ = false;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
-GridTime cut_census_time_ = distant_past; ///< The newest census that a notice followed.
+  GridTime cut_census_time_ = distant_past;  ///< The newest census that a notice followed.
   /// Timeouts run on the samples that signals describe, so a backlog here excludes no relay.
   GridTime as_of_ = distant_past;
   GridTime disturbed_time_ = distant_past;

@@ -16,15 +16,16 @@ void append_observation(FeederId feeder, const FeederObservation& observation,
   share.add_opened_ages(encode_age(observation.opened));
   share.add_is_following(observation.is_following);
   share.add_is_opening(observation.is_opening);
-share.add_is_replaced(observation.is_replaced);
-share.add_is_open(observation.is_open);
+  share.add_is_replaced(observation.is_replaced);
+  share.add_is_open(observation.is_open);
 }
 
 bool has_valid_observations(const wire::IncidentShare& share, std::size_t feeder_count) {
   const int size = share.feeders_size();
   return share.heard_ages_size() == size && share.read_ages_size() == size &&
          share.opened_ages_size() == size && share.is_following_size() == size &&
-         share.is_opening_size() == size && share.is_replaced_size() == size && share.is_open_size() == size &&
+         share.is_opening_size() == size && share.is_replaced_size() == size &&
+         share.is_open_size() == size &&
          std::all_of(share.feeders().begin(), share.feeders().end(),
                      [&](std::uint32_t feeder) { return feeder < feeder_count; });
 }
@@ -37,7 +38,9 @@ FeederObservation read_observation(const wire::IncidentShare& share, int index) 
           .read = decode_age(share.read_ages(index)),
           .opened = decode_age(share.opened_ages(index)),
           .is_following = share.is_following(index),
-          .is_opening = share.is_opening(index), .is_open = share.is_open(index), .is_replaced = share.is_replaced(index)};
+          .is_opening = share.is_opening(index),
+          .is_open = share.is_open(index),
+          .is_replaced = share.is_replaced(index)};
 }
 
 }  // namespace zomara

@@ -31,7 +31,7 @@ void IncidentSignaller::handle_sample(const Sample& sample) {
 
 void IncidentSignaller::handle_status(const wire::IncidentStatus& status) {
   status_time_ = sample_time_;
-if (status.participation() != wire::PARTICIPATION_HEARD) {
+  if (status.participation() != wire::PARTICIPATION_HEARD) {
     is_reply_due_ = true;
   } else if (to_grid_time(status.census_ns()) >= signalled_onset_) {
     unacknowledged_since_ = distant_past;
@@ -47,8 +47,8 @@ void IncidentSignaller::set_notice(const wire::ShedNotice& notice, bool is_repea
 }
 
 bool IncidentSignaller::is_status_overdue() const {
-const Duration age = sample_time_ - status_time_;
-return age > status_period + 3 * sample_period && age < status_timeout;
+  const Duration age = sample_time_ - status_time_;
+  return age > status_period + 3 * sample_period && age < status_timeout;
 }
 
 bool IncidentSignaller::is_signal_due(const LocalEvidence& evidence, RelayRole role) {
@@ -63,8 +63,8 @@ bool IncidentSignaller::is_signal_due(const LocalEvidence& evidence, RelayRole r
   }
   const Duration unacknowledged = sample_time_ - unacknowledged_since_;
   return (unacknowledged >= onset_repeat_delay && unacknowledged < onset_repeat_duration) ||
-         is_status_overdue() || sample_time_ - sent_time_ >= signal_period || breaker_change_time_ > sent_time_ ||
-         role != signalled_role_ ||
+         is_status_overdue() || sample_time_ - sent_time_ >= signal_period ||
+         breaker_change_time_ > sent_time_ || role != signalled_role_ ||
          evidence.ceiling_mw > ceiling_growth_ratio * signalled_ceiling_mw_;
 }
 
@@ -82,7 +82,7 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   signal.set_sample_ns(to_nanoseconds(sample_time_));
   signal.set_is_following(role.is_following);
   signal.set_is_opening(role.is_opening);
-signal.set_is_unacknowledged(unacknowledged_since_ != distant_past || is_status_overdue());
+  signal.set_is_unacknowledged(unacknowledged_since_ != distant_past || is_status_overdue());
   if (evidence != nullptr && evidence->is_independent) {
     signal.set_onset_ns(to_nanoseconds(evidence->onset));
     signal.set_last_onset_ns(to_nanoseconds(evidence->last_onset));

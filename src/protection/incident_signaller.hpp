@@ -15,7 +15,7 @@ struct LocalEvidence {
   GridTime onset;
   GridTime last_onset;
   double ceiling_mw = 0;
-bool is_independent = true; ///< If not, the onsets are those of a status, and are not signalled.
+  bool is_independent = true;  ///< If not, the onsets are those of a status, and are not signalled.
 };
 
 /// A relay's part in the cut.
@@ -49,14 +49,14 @@ class IncidentSignaller {
   };
 
   bool is_status_overdue() const;
-bool is_signal_due(const LocalEvidence& evidence, RelayRole role);
+  bool is_signal_due(const LocalEvidence& evidence, RelayRole role);
   void write_breakers(wire::IncidentSignal& signal) const;
 
   std::vector<Breaker> breakers_;
   GridTime sample_time_ = distant_past;
   GridTime breaker_change_time_ = distant_past;
   GridTime status_time_ = distant_past;
-GridTime sent_time_ = distant_past;
+  GridTime sent_time_ = distant_past;
   GridTime unacknowledged_since_ = distant_past;  ///< When the newest onset was first signalled.
   GridTime signalled_onset_ = distant_past;
   double signalled_ceiling_mw_ = 0;

@@ -37,12 +37,14 @@ void LocalCut::extend_unconditional_cut(GridTime now, const ShedPolicy& policy) 
   }
 }
 
-void LocalCut::run_round(GridTime now, const ShedPolicy& policy, double opened_mw, bool is_frequency_urgent) {
+void LocalCut::run_round(GridTime now, const ShedPolicy& policy, double opened_mw,
+                         bool is_frequency_urgent) {
   if (policy.get_elapsed_time() < first_round_delay || now - round_time_ < local_round_period) {
     return;
   }
   if (!is_fleet_disconnected_) {
-    if ((!is_frequency_urgent && policy.get_elapsed_time() < relaxed_round_delay) || opened_mw >= sufficient_opened_share * policy.get_deficit_mw() ||
+    if ((!is_frequency_urgent && policy.get_elapsed_time() < relaxed_round_delay) ||
+        opened_mw >= sufficient_opened_share * policy.get_deficit_mw() ||
         !policy.is_cut_abandoned()) {
       return;
     }

@@ -16,14 +16,15 @@ class LocalCut {
 
   /// For a relay that hears nothing: extends the reach by what is still missing, if a round is due.
   /// `opened_mw` is the load last confirmed open.
-  void run_round(GridTime now, const ShedPolicy& policy, double opened_mw, bool is_frequency_urgent);
+  void run_round(GridTime now, const ShedPolicy& policy, double opened_mw,
+                 bool is_frequency_urgent);
 
   /// For a relay that hears its concentrators.
   void stop_rounds() { is_fleet_disconnected_ = false; }
 
   bool has_rounds() const { return is_fleet_disconnected_; }
 
-void extend_reach(double step_mw) { reach_mw_ += step_mw; }
+  void extend_reach(double step_mw) { reach_mw_ += step_mw; }
 
   /// Every relay inside this part opens, whatever it hears.
   double get_unconditional_mw() const { return history_.empty() ? 0 : history_.back().second; }

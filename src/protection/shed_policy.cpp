@@ -15,8 +15,6 @@ constexpr double min_tolerance_mw = 2.0;
 /// The part of the 10% band that rounding to whole feeders needs.
 constexpr double rounding_margin_mw = 2.5;
 
-
-
 // One relay's probability of passing the over-shed limit. It grows tenfold in each period, so that
 // a posterior that stays wide ends in a centred cut and not in an under-shed.
 constexpr double initial_risk = 1e-3;
@@ -55,7 +53,9 @@ ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader&
       tolerance_mw_(std::max(tolerance_share * deficit_mw_, min_tolerance_mw)),
       credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()),
       max_reach_mw_(deficit_mw_ + tolerance_mw_ + failed_load_share * header.load_mw()),
-      table_age_s_(std::clamp(to_seconds(estimate.onset - to_grid_time(header.planned_ns())), 0.0, 30.0)), elapsed_(now - estimate.last_onset),
+      table_age_s_(
+          std::clamp(to_seconds(estimate.onset - to_grid_time(header.planned_ns())), 0.0, 30.0)),
+      elapsed_(now - estimate.last_onset),
       risk_(std::min(final_risk,
                      initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
 
@@ -63,12 +63,20 @@ bool ShedPolicy::allows(const Mixture& posterior, CutSize cut) const {
   return estimate_.is_loss_confirmed &&
          posterior.get_probability_below(cut.expected_mw + discount_mw_ + credit_mw_) < 0.5 &&
          posterior.get_probability_below(cut.highest_mw - tolerance_mw_) < risk_ &&
-         estimate_.missing_mw.get_probability_below(discount_mw_) < 0.5 ;
+         estimate_.missing_mw.get_probability_below(discount_mw_) < 0.5;
 }
 
 bool ShedPolicy::allows_cut(CutSize cut) const { return allows(estimate_.total_mw, cut); }
 
 bool ShedPolicy::allows_top_up(CutSize cut) const { return allows(estimate_.missing_mw, cut); }
+
+bool ShedPolicy::is_under_shed() const {
+  return estimate_.missing_mw.get_probability_below(credit_mw_ + tolerance_mw_) < final_risk;
+}
+
+bool ShedPolicy::contradicts_top_up(double load_mw) const {
+  return estimate_.missing_mw.get_probability_below(load_mw - 2 * tolerance_mw_) > 1 - final_risk;
+}
 
 double ShedPolicy::get_top_up_mw() const {
   const Mixture& missing = estimate_.missing_mw;
@@ -77,16 +85,20 @@ double ShedPolicy::get_top_up_mw() const {
 }
 
 double ShedPolicy::get_unconditional_mw() const {
-const Mixture& total = estimate_.total_mw;
-const double share_mw = (1 + load_drift_per_s * table_age_s_) * get_unconditional_share_mw(deficit_mw_, elapsed_);
-if (!estimate_.is_loss_confirmed || share_mw == 0) { return 0; }
-return total.get_probability_below(share_mw + last_feeder_margin_mw) < unconditional_risk ? share_mw
- : std::max(0.0, total.get_quantile_mw(unconditional_risk) - last_feeder_margin_mw);
+  const Mixture& total = estimate_.total_mw;
+  const double share_mw =
+      (1 + load_drift_per_s * table_age_s_) * get_unconditional_share_mw(deficit_mw_, elapsed_);
+  if (!estimate_.is_loss_confirmed || share_mw == 0) {
+    return 0;
+  }
+  return total.get_probability_below(share_mw + last_feeder_margin_mw) < unconditional_risk
+             ? share_mw
+             : std::max(0.0, total.get_quantile_mw(unconditional_risk) - last_feeder_margin_mw);
 }
 
 double ShedPolicy::get_unconditional_bound_mw(Duration elapsed) const {
-const double spread = elapsed < unconditional_window ? unconditional_spread : 1;
-return get_unconditional_share_mw(spread * deficit_mw_, elapsed);
+  const double spread = elapsed < unconditional_window ? unconditional_spread : 1;
+  return get_unconditional_share_mw(spread * deficit_mw_, elapsed);
 }
 
 double ShedPolicy::get_unconditional_share_mw(double deficit_mw, Duration elapsed) const {
@@ -99,16 +111,17 @@ double ShedPolicy::get_unconditional_share_mw(double deficit_mw, Duration elapse
 
 bool ShedPolicy::is_cut_abandoned() const {
   const double margin_mw = std::max(abandoned_share * deficit_mw_, min_abandoned_mw) + credit_mw_;
-  return deficit_mw_ >= min_abandoned_deficit_mw && estimate_.missing_mw.get_probability_below(margin_mw) < abandoned_risk;
+  return deficit_mw_ >= min_abandoned_deficit_mw &&
+         estimate_.missing_mw.get_probability_below(margin_mw) < abandoned_risk;
 }
 
 double get_ceiling_mw(const DeficitEstimate& estimate) {
   // Wide, because a notice that is wrongly dropped breaks the order.
-constexpr double margin_ratio = 1.3;
-constexpr double margin_sigmas = 4;
-constexpr double margin_mw = 6;
-const Mixture& total = estimate.total_mw;
-return margin_ratio * (total.get_mean_mw() + margin_sigmas * total.get_sigma_mw()) + margin_mw;
+  constexpr double margin_ratio = 1.3;
+  constexpr double margin_sigmas = 4;
+  constexpr double margin_mw = 6;
+  const Mixture& total = estimate.total_mw;
+  return margin_ratio * (total.get_mean_mw() + margin_sigmas * total.get_sigma_mw()) + margin_mw;
 }
 
 }  // namespace zomara

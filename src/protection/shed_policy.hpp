@@ -31,9 +31,13 @@ class ShedPolicy {
   /// The largest top-up that `allows_top_up` accepts, or 0.
   double get_top_up_mw() const;
 
-  bool is_under_shed(double shed_mw) const { return shed_mw < deficit_mw_ - credit_mw_ - tolerance_mw_; }
+  /// Whether more is still missing than a finished cut leaves.
+  bool is_under_shed() const;
 
-/// The over-shed limit at the posterior median.
+  /// Whether the trace shows that far less than `load_mw` is missing.
+  bool contradicts_top_up(double load_mw) const;
+
+  /// The over-shed limit at the posterior median.
   double get_limit_mw() const { return deficit_mw_ + tolerance_mw_; }
 
   /// No cut needs to pass more of the ranking than this, whichever relays have failed.
@@ -58,7 +62,7 @@ class ShedPolicy {
   double tolerance_mw_;  ///< The over-shed limit is this far above it.
   double credit_mw_;
   double max_reach_mw_;
-double table_age_s_;
+  double table_age_s_;
   Duration elapsed_;  ///< Since the newest onset.
   double risk_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-
 namespace zomara {
 namespace {
 
@@ -45,7 +44,8 @@ double SlowRound::get_shortfall_mw(Duration horizon, double kinetic_energy_mw_s)
   const double later_hz = (blocks_hz_[2] + blocks_hz_[3] + blocks_hz_[4]) / 3;
   const double horizon_s = to_seconds(horizon);
   const double predicted_hz = later_hz + (later_hz - earlier_hz) * (horizon_s + 0.75);
-  return std::max(0.0, 2 * kinetic_energy_mw_s / nominal_hz_ * (goal_hz - predicted_hz) / horizon_s);
+  return std::max(0.0,
+                  2 * kinetic_energy_mw_s / nominal_hz_ * (goal_hz - predicted_hz) / horizon_s);
 }
 
 }  // namespace zomara

@@ -52,8 +52,11 @@ bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& reci
   if (standing.relevance == Relevance::covered) {
     return standing != recipient.sent_standing || age >= notice_repeat_period;
   }
-  if (recipient.request_time >= std::max(recipient.sent_time, census_time_ + poll_delay) + delivery_time) { return true; }
-if (!is_primary || now - census_time_ < acknowledgement_delay) {
+  if (recipient.request_time >=
+      std::max(recipient.sent_time, census_time_ + poll_delay) + delivery_time) {
+    return true;
+  }
+  if (!is_primary || now - census_time_ < acknowledgement_delay) {
     return false;
   }
   const bool needs_updates =

@@ -17,9 +17,11 @@ class StatusSchedule {
   void record_peer(FeederId feeder, std::uint32_t peer_index, GridTime as_of);
 
   /// The relay had no acknowledgement at the sample `time`.
-void record_request(FeederId feeder, GridTime time) { recipients_[to_index(feeder)].request_time = time; }
+  void record_request(FeederId feeder, GridTime time) {
+    recipients_[to_index(feeder)].request_time = time;
+  }
 
-void record_census(GridTime now) { census_time_ = change_time_ = now; }
+  void record_census(GridTime now) { census_time_ = change_time_ = now; }
   void record_change(GridTime now) { change_time_ = now; }
 
   /// Returns whether a status is due, and if so records it as sent.
@@ -29,7 +31,7 @@ void record_census(GridTime now) { census_time_ = change_time_ = now; }
   struct Recipient {
     GridTime sent_time = distant_past;
     GridTime request_time = distant_past;
-RelayStanding sent_standing;
+    RelayStanding sent_standing;
     GridTime peer_time = distant_past;
     bool is_peer_primary = false;
   };

@@ -84,7 +84,8 @@ std::optional<ArmedPosition> TableLatch::find_position(MonotonicTime now) const 
     }
   }
   if (latched_.header && newest_.is_fresh(now)) {
-return find_position_in(newest_, accounts_for_cut(newest_) ? cut_mw_ : std::numeric_limits<double>::infinity());
+    return find_position_in(
+        newest_, accounts_for_cut(newest_) ? cut_mw_ : std::numeric_limits<double>::infinity());
   }
   return std::nullopt;
 }
@@ -98,8 +99,8 @@ std::optional<ArmedPosition> TableLatch::find_position_in(const Table& table,
                                                           double offset_mw) const {
   const std::optional<int> index = find_order_index(*table.header, order_id_);
   // Other relays may already hold the version that arms a feeder which has just been restored.
-const bool was_open = open_time_ > to_grid_time(table.header->measured_ns()) - 1s;
-if (!index || (table.row.state() == wire::FEEDER_DISARMED && !was_open) ||
+  const bool was_open = open_time_ > to_grid_time(table.header->measured_ns()) - 1s;
+  if (!index || (table.row.state() == wire::FEEDER_DISARMED && !was_open) ||
       table.row.positions(*index).is_blocked()) {
     return std::nullopt;
   }
@@ -109,7 +110,8 @@ if (!index || (table.row.state() == wire::FEEDER_DISARMED && !was_open) ||
                        .order_id = order_id_,
                        .rank = position.rank(),
                        .preceding_mw = std::max(0.0, position.preceding_mw() + offset_mw),
-                       .load_mw = table.row.load_mw(), .is_latched = &table == &latched_};
+                       .load_mw = table.row.load_mw(),
+                       .is_latched = &table == &latched_};
 }
 
 bool TableLatch::accounts_for_cut(const Table& table) const {

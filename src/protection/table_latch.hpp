@@ -22,10 +22,11 @@ struct ArmedPosition {
   TableVersion version{};
   std::uint64_t order_id = 0;
   std::uint32_t rank = 0;
-  /// Lower-ranked load that was connected at the onset. Infinite if the table was planned during the cut.
-double preceding_mw = 0;
-double load_mw = 0;
-bool is_latched = false; ///< The table predates the incident.
+  /// Lower-ranked load that was connected at the onset. Infinite if the table was planned during
+  /// the cut.
+  double preceding_mw = 0;
+  double load_mw = 0;
+  bool is_latched = false;  ///< The table predates the incident.
 
   /// With half of the feeder's own load, so that a cut rounds to the nearest feeder.
   double get_threshold_mw() const { return preceding_mw + load_mw / 2; }
@@ -51,7 +52,7 @@ class TableLatch {
 
   void end_incident();
 
-void record_open_breaker(GridTime time) { open_time_ = time; }
+  void record_open_breaker(GridTime time) { open_time_ = time; }
 
   /// Relays whose onsets lie on both sides of an activation time adopt their concentrators' order.
   void adopt_order(std::uint64_t order_id);
@@ -79,7 +80,7 @@ void record_open_breaker(GridTime time) { open_time_ = time; }
   Table latched_;
   std::uint64_t order_id_ = 0;
   GridTime open_time_ = distant_past;
-GridTime cut_time_ = distant_past;
+  GridTime cut_time_ = distant_past;
   double cut_mw_ = 0;
   double scope_distance_mw_ = std::numeric_limits<double>::infinity();
 };

@@ -21,8 +21,10 @@ void TripControl::handle_sample(GridTime now, const Sample& sample) {
   if (!has_current_sample(now - sample_period)) {
     start_time_ = now;
   }
-  if (now - sample_time_ > max_lateness) { late_time_ = now; }
-sample_time_ = sample.time;
+  if (now - sample_time_ > max_lateness) {
+    late_time_ = now;
+  }
+  sample_time_ = sample.time;
   breaker_ = sample.breakers[breaker_index_];
 }
 

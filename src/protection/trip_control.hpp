@@ -50,8 +50,8 @@ class TripControl {
   /// When the relay last started or woke.
   GridTime get_start_time() const { return start_time_; }
   /// Whether it has run so late since `time` that other relays may be replacing its load.
-bool has_run_late_since(GridTime time) const { return late_time_ >= time; }
-bool has_current_sample(GridTime now) const;
+  bool has_run_late_since(GridTime time) const { return late_time_ >= time; }
+  bool has_current_sample(GridTime now) const;
 
   bool is_open() const { return breaker_.is_open; }
   /// Whether the breaker has been commanded and can still be expected to open.
@@ -65,7 +65,7 @@ bool has_current_sample(GridTime now) const;
   GridTime sample_time_ = distant_past;
   GridTime start_time_ = distant_past;
   GridTime late_time_ = distant_past;
-GridTime command_time_ = distant_past;
+  GridTime command_time_ = distant_past;
 };
 
 }  // namespace zomara

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "core/process_bus.hpp"
+#include "protection/timing.hpp"
+
+namespace zomara {
+
+/// The weakest evidence of a loss, which needs no model. It suffices only to follow a notice.
+class FallDetector {
+ public:
+  void handle_sample(const Sample& sample, double noise_hz) {
+    // A phase jump disturbs at most three samples, so it cannot raise both references.
+    if (sample.frequency_hz <
+        std::min(history_hz_[0], history_hz_[3]) - wander_hz - fall_sigmas * noise_hz) {
+      fall_time_ = sample.time;
+    }
+    std::shift_left(history_hz_.begin(), history_hz_.end(), 1);
+    history_hz_.back() = static_cast<float>(sample.frequency_hz);
+  }
+
+  bool is_falling(GridTime sample_time) const { return sample_time - fall_time_ <= hold_time; }
+
+ private:
+  static constexpr double fall_sigmas = 3.5;
+  static constexpr double wander_hz = 0.005;  ///< What load alone can cause in the history's span.
+  static constexpr Duration hold_time = 60ms;
+
+  std::array<float, 9> history_hz_{};  ///< Oldest first.
+  GridTime fall_time_ = distant_past;
+};
+
+}  // namespace zomara
