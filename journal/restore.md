@@ -53,10 +53,23 @@ over no healthy feeder, and kept frequency above 49.96 Hz.
 |---|---|
 | Two attempts of 1.5 s, then skip for good | Relays that returned a few seconds later were never retried |
 | Also retry for 20 s when nothing else is left | 13 to 19 stuck breakers used up the 15 s in which a restore must start |
-| One attempt of 0.75 s if the relay reports the breaker stuck, otherwise four; after 10 s, try the cheapest end | Those scenarios pass, except one in which no open feeder could operate |
+| One attempt of 0.75 s if the relay reports the breaker stuck, otherwise four; after 10 s, try the cheapest end | A price change put stuck breakers at both ends of the order |
+| Instead, after 4 s, try the rank farthest from every failure until one closes | None of the saved scenarios, unless no open feeder can operate |
 
 Ordering more breakers after each failure would be faster, but if they all obeyed, the step would
 exceed 5 MW.
+
+## A trip during a restore
+
+60 runs tripped a second unit 0 to 10 s into a restore, with no faults. At first more than 25 broke
+the order, and one over-shed: relays still held the onset and table of the suspicion that a restore
+step had raised. After the relays' handling of that changed, none broke the order. One still
+over-shed (42.3 MW for 27.4 MW).
+
+In 30 of them a view fails the check. A breaker recloses and trips again within 2 s, and a view about
+0.1 s old shows it closed. That was its position within the allowed 2 s, but the check compares only the
+two ends of that window. Showing closings late would hide most of these cases and make the view less
+current, so it was not done.
 
 ## Manual shed
 

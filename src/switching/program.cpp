@@ -1,6 +1,8 @@
 #include "switching/program.hpp"
 
 #include <algorithm>
+#include <cstdlib>
+#include <limits>
 #include <utility>
 
 namespace zomara {
@@ -62,6 +64,23 @@ wire::SwitchTarget make_target(FeederId feeder, const SwitchingContext& context)
   target.set_feeder(to_index(feeder));
   target.set_operation_count(context[feeder].breaker.operation_count);
   return target;
+}
+
+FeederId find_farthest_from_failures(const std::vector<FeederId>& candidates,
+                                     const wire::SwitchingProgram& program,
+                                     const SwitchingContext& context) {
+  std::vector<int> ranks(context.feeders.size());
+  for (std::size_t index = 0; index < context.ranking.size(); ++index) {
+    ranks[to_index(context.ranking[index])] = static_cast<int>(index);
+  }
+  const auto get_distance = [&](FeederId feeder) {
+    int distance = std::numeric_limits<int>::max();
+    for (const std::uint32_t failed : program.failed_feeders()) {
+      distance = std::min(distance, std::abs(ranks[to_index(feeder)] - ranks[failed]));
+    }
+    return distance;
+  };
+  return *std::ranges::max_element(candidates, {}, get_distance);
 }
 
 void start_step(wire::SwitchingProgram& program, const std::vector<FeederId>& feeders,

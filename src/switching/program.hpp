@@ -29,6 +29,11 @@ bool has_timed_out(const wire::SwitchingProgram& program, GridTime now);
 
 wire::SwitchTarget make_target(FeederId feeder, const SwitchingContext& context);
 
+/// Returns the candidate whose rank is farthest from that of any feeder that failed to obey.
+FeederId find_farthest_from_failures(const std::vector<FeederId>& candidates,
+                                     const wire::SwitchingProgram& program,
+                                     const SwitchingContext& context);
+
 void start_step(wire::SwitchingProgram& program, const std::vector<FeederId>& feeders,
                 const SwitchingContext& context);
 

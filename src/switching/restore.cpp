@@ -20,10 +20,9 @@ constexpr Duration step_interval = 1s;
 /// From the last opening to a closing, so that motors' residual voltage has decayed.
 constexpr Duration reclose_dead_time = 5s;
 
-/// A restore must start within 15 s, and passing 46 stuck breakers in order takes longer. If
-/// nothing has closed after this time, it therefore tries the other end of the order until one step
-/// closes.
-constexpr Duration start_timeout = 10s;
+/// A restore must start within 15 s, and passing 46 stuck breakers in order takes longer. After
+/// this time without a closing, it therefore leaves the order until one breaker closes.
+constexpr Duration start_timeout = 4s;
 
 /// For how long after its last closing a restore retries unreachable relays and stuck breakers.
 constexpr Duration retry_duration = 20s;
@@ -272,7 +271,7 @@ bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& st
   }
   if (program.switched_count() == 0 && !program.failed_feeders().empty() &&
       context.now > to_grid_time(program.started_ns()) + start_timeout) {
-    std::reverse(candidates.begin(), candidates.end());
+    candidates = {find_farthest_from_failures(candidates, program, context)};
   }
   const std::vector<FeederId> step = select_step(candidates, program, context, state);
   const std::optional<Interlock> failed = find_failed_interlock(context, state, step);

@@ -144,8 +144,10 @@ TEST_F(Restore, StartsWithinFifteenSecondsBehindManyStuckBreakers) {
     context.feeders[index].load_mw = 3;
     stuck_feeders.insert(index);
   }
+  stuck_feeders.insert(0);
+  stuck_feeders.erase(5);
   run_restore({}, 14s);
-  EXPECT_THAT(switched_feeders, ElementsAre(0));
+  EXPECT_THAT(switched_feeders, ElementsAre(5));
 }
 
 TEST_F(Restore, RetriesAStepThatThePreviousLeaderNeverSent) {
