@@ -84,11 +84,11 @@ ScenarioResult measure_scenario(Profile profile, const Scenario& scenario,
   const Testbed testbed(scenario, settings.host_directory, directory / "nodes.log");
   std::optional<ApiObservers> observers;
   const RealRun run = run_scenario(
-      scenario, testbed, [&](const RunProgress& progress, double /*time_s*/, const RunRecord&) {
+      scenario, testbed, [&](const RunProgress& progress, double time_s, const RunRecord&) {
         if (progress.phase != RunPhase::arming && !observers) {
           observers.emplace(testbed.get_access().api, relay_count, settings.console_count);
         }
-        if (progress.phase > RunPhase::running) {
+        if (observers && time_s > scenario.duration_s) {
           observers->request_stop();
         }
       });

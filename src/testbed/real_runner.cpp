@@ -31,6 +31,12 @@ constexpr std::size_t api_thread_count = 64;
 /// Keeps a request far below the HTTP server's limit on a body.
 constexpr std::size_t max_request_size = 200'000;
 
+/// The time to deliver the plant's events and to copy any disk that a restart needs.
+Duration get_start_delay(const Scenario& scenario) {
+  return std::ranges::count(scenario.events, RestartDisk::old, &ScenarioEvent::disk) > 0 ? 2000ms
+                                                                                         : 300ms;
+}
+
 class RealRunner {
  public:
   RealRunner(const Scenario& scenario, const Testbed& testbed)
@@ -44,7 +50,7 @@ class RealRunner {
                                    return role == Role::store ? store_.get_leader_index()
                                                               : std::nullopt;
                                  },
-                             .start_delay = 300ms,
+                             .start_delay = get_start_delay(scenario),
                              .fault_lead = 200ms}),
         start_usages_(access_.hosts.size()) {
     for (std::size_t index = 0; index < access_.hosts.size(); ++index) {
