@@ -52,8 +52,9 @@ std::optional<FramePart> parse_frame_part(std::string_view payload);
 
 struct PackedCommand {
   std::uint32_t feeder;
-  std::uint32_t operation;
-  std::uint32_t mode;
+  std::uint16_t operation;
+  std::uint16_t mode;
+  std::uint32_t is_sample_decision;
   std::uint32_t operation_count;
   std::uint64_t table_version;
   std::int64_t expiry_ns;

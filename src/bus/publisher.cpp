@@ -112,7 +112,8 @@ class BusPublisher::Implementation {
     }
     const std::scoped_lock lock(commands_mutex_);
     if (commands_.size() < max_commands_per_feeder * breaker_indexes_.size()) {
-      commands_.push_back({*command, clock_.get_now().grid, to_grid_time(packed.sample_ns)});
+      commands_.push_back({*command, clock_.get_now().grid, to_grid_time(packed.sample_ns),
+                           packed.is_sample_decision != 0});
     } else {
       overflow_counter_.add_events();
     }

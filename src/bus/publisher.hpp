@@ -15,6 +15,8 @@ struct ReceivedCommand {
   BreakerCommand command;
   GridTime arrival_time;  ///< Read by a thread of this process when the command arrived.
   GridTime sample_time;   ///< The newest sample that the relay had read; for latency figures only.
+  /// That sample caused the command. False for a repeat, and for an answer to a message.
+  bool is_sample_decision = false;
 };
 
 /// The plant's end of the process bus: shared memory on its own host, and datagrams to and from

@@ -45,8 +45,10 @@ std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
   return Sample{time, own->frequency_hz, own->voltage_pu, own->load_mw, breakers_};
 }
 
-void BusSubscriber::send_command(const BreakerCommand& command) {
-  layout_->post_command(pack_command(command, last_read_time_));
+void BusSubscriber::send_command(const BreakerCommand& command, bool is_sample_decision) {
+  PackedCommand packed = pack_command(command, last_read_time_);
+  packed.is_sample_decision = is_sample_decision ? 1 : 0;
+  layout_->post_command(packed);
 }
 
 Futex& BusSubscriber::get_sample_futex() { return layout_->wake_tree.get_futex(to_index(feeder_)); }

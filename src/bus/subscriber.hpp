@@ -23,7 +23,7 @@ class BusSubscriber {
   /// Returns the oldest unread sample. Its `breakers` are valid until the next call.
   std::optional<Sample> read_sample(GridTime now);
 
-  void send_command(const BreakerCommand& command);
+  void send_command(const BreakerCommand& command, bool is_sample_decision = false);
 
   /// Its count changes with each new sample.
   Futex& get_sample_futex();

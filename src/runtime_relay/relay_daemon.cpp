@@ -123,16 +123,17 @@ class RelayDaemon {
     if (drop_report_timer_.consume_expiry(now)) {
       report_drops();
     }
-    perform_output(now);
+    perform_output(now, output_.command && output_.command->expiry != command_expiry_);
     return true;
   }
 
-  void perform_output(Now now) {
+  void perform_output(Now now, bool is_sample_decision = false) {
     if (!output_.messages.empty()) {
       control_.send_messages(now, output_.messages);
     }
     if (output_.command) {
-      bus_.send_command(*output_.command);
+      bus_.send_command(*output_.command, is_sample_decision);
+      command_expiry_ = output_.command->expiry;
     }
     if (output_.report && overload_.admit_report(output_.report->report.sample_time)) {
       send_report(now, *output_.report);
@@ -186,6 +187,7 @@ class RelayDaemon {
   RelayOutput output_;
   PeriodicTimer drop_report_timer_{drop_report_period};
   OverloadControl overload_{config_.self.id.index};
+  GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
   bool is_socket_readable_ = false;
   double report_credit_ = 0;  ///< The fraction of a report left over from a storm factor.
 };

@@ -68,8 +68,12 @@ class RelayDaemonRealTime : public testing::Test {
     });
   }
 
-  void expect_trip() {
+  void start_relay() {
+    start_node(relay_config, relay);
     ASSERT_TRUE(run_plant_until([&] { return get_summary().relays_size() > 0; }));
+  }
+
+  void expect_trip() {
     rocof_hz_per_s = -2;
     EXPECT_TRUE(run_plant_until([&] { return breakers[0].is_open; }));
   }
@@ -105,7 +109,7 @@ class RelayDaemonRealTime : public testing::Test {
 
 TEST_F(RelayDaemonRealTime, TripsAndLogsWithACorruptDiskAndStopsWithoutSamples) {
   write_file(relay_config.data_directory / relay_database_name, std::string(4096, 'x'));
-  start_node(relay_config, relay);
+  start_relay();
   expect_trip();
   EXPECT_TRUE(run_plant_until([&] { return received.contains(wire::Message::kLogAppend); }));
   for (const ChildProcess* process : {&*relay, &*concentrator}) {
@@ -115,7 +119,7 @@ TEST_F(RelayDaemonRealTime, TripsAndLogsWithACorruptDiskAndStopsWithoutSamples) 
 }
 
 TEST_F(RelayDaemonRealTime, TripsWithAFullDiskButReportsOnlyOnceItIsSynced) {
-  start_node(relay_config, relay);
+  start_relay();
   set_file_size_limit(0);
   expect_trip();
   EXPECT_FALSE(run_plant_until([&] { return is_opening_reported(); }, 1s));
@@ -125,7 +129,7 @@ TEST_F(RelayDaemonRealTime, TripsWithAFullDiskButReportsOnlyOnceItIsSynced) {
 }
 
 TEST_F(RelayDaemonRealTime, DatagramsThatARelayDropsAreCountedAtTheCoordinator) {
-  start_node(relay_config, relay);
+  start_relay();
   ChannelCounters counters;
   UdpSocket socket({relay_config.self.address, 0}, {}, counters);
   EXPECT_TRUE(run_plant_until([&] {
