@@ -163,7 +163,8 @@ double FleetKnowledge::get_unsettled_mw(const wire::LoadProfile& silent, const S
     // A relay that stayed closed for an earlier loss may still open for this one.
     const double settled_mw =
         elapsed < min_evidence_time ? 0 : local_cut.get_unconditional_mw_at(last_onset_ + elapsed);
-    return get_load_below_mw(silent, policy.get_unconditional_bound_mw(elapsed)) -
+    return get_load_below_mw(silent, local_cut.scale_to_newest_loss(
+                                         policy.get_unconditional_bound_mw(elapsed), policy)) -
            get_load_below_mw(silent, settled_mw);
   };
   return std::max({0.0, get_load_mw(early_settling_time),

@@ -180,7 +180,7 @@ const FeederObservation& FleetLedger::get_observation(FeederId feeder) const {
 Duration FleetLedger::update_deadline_extension(GridTime as_of) {
   const auto unheard_count =
       std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-        return entry.load_class >= LoadClass::following &&
+        return entry.load_class >= LoadClass::following && !entry.is_opening(as_of) &&
                (entry.is_late() || !entry.observation.is_following);
       });
   const auto to_share = [&](std::ptrdiff_t count) {
@@ -253,7 +253,8 @@ FleetLedger::LoadClass FleetLedger::get_load_class(const Entry& entry, GridTime 
   const bool is_overdue =
       entry.is_late() && as_of >= entry.deadline + (was_excluded ? 0ms : extension);
   // Relays also withdraw when an overloaded concentrator is slow to answer them.
-  const bool has_withdrawn = has_replied && !observation.is_following && !is_withdrawal_general_ &&
+  const bool has_withdrawn = (was_excluded ? has_replied : !entry.is_late()) &&
+                             !observation.is_following && !is_withdrawal_general_ &&
                              (was_excluded || as_of >= census_time_ + extension);
   if (is_overdue || has_withdrawn || (was_excluded && (entry.rank <= cut_rank || !has_replied))) {
     const bool is_observed =

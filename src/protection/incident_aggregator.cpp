@@ -49,7 +49,10 @@ class IncidentAggregator::Implementation {
     }
     expire_state(now);
     const GridTime time = to_grid_time(signal.sample_ns());
-    as_of_ = std::max(as_of_, time);
+    if (time > as_of_) {
+      as_of_ = time;
+      schedule_.record_new_sample(now);
+    }
     record_observations(sender, signal);
     if (signal.is_unacknowledged()) {
       schedule_.record_request(sender, time);

@@ -20,7 +20,13 @@ constexpr std::size_t max_history_size = 64;
 }  // namespace
 
 void LocalCut::extend_unconditional_cut(GridTime now, const ShedPolicy& policy) {
-  const double cut_mw = policy.get_unconditional_mw();
+  const GridTime last_onset = now - policy.get_elapsed_time();
+  if (std::exchange(last_onset_, last_onset) + breaker_confirmation_time < last_onset &&
+      policy.has_earlier_loss()) {
+    earlier_shed_mw_ = policy.get_shed_mw();
+    earlier_cut_mw_ = get_unconditional_mw_at(last_onset - sample_period);
+  }
+  const double cut_mw = scale_to_newest_loss(policy.get_unconditional_mw(), policy);
   const double increase_mw = cut_mw - get_unconditional_mw();
   if (increase_mw <= 0) {
     return;
@@ -35,6 +41,12 @@ void LocalCut::extend_unconditional_cut(GridTime now, const ShedPolicy& policy) 
     // A further loss adds to a reach that has already passed the unconditional cut.
     reach_mw_ += increase_mw;
   }
+}
+
+double LocalCut::scale_to_newest_loss(double cut_mw, const ShedPolicy& policy) const {
+  const double new_share =
+      1 - earlier_shed_mw_ / std::max(policy.get_deficit_mw(), earlier_shed_mw_ + 1);
+  return std::min(cut_mw, earlier_cut_mw_ + new_share * cut_mw);
 }
 
 void LocalCut::run_round(GridTime now, const ShedPolicy& policy, double opened_mw,

@@ -30,11 +30,18 @@ class LocalCut {
   double get_unconditional_mw() const { return history_.empty() ? 0 : history_.back().second; }
   double get_unconditional_mw_at(GridTime time) const;
 
+  /// Takes `cut_mw`, a share of the whole deficit, of only what earlier cuts have not covered. They
+  /// may have replaced the relays that it would otherwise open.
+  double scale_to_newest_loss(double cut_mw, const ShedPolicy& policy) const;
+
   /// A relay inside this part opens if it hears nothing.
   double get_reach_mw() const { return reach_mw_; }
 
  private:
   std::vector<std::pair<GridTime, double>> history_;  ///< Each increase of the unconditional cut.
+  GridTime last_onset_ = distant_past;
+  double earlier_shed_mw_ = 0;
+  double earlier_cut_mw_ = 0;
   double reach_mw_ = 0;
   GridTime round_time_ = distant_past;
   bool is_fleet_disconnected_ = false;  ///< The trace shows that no connected relay tops up.

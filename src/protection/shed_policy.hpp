@@ -19,6 +19,7 @@ class ShedPolicy {
 
   double get_deficit_mw() const { return deficit_mw_; }
   double get_shed_mw() const { return estimate_.shed_mw; }
+  bool has_earlier_loss() const { return estimate_.last_onset > estimate_.onset; }
   Duration get_elapsed_time() const { return elapsed_; }
 
   /// Whether `cut`, counted from the incident's onset, is short of the target and improbably past

@@ -11,6 +11,8 @@ constexpr Duration delivery_time = 20ms;
 constexpr Duration notice_repeat_period = 15ms;
 /// Candidates are updated at each sample for this long after a change, while silent load settles.
 constexpr Duration update_duration = 160ms;
+/// From the first signal of a sample to the update that includes the rest.
+constexpr Duration update_delay = 3ms;
 constexpr Duration peer_timeout = 60ms;
 
 }  // namespace
@@ -23,6 +25,8 @@ void StatusSchedule::record_peer(FeederId feeder, std::uint32_t peer_index, Grid
   recipient.peer_time = as_of;
   recipient.is_peer_primary = (to_index(feeder) % 2 == 0) == (peer_index < concentrator_index_);
 }
+
+void StatusSchedule::record_new_sample(GridTime now) { update_time_ = now + update_delay; }
 
 bool StatusSchedule::take_status(GridTime now, GridTime as_of, FeederId feeder,
                                  const RelayStanding& standing) {
@@ -63,8 +67,9 @@ bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& reci
       standing.participation == wire::PARTICIPATION_LATE ||
       (standing.relevance == Relevance::candidate && now - change_time_ < update_duration);
   return recipient.sent_time < census_time_ ||
-         standing.participation != recipient.sent_standing.participation ||
-         age >= (needs_updates ? sample_period : status_period);
+         standing.participation != recipient.sent_standing.participation || age >= status_period ||
+         (needs_updates &&
+          (age > sample_period || (now >= update_time_ && recipient.sent_time < update_time_)));
 }
 
 }  // namespace zomara

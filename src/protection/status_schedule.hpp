@@ -22,6 +22,7 @@ class StatusSchedule {
   }
 
   void record_census(GridTime now) { census_time_ = change_time_ = now; }
+  void record_new_sample(GridTime now);
   void record_change(GridTime now) { change_time_ = now; }
 
   /// Returns whether a status is due, and if so records it as sent.
@@ -42,6 +43,7 @@ class StatusSchedule {
   std::uint32_t concentrator_index_;
   std::vector<Recipient> recipients_;
   GridTime census_time_ = distant_past;
+  GridTime update_time_ = distant_past;
   GridTime change_time_ = distant_past;
 };
 
