@@ -1,8 +1,7 @@
 #include "estimation/deficit_estimator.hpp"
 
-#include "estimation/disturbance.hpp"
-
 #include "core/prefetch.hpp"
+#include "estimation/disturbance.hpp"
 
 namespace zomara {
 namespace {
@@ -36,16 +35,25 @@ class DeficitEstimator::Implementation {
     const double voltage_pu = std::max(sample.voltage_pu, min_voltage_pu);
     const bool is_in_incident = disturbance_ && disturbance_->get_onsets().is_loss_confirmed;
     const Duration gap = previous_time_ ? sample.time - *previous_time_ - sample_period : 0s;
-    if (!previous_time_ || gap > (is_in_incident ? max_gap_in_incident : max_gap)) {
+    const Observation observation{sample.time,
+                                  sample.frequency_hz,
+                                  voltage_pu,
+                                  monitor_.get_frequency_noise_bound_hz(),
+                                  monitor_.get_voltage_noise_pu(),
+                                  gap};
+    if (!previous_time_ || !can_bridge_gap(observation, is_in_incident)) {
       disturbance_.reset();
       detector_.reset_baseline({sample.frequency_hz, 0, {.level_pu = voltage_pu}});
       ready_time_ = sample.time + settling_time;
     }
     previous_time_ = sample.time;
+    const bool had_noise_estimate = monitor_.has_noise_estimate();
     monitor_.add_sample(sample.frequency_hz, voltage_pu, is_in_incident);
-    process_observation({sample.time, sample.frequency_hz, voltage_pu,
-                         monitor_.get_frequency_noise_bound_hz(), monitor_.get_voltage_noise_pu(),
-                         gap});
+    if (sample.time < ready_time_ && had_noise_estimate &&
+        detector_.has_voltage_step(observation)) {
+      ready_time_ = sample.time + settling_time;
+    }
+    process_observation(observation);
   }
 
  private:
@@ -56,11 +64,18 @@ class DeficitEstimator::Implementation {
            sample.voltage_pu >= 0 && sample.voltage_pu < 10;
   }
 
-  void process_observation(const Observation& observation) {
-    if (observation.time < ready_time_ && monitor_.has_noise_estimate() &&
-        detector_.has_voltage_step(observation)) {
-      ready_time_ = observation.time + settling_time;
+  bool can_bridge_gap(const Observation& observation, bool is_in_incident) const {
+    const Duration gap = observation.gap;
+    if (is_in_incident || gap <= max_gap) {
+      return gap <= max_gap_in_incident;
     }
+    // A stall of a whole host in which nothing happened must not blind all its relays.
+    constexpr Duration max_quiet_gap = 1s;
+    return gap <= max_quiet_gap && !disturbance_ && !detector_.has_voltage_step(observation) &&
+           !detector_.has_frequency_departure(observation);
+  }
+
+  void process_observation(const Observation& observation) {
     const SensorHealth health = monitor_.get_health();
     if (health == SensorHealth::stuck || health == SensorHealth::wild ||
         observation.time < ready_time_) {

@@ -38,9 +38,9 @@ class DeficitEstimator {
   /// tells the estimator when to expect shed load; the trace decides how much there was.
   void set_expected_shed(double expected_mw);
 
-  /// Sample times must increase. Missing more than 3 samples, or 9 in a confirmed incident,
-  /// discards
-  /// the history, so a relay that wakes during an incident has no estimate for it.
+  /// Sample times must increase. If anything happened in a gap of more than 3 samples, or 9 in a
+  /// confirmed incident, the history is discarded: a relay that wakes in an incident has no
+  /// estimate.
   void handle_sample(const Sample& sample);
 
   /// Null while the trace is quiet. It is set from the first suspicious sample. An unconfirmed

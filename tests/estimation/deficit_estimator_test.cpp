@@ -272,6 +272,16 @@ TEST(DeficitEstimator, KeepsBoundsWhenSecondLossFollowsWaking) {
   }
 }
 
+TEST(DeficitEstimator, StaysReadyAfterQuietStall) {
+  EstimatorFixture fixture;
+  fixture.is_paused = [](std::size_t, GridTime time) {
+    return time > EstimatorFixture::to_time(3.6) && time < EstimatorFixture::to_time(3.9);
+  };
+  fixture.schedule_event(loss_s, UnitTrip{largest_unit});
+  expect_correct_cut(fixture, 5);
+  EXPECT_EQ(fixture.count_confirmed(), fixture.estimators.size());
+}
+
 TEST(DeficitEstimator, HasNoEstimateAfterWakingInIncident) {
   EstimatorFixture fixture;
   fixture.schedule_event(loss_s, UnitTrip{largest_unit});
