@@ -41,7 +41,8 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
                                .is_relay_reachable = status.is_reporting(context.now),
                                .breaker = status.breaker,
                                .read_time = status.read_time,
-                               .load_mw = status.load_mw});
+                               .load_mw = status.load_mw,
+                               .is_stuck = (status.alarms & wire::RELAY_ALARM_BREAKER_STUCK) != 0});
     if (status.breaker.operation_count > 0) {
       add_last_opening(feeder, status, state.log, context);
     }
