@@ -8,12 +8,16 @@
 #include "api/handlers.hpp"
 #include "api/json.hpp"
 #include "api/system_summary.hpp"
+#include "core/steady_monitor.hpp"
 #include "report/report.hpp"
 
 namespace zomara::api {
 namespace {
 
 constexpr Duration promised_table_age = 30s;
+constexpr Duration promised_recovery_time = 10s;
+/// `SteadyMonitor` reports an excursion for 5 samples after it has ended.
+constexpr Duration monitor_lag = 5 * sample_period;
 
 std::optional<double> select_value(bool has_value, double value) {
   return has_value ? std::optional(value) : std::nullopt;
@@ -79,15 +83,37 @@ PromiseResult judge_shed(const IncidentReport& incident) {
   return result;
 }
 
+/// Returns the time from the last known loss until frequency last rose into the steady band.
+Duration measure_recovery_time(const stored::Incident& incident, const SystemOptions& options) {
+  const wire::FrequencyTrace& trace = incident.trace();
+  SteadyMonitor monitor(options);
+  for (int index = 0; index < trace.min_hz_size(); ++index) {
+    if (!std::isnan(trace.min_hz(index))) {
+      monitor.add_sample(to_grid_time(trace.first_sample_ns()) + index * sample_period,
+                         trace.min_hz(index), options.nominal_hz);
+    }
+  }
+  GridTime loss_time = to_grid_time(incident.onset_ns());
+  for (const stored::UnitLoss& loss : incident.losses()) {
+    loss_time = std::max(loss_time, to_grid_time(loss.reported_ns()));
+  }
+  return std::max(monitor.get_last_excursion().value_or(loss_time) - monitor_lag - loss_time,
+                  Duration::zero());
+}
+
 PromiseResult judge_frequency(const stored::Incident& incident, const SystemOptions& options) {
   const double final_hz = *incident.trace().min_hz().rbegin();
-  const bool is_broken = incident.nadir_hz() <= options.minimum_hz ||
-                         incident.peak_hz() >= options.maximum_hz ||
-                         final_hz < options.steady_minimum_hz;
+  // The record extends past the last excursion, so `final_hz` alone cannot show a slow recovery.
+  const Duration recovery_time = measure_recovery_time(incident, options);
+  const bool is_broken =
+      incident.nadir_hz() <= options.minimum_hz || incident.peak_hz() >= options.maximum_hz ||
+      final_hz < options.steady_minimum_hz || recovery_time > promised_recovery_time;
   return {"1 frequency",
           std::isnan(final_hz) && !is_broken ? PromiseState::unknown : to_state(!is_broken),
-          fmt::format("From {:.3f} to {:.3f} Hz, and {:.3f} Hz at the end of the record.",
-                      incident.nadir_hz(), incident.peak_hz(), final_hz)};
+          fmt::format("From {:.3f} to {:.3f} Hz, below {:g} Hz until {:.1f} s after the last known "
+                      "loss, and {:.3f} Hz at the end of the record.",
+                      incident.nadir_hz(), incident.peak_hz(), options.steady_minimum_hz,
+                      to_seconds(recovery_time), final_hz)};
 }
 
 PromiseResult judge_table_age(const CommittedState& state, const stored::Incident& incident) {

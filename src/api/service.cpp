@@ -97,10 +97,11 @@ void ApiService::handle_request(Now now, std::uint64_t id, const HttpRequest& re
   if (response) {
     send_response(id, std::move(*response), output);
   }
-  update(now, coordinator_output, output);
+  advance_commands(now, coordinator_output, output);
 }
 
-void ApiService::update(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output) {
+void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output,
+                                  ApiOutput& output) {
   for (PendingCommand& pending : pending_commands_) {
     if (pending.command && can_submit(now, pending)) {
       coordinator_.handle_command(now, *std::exchange(pending.command, {}), coordinator_output);

@@ -30,13 +30,14 @@ class ApiService {
   /// `coordinator` must outlive the service.
   ApiService(Coordinator& coordinator, ApiSettings settings);
 
-  /// Each request gets one response with its `id`: a read at once, and a command from `update`.
+  /// Each request gets one response with its `id`: a read at once, and a command from
+  /// `advance_commands`.
   void handle_request(Now now, std::uint64_t id, const HttpRequest& request,
                       CoordinatorOutput& coordinator_output, ApiOutput& output);
 
   /// Call it before each time that `coordinator_output` is performed and cleared. It submits
   /// commands and takes their results.
-  void update(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output);
+  void advance_commands(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output);
 
  private:
   struct PendingCommand {

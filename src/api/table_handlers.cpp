@@ -3,6 +3,7 @@
 
 #include "api/handlers.hpp"
 #include "api/json.hpp"
+#include "coordinator/ranking.hpp"
 #include "coordinator/settings.hpp"
 #include "core/error.hpp"
 #include "switching/annotations.hpp"
@@ -29,16 +30,6 @@ const wire::TableHeader& get_header(const TableArchive& tables, TableVersion ver
       tables.records.begin(), tables.records.end(),
       [&](const auto& record) { return record.header().version() <= to_index(version); });
   return std::prev(later)->header();
-}
-
-const stored::FeederSettings& get_overrides(const stored::Settings& settings, FeederId feeder) {
-  const auto& entries = settings.feeders();
-  const auto entry = std::partition_point(entries.begin(), entries.end(), [&](const auto& other) {
-    return other.feeder() < to_index(feeder);
-  });
-  return entry != entries.end() && entry->feeder() == to_index(feeder)
-             ? *entry
-             : stored::FeederSettings::default_instance();
 }
 
 Json encode_inhibit(const stored::FeederSettings& overrides, GridTime now) {
@@ -149,7 +140,7 @@ HttpResponse get_table(const ApiRequest& request) {
   double cumulative_mw = 0;
   for (std::size_t index = 0; index < ranking.size(); ++index) {
     const RankedFeeder& row = ranking[index];
-    cumulative_mw += row.state == wire::FEEDER_DISARMED ? 0 : row.load_mw;
+    cumulative_mw += row.get_counted_mw();
     if ((state.empty() || state == state_names.at(row.state)) &&
         (search.empty() || matches_search(request.grid, request.grid[row.feeder], search))) {
       matches.emplace_back(index, cumulative_mw);

@@ -54,6 +54,16 @@ std::uint64_t get_rotation(const stored::Settings& settings, GridTime time) {
   return settings.rotation_count() + (period == 0s ? 0 : time.time_since_epoch() / period);
 }
 
+const stored::FeederSettings& get_overrides(const stored::Settings& settings, FeederId feeder) {
+  const auto& entries = settings.feeders();
+  const auto entry = std::partition_point(entries.begin(), entries.end(), [&](const auto& other) {
+    return other.feeder() < to_index(feeder);
+  });
+  return entry != entries.end() && entry->feeder() == to_index(feeder)
+             ? *entry
+             : stored::FeederSettings::default_instance();
+}
+
 std::vector<std::uint32_t> list_blocked_feeders(const stored::Settings& settings, GridTime time) {
   std::vector<std::uint32_t> feeders;
   for (const stored::FeederSettings& feeder : settings.feeders()) {

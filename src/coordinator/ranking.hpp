@@ -16,6 +16,9 @@ inline constexpr Duration activation_delay = 30200ms;
 /// Returns how many rotations, manual and periodic, apply at `time`.
 std::uint64_t get_rotation(const stored::Settings& settings, GridTime time);
 
+/// Returns the settings of `feeder`, which are empty if no operator has changed it.
+const stored::FeederSettings& get_overrides(const stored::Settings& settings, FeederId feeder);
+
 /// Returns the feeders that are protected or inhibited at `time`, ascending.
 std::vector<std::uint32_t> list_blocked_feeders(const stored::Settings& settings, GridTime time);
 

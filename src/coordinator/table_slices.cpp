@@ -56,14 +56,9 @@ std::int64_t get_block_end_ns(const wire::TableHeader& header, const wire::Table
     }
   }
   const std::int64_t earliest_end_ns = to_nanoseconds(planned_time + activation_delay);
-  const auto entry = std::partition_point(
-      settings.feeders().begin(), settings.feeders().end(),
-      [&](const stored::FeederSettings& feeder) { return feeder.feeder() < row.feeder(); });
-  if (entry == settings.feeders().end() || entry->feeder() != row.feeder()) {
-    return earliest_end_ns;
-  }
-  return entry->is_protected() ? std::numeric_limits<std::int64_t>::max()
-                               : std::max(entry->inhibited_until_ns(), earliest_end_ns);
+  const stored::FeederSettings& overrides = get_overrides(settings, FeederId{row.feeder()});
+  return overrides.is_protected() ? std::numeric_limits<std::int64_t>::max()
+                                  : std::max(overrides.inhibited_until_ns(), earliest_end_ns);
 }
 
 /// Builds one row at a time in the same message, so a table needs no allocation for each feeder.

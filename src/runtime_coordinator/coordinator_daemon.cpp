@@ -126,7 +126,7 @@ class CoordinatorDaemon {
 
   void perform_output() {
     const Now now = clock_.get_now();
-    api_.update(now, output_, api_output_);
+    api_.advance_commands(now, output_, api_output_);
     control_.send_messages(now, output_.messages);
     for (const StoreRequest& request : output_.store_requests) {
       store_.send_request(request, [this](StoreResponse response) {

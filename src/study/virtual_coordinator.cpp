@@ -57,7 +57,7 @@ void VirtualCoordinator::receive_request(const HttpRequest& request,
 }
 
 void VirtualCoordinator::perform_output() {
-  service_->update(get_now(), output_, responses_);
+  service_->advance_commands(get_now(), output_, responses_);
   send_messages(output_.messages);
   for (StoreRequest& request : output_.store_requests) {
     submit_store_request(std::move(request));

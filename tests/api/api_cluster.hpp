@@ -148,7 +148,7 @@ class ApiCluster {
 
   void perform_output(Node& node) {
     while (true) {
-      node.service.update(now, node.output, api_output_);
+      node.service.advance_commands(now, node.output, api_output_);
       const CoordinatorOutput output = std::exchange(node.output, {});
       if (output.store_requests.empty() && output.model_jobs.empty()) {
         break;

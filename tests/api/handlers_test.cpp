@@ -100,6 +100,28 @@ TEST_F(Handlers, IncidentListsOnlyItsOwnOpenings) {
   EXPECT_THAT(send_request(make_read("/incidents/1/comtrade")).body, HasSubstr("file type: CFG"));
 }
 
+TEST_F(Handlers, IncidentReportJudgesTheRecoveryTime) {
+  for (const Duration recovery_time : {9s, 11s}) {
+    frequency_hz = 49.7F;
+    advance_time(recovery_time);
+    frequency_hz = 50;
+    advance_time(16s);
+  }
+  EXPECT_THAT(send_request(make_read("/incidents/1/report")).body,
+              HasSubstr("<td>1 frequency</td><td>held</td>"));
+  EXPECT_THAT(send_request(make_read("/incidents/2/report")).body,
+              HasSubstr("<td>1 frequency</td><td>BROKEN</td>"));
+}
+
+TEST_F(Handlers, CumulativeLoadOmitsAFeederThatBeganToExport) {
+  const std::string name = read_json("/table")["items"][0]["feeder"];
+  grid.feeders[*find_by_name<std::size_t>(grid.feeders, name)].peak_mw = -1;
+  advance_time(2s);
+  const Json row = read_json("/table")["items"][0];
+  ASSERT_EQ(row["state"], "silent");
+  EXPECT_EQ(row["cumulative_mw"], 0);
+}
+
 TEST_F(Handlers, AlertRulesUseOnlyMetricsThatAreServed) {
   const std::string metrics = send_request({"GET", "/metrics", viewer_token}).body;
   EXPECT_THAT(metrics, HasSubstr("zomara_relays{state=\"armed\"} 460\n"));

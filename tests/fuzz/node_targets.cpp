@@ -129,7 +129,7 @@ bool run_api_request(std::string_view input) {
   ApiOutput responses;
   service.handle_request(inputs[index].now, 1, request, output, responses);
   for (const RecordedInput<StoredCoordinator>& later_input : inputs.subspan(index)) {
-    service.update(later_input.now, output, responses);
+    service.advance_commands(later_input.now, output, responses);
     node.perform_requests(later_input.now, output);
     later_input.apply_input(node, output.messages);
   }
