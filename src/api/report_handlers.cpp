@@ -8,7 +8,6 @@
 #include "api/handlers.hpp"
 #include "api/json.hpp"
 #include "api/system_summary.hpp"
-#include "core/steady_monitor.hpp"
 #include "report/report.hpp"
 
 namespace zomara::api {
@@ -16,8 +15,8 @@ namespace {
 
 constexpr Duration promised_table_age = 30s;
 constexpr Duration promised_recovery_time = 10s;
-/// `SteadyMonitor` reports an excursion for 5 samples after it has ended.
-constexpr Duration monitor_lag = 5 * sample_period;
+/// A phase jump corrupts at most this many consecutive samples.
+constexpr int max_spike_sample_count = 3;
 
 std::optional<double> select_value(bool has_value, double value) {
   return has_value ? std::optional(value) : std::nullopt;
@@ -85,20 +84,20 @@ PromiseResult judge_shed(const IncidentReport& incident) {
 
 /// Returns the time from the last known loss until frequency last rose into the steady band.
 Duration measure_recovery_time(const stored::Incident& incident, const SystemOptions& options) {
+  std::int64_t loss_ns = incident.onset_ns();
+  for (const stored::UnitLoss& loss : incident.losses()) {
+    loss_ns = std::max(loss_ns, loss.reported_ns());
+  }
   const wire::FrequencyTrace& trace = incident.trace();
-  SteadyMonitor monitor(options);
+  Duration recovery_time{};
+  int low_count = 0;
   for (int index = 0; index < trace.min_hz_size(); ++index) {
-    if (!std::isnan(trace.min_hz(index))) {
-      monitor.add_sample(to_grid_time(trace.first_sample_ns()) + index * sample_period,
-                         trace.min_hz(index), options.nominal_hz);
+    low_count = trace.min_hz(index) < options.steady_minimum_hz ? low_count + 1 : 0;
+    if (low_count > max_spike_sample_count) {
+      recovery_time = Duration(trace.first_sample_ns() - loss_ns) + index * sample_period;
     }
   }
-  GridTime loss_time = to_grid_time(incident.onset_ns());
-  for (const stored::UnitLoss& loss : incident.losses()) {
-    loss_time = std::max(loss_time, to_grid_time(loss.reported_ns()));
-  }
-  return std::max(monitor.get_last_excursion().value_or(loss_time) - monitor_lag - loss_time,
-                  Duration::zero());
+  return std::max(recovery_time, Duration::zero());
 }
 
 PromiseResult judge_frequency(const stored::Incident& incident, const SystemOptions& options) {
