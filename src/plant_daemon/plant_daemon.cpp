@@ -104,11 +104,7 @@ class PlantDaemon {
   void receive_commands() {
     for (const ReceivedCommand& received : bus_.take_commands()) {
       plant_.command_breaker(received.arrival_time, received.command);
-      // A relay repeats a command until it expires, and only the first copy moves the breaker.
-      const GridTime expiry = received.command.expiry;
-      const bool is_repeat =
-          std::exchange(command_expiries_[received.command.feeder], expiry) == expiry;
-      if (!is_repeat && received.command.mode != TripMode::operator_command) {
+      if (received.is_sample_decision) {
         command_latencies_ms_.push_back(1000 *
                                         to_seconds(received.arrival_time - received.sample_time));
       }
@@ -158,7 +154,6 @@ class PlantDaemon {
   ControlChannel channel_;
   std::mutex mutex_;
   Plant plant_;
-  std::map<FeederId, GridTime> command_expiries_;
   std::vector<double> command_latencies_ms_;
   std::future<void> save_;
   std::optional<HttpServer> server_;
