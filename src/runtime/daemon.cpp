@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/error.hpp"
+#include "transport/scheduling.hpp"
 #include "transport/wait.hpp"
 
 namespace zomara {
@@ -19,6 +20,14 @@ std::atomic<void (*)()> stop_callback = nullptr;
 const WakeEvent& get_stop_event() {
   static const WakeEvent event;
   return event;
+}
+
+ThreadPriority get_priority(Role role) {
+  if (role == Role::relay) {
+    return ThreadPriority::fleet;
+  }
+  return role == Role::coordinator || role == Role::store ? ThreadPriority::server
+                                                          : ThreadPriority::urgent;
 }
 
 void handle_stop_signal(int /*signal*/) {
@@ -69,6 +78,7 @@ int run_daemon(int argc, char** argv, Role role,
                        to_string(role));
     }
     configure_logging(to_string(config.self.id));
+    set_thread_priority(get_priority(role));
     serve(config);
     return 0;
   } catch (const InputError& error) {

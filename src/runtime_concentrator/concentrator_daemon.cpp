@@ -12,7 +12,6 @@
 #include "runtime/periodic_timer.hpp"
 #include "runtime_concentrator/report_receiver.hpp"
 #include "transport/control_channel.hpp"
-#include "transport/scheduling.hpp"
 #include "transport/wait.hpp"
 
 namespace zomara {
@@ -33,7 +32,6 @@ class ConcentratorDaemon {
             config.self.get_endpoint(phasor_port_offset)) {}
 
   void run_loop() {
-    set_thread_priority(ThreadPriority::urgent);
     const std::jthread report_thread(
         [this](const std::stop_token& stop) { reports_.receive_until_stopped(stop, clock_); });
     while (!is_stop_requested()) {

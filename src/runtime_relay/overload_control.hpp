@@ -33,9 +33,13 @@ class OverloadControl {
     }
   }
 
+  bool should_yield(GridTime sample_time, bool is_urgent) const {
+    return !is_urgent && sample_time < batching_until_;
+  }
+
   /// How many samples after `sample_time` need not wake a relay that cannot trip soon.
   int get_deferred_count(GridTime sample_time, bool is_urgent) const {
-    if (is_urgent || sample_time >= batching_until_) {
+    if (!should_yield(sample_time, is_urgent)) {
       return 0;
     }
     const std::int64_t sample_index = sample_time.time_since_epoch() / sample_period;

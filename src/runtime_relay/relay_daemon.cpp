@@ -92,14 +92,21 @@ class RelayDaemon {
         perform_output(now);
       }
       if (!has_more_messages) {
-        const int deferred_count =
-            overload_.get_deferred_count(bus_.get_last_read_time(), relay_.is_urgent(wake_time));
-        waiter_.wait_for_input(bus_.defer_samples(deferred_count));
+        wait_for_input(relay_.is_urgent(wake_time));
       }
     }
   }
 
  private:
+  void wait_for_input(bool is_urgent) {
+    const GridTime sample_time = bus_.get_last_read_time();
+    const bool should_yield = overload_.should_yield(sample_time, is_urgent);
+    if (std::exchange(is_yielding_, should_yield) != should_yield) {
+      set_thread_priority(should_yield ? ThreadPriority::deferred : ThreadPriority::fleet);
+    }
+    waiter_.wait_for_input(bus_.defer_samples(overload_.get_deferred_count(sample_time, is_urgent)));
+  }
+
   bool receive_messages() {
     is_socket_readable_ |= InputWaiter::consume_socket_signal();
     for (int batch = 0; is_socket_readable_ && batch < max_batches_per_iteration; ++batch) {
@@ -188,6 +195,7 @@ class RelayDaemon {
   PeriodicTimer drop_report_timer_{drop_report_period};
   OverloadControl overload_{config_.self.id.index};
   GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
+  bool is_yielding_ = false;
   bool is_socket_readable_ = false;
   double report_credit_ = 0;  ///< The fraction of a report left over from a storm factor.
 };
@@ -195,7 +203,6 @@ class RelayDaemon {
 }  // namespace
 
 void serve_relay(const NodeConfig& config) {
-  set_thread_priority(ThreadPriority::fleet);
   make_memory_resident(resident_heap_size);
   const HostClock clock(config.runtime_directory);
   if (wait_for_sample_clock(clock)) {
