@@ -19,7 +19,11 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder, Gr
     ++unknown_count;
   } else if (status.breaker.is_open) {
     ++open_count;
-    shed_mw += status.load_mw;
+    // A coordinator that started after the opening has never received the feeder's load.
+    const LogEntry* entry =
+        coordinator.get_state().log.find_entry(feeder, status.breaker.operation_count);
+    shed_mw +=
+        entry != nullptr && entry->record.has_load_mw() ? entry->record.load_mw() : status.load_mw;
     shed_customer_count += (*config.grid)[feeder].customer_count;
   } else {
     connected_mw += status.load_mw;

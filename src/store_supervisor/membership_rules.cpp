@@ -15,6 +15,9 @@ namespace {
 /// the new cluster's log ahead of that member's, should it return.
 constexpr std::uint64_t absent_member_term_step = 1'000'000;
 
+/// A first start writes about 10 entries before a majority has joined and clients are admitted.
+constexpr std::uint64_t max_first_start_index = 100;
+
 template <typename Predicate>
 std::size_t count_members(const ClusterView& view, Predicate predicate) {
   return std::count_if(view.members.begin(), view.members.end(),
@@ -69,10 +72,15 @@ bool were_all_stopped_together(const ClusterView& previous, const ClusterView& c
 
 /// A confirmed write is on a majority of the disks, so it survives the loss of any minority.
 bool may_have_lost_writes(const ClusterView& view) {
+  // Beside a log that has been in use, a bootstrap disk is a replacement from `zomara init`'s
+  // output.
+  const bool was_in_use = count_members(view, [](const MemberStatus& member) {
+                            return member.last_index() > max_first_start_index;
+                          }) > 0;
+  const DiskContent max_lost_content = was_in_use ? DiskContent::bootstrap : DiskContent::empty;
   std::set<std::uint32_t> lost_disks = view.lost_members;
   for (std::uint32_t index = 0; index < view.members.size(); ++index) {
-    if (view.members[index] &&
-        view.members[index]->disk_content() == to_index(DiskContent::empty)) {
+    if (view.members[index] && view.members[index]->disk_content() <= to_index(max_lost_content)) {
       lost_disks.insert(index);
     }
   }

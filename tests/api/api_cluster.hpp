@@ -186,7 +186,8 @@ class ApiCluster {
       wire::RelaySummary& relay = *message.mutable_fleet_summary()->add_relays();
       relay.set_feeder(index);
       relay.set_sample_ns(to_nanoseconds(now.grid));
-      relay.set_load_mw(static_cast<float>(grid.feeders[index].peak_mw));
+      relay.set_load_mw(breakers[index].is_open ? 0
+                                                : static_cast<float>(grid.feeders[index].peak_mw));
       relay.set_table_version(1);
       relay.set_mode(wire::RELAY_ADAPTIVE);
       wire::BreakerSummary& breaker = *message.mutable_fleet_summary()->add_breakers();

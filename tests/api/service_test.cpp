@@ -193,6 +193,18 @@ TEST(RestartedCoordinator, ShowsNoOldTableWhileItReadsTheStore) {
   EXPECT_GT(table_count, 0);
 }
 
+TEST(RestartedCoordinator, TakesShedLoadFromTheLog) {
+  ApiCluster cluster;
+  cluster.open_breaker(FeederId{0});
+  cluster.advance_time(1s);
+  cluster.restart_last_coordinator();
+  cluster.advance_time(2s);
+  const HttpResponse response =
+      cluster.wait_for_response(cluster.start_request(ApiCluster::make_read("/status"), 1));
+  EXPECT_NEAR(Json::parse(response.body).at("fleet").at("shed_mw"), cluster.grid.feeders[0].peak_mw,
+              1e-3);
+}
+
 TEST(PartitionedView, ShowsAnUnknownBreakerOnlyOnTheMajoritySide) {
   ApiCluster cluster;
   cluster.breakers.pop_back();

@@ -128,6 +128,14 @@ TEST(MembershipRules, LossOfMajorityOfDisksNeedsOperator) {
   EXPECT_THAT(find_founders(view), ElementsAre(0));
 }
 
+TEST(MembershipRules, ReplacementWithBootstrapDiskCountsAsLost) {
+  const MemberStatus survivor = make_replica(2, 900);
+  EXPECT_THAT(find_founders({{survivor, bootstrap_disk, bootstrap_disk}}), IsEmpty());
+  EXPECT_THAT(find_founders({{survivor, bootstrap_disk, empty_disk}}), IsEmpty());
+  EXPECT_THAT(find_founders({{survivor, bootstrap_disk, bootstrap_disk}, {1, 2}}), ElementsAre(0));
+  EXPECT_THAT(find_founders({{survivor, survivor, bootstrap_disk}}), ElementsAre(0));
+}
+
 TEST(MembershipRules, SingleRestoredBackupOutranksEveryLog) {
   const MemberStatus restored = make_stopped(DiskContent::restored, 1, 1);
   EXPECT_THAT(find_founders({{make_replica(9, 900), restored, empty_disk}}), ElementsAre(1));
