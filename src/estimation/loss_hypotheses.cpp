@@ -10,7 +10,7 @@ using enum SwingFilter::State;
 constexpr double unit_trip_probability = 0.75;
 constexpr double starting_trip_probability = 0.05;
 constexpr double multiple_trip_probability = 0.01;
-constexpr double other_coupling_probability = 2e-4;
+constexpr double other_coupling_probability = 1e-3;
 
 /// The loss of less inertia than this makes no difference to the trace.
 constexpr double min_inertia_share = 0.08;
@@ -65,7 +65,7 @@ class LossSpawner {
     if (step_mw_) {
       size_mw = step_mw_->mean / StepLaw::max_coupling * std::sqrt(size_ratio);
       max_size_mw = step_mw_->mean / StepLaw::min_coupling;
-      add_other_coupling(size_mw / 2.2);
+      add_other_coupling(size_mw / 1.8);
       add_other_coupling(max_size_mw * 1.4);
     }
     while (size_mw < max_size_mw) {
@@ -156,7 +156,14 @@ class LossSpawner {
     }
     const double in_range = inferred.get_probability_below(1 / StepLaw::min_coupling) -
                             inferred.get_probability_below(1 / StepLaw::max_coupling);
-    return std::log(in_range / inferred.mean / (StepLaw::max_coupling - StepLaw::min_coupling));
+    // Ruling out the true unit would leave only sources that lose less inertia, and so more MW.
+    constexpr double max_excess_ratio = 1.6;
+    constexpr double excess_density_ratio = 0.03;
+    const double in_excess =
+        inferred.get_probability_below(1 / StepLaw::max_coupling) -
+        inferred.get_probability_below(1 / (max_excess_ratio * StepLaw::max_coupling));
+    return std::log((in_range + excess_density_ratio * in_excess) / inferred.mean /
+                    (StepLaw::max_coupling - StepLaw::min_coupling));
   }
 
   void add_source(const Source& source) {

@@ -127,7 +127,8 @@ TEST(DeficitEstimator, WorksWithWrongStepReference) {
   for (const double reference_mw : {120.0, 250.0}) {
     SCOPED_TRACE(reference_mw);
     EstimatorFixture fixture(make_peak_settings(), {.step_reference_mw = reference_mw});
-    fixture.schedule_event(loss_s, GenerationLoss{BusId{11}, 90});
+    fixture.schedule_event(loss_s, UnitTrip{largest_unit});
+    fixture.schedule_event(loss_s + 2, GenerationLoss{BusId{11}, 90});
     expect_correct_cut(fixture, 8);
   }
 }
