@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -23,8 +22,7 @@ constexpr Duration slow_evaluation_period = 100ms;
 constexpr Duration evaluation_duration = 7000ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
-/// Local rounds cannot wait once frequency has fallen this share of the way to its minimum.
-constexpr double urgent_fall_share = 0.3;
+
 
 constexpr Duration first_slow_round_delay = 3s;
 constexpr Duration recovery_deadline = 9s;
@@ -249,7 +247,7 @@ void AdaptiveScheme::extend_cut(Now now, ProtectionOutput& output) {
   if (is_disconnected) {
     local_cut.run_round(
         time, policy, fleet.get_opened_mw(),
-        frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share));
+        (options_.nominal_hz - frequency_hz_) / (options_.nominal_hz - options_.minimum_hz));
   } else {
     local_cut.stop_rounds();
   }

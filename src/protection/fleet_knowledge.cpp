@@ -177,7 +177,8 @@ bool FleetKnowledge::has_current_load(GridTime now) const {
 }
 
 bool FleetKnowledge::has_lost_statuses(GridTime now) const {
-  return status_time_ < last_onset_ ? now - last_onset_ >= first_status_timeout
+  // An onset can be revised by two samples after a status has acknowledged it.
+return status_time_ < last_onset_ - 2 * sample_period ? now - last_onset_ >= first_status_timeout
                                     : now - status_time_ > status_timeout;
 }
 

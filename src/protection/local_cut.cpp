@@ -1,6 +1,7 @@
 #include "protection/local_cut.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace zomara {
 namespace {
@@ -9,7 +10,8 @@ namespace {
 /// to show the effect of the last.
 constexpr Duration first_round_delay = 420ms;
 /// A connected fleet that meets further faults needs longer, and gets it while frequency allows.
-constexpr Duration relaxed_round_delay = 640ms;
+constexpr Duration relaxed_round_delay = 1500ms;
+constexpr double urgent_fall_share = 0.3;
 constexpr Duration local_round_period = 200ms;
 /// Once breakers have confirmed this share of the deficit, a lost network starts no rounds.
 constexpr double sufficient_opened_share = 0.85;
@@ -50,12 +52,13 @@ double LocalCut::scale_to_newest_loss(double cut_mw, const ShedPolicy& policy) c
 }
 
 void LocalCut::run_round(GridTime now, const ShedPolicy& policy, double opened_mw,
-                         bool is_frequency_urgent) {
+                         double fall_share) {
   if (policy.get_elapsed_time() < first_round_delay || now - round_time_ < local_round_period) {
     return;
   }
   if (!is_fleet_disconnected_) {
-    if ((!is_frequency_urgent && policy.get_elapsed_time() < relaxed_round_delay) ||
+    const double delay_s = std::lerp(to_seconds(relaxed_round_delay), to_seconds(first_round_delay), fall_share / urgent_fall_share);
+if (to_seconds(policy.get_elapsed_time()) < delay_s ||
         opened_mw >= sufficient_opened_share * policy.get_deficit_mw() ||
         !policy.is_cut_abandoned()) {
       return;
