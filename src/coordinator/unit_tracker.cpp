@@ -14,8 +14,9 @@ constexpr double relative_noise = 0.005;
 constexpr double confidence_sigmas = 1.5;
 constexpr double nameplate_relative_sigma = 0.03;
 
-/// The share of the steady band's lower half that governors may use in steady state.
-constexpr double dependable_band_share = 0.75;
+/// The share of the steady band's lower half that governors may use in steady state. Twice this
+/// misses the recovery limit (journal/shed-policy.md).
+constexpr double dependable_band_share = 0.375;
 
 }  // namespace
 

@@ -55,10 +55,11 @@ class AggregatorPair {
     send_signal(rank - 1, signal);
   }
 
-  /// All relays but the first `silent_count` signal at each sample.
+  /// The third of the relays that is in scope, but for the first `silent_count`, signals at each
+  /// sample.
   void run_for(Duration duration, std::uint32_t silent_count = 0) {
     for (const Duration end = elapsed + duration; elapsed < end;) {
-      for (std::uint32_t feeder = silent_count; feeder < grid.feeders.size(); ++feeder) {
+      for (std::uint32_t feeder = silent_count; feeder < grid.feeders.size() / 3; ++feeder) {
         send_signal(feeder, make_signal());
       }
       elapsed += sample_period;
@@ -193,7 +194,7 @@ TEST(IncidentAggregator, BacksOffWhileNothingChanges) {
 
 TEST(IncidentAggregator, FitsOneDatagramAtTenThousandRelays) {
   AggregatorPair pair(10'000);
-  pair.run_for(360ms, 6'000);
+  pair.run_for(460ms, 2'000);
   EXPECT_TRUE(pair.get_status().has_load());
   EXPECT_LE(pair.largest_message_size, max_message_size);
 }

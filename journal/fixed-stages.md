@@ -1,0 +1,30 @@
+# Fixed stages
+
+**Problem.** Stages must start below 48.8 Hz, yet keep the whole fleet between 48.0 and 51.5 Hz. At
+night frequency falls 2 Hz/s, and a stage needs about 150 ms with the delay that rides through a phase jump.
+
+Each row is 216 unit trips on the plant alone, at all three dispatches, most with 46 relays dead,
+the cheapest in some. There are 25 stages from 48.78 Hz, and stage n lies n (a + b n) lower.
+
+| Load in stages | a | b | Lowest | Highest |
+|---|---|---|---|---|
+| 44% | 0.02 | 0 | 48.04 | 51.54 |
+| 44% | 0.008 | 0.0008 | 47.93 | 50.99 |
+| 47% | 0.02 | 0 | 48.16 | 51.45 |
+| 47% | 0.012 | 0.0004 | 48.13 | 50.98 |
+| 50% | 0.02 | 0 | 48.21 | 51.00 |
+| 50% | 0.004 | 0.001 | 48.09 | 51.20 |
+| **50%** | **0.01** | **0.0005** | **48.18** | **50.99** |
+
+Even steps at 50% look as good here, but reached 51.57 Hz in an earlier set of 72 trips. Only a fast
+fall reaches the last stages, and it overshoots most, so they are farther apart.
+
+The `fixed_stages` baseline is free to start higher. It starts at 49.2 Hz, the fastest setting that
+is as accurate as any.
+
+| First stage | Shed within 10%, of 216 | Range | Median relief |
+|---|---|---|---|
+| 49.0 Hz | 143 | 48.56 to 50.89 Hz | 1.02 s |
+| **49.2 Hz** | **142** | **48.72 to 51.00 Hz** | **0.84 s** |
+| 49.4 Hz | 105 | 48.87 to 51.36 Hz | 0.67 s |
+| 49.6 Hz | 28 | 49.02 to 51.58 Hz | 0.51 s |

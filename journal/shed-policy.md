@@ -1,0 +1,70 @@
+# Shed policy
+
+**Problem.** A silent relay may be dead or cut off. If the fleet replaces it and it then opens, its
+load is shed twice. If the fleet waits, relief is late. With the 46 cheapest silent, 92 MW is in doubt.
+
+Figures are from `zomara sweep` on the build of the moment. The estimator changed at the same time,
+so only rows of one table that say "same build" compare a single change.
+
+## Design
+
+A relay that hears nothing acts at once only inside a fixed share of the deficit. Connected relays
+can then replace silent load beyond that share as soon as the census ends, and the rest once breaker
+positions or the trace show that it did not open. Two designs were rejected on paper: announcing a
+cut and opening on its echo is a round trip, and pooling estimates in a concentrator lets a server
+set the cut.
+
+The concentrator tells each relay how it is counted. Leaving a reconnected relay to infer that from
+gaps in the statuses cannot separate a short isolation from 5% loss.
+
+## Failures, by kind
+
+| Failure | Cause | Fix |
+|---|---|---|
+| 251 MW shed for 170 | Restarted relays took the recovery for a loss | A relay that missed the cut sits the incident out |
+| 5.4 MW for 10.4 | Silent load stayed "may still open" for ever | The unconditional share stops growing after 80 ms, except as promised |
+| 61 MW for 70 | Relays that were heard, but heard nothing, were counted on | They withdraw |
+| Rank 309 opened for 49 MW, then collapse | Local rounds added the same missing MW every 200 ms, and the notice understated itself | The reach is bounded, and a concentrator sizes a notice from the table |
+| 11 of 400 over-shed | A top-up used the trace's missing MW with a newer list of open breakers | The last two samples' openings count as in transit |
+| 46 MW for 30 | Local rounds at 0.42 s met a connected top-up that faults had slowed | Rounds wait as long as frequency allows |
+| Order broke at 5% loss | One lost status made a healthy relay withdraw | It asks again first |
+| Order broke during a restore | Each step's census left quiet relays excluded | A quiet relay keeps following, and a suspicion that shed nothing is forgotten |
+| 0 MW for 28 | The cheapest relays missed the onset, so they could follow but not lead | After 400 ms a higher rank may send the notice for them |
+| 302 MW for 190, then collapse | A restarted concentrator counted earlier openings as 0 MW | It sends no load, and a relay checks a status against its trace |
+| 76 MW for 65 | At a second loss, replaced relays took their share of the sum | The share applies only to the new loss |
+
+Broken scenarios in the `protection` profile went from 21 of 500 (not counting views) to 33 of
+1,440, 28 of 2,040, 20 of 2,640 and 22 of 3,000.
+
+## Constants
+
+| Change | Result |
+|---|---|
+| Risk 1e-4 to 1e-3 (same build, 384 trips) | Relief p50 216 to 141 ms, p99 247 to 243 ms; p99 shed error -0.1% to +0.7% |
+| No allowance for a slower relay's evidence (same build, 128 trips) | p99 255 to 246 ms |
+| Unconditional share 0.66 to 0.72, with a bolder bound | Cut-off relays that missed the first 60%: 4 of 1,440 to 1 of 2,040, but 6 of 3,000 later |
+
+## With no network
+
+| First local round | Broken | Relief p50 | Trips with a running relay closed below an open one | p99 rank distance |
+|---|---|---|---|---|
+| 0.42 s, every 0.32 s | 2 of 150 | 515 ms | 23% | 42 |
+| 0.42 s, every 0.2 s, from the measured shed | 0 of 288 | 687 ms | 26% | 35 |
+| 0.9 s unless frequency is low | 2 of 288 | 1,037 ms | 18% | 41 |
+| 0.64 s unless frequency is low | 0 of 480 | 731 ms | 19% | 31 |
+
+Waiting 0.9 s was a wrong guess: the governors wind up, and the swing after their overshoot passes
+49.8 Hz at about 10 s. The gaps in the order remain because each relay knows the share that is
+missing well, but the size of the deficit only to several percent.
+
+## Reserve credit
+
+64 trips of 100 MW or more on one build, and `scenarios/largest-unit-trip.toml`:
+
+| Governor response credited at | Mean shed error | Lowest nadir | Missed 49.8 Hz | G01: MW | G01: customers |
+|---|---|---|---|---|---|
+| None | -2.2% | 49.60 Hz | 0 | 165.3 | 20,584 |
+| 0.075 Hz | -12.1% | 49.46 Hz | 0 | 149.5 | 17,185 |
+| 0.15 Hz | -19.1% | 49.05 Hz | 13 | 143.7 | 15,949 |
+
+So `reserve_credit = 1` is the middle row.
