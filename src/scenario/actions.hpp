@@ -16,7 +16,7 @@ struct SchedulePlantEvent {
   PlantEvent event;
 };
 
-/// Copy these nodes' disks for a later restart with `RestartDisk::old`. Emitted at time 0.
+/// Copy these nodes' disks for a later restart with `RestartDisk::old`. Emitted just before time 0.
 struct SnapshotDisks {
   std::vector<NodeId> nodes;
 };

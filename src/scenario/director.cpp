@@ -78,7 +78,6 @@ class Director::Implementation {
   void handle_timer(GridTime now, DirectorOutput& output) {
     if (time_zero_ && phase_ == RunPhase::arming && now >= *time_zero_) {
       phase_ = RunPhase::running;
-      output.emplace_back(planner_.make_snapshot_action(selections_));
     }
     for (; next_edge_ < edges_.size() && edges_[next_edge_].emission_time <= now; ++next_edge_) {
       apply_edge(now, edges_[next_edge_], output);
@@ -163,6 +162,7 @@ class Director::Implementation {
     edges_ = list_event_edges(scenario_, *time_zero_, settings_.fault_lead);
     std::ranges::move(make_plant_schedule(scenario_, selections_, *time_zero_),
                       std::back_inserter(output));
+    output.emplace_back(planner_.make_snapshot_action(selections_));
     client_.start_recording(*time_zero_);
   }
 

@@ -84,15 +84,6 @@ TEST_F(InertiaEstimatorTest, RejectsTripInsideVoltageSag) {
   EXPECT_TRUE(recording.collect_measurements().empty());
 }
 
-TEST_F(InertiaEstimatorTest, IgnoresTripDuringAnOutage) {
-  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-    TripRecording recording(grid, {.seed = seed, .output_mw = peak.output_mw});
-    recording.schedule_trip(UnitId{5});
-    EXPECT_TRUE(recording.collect_measurements(26s, 1900ms, 19s + seed * 50ms).empty())
-        << "seed " << seed;
-  }
-}
-
 TEST_F(InertiaEstimatorTest, RejectsImplausibleFactor) {
   TripRecording recording(grid, {.output_mw = peak.output_mw, .inertia_scale = 2});
   recording.schedule_trip(UnitId{0});

@@ -22,13 +22,23 @@ TEST_P(InertiaStudyTest, CommitsEstimateWithinFivePercentAfterFirstTrip) {
   });
   std::vector<bool> is_online;
   for (std::size_t index = 0; index < scenario.grid->units.size(); ++index) {
-    is_online.push_back(scenario.plant.output_mw[index] > 0 && scenario.grid->units[index].name != record.losses.at(0).source);
+    is_online.push_back(scenario.plant.output_mw[index] > 0 &&
+                        scenario.grid->units[index].name != record.losses.at(0).source);
   }
-  EXPECT_NEAR(committed_factor / compute_true_factor(*scenario.grid, scenario.plant, is_online), 1, 0.05);
+  EXPECT_NEAR(committed_factor / compute_true_factor(*scenario.grid, scenario.plant, is_online), 1,
+              0.05);
   EXPECT_GT(judge_run(scenario, record).incidents.at(0).nadir_hz, 48.8);
 }
 
 INSTANTIATE_TEST_SUITE_P(WrongNameplates, InertiaStudyTest, testing::Values(0.8, 1.2));
+
+TEST(InertiaStudy, CoordinatorThatMissedTheTripLearnsNothingFromIt) {
+  Scenario scenario = load_scenario(ZOMARA_SOURCE_DIRECTORY "/tests/inertia/missed-trip.toml");
+  std::string log;
+  run_study(scenario, [&](const std::string& line) { log += line + '\n'; });
+  EXPECT_NE(log.find("after trip 1"), std::string::npos) << log;
+  EXPECT_EQ(log.find("after trip 2"), std::string::npos) << log;
+}
 
 }  // namespace
 }  // namespace zomara

@@ -56,17 +56,11 @@ class TripRecording {
     return time;
   }
 
-  /// The estimator receives nothing during the outage.
-  std::vector<InertiaMeasurement> collect_measurements(Duration duration = 8s,
-                                                       Duration outage_start = {},
-                                                       Duration outage_end = {}) {
+  std::vector<InertiaMeasurement> collect_measurements() {
     std::vector<InertiaMeasurement> measurements;
-    while (plant.get_time() < start_time + duration) {
+    while (plant.get_time() < start_time + 8s) {
       plant.advance_sample();
-      const Duration elapsed = plant.get_time() - start_time;
-      if (elapsed < outage_start || elapsed >= outage_end) {
-        feed_estimator();
-      }
+      feed_estimator();
       if (const auto measurement = estimator_.poll_measurement(plant.get_time())) {
         measurements.push_back(*measurement);
       }
