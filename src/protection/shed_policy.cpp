@@ -36,11 +36,30 @@ constexpr double load_drift_per_s = 0.004;
 /// Another relay's median can be this many times this one's.
 constexpr double unconditional_spread = 1.1;
 
+// A loss with no unit can look like a smaller unit's trip, and a cut-off relay never learns better.
+// It therefore takes the promised share of a high quantile (journal/cut-off-look-alikes.md).
+constexpr double promised_share = 0.6;
+constexpr double look_alike_quantile = 0.99;
+constexpr Duration look_alike_window = 310ms;
+/// The largest single loss considered, relative to the largest unit's output.
+constexpr double max_single_loss_ratio = 1.15;
+constexpr double look_alike_spread = 1.04;
+/// Confirmations narrow a connected relay's posterior, so it cannot compute a cut-off relay's
+/// share.
+constexpr double look_alike_bound_share = 0.9;
+
 // A connected fleet leaves less than this missing. A smaller loss is left to the slow round.
 constexpr double abandoned_share = 0.06;
 constexpr double min_abandoned_mw = 2.5;
 constexpr double min_abandoned_deficit_mw = 20;
 constexpr double abandoned_risk = 1e-4;
+
+double get_max_single_loss_mw(const wire::TableHeader& header) {
+  const auto& outputs_mw = header.unit_output_mw();
+  return outputs_mw.empty()
+             ? 0
+             : max_single_loss_ratio * *std::max_element(outputs_mw.begin(), outputs_mw.end());
+}
 
 }  // namespace
 
@@ -55,6 +74,7 @@ ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader&
       max_reach_mw_(deficit_mw_ + tolerance_mw_ + failed_load_share * header.load_mw()),
       table_age_s_(
           std::clamp(to_seconds(estimate.onset - to_grid_time(header.planned_ns())), 0.0, 30.0)),
+      max_single_loss_mw_(get_max_single_loss_mw(header)),
       elapsed_(now - estimate.last_onset),
       risk_(std::min(final_risk,
                      initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
@@ -86,8 +106,9 @@ double ShedPolicy::get_top_up_mw() const {
 
 double ShedPolicy::get_unconditional_mw() const {
   const Mixture& total = estimate_.total_mw;
-  const double share_mw =
-      (1 + load_drift_per_s * table_age_s_) * get_unconditional_share_mw(deficit_mw_, elapsed_);
+  const double share_mw = (1 + load_drift_per_s * table_age_s_) *
+                          std::max(get_unconditional_share_mw(deficit_mw_, elapsed_),
+                                   get_look_alike_share_mw(elapsed_));
   if (!estimate_.is_loss_confirmed || share_mw == 0) {
     return 0;
   }
@@ -98,7 +119,20 @@ double ShedPolicy::get_unconditional_mw() const {
 
 double ShedPolicy::get_unconditional_bound_mw(Duration elapsed) const {
   const double spread = elapsed < unconditional_window ? unconditional_spread : 1;
-  return get_unconditional_share_mw(spread * deficit_mw_, elapsed);
+  const double bound_mw = get_unconditional_share_mw(spread * deficit_mw_, elapsed);
+  const double look_alike_mw = get_look_alike_share_mw(elapsed);
+  return look_alike_mw == 0 ? bound_mw
+                            : std::max({bound_mw, look_alike_spread * look_alike_mw,
+                                        look_alike_bound_share * (deficit_mw_ - credit_mw_)});
+}
+
+double ShedPolicy::get_look_alike_share_mw(Duration elapsed) const {
+  if (elapsed >= look_alike_window || deficit_mw_ < min_late_unconditional_deficit_mw) {
+    return 0;
+  }
+  const double loss_mw =
+      std::min(estimate_.total_mw.get_quantile_mw(look_alike_quantile), max_single_loss_mw_);
+  return promised_share * std::max(0.0, loss_mw - credit_mw_);
 }
 
 double ShedPolicy::get_unconditional_share_mw(double deficit_mw, Duration elapsed) const {

@@ -55,6 +55,7 @@ class ShedPolicy {
 
  private:
   bool allows(const Mixture& posterior, CutSize cut) const;
+  double get_look_alike_share_mw(Duration elapsed) const;
   double get_unconditional_share_mw(double deficit_mw, Duration elapsed) const;
 
   const DeficitEstimate& estimate_;
@@ -64,6 +65,7 @@ class ShedPolicy {
   double credit_mw_;
   double max_reach_mw_;
   double table_age_s_;
+  double max_single_loss_mw_;
   Duration elapsed_;  ///< Since the newest onset.
   double risk_;
 };
