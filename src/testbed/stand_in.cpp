@@ -43,6 +43,7 @@ void StandIn::start_unit(const std::string& name, double mw, double duration_s) 
 std::vector<std::string> StandIn::fail_relays(const std::string& selector, EventType type) const {
   const std::vector<FeederId> feeders = select_feeders(selector);
   std::vector<std::string> names;
+  names.reserve(feeders.size());
   for (const FeederId feeder : feeders) {
     names.push_back(grid_[feeder].name);
   }
