@@ -12,7 +12,10 @@ if ! command -v node >/dev/null || ! command -v npm >/dev/null; then
   build_packages+=(ca-certificates npm)
 fi
 # shellcheck disable=SC2034  # Used by the scripts that source this file.
-test_packages=("${build_packages[@]}" libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev)
+test_packages=(
+  "${build_packages[@]}"
+  libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev
+)
 
 run_as_root() {
   if ((EUID == 0)); then
