@@ -33,8 +33,8 @@ gaps in the statuses cannot separate a short isolation from 5% loss.
 | 302 MW for 190, then collapse | A restarted concentrator counted earlier openings as 0 MW | It sends no load, and a relay checks a status against its trace |
 | 76 MW for 65 | At a second loss, replaced relays took their share of the sum | The share applies only to the new loss |
 
-Broken scenarios in the `protection` profile went from 21 of 500 (not counting views) to 33 of
-1,440, 28 of 2,040, 20 of 2,640 and 22 of 3,000.
+Broken scenarios in the `protection` profile went from 22 of 500 (not counting views) to 33 of
+1,440, 28 of 2,040, 20 of 2,640, 22 of 3,000 and 8 of 1,888.
 
 ## Constants
 
@@ -52,6 +52,7 @@ Broken scenarios in the `protection` profile went from 21 of 500 (not counting v
 | 0.42 s, every 0.2 s, from the measured shed | 0 of 288 | 687 ms | 26% | 35 |
 | 0.9 s unless frequency is low | 2 of 288 | 1,037 ms | 18% | 41 |
 | 0.64 s unless frequency is low | 0 of 480 | 731 ms | 19% | 31 |
+| 0.42 to 1.5 s, by the fall of frequency | 1 of 600 | 707 ms | 18% | 22 |
 
 Waiting 0.9 s was a wrong guess: the governors wind up, and the swing after their overshoot passes
 49.8 Hz at about 10 s. The gaps in the order remain because each relay knows the share that is

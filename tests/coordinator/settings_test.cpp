@@ -127,7 +127,7 @@ TEST_F(Settings, ReserveCreditReachesTheNextTable) {
   apply_change({.reserve_credit = 0.5});
   run_until_table();
   EXPECT_EQ(header.reserve_credit(), 0.5);
-  // Four units have headroom, each gives 35 MW / 2.5 Hz * 0.15 Hz, and one is left out.
+  // Four units have headroom, each gives 35 MW / 2.5 Hz * 0.075 Hz, and one is left out.
   EXPECT_NEAR(header.dependable_reserve_mw(), 3 * 1.05, 1e-4);
   EXPECT_EQ(header.orders_size(), 1);
 }
