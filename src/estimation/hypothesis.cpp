@@ -98,6 +98,15 @@ Gaussian predict_unmeasured_shed_mw(const SampleContext& context, const Hypothes
         std::clamp(step_mw - 2 * shed.mean, 0.0, hypothesis.get_missing_mw() / 2);
     shed.variance += sigma_mw * sigma_mw;
   }
+  // Once the fleet has had time to confirm a ramp, bolder relays may add to the cut in any period.
+  constexpr Duration first_round_delay = 260ms;
+  constexpr double share_of_missing = 0.05;
+  constexpr double min_total_mw = 40;  // A smaller loss is still being sized at that age.
+  if (hypothesis.filter.get_mean(lost_mw) > min_total_mw &&
+      context.observation.time - hypothesis.last_onset >= first_round_delay) {
+    const double sigma_mw = share_of_missing * hypothesis.get_missing_mw();
+    shed.variance += sigma_mw * sigma_mw;
+  }
   return shed;
 }
 

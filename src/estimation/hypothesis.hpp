@@ -16,7 +16,7 @@ struct SampleEvidence {
   std::optional<VoltageTrack> smooth_voltage;
   /// The coupled MW by which voltage departed from a smooth recovery.
   double roughness_mw = 0;
-  double rise_mw = 0;  ///< The part of `roughness_mw` by which voltage rose.
+  double rise_mw = 0;  ///< The coupled MW by which voltage rose faster than a dip recovers.
   double max_hidden_loss_mw = 0;
 };
 

@@ -58,8 +58,14 @@ void VoltageMonitor::add_sample(const Observation& observation) {
   } else {
     ++samples_since_step_;
   }
-  roughness_mw_ = std::max(step_mw - 2 * resolution_mw, 0.0);
-  rise_mw_ = std::clamp((recent_pu_[1] - recent_pu_[0]) / law_.dip_pu_per_mw, 0.0, roughness_mw_);
+  const bool is_rough = step_mw > 2 * resolution_mw;
+  roughness_mw_ = is_rough ? step_mw : 0;
+  // Steps of shed load in successive periods cancel in the second difference, but not in this one.
+  const double change_mw = (recent_pu_[1] - recent_pu_[0]) / law_.dip_pu_per_mw;
+  const double dip_recovery_mw = (1 - StepLaw::dip_decay) *
+                                 std::max(normal_level_pu_ - recent_pu_[0], 0.0) /
+                                 law_.dip_pu_per_mw;
+  rise_mw_ = change_mw - dip_recovery_mw > resolution_mw ? change_mw - dip_recovery_mw : 0;
   --measuring_sample_count_;
 
   if (!(track.level_pu > 0) || step_mw > resolution_mw || !measures_steps()) {

@@ -21,7 +21,7 @@ class VoltageMonitor {
   /// The newest departure from a smooth recovery beyond the noise, in coupled MW.
   double get_roughness_mw() const { return roughness_mw_; }
 
-  /// The part of it by which voltage rose.
+  /// The newest rise beyond both the recovery and the noise, in coupled MW.
   double get_rise_mw() const { return rise_mw_; }
 
   bool has_recent_step() const { return samples_since_step_ < recent_sample_count; }
