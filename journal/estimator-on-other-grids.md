@@ -21,7 +21,7 @@ First cuts above 110% of the loss, in 380 traces (`tools/andes/`):
   decays, and each sample became another measured loss: 2,892 MW for a loss of 725. The check is now outside
   the bank. After seven irregular samples it replays the disturbance with voltage as a noise weight only.
 - The three parts of the last row were added together, so their separate gains are not known.
-- The cost is a first cut of about a fifth to two fifths of the loss. These traces guided the changes, so they
+- The cost is a first cut of under half of the loss at the median. These traces guided the changes, so they
   are not a held-out test.
 
 ## Real sags
@@ -38,6 +38,26 @@ With 10^-5 pu of noise, measuring every step over-shed in 4 of 200 closed-loop r
 the resolution, so shed load was undercounted. With 10^-4 pu and a loss at the start of a sag, 40 of 200 missed
 the band, some by 78%. A noisy voltage now measures only the first step. That gave 0 and 5 of 200, and those 5
 were small losses that were under-shed.
+
+The whole system showed more, in `zomara sweep --profile relief --count 200` with 10^-3 pu of noise. Seeds and the
+shed policy both changed between rows, so the rows do not isolate each change.
+
+| State | Over-shed | Cause found |
+|---|---|---|
+| First run | 57 | Load that was expected but never opened raised the total, then the cut, then the expected load. A late onset also left an error in the previous period's state, which alternated through later samples as a steep ramp. |
+| Both fixed | 0 | 110 runs broke the order. Relays could date the onset from either the spike or the ramp. |
+| Onset dated from the spike | 0 | |
+| A later shed policy | 10 | A relay overstates the missing MW when others shed more than it expects. |
+| Shed load allowed in any period after 260 ms | 13 | Not solved. On 12 earlier failures this left 2, but new seeds fail as often. |
+
+Allowing that shed load for every loss left 5 of 60 closed-loop runs outside the band, against 0 when it applies only
+above 40 MW. The next thing to try is a floor on the missing MW's standard deviation while steps are unmeasured.
+
+## Other couplings
+
+With couplings 47% above the setting, 30 of 200 trips over-shed. Raising the prior of a loss with no unit outside the
+range changed nothing (17 of 100). The true unit was being ruled out, which left only sources that lose no inertia and
+so more MW. Keeping units at 3% of the density outside the range gave 0 of 200.
 
 ## A ramp with no voltage step
 
