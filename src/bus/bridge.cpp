@@ -30,7 +30,7 @@ CounterTotals BusBridge::get_counters() const {
 }
 
 void BusBridge::receive_from_plant(const std::stop_token& stop) {
-    MonotonicTime next_request_time;
+  MonotonicTime next_request_time;
   while (!stop.stop_requested()) {
     if (clock_.get_now().monotonic >= next_request_time) {
       request_clock();
@@ -98,7 +98,7 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
 }
 
 void BusBridge::forward_commands(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
+  while (!stop.stop_requested()) {
     const std::vector<PackedCommand> commands = layout_->take_commands(sample_period);
     const std::scoped_lock lock(frame_channel_mutex_);
     const Now now = clock_.get_now();

@@ -87,7 +87,7 @@ class BusPublisher::Implementation {
   }
 
   void receive_local_commands(const std::stop_token& stop) {
-        while (!stop.stop_requested()) {
+    while (!stop.stop_requested()) {
       // The timeout finds the command of a relay that died between posting it and waking us.
       for (const PackedCommand& command : layout_->take_commands(sample_period)) {
         add_command(command);
@@ -96,7 +96,7 @@ class BusPublisher::Implementation {
   }
 
   void serve_bridges(const std::stop_token& stop) {
-        while (!stop.stop_requested()) {
+    while (!stop.stop_requested()) {
       remote_hosts_->receive_from_bridges(sample_period,
                                           std::bind_front(&Implementation::add_command, this));
     }

@@ -28,10 +28,10 @@ struct SystemOptions {
   double step_reference_mw = 170;
 
   // Turning one of these off only measures what it gains (journal/relief-time.md).
-  bool use_line_data = true;  ///< Response models use lines.csv.
-  bool use_notices = true;  ///< Relays exchange signals and statuses during an incident.
-  bool use_step_evidence = true;  ///< The phase spike and the voltage dip are evidence.
-  bool use_silent_allowance = true;  ///< The first cut allows for relays that miss the census.
+  bool use_line_data = true;          ///< Response models use lines.csv.
+  bool use_notices = true;            ///< Relays exchange signals and statuses during an incident.
+  bool use_step_evidence = true;      ///< The phase spike and the voltage dip are evidence.
+  bool use_silent_allowance = true;   ///< The first cut allows for relays that miss the census.
   bool use_breaker_positions = true;  ///< Neighbours' readings show whether a silent relay opened.
 
   /// Decides at seven fixed times after the onset and not at each sample. It saves computation and
@@ -40,9 +40,9 @@ struct SystemOptions {
 
   // The next three are off because they gain nothing in service. Turn one on to reproduce a failure
   // of a naive design (docs/studies.md, journal/naive-designs.md).
-  double naive_load_lag_s = 0;  ///< Tables use loads that are this old.
+  double naive_load_lag_s = 0;            ///< Tables use loads that are this old.
   bool naive_independent_shares = false;  ///< Each relay adds up its own RoCoF readings.
-  bool naive_shared_queue = false;  ///< Tables queue behind reports.
+  bool naive_shared_queue = false;        ///< Tables queue behind reports.
 };
 
 /// Calls `visit(key, field)` for each `double` and `bool` option. File readers and writers use it,

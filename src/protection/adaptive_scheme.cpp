@@ -22,8 +22,6 @@ constexpr Duration slow_evaluation_period = 100ms;
 constexpr Duration evaluation_duration = 7000ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
-
-
 constexpr Duration first_slow_round_delay = 3s;
 constexpr Duration recovery_deadline = 9s;
 constexpr Duration min_recovery_horizon = 3s;

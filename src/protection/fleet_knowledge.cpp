@@ -178,8 +178,8 @@ bool FleetKnowledge::has_current_load(GridTime now) const {
 
 bool FleetKnowledge::has_lost_statuses(GridTime now) const {
   // An onset can be revised by two samples after a status has acknowledged it.
-return status_time_ < last_onset_ - 2 * sample_period ? now - last_onset_ >= first_status_timeout
-                                    : now - status_time_ > status_timeout;
+  return status_time_ < last_onset_ - 2 * sample_period ? now - last_onset_ >= first_status_timeout
+                                                        : now - status_time_ > status_timeout;
 }
 
 bool FleetKnowledge::is_disconnected(GridTime now) const {

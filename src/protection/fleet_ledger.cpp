@@ -215,8 +215,8 @@ bool FleetLedger::classify_feeders(GridTime as_of, std::uint32_t cut_rank) {
   bool has_changed = false;
   for (Entry& entry : entries_) {
     // A relay that counts itself in the scope would withdraw if it got no status.
-entry.is_in_scope = entry.is_in_scope || entry.observation.heard >= census_time_;
-const GridTime heartbeat_time = entry.observation.heard + signal_period;
+    entry.is_in_scope = entry.is_in_scope || entry.observation.heard >= census_time_;
+    const GridTime heartbeat_time = entry.observation.heard + signal_period;
     if (entry.is_in_scope && !entry.is_late() && as_of > heartbeat_time + reading_spread) {
       // The timeout runs from now, in case it is this concentrator that was paused.
       entry.expect_signal(heartbeat_time, as_of - heartbeat_time + heartbeat_timeout);

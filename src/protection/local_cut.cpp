@@ -57,8 +57,9 @@ void LocalCut::run_round(GridTime now, const ShedPolicy& policy, double opened_m
     return;
   }
   if (!is_fleet_disconnected_) {
-    const double delay_s = std::lerp(to_seconds(relaxed_round_delay), to_seconds(first_round_delay), fall_share / urgent_fall_share);
-if (to_seconds(policy.get_elapsed_time()) < delay_s ||
+    const double delay_s = std::lerp(to_seconds(relaxed_round_delay), to_seconds(first_round_delay),
+                                     fall_share / urgent_fall_share);
+    if (to_seconds(policy.get_elapsed_time()) < delay_s ||
         opened_mw >= sufficient_opened_share * policy.get_deficit_mw() ||
         !policy.is_cut_abandoned()) {
       return;

@@ -15,9 +15,9 @@ class LocalCut {
   void extend_unconditional_cut(GridTime now, const ShedPolicy& policy);
 
   /// For a relay that hears nothing: extends the reach by what is still missing, if a round is due.
-  /// `opened_mw` is the load last confirmed open. Frequency has fallen `fall_share` of the way to its minimum.
-  void run_round(GridTime now, const ShedPolicy& policy, double opened_mw,
-                 double fall_share);
+  /// `opened_mw` is the load last confirmed open. Frequency has fallen `fall_share` of the way to
+  /// its minimum.
+  void run_round(GridTime now, const ShedPolicy& policy, double opened_mw, double fall_share);
 
   /// For a relay that hears its concentrators.
   void stop_rounds() { is_fleet_disconnected_ = false; }

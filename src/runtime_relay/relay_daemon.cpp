@@ -104,7 +104,8 @@ class RelayDaemon {
     if (std::exchange(is_yielding_, should_yield) != should_yield) {
       set_thread_priority(should_yield ? ThreadPriority::deferred : ThreadPriority::fleet);
     }
-    waiter_.wait_for_input(bus_.defer_samples(overload_.get_deferred_count(sample_time, is_urgent)));
+    waiter_.wait_for_input(
+        bus_.defer_samples(overload_.get_deferred_count(sample_time, is_urgent)));
   }
 
   bool receive_messages() {
