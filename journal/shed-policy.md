@@ -69,3 +69,13 @@ missing well, but the size of the deficit only to several percent.
 | 0.15 Hz | -19.1% | 49.05 Hz | 13 | 143.7 | 15,949 |
 
 So `reserve_credit = 1` is the middle row.
+
+## Tried and not kept
+
+Two changes each cleared one sweep failure. Together they made
+`relays-and-concentrator-reconnect.toml` shed 67.2 MW for 60, and no sweep of them was completed.
+
+- Connected relays take an unconditional cut 5% larger, so that their notices cover a cut-off relay
+  that opens just ahead of them (`relief` seed 20230, which breaks the order).
+- A concentrator begins no new incident while a notice is unexpired. Today that discards the
+  exclusions, and relays that were replaced follow (`protection` seed 21389: 48.9 MW for 13.3).
