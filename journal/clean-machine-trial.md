@@ -19,18 +19,23 @@ of it during real-time steps, so the times are upper bounds.
 | Console tests: real cluster, then the rest | 7f98c72 | 70 s, 75 s | 25 passed |
 | `scripts/package`, `dpkg -i` | 7f98c72 | 8 s | The installed `zomara study` held every promise |
 | `./demo`: run | 7f98c72 | 38 s, with a small rebuild | **Order broken**; relief in 334 ms |
+| `./demo`: run | 7f98c72 | 65 s | **Order broken**; relief in 663 ms |
 
 `./test` was run in these pieces, never as one command. Its build, and every rebuild, used 18
 cores, so the tests' build time on 2 cores was not measured. `PhasorTest.TsharkDecodesEveryStream`
 is skipped, because `./test` does not install `tshark`.
 
-## The second demo broke the order promise
+## Two of three demos broke the order promise
 
-F339 (rank 100) opened at 5.137 s and F226 (rank 93) at 5.279 s. That is 142 ms against an
+In the second, F339 (rank 100) opened at 5.137 s and F226 (rank 93) at 5.279 s. That is 142 ms against an
 allowance of 100 ms, and there were three more violations. The other promises held. Breaker travel
 was normal, so the delay preceded the trip command. The 32-core machine had a load average of 54,
 and `taskset` does not reserve cores. The likely cause is that a relay waited for a core, but
 this was not confirmed, and nothing was changed for it.
+
+The third had 22 violations: 5 feeders stayed closed, up to 14 ranks below an open one. It armed in
+34 s instead of 5 s, which also suggests a starved machine. No run at this commit had 2 idle cores,
+so a regression since 11da8ce is not excluded.
 
 ## Commands in the documentation
 
