@@ -105,3 +105,30 @@ Numbers in brackets refer to the findings.
 Five store members, more than 460 relays, a trip on fixed stages after the tables expire, field checks,
 abort, rotation and inhibits, forged datagrams, retention over days, and packet loss or delay between
 servers. Stuck breakers and impaired links occurred only as the product injects them.
+
+## Repeat on the final build
+
+A second checker, who had also written none of the code, ran commit 3560f8a on the same six machines,
+with no second deployment. Seeds 935601 to 935604 each ran once, with a tenfold storm and six restore
+requests. M and P are new two-unit incidents; N and O trip the same units as earlier runs. The external
+faults were added to copies of `faults.csv` as above. Partition and heal calls took 1.6 to 4.7 s, so
+M's recorded faults are longer than the real ones.
+
+| Run | Faults | Loss, shed (MW) | Nadir | Relief time | Longest gap between tables | Violations |
+|---|---|---|---|---|---|---|
+| M | Four partitions of a server: full across both trips, outbound, inbound, from the servers | 80 + 60.8, 141.4 | 49.90 Hz | 164, 143 ms | 1.57 s | None |
+| N | Power loss of the leading coordinator's server at the trip, then of each other server | 170, 172.0 | 49.73 Hz | 142 ms | 1.48 s | None |
+| O | Power loss of the small relay host 0.9 s after the trip for 38 s, and of a server 0.8 s later | 110, 109.2 | 49.85 Hz | 145 ms | 1.44 s | None |
+| P | Power loss of all servers 0.9 to 1.6 s before the first trip, for 10 s | 100 + 49.4, 144.0 | 49.77 Hz | 1,071, 504 ms | 13.2 s | None, but see below |
+
+All 310 openings were listed once. Of 24 restore requests, 8 were refused for frequency and 16 accepted,
+and all 158 closings followed an accepted one. The oldest of 1,122 views was 1.46 s. With one failed
+server the longest gap between views was 0.73 s.
+
+- **P broke the order, where it is measured and not promised.** With every server down, rank 33 opened
+  126 ms after rank 34, and the product's verdict counted 9 violations. Only 76 of the first 100 MW were
+  shed within 0.3 s. There was no view for 11.1 s. Tables resumed 2.5 s after the servers restarted.
+- **The product's own verdict failed O and P,** because its record lacks the external faults. In O it
+  reported the views that showed feeders as unknown; in P, tables, order and views.
+- **O does not test the relays' disks.** That host's 6 openings were committed 0.7 s before its power
+  loss. A restore was accepted at 45 s while the host was still down; the log was already complete.
