@@ -44,5 +44,6 @@ quantile for 210 ms with no such wait cost no time and left 6 of 288, but a prom
 The quantile then proved too bold for the largest unit itself, where it opened rank 75 with no network. It is now
 limited to 1.15 times the largest unit's output. With that, on a later build and new seeds, 2 of 288 still failed,
 and the p99 with the 46 cheapest crashed was 318 ms, against 317 ms with no look-alike share. Relief with 46
-consecutive ranks isolated was slower on that build: 234 ms at p50 and 496 ms at p99. A unit-less loss well above
+consecutive ranks isolated was slower on that build: 234 ms at p50 and 496 ms at p99. With random faults the p99 over
+288 scenarios was 256 ms, against 245 ms with no look-alike share. A unit-less loss well above
 every running unit is not covered.
