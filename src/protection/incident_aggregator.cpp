@@ -176,8 +176,10 @@ class IncidentAggregator::Implementation {
   }
 
   void begin_census(GridTime now, GridTime onset, GridTime time) {
-    const bool is_new_incident = !is_active_ || (onset > cut_census_time_ + incident_gap &&
-                                                 onset > census_time_ + signal_period);
+    // A new incident discards exclusions, which an unexpired notice still relies on.
+    const bool is_new_incident =
+        !is_active_ || (notice_.rank() == 0 && onset > cut_census_time_ + incident_gap &&
+                        onset > census_time_ + signal_period);
     if (is_new_incident) {
       onset_ = onset;
       ledger_.latch_order(onset);

@@ -33,7 +33,7 @@ constexpr std::size_t max_request_size = 200'000;
 
 /// The time to deliver the plant's events and to copy any disk that a restart needs.
 Duration get_start_delay(const Scenario& scenario) {
-  return std::ranges::count(scenario.events, RestartDisk::old, &ScenarioEvent::disk) > 0 ? 2000ms
+  return std::ranges::count(scenario.events, RestartDisk::old, &ScenarioEvent::disk) > 0 ? 6000ms
                                                                                          : 300ms;
 }
 
