@@ -1,7 +1,6 @@
 #include "protection/adaptive_scheme.hpp"
 
 #include <algorithm>
-#include <array>
 #include <limits>
 #include <utility>
 
@@ -16,16 +15,6 @@ constexpr Duration max_followed_status_age = 140ms;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
 constexpr double repeated_notice_share = 0.9;
 
-// Estimates change quickly at first, then slowly, and then only with the wander of load.
-constexpr Duration continuous_evaluation_duration = 700ms;
-constexpr Duration slow_evaluation_period = 100ms;
-constexpr Duration evaluation_duration = 7000ms;
-constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
-
-constexpr Duration first_slow_round_delay = 3s;
-constexpr Duration recovery_deadline = 9s;
-constexpr Duration min_recovery_horizon = 3s;
-constexpr double max_slow_step_share = 0.01;
 constexpr double unlimited_mw = std::numeric_limits<float>::max();
 
 }  // namespace
@@ -37,7 +26,8 @@ AdaptiveScheme::AdaptiveScheme(const ProtectionSettings& settings, DeficitEstima
       estimator_(estimator),
       tables_(tables),
       control_(control),
-      slow_round_(settings.options) {}
+      slow_round_(settings.options),
+      leader_(settings.options, estimator, control, slow_round_) {}
 
 void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   estimator_.handle_sample(sample);
@@ -46,7 +36,7 @@ void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutp
     tables_.record_open_breaker(sample.time);
   }
   const bool is_slow_round_due = slow_round_.handle_sample(sample);
-  frequency_hz_ = sample.frequency_hz;
+  leader_.handle_sample(sample);
   fall_detector_.handle_sample(sample, estimator_.get_noise_hz());
   // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
   if (!is_in_scope(now.grid) && !is_slow_round_due &&
@@ -55,10 +45,7 @@ void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutp
   }
   update_incident();
   if (incident_) {
-    extend_cut(now, output);
-    if (is_slow_round_due) {
-      run_slow_round(now, output);
-    }
+    lead_cut(now, is_slow_round_due, output);
   }
   send_signal(now, output);
 }
@@ -84,7 +71,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
     incident_->fleet.handle_status(now.grid, status);
     incident_->fleet.confirm_shed(estimator_, incident_->local_cut);
     follow_notice(now, status, output);
-    extend_cut(now, output);
+    lead_cut(now, false, output);
   }
   send_signal(now, output);
 }
@@ -186,15 +173,8 @@ Duration AdaptiveScheme::get_elapsed_time() const {
 }
 
 bool AdaptiveScheme::is_evaluation_due() const {
-  const Duration elapsed = get_elapsed_time();
-  if (options_.use_fixed_rounds) {
-    return std::find(fixed_round_times.begin(), fixed_round_times.end(), elapsed) !=
-           fixed_round_times.end();
-  }
-  const GridTime time = control_.get_sample_time();
-  return elapsed < continuous_evaluation_duration ||
-         (elapsed < evaluation_duration &&
-          (time.time_since_epoch() % slow_evaluation_period == 0s || !is_in_scope(time)));
+  return leader_.is_evaluation_due(incident_->evidence.last_onset,
+                                   is_in_scope(control_.get_sample_time()));
 }
 
 void AdaptiveScheme::record_expected_shed(GridTime now, double shed_mw) {
@@ -225,91 +205,39 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
   }
 }
 
-void AdaptiveScheme::extend_cut(Now now, ProtectionOutput& output) {
-  // No estimate justifies a cut above the steady band.
-  if (!is_evaluation_due() ||
-      std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
-    return;
-  }
+void AdaptiveScheme::lead_cut(Now now, bool is_slow_round_due, ProtectionOutput& output) {
   const auto position = find_actionable_position(now);
-  const DeficitEstimate* estimate = position ? estimator_.get_estimate() : nullptr;
-  if (estimate == nullptr || !estimate->is_loss_confirmed) {
+  if (!position) {
     return;
   }
-  const GridTime time = control_.get_sample_time();
-  const ShedPolicy policy(*estimate, *position->header, time);
-  LocalCut& local_cut = incident_->local_cut;
-  const FleetKnowledge& fleet = incident_->fleet;
-  const bool is_disconnected = fleet.is_disconnected(time);
-  local_cut.extend_unconditional_cut(time, policy);
-  if (is_disconnected) {
-    local_cut.run_round(
-        time, policy, fleet.get_opened_mw(),
-        (options_.nominal_hz - frequency_hz_) / (options_.nominal_hz - options_.minimum_hz));
-  } else {
-    local_cut.stop_rounds();
+  const LeadContext context{now.grid, incident_->evidence.last_onset, *position, incident_->fleet,
+                            incident_->local_cut};
+  std::optional<LeadDecision> decision;
+  if (is_evaluation_due()) {
+    decision = leader_.extend_cut(context);
+    record_expected_shed(now.grid, incident_->local_cut.get_reach_mw());
   }
-  record_expected_shed(now.grid, local_cut.get_reach_mw());
-
-  const bool is_unconditional = position->is_latched &&
-                                position->preceding_mw < local_cut.get_unconditional_mw() &&
-                                !control_.has_run_late_since(estimate->last_onset);
-  if (is_unconditional ||
-      (local_cut.has_rounds() && position->get_threshold_mw() < local_cut.get_reach_mw())) {
-    lead_cut(now.grid, *position, position->preceding_mw + position->load_mw, output);
-  } else if (const auto cut_mw = fleet.find_cut_mw(now.grid, policy, local_cut, *position)) {
-    lead_cut(now.grid, *position, *cut_mw, output);
-  } else if (const auto stalled =
-                 fleet.find_stalled_position(now.grid, policy, local_cut, *position)) {
-    issue_notice(now.grid, *stalled,
-                 fleet.find_cut_mw(now.grid, policy, local_cut, *stalled).value_or(0));
+  if (is_slow_round_due && !decision) {
+    decision = leader_.run_slow_round(context);
+  }
+  if (!decision) {
+    return;
+  }
+  issue_notice(now.grid, position->order_id, *decision);
+  if (decision->rank == position->rank) {
+    command_trip(now.grid, *position, output);
   }
 }
 
-void AdaptiveScheme::run_slow_round(Now now, ProtectionOutput& output) {
-  const auto position = find_actionable_position(now);
-  if (!position || get_elapsed_time() < first_slow_round_delay) {
-    return;
-  }
-  const wire::TableHeader& header = *position->header;
-  const Duration horizon = std::max(recovery_deadline - get_elapsed_time(), min_recovery_horizon);
-  const double step_mw =
-      std::min(slow_round_.get_shortfall_mw(horizon, header.kinetic_energy_mw_s()),
-               max_slow_step_share * header.load_mw());
-  if (step_mw <= 0) {
-    return;
-  }
-  if (incident_->fleet.is_disconnected(now.grid)) {
-    incident_->local_cut.extend_reach(step_mw);
-    if (position->get_threshold_mw() < incident_->local_cut.get_reach_mw()) {
-      lead_cut(now.grid, *position, position->preceding_mw + position->load_mw, output);
-    }
-    return;
-  }
-  const DeficitEstimate* estimate = estimator_.get_estimate();
-  const double limit_mw =
-      estimate != nullptr ? ShedPolicy(*estimate, header, control_.get_sample_time()).get_limit_mw()
-                          : unlimited_mw;
-  if (const auto cut_mw =
-          incident_->fleet.find_slow_cut_mw(now.grid, step_mw, limit_mw, *position)) {
-    lead_cut(now.grid, *position, *cut_mw, output);
-  }
-}
-
-void AdaptiveScheme::lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
-                              ProtectionOutput& output) {
-  issue_notice(now, position, cut_mw);
-  command_trip(now, position, output);
-}
-
-void AdaptiveScheme::issue_notice(GridTime now, const ArmedPosition& position, double cut_mw) {
+void AdaptiveScheme::issue_notice(GridTime now, std::uint64_t order_id,
+                                  const LeadDecision& decision) {
   wire::ShedNotice notice;
-  notice.set_order_id(position.order_id);
-  notice.set_rank(position.rank);
+  notice.set_order_id(order_id);
+  notice.set_rank(decision.rank);
   notice.set_issued_ns(to_nanoseconds(now));
-  notice.set_cut_mw(static_cast<float>(cut_mw));
-  signaller_.set_notice(notice,
-                        cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());
+  notice.set_cut_mw(static_cast<float>(decision.cut_mw));
+  signaller_.set_notice(
+      notice, decision.cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());
 }
 
 void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "protection/cut_leader.hpp"
 #include "protection/fall_detector.hpp"
 #include "protection/fleet_knowledge.hpp"
 #include "protection/incident_signaller.hpp"
@@ -48,11 +49,8 @@ class AdaptiveScheme {
   bool is_evaluation_due() const;
   void record_expected_shed(GridTime now, double shed_mw);
   void follow_notice(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
-  void extend_cut(Now now, ProtectionOutput& output);
-  void run_slow_round(Now now, ProtectionOutput& output);
-  void lead_cut(GridTime now, const ArmedPosition& position, double cut_mw,
-                ProtectionOutput& output);
-  void issue_notice(GridTime now, const ArmedPosition& position, double cut_mw);
+  void lead_cut(Now now, bool is_slow_round_due, ProtectionOutput& output);
+  void issue_notice(GridTime now, std::uint64_t order_id, const LeadDecision& decision);
   void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
 
   /// Whether other relays may count on this one's load.
@@ -65,8 +63,8 @@ class AdaptiveScheme {
   TableLatch& tables_;
   TripControl& control_;
   SlowRound slow_round_;
+  CutLeader leader_;
   IncidentSignaller signaller_;
-  double frequency_hz_ = 0;
   FallDetector fall_detector_;
   GridTime status_time_ = distant_past;
   GridTime fleet_onset_ = distant_past;

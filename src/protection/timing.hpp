@@ -7,6 +7,11 @@ namespace zomara {
 /// Earlier than every real time, and far enough from the limit that differences do not overflow.
 inline constexpr GridTime distant_past = to_grid_time(-(std::int64_t{1} << 60));
 
+/// A relay evaluates its estimate at every sample for this long after an onset, and then at the
+/// slower period.
+inline constexpr Duration continuous_evaluation_duration = 700ms;
+inline constexpr Duration slow_evaluation_period = 100ms;
+
 /// A relay signals at least this often during an incident.
 inline constexpr Duration signal_period = 200ms;
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "protection/fleet_knowledge.hpp"
+#include "protection/slow_round.hpp"
+#include "protection/trip_control.hpp"
+
+namespace zomara {
+
+/// What a relay that may still open knows at one instant of an incident.
+struct LeadContext {
+  GridTime now;
+  GridTime last_onset;
+  const ArmedPosition& position;
+  const FleetKnowledge& fleet;
+  LocalCut& local_cut;
+};
+
+/// A notice to send. The relay opens if `rank` is its own.
+struct LeadDecision {
+  std::uint32_t rank = 0;
+  double cut_mw = 0;
+};
+
+/// Decides, from a relay's own trace, whether it extends the cut.
+class CutLeader {
+ public:
+  /// The references must outlive the leader.
+  CutLeader(const SystemOptions& options, const DeficitEstimator& estimator,
+            const TripControl& control, const SlowRound& slow_round);
+
+  void handle_sample(const Sample& sample) { frequency_hz_ = sample.frequency_hz; }
+
+  /// Whether the newest sample is one at which the relay computes its estimate.
+  bool is_evaluation_due(GridTime last_onset, bool is_in_scope) const;
+
+  /// Applies the rules that act on the estimate.
+  std::optional<LeadDecision> extend_cut(const LeadContext& context) const;
+
+  /// Applies the rule that acts on the trend of frequency.
+  std::optional<LeadDecision> run_slow_round(const LeadContext& context) const;
+
+ private:
+  SystemOptions options_;
+  const DeficitEstimator& estimator_;
+  const TripControl& control_;
+  const SlowRound& slow_round_;
+  double frequency_hz_ = 0;
+};
+
+}  // namespace zomara
