@@ -18,14 +18,20 @@ struct Reading {
   float frequency_hz;
   float voltage_pu;
   float load_mw;
-  std::uint32_t breaker;  ///< Twice the operation count, plus 1 if open.
+  /// Twice the operation count, plus 1 if open, plus `unsaved_counter_flag` if it applies.
+  std::uint32_t breaker;
 };
+
+/// See `Sample::unsaved_counters`.
+inline constexpr std::uint32_t unsaved_counter_flag = 1U << 31;
 
 constexpr std::uint32_t pack_breaker(BreakerState state) {
   return state.operation_count << 1 | static_cast<std::uint32_t>(state.is_open);
 }
 
-constexpr BreakerState unpack_breaker(std::uint32_t bits) { return {bits >> 1, (bits & 1) != 0}; }
+constexpr BreakerState unpack_breaker(std::uint32_t bits) {
+  return {(bits & ~unsaved_counter_flag) >> 1, (bits & 1) != 0};
+}
 
 struct FrameHeader {
   std::int64_t sample_ns;

@@ -36,13 +36,17 @@ class BusPublisher::Implementation {
 
   Now get_now() const { return clock_.get_now(); }
 
-  void publish_samples(std::span<const Sample> samples) {
+  void publish_samples(std::span<const Sample> samples,
+                       std::span<const BreakerState> saved_breakers) {
     for (std::size_t feeder = 0; feeder < readings_.size(); ++feeder) {
       const Sample& sample = samples[feeder];
+      const BreakerState breaker = sample.breakers[breaker_indexes_[feeder]];
+      const bool is_saved = saved_breakers.empty() ||
+                            saved_breakers[feeder].operation_count == breaker.operation_count;
       readings_[feeder] = {static_cast<float>(sample.frequency_hz),
                            static_cast<float>(sample.voltage_pu),
                            static_cast<float>(sample.load_mw),
-                           pack_breaker(sample.breakers[breaker_indexes_[feeder]])};
+                           pack_breaker(breaker) | (is_saved ? 0 : unsaved_counter_flag)};
     }
     const GridTime time = samples.front().time;
     if (remote_hosts_) {
@@ -144,8 +148,9 @@ void BusPublisher::sleep_until(GridTime time) const {
   std::this_thread::sleep_until(now.monotonic + (time - now.grid));
 }
 
-void BusPublisher::publish_samples(std::span<const Sample> samples) {
-  implementation_->publish_samples(samples);
+void BusPublisher::publish_samples(std::span<const Sample> samples,
+                                   std::span<const BreakerState> saved_breakers) {
+  implementation_->publish_samples(samples, saved_breakers);
 }
 
 std::vector<ReceivedCommand> BusPublisher::take_commands() {

@@ -34,8 +34,10 @@ class BusPublisher {
   void sleep_until(GridTime time) const;
 
   /// Publishes one sample for each feeder, all of one instant that is not in the future, and wakes
-  /// the relays. It never blocks.
-  void publish_samples(std::span<const Sample> samples);
+  /// the relays. It never blocks. A counter that differs from `saved_breakers`, which is by feeder,
+  /// is marked as unsaved. If `saved_breakers` is empty, none is.
+  void publish_samples(std::span<const Sample> samples,
+                       std::span<const BreakerState> saved_breakers = {});
 
   /// Returns the commands that arrived since the previous call, in arrival order.
   std::vector<ReceivedCommand> take_commands();

@@ -35,14 +35,17 @@ std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
   if (!own) {
     return std::nullopt;
   }
+  Sample sample{time, own->frequency_hz, own->voltage_pu, own->load_mw, breakers_};
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
     const std::optional<Reading> reading = layout_->read_reading(substation_feeders_[index], time);
     if (!reading) {
       return std::nullopt;
     }
     breakers_[index] = unpack_breaker(reading->breaker);
+    sample.unsaved_counters |= std::uint64_t{(reading->breaker & unsaved_counter_flag) != 0}
+                               << index;
   }
-  return Sample{time, own->frequency_hz, own->voltage_pu, own->load_mw, breakers_};
+  return sample;
 }
 
 void BusSubscriber::send_command(const BreakerCommand& command, bool is_sample_decision) {

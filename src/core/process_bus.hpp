@@ -24,6 +24,8 @@ struct Sample {
   double load_mw = 0;
   /// Every breaker of the relay's substation. Valid only during the call that receives it.
   std::span<const BreakerState> breakers;
+  /// Bit i is set while a power loss could still roll back the counter of `breakers[i]`.
+  std::uint64_t unsaved_counters = 0;
 };
 
 enum class BreakerOperation : std::uint8_t { open, close };

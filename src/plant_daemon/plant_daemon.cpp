@@ -1,9 +1,6 @@
 #include "plant_daemon/plant_daemon.hpp"
 
-#include <future>
 #include <mutex>
-
-#include <spdlog/spdlog.h>
 
 #include "bus/publisher.hpp"
 #include "config/host_config.hpp"
@@ -11,7 +8,7 @@
 #include "grid/plant.hpp"
 #include "input/files.hpp"
 #include "input/grid_files.hpp"
-#include "plant_daemon/saved_state.hpp"
+#include "plant_daemon/state_saver.hpp"
 #include "runtime/daemon.hpp"
 #include "runtime/drop_reports.hpp"
 #include "transport/control_channel.hpp"
@@ -20,8 +17,9 @@
 namespace zomara {
 namespace {
 
-/// The saved time is this far ahead, so the sample clock never repeats after a power loss.
-constexpr Duration saved_time_lead = 10s;
+/// A sample is computed this long before its instant, so the simulation adds no latency. A command
+/// that arrives in between cannot affect that sample, because a breaker travels for longer.
+constexpr Duration step_lead = 8ms;
 
 /// Rows that no `TakePlantRows` request reads are dropped after 10 minutes.
 constexpr std::size_t max_record_row_count = 30'000;
@@ -41,12 +39,11 @@ class PlantDaemon {
   explicit PlantDaemon(const NodeConfig& config)
       : config_(config),
         grid_(std::make_shared<Grid>(load_grid(config.grid_directory, config.relay_count))),
-        state_path_(config.data_directory / "state.toml"),
-        saved_state_(load_plant_state(state_path_, *grid_)),
-        bus_(config, *grid_, saved_state_.time),
+        saver_(config.data_directory / "state.toml", *grid_),
+        bus_(config, *grid_, saver_.get_saved_state().time),
         channel_(config, bus_.get_now().grid),
         plant_(*grid_, load_plant_settings(config, grid_), round_up_to_sample(bus_.get_now().grid),
-               saved_state_.breakers) {
+               saver_.get_saved_state().breakers) {
     if (config.has_fault_injection) {
       server_.emplace(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
                       make_router());
@@ -56,26 +53,29 @@ class PlantDaemon {
   void serve_until_stopped() {
     set_thread_priority(ThreadPriority::urgent);
     for (GridTime time = plant_.get_time(); !is_stop_requested();) {
-      bus_.sleep_until(time += sample_period);
-      const std::lock_guard lock(mutex_);
-      receive_commands();
-      plant_.advance_sample();
-      bus_.publish_samples(plant_.get_samples());
+      time += sample_period;
+      bus_.sleep_until(time - step_lead);
+      advance_plant();
+      saver_.save_changes(plant_.get_samples());
+      bus_.sleep_until(time);
+      bus_.publish_samples(plant_.get_samples(), saver_.get_saved_state().breakers);
       send_telemetry();
-      if (!save_.valid() || save_.wait_for(0s) == std::future_status::ready) {
-        save_changes();
-      }
-      if (plant_.get_record().frequency.size() > max_record_row_count) {
-        take_rows();
-      }
     }
-    if (save_.valid()) {
-      save_.wait();
-    }
-    save_changes();
+    saver_.wait_for_write();
+    saver_.save_changes(plant_.get_samples());
+    saver_.wait_for_write();
   }
 
  private:
+  void advance_plant() {
+    const std::lock_guard lock(mutex_);
+    receive_commands();
+    plant_.advance_sample();
+    if (plant_.get_record().frequency.size() > max_record_row_count) {
+      take_rows();
+    }
+  }
+
   ControlRouter make_router() {
     ControlRouter router(config_.operator_token);
     router.add_route<SchedulePlantEvents>([this](const SchedulePlantEvents& request) {
@@ -125,37 +125,15 @@ class PlantDaemon {
     channel_.send_messages(bus_.get_now(), outbox);
   }
 
-  /// Writes on another thread, so a slow disk delays no sample.
-  void save_changes() {
-    bool has_changed = plant_.get_time() + saved_time_lead / 2 > saved_state_.time;
-    for (std::size_t feeder = 0; feeder < grid_->feeders.size(); ++feeder) {
-      const BreakerState breaker =
-          plant_.get_samples()[feeder].breakers[grid_->feeders[feeder].breaker_index];
-      has_changed |= std::exchange(saved_state_.breakers[feeder], breaker) != breaker;
-    }
-    if (!has_changed) {
-      return;
-    }
-    saved_state_.time = plant_.get_time() + saved_time_lead;
-    save_ = std::async(std::launch::async, [this] {
-      try {
-        save_plant_state(saved_state_, state_path_, *grid_);
-      } catch (const std::exception& error) {
-        spdlog::error("{}", error.what());
-      }
-    });
-  }
-
   const NodeConfig& config_;
   std::shared_ptr<const Grid> grid_;
-  std::filesystem::path state_path_;
-  SavedPlantState saved_state_;
+  PlantStateSaver saver_;
   BusPublisher bus_;
   ControlChannel channel_;
+  /// Excludes the server's thread, which changes neither the samples nor the telemetry.
   std::mutex mutex_;
   Plant plant_;
   std::vector<double> command_latencies_ms_;
-  std::future<void> save_;
   std::optional<HttpServer> server_;
 };
 

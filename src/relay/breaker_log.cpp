@@ -36,6 +36,9 @@ void BreakerLog::add_opening(MonotonicTime now, wire::LogRecord record) {
 void BreakerLog::set_operation_count(MonotonicTime now, std::uint32_t operation_count) {
   operation_count_ = operation_count;
   committed_count_ = std::min(committed_count_, operation_count);  // The counter was reset.
+  std::erase_if(entries_, [&](const auto& item) {
+    return item.first > operation_count && item.second.stage == Stage::waiting;
+  });
   const std::uint32_t window = std::min(operation_count - committed_count_, recovery_window);
   for (std::uint32_t offset = 1; offset <= window; ++offset) {
     wire::LogRecord record;
@@ -47,7 +50,9 @@ void BreakerLog::set_operation_count(MonotonicTime now, std::uint32_t operation_
 void BreakerLog::advance_entries(MonotonicTime now, DiskWriter& writer,
                                  std::vector<const wire::LogRecord*>& records) {
   for (auto& [count, entry] : entries_) {
-    if (entry.stage == Stage::waiting && now >= entry.due_time) {
+    if (entry.stage == Stage::waiting && !is_counter_saved_) {
+      entry.due_time = now + write_delay_;
+    } else if (entry.stage == Stage::waiting && now >= entry.due_time) {
       writer.stage_change({get_record_key(count), entry.record.SerializeAsString()}, now);
       entry.stage = Stage::writing;
     }

@@ -31,8 +31,12 @@ class BreakerLog {
   /// `record` has its operation count and the details that the relay knows.
   void add_opening(MonotonicTime now, wire::LogRecord record);
 
-  /// Adds a record without details for each count up to `operation_count` that has none.
+  /// Adds a record without details for each count up to `operation_count` that has none, and
+  /// drops the unwritten records above it.
   void set_operation_count(MonotonicTime now, std::uint32_t operation_count);
+
+  /// No record is written while the counter is unsaved. After a roll-back, its key would be reused.
+  void set_counter_saved(bool is_saved) { is_counter_saved_ = is_saved; }
 
   /// Stages due writes, and appends each synced record that is due to be sent to `records`.
   void advance_entries(MonotonicTime now, DiskWriter& writer,
@@ -62,6 +66,7 @@ class BreakerLog {
   FeederId feeder_;
   FeederId reporter_;
   Duration write_delay_;
+  bool is_counter_saved_ = true;
   std::uint32_t operation_count_ = 0;
   std::uint32_t committed_count_ = 0;       ///< The store holds every count up to this one.
   std::map<std::uint32_t, Entry> entries_;  ///< By operation count, above `committed_count_`.

@@ -1,6 +1,7 @@
 #include "relay/event_log.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/log_limits.hpp"
 
@@ -36,6 +37,11 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
   const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
   read_time_ = sample.time;
   states_.resize(logs_.size());
+  if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
+    for (std::size_t index = 0; index < logs_.size(); ++index) {
+      logs_[index].set_counter_saved((unsaved_counters_ >> index & 1) == 0);
+    }
+  }
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const std::uint32_t previous_count = states_[index].operation_count;
     states_[index] = sample.breakers[index];

@@ -39,6 +39,7 @@ class RelayEventLog {
   std::uint32_t breaker_index_;
   bool has_entries_ = true;
   GridTime read_time_;
+  std::uint64_t unsaved_counters_ = 0;
   std::vector<BreakerState> states_;  ///< By breaker index; empty before the first sample.
   std::vector<BreakerLog> logs_;      ///< By breaker index.
 };

@@ -88,6 +88,34 @@ TEST_F(EventLogTest, RetriesOnFullDiskAndReportsNothingMeanwhile) {
   EXPECT_TRUE(has_reported_opening(own_index));
 }
 
+TEST_F(EventLogTest, LogsAnOpeningWithItsDetailsOnlyOnceItsCounterIsSaved) {
+  run_until_trip();
+  open_breaker(own_index);
+  unsaved_counters = 1U << own_index;
+  const GridTime opening_time = now.grid + sample_period;
+  run_for(2s);
+  EXPECT_EQ(write_count, 0);
+  EXPECT_FALSE(has_reported_opening(own_index));
+  unsaved_counters = 0;
+  run_for(sample_period);
+  EXPECT_EQ(list_sent_records().at(0).cause(), wire::CAUSE_FALLBACK);
+  EXPECT_EQ(list_sent_records().at(0).opened_ns(), to_nanoseconds(opening_time));
+}
+
+TEST_F(EventLogTest, CountThatWasRolledBackNamesOnlyTheNextOpening) {
+  open_breaker(own_index);
+  open_breaker(0);
+  unsaved_counters = 1U << own_index | 1U;
+  run_for(2s);
+  breakers.assign(breakers.size(), {});
+  unsaved_counters = 0;
+  EXPECT_TRUE(commit_records(2s).empty());
+  EXPECT_EQ(reports.back().report.breaker, BreakerState{});
+  open_breaker(own_index);
+  run_for(sample_period);
+  EXPECT_EQ(list_sent_records().at(0).opened_ns(), to_nanoseconds(now.grid));
+}
+
 TEST_F(EventLogTest, DiskFaultDoesNotDelayTrip) {
   std::set<Duration> trip_delays;
   for (const DiskMode mode : {DiskMode::working, DiskMode::full, DiskMode::stalled}) {

@@ -45,7 +45,7 @@ void RelayFixture::advance_clock(Duration duration) {
 void RelayFixture::deliver_sample(GridTime time) {
   RelayOutput output;
   const double load_mw = breakers[own_index].is_open ? 0 : 2 * frequency_hz / 50;
-  relay->handle_sample(now, {time, frequency_hz, 1, load_mw, breakers}, output);
+  relay->handle_sample(now, {time, frequency_hz, 1, load_mw, breakers, unsaved_counters}, output);
   perform_output(output);
 }
 

@@ -45,6 +45,7 @@ class RelayFixture : public testing::Test {
   Now now{MonotonicTime(500s), GridTime(1'000'000s)};
   double frequency_hz = 50;
   std::vector<BreakerState> breakers{4};
+  std::uint64_t unsaved_counters = 0;
   DiskContents disk;
   DiskMode disk_mode = DiskMode::working;
   std::optional<DiskWrite> write_in_flight;

@@ -1,13 +1,11 @@
-#include <sys/resource.h>
-
 #include <gtest/gtest.h>
 
 #include "bus/publisher.hpp"
 #include "input/files.hpp"
 #include "input/grid_files.hpp"
-#include "process/child_process.hpp"
 #include "protocol/routing.hpp"
 #include "runtime_relay/disk_thread.hpp"
+#include "support/node_process.hpp"
 #include "support/test_nodes.hpp"
 #include "support/wait_until.hpp"
 #include "transport/control_channel.hpp"
@@ -35,14 +33,6 @@ class RelayDaemonRealTime : public testing::Test {
     relay_config.substation_feeders = substation.feeders;
     relay_config.fallback_hz = 49;
     std::filesystem::create_directories(relay_config.data_directory);
-  }
-
-  static void start_node(const NodeConfig& config, std::optional<ChildProcess>& process) {
-    const std::string path = config.data_directory.string() + ".toml";
-    save_node_config(config, path);
-    process.emplace(std::vector{
-        fmt::format("{}/zomara-{}", ZOMARA_BINARY_DIRECTORY, to_string(config.self.id.role)),
-        path});
   }
 
   bool run_plant_until(const std::function<bool()>& condition, Duration timeout = 10s) {
@@ -87,11 +77,6 @@ class RelayDaemonRealTime : public testing::Test {
            std::ranges::any_of(get_summary().breakers(), &wire::BreakerSummary::is_open);
   }
 
-  void set_file_size_limit(rlim_t size) {
-    const rlimit limit{size, RLIM_INFINITY};
-    ASSERT_EQ(prlimit(relay->get_pid(), RLIMIT_FSIZE, &limit, nullptr), 0);
-  }
-
   Grid grid = load_grid();
   Substation substation = grid[grid.feeders[0].substation];
   std::vector<BreakerState> breakers = std::vector<BreakerState>(max_feeders_per_substation);
@@ -120,11 +105,11 @@ TEST_F(RelayDaemonRealTime, TripsAndLogsWithACorruptDiskAndStopsWithoutSamples) 
 
 TEST_F(RelayDaemonRealTime, TripsWithAFullDiskButReportsOnlyOnceItIsSynced) {
   start_relay();
-  set_file_size_limit(0);
+  set_file_size_limit(*relay, 0);
   expect_trip();
   EXPECT_FALSE(run_plant_until([&] { return is_opening_reported(); }, 1s));
   EXPECT_NE(get_summary().relays().rbegin()->alarms() & wire::RELAY_ALARM_DISK, 0);
-  set_file_size_limit(RLIM_INFINITY);
+  set_file_size_limit(*relay, RLIM_INFINITY);
   EXPECT_TRUE(run_plant_until([&] { return is_opening_reported(); }));
 }
 
