@@ -1,7 +1,6 @@
 #include "sweep/fault_draws.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include <fmt/format.h>
 
@@ -10,92 +9,24 @@
 namespace zomara {
 namespace {
 
-constexpr std::array<Role, 3> server_roles = {Role::store, Role::coordinator, Role::concentrator};
+constexpr double max_loss_percent = 5;
+constexpr double max_delay_ms = 20;
 
-/// Approximates the rank at which a cut of `cut_mw` ends.
-std::size_t estimate_boundary_rank(const Scenario& scenario, double cut_mw) {
-  std::multimap<double, double> peak_mw_by_price;
-  double total_peak_mw = 0;
-  for (const Feeder& feeder : scenario.grid->feeders) {
-    peak_mw_by_price.emplace(feeder.continuity_price, feeder.is_sheddable ? feeder.peak_mw : 0);
-    total_peak_mw += feeder.peak_mw;
+/// The fault starts from 35 s before the loss to the middle of the incident, and may heal in it.
+ScenarioEvent& add_incident_fault(ScenarioDraft& draft, Role role, double loss_s) {
+  const double offset_s = draft.draw_choice(
+      {0.0, draft.draw_value(-0.1, 0.1), draft.draw_value(0, 0.5), draft.draw_value(-2, 0),
+       draft.draw_value(-std::min(loss_s, 35.0), 0), draft.draw_value(-35, -20)});
+  ScenarioEvent& event = add_node_fault(draft, role, loss_s + offset_s);
+  if (draft.draw_bernoulli(0.4)) {
+    const double end_s = std::max(event.at_s, loss_s) +
+                         draft.draw_choice({draft.draw_value(0.02, 0.5), draft.draw_value(0.5, 5)});
+    event.duration_s = ScenarioDraft::round_value(end_s - event.at_s);
   }
-  double remaining_mw = cut_mw * total_peak_mw / get_generation_mw(scenario);
-  std::size_t rank = 0;
-  for (const auto& [price, peak_mw] : peak_mw_by_price) {
-    rank += remaining_mw > 0 ? 1 : 0;
-    remaining_mw -= std::max(peak_mw, 0.0);
-  }
-  return rank;
+  return event;
 }
 
-/// Splits `total_count` into one to three positive counts.
-std::vector<std::size_t> draw_group_sizes(ScenarioDraft& draft, std::size_t total_count) {
-  const std::size_t group_count = std::min(draft.draw_count(1, 3), total_count);
-  std::vector<std::size_t> sizes;
-  for (std::size_t group = 0; group < group_count; ++group) {
-    sizes.push_back((total_count + group) / group_count);
-  }
-  return sizes;
-}
-
-std::vector<std::string> draw_rank_groups(ScenarioDraft& draft, std::size_t first_rank,
-                                          std::size_t budget) {
-  std::vector<std::string> groups;
-  for (const std::size_t size : draw_group_sizes(draft, budget)) {
-    groups.push_back(fmt::format("rank:{}-{}", first_rank, first_rank + size - 1));
-    first_rank += size;
-  }
-  return groups;
-}
-
-/// Lists the feeders by name, so that several events can select the same ones.
-std::vector<std::string> draw_feeder_groups(ScenarioDraft& draft, std::size_t budget) {
-  std::vector<std::string> names;
-  for (const Feeder& feeder : draft.get_grid().feeders) {
-    names.push_back(escape_selector_name(feeder.name));
-  }
-  draft.random.shuffle(names);
-  std::vector<std::string> groups;
-  auto first = names.begin();
-  for (const std::size_t size : draw_group_sizes(draft, budget)) {
-    groups.push_back(fmt::format("feeder:{}", fmt::join(first, first + size, ",")));
-    first += size;
-  }
-  return groups;
-}
-
-std::vector<std::string> draw_substation_groups(ScenarioDraft& draft, std::size_t budget) {
-  std::vector<Substation> substations = draft.get_grid().substations;
-  draft.random.shuffle(substations);
-  std::vector<std::string> groups;
-  for (const Substation& substation : substations) {
-    if (substation.feeders.size() <= budget) {
-      budget -= substation.feeders.size();
-      groups.push_back("substation:" + escape_selector_name(substation.name));
-    }
-  }
-  return groups;
-}
-
-/// Returns disjoint selectors that together stay within the fault budget.
-std::vector<std::string> draw_relay_groups(ScenarioDraft& draft, double cut_mw) {
-  const std::size_t budget = get_fault_budget(draft.get_grid());
-  const double draw = draft.random.draw_uniform();
-  if (draw < 0.4) {
-    return draw_feeder_groups(draft, budget);
-  }
-  if (draw < 0.6) {
-    return draw_rank_groups(draft, 1, budget);
-  }
-  if (draw < 0.8) {
-    const std::size_t last_rank =
-        std::clamp(estimate_boundary_rank(draft.scenario, cut_mw) + draft.draw_count(0, budget),
-                   budget, draft.get_grid().feeders.size());
-    return draw_rank_groups(draft, last_rank - budget + 1, budget);
-  }
-  return draw_substation_groups(draft, budget);
-}
+}  // namespace
 
 ScenarioEvent& add_node_fault(ScenarioDraft& draft, Role role, double at_s) {
   using enum EventType;
@@ -116,23 +47,11 @@ ScenarioEvent& add_node_fault(ScenarioDraft& draft, Role role, double at_s) {
   return event;
 }
 
-/// The fault starts from 35 s before the loss to the middle of the incident, and may heal in it.
-ScenarioEvent& add_incident_fault(ScenarioDraft& draft, Role role, double loss_s) {
-  const double offset_s = draft.draw_choice(
-      {0.0, draft.draw_value(-0.1, 0.1), draft.draw_value(0, 0.5), draft.draw_value(-2, 0),
-       draft.draw_value(-std::min(loss_s, 35.0), 0), draft.draw_value(-35, -20)});
-  ScenarioEvent& event = add_node_fault(draft, role, loss_s + offset_s);
-  if (draft.draw_bernoulli(0.4)) {
-    const double end_s = std::max(event.at_s, loss_s) +
-                         draft.draw_choice({draft.draw_value(0.02, 0.5), draft.draw_value(0.5, 5)});
-    event.duration_s = ScenarioDraft::round_value(end_s - event.at_s);
+void make_isolation_two_way(Scenario& scenario) {
+  for (ScenarioEvent& event : scenario.events) {
+    event.direction = IsolationDirection::both;
   }
-  return event;
 }
-
-}  // namespace
-
-std::size_t get_fault_budget(const Grid& grid) { return grid.feeders.size() / 10; }
 
 void add_random_relay_fault(ScenarioDraft& draft, EventType type, double at_s, std::size_t count) {
   if (count > 0) {
@@ -187,13 +106,19 @@ ScenarioEvent& add_power_loss(ScenarioDraft& draft, double at_s) {
 }
 
 void add_lossy_network(ScenarioDraft& draft, double at_s) {
-  constexpr double max_loss_percent = 5;
-  constexpr double max_delay_ms = 20;
   ScenarioEvent& event = draft.add_event(EventType::network, at_s);
   event.loss_percent = draft.draw_choice({max_loss_percent, draft.draw_value(0, max_loss_percent)});
   event.duplicate_percent = draft.draw_value(0, 5);
   event.delay_ms = draft.draw_choice({max_delay_ms, draft.draw_value(0, max_delay_ms)});
   event.jitter_ms = draft.draw_value(0, max_delay_ms - event.delay_ms);
+}
+
+void add_worst_network(ScenarioDraft& draft, double at_s) {
+  ScenarioEvent& event = draft.add_event(EventType::network, at_s);
+  event.loss_percent = max_loss_percent;
+  event.duplicate_percent = draft.draw_choice({0, 5});
+  event.jitter_ms = draft.draw_choice({0.0, 0.0, max_delay_ms / 2, max_delay_ms});
+  event.delay_ms = max_delay_ms - event.jitter_ms;
 }
 
 void add_report_storm(ScenarioDraft& draft, double at_s) {

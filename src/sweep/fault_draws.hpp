@@ -1,11 +1,18 @@
 #pragma once
 
-#include "sweep/scenario_draft.hpp"
+#include <array>
+
+#include "sweep/relay_groups.hpp"
 
 namespace zomara {
 
-/// The number of relays that may fail: 10% of the fleet.
-std::size_t get_fault_budget(const Grid& grid);
+inline constexpr std::array<Role, 3> server_roles = {Role::store, Role::coordinator,
+                                                     Role::concentrator};
+
+/// Adds a lasting fault of any type on one server of `role`. For relays, the caller sets `relays`.
+ScenarioEvent& add_node_fault(ScenarioDraft& draft, Role role, double at_s);
+
+void make_isolation_two_way(Scenario& scenario);
 
 /// Adds a lasting fault on `count` random relays, or nothing if `count` is 0.
 void add_random_relay_fault(ScenarioDraft& draft, EventType type, double at_s, std::size_t count);
@@ -25,6 +32,9 @@ void add_repeated_server_faults(ScenarioDraft& draft, double start_s, double end
 
 /// Crashes every server.
 ScenarioEvent& add_power_loss(ScenarioDraft& draft, double at_s);
+
+/// The largest loss and delay in the fault budget.
+void add_worst_network(ScenarioDraft& draft, double at_s);
 
 void add_lossy_network(ScenarioDraft& draft, double at_s);
 void add_report_storm(ScenarioDraft& draft, double at_s);

@@ -8,18 +8,14 @@
 #include "input/toml_table.hpp"
 #include "sweep/fault_draws.hpp"
 #include "sweep/plant_draws.hpp"
+#include "sweep/scripted_profile.hpp"
+#include "sweep/stress_profile.hpp"
 
 namespace zomara {
 namespace {
 
-// Loss sizes as shares of the largest unit, so that they apply to any grid: 40 and 100 of 170 MW.
-// The extra 2 MW keeps a unit above the limit while dispatch follows the load.
-constexpr double blackout_loss_share = 42.0 / 170;
-constexpr double relief_loss_share = 102.0 / 170;
-
-void end_after_loss(ScenarioDraft& draft, double last_loss_s) {
-  draft.scenario.duration_s = std::ceil((last_loss_s + loss_recovery_s + 0.2) * 10) / 10;
-}
+/// In MW of the built-in grid. The 2 MW above 100 allow for dispatch following the load.
+constexpr double relief_loss_mw = 102;
 
 /// The conditions that the fault budget allows besides failed relays.
 void add_background_conditions(ScenarioDraft& draft, double loss_s) {
@@ -66,7 +62,7 @@ void draw_protection(ScenarioDraft& draft) {
                                   {.unitless_probability = 0.25,
                                    .recent_start_probability = 0.08,
                                    .look_alike_probability = 0.2});
-  end_after_loss(draft, add_later_losses(draft, loss_s));
+  draft.end_after_loss(add_later_losses(draft, loss_s));
   if (draft.draw_bernoulli(0.1)) {
     add_line_fault(draft, loss_s);
   }
@@ -96,10 +92,10 @@ void draw_blackout(ScenarioDraft& draft) {
   draw_dispatch(draft, draft.draw_choice({0.0, 0.15}));
   draw_plant_settings(draft);
   const double loss_s = draft.draw_value(2, 4);
-  add_loss(draft, loss_s,
-           {.minimum_mw = blackout_loss_share * get_largest_unit_mw(draft.get_grid()),
-            .look_alike_probability = 0.2});
-  end_after_loss(draft, loss_s);
+  add_loss(
+      draft, loss_s,
+      {.minimum_mw = scale_mw(draft.get_grid(), blackout_loss_mw), .look_alike_probability = 0.2});
+  draft.end_after_loss(loss_s);
   add_load_swings(draft, 0, 0);
   const double blackout_s = loss_s - draft.draw_value(0.01, 0.5);
   add_random_relay_fault(draft, EventType::crash, blackout_s - draft.draw_value(0, 0.2),
@@ -114,7 +110,7 @@ void draw_blackout(ScenarioDraft& draft) {
 void draw_quiet(ScenarioDraft& draft) {
   constexpr double duration_s = 300;
   constexpr int line_fault_count = 4;
-  const double max_step_mw = 5.0 / 170 * get_largest_unit_mw(draft.get_grid());
+  const double max_step_mw = scale_mw(draft.get_grid(), 5);
   draft.scenario.duration_s = duration_s;
   draw_dispatch(draft, draft.draw_choice({0.0, 0.15}));
   draw_plant_settings(draft);
@@ -156,7 +152,7 @@ void draw_faults(ScenarioDraft& draft) {
   const bool has_restore = draft.draw_bernoulli(0.5);
   const double duration_s = std::ceil(loss_s + (has_restore ? 58 : 12));
   draft.scenario.duration_s = duration_s;
-  add_loss(draft, loss_s, {blackout_loss_share * get_largest_unit_mw(draft.get_grid())});
+  add_loss(draft, loss_s, {scale_mw(draft.get_grid(), blackout_loss_mw)});
   add_background_conditions(draft, loss_s);
   if (draft.draw_bernoulli(0.4)) {
     add_report_storm(draft, draft.draw_value(0, loss_s));
@@ -180,14 +176,14 @@ void draw_faults(ScenarioDraft& draft) {
 
 void draw_relief(ScenarioDraft& draft, Profile profile) {
   const std::size_t budget = get_fault_budget(draft.get_grid());
-  const LossDistribution distribution{relief_loss_share * get_largest_unit_mw(draft.get_grid())};
+  const LossDistribution distribution{scale_mw(draft.get_grid(), relief_loss_mw)};
   draw_dispatch(draft, 0);
   const double loss_s = draft.draw_value(1.5, 2.5);
   add_loss(draft, loss_s, distribution);
-  end_after_loss(draft, loss_s);
+  draft.end_after_loss(loss_s);
   if (profile == Profile::relief_second) {
     add_loss(draft, loss_s + 2, distribution);
-    end_after_loss(draft, loss_s + 2);
+    draft.end_after_loss(loss_s + 2);
   }
   add_load_swings(draft, 0, 0);
   if (profile == Profile::relief_cheapest && budget > 0) {
@@ -226,6 +222,10 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_faults(draft);
     case Profile::steady:
       return draw_steady(draft);
+    case Profile::stress:
+      return draw_stress(draft);
+    case Profile::scripted:
+      return draw_scripted(draft);
     default:
       return draw_relief(draft, profile);
   }

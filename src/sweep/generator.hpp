@@ -21,12 +21,14 @@ enum class Profile : std::uint8_t {
   relief_cheapest,
   relief_second,
   steady,
+  stress,
+  scripted,
 };
 
 /// Indexed by `Profile`.
-inline constexpr std::array<std::string_view, 9> profile_names = {
-    "protection",     "blackout",        "quiet",         "faults", "relief",
-    "relief_servers", "relief_cheapest", "relief_second", "steady"};
+inline constexpr std::array<std::string_view, 11> profile_names = {
+    "protection",      "blackout",      "quiet",  "faults", "relief",  "relief_servers",
+    "relief_cheapest", "relief_second", "steady", "stress", "scripted"};
 
 /// Throws `InputError` for an unknown name.
 Profile parse_profile(std::string_view name);

@@ -8,9 +8,6 @@
 namespace zomara {
 namespace {
 
-/// The smallest loss that must be shed, as a share of the largest unit: 10 of 170 MW.
-constexpr double smallest_loss_share = 10.0 / 170;
-
 bool has_unit_event(const Scenario& scenario, std::size_t unit) {
   return std::ranges::any_of(scenario.events, [unit](const ScenarioEvent& event) {
     return event.type == EventType::unit_trip && to_index(event.unit) == unit;
@@ -33,22 +30,18 @@ std::optional<std::size_t> draw_unused_unit(ScenarioDraft& draft, double minimum
 }
 
 bool has_other_online_unit(const Scenario& scenario, std::size_t tripped_unit) {
-  for (std::size_t unit = 0; unit < scenario.plant.output_mw.size(); ++unit) {
-    if (unit != tripped_unit && scenario.plant.output_mw[unit] > 0 &&
-        !has_unit_event(scenario, unit)) {
-      return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(get_remaining_units(scenario),
+                             [&](UnitId unit) { return to_index(unit) != tripped_unit; });
 }
 
-double add_unitless_loss(ScenarioDraft& draft, double at_s, double minimum_mw) {
-  const double largest_mw = get_largest_unit_mw(draft.get_grid());
+double add_unitless_loss(ScenarioDraft& draft, double at_s, const LossDistribution& distribution) {
+  const double maximum_mw =
+      std::min(distribution.maximum_mw, get_largest_unit_mw(draft.get_grid()));
+  const double minimum_mw = std::max(distribution.minimum_mw, scale_mw(draft.get_grid(), 10));
   ScenarioEvent& event = draft.add_event(EventType::generation_loss, at_s);
   event.substation = draft.draw_bus();
   event.mw =
-      std::min(draft.draw_value(std::max(minimum_mw, smallest_loss_share * largest_mw), largest_mw),
-               get_generation_mw(draft.scenario) / 2);
+      std::min(draft.draw_value(minimum_mw, maximum_mw), get_generation_mw(draft.scenario) / 2);
   return event.mw;
 }
 
@@ -60,17 +53,6 @@ double add_recent_start(ScenarioDraft& draft, std::size_t unit, double target_mw
   event.mw = std::min(target_mw, get_generation_mw(draft.scenario) / 2);
   event.duration_s = draft.draw_value(2, 20);
   return event.mw * std::min(1.0, (trip_s - event.at_s) / *event.duration_s);
-}
-
-/// The spare capacity of the units that stay online.
-double get_headroom_mw(const Scenario& scenario) {
-  double headroom_mw = 0;
-  for (std::size_t unit = 0; unit < scenario.plant.output_mw.size(); ++unit) {
-    if (scenario.plant.output_mw[unit] > 0 && !has_unit_event(scenario, unit)) {
-      headroom_mw += scenario.grid->units[unit].max_mw - scenario.plant.output_mw[unit];
-    }
-  }
-  return headroom_mw;
 }
 
 std::string draw_load_selector(ScenarioDraft& draft) {
@@ -102,6 +84,29 @@ double get_generation_mw(const Scenario& scenario) {
   return std::accumulate(scenario.plant.output_mw.begin(), scenario.plant.output_mw.end(), 0.0);
 }
 
+double scale_mw(const Grid& grid, double reference_mw) {
+  constexpr double reference_largest_unit_mw = 170;
+  return reference_mw / reference_largest_unit_mw * get_largest_unit_mw(grid);
+}
+
+std::vector<UnitId> get_remaining_units(const Scenario& scenario) {
+  std::vector<UnitId> units;
+  for (std::size_t unit = 0; unit < scenario.plant.output_mw.size(); ++unit) {
+    if (scenario.plant.output_mw[unit] > 0 && !has_unit_event(scenario, unit)) {
+      units.push_back(to_id<UnitId>(unit));
+    }
+  }
+  return units;
+}
+
+double get_headroom_mw(const Scenario& scenario) {
+  double headroom_mw = 0;
+  for (const UnitId unit : get_remaining_units(scenario)) {
+    headroom_mw += (*scenario.grid)[unit].max_mw - scenario.plant.output_mw[to_index(unit)];
+  }
+  return headroom_mw;
+}
+
 void draw_dispatch(ScenarioDraft& draft, double change_probability) {
   const Grid& grid = draft.get_grid();
   const Dispatch& dispatch = grid.dispatches[draft.random.draw_index(grid.dispatches.size())];
@@ -122,28 +127,27 @@ void draw_dispatch(ScenarioDraft& draft, double change_probability) {
   } while (get_generation_mw(draft.scenario) < minimum_generation_mw);
 }
 
+void set_if_default(PlantSettings& plant, double PlantSettings::*setting, double value) {
+  if (plant.*setting == PlantSettings().*setting) {
+    plant.*setting = value;
+  }
+}
+
 void draw_plant_settings(ScenarioDraft& draft) {
-  const PlantSettings defaults;
   PlantSettings& plant = draft.scenario.plant;
-  const double noise_hz = draft.draw_value(0.5, 3) / 1000;
-  const double exponent = draft.draw_value(0.5, 2);
-  if (plant.frequency_noise_hz == defaults.frequency_noise_hz) {
-    plant.frequency_noise_hz = noise_hz;
-  }
-  if (plant.load_voltage_exponent == defaults.load_voltage_exponent) {
-    plant.load_voltage_exponent = exponent;
-  }
+  set_if_default(plant, &PlantSettings::frequency_noise_hz, draft.draw_value(0.5, 3) / 1000);
+  set_if_default(plant, &PlantSettings::load_voltage_exponent, draft.draw_value(0.5, 2));
 }
 
 double add_loss(ScenarioDraft& draft, double at_s, const LossDistribution& distribution) {
   const std::optional<std::size_t> unit = draw_unused_unit(draft, distribution.minimum_mw);
   if (draft.draw_bernoulli(distribution.unitless_probability) || !unit ||
       !has_other_online_unit(draft.scenario, *unit)) {
-    return add_unitless_loss(draft, at_s, distribution.minimum_mw);
+    return add_unitless_loss(draft, at_s, distribution);
   }
   draft.add_event(EventType::unit_trip, at_s).unit = to_id<UnitId>(*unit);
   std::vector<double>& output_mw = draft.scenario.plant.output_mw;
-  const double max_mw = draft.get_grid().units[*unit].max_mw;
+  const double max_mw = std::min(draft.get_grid().units[*unit].max_mw, distribution.maximum_mw);
   const double minimum_mw = std::max(distribution.minimum_mw, 0.1 * max_mw);
   double mw = output_mw[*unit] >= minimum_mw ? output_mw[*unit] : max_mw;
   if (draft.draw_bernoulli(0.5)) {

@@ -1,11 +1,18 @@
 #pragma once
 
+#include <limits>
+
 #include "sweep/scenario_draft.hpp"
 
 namespace zomara {
 
+/// The smallest loss that is promised with no wide-area network, in MW of the built-in grid. The
+/// 2 MW above 40 allow for dispatch following the load.
+inline constexpr double blackout_loss_mw = 42;
+
 struct LossDistribution {
   double minimum_mw = 0;
+  double maximum_mw = std::numeric_limits<double>::infinity();
   double unitless_probability = 0.2;
   double recent_start_probability = 0;  ///< The unit starts shortly before it trips.
   double look_alike_probability = 0;    ///< Another unit runs at the same output.
@@ -14,9 +21,21 @@ struct LossDistribution {
 double get_largest_unit_mw(const Grid& grid);
 double get_generation_mw(const Scenario& scenario);
 
+/// Converts MW of the built-in grid to `grid`, in proportion to their largest units.
+double scale_mw(const Grid& grid, double reference_mw);
+
+/// The units that are online at time 0 and that no event trips yet.
+std::vector<UnitId> get_remaining_units(const Scenario& scenario);
+
+/// The spare capacity of the remaining units.
+double get_headroom_mw(const Scenario& scenario);
+
 /// Draws a named dispatch, then changes each unit's commitment and output with
 /// `change_probability` each.
 void draw_dispatch(ScenarioDraft& draft, double change_probability);
+
+/// A setting that the base scenario changes takes precedence over a drawn `value`.
+void set_if_default(PlantSettings& plant, double PlantSettings::*setting, double value);
 
 /// Draws the sensor noise and the load's voltage exponent, unless the base scenario sets them.
 void draw_plant_settings(ScenarioDraft& draft);

@@ -21,6 +21,10 @@ struct ScenarioDraft {
         ScenarioEvent{.at_s = round_value(std::max(at_s, 0.0)), .type = type});
   }
 
+  void end_after_loss(double last_loss_s) {
+    scenario.duration_s = std::ceil((last_loss_s + loss_recovery_s + 0.2) * 10) / 10;
+  }
+
   /// Three decimals keep a saved file readable.
   static double round_value(double value) { return std::round(value * 1000) / 1000; }
 

@@ -15,7 +15,9 @@ std::size_t count_faulty_relays(const Scenario& scenario) {
   const auto selections = select_relays(scenario, ranking);
   std::set<FeederId> relays;
   for (std::size_t index = 0; index < selections.size(); ++index) {
-    if (scenario.events[index].is_node_fault()) {
+    const ScenarioEvent& event = scenario.events[index];
+    const bool is_blackout = event.type == EventType::isolate && event.relays.text == "all";
+    if (event.is_node_fault() && !is_blackout) {
       relays.insert(selections[index].begin(), selections[index].end());
     }
   }
@@ -29,7 +31,7 @@ TEST(Generator, EveryProfileStaysWithinTheFaultBudgetAndSurvivesARoundTrip) {
       const Scenario scenario = generate_scenario(parse_profile(name), base, seed);
       const std::string text = format_scenario(scenario);
       ASSERT_EQ(format_scenario(parse_scenario(text, "copy.toml", base.grid)), text);
-      ASSERT_TRUE(name == "blackout" || count_faulty_relays(scenario) <= 46) << text;
+      ASSERT_LE(count_faulty_relays(scenario), 46) << text;
     }
   }
 }

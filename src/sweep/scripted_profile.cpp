@@ -1,0 +1,218 @@
+#include "sweep/scripted_profile.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "sweep/fault_draws.hpp"
+#include "sweep/plant_draws.hpp"
+
+namespace zomara {
+namespace {
+
+/// Trips a unit at its dispatched output, or loses a round number of MW. Returns the MW.
+double add_round_loss(ScenarioDraft& draft, double at_s, double minimum_mw = 0) {
+  const auto get_output_mw = [&](UnitId unit) {
+    return draft.scenario.plant.output_mw[to_index(unit)];
+  };
+  draft.end_after_loss(at_s);
+  std::vector<UnitId> units = get_remaining_units(draft.scenario);
+  std::erase_if(units, [&](UnitId unit) { return get_output_mw(unit) < minimum_mw; });
+  if (units.size() > 1 && draft.draw_bernoulli(0.7)) {
+    const UnitId unit = draft.draw_bernoulli(0.3) ? std::ranges::max(units, {}, get_output_mw)
+                                                  : units[draft.random.draw_index(units.size())];
+    draft.add_event(EventType::unit_trip, at_s).unit = unit;
+    return get_output_mw(unit);
+  }
+  ScenarioEvent& loss = draft.add_event(EventType::generation_loss, at_s);
+  const double reference_mw =
+      draft.draw_choice({5, 8, 10, 12, 15, 20, 25, 30, 40, 50, 60, 80, 100, 120, 150, 170});
+  loss.substation = draft.draw_bus();
+  loss.mw =
+      ScenarioDraft::round_value(std::max(minimum_mw, scale_mw(draft.get_grid(), reference_mw)));
+  return loss.mw;
+}
+
+/// When a fault starts, relative to its loss.
+double draw_fault_offset_s(ScenarioDraft& draft) {
+  return draft.draw_choice(
+      {-5.0, -2.0, -1.0, -0.5, -0.1, -0.02, 0.0, 0.0, 0.0, 0.0, 0.02, 0.05, 0.1, 0.2});
+}
+
+ScenarioEvent& add_round_fault(ScenarioDraft& draft, Role role, double at_s, double loss_s) {
+  ScenarioEvent& event = add_node_fault(draft, role, at_s);
+  if (draft.draw_bernoulli(0.6)) {
+    const double delay_s =
+        draft.draw_choice({-2.0, -1.0, -0.1, 0.0, 0.1, 0.2, 0.3, 0.5, 1.0, 2.0, 3.0, 5.0, 8.0});
+    event.duration_s = ScenarioDraft::round_value(std::max(0.1, loss_s + delay_s - event.at_s));
+  }
+  return event;
+}
+
+/// Adds a loss, with relay faults from `fault_s` and, in half of the draws, the rest of the budget.
+void add_loss_with_faults(ScenarioDraft& draft, double loss_s, double fault_s) {
+  const double loss_mw = add_round_loss(draft, loss_s);
+  const RelayGroupDistribution distribution{
+      .random_probability = 0.3, .cheapest_probability = 0.35, .boundary_probability = 0.2};
+  for (const std::string& group : draw_relay_groups(draft, loss_mw, distribution)) {
+    add_round_fault(draft, Role::relay, fault_s, loss_s).relays.text = group;
+  }
+  if (draft.draw_bernoulli(0.5)) {
+    const double server_fault_s = loss_s + draw_fault_offset_s(draft);
+    for (const Role role : server_roles) {
+      add_round_fault(draft, role, server_fault_s, loss_s);
+    }
+    const double network_s = draft.draw_choice({0.0, loss_s - 1, loss_s});
+    add_worst_network(draft, network_s);
+    add_report_storm(draft, network_s);
+  }
+}
+
+void add_loss_with_faults(ScenarioDraft& draft, double loss_s) {
+  add_loss_with_faults(draft, loss_s, loss_s + draw_fault_offset_s(draft));
+}
+
+// Each of these adds one sequence of events from `start_s`.
+
+void add_two_losses(ScenarioDraft& draft, double start_s) {
+  const double second_s = start_s + draft.draw_choice({0.0, 0.1, 0.2, 0.3, 0.5, 1.0, 2.0, 2.0, 3.0,
+                                                       5.0, 9.0, 10.0, 11.0, 15.0});
+  if (draft.draw_bernoulli(0.7)) {
+    add_loss_with_faults(draft, start_s);
+    add_round_loss(draft, second_s);
+  } else {
+    add_round_loss(draft, start_s);
+    add_loss_with_faults(draft, second_s);
+  }
+}
+
+/// Four or five losses 8 s apart form an incident that outlasts its first table.
+void add_cascade(ScenarioDraft& draft, double start_s) {
+  const double interval_s = draft.draw_choice({0.5, 1.0, 2.0, 2.0, 3.0, 5.0, 8.0, 12.0});
+  const int loss_count = draft.draw_choice({3, 3, 4, 5});
+  add_loss_with_faults(draft, start_s);
+  for (int index = 1; index < loss_count; ++index) {
+    add_loss(draft, start_s + index * interval_s,
+             {.maximum_mw = get_generation_mw(draft.scenario) / 5 / (loss_count - 1)});
+  }
+  draft.end_after_loss(start_s + (loss_count - 1) * interval_s);
+}
+
+/// The outage is around the 25 to 30 s at which tables expire.
+double draw_outage_s(ScenarioDraft& draft) {
+  return draft.draw_choice({10, 20, 24, 26, 27, 28, 29, 30, 31, 35});
+}
+
+void add_loss_after_relay_outage(ScenarioDraft& draft, double start_s) {
+  add_loss_with_faults(draft, start_s + draw_outage_s(draft), start_s);
+}
+
+/// The promises combine a wide-area outage only with random relay crashes and a large loss.
+void add_loss_in_blackout(ScenarioDraft& draft, double start_s) {
+  const double loss_s =
+      start_s + draft.draw_choice({0.0, 0.1, 1.0, 5.0, draw_outage_s(draft), draw_outage_s(draft)});
+  add_random_relay_fault(draft, EventType::crash, start_s, get_fault_budget(draft.get_grid()));
+  ScenarioEvent& outage = add_power_loss(draft, start_s);
+  outage.type = draft.draw_choice({EventType::crash, EventType::pause, EventType::isolate});
+  if (outage.type == EventType::isolate) {
+    outage.nodes.clear();
+    outage.relays.text = "all";
+  }
+  if (draft.draw_bernoulli(0.4)) {
+    outage.duration_s =
+        ScenarioDraft::round_value(loss_s - start_s + draft.draw_choice({0.2, 0.5, 1.0, 2.0, 5.0}));
+  }
+  const double minimum_mw = scale_mw(draft.get_grid(), blackout_loss_mw);
+  add_round_loss(draft, loss_s, minimum_mw);
+  if (draft.draw_bernoulli(0.2)) {
+    add_round_loss(draft, loss_s + 2, minimum_mw);
+  }
+}
+
+/// A new ranking becomes active a little over 30 s after the change.
+void add_loss_after_price_change(ScenarioDraft& draft, double start_s) {
+  add_price_change(draft, start_s);
+  add_loss_with_faults(draft, start_s + draft.draw_choice({0, 1, 5, 30, 31, 32, 33, 36}));
+}
+
+void add_loss_after_manual_shed(ScenarioDraft& draft, double start_s) {
+  draft.add_event(EventType::manual_shed, start_s).mw =
+      ScenarioDraft::round_value(scale_mw(draft.get_grid(), draft.draw_choice({5, 10, 20, 30})));
+  add_loss_with_faults(draft, start_s + draft.draw_choice({0.0, 0.5, 1.0, 2.0, 5.0, 10.0, 20.0}));
+}
+
+void add_loss_during_restore(ScenarioDraft& draft, double start_s) {
+  const double restore_s = start_s + draft.draw_choice({35, 40});
+  add_round_loss(draft, start_s);
+  draft.add_event(EventType::restore, start_s + draft.draw_choice({0, 5, 30}));
+  draft.add_event(EventType::restore, restore_s);
+  add_loss_with_faults(draft, restore_s + draft.draw_choice({0, 1, 2, 3, 5, 10, 20}));
+}
+
+/// The cheapest feeders change by up to 35%, within half of the headroom.
+void add_loss_after_load_ramp(ScenarioDraft& draft, double start_s) {
+  constexpr double ramped_share = 0.28;
+  const double duration_s = draft.draw_choice({10, 20, 30});
+  add_loss_with_faults(draft, start_s + duration_s + draft.draw_choice({-5.0, 0.0, 0.5}));
+  const double available_share =
+      get_headroom_mw(draft.scenario) / 2 / (ramped_share * get_generation_mw(draft.scenario));
+  ScenarioEvent& ramp = draft.add_event(EventType::load_ramp, start_s);
+  ramp.relays.text =
+      fmt::format("rank:1-{:.0f}", std::ceil(ramped_share * draft.get_grid().feeders.size()));
+  ramp.factor =
+      draft.draw_choice({0.7, ScenarioDraft::round_value(1 + std::min(0.35, available_share))});
+  ramp.duration_s = duration_s;
+}
+
+void add_loss_after_unit_start(ScenarioDraft& draft, double start_s) {
+  add_loss_with_faults(draft, start_s + draft.draw_choice({0, 1, 2, 5, 10, 12}));
+  const std::vector<UnitId> units = get_remaining_units(draft.scenario);
+  if (units.size() > 1) {
+    ScenarioEvent& start = draft.add_event(EventType::unit_start, start_s);
+    start.unit = units[draft.random.draw_index(units.size())];
+    start.mw = std::exchange(draft.scenario.plant.output_mw[to_index(start.unit)], 0);
+    start.duration_s = draft.draw_choice({2, 5, 10});
+  }
+}
+
+void add_loss_near_line_fault(ScenarioDraft& draft, double start_s) {
+  const double loss_s = start_s + 1;
+  ScenarioEvent& sag = draft.add_event(
+      EventType::voltage_sag,
+      loss_s + draft.draw_choice({-1.0, -0.5, -0.2, -0.1, -0.05, 0.0, 0.0, 0.1, 0.5, 2.0}));
+  sag.substation = draft.draw_bus();
+  sag.voltage_pu = draft.draw_choice({0.2, 0.5, 0.7, 0.9});
+  sag.phase_deg = draft.draw_choice({-30, -20, -10, -5, 0, 10, 20, 30});
+  sag.duration_s = draft.draw_choice({0.08, 0.1, 0.15, 0.2, 0.3, 0.5});
+  add_loss_with_faults(draft, loss_s);
+}
+
+void add_single_loss(ScenarioDraft& draft, double start_s) { add_loss_with_faults(draft, start_s); }
+
+void draw_extreme_plant(ScenarioDraft& draft) {
+  PlantSettings& plant = draft.scenario.plant;
+  set_if_default(plant, &PlantSettings::frequency_noise_hz,
+                 draft.draw_choice({0.0, 0.002, 0.003, 0.003}));
+  set_if_default(plant, &PlantSettings::load_voltage_exponent,
+                 draft.draw_choice({0.5, 1.0, 1.5, 2.0}));
+  set_if_default(plant, &PlantSettings::model_error, draft.draw_choice({0, 1, 1, 1}));
+}
+
+}  // namespace
+
+void draw_scripted(ScenarioDraft& draft) {
+  draw_dispatch(draft, 0);
+  if (draft.draw_bernoulli(0.4)) {
+    draw_extreme_plant(draft);
+  }
+  const auto add_sequence = draft.draw_choice(
+      {add_single_loss, add_single_loss, add_two_losses, add_two_losses, add_cascade,
+       add_loss_after_relay_outage, add_loss_in_blackout, add_loss_after_price_change,
+       add_loss_after_manual_shed, add_loss_during_restore, add_loss_after_load_ramp,
+       add_loss_after_unit_start, add_loss_near_line_fault});
+  add_sequence(draft, draft.draw_choice({0, 1, 2, 3, 5}));
+  make_isolation_two_way(draft.scenario);
+}
+
+}  // namespace zomara
