@@ -5,7 +5,10 @@
 namespace zomara {
 
 FleetEvidence::FleetEvidence(const Grid& grid, const std::vector<FeederId>& served_feeders)
-    : grid_(grid), served_feeders_(served_feeders), ceilings_(grid.feeders.size()) {}
+    : grid_(grid),
+      served_feeders_(served_feeders),
+      ceilings_(grid.feeders.size()),
+      proposals_(grid.buses.size()) {}
 
 void FleetEvidence::record_ceiling(FeederId feeder, GridTime time, double ceiling_mw) {
   ceilings_[to_index(feeder)] = {time, ceiling_mw};
@@ -36,6 +39,21 @@ bool FleetEvidence::is_corroborated(FeederId sender, double cut_mw, GridTime sin
   return std::any_of(witnesses.begin(), witnesses.end(), [&](FeederId feeder) {
     return has_signalled(feeder) && ceilings_[to_index(feeder)].load_mw >= cut_mw;
   });
+}
+
+wire::ShedNotice FleetEvidence::match_proposal(FeederId sender, const wire::ShedNotice& proposal) {
+  constexpr Duration proposal_lifetime = 60ms;
+  const GridTime time = to_grid_time(proposal.issued_ns());
+  wire::ShedNotice& own = proposals_[to_index(grid_[sender].bus)];
+  own.Clear();
+  const wire::ShedNotice* highest = &wire::ShedNotice::default_instance();
+  for (const wire::ShedNotice& other : proposals_) {
+    if (other.rank() > highest->rank() && is_recent(other.issued_ns(), time, proposal_lifetime)) {
+      highest = &other;
+    }
+  }
+  own = proposal;
+  return highest->rank() < proposal.rank() ? *highest : proposal;
 }
 
 }  // namespace zomara

@@ -4,6 +4,7 @@
 
 #include "core/grid.hpp"
 #include "protection/timing.hpp"
+#include "protocol/incident.pb.h"
 
 namespace zomara {
 
@@ -24,6 +25,10 @@ class FleetEvidence {
   /// must be a neighbour of `sender`, which measures the same bus, unless none has signalled.
   bool is_corroborated(FeederId sender, double cut_mw, GridTime since) const;
 
+  /// Returns the lower of `proposal` and the highest recent one from another bus. Its rank
+  /// is 0 if there is none.
+  wire::ShedNotice match_proposal(FeederId sender, const wire::ShedNotice& proposal);
+
  private:
   struct Ceiling {
     GridTime time = distant_past;
@@ -34,6 +39,7 @@ class FleetEvidence {
   const std::vector<FeederId>& served_feeders_;
   std::vector<Ceiling> ceilings_;  ///< By feeder.
   std::vector<FeederId> onset_feeders_;
+  std::vector<wire::ShedNotice> proposals_;  ///< The newest, by bus.
 };
 
 }  // namespace zomara

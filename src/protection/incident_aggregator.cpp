@@ -62,10 +62,9 @@ class IncidentAggregator::Implementation {
       evidence_.record_ceiling(sender, time, signal.ceiling_mw());
       record_onset(now, sender, signal);
     }
-    if (is_active_ && raises_cut(now, signal.notice()) &&
-        evidence_.is_corroborated(sender, ledger_.get_cut_mw(signal.notice().rank()),
-                                  std::max(census_time_, as_of_ - max_signal_age))) {
-      accept_notice(signal.notice());
+    handle_notice(now, sender, signal.notice());
+    if (raises_cut(now, signal.proposal())) {
+      handle_notice(now, sender, evidence_.match_proposal(sender, signal.proposal()));
     }
     publish_if_urgent(now, outbox);
   }
@@ -196,6 +195,14 @@ class IncidentAggregator::Implementation {
     return notice.rank() > notice_.rank() && notice.rank() <= grid_.feeders.size() &&
            std::isfinite(notice.cut_mw()) && is_recent(notice.issued_ns(), now, notice_lifetime) &&
            (is_same_order || !ledger_.is_complete());
+  }
+
+  void handle_notice(GridTime now, FeederId sender, const wire::ShedNotice& notice) {
+    if (is_active_ && raises_cut(now, notice) &&
+        evidence_.is_corroborated(sender, ledger_.get_cut_mw(notice.rank()),
+                                  std::max(census_time_, as_of_ - max_signal_age))) {
+      accept_notice(notice);
+    }
   }
 
   void accept_notice(const wire::ShedNotice& notice) {

@@ -46,6 +46,14 @@ void IncidentSignaller::set_notice(const wire::ShedNotice& notice, bool is_repea
   notice_until_ = sample_time_ + (is_repeated ? notice_repeat_duration : sample_period);
 }
 
+void IncidentSignaller::set_proposal(const wire::ShedNotice& proposal) {
+  if (proposal_time_ != sample_time_ || proposal.rank() > proposal_.rank()) {
+    proposal_ = proposal;
+    proposal_time_ = sample_time_;
+    has_unsent_cut_ = true;
+  }
+}
+
 bool IncidentSignaller::is_status_overdue() const {
   const Duration age = sample_time_ - status_time_;
   return age > status_period + 3 * sample_period && age < status_timeout;
@@ -74,7 +82,7 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   const bool has_notice = notice_.rank() != 0 && sample_time_ < notice_until_;
   const bool is_due = has_notice || is_reply_due_ || has_news;
   const bool is_command_new = role.is_opening && !signalled_role_.is_opening;
-  if (!is_command_new && (!is_due || sent_time_ == sample_time_)) {
+  if (!is_command_new && !has_unsent_cut_ && (!is_due || sent_time_ == sample_time_)) {
     return nullptr;
   }
   auto message = std::make_shared<wire::Message>();
@@ -91,11 +99,14 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   if (has_notice) {
     *signal.mutable_notice() = notice_;
   }
+  if (proposal_time_ == sample_time_) {
+    *signal.mutable_proposal() = proposal_;
+  }
   write_breakers(signal);
   sent_time_ = sample_time_;
   signalled_ceiling_mw_ = signal.ceiling_mw();
   signalled_role_ = role;
-  is_reply_due_ = false;
+  is_reply_due_ = has_unsent_cut_ = false;
   return message;
 }
 

@@ -39,6 +39,9 @@ class IncidentSignaller {
   /// The next signal carries `notice`. If `is_repeated`, so do those of the next samples.
   void set_notice(const wire::ShedNotice& notice, bool is_repeated);
 
+  /// The next signal carries `proposal`.
+  void set_proposal(const wire::ShedNotice& proposal);
+
   /// Returns null if no signal is due for the newest sample. `evidence` is null while quiet.
   std::shared_ptr<const wire::Message> take_signal(const LocalEvidence* evidence, RelayRole role);
 
@@ -65,6 +68,9 @@ class IncidentSignaller {
 
   wire::ShedNotice notice_;
   GridTime notice_until_ = distant_past;
+  wire::ShedNotice proposal_;
+  GridTime proposal_time_ = distant_past;
+  bool has_unsent_cut_ = false;
 };
 
 }  // namespace zomara

@@ -134,6 +134,20 @@ TEST(IncidentAggregator, DropsANoticeThatTheSendersNeighboursContradict) {
   EXPECT_EQ(pair.get_status().notice().rank(), 60);
 }
 
+TEST(IncidentAggregator, AcceptsAProposalOnlyAsFarAsASecondBusSupportsIt) {
+  AggregatorPair pair;
+  pair.run_for(40ms);
+  for (const auto& [feeder, rank] : {std::pair(0, 90), std::pair(1, 80), std::pair(100, 60)}) {
+    wire::IncidentSignal signal = pair.make_signal();
+    signal.mutable_proposal()->set_order_id(1);
+    signal.mutable_proposal()->set_rank(rank);
+    signal.mutable_proposal()->set_issued_ns(signal.sample_ns());
+    pair.send_signal(feeder, signal);
+  }
+  pair.run_for(20ms);
+  EXPECT_EQ(pair.get_status().notice().rank(), 60);
+}
+
 TEST(IncidentAggregator, SendsNothingForOneRelayAlone) {
   AggregatorPair pair;
   for (; pair.elapsed < 1s; pair.elapsed += sample_period) {
