@@ -85,6 +85,12 @@ void RelayEventLog::advance_entries(MonotonicTime now, DiskWriter& writer,
     }
     send_to_each(concentrators, message, outbox);
   }
+  // Until the store acknowledges it, only the few neighbours that have logged a failed relay's
+  // opening can report its breaker, and their regular turns are too rare for a fresh view.
+  if (std::ranges::any_of(
+          records, [](const auto* record) { return record->feeder() != record->reporter(); })) {
+    send_to_each(concentrators, make_status(), outbox);
+  }
 }
 
 void RelayEventLog::handle_acknowledgement(MonotonicTime now,

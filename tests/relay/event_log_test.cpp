@@ -156,6 +156,18 @@ TEST_F(EventLogTest, NeighboursLogInRingOrder) {
   EXPECT_TRUE(has_reported_opening(2));
 }
 
+TEST_F(EventLogTest, NeighbourReportsThePositionWithItsRecord) {
+  disk_mode = DiskMode::stalled;
+  open_breaker(0);
+  run_for(200ms);
+  messages.clear();
+  complete_write(true);
+  const auto shows_opening = [](const OutgoingMessage& item) {
+    return item.message->relay_status().open_mask() == 1;
+  };
+  EXPECT_EQ(std::ranges::count_if(messages, shows_opening), 2);
+}
+
 TEST_F(EventLogTest, NeighbourDoesNotLogCommittedOpening) {
   open_breaker(0);
   run_for(60ms);
