@@ -69,7 +69,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
       tables_.adopt_order(status.order_id());
     }
     incident_->fleet.handle_status(now.grid, status);
-    incident_->fleet.confirm_shed(estimator_, incident_->local_cut);
+    incident_->fleet.confirm_shed(estimator_, incident_->local_cut.get_unconditional_mw());
     follow_notice(now, status, output);
     lead_cut(now, false, output);
   }

@@ -18,7 +18,7 @@ constexpr double max_slow_step_share = 0.01;
 
 /// A cut through `position` that counts every lower rank.
 LeadDecision make_tabled_cut(const ArmedPosition& position) {
-  return {position.rank, position.preceding_mw + position.load_mw};
+  return {position.rank, position.preceding_mw + position.load_mw, false};
 }
 
 }  // namespace
@@ -67,12 +67,14 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) co
       (local_cut.has_rounds() && position.get_threshold_mw() < local_cut.get_reach_mw())) {
     return make_tabled_cut(position);
   }
-  if (const auto cut_mw = fleet.find_cut_mw(now, policy, local_cut, position)) {
+  if (const auto cut_mw = ConnectedCut(fleet).find_cut_mw(now, policy, local_cut, position)) {
     return LeadDecision{position.rank, *cut_mw};
   }
-  if (const auto stalled = fleet.find_stalled_position(now, policy, local_cut, position)) {
-    return LeadDecision{stalled->rank,
-                        fleet.find_cut_mw(now, policy, local_cut, *stalled).value_or(0)};
+  if (const auto stalled =
+          ConnectedCut(fleet).find_stalled_position(now, policy, local_cut, position)) {
+    return LeadDecision{
+        stalled->rank,
+        ConnectedCut(fleet).find_cut_mw(now, policy, local_cut, *stalled).value_or(0)};
   }
   return std::nullopt;
 }
@@ -102,7 +104,7 @@ std::optional<LeadDecision> CutLeader::run_slow_round(const LeadContext& context
   const double limit_mw =
       estimate != nullptr ? ShedPolicy(*estimate, header, control_.get_sample_time()).get_limit_mw()
                           : std::numeric_limits<double>::infinity();
-  if (const auto cut_mw = fleet.find_slow_cut_mw(now, step_mw, limit_mw, position)) {
+  if (const auto cut_mw = ConnectedCut(fleet).find_slow_cut_mw(now, step_mw, limit_mw, position)) {
     return LeadDecision{position.rank, *cut_mw};
   }
   return std::nullopt;

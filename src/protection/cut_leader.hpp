@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protection/fleet_knowledge.hpp"
+#include "protection/connected_cut.hpp"
 #include "protection/slow_round.hpp"
 #include "protection/trip_control.hpp"
 
@@ -21,6 +21,7 @@ struct LeadContext {
 struct LeadDecision {
   std::uint32_t rank = 0;
   double cut_mw = 0;
+  bool needs_lease = true;  ///< It was sized on the fleet's load.
 };
 
 /// Decides, from a relay's own trace, whether it extends the cut.

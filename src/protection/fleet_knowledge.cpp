@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <tuple>
 
 #include "protection/load_profile.hpp"
@@ -16,18 +15,6 @@ constexpr Duration max_network_delay = 50ms;
 constexpr Duration first_status_timeout = 160ms;
 /// Long enough for connected relays to replace one that was cut off during the incident.
 constexpr Duration disconnection_timeout = 700ms;
-constexpr Duration stall_delay = 400ms;
-
-/// From a silent relay's command to the status that shows its breaker open.
-constexpr Duration settling_time = 140ms;
-/// The same if no relay runs late. This share of the deficit may be replaced so soon, because the
-/// cut stays within its limit even if that load then opens.
-constexpr Duration early_settling_time = 100ms;
-constexpr double early_settling_share = 0.1;
-constexpr Duration min_evidence_time = 40ms;
-
-/// Early in a census most awaited relays are healthy, and their signals are in transit.
-constexpr double max_awaited_share = 0.08;
 /// One small feeder is too little to calibrate an estimate by.
 constexpr double min_confirmed_mw = 2;
 
@@ -54,6 +41,7 @@ void FleetKnowledge::set_onsets(GridTime onset, GridTime last_onset) {
 void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& status) {
   participation_ = status.participation();
   status_time_ = now;
+  notice_rank_ = status.notice().rank();
   const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
   if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
@@ -61,74 +49,6 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
     load_expiry_ =
         std::min(now, load_sent_time_ + max_network_delay) + status_period + status_slack;
   }
-}
-
-std::optional<double> FleetKnowledge::find_cut_mw(GridTime now, const ShedPolicy& policy,
-                                                  const LocalCut& local_cut,
-                                                  const ArmedPosition& position) const {
-  if (!has_current_load(now)) {
-    return std::nullopt;
-  }
-  CutSize pending = get_pending_size(position);
-  const double opened_mw = get_opened_mw();
-  if (opened_mw + pending.expected_mw > policy.get_limit_mw() ||
-      policy.contradicts_top_up(pending.expected_mw)) {
-    return std::nullopt;
-  }
-  pending.highest_mw += get_unsettled_mw(load_.silent_closed(), policy, local_cut);
-  const double unobserved_mw =
-      get_load_below_mw(load_.silent_unobserved(), policy.get_unconditional_bound_mw(0s));
-  const CutSize whole = {opened_mw + pending.expected_mw + unobserved_mw,
-                         opened_mw + pending.highest_mw + unobserved_mw};
-  // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
-  const bool restores_order = position.rank < load_.newly_opened_rank() &&
-                              whole.expected_mw < policy.get_deficit_mw() &&
-                              whole.highest_mw < policy.get_limit_mw();
-  // Only the trace shows whether unobserved breakers have opened.
-  pending.highest_mw += get_unsettled_mw(load_.silent_unobserved(), policy, local_cut);
-  // The trace shows an opening one sample later than the breaker's position does.
-  pending.expected_mw += load_.provisional_mw();
-  pending.highest_mw += load_.provisional_mw();
-  const bool is_trace_current = last_onset_ + policy.get_elapsed_time() >= load_time_;
-  if (restores_order || policy.allows_cut(whole) ||
-      (is_trace_current && policy.allows_top_up(pending))) {
-    return whole.expected_mw + position.load_mw / 2;
-  }
-  return std::nullopt;
-}
-
-std::optional<ArmedPosition> FleetKnowledge::find_stalled_position(GridTime now,
-                                                                   const ShedPolicy& policy,
-                                                                   const LocalCut& local_cut,
-                                                                   ArmedPosition position) const {
-  if (policy.get_elapsed_time() < stall_delay || !policy.is_under_shed()) {
-    return std::nullopt;
-  }
-  std::optional<ArmedPosition> stalled;
-  std::uint32_t low_rank = 0;
-  for (std::uint32_t high_rank = position.rank; high_rank - low_rank > 1;) {
-    position.rank = std::midpoint(low_rank, high_rank);
-    const double following_mw = get_load_below_mw(load_.following(), position.rank);
-    position.load_mw = following_mw - get_load_below_mw(load_.following(), position.rank - 1);
-    if (find_cut_mw(now, policy, local_cut, position)) {
-      low_rank = position.rank;
-      stalled = following_mw > 0 ? std::optional(position) : std::nullopt;
-    } else {
-      high_rank = position.rank;
-    }
-  }
-  return stalled;
-}
-
-std::optional<double> FleetKnowledge::find_slow_cut_mw(GridTime now, double step_mw,
-                                                       double limit_mw,
-                                                       const ArmedPosition& position) const {
-  const double pending_mw = get_pending_size(position).highest_mw;
-  const double cut_mw = get_opened_mw() + pending_mw;
-  if (has_current_load(now) && pending_mw - position.load_mw < step_mw && cut_mw < limit_mw) {
-    return cut_mw;
-  }
-  return std::nullopt;
 }
 
 double FleetKnowledge::get_opened_mw() const {
@@ -139,36 +59,13 @@ double FleetKnowledge::get_opened_mw() const {
   return opened_mw;
 }
 
-void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, const LocalCut& local_cut) const {
+void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const {
   const double load_mw = get_opened_mw() - load_.provisional_mw();
   if (load_mw >= min_confirmed_mw) {
-    estimator.set_confirmed_shed(load_time_ - reading_spread, load_mw,
-                                 get_load_below_mw(load_.silent_unobserved(),
-                                                   2 * local_cut.get_unconditional_mw() + load_mw));
+    estimator.set_confirmed_shed(
+        load_time_ - reading_spread, load_mw,
+        get_load_below_mw(load_.silent_unobserved(), 2 * unconditional_mw + load_mw));
   }
-}
-
-CutSize FleetKnowledge::get_pending_size(const ArmedPosition& position) const {
-  const double following_mw = get_load_below_mw(load_.following(), position.rank - 1);
-  const double awaited_mw = get_load_below_mw(load_.awaited(), position.rank - 1);
-  const double silent_mw = std::min(awaited_mw, max_awaited_share * following_mw);
-  return {following_mw - silent_mw + position.load_mw / 2, following_mw + position.load_mw};
-}
-
-double FleetKnowledge::get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy,
-                                        const LocalCut& local_cut) const {
-  const auto get_load_mw = [&](Duration delay) {
-    // Every command given up to this long after the onset shows in the breaker positions.
-    const Duration elapsed = load_time_ - delay - last_onset_;
-    // A relay that stayed closed for an earlier loss may still open for this one.
-    const double settled_mw =
-        elapsed < min_evidence_time ? 0 : local_cut.get_unconditional_mw_at(last_onset_ + elapsed);
-    return get_load_below_mw(silent, local_cut.scale_to_newest_loss(
-                                         policy.get_unconditional_bound_mw(elapsed), policy)) -
-           get_load_below_mw(silent, settled_mw);
-  };
-  return std::max({0.0, get_load_mw(early_settling_time),
-                   get_load_mw(settling_time) - early_settling_share * policy.get_deficit_mw()});
 }
 
 bool FleetKnowledge::has_current_load(GridTime now) const {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protection/local_cut.hpp"
-#include "protection/table_latch.hpp"
+#include "estimation/deficit_estimator.hpp"
+#include "protection/timing.hpp"
 #include "protocol/incident.pb.h"
 
 namespace zomara {
@@ -17,26 +17,20 @@ class FleetKnowledge {
   /// Keeps the fleet's load from `status`, if that is the newest.
   void handle_status(GridTime now, const wire::IncidentStatus& status);
 
-  /// Returns the size of the whole cut, if `policy` extends it through `position`.
-  std::optional<double> find_cut_mw(GridTime now, const ShedPolicy& policy,
-                                    const LocalCut& local_cut, const ArmedPosition& position) const;
+  /// Whether a cut may be sized on `get_load`.
+  bool has_current_load(GridTime now) const;
+  const wire::FleetLoad& get_load() const { return load_; }
+  GridTime get_load_time() const { return load_time_; }
+  GridTime get_last_onset() const { return last_onset_; }
 
-  /// If the cut has stayed well short, the relays at its end cannot lead it. Returns the highest
-  /// position below `position` that `policy` extends it through.
-  std::optional<ArmedPosition> find_stalled_position(GridTime now, const ShedPolicy& policy,
-                                                     const LocalCut& local_cut,
-                                                     ArmedPosition position) const;
-
-  /// As `find_cut_mw`, for a slow round that adds `step_mw`, and must not take the cut past
-  /// `limit_mw`.
-  std::optional<double> find_slow_cut_mw(GridTime now, double step_mw, double limit_mw,
-                                         const ArmedPosition& position) const;
+  /// The rank of the notice in the newest status, or 0.
+  std::uint32_t get_notice_rank() const { return notice_rank_; }
 
   /// The load that breaker positions show to have opened since the onset.
   double get_opened_mw() const;
 
   /// Gives `estimator` the opened load at the newest sample for which every signal has arrived.
-  void confirm_shed(DeficitEstimator& estimator, const LocalCut& local_cut) const;
+  void confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const;
 
   /// Whether so many statuses are missing that a notice would not reach this relay.
   bool has_lost_statuses(GridTime now) const;
@@ -45,13 +39,6 @@ class FleetKnowledge {
   bool is_disconnected(GridTime now) const;
 
  private:
-  /// The load that a cut through one feeder would add to what is confirmed open.
-  CutSize get_pending_size(const ArmedPosition& position) const;
-  /// The part of `silent` that may yet open by itself.
-  double get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy,
-                          const LocalCut& local_cut) const;
-  bool has_current_load(GridTime now) const;
-
   GridTime onset_;
   GridTime last_onset_;
   wire::FleetLoad load_;
@@ -59,6 +46,7 @@ class FleetKnowledge {
   GridTime load_sent_time_ = distant_past;
   GridTime load_expiry_ = distant_past;
   GridTime status_time_ = distant_past;
+  std::uint32_t notice_rank_ = 0;
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
 };
 
