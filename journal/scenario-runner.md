@@ -23,8 +23,29 @@ nothing could remove its files after SIGKILL.
 
 At first the runner sent each fault when it was due. On one machine that is about a millisecond
 late. On 27 machines with 10,000 relays, faults due at 2.214 s landed from 2.351 to 2.962 s: a TLS
-handshake and 100 kB of JSON for each host, on hosts busy with the trip. Faults now leave 200 ms
+handshake and 100 kB of JSON for each host, on hosts busy with the trip. Faults now leave 400 ms
 early with their time, and each host waits for it on the sample clock.
+
+## Nothing slow precedes a fault
+
+3 of 200 real `faults` runs had a fault up to 0.75 s late. The supervisor waited for a fault's time
+inside the request handler, and copied disks and restarted nodes there too, so the next request
+queued behind all of that. Now the handler replies at once. One thread, at raised priority, only sends
+signals and sets link flags. A second replaces disks and starts processes, and each node has its own
+lock. A kill cancels a restart that is still queued, and a pause applies when the process starts. The
+runner collects the real times once a second.
+
+The test was 12 faults of the same 46 relays, 0.3 s apart, during a trip in a tenfold storm. Half were
+crashes with an empty disk. The two builds ran alternately on one 2-core virtual machine, as root:
+
+| Build | Latest fault of each run, s |
+|---|---|
+| Before | 2.79, 1.17, 3.24 |
+| After | 0.08, 0.15, 0.02 |
+
+A record is invalid from 0.25 s. The lead rose from 200 to 400 ms in the same change, and was not
+measured by itself. Concurrent requests were rejected: a restart that overtook its kill would leave
+the node down for the rest of the run.
 
 ## The baseline
 

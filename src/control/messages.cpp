@@ -57,14 +57,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantRows, record, command_latencies_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotDisks, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlNode, time, node, operation, disk, is_inbound_lost,
-                                   is_outbound_lost)
+                                   is_outbound_lost, fault_index, is_fault_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetNetworkConditions, loss_percent, duplicate_percent, delay_ms,
                                    jitter_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetStormFactor, factor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectFaults, actions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartRun, plant_settings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUsage, cpu_s, proportional_memory_mb)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostUsage, time, roles, sent_byte_count, unexpected_exits)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostUsage, time, roles, sent_byte_count, failures)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GetHostUsage, includes_memory)
 
 template <typename Message>
@@ -90,7 +90,8 @@ template struct ControlCodec<StartRun>;
 template struct ControlCodec<StopRun>;
 template struct ControlCodec<HealFaults>;
 template struct ControlCodec<InjectFaults>;
-template struct ControlCodec<InjectFaults::Reply>;
+template struct ControlCodec<TakeAppliedActions>;
+template struct ControlCodec<TakeAppliedActions::Reply>;
 template struct ControlCodec<GetHostUsage>;
 template struct ControlCodec<HostUsage>;
 template struct ControlCodec<SchedulePlantEvents>;

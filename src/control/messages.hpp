@@ -36,19 +36,27 @@ struct HealFaults {
 
 using HostAction = std::variant<SnapshotDisks, ControlNode, SetNetworkConditions, SetStormFactor>;
 
-/// To every host. A host ignores signals and snapshots for nodes that it does not run.
+/// To every host, which replies without waiting for the time of a `ControlNode`. A host ignores
+/// signals and snapshots for nodes that it does not run.
 struct InjectFaults {
   static constexpr std::string_view target = "/faults";
   static constexpr std::size_t max_action_count = 1000;  ///< Fits the limit on an HTTP body.
-  using Reply = std::vector<GridTime>;                   ///< When each action took effect.
+  using Reply = EmptyReply;
   std::vector<HostAction> actions;
+};
+
+/// Returns the actions on a host's own nodes since the previous request, each with the time at
+/// which it took effect.
+struct TakeAppliedActions {
+  static constexpr std::string_view target = "/applied";
+  using Reply = std::vector<ControlNode>;
 };
 
 struct HostUsage {
   GridTime time;
   std::map<Role, ResourceUsage> roles;
   double sent_byte_count = 0;
-  std::vector<std::string> unexpected_exits;
+  std::vector<std::string> failures;  ///< Such as nodes that ended by themselves.
 };
 
 struct GetHostUsage {

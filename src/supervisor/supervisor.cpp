@@ -1,8 +1,6 @@
 #include "supervisor/supervisor.hpp"
 
-#include <algorithm>
 #include <mutex>
-#include <thread>
 
 #include "control/control_router.hpp"
 #include "core/error.hpp"
@@ -17,7 +15,6 @@ namespace {
 
 constexpr Duration supervision_period = 200ms;
 constexpr Duration stop_timeout = 5s;
-constexpr Duration max_fault_lead = 1s;
 
 class Supervisor {
  public:
@@ -28,7 +25,7 @@ class Supervisor {
         processes_(config) {
     const std::lock_guard lock(mutex_);
     if (config.has_fault_injection) {
-      injector_.emplace(config, processes_);
+      injector_.emplace(config, clock_, processes_);
       server_.emplace(config.control_endpoints[config.host_index], config.tls, make_router());
     }
     // A testbed host that restarts during a run, as after a power loss, rejoins it.
@@ -39,7 +36,6 @@ class Supervisor {
 
   void supervise_until_stopped() {
     while (!wait_for_stop(supervision_period)) {
-      const std::lock_guard lock(mutex_);
       processes_.restart_failed_nodes();
     }
     const std::lock_guard lock(mutex_);
@@ -60,6 +56,7 @@ class Supervisor {
   ControlRouter make_router() {
     ControlRouter router(config_.control_token);
     add_route<InjectFaults>(router);
+    add_route<TakeAppliedActions>(router);
     add_route<HealFaults>(router);
     add_route<GetHostUsage>(router);
     if (config_.is_testbed) {
@@ -69,18 +66,16 @@ class Supervisor {
     return router;
   }
 
-  InjectFaults::Reply handle_request(const InjectFaults& request) {
-    InjectFaults::Reply times;
+  EmptyReply handle_request(const InjectFaults& request) {
     for (const HostAction& action : request.actions) {
-      // Faults are sent early, so that every host applies them at the same instant.
-      if (const auto* control = std::get_if<ControlNode>(&action)) {
-        std::this_thread::sleep_for(
-            std::min(control->time - clock_.get_now().grid, max_fault_lead));
-      }
-      std::visit([this](const auto& alternative) { injector_->apply_action(alternative); }, action);
-      times.push_back(clock_.get_now().grid);
+      std::visit([this](const auto& alternative) { injector_->submit_action(alternative); },
+                 action);
     }
-    return times;
+    return {};
+  }
+
+  TakeAppliedActions::Reply handle_request(const TakeAppliedActions& /*request*/) {
+    return injector_->take_applied_actions();
   }
 
   EmptyReply handle_request(const HealFaults& /*request*/) {
@@ -97,6 +92,7 @@ class Supervisor {
   EmptyReply handle_request(const StopRun& /*request*/) {
     processes_.stop_all(0s);
     injector_->heal_faults();
+    injector_->take_applied_actions();
     std::filesystem::remove(get_run_marker());
     return {};
   }
@@ -113,7 +109,7 @@ class Supervisor {
   const HostConfig& config_;
   HostDirectories directories_;
   HostClock clock_;
-  std::mutex mutex_;
+  std::mutex mutex_;  ///< Excludes requests while the host starts or stops.
   NodeProcesses processes_;
   std::optional<FaultInjector> injector_;
   std::optional<HttpServer> server_;

@@ -28,14 +28,27 @@ constexpr Duration api_timeout = 10s;
 constexpr Duration store_start_timeout = 60s;
 constexpr std::size_t api_thread_count = 64;
 
+/// The time to deliver a fault to a busy host. A `leader` selector is resolved this early.
+constexpr Duration fault_lead = 400ms;
+
 /// Keeps a request far below the HTTP server's limit on a body.
 constexpr std::size_t max_request_size = 200'000;
 
 /// The time to deliver the plant's events and to copy any disk that a restart needs.
 Duration get_start_delay(const Scenario& scenario) {
   return std::ranges::count(scenario.events, RestartDisk::old, &ScenarioEvent::disk) > 0 ? 6000ms
-                                                                                         : 300ms;
+                                                                                         : 500ms;
 }
+
+/// A host or the plant.
+struct Destination {
+  explicit Destination(const ControlClient& control_client) : client(control_client) {}
+
+  const ControlClient& client;
+  HostUsage start_usage;
+  std::atomic<int> pending_request_count = 0;
+  asio::thread_pool thread{1};  ///< One thread keeps the requests in order.
+};
 
 class RealRunner {
  public:
@@ -51,12 +64,9 @@ class RealRunner {
                                                               : std::nullopt;
                                  },
                              .start_delay = get_start_delay(scenario),
-                             .fault_lead = 200ms}),
-        start_usages_(access_.hosts.size()) {
-    for (std::size_t index = 0; index < access_.hosts.size(); ++index) {
-      host_threads_.emplace_back(1);
-    }
-  }
+                             .fault_lead = fault_lead}),
+        plant_(access_.plant),
+        hosts_(access_.hosts.begin(), access_.hosts.end()) {}
 
   RealRun execute_scenario(const ProgressHandler& handle_progress) {
     const auto work = asio::make_work_guard(completions_);
@@ -76,8 +86,8 @@ class RealRunner {
                                clock_.get_now().grid);
       completions_.poll();
     }
-    for (asio::thread_pool& thread : host_threads_) {
-      thread.join();
+    for (Destination& host : hosts_) {
+      host.thread.join();
     }
     completions_.poll();
     run_.record = director_.get_record();
@@ -91,8 +101,8 @@ class RealRunner {
     while (!clock_.is_synchronized() || !store_.has_formed()) {
       for (const ControlClient& host : access_.hosts) {
         const HostUsage usage = host.send_request(GetHostUsage{});
-        if (!usage.unexpected_exits.empty()) {
-          throw InputError("the cluster did not start: {}; see its log", usage.unexpected_exits[0]);
+        if (!usage.failures.empty()) {
+          throw InputError("the cluster did not start: {}; see its log", usage.failures[0]);
         }
       }
       if (std::chrono::steady_clock::now() > deadline) {
@@ -102,23 +112,26 @@ class RealRunner {
     }
   }
 
-  /// Sends `request` on `thread`, then calls `handle_reply` on the runner's thread. A run cannot
-  /// continue without the plant, but it outlasts an unreachable host.
+  /// Calls `handle_reply` on the runner's thread. A run cannot continue without the plant, but it
+  /// outlasts an unreachable host.
   template <typename Request, typename Handler>
-  void post_request(asio::thread_pool& thread, const ControlClient& client, Request request,
-                    Handler handle_reply) {
-    asio::post(thread, [this, &client, request = std::move(request), handle_reply] {
-      try {
-        asio::post(completions_, std::bind_front(handle_reply, client.send_request(request)));
-      } catch (const std::exception& error) {
-        asio::post(completions_, [this, &client, message = std::string(error.what())] {
-          if (&client == &access_.plant) {
-            throw InputError("the plant failed: {}", message);
+  void post_request(Destination& destination, Request request, Handler handle_reply) {
+    ++destination.pending_request_count;
+    asio::post(
+        destination.thread, [this, &destination, request = std::move(request), handle_reply] {
+          try {
+            asio::post(completions_,
+                       std::bind_front(handle_reply, destination.client.send_request(request)));
+          } catch (const std::exception& error) {
+            asio::post(completions_, [this, &destination, message = std::string(error.what())] {
+              if (&destination == &plant_) {
+                throw InputError("the plant failed: {}", message);
+              }
+              run_.warnings.push_back(message);
+            });
           }
-          run_.warnings.push_back(message);
+          --destination.pending_request_count;
         });
-      }
-    });
   }
 
   void perform_actions() {
@@ -145,7 +158,8 @@ class RealRunner {
   }
 
   void perform_action(const TakePlantRecord& /*action*/) {
-    post_request(plant_thread_, access_.plant, TakePlantRows{}, [this](const PlantRows& rows) {
+    poll_applied_actions();
+    post_request(plant_, TakePlantRows{}, [this](const PlantRows& rows) {
       director_.handle_plant_record(rows.record);
       std::ranges::copy(rows.command_latencies_ms, std::back_inserter(run_.command_latencies_ms));
     });
@@ -163,49 +177,51 @@ class RealRunner {
 
   void flush_plant_events() {
     if (!plant_events_.empty()) {
-      post_request(plant_thread_, access_.plant,
-                   SchedulePlantEvents{std::exchange(plant_events_, {})}, [](EmptyReply) {});
+      post_request(plant_, SchedulePlantEvents{std::exchange(plant_events_, {})},
+                   [](EmptyReply) {});
       plant_events_size_ = 0;
     }
   }
 
   void flush_host_actions() {
-    for (std::uint32_t host = 0; host < access_.hosts.size() && !host_actions_.empty(); ++host) {
-      post_request(host_threads_[host], access_.hosts[host], InjectFaults{host_actions_},
-                   std::bind_front(&RealRunner::confirm_actions, this, host, host_actions_));
+    for (Destination& host : hosts_) {
+      if (!host_actions_.empty()) {
+        post_request(host, InjectFaults{host_actions_}, [](EmptyReply) {});
+      }
     }
     host_actions_.clear();
   }
 
-  void confirm_actions(std::uint32_t host, const std::vector<HostAction>& actions,
-                       const std::vector<GridTime>& times) {
-    const std::vector<Peer>& peers = access_.plant_config.peers;
-    for (std::size_t index = 0; index < actions.size(); ++index) {
-      const auto* action = std::get_if<ControlNode>(&actions[index]);
-      if (action != nullptr &&
-          std::ranges::lower_bound(peers, action->node, {}, &Peer::id)->host_index == host) {
-        director_.confirm_action(*action, times.at(index));
+  /// A host that is unreachable must not accumulate requests, each with its own timeout.
+  void poll_applied_actions() {
+    for (Destination& host : hosts_) {
+      if (host.pending_request_count == 0 && !director_.get_record().faults.empty()) {
+        post_request(host, TakeAppliedActions{}, [this](const std::vector<ControlNode>& actions) {
+          for (const ControlNode& action : actions) {
+            director_.confirm_action(action, action.time);
+          }
+        });
       }
     }
   }
 
   void update_progress() {
     const RunProgress previous = std::exchange(progress_, director_.get_progress());
-    const bool is_start = progress_.time_zero && !previous.time_zero;
-    const bool is_end = progress_.phase > RunPhase::running && previous.phase <= RunPhase::running;
-    if (is_start) {
+    if (progress_.time_zero && !previous.time_zero) {
+      const Now now = clock_.get_now();
       run_.time_zero = *progress_.time_zero;
-      run_.arming_s = to_seconds(std::chrono::steady_clock::now() - testbed_.get_start_time());
+      run_.monotonic_time_zero = now.monotonic + (run_.time_zero - now.grid);
+      run_.arming_s = to_seconds(now.monotonic - testbed_.get_start_time());
+      for (Destination& host : hosts_) {
+        post_request(host, GetHostUsage{},
+                     [&host](const HostUsage& usage) { host.start_usage = usage; });
+      }
     }
-    for (std::size_t host = 0; host < access_.hosts.size() && (is_start || is_end); ++host) {
-      post_request(host_threads_[host], access_.hosts[host], GetHostUsage{is_end},
-                   [this, host, is_end](const HostUsage& usage) {
-                     if (is_end) {
-                       add_usage(start_usages_[host], usage);
-                     } else {
-                       start_usages_[host] = usage;
-                     }
-                   });
+    if (progress_.phase > RunPhase::running && previous.phase <= RunPhase::running) {
+      for (Destination& host : hosts_) {
+        post_request(host, GetHostUsage{.includes_memory = true},
+                     [this, &host](const HostUsage& usage) { add_usage(host.start_usage, usage); });
+      }
     }
   }
 
@@ -217,7 +233,7 @@ class RealRunner {
       run_.usage.proportional_memory_mb[role] += usage.proportional_memory_mb;
     }
     run_.usage.sent_bytes_per_s += (end.sent_byte_count - start.sent_byte_count) / elapsed_s;
-    std::ranges::copy(end.unexpected_exits, std::back_inserter(run_.warnings));
+    std::ranges::copy(end.failures, std::back_inserter(run_.warnings));
   }
 
   const Testbed& testbed_;
@@ -231,11 +247,9 @@ class RealRunner {
   std::vector<HostAction> host_actions_;
   std::vector<SchedulePlantEvent> plant_events_;
   std::size_t plant_events_size_ = 0;
-  std::vector<HostUsage> start_usages_;
   asio::io_context completions_;
-  // One thread for each destination keeps its requests in order.
-  std::deque<asio::thread_pool> host_threads_;
-  asio::thread_pool plant_thread_{1};
+  Destination plant_;
+  std::deque<Destination> hosts_;
   asio::thread_pool api_threads_{api_thread_count};
 };
 
@@ -248,11 +262,13 @@ RealRun run_scenario(const Scenario& scenario, const Testbed& testbed,
 
 void write_real_run(const std::filesystem::path& directory, const RealRun& run, const Grid& grid) {
   write_record(directory, run.record, grid);
-  nlohmann::ordered_json document = {{"format_version", 1},
-                                     {"time_zero_ns", to_nanoseconds(run.time_zero)},
-                                     {"arming_s", run.arming_s},
-                                     {"sent_bytes_per_s", run.usage.sent_bytes_per_s},
-                                     {"warnings", run.warnings}};
+  nlohmann::ordered_json document = {
+      {"format_version", 1},
+      {"time_zero_ns", to_nanoseconds(run.time_zero)},
+      {"monotonic_time_zero_ns", to_nanoseconds(run.monotonic_time_zero)},
+      {"arming_s", run.arming_s},
+      {"sent_bytes_per_s", run.usage.sent_bytes_per_s},
+      {"warnings", run.warnings}};
   for (const auto& [role, core_count] : run.usage.core_counts) {
     document["roles"][std::string(to_string(role))] = {
         {"cores", core_count}, {"memory_mb", run.usage.proportional_memory_mb.at(role)}};

@@ -17,6 +17,7 @@ struct ClusterUsage {
 struct RealRun {
   RunRecord record;
   GridTime time_zero;
+  MonotonicTime monotonic_time_zero;  ///< Lets other programs on this host date external faults.
   double arming_s = 0;  ///< From the start of the testbed until every relay held a table.
   std::vector<double> command_latencies_ms;
   ClusterUsage usage;
