@@ -10,8 +10,8 @@ namespace {
 /// A neighbour of its sender has already corroborated a notice, so weak evidence suffices.
 constexpr double min_follower_loss_probability = 0.01;
 constexpr Duration estimator_start_time = 1500ms;
-/// After this long, the concentrator may have excluded a relay that has not answered a notice.
-constexpr Duration max_followed_status_age = 140ms;
+/// Long enough for the recovery, and short enough to rejoin before a separate incident.
+constexpr Duration missed_cut_duration = 9s;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
 constexpr double repeated_notice_share = 0.9;
 
@@ -62,7 +62,8 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
     update_incident();
   }
   status_time_ = now.grid;
-  missed_cut_until_ = has_missed_cut(status) ? now.grid + 1s : distant_past;
+  missed_cut_until_ =
+      std::max(missed_cut_until_, find_missed_opening(status) + missed_cut_duration);
   signaller_.handle_status(status);
   if (incident_) {
     if (status.has_load()) {
@@ -149,15 +150,16 @@ void AdaptiveScheme::update_incident() {
   incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
 }
 
-bool AdaptiveScheme::has_missed_cut(const wire::IncidentStatus& status) const {
+GridTime AdaptiveScheme::find_missed_opening(const wire::IncidentStatus& status) const {
   const GridTime start_time = control_.get_start_time();
-  const auto& opened = status.load().opened();
-  return fleet_onset_ < start_time &&
-         std::any_of(opened.begin(), opened.end(), [&](const wire::OpenedLoad& group) {
-           return to_grid_time(group.last_opened_ns()) >=
-                      std::max(fleet_onset_, census_time_ - 9s) &&
-                  to_grid_time(group.last_opened_ns()) < start_time + 1s;
-         });
+  GridTime missed = distant_past;
+  for (const wire::OpenedLoad& group : status.load().opened()) {
+    const GridTime opened = to_grid_time(group.last_opened_ns());
+    if (fleet_onset_ < start_time && opened >= fleet_onset_ && opened < start_time + 1s) {
+      missed = opened;
+    }
+  }
+  return missed;
 }
 
 std::optional<ArmedPosition> AdaptiveScheme::find_actionable_position(Now now) const {
@@ -188,14 +190,13 @@ void AdaptiveScheme::record_expected_shed(GridTime now, double shed_mw) {
 void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
                                    ProtectionOutput& output) {
   const wire::ShedNotice& notice = status.notice();
-  if (!is_recent(status.sent_ns(), now.grid, max_followed_status_age) ||
-      !is_recent(notice.issued_ns(), now.grid, notice_lifetime)) {
+  if (!is_recent(notice.issued_ns(), now.grid, notice_lifetime)) {
     return;
   }
   record_expected_shed(now.grid, notice.cut_mw());
   const auto position = find_actionable_position(now);
-  if (!position || status.participation() > wire::PARTICIPATION_LATE ||
-      position->order_id != notice.order_id() || position->rank > notice.rank()) {
+  if (!position || !is_lease(now.grid, status) || position->order_id != notice.order_id() ||
+      position->rank > notice.rank()) {
     return;
   }
   const DeficitEstimate* estimate = estimator_.get_estimate();
@@ -224,7 +225,8 @@ void AdaptiveScheme::lead_cut(Now now, bool is_slow_round_due, ProtectionOutput&
     return;
   }
   issue_notice(now.grid, position->order_id, *decision);
-  if (decision->rank == position->rank) {
+  if (decision->rank == position->rank &&
+      (!decision->needs_lease || incident_->fleet.may_lead(now.grid))) {
     command_trip(now.grid, *position, output);
   }
 }
@@ -250,25 +252,30 @@ void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,
                          : incident_->expected_shed_mw;
 }
 
-bool AdaptiveScheme::is_following(Now now) const {
-  const GridTime time = control_.get_sample_time();
-  if (incident_) {
-    return control_.is_opening() ||
-           (!incident_->fleet.has_lost_statuses(time) && find_actionable_position(now));
+wire::Readiness AdaptiveScheme::get_readiness(Now now) const {
+  if (control_.is_opening()) {
+    return wire::READINESS_OPENING;
   }
-  // Its trace may show the loss a few samples after the others do.
-  return can_follow_without_estimate() && now.grid >= missed_cut_until_ &&
-         tables_.has_fresh_table(now.monotonic);
+  // A quiet trace may show the loss a few samples after the others do.
+  const bool can_follow = incident_
+                              ? find_actionable_position(now).has_value()
+                              : can_follow_without_estimate() && now.grid >= missed_cut_until_ &&
+                                    tables_.has_fresh_table(now.monotonic);
+  return can_follow || control_.is_open() ? wire::READINESS_FOLLOWING : wire::READINESS_UNABLE;
 }
 
 void AdaptiveScheme::send_signal(Now now, ProtectionOutput& output) {
   if (!options_.use_notices) {
     return;
   }
-  const RelayRole role = {.is_in_scope = is_in_scope(now.grid),
-                          .is_following = is_following(now),
-                          .is_opening = control_.is_opening(),
-                          .is_open = control_.is_open()};
+  const wire::Readiness readiness = get_readiness(now);
+  const bool expects_statuses =
+      incident_ && readiness == wire::READINESS_FOLLOWING && !control_.is_open();
+  const RelayRole role = {
+      .is_in_scope = is_in_scope(now.grid),
+      .readiness = readiness,
+      .is_deaf = expects_statuses && incident_->fleet.has_lost_statuses(control_.get_sample_time()),
+      .is_open = control_.is_open()};
   if (auto signal = signaller_.take_signal(incident_ ? &incident_->evidence : nullptr, role)) {
     output.signal = std::move(signal);
   }

@@ -41,7 +41,8 @@ class AdaptiveScheme {
   bool has_seen_fall() const { return fall_detector_.is_falling(control_.get_sample_time()); }
   std::optional<LocalEvidence> find_evidence() const;
   void update_incident();
-  bool has_missed_cut(const wire::IncidentStatus& status) const;
+  /// The newest opening of a cut during which the relay started or woke, or `distant_past`.
+  GridTime find_missed_opening(const wire::IncidentStatus& status) const;
   /// Returns nothing if the relay must not open adaptively now.
   std::optional<ArmedPosition> find_actionable_position(Now now) const;
 
@@ -53,8 +54,7 @@ class AdaptiveScheme {
   void issue_notice(GridTime now, std::uint64_t order_id, const LeadDecision& decision);
   void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
 
-  /// Whether other relays may count on this one's load.
-  bool is_following(Now now) const;
+  wire::Readiness get_readiness(Now now) const;
   void send_signal(Now now, ProtectionOutput& output);
 
   SystemOptions options_;

@@ -10,12 +10,6 @@ namespace {
 
 constexpr Duration stall_delay = 400ms;
 
-/// From a silent relay's command to the status that shows its breaker open.
-constexpr Duration settling_time = 140ms;
-/// The same if no relay runs late. This share of the deficit may be replaced so soon, because the
-/// cut stays within its limit even if that load then opens.
-constexpr Duration early_settling_time = 100ms;
-constexpr double early_settling_share = 0.1;
 constexpr Duration min_evidence_time = 40ms;
 
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
@@ -46,12 +40,11 @@ std::optional<double> ConnectedCut::find_cut_mw(GridTime now, const ShedPolicy& 
                               whole.highest_mw < policy.get_limit_mw();
   // Only the trace shows whether unobserved breakers have opened.
   pending.highest_mw += get_unsettled_mw(load_.silent_unobserved(), policy, local_cut);
-  // The trace shows an opening one sample later than the breaker's position does.
-  pending.expected_mw += load_.provisional_mw();
-  pending.highest_mw += load_.provisional_mw();
-  const bool is_trace_current = fleet_.get_last_onset() + policy.get_elapsed_time() >= load_time_;
-  if (restores_order || policy.allows_cut(whole) ||
-      (is_trace_current && policy.allows_top_up(pending))) {
+  const double unseen_mw =
+      fleet_.get_opened_after_mw(fleet_.get_last_onset() + policy.get_elapsed_time());
+  pending.expected_mw += unseen_mw;
+  pending.highest_mw += unseen_mw;
+  if (restores_order || policy.allows_cut(whole) || policy.allows_top_up(pending)) {
     return whole.expected_mw + position.load_mw / 2;
   }
   return std::nullopt;
@@ -100,20 +93,16 @@ CutSize ConnectedCut::get_pending_size(const ArmedPosition& position) const {
 
 double ConnectedCut::get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy,
                                       const LocalCut& local_cut) const {
-  const auto get_load_mw = [&](Duration delay) {
-    // Every command given up to this long after the onset shows in the breaker positions.
-    const Duration elapsed = load_time_ - delay - fleet_.get_last_onset();
-    // A relay that stayed closed for an earlier loss may still open for this one.
-    const double settled_mw =
-        elapsed < min_evidence_time
-            ? 0
-            : local_cut.get_unconditional_mw_at(fleet_.get_last_onset() + elapsed);
-    return get_load_below_mw(silent, local_cut.scale_to_newest_loss(
+  const Duration elapsed = fleet_.get_settled_time() - fleet_.get_last_onset();
+  // A relay that stayed closed for an earlier loss may still open for this one.
+  const double settled_mw =
+      elapsed < min_evidence_time
+          ? 0
+          : local_cut.get_unconditional_mw_at(fleet_.get_last_onset() + elapsed);
+  return std::max(
+      0.0, get_load_below_mw(silent, local_cut.scale_to_newest_loss(
                                          policy.get_unconditional_bound_mw(elapsed), policy)) -
-           get_load_below_mw(silent, settled_mw);
-  };
-  return std::max({0.0, get_load_mw(early_settling_time),
-                   get_load_mw(settling_time) - early_settling_share * policy.get_deficit_mw()});
+               get_load_below_mw(silent, settled_mw));
 }
 
 }  // namespace zomara

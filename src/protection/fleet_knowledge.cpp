@@ -9,10 +9,7 @@
 namespace zomara {
 namespace {
 
-/// A status may be this much later than its period before its load is too old to extend a cut on.
-constexpr Duration status_slack = 25ms;
-constexpr Duration max_network_delay = 50ms;
-constexpr Duration first_status_timeout = 160ms;
+constexpr Duration first_status_timeout = 100ms;
 /// Long enough for connected relays to replace one that was cut off during the incident.
 constexpr Duration disconnection_timeout = 700ms;
 /// One small feeder is too little to calibrate an estimate by.
@@ -26,11 +23,18 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
          is_recent(status.as_of_ns(), now, max_signal_age + signal_period) &&
          is_recent(status.onset_ns(), now, max_onset_age) &&
          is_recent(status.census_ns(), now, max_onset_age) &&
+         (!status.has_load() || (is_recent(load.complete_ns(), now, max_onset_age) &&
+                                 is_recent(load.settled_ns(), now, max_onset_age))) &&
          std::isfinite(status.notice().cut_mw()) && is_valid_profile(load.following()) &&
          is_valid_profile(load.awaited()) && is_valid_profile(load.silent_closed()) &&
          is_valid_profile(load.silent_unobserved()) &&
          std::all_of(load.opened().begin(), load.opened().end(),
                      [](const wire::OpenedLoad& group) { return std::isfinite(group.load_mw()); });
+}
+
+bool is_lease(GridTime now, const wire::IncidentStatus& status) {
+  return status.participation() < wire::PARTICIPATION_AWAITED &&
+         is_recent(status.as_of_ns(), now, lease_duration);
 }
 
 void FleetKnowledge::set_onsets(GridTime onset, GridTime last_onset) {
@@ -46,30 +50,35 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
   if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
     std::tie(load_time_, load_sent_time_) = times;
-    load_expiry_ =
-        std::min(now, load_sent_time_ + max_network_delay) + status_period + status_slack;
+  }
+  if (participation_ != wire::PARTICIPATION_ACKNOWLEDGED) {
+    lead_expiry_ = distant_past;
+  } else {
+    lead_expiry_ = to_grid_time(status.as_of_ns()) + lease_duration;
   }
 }
 
-double FleetKnowledge::get_opened_mw() const {
+double FleetKnowledge::get_opened_after_mw(GridTime time) const {
   double opened_mw = 0;
   for (const wire::OpenedLoad& group : load_.opened()) {
-    opened_mw += to_grid_time(group.last_opened_ns()) >= onset_ ? group.load_mw() : 0;
+    const GridTime opened = to_grid_time(group.last_opened_ns());
+    opened_mw += opened >= onset_ && opened > time ? group.load_mw() : 0;
   }
   return opened_mw;
 }
 
 void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const {
-  const double load_mw = get_opened_mw() - load_.provisional_mw();
+  const GridTime complete = to_grid_time(load_.complete_ns());
+  const double load_mw = get_opened_mw() - get_opened_after_mw(complete);
   if (load_mw >= min_confirmed_mw) {
     estimator.set_confirmed_shed(
-        load_time_ - reading_spread, load_mw,
+        complete, load_mw,
         get_load_below_mw(load_.silent_unobserved(), 2 * unconditional_mw + load_mw));
   }
 }
 
 bool FleetKnowledge::has_current_load(GridTime now) const {
-  return participation_ == wire::PARTICIPATION_HEARD && now <= load_expiry_ &&
+  return participation_ < wire::PARTICIPATION_AWAITED && now <= load_time_ + load_lifetime &&
          load_time_ >= last_onset_;
 }
 
@@ -80,7 +89,8 @@ bool FleetKnowledge::has_lost_statuses(GridTime now) const {
 }
 
 bool FleetKnowledge::is_disconnected(GridTime now) const {
-  return now > load_expiry_ + (load_time_ >= last_onset_ ? disconnection_timeout : 0s);
+  return now >
+         load_time_ + load_lifetime + (load_time_ >= last_onset_ ? disconnection_timeout : 0s);
 }
 
 }  // namespace zomara

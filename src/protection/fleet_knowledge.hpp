@@ -9,6 +9,9 @@ namespace zomara {
 /// Whether `status` is recent at `now` and has only possible values.
 bool is_valid_status(GridTime now, const wire::IncidentStatus& status);
 
+/// Whether `status` lets its recipient follow the notice in it at `now`.
+bool is_lease(GridTime now, const wire::IncidentStatus& status);
+
 /// What one relay has heard of the rest of the fleet in one incident.
 class FleetKnowledge {
  public:
@@ -19,15 +22,22 @@ class FleetKnowledge {
 
   /// Whether a cut may be sized on `get_load`.
   bool has_current_load(GridTime now) const;
+  /// Whether the relay may open on such a cut before it hears a notice for it.
+  bool may_lead(GridTime now) const { return now <= lead_expiry_; }
   const wire::FleetLoad& get_load() const { return load_; }
   GridTime get_load_time() const { return load_time_; }
   GridTime get_last_onset() const { return last_onset_; }
+
+  /// Every command decided at a sample up to this one shows in `get_load`.
+  GridTime get_settled_time() const { return to_grid_time(load_.settled_ns()); }
 
   /// The rank of the notice in the newest status, or 0.
   std::uint32_t get_notice_rank() const { return notice_rank_; }
 
   /// The load that breaker positions show to have opened since the onset.
-  double get_opened_mw() const;
+  double get_opened_mw() const { return get_opened_after_mw(distant_past); }
+  /// The part of it that the sample at `time` does not show.
+  double get_opened_after_mw(GridTime time) const;
 
   /// Gives `estimator` the opened load at the newest sample for which every signal has arrived.
   void confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const;
@@ -44,7 +54,7 @@ class FleetKnowledge {
   wire::FleetLoad load_;
   GridTime load_time_ = distant_past;
   GridTime load_sent_time_ = distant_past;
-  GridTime load_expiry_ = distant_past;
+  GridTime lead_expiry_ = distant_past;
   GridTime status_time_ = distant_past;
   std::uint32_t notice_rank_ = 0;
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;

@@ -13,8 +13,10 @@ namespace {
 // These bound the size of a status.
 constexpr std::size_t following_bin_count = 500;
 constexpr std::size_t awaited_bin_count = 64;
-constexpr std::size_t silent_bin_count = 240;
-constexpr int max_opening_group_count = 8;
+constexpr std::size_t silent_bin_count = 200;
+constexpr int max_merged_group_count = 4;
+/// The newest openings are listed by sample, for relays whose traces do not show them yet.
+constexpr std::size_t unmerged_group_count = 6;
 constexpr Duration opening_group_gap = 300ms;
 
 LoadProfileBuilder make_rank_profile(std::size_t bin_count, std::size_t rank_count) {
@@ -23,72 +25,79 @@ LoadProfileBuilder make_rank_profile(std::size_t bin_count, std::size_t rank_cou
 
 }  // namespace
 
-void FleetLedger::write_load(GridTime as_of, wire::FleetLoad& load) const {
+void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) const {
   LoadProfileBuilder following = make_rank_profile(following_bin_count, entries_.size());
   LoadProfileBuilder awaited = make_rank_profile(awaited_bin_count, entries_.size());
   // No relay acts alone beyond the first half of the ranking.
-  LoadProfileBuilder closed(silent_bin_count,
-                            newest_slice_->header().load_mw() / 2 / silent_bin_count);
+  LoadProfileBuilder closed(silent_bin_count, table_.get_header().load_mw() / 2 / silent_bin_count);
   LoadProfileBuilder unobserved = closed;
   double preceding_mw = 0;
-  for (const Entry* entry : ranking_) {
-    if (entry == nullptr || entry->load_class == LoadClass::inactive) {
+  for (const std::optional<FeederId> feeder : table_.get_ranking()) {
+    if (!feeder) {
       continue;
     }
-    switch (entry->load_class) {
+    const Entry& entry = entries_[to_index(*feeder)];
+    const TabledFeeder& row = table_[*feeder];
+    switch (entry.load_class) {
+      case LoadClass::inactive:
+        continue;
+      case LoadClass::opened:
+        break;
       case LoadClass::awaited:
-        awaited.add_load(entry->rank - 1, use_silent_allowance_ ? entry->load_mw : 0);
+        awaited.add_load(row.rank - 1, use_silent_allowance_ ? row.load_mw : 0);
         [[fallthrough]];
       case LoadClass::following:
-        following.add_load(entry->rank - 1, entry->load_mw);
+        following.add_load(row.rank - 1, row.load_mw);
         break;
       case LoadClass::silent_closed:
-        closed.add_load(preceding_mw, entry->load_mw);
+        closed.add_load(preceding_mw, row.load_mw);
         break;
       case LoadClass::silent_unobserved:
-        // A notified relay may have opened at any position.
-        unobserved.add_load(entry->was_notified ? 0 : preceding_mw, entry->load_mw);
-        break;
-      default:
+        // A relay that had a lease may have opened at any position.
+        unobserved.add_load(entry.account.may_have_acted() ? 0 : preceding_mw, row.load_mw);
         break;
     }
-    preceding_mw += entry->load_mw;
+    preceding_mw += row.load_mw;
   }
   following.write_profile(*load.mutable_following());
   awaited.write_profile(*load.mutable_awaited());
   closed.write_profile(*load.mutable_silent_closed());
   unobserved.write_profile(*load.mutable_silent_unobserved());
-  write_openings(as_of, load);
+  load.set_complete_ns(to_nanoseconds(times.complete));
+  load.set_settled_ns(to_nanoseconds(times.settled));
+  write_openings(times, load);
 }
 
-void FleetLedger::write_openings(GridTime as_of, wire::FleetLoad& load) const {
+void FleetLedger::write_openings(const FleetTimes& times, wire::FleetLoad& load) const {
   std::map<GridTime, double> opened_mw;
-  for (const Entry& entry : entries_) {
-    const Duration age = as_of - entry.observation.opened;
-    if (entry.observation.is_open && age < opening_retention) {
-      opened_mw[entry.observation.opened] += entry.load_mw;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    const FeederObservation& observation = entries_[index].account.observation;
+    const Duration age = times.as_of - observation.opened;
+    if (observation.is_open && age < opening_retention) {
+      const TabledFeeder& row = table_[FeederId{index}];
+      opened_mw[observation.opened] += row.load_mw;
       if (age < breaker_confirmation_time) {
-        load.set_newly_opened_rank(std::max(load.newly_opened_rank(), entry.rank));
+        load.set_newly_opened_rank(std::max(load.newly_opened_rank(), row.rank));
       }
     }
   }
   wire::OpenedLoad* group = nullptr;
   GridTime previous = distant_past;
+  std::size_t remaining_count = opened_mw.size();
   for (const auto& [time, load_mw] : opened_mw) {
-    // Two groups are reserved for the boundaries at which a relay's own incident can begin.
+    // A relay's own incident can begin at either of these boundaries.
     const bool crosses_onset =
         (previous < onset_ && time >= onset_) || (previous < census_time_ && time >= census_time_);
-    const bool has_spare_group = load.opened_size() < max_opening_group_count - 2;
-    if (group == nullptr || crosses_onset ||
-        (time - previous > opening_group_gap && has_spare_group)) {
+    const bool follows_gap =
+        time - previous > opening_group_gap && load.opened_size() < max_merged_group_count;
+    if (group == nullptr || crosses_onset || follows_gap ||
+        remaining_count <= unmerged_group_count) {
       group = load.add_opened();
     }
     group->set_last_opened_ns(to_nanoseconds(time));
     group->set_load_mw(group->load_mw() + static_cast<float>(load_mw));
-    if (as_of - time < reading_spread) {
-      load.set_provisional_mw(load.provisional_mw() + static_cast<float>(load_mw));
-    }
     previous = time;
+    --remaining_count;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <optional>
 #include <utility>
 
 #include "protection/fleet_evidence.hpp"
@@ -21,9 +22,8 @@ constexpr Duration idle_timeout = 500ms;
 
 /// The notices of one sample arrive in a burst, and are forwarded together.
 constexpr Duration min_publication_gap = 2ms;
-constexpr Duration share_period = 10ms;
-constexpr Duration slow_share_period = 40ms;
-constexpr Duration fast_share_duration = 300ms;
+/// After this long with no change, the state is published only once a sample.
+constexpr Duration busy_duration = 300ms;
 
 }  // namespace
 
@@ -32,7 +32,9 @@ class IncidentAggregator::Implementation {
   Implementation(const Grid& grid, AggregatorSettings settings)
       : grid_(grid),
         settings_(std::move(settings)),
-        ledger_(grid.feeders.size(), settings_.options),
+        ledger_(grid.feeders.size(), settings_.served_feeders, settings_.options),
+        clock_(settings_.concentrator_count),
+        shares_(settings_.served_feeders),
         schedule_(grid.feeders.size(), settings_.concentrator_index),
         evidence_(grid, settings_.served_feeders) {}
 
@@ -49,10 +51,7 @@ class IncidentAggregator::Implementation {
     }
     expire_state(now);
     const GridTime time = to_grid_time(signal.sample_ns());
-    if (time > as_of_) {
-      as_of_ = time;
-      schedule_.record_new_sample(now);
-    }
+    clock_.record_signal(now, signal);
     record_observations(sender, signal);
     if (signal.is_unacknowledged()) {
       schedule_.record_request(sender, time);
@@ -72,9 +71,7 @@ class IncidentAggregator::Implementation {
   void handle_share(GridTime now, std::uint32_t sender_index, const wire::IncidentShare& share,
                     Outbox& outbox) {
     if (sender_index >= settings_.concentrator_count ||
-        !has_valid_observations(share, grid_.feeders.size()) ||
-        !is_recent(share.onset_ns(), now, max_onset_age) ||
-        !is_recent(share.census_ns(), now, max_onset_age)) {
+        !is_valid_share(now, share, grid_.feeders.size())) {
       ++rejected_count_;
       return;
     }
@@ -83,26 +80,10 @@ class IncidentAggregator::Implementation {
       return;
     }
     expire_state(now);
-    as_of_ = std::max(as_of_, to_grid_time(share.as_of_ns()));
+    clock_.record_share(now, sender_index, share);
     disturbed_time_ = std::max(disturbed_time_, to_grid_time(share.disturbed_ns()));
-    for (int index = 0; index < share.feeders_size(); ++index) {
-      ledger_.merge_observation(FeederId{share.feeders(index)}, read_observation(share, index));
-      if (share.is_complete()) {
-        schedule_.record_peer(FeederId{share.feeders(index)}, sender_index,
-                              to_grid_time(share.as_of_ns()));
-      }
-    }
-    const GridTime onset = to_grid_time(share.onset_ns());
-    if (!is_active_) {
-      begin_census(now, onset,
-                   is_recent(share.census_ns(), now, onset_tolerance)
-                       ? to_grid_time(share.census_ns())
-                       : as_of_);
-    } else if (onset < onset_ && onset_ - onset < signal_period) {
-      // Concentrators converge on the earliest onset, and so on one order.
-      onset_ = onset;
-      ledger_.latch_order(onset);
-    }
+    adopt_census(now, to_grid_time(share.onset_ns()), to_grid_time(share.census_ns()));
+    merge_observations(sender_index, share);
     if (raises_cut(now, share.notice())) {
       accept_notice(share.notice());
     }
@@ -111,7 +92,7 @@ class IncidentAggregator::Implementation {
 
   void handle_timer(GridTime now, Outbox& outbox) {
     expire_state(now);
-    const bool is_quiet = now - changed_time_ >= fast_share_duration && !is_urgent_;
+    const bool is_quiet = now - changed_time_ >= busy_duration && !is_urgent(now);
     if (is_active_ && now - published_time_ >= (is_quiet ? sample_period : min_publication_gap)) {
       publish_state(now, outbox);
     }
@@ -122,7 +103,8 @@ class IncidentAggregator::Implementation {
 
  private:
   bool is_valid_signal(GridTime now, FeederId sender, const wire::IncidentSignal& signal) const {
-    if (to_index(sender) >= grid_.feeders.size() || !std::isfinite(signal.ceiling_mw())) {
+    if (to_index(sender) >= grid_.feeders.size() || !std::isfinite(signal.ceiling_mw()) ||
+        !wire::Readiness_IsValid(signal.readiness())) {
       return false;
     }
     const std::size_t breaker_count = grid_[grid_[sender].substation].feeders.size();
@@ -135,6 +117,9 @@ class IncidentAggregator::Implementation {
 
   void expire_state(GridTime now) {
     is_active_ = is_active_ && now - disturbed_time_ <= idle_timeout;
+    if (!is_active_) {
+      clock_.stop_expecting_shares();
+    }
     if (notice_.rank() != 0 && !is_recent(notice_.issued_ns(), now, notice_lifetime)) {
       notice_.Clear();
     }
@@ -145,18 +130,43 @@ class IncidentAggregator::Implementation {
     const std::vector<FeederId>& feeders = grid_[grid_[sender].substation].feeders;
     const auto merge_reading = [&](FeederId feeder, const FeederObservation& observation) {
       if (feeder == sender || settings_.options.use_breaker_positions) {
-        ledger_.merge_observation(feeder, observation);
+        ledger_.get_account(feeder).observation.merge_with(observation);
       }
     };
-    merge_reading(
-        sender,
-        {.heard = time, .is_following = signal.is_following(), .is_opening = signal.is_opening()});
+    if (!signal.is_deaf()) {
+      merge_reading(sender, {.heard = time, .readiness = signal.readiness()});
+    } else if (is_active_) {
+      ledger_.get_account(sender).request_signal(time, 2 * times_.lateness);
+    }
     for (std::size_t index = 0; index < feeders.size(); ++index) {
       merge_reading(feeders[index],
                     {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
     }
     for (const wire::BreakerOpening& opening : signal.openings()) {
       merge_reading(feeders[opening.breaker_index()], {.opened = time - opening.age_ms() * 1ms});
+    }
+  }
+
+  void merge_observations(std::uint32_t sender_index, const wire::IncidentShare& share) {
+    const bool is_earlier_incident = to_grid_time(share.census_ns()) < onset_ - onset_tolerance;
+    for (int index = 0; index < share.feeders_size(); ++index) {
+      const FeederId feeder{share.feeders(index)};
+      FeederObservation observation = read_observation(share, index);
+      if (is_earlier_incident) {
+        observation.excluded = distant_past;
+      }
+      ledger_.get_account(feeder).observation.merge_with(observation);
+      schedule_.record_peer(feeder, sender_index);
+    }
+  }
+
+  void adopt_census(GridTime now, GridTime onset, GridTime time) {
+    if (!is_active_ || time > census_time_ + onset_tolerance) {
+      begin_census(now, onset, time);
+    } else if (onset < onset_ && onset_ - onset < signal_period) {
+      // Concentrators converge on the earliest onset, and so on one order.
+      onset_ = onset;
+      ledger_.latch_order(onset);
     }
   }
 
@@ -170,7 +180,10 @@ class IncidentAggregator::Implementation {
       return;
     }
     if (evidence_.count_onset(sender)) {
-      begin_census(now, to_grid_time(signal.onset_ns()), time);
+      // A concentrator that joins an incident late must not pass that off as a further loss.
+      const GridTime last_onset = to_grid_time(signal.last_onset_ns());
+      begin_census(now, to_grid_time(signal.onset_ns()),
+                   signal.is_unacknowledged() ? time : last_onset);
     }
   }
 
@@ -182,8 +195,12 @@ class IncidentAggregator::Implementation {
     if (is_new_incident) {
       onset_ = onset;
       ledger_.latch_order(onset);
+      ledger_.begin_incident(time);
     }
-    ledger_.begin_census(time, is_new_incident);
+    if (!is_active_ && now - time > signal_period / 2) {
+      clock_.record_gap(now);
+    }
+    ledger_.begin_census(time);
     schedule_.record_census(now);
     census_time_ = time;
 
@@ -200,7 +217,7 @@ class IncidentAggregator::Implementation {
   void handle_notice(GridTime now, FeederId sender, const wire::ShedNotice& notice) {
     if (is_active_ && raises_cut(now, notice) &&
         evidence_.is_corroborated(sender, ledger_.get_cut_mw(notice.rank()),
-                                  std::max(census_time_, as_of_ - max_signal_age))) {
+                                  std::max(census_time_, clock_.get_as_of() - max_signal_age))) {
       accept_notice(notice);
     }
   }
@@ -213,90 +230,90 @@ class IncidentAggregator::Implementation {
     is_urgent_ = true;
   }
 
+  bool is_urgent(GridTime now) const {
+    return is_urgent_ || clock_.get_local_complete(now) > shared_complete_ ||
+           clock_.get_complete(now) > times_.complete;
+  }
+
   void publish_if_urgent(GridTime now, Outbox& outbox) {
-    if (is_active_ && is_urgent_ && now - published_time_ >= min_publication_gap) {
+    if (is_active_ && now - published_time_ >= min_publication_gap && is_urgent(now)) {
       publish_state(now, outbox);
     }
   }
 
   void publish_state(GridTime now, Outbox& outbox) {
-    if (ledger_.classify_feeders(as_of_, notice_.rank()) || is_urgent_) {
+    const GridTime previous_complete = std::exchange(times_, clock_.get_times(now)).complete;
+    if (times_.complete > previous_complete) {
+      schedule_.record_complete_sample(now);
+    }
+    if (ledger_.classify_feeders(times_, notice_.rank()) || is_urgent_) {
       changed_time_ = now;
       schedule_.record_change(now);
     }
-    if (notice_.rank() != 0) {
-      ledger_.expect_followers(as_of_, notice_.rank());
-    }
-    const Duration period =
-        now - changed_time_ < fast_share_duration ? share_period : slow_share_period;
-    if (settings_.concentrator_count > 1 && (is_urgent_ || now - shared_time_ >= period)) {
-      send_shares(outbox);
-      shared_time_ = now;
-    }
+    send_shares(now, outbox);
     send_statuses(now, outbox);
     published_time_ = now;
     is_urgent_ = false;
   }
 
-  void send_shares(Outbox& outbox) const {
-    wire::IncidentShare* share = &append_share(outbox);
-    for (const FeederId feeder : settings_.served_feeders) {
-      if (!ledger_.is_in_scope(feeder) && !ledger_.get_observation(feeder).is_open) {
-        continue;
+  bool has_reliable_load() const { return ledger_.is_complete() && !times_.has_gap; }
+
+  void send_shares(GridTime now, Outbox& outbox) {
+    shared_complete_ = clock_.get_local_complete(now);
+    wire::IncidentShare header;
+    header.set_sent_ns(to_nanoseconds(now));
+    header.set_as_of_ns(to_nanoseconds(times_.as_of));
+    header.set_complete_ns(has_reliable_load() ? to_nanoseconds(shared_complete_) : 0);
+    header.set_onset_ns(to_nanoseconds(onset_));
+    header.set_census_ns(to_nanoseconds(census_time_));
+    header.set_disturbed_ns(to_nanoseconds(disturbed_time_));
+    *header.mutable_notice() = notice_;
+    for (const auto& message : shares_.make_shares(header, ledger_)) {
+      for (std::uint32_t index = 0; index < settings_.concentrator_count; ++index) {
+        if (index != settings_.concentrator_index) {
+          outbox.push_back({{Role::concentrator, index}, message});
+        }
       }
-      if (share->feeders_size() == max_share_feeder_count) {
-        share = &append_share(outbox);
-      }
-      append_observation(feeder, ledger_.get_observation(feeder), *share);
     }
   }
 
-  /// Addresses a share with no feeders to every peer, and returns it for the caller to fill.
-  wire::IncidentShare& append_share(Outbox& outbox) const {
-    const auto message = std::make_shared<wire::Message>();
-    wire::IncidentShare& share = *message->mutable_incident_share();
-    share.set_as_of_ns(to_nanoseconds(as_of_));
-    share.set_onset_ns(to_nanoseconds(onset_));
-    share.set_census_ns(to_nanoseconds(census_time_));
-    share.set_disturbed_ns(to_nanoseconds(disturbed_time_));
-    share.set_is_complete(ledger_.is_complete());
-    *share.mutable_notice() = notice_;
-    for (std::uint32_t index = 0; index < settings_.concentrator_count; ++index) {
-      if (index != settings_.concentrator_index) {
-        outbox.push_back({{Role::concentrator, index}, message});
-      }
-    }
-    return share;
-  }
-
-  wire::Message make_status(GridTime now, wire::Participation participation) const {
+  wire::Message make_status(GridTime now) const {
     wire::Message message;
     wire::IncidentStatus& status = *message.mutable_incident_status();
     status.set_sent_ns(to_nanoseconds(now));
-    status.set_as_of_ns(to_nanoseconds(as_of_));
+    status.set_as_of_ns(to_nanoseconds(times_.as_of));
     status.set_census_ns(to_nanoseconds(census_time_));
     status.set_onset_ns(to_nanoseconds(onset_));
-    status.set_participation(participation);
     if (notice_.rank() != 0) {
       *status.mutable_notice() = notice_;
     }
-    if (ledger_.is_complete()) {
+    if (has_reliable_load()) {
       status.set_order_id(ledger_.get_order_id());
-      ledger_.write_load(as_of_, *status.mutable_load());
+      ledger_.write_load(times_, *status.mutable_load());
     }
     return message;
   }
 
   void send_statuses(GridTime now, Outbox& outbox) {
+    std::optional<wire::Message> common;
     std::array<std::shared_ptr<const wire::Message>, wire::Participation_ARRAYSIZE> messages;
-    for (const FeederId feeder : settings_.served_feeders) {
-      const RelayStanding standing = ledger_.get_standing(feeder);
-      if (schedule_.take_status(now, as_of_, feeder, standing)) {
-        auto& message = messages[standing.participation];
-        if (!message) {
-          message = std::make_shared<wire::Message>(make_status(now, standing.participation));
+    const auto get_message = [&](wire::Participation participation) {
+      if (!common) {
+        common = make_status(now);
+      }
+      if (!messages[participation]) {
+        common->mutable_incident_status()->set_participation(participation);
+        messages[participation] = std::make_shared<wire::Message>(*common);
+      }
+      return messages[participation];
+    };
+    for (const auto relevance : {Relevance::covered, Relevance::candidate, Relevance::reserve}) {
+      for (const FeederId feeder : settings_.served_feeders) {
+        const RelayStanding standing = ledger_.get_standing(feeder);
+        if (standing.relevance == relevance &&
+            schedule_.take_status(now, clock_, feeder, standing)) {
+          outbox.push_back({to_node(feeder), get_message(standing.participation)});
         }
-        outbox.push_back({to_node(feeder), message});
       }
     }
   }
@@ -304,6 +321,8 @@ class IncidentAggregator::Implementation {
   const Grid& grid_;
   AggregatorSettings settings_;
   FleetLedger ledger_;
+  FleetClock clock_;
+  ShareWriter shares_;
   StatusSchedule schedule_;
   FleetEvidence evidence_;
   FeederId last_disturbed_feeder_{max_feeder_count};
@@ -313,11 +332,10 @@ class IncidentAggregator::Implementation {
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
   GridTime cut_census_time_ = distant_past;  ///< The newest census that a notice followed.
-  /// Timeouts run on the samples that signals describe, so a backlog here excludes no relay.
-  GridTime as_of_ = distant_past;
+  FleetTimes times_;                         ///< Of the last publication.
   GridTime disturbed_time_ = distant_past;
   GridTime changed_time_ = distant_past;
-  GridTime shared_time_ = distant_past;
+  GridTime shared_complete_ = distant_past;
   GridTime published_time_ = distant_past;
   std::uint64_t rejected_count_ = 0;
 };

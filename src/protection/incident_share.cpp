@@ -1,46 +1,114 @@
 #include "protection/incident_share.hpp"
 
 #include <algorithm>
+#include <array>
+#include <tuple>
 
 namespace zomara {
+namespace {
+
+/// A feeder takes at most 13 bytes of a share.
+constexpr int max_share_feeder_count = 90;
+
+GridTime get_age_origin(const wire::IncidentShare& share) {
+  return floor_to_sample(to_grid_time(share.as_of_ns()));
+}
 
 void append_observation(FeederId feeder, const FeederObservation& observation,
                         wire::IncidentShare& share) {
-  const auto encode_age = [as_of = to_grid_time(share.as_of_ns())](GridTime time) {
-    const Duration age = std::max(as_of - time, Duration::zero());
+  const auto encode_age = [origin = get_age_origin(share)](GridTime time) {
+    const Duration age = std::max(origin - time, Duration::zero());
     return age > opening_retention ? 0 : static_cast<std::uint32_t>(1 + age / sample_period);
   };
   share.add_feeders(to_index(feeder));
   share.add_heard_ages(encode_age(observation.heard));
   share.add_read_ages(encode_age(observation.read));
   share.add_opened_ages(encode_age(observation.opened));
-  share.add_is_following(observation.is_following);
-  share.add_is_opening(observation.is_opening);
-  share.add_is_replaced(observation.is_replaced);
+  share.add_excluded_ages(encode_age(observation.excluded));
+  share.add_readiness(observation.readiness);
   share.add_is_open(observation.is_open);
 }
 
-bool has_valid_observations(const wire::IncidentShare& share, std::size_t feeder_count) {
-  const int size = share.feeders_size();
-  return share.heard_ages_size() == size && share.read_ages_size() == size &&
-         share.opened_ages_size() == size && share.is_following_size() == size &&
-         share.is_opening_size() == size && share.is_replaced_size() == size &&
-         share.is_open_size() == size &&
-         std::all_of(share.feeders().begin(), share.feeders().end(),
-                     [&](std::uint32_t feeder) { return feeder < feeder_count; });
+/// A newer reading of the same position is no news.
+bool has_changed(const FeederObservation& sent, const FeederObservation& current) {
+  return std::tie(sent.heard, sent.opened, sent.excluded, sent.readiness, sent.is_open) !=
+         std::tie(current.heard, current.opened, current.excluded, current.readiness,
+                  current.is_open);
+}
+
+}  // namespace
+
+std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
+    const wire::IncidentShare& header, const FleetLedger& ledger) {
+  const GridTime now = to_grid_time(header.sent_ns());
+  const bool is_repeat = floor_to_sample(now) > repeat_time_;
+  repeat_time_ = floor_to_sample(now);
+  repeat_count_ += is_repeat ? 1 : 0;
+
+  std::vector<std::shared_ptr<wire::Message>> messages;
+  wire::IncidentShare* share = nullptr;
+  const auto begin_share = [&] {
+    if (share != nullptr) {
+      share->clear_complete_ns();
+    }
+    share = messages.emplace_back(std::make_shared<wire::Message>())->mutable_incident_share();
+    *share = header;
+  };
+  if (is_repeat || header.complete_ns() > sent_header_.complete_ns() ||
+      header.census_ns() != sent_header_.census_ns() ||
+      header.notice().rank() != sent_header_.notice().rank()) {
+    begin_share();
+  }
+  sent_header_ = header;
+  for (std::size_t index = 0; index < sent_.size(); ++index) {
+    const FeederId feeder = served_feeders_[index];
+    const FeederObservation& observation = ledger.get_observation(feeder);
+    if (!ledger.is_in_scope(feeder) && !observation.is_open &&
+        observation.heard < to_grid_time(header.census_ns())) {
+      continue;
+    }
+    SentFeeder& sent = sent_[index];
+    if (has_changed(sent.observation, observation)) {
+      sent = {observation, now};
+    }
+    const bool is_refreshed = (index + repeat_count_) % (share_refresh_period / sample_period) == 0;
+    if (sent.change_time == now ||
+        (is_repeat && (is_refreshed || now - sent.change_time <= share_repeat_duration))) {
+      if (share == nullptr || share->feeders_size() == max_share_feeder_count) {
+        begin_share();
+      }
+      append_observation(feeder, observation, *share);
+    }
+  }
+  return messages;
+}
+
+bool is_valid_share(GridTime now, const wire::IncidentShare& share, std::size_t feeder_count) {
+  const std::array sizes = {share.heard_ages_size(),  share.read_ages_size(),
+                            share.opened_ages_size(), share.excluded_ages_size(),
+                            share.readiness_size(),   share.is_open_size()};
+  const std::array times_ns = {share.sent_ns(), share.as_of_ns(), share.onset_ns(),
+                               share.census_ns()};
+  return std::ranges::all_of(sizes, [&](int size) { return size == share.feeders_size(); }) &&
+         std::ranges::all_of(
+             times_ns,
+             [&](std::int64_t time_ns) { return is_recent(time_ns, now, max_onset_age); }) &&
+         (share.complete_ns() == 0 || is_recent(share.complete_ns(), now, max_onset_age)) &&
+         std::ranges::all_of(share.readiness(), wire::Readiness_IsValid) &&
+         std::ranges::all_of(share.feeders(),
+                             [&](std::uint32_t feeder) { return feeder < feeder_count; });
 }
 
 FeederObservation read_observation(const wire::IncidentShare& share, int index) {
-  const auto decode_age = [as_of = to_grid_time(share.as_of_ns())](std::uint32_t age) {
-    return age == 0 ? distant_past : as_of - (age - 1) * sample_period;
+  const auto decode_age = [origin = get_age_origin(share)](std::uint32_t age) {
+    return age == 0 ? distant_past : origin - (age - 1) * sample_period;
   };
   return {.heard = decode_age(share.heard_ages(index)),
           .read = decode_age(share.read_ages(index)),
           .opened = decode_age(share.opened_ages(index)),
-          .is_following = share.is_following(index),
-          .is_opening = share.is_opening(index),
-          .is_open = share.is_open(index),
-          .is_replaced = share.is_replaced(index)};
+          .excluded = decode_age(share.excluded_ages(index)),
+          .readiness = share.readiness(index),
+          .is_open = share.is_open(index)};
 }
 
 }  // namespace zomara

@@ -31,7 +31,7 @@ void IncidentSignaller::handle_sample(const Sample& sample) {
 
 void IncidentSignaller::handle_status(const wire::IncidentStatus& status) {
   status_time_ = sample_time_;
-  if (status.participation() != wire::PARTICIPATION_HEARD) {
+  if (status.participation() >= wire::PARTICIPATION_LATE) {
     is_reply_due_ = true;
   } else if (to_grid_time(status.census_ns()) >= signalled_onset_) {
     unacknowledged_since_ = distant_past;
@@ -42,6 +42,8 @@ void IncidentSignaller::handle_status(const wire::IncidentStatus& status) {
 }
 
 void IncidentSignaller::set_notice(const wire::ShedNotice& notice, bool is_repeated) {
+  has_unsent_cut_ =
+      has_unsent_cut_ || notice.rank() != notice_.rank() || sample_time_ >= notice_until_;
   notice_ = notice;
   notice_until_ = sample_time_ + (is_repeated ? notice_repeat_duration : sample_period);
 }
@@ -61,7 +63,7 @@ bool IncidentSignaller::is_status_overdue() const {
 
 bool IncidentSignaller::is_signal_due(const LocalEvidence& evidence, RelayRole role) {
   // An opening relay's next signal will carry its neighbours' changes too.
-  if (role.is_open || role.is_opening) {
+  if (role.is_open || role.is_opening()) {
     return role != signalled_role_ || (role.is_open && breaker_change_time_ > sent_time_);
   }
   if (evidence.last_onset > signalled_onset_ + 2 * sample_period) {
@@ -81,15 +83,16 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   const bool has_news = evidence != nullptr && role.is_in_scope && is_signal_due(*evidence, role);
   const bool has_notice = notice_.rank() != 0 && sample_time_ < notice_until_;
   const bool is_due = has_notice || is_reply_due_ || has_news;
-  const bool is_command_new = role.is_opening && !signalled_role_.is_opening;
+  const bool is_command_new = role.is_opening() && !signalled_role_.is_opening();
   if (!is_command_new && !has_unsent_cut_ && (!is_due || sent_time_ == sample_time_)) {
     return nullptr;
   }
   auto message = std::make_shared<wire::Message>();
   wire::IncidentSignal& signal = *message->mutable_incident_signal();
   signal.set_sample_ns(to_nanoseconds(sample_time_));
-  signal.set_is_following(role.is_following);
-  signal.set_is_opening(role.is_opening);
+  signal.set_readiness(role.readiness);
+  signal.set_is_deaf(role.is_deaf);
+  signal.set_is_reply(status_time_ == sample_time_);
   signal.set_is_unacknowledged(unacknowledged_since_ != distant_past || is_status_overdue());
   if (evidence != nullptr && evidence->is_independent) {
     signal.set_onset_ns(to_nanoseconds(evidence->onset));

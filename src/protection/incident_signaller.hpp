@@ -21,10 +21,11 @@ struct LocalEvidence {
 /// A relay's part in the cut.
 struct RelayRole {
   bool is_in_scope = false;  ///< If not, it signals only in reply.
-  bool is_following = false;
-  bool is_opening = false;
+  wire::Readiness readiness = wire::READINESS_FOLLOWING;
+  bool is_deaf = false;
   bool is_open = false;
 
+  bool is_opening() const { return readiness == wire::READINESS_OPENING; }
   bool operator==(const RelayRole&) const = default;
 };
 

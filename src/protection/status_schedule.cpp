@@ -11,27 +11,27 @@ constexpr Duration delivery_time = 20ms;
 constexpr Duration notice_repeat_period = 15ms;
 /// Candidates are updated at each sample for this long after a change, while silent load settles.
 constexpr Duration update_duration = 160ms;
-/// From the first signal of a sample to the update that includes the rest.
-constexpr Duration update_delay = 3ms;
-constexpr Duration peer_timeout = 60ms;
 
 }  // namespace
 
 StatusSchedule::StatusSchedule(std::size_t feeder_count, std::uint32_t concentrator_index)
     : concentrator_index_(concentrator_index), recipients_(feeder_count) {}
 
-void StatusSchedule::record_peer(FeederId feeder, std::uint32_t peer_index, GridTime as_of) {
-  Recipient& recipient = recipients_[to_index(feeder)];
-  recipient.peer_time = as_of;
-  recipient.is_peer_primary = (to_index(feeder) % 2 == 0) == (peer_index < concentrator_index_);
+void StatusSchedule::record_peer(FeederId feeder, std::uint32_t peer_index) {
+  if ((to_index(feeder) % 2 == 0) == (peer_index < concentrator_index_)) {
+    recipients_[to_index(feeder)].primary_peer = peer_index;
+  }
 }
 
-void StatusSchedule::record_new_sample(GridTime now) { update_time_ = now + update_delay; }
-
-bool StatusSchedule::take_status(GridTime now, GridTime as_of, FeederId feeder,
+bool StatusSchedule::take_status(GridTime now, const FleetClock& clock, FeederId feeder,
                                  const RelayStanding& standing) {
   Recipient& recipient = recipients_[to_index(feeder)];
-  const bool is_primary = !recipient.is_peer_primary || as_of - recipient.peer_time > peer_timeout;
+  const bool is_primary =
+      !recipient.primary_peer || !clock.is_peer_current(*recipient.primary_peer);
+  if (standing.participation < wire::PARTICIPATION_LATE ||
+      recipient.punctual_time == distant_past) {
+    recipient.punctual_time = now;
+  }
   if (!is_due(now, is_primary, recipient, standing)) {
     return false;
   }
@@ -43,18 +43,17 @@ bool StatusSchedule::take_status(GridTime now, GridTime as_of, FeederId feeder,
 bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& recipient,
                             const RelayStanding& standing) const {
   const Duration age = now - recipient.sent_time;
-  if (standing.relevance == Relevance::none) {
-    return false;
-  }
-  if (standing.participation == wire::PARTICIPATION_AWAITED) {
-    return now - census_time_ >= poll_delay && age >= sample_period;
-  }
   if (standing.participation == wire::PARTICIPATION_EXCLUDED) {
     return is_primary && (standing != recipient.sent_standing || age >= status_period);
   }
   // The order depends on a notice, so both concentrators send it.
   if (standing.relevance == Relevance::covered) {
     return standing != recipient.sent_standing || age >= notice_repeat_period;
+  }
+  if (standing.participation >= wire::PARTICIPATION_LATE) {
+    // The other concentrator joins in if the first poll gets no reply.
+    return now - census_time_ >= poll_delay && age >= sample_period &&
+           (is_primary || now - recipient.punctual_time >= poll_delay);
   }
   if (recipient.request_time >=
       std::max(recipient.sent_time, census_time_ + poll_delay) + delivery_time) {
@@ -63,13 +62,10 @@ bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& reci
   if (!is_primary || now - census_time_ < acknowledgement_delay) {
     return false;
   }
-  const bool needs_updates =
-      standing.participation == wire::PARTICIPATION_LATE ||
-      (standing.relevance == Relevance::candidate && now - change_time_ < update_duration);
-  return recipient.sent_time < census_time_ ||
-         standing.participation != recipient.sent_standing.participation || age >= status_period ||
-         (needs_updates &&
-          (age > sample_period || (now >= update_time_ && recipient.sent_time < update_time_)));
+  return recipient.sent_time < census_time_ || age >= status_period ||
+         recipient.sent_standing.participation >= wire::PARTICIPATION_LATE ||
+         (standing.relevance == Relevance::candidate && now - change_time_ < update_duration &&
+          recipient.sent_time < update_time_);
 }
 
 }  // namespace zomara

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "protection/fleet_ledger.hpp"
@@ -13,8 +14,8 @@ class StatusSchedule {
  public:
   StatusSchedule(std::size_t feeder_count, std::uint32_t concentrator_index);
 
-  /// Concentrator `peer_index` also serves `feeder`, and had its signals up to the sample `as_of`.
-  void record_peer(FeederId feeder, std::uint32_t peer_index, GridTime as_of);
+  /// Concentrator `peer_index` also serves `feeder`.
+  void record_peer(FeederId feeder, std::uint32_t peer_index);
 
   /// The relay had no acknowledgement at the sample `time`.
   void record_request(FeederId feeder, GridTime time) {
@@ -22,19 +23,21 @@ class StatusSchedule {
   }
 
   void record_census(GridTime now) { census_time_ = change_time_ = now; }
-  void record_new_sample(GridTime now);
+  /// Another sample's signals have all arrived.
+  void record_complete_sample(GridTime now) { update_time_ = now; }
   void record_change(GridTime now) { change_time_ = now; }
 
   /// Returns whether a status is due, and if so records it as sent.
-  bool take_status(GridTime now, GridTime as_of, FeederId feeder, const RelayStanding& standing);
+  bool take_status(GridTime now, const FleetClock& clock, FeederId feeder,
+                   const RelayStanding& standing);
 
  private:
   struct Recipient {
     GridTime sent_time = distant_past;
     GridTime request_time = distant_past;
+    GridTime punctual_time = distant_past;  ///< When it last owed no signal.
     RelayStanding sent_standing;
-    GridTime peer_time = distant_past;
-    bool is_peer_primary = false;
+    std::optional<std::uint32_t> primary_peer;  ///< It sends the routine statuses while it can.
   };
 
   bool is_due(GridTime now, bool is_primary, const Recipient& recipient,

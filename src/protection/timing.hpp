@@ -27,16 +27,31 @@ inline constexpr Duration notice_lifetime = 240ms;
 /// Older signals, shares and statuses are dropped.
 inline constexpr Duration max_signal_age = 400ms;
 
-/// From a trip command to the sample that shows the slowest breaker open.
+/// A relay opens on a status only this long after the newest message that the status reflects.
+inline constexpr Duration lease_duration = 80ms;
+
+/// A relay sizes a cut on the load in a status for this long, counted in the same way.
+inline constexpr Duration load_lifetime = status_period + 80ms;
+
+/// From a trip command until the slowest breaker is open, and to the sample that shows it.
+inline constexpr Duration max_breaker_time = 82ms;
 inline constexpr Duration breaker_confirmation_time = 100ms;
 
-/// The readings of one sample reach every concentrator within this time of each other.
-inline constexpr Duration reading_spread = 40ms;
+/// A concentrator repeats a change to its peers for the first time, and everything in the second.
+inline constexpr Duration share_repeat_duration = 100ms;
+inline constexpr Duration share_refresh_period = 160ms;
+
+/// After a longer gap in its tables, a concentrator does not know what an open feeder carried.
+inline constexpr Duration max_table_gap = 10s;
 
 /// Signals and statuses describe openings for this long.
 inline constexpr Duration opening_retention = 60s;
 
 inline constexpr Duration max_onset_age = 24h;
+
+constexpr GridTime floor_to_sample(GridTime time) {
+  return time - time.time_since_epoch() % sample_period;
+}
 
 /// Whether a message's time is plausible at `now`. Hosts' sample clocks differ slightly.
 constexpr bool is_recent(std::int64_t time_ns, GridTime now, Duration max_age) {

@@ -35,7 +35,6 @@ class AggregatorPair {
     signal.set_sample_ns(to_nanoseconds(start_time + elapsed));
     signal.set_onset_ns(to_nanoseconds(start_time));
     signal.set_last_onset_ns(to_nanoseconds(start_time));
-    signal.set_is_following(true);
     signal.set_ceiling_mw(200);
     return signal;
   }
@@ -175,8 +174,8 @@ TEST(IncidentAggregator, ExcludesAReconnectedRelayUntilTheNoticeThatReplacedItEx
   pair.run_for(200ms);
   EXPECT_EQ(pair.get_status(0).notice().rank(), 90);
   EXPECT_EQ(pair.get_status(0).participation(), wire::PARTICIPATION_EXCLUDED);
-  pair.run_for(400ms);
-  EXPECT_EQ(pair.get_status(0).participation(), wire::PARTICIPATION_HEARD);
+  pair.run_for(600ms);
+  EXPECT_EQ(pair.get_status(0).participation(), wire::PARTICIPATION_ACKNOWLEDGED);
 }
 
 TEST(IncidentAggregator, CountsAnOpeningThatOnlyANeighbourSignals) {

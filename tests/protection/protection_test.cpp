@@ -43,7 +43,7 @@ class SingleRelay {
   }
 
   void receive_notice(std::uint32_t rank, Duration age = 0s,
-                      wire::Participation participation = wire::PARTICIPATION_HEARD) {
+                      wire::Participation participation = wire::PARTICIPATION_COUNTED) {
     wire::IncidentStatus status;
     status.set_sent_ns(to_nanoseconds(plant_.get_time()));
     status.set_as_of_ns(status.sent_ns());

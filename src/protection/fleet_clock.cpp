@@ -1,0 +1,99 @@
+#include "protection/fleet_clock.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace zomara {
+namespace {
+
+constexpr double weight_decay_per_sample = 0.8;
+/// One relay that always runs late must not slow the fleet, but one late host of twenty must.
+constexpr double slowest_quantile = 0.99;
+/// Few relays are both later than this and have one of the slowest breakers.
+constexpr double command_quantile = 0.8;
+constexpr Duration peer_timeout = 100ms;
+/// Shares repeat each change for longer than this, so a shorter gap hides nothing.
+constexpr Duration max_share_gap = 80ms;
+static_assert(max_share_gap < share_repeat_duration && max_share_gap < peer_timeout);
+
+}  // namespace
+
+void FleetClock::record_signal(GridTime now, const wire::IncidentSignal& signal) {
+  const GridTime time = to_grid_time(signal.sample_ns());
+  advance_as_of(now, time);
+  if (signal.is_reply()) {
+    return;
+  }
+  if (time > weighted_sample_) {
+    const auto decay = static_cast<float>(
+        std::pow(weight_decay_per_sample, (time - weighted_sample_) / sample_period));
+    for (float& weight : lateness_weights_) {
+      weight = weight * decay > 1e-6F ? weight * decay : 0;
+    }
+    weighted_sample_ = time;
+  }
+  ++lateness_weights_[std::clamp<std::int64_t>((now - time) / bucket_width, 0,
+                                               std::ssize(lateness_weights_) - 1)];
+  lateness_ = get_lateness_quantile(slowest_quantile);
+}
+
+void FleetClock::record_share(GridTime now, std::uint32_t peer_index,
+                              const wire::IncidentShare& share) {
+  advance_as_of(now, to_grid_time(share.sent_ns()));
+  share_time_ = as_of_;
+  if (share.complete_ns() != 0) {
+    peers_[peer_index] = {to_grid_time(share.as_of_ns()), to_grid_time(share.complete_ns())};
+  }
+}
+
+void FleetClock::advance_as_of(GridTime now, GridTime time) {
+  const bool had_peers = share_time_ != distant_past && as_of_ - share_time_ <= 2 * sample_period;
+  if (had_peers && time - as_of_ > max_share_gap) {
+    record_gap(now);
+  }
+  as_of_ = std::max(as_of_, std::min(time, now));
+}
+
+Duration FleetClock::get_lateness_quantile(double probability) const {
+  double remaining = probability * std::reduce(lateness_weights_.begin(), lateness_weights_.end());
+  Duration lateness = bucket_width / 2;
+  for (const float weight : lateness_weights_) {
+    if (remaining <= 0) {
+      break;
+    }
+    remaining -= weight;
+    lateness += bucket_width;
+  }
+  return lateness;
+}
+
+GridTime FleetClock::get_local_complete(GridTime now) const {
+  return floor_to_sample(std::min(now - lateness_, as_of_));
+}
+
+bool FleetClock::is_peer_current(std::uint32_t peer_index) const {
+  return as_of_ - peers_[peer_index].as_of <= peer_timeout;
+}
+
+GridTime FleetClock::get_complete(GridTime now) const {
+  GridTime complete = get_local_complete(now);
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    if (is_peer_current(index)) {
+      complete = std::min(complete, peers_[index].complete);
+    }
+  }
+  return complete;
+}
+
+FleetTimes FleetClock::get_times(GridTime now) const {
+  const GridTime complete = get_complete(now);
+  return {.as_of = as_of_,
+          .complete = complete,
+          .settled = floor_to_sample(complete - max_breaker_time -
+                                     get_lateness_quantile(command_quantile)),
+          .lateness = lateness_,
+          .has_gap = now - gap_time_ < share_refresh_period + 2 * sample_period};
+}
+
+}  // namespace zomara

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "protection/timing.hpp"
+#include "protocol/incident.pb.h"
+
+namespace zomara {
+
+/// How far a concentrator's knowledge of the fleet reaches. Leases and timeouts run on these times
+/// and not on its own clock, so a backlog, a pause or an isolation there neither excludes a relay
+/// nor extends a lease.
+struct FleetTimes {
+  GridTime as_of = distant_past;     ///< The newest time that any signal or share has carried.
+  GridTime complete = distant_past;  ///< The newest sample whose signals have all arrived.
+  GridTime settled = distant_past;   ///< Commands decided up to this sample show in `complete`.
+  Duration lateness{};               ///< From a sample to the arrival of its slowest signals.
+  bool has_gap = false;  ///< Messages were missed, and the peers have yet to repeat them all.
+};
+
+/// Derives the `FleetTimes` from the measured lateness of signals, and from the peers' shares.
+class FleetClock {
+ public:
+  explicit FleetClock(std::uint32_t concentrator_count) : peers_(concentrator_count) {}
+
+  void record_signal(GridTime now, const wire::IncidentSignal& signal);
+  void record_share(GridTime now, std::uint32_t peer_index, const wire::IncidentShare& share);
+
+  /// The incident has ended, so the absence of shares is no longer a gap.
+  void stop_expecting_shares() { share_time_ = distant_past; }
+  void record_gap(GridTime now) { gap_time_ = now; }
+
+  GridTime get_as_of() const { return as_of_; }
+
+  GridTime get_complete(GridTime now) const;
+
+  /// `FleetTimes::complete` for this concentrator's own relays alone.
+  GridTime get_local_complete(GridTime now) const;
+
+  /// Whether the peer's recent shares say that it sends the fleet's load.
+  bool is_peer_current(std::uint32_t peer_index) const;
+
+  FleetTimes get_times(GridTime now) const;
+
+ private:
+  struct Peer {
+    GridTime as_of = distant_past;
+    GridTime complete = distant_past;
+  };
+
+  static constexpr Duration bucket_width = 2ms;
+
+  void advance_as_of(GridTime now, GridTime time);
+  Duration get_lateness_quantile(double probability) const;
+
+  std::vector<Peer> peers_;
+  std::array<float, 100> lateness_weights_{};  ///< A histogram in which old signals fade.
+  GridTime weighted_sample_ = distant_past;
+  Duration lateness_{};
+  GridTime as_of_ = distant_past;
+  GridTime share_time_ = distant_past;
+  GridTime gap_time_ = distant_past;
+};
+
+}  // namespace zomara

@@ -1,0 +1,115 @@
+#include "protection/relay_account.hpp"
+
+#include <tuple>
+
+namespace zomara {
+namespace {
+
+/// Five signals: at 5% loss on one path, a healthy relay misses it 3 times in 10 million.
+constexpr Duration reply_timeout = 100ms;
+/// Both of a relay's concentrators know of an exclusion within this time.
+constexpr Duration exclusion_spread = 15ms;
+/// An exclusion is renewed at every sample, and shared, for as long as its cause lasts.
+constexpr Duration exclusion_renewal_timeout = 80ms;
+/// From the last renewal until every load that omitted the relay has expired, and every notice
+/// that was sized on one has arrived.
+constexpr Duration rejoin_delay = exclusion_renewal_timeout + load_lifetime + 60ms;
+constexpr Duration max_reading_age = 2 * signal_period;
+/// A relay is acknowledged for this long after its signal was due to arrive.
+constexpr Duration acknowledgement_lifetime = 30ms;
+
+}  // namespace
+
+void FeederObservation::merge_with(const FeederObservation& other) {
+  if (std::tie(other.heard, other.readiness) > std::tie(heard, readiness)) {
+    heard = other.heard;
+    readiness = other.readiness;
+  }
+  if (other.read > read) {
+    read = other.read;
+    is_open = other.is_open;
+  }
+  opened = std::max(opened, other.opened);
+  excluded = std::max(excluded, other.excluded);
+}
+
+void RelayAccount::reset_state(GridTime census_time, bool needs_reply) {
+  const FeederObservation kept = observation;
+  *this = {};
+  observation = kept;
+  observation.excluded = distant_past;
+  reset_time_ = counted_time_ = census_time;
+  needs_reply_ = needs_reply;
+}
+
+void RelayAccount::request_signal(GridTime time, Duration delay) {
+  if (!is_late()) {
+    requested_ = time;
+    deadline_ = time + delay + reply_timeout;
+  }
+}
+
+bool RelayAccount::is_opening(const FleetTimes& times) const {
+  return observation.readiness == wire::READINESS_OPENING &&
+         times.complete <= observation.heard + breaker_confirmation_time + sample_period;
+}
+
+bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const {
+  return (is_unable() && times.as_of >= reset_time_ + reply_timeout + extension) ||
+         (is_late() && !is_opening(times) && times.complete >= deadline_ + extension);
+}
+
+void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Duration extension) {
+  if (!is_opening(times) && (is_covered || times.complete > observation.heard + signal_period)) {
+    const GridTime time = std::max(observation.heard + sample_period, times.complete);
+    request_signal(time, times.as_of - time + times.lateness);
+  }
+  // A notice that covers an excluded relay may have replaced it.
+  const bool was_excluded = times.as_of < observation.excluded + rejoin_delay;
+  if (was_excluded ? is_covered || has_failed(times, 0s)
+                   : !times.has_gap && has_failed(times, extension)) {
+    observation.excluded = floor_to_sample(times.as_of);
+  }
+  if (participation_ != wire::PARTICIPATION_EXCLUDED) {
+    counted_time_ = times.as_of;
+  }
+  participation_ = get_participation_unless_excluded(times);
+  const bool may_follow = is_covered && participation_ < wire::PARTICIPATION_AWAITED;
+  if (times.as_of < counted_time_ + exclusion_spread &&
+      (may_follow || participation_ == wire::PARTICIPATION_ACKNOWLEDGED)) {
+    lease_expiry_ = times.as_of + lease_duration;
+    may_have_acted_ = may_have_acted_ || may_follow;
+  }
+  may_have_acted_ = may_have_acted_ || is_opening(times);
+  if (times.as_of < observation.excluded + rejoin_delay) {
+    participation_ = wire::PARTICIPATION_EXCLUDED;
+  }
+}
+
+wire::Participation RelayAccount::get_participation_unless_excluded(const FleetTimes& times) const {
+  if (needs_reply_ && observation.heard < reset_time_) {
+    return wire::PARTICIPATION_AWAITED;
+  }
+  if (is_late()) {
+    return wire::PARTICIPATION_LATE;
+  }
+  return times.as_of <= observation.heard + times.lateness + acknowledgement_lifetime
+             ? wire::PARTICIPATION_ACKNOWLEDGED
+             : wire::PARTICIPATION_COUNTED;
+}
+
+bool RelayAccount::is_replaceable(const FleetTimes& times) const {
+  if (times.as_of >= observation.excluded + exclusion_renewal_timeout || is_opening(times)) {
+    return false;
+  }
+  return is_unable() || (times.as_of >= counted_time_ + exclusion_spread &&
+                         times.complete >= lease_expiry_ + max_breaker_time);
+}
+
+bool RelayAccount::is_observed(const FleetTimes& times) const {
+  const GridTime needed = is_unable() ? observation.heard : lease_expiry_ - lease_duration;
+  return observation.read >= std::max(needed, reset_time_) &&
+         times.as_of - observation.read <= max_reading_age;
+}
+
+}  // namespace zomara

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protection/fleet_clock.hpp"
+
+namespace zomara {
+
+/// What the concentrators know of one feeder. Observations merge by time, in any order.
+struct FeederObservation {
+  GridTime heard = distant_past;     ///< The newest signal from its relay that was not deaf.
+  GridTime read = distant_past;      ///< The newest reading of its breaker by any relay.
+  GridTime opened = distant_past;    ///< The first sample that showed its newest opening.
+  GridTime excluded = distant_past;  ///< The newest sample at which a concentrator excluded it.
+  wire::Readiness readiness = wire::READINESS_FOLLOWING;  ///< As of `heard`.
+  bool is_open = false;                                   ///< As of `read`.
+
+  void merge_with(const FeederObservation& other);
+};
+
+/// Decides whether one relay gets a lease, and whether other feeders may replace its load. The two
+/// never overlap:
+///
+///     counted -> excluded -> (its last lease and breaker time pass) -> replaceable
+///     replaceable -> heard again -> (every load that omits it expires) -> counted
+class RelayAccount {
+ public:
+  FeederObservation observation;
+
+  /// Forgets the last incident. If `needs_reply`, the relay has no lease until it is heard, so it
+  /// can be replaced as soon as the census ends.
+  void reset_state(GridTime census_time, bool needs_reply);
+
+  /// Expects a signal for the sample `time` or a later one. `delay` is how long the relay needs to
+  /// learn that.
+  void request_signal(GridTime time, Duration delay);
+
+  /// Whether it has missed a deadline, or has said that it cannot open.
+  bool has_failed(const FleetTimes& times, Duration extension) const;
+
+  /// Call it before each publication. `is_covered` is whether an unexpired notice covers its rank.
+  /// Deadlines are `extension` longer than usual.
+  void update_state(const FleetTimes& times, bool is_covered, Duration extension);
+
+  wire::Participation get_participation() const { return participation_; }
+  bool is_opening(const FleetTimes& times) const;
+
+  /// Whether no message, past or future, can still open its breaker in this cut.
+  bool is_replaceable(const FleetTimes& times) const;
+
+  /// Whether another relay still reads its breaker.
+  bool is_observed(const FleetTimes& times) const;
+
+  /// Whether it may have acted on a notice or a load in this incident.
+  bool may_have_acted() const { return may_have_acted_; }
+
+ private:
+  bool is_late() const { return observation.heard < requested_; }
+  bool is_unable() const {
+    return observation.readiness == wire::READINESS_UNABLE && observation.heard >= reset_time_;
+  }
+  wire::Participation get_participation_unless_excluded(const FleetTimes& times) const;
+
+  GridTime reset_time_ = distant_past;
+  GridTime requested_ = distant_past;     ///< A signal for this sample or a later one is due...
+  GridTime deadline_ = distant_past;      ///< ...by this sample.
+  GridTime counted_time_ = distant_past;  ///< When it was last not excluded.
+  GridTime lease_expiry_ = distant_past;  ///< The latest that either concentrator can have granted.
+  wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
+  bool needs_reply_ = false;
+  bool may_have_acted_ = false;
+};
+
+}  // namespace zomara
