@@ -11,6 +11,10 @@ namespace {
 
 constexpr NodeId plant_node{Role::plant, 0};
 
+/// The pause after a batch of commands, in which the next accumulates. In a large fleet, a datagram
+/// for each command would queue for longer at the plant's host.
+constexpr Duration command_batching_delay = 200us;
+
 }  // namespace
 
 BusBridge::BusBridge(const NodeConfig& config)
@@ -100,13 +104,20 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
 void BusBridge::forward_commands(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const std::vector<PackedCommand> commands = layout_->take_commands(sample_period);
-    const std::scoped_lock lock(frame_channel_mutex_);
-    const Now now = clock_.get_now();
-    for (const PackedCommand& command : commands) {
-      frame_channel_.queue_payload(now, plant_node, view_bytes(command));
+    if (!commands.empty()) {
+      send_commands(commands);
+      std::this_thread::sleep_for(command_batching_delay);
     }
-    frame_channel_.flush_payloads(now);
   }
+}
+
+void BusBridge::send_commands(const std::vector<PackedCommand>& commands) {
+  const std::scoped_lock lock(frame_channel_mutex_);
+  const Now now = clock_.get_now();
+  for (const std::string& payload : encode_command_batches(commands)) {
+    frame_channel_.queue_payload(now, plant_node, payload);
+  }
+  frame_channel_.flush_payloads(now);
 }
 
 }  // namespace zomara

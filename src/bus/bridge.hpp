@@ -6,6 +6,7 @@
 
 #include "bus/clock.hpp"
 #include "bus/clock_filter.hpp"
+#include "bus/frame.hpp"
 #include "transport/secure_channel.hpp"
 
 namespace zomara {
@@ -27,6 +28,7 @@ class BusBridge {
   bool handle_frame_part(NodeId sender, std::string_view payload);
   void receive_frames();
   void forward_commands(const std::stop_token& stop);
+  void send_commands(const std::vector<PackedCommand>& commands);
 
   std::shared_ptr<BusLayout> layout_;
   HostClock clock_;

@@ -57,4 +57,26 @@ std::optional<BreakerCommand> unpack_command(const PackedCommand& packed) {
                         .expiry = to_grid_time(packed.expiry_ns)};
 }
 
+std::vector<std::string> encode_command_batches(const std::vector<PackedCommand>& commands) {
+  std::vector<std::string> payloads;
+  for (std::size_t index = 0; index < commands.size(); ++index) {
+    if (index % max_batch_command_count == 0) {
+      payloads.emplace_back();
+    }
+    payloads.back().append(view_bytes(commands[index]));
+  }
+  return payloads;
+}
+
+std::vector<PackedCommand> parse_command_batch(std::string_view payload) {
+  std::vector<PackedCommand> commands;
+  while (const auto command = consume_struct<PackedCommand>(payload)) {
+    commands.push_back(*command);
+  }
+  if (!payload.empty()) {
+    commands.clear();
+  }
+  return commands;
+}
+
 }  // namespace zomara

@@ -72,6 +72,14 @@ PackedCommand pack_command(const BreakerCommand& command, GridTime sample_time);
 /// Returns nothing if `operation` or `mode` is out of range.
 std::optional<BreakerCommand> unpack_command(const PackedCommand& packed);
 
+inline constexpr std::size_t max_batch_command_count = max_message_size / sizeof(PackedCommand);
+
+/// Returns the payloads that carry `commands`, each with at most `max_batch_command_count`.
+std::vector<std::string> encode_command_batches(const std::vector<PackedCommand>& commands);
+
+/// Returns no command unless `payload` is a whole number of them.
+std::vector<PackedCommand> parse_command_batch(std::string_view payload);
+
 /// A bridge's request for the sample clock. The plant returns it with its own `grid_ns`.
 struct ClockExchange {
   BootId boot_id;

@@ -104,9 +104,14 @@ void RemoteHosts::receive_from_bridges(Duration timeout, const CommandHandler& h
   });
   const std::scoped_lock lock(frame_channel_mutex_);
   frame_channel_.receive_payloads(clock_.get_now(), [&](NodeId sender, std::string_view payload) {
-    const auto command = parse_struct<PackedCommand>(payload);
-    return command && command->feeder < bridge_by_feeder_.size() &&
-           bridge_by_feeder_[command->feeder] == sender && handle_command(*command);
+    const std::vector<PackedCommand> commands = parse_command_batch(payload);
+    // One relay's invalid command must not discard the others in the batch.
+    bool are_all_valid = !commands.empty();
+    for (const PackedCommand& command : commands) {
+      are_all_valid &= command.feeder < bridge_by_feeder_.size() &&
+                       bridge_by_feeder_[command.feeder] == sender && handle_command(command);
+    }
+    return are_all_valid;
   });
 }
 

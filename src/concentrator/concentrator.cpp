@@ -9,6 +9,7 @@
 #include "concentrator/table_distributor.hpp"
 #include "concentrator/trace_builder.hpp"
 #include "protection/incident_aggregator.hpp"
+#include "protocol/arena_message.hpp"
 
 namespace zomara {
 namespace {
@@ -137,7 +138,7 @@ class Concentrator::Implementation {
 
   /// The channel has authenticated the coordinator, and each relay verifies the signature.
   bool handle_slice(Now now, NodeId sender, const wire::Message& message) {
-    auto slice = std::make_shared<wire::TableSlice>();
+    auto slice = make_arena_message<wire::TableSlice>();
     if (!slice->ParseFromString(message.table_slice().slice()) || slice->rows().empty()) {
       return false;
     }

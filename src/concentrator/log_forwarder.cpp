@@ -8,6 +8,13 @@ namespace zomara {
 namespace {
 
 constexpr Duration neighbour_record_interval = 100ms;
+constexpr std::uint32_t acknowledgement_phase_count = 10;
+
+std::int64_t get_acknowledgement_interval_index(SubstationId substation, GridTime time) {
+  constexpr Duration period = LogForwarder::acknowledgement_period;
+  const Duration phase = period * to_index(substation) / acknowledgement_phase_count;
+  return (time.time_since_epoch() + phase) / period;
+}
 
 }  // namespace
 
@@ -43,18 +50,24 @@ bool LogForwarder::add_records(GridTime now, FeederId sender, const wire::LogApp
 }
 
 void LogForwarder::add_acknowledgement(const wire::LogKey& key, Outbox& outbox) {
-  wire::LogAcknowledgement& batch = acknowledgements_[grid_.feeders[key.feeder()].substation];
+  const SubstationId substation = grid_.feeders[key.feeder()].substation;
+  wire::LogAcknowledgement& batch = acknowledgements_[substation];
   *batch.add_keys() = key;
   if (batch.keys_size() == max_keys_per_acknowledgement) {
-    flush_acknowledgements(outbox);
+    flush_acknowledgements(substation, outbox);
   }
 }
 
 void LogForwarder::handle_timer(GridTime now, Outbox& outbox) {
   flush_records(outbox);
-  if (timer_.poll_expiry(now)) {
-    flush_acknowledgements(outbox);
+  for (auto entry = acknowledgements_.begin(); entry != acknowledgements_.end();) {
+    const SubstationId substation = (entry++)->first;
+    if (get_acknowledgement_interval_index(substation, now) !=
+        get_acknowledgement_interval_index(substation, previous_timer_time_)) {
+      flush_acknowledgements(substation, outbox);
+    }
   }
+  previous_timer_time_ = now;
 }
 
 bool LogForwarder::admit_neighbour_record(GridTime now, const wire::LogRecord& record) {
@@ -73,15 +86,13 @@ void LogForwarder::flush_records(Outbox& outbox) {
   }
 }
 
-void LogForwarder::flush_acknowledgements(Outbox& outbox) {
-  for (auto& [substation, batch] : acknowledgements_) {
-    auto message = std::make_shared<wire::Message>();
-    *message->mutable_log_acknowledgement() = std::move(batch);
-    for (const FeederId feeder : grid_[substation].feeders) {
-      outbox.push_back({to_node(feeder), message});
-    }
+void LogForwarder::flush_acknowledgements(SubstationId substation, Outbox& outbox) {
+  auto message = std::make_shared<wire::Message>();
+  *message->mutable_log_acknowledgement() =
+      std::move(acknowledgements_.extract(substation).mapped());
+  for (const FeederId feeder : grid_[substation].feeders) {
+    outbox.push_back({to_node(feeder), message});
   }
-  acknowledgements_.clear();
 }
 
 }  // namespace zomara

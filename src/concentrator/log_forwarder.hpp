@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "concentrator/interval_timer.hpp"
 #include "core/grid.hpp"
+#include "core/time.hpp"
 #include "protocol/outbox.hpp"
 
 namespace zomara {
@@ -14,6 +14,8 @@ namespace zomara {
 /// A batch is sent when it is full, so nothing accumulates. Relays resend what is lost.
 class LogForwarder {
  public:
+  /// A substation gets its acknowledgements at this interval. Substations differ in phase, because
+  /// one burst to the whole fleet would delay notices.
   static constexpr Duration acknowledgement_period = 50ms;
 
   /// `grid` must outlive the forwarder.
@@ -36,11 +38,11 @@ class LogForwarder {
   /// During a store outage every neighbour sends the same opening. One copy at a time suffices.
   bool admit_neighbour_record(GridTime now, const wire::LogRecord& record);
   void flush_records(Outbox& outbox);
-  void flush_acknowledgements(Outbox& outbox);
+  void flush_acknowledgements(SubstationId substation, Outbox& outbox);
 
   const Grid& grid_;
   std::vector<NodeId> coordinators_;
-  IntervalTimer timer_{acknowledgement_period};
+  GridTime previous_timer_time_;
   std::shared_ptr<wire::Message> records_;
   std::map<SubstationId, wire::LogAcknowledgement> acknowledgements_;
   std::vector<NeighbourRecord> neighbour_records_;  ///< By feeder: the last one forwarded.

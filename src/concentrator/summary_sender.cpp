@@ -1,5 +1,6 @@
 #include "concentrator/summary_sender.hpp"
 
+#include "protocol/arena_message.hpp"
 #include "protocol/routing.hpp"
 
 namespace zomara {
@@ -30,14 +31,10 @@ void fill_breaker(const ServedFeeder& feeder, wire::BreakerSummary& summary) {
   summary.set_operation_count(feeder.breaker.operation_count);
 }
 
-/// The entries live in one arena, which replaces dozens of allocations for each datagram.
 std::shared_ptr<wire::Message> make_summary(GridTime now) {
-  google::protobuf::ArenaOptions options;
-  options.start_block_size = 4096;
-  const auto arena = std::make_shared<google::protobuf::Arena>(options);
-  auto* message = google::protobuf::Arena::CreateMessage<wire::Message>(arena.get());
+  auto message = make_arena_message<wire::Message>();
   message->mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now));
-  return {arena, message};
+  return message;
 }
 
 }  // namespace

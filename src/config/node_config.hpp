@@ -39,7 +39,8 @@ inline constexpr std::uint16_t bus_port_offset = 4;      ///< UDP, the plant.
 struct NodeConfig {
   Peer self;
   KeyPair keys;
-  /// A relay lists the concentrators and coordinators. Other nodes list every node, themselves too.
+  /// A relay lists the concentrators, the coordinators and its host's bus node. Other nodes list
+  /// every node, themselves too, but only concentrators and the plant list other hosts' relays.
   std::vector<Peer> peers;
   ServerCounts server_counts;
   SystemOptions options;

@@ -113,8 +113,12 @@ class DeploymentWriter {
     save_client_config(client, path);
   }
 
+  const Peer& get_peer(NodeId node) const {
+    return *std::ranges::lower_bound(peers_, node, {}, &Peer::id);
+  }
+
   void write_node(NodeId node, const HostConfig& host) const {
-    NodeConfig config{.self = *std::ranges::lower_bound(peers_, node, {}, &Peer::id),
+    NodeConfig config{.self = get_peer(node),
                       .keys = keys_.at(node),
                       .server_counts = server_counts_,
                       .options = deployment_.options,
@@ -136,6 +140,10 @@ class DeploymentWriter {
   void configure_relay(NodeConfig& config) const {
     const Feeder& feeder = deployment_.grid->feeders[config.self.id.index];
     config.peers = relay_peers_;
+    const NodeId bus_node{Role::bus, config.self.host_index};
+    if (keys_.contains(bus_node)) {
+      config.peers.push_back(get_peer(bus_node));
+    }
     config.substation_feeders = (*deployment_.grid)[feeder.substation].feeders;
     config.is_sheddable = feeder.is_sheddable;
     if (const auto& stage = stages_[config.self.id.index]) {
@@ -146,7 +154,12 @@ class DeploymentWriter {
 
   void configure_server(NodeConfig& config, const HostConfig& host) const {
     const NodeId node = config.self.id;
-    config.peers = peers_;
+    // Only these roles address every relay. Each relay host has a bus node, so listing them all
+    // there would grow with the square of the fleet.
+    const bool lists_all_relays = node.role == Role::concentrator || node.role == Role::plant;
+    std::ranges::copy_if(peers_, std::back_inserter(config.peers), [&](const Peer& peer) {
+      return lists_all_relays || peer.id.role != Role::relay || peer.host_index == host.host_index;
+    });
     config.grid_directory = host.directory / "grid";
     config.relay_count = deployment_.relay_count;
     // On a testbed, the scenario runner finds the store's leader with the plant's certificate.

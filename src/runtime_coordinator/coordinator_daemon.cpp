@@ -18,6 +18,7 @@
 #include "runtime_coordinator/mailbox.hpp"
 #include "transport/control_channel.hpp"
 #include "transport/scheduling.hpp"
+#include "transport/slice_pacer.hpp"
 
 namespace zomara {
 namespace {
@@ -81,7 +82,7 @@ class CoordinatorDaemon {
       // One request in each iteration, so that tables never wait for a queue of them.
       if (!handle_next_request() && !has_more_messages) {
         wait_until_readable({control_.get_descriptor(), wake_event_.get_descriptor()},
-                            timer_.get_deadline());
+                            std::min(timer_.get_deadline(), slice_pacer_.get_next_release_time()));
       }
     }
   }
@@ -127,6 +128,7 @@ class CoordinatorDaemon {
   void perform_output() {
     const Now now = clock_.get_now();
     api_.advance_commands(now, output_, api_output_);
+    slice_pacer_.pace_slices(now.monotonic, output_.messages);
     control_.send_messages(now, output_.messages);
     for (const StoreRequest& request : output_.store_requests) {
       store_.send_request(request, [this](StoreResponse response) {
@@ -175,6 +177,7 @@ class CoordinatorDaemon {
   std::uint64_t request_count_ = 0;
   std::map<std::uint64_t, HttpResponder> responders_;
   ControlChannel control_;
+  SlicePacer slice_pacer_;
 
   WakeEvent wake_event_;
   Mailbox<StoreResponse> store_responses_{wake_event_, max_queued_result_count};

@@ -29,7 +29,7 @@ using CounterTotals = std::map<std::string, std::uint64_t>;
 /// What happened to one channel's datagrams.
 struct ChannelCounters {
   std::array<EventCounter, envelope_status_names.size()> received;  ///< By `EnvelopeStatus`.
-  EventCounter malformed;   ///< Authentic, but the payload did not parse.
+  EventCounter malformed;   ///< A bundle, or an authentic payload, that did not parse.
   EventCounter overflowed;  ///< Dropped because the socket's buffer or a delay queue was full.
   EventCounter sent;
   EventCounter send_failed;

@@ -7,28 +7,19 @@
 
 namespace zomara {
 
-Endpoint get_channel_endpoint(const Peer& peer, Channel channel) {
-  if (channel == Channel::report && peer.id.role != Role::concentrator) {
-    return {peer.address, 0};
-  }
-  constexpr std::array port_offsets = {control_port_offset, report_port_offset, bus_port_offset,
-                                       clock_port_offset};
-  return peer.get_endpoint(port_offsets[to_index(channel)]);
-}
-
 SecureChannel::SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
                              const SocketOptions& options)
     : self_(config.self.id),
-      is_wide_area_(channel == Channel::control || channel == Channel::report),
+      is_wide_area_(is_wide_area(channel)),
       authenticator_(self_, config.keys, channel, start_time),
       conditions_(config),
       inbound_link_(to_index(generate_boot_id()), counters_.overflowed),
       outbound_link_(to_index(generate_boot_id()), counters_.overflowed),
-      socket_(get_channel_endpoint(config.self, channel), options, counters_) {
+      socket_(self_, get_channel_endpoint(config.self, channel), list_node_routes(config, channel),
+              options, counters_) {
   for (const Peer& peer : config.peers) {
-    if (is_wide_area_ || peer.id.role == Role::plant || peer.id.role == Role::bus) {
+    if (uses_channel(peer.id.role, channel)) {
       authenticator_.add_peer(peer.id, peer.public_key);
-      addresses_.add_value(peer.id) = to_socket_address(get_channel_endpoint(peer, channel));
     }
   }
 }
@@ -36,7 +27,7 @@ SecureChannel::SecureChannel(const NodeConfig& config, Channel channel, GridTime
 void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view payload) {
   std::array<char, max_datagram_size> buffer;
   const std::size_t size = payload.size() + envelope_overhead;
-  if (size > buffer.size() ||
+  if (payload.size() > max_message_size ||
       !authenticator_.seal_envelope(now.grid, destination, payload, {buffer.data(), size})) {
     counters_.send_failed.add_events();
     return;
@@ -49,28 +40,28 @@ void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view 
   if (impairment != Impairment{} && destination.role == Role::relay) {
     outbound_link_.add_datagram(now.monotonic, impairment, destination, datagram);
   } else {
-    socket_.queue_datagram(*addresses_.find_value(destination), datagram);
+    socket_.queue_envelope(destination, datagram);
   }
 }
 
 void SecureChannel::flush_payloads(Now now) {
   outbound_link_.release_datagrams(now.monotonic, [&](NodeId destination, std::string_view bytes) {
-    socket_.queue_datagram(*addresses_.find_value(destination), bytes);
+    socket_.queue_envelope(destination, bytes);
   });
-  socket_.flush_datagrams();
+  socket_.flush_envelopes();
 }
 
 bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
   const Impairment impairment = get_relay_impairment();
   const bool is_impaired = impairment != Impairment{};
-  const auto handle_datagram = [&](std::string_view datagram) {
+  const auto handle_datagram = [&](NodeId /*destination*/, std::string_view datagram) {
     if (is_impaired && get_claimed_role(datagram) == Role::relay) {
       inbound_link_.add_datagram(now.monotonic, impairment, self_, datagram);
     } else {
       deliver_datagram(now, datagram, handle_payload);
     }
   };
-  const bool has_more = socket_.receive_datagrams(std::cref(handle_datagram));
+  const bool has_more = socket_.receive_envelopes(std::cref(handle_datagram));
   inbound_link_.release_datagrams(now.monotonic, [&](NodeId, std::string_view datagram) {
     deliver_datagram(now, datagram, handle_payload);
   });

@@ -8,15 +8,9 @@
 #include "transport/counters.hpp"
 #include "transport/impaired_link.hpp"
 #include "transport/link_conditions.hpp"
-#include "transport/udp_socket.hpp"
+#include "transport/routed_socket.hpp"
 
 namespace zomara {
-
-/// UDP, on the plant and on bus nodes. Bus nodes also use `bus_port_offset`.
-inline constexpr std::uint16_t clock_port_offset = 5;
-
-/// Where `peer` receives `channel`. The port is 0 if its role only sends on that channel.
-Endpoint get_channel_endpoint(const Peer& peer, Channel channel);
 
 /// One node's socket for one channel. It authenticates every datagram, and applies the host's link
 /// conditions to the wide-area channels. It never blocks. Not thread-safe, except for its counters.
@@ -32,7 +26,8 @@ class SecureChannel {
   /// For a node that opens the channel with `GridTime::max()` because it has no clock yet.
   void set_start_time(GridTime start_time) { authenticator_.set_start_time(start_time); }
 
-  /// The datagram leaves no later than the next `flush_payloads`.
+  /// `payload` has at most `max_message_size` bytes. It leaves no later than the next
+  /// `flush_payloads`.
   void queue_payload(Now now, NodeId destination, std::string_view payload);
   void flush_payloads(Now now);
 
@@ -57,11 +52,10 @@ class SecureChannel {
   bool is_wide_area_;
   ChannelCounters counters_;
   Authenticator authenticator_;
-  NodeMap<sockaddr_in> addresses_;
   LinkConditions conditions_;
   ImpairedLink inbound_link_;
   ImpairedLink outbound_link_;
-  UdpSocket socket_;
+  RoutedSocket socket_;
 };
 
 }  // namespace zomara

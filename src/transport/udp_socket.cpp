@@ -125,9 +125,8 @@ bool UdpSocket::can_extend_burst(const sockaddr_in& destination, std::size_t dat
     return false;
   }
   const Burst& burst = bursts_.back();
-  return burst.destination.sin_port == destination.sin_port &&
-         burst.destination.sin_addr.s_addr == destination.sin_addr.s_addr &&
-         burst.datagram_size == datagram_size && burst.datagram_count < max_burst_datagram_count;
+  return is_same_address(burst.destination, destination) && burst.datagram_size == datagram_size &&
+         burst.datagram_count < max_burst_datagram_count;
 }
 
 void UdpSocket::flush_datagrams() {

@@ -17,6 +17,10 @@ namespace zomara {
 /// Throws `InputError` if `endpoint.address` is not a dotted IPv4 address.
 sockaddr_in to_socket_address(const Endpoint& endpoint);
 
+inline bool is_same_address(const sockaddr_in& left, const sockaddr_in& right) {
+  return left.sin_port == right.sin_port && left.sin_addr.s_addr == right.sin_addr.s_addr;
+}
+
 struct SocketOptions {
   /// The most buffers that one system call receives.
   std::size_t receive_batch_size = 64;

@@ -30,5 +30,16 @@ TEST(Frame, RejectsValuesOutOfRange) {
   EXPECT_FALSE(unpack_command({.mode = 3}));
 }
 
+TEST(CommandBatch, SplitsAtTheMessageSizeAndKeepsEveryCommand) {
+  std::vector<PackedCommand> commands(max_batch_command_count + 1);
+  commands.back().feeder = 7;
+  const std::vector<std::string> payloads = encode_command_batches(commands);
+  ASSERT_EQ(payloads.size(), 2);
+  EXPECT_LE(payloads[0].size(), max_message_size);
+  EXPECT_EQ(parse_command_batch(payloads[0]).size(), max_batch_command_count);
+  EXPECT_EQ(parse_command_batch(payloads[1]).at(0).feeder, 7);
+  EXPECT_TRUE(parse_command_batch(payloads[1] + 'x').empty());
+}
+
 }  // namespace
 }  // namespace zomara

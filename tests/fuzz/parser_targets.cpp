@@ -3,6 +3,7 @@
 #include "fuzz/targets.hpp"
 #include "input/files.hpp"
 #include "input/grid_files.hpp"
+#include "protocol/bundle.hpp"
 #include "protocol/envelope.hpp"
 #include "protocol/packing.hpp"
 #include "protocol/report.hpp"
@@ -42,6 +43,20 @@ bool run_envelope(std::string_view input) {
   return is_accepted;
 }
 
+bool run_bundle(std::string_view input) {
+  return unpack_bundle(input, [](NodeId destination, std::string_view envelope) {
+    check_property(BundleWriter().add_envelope(destination, envelope),
+                   "an unpacked envelope fits an empty bundle");
+  });
+}
+
+Seeds make_bundle_seeds() {
+  BundleWriter writer;
+  writer.add_envelope({Role::relay, 1}, get_sealed_datagram().bytes);
+  writer.add_envelope({Role::relay, 2}, get_sealed_datagram().bytes);
+  return {std::string(writer.get_bytes())};
+}
+
 bool run_report(std::string_view input) {
   const std::optional<Report> report = decode_report(input);
   check_property(!report || decode_report(view_bytes(encode_report(*report))),
@@ -52,8 +67,8 @@ bool run_report(std::string_view input) {
 bool run_bus_frame(std::string_view input) {
   const std::optional<FramePart> part = parse_frame_part(input);
   check_property(!part || encode_frame_part(*part) == input, "a frame has one encoding");
-  const auto command = parse_struct<PackedCommand>(input);
-  return part || (command && unpack_command(*command));
+  const std::vector<PackedCommand> commands = parse_command_batch(input);
+  return part || (!commands.empty() && unpack_command(commands.front()));
 }
 
 Seeds make_bus_seeds() {
@@ -111,6 +126,7 @@ Seeds make_scenario_seeds() {
 
 std::vector<FuzzTarget> list_parser_targets() {
   return {{"envelope", run_envelope, [] { return Seeds{get_sealed_datagram().bytes}; }},
+          {"bundle", run_bundle, make_bundle_seeds},
           {"report", run_report, [] { return Seeds{std::string(view_bytes(encode_report({})))}; }},
           {"bus_frame", run_bus_frame, make_bus_seeds},
           {"grid_csv", run_grid_csv, make_csv_seeds},
