@@ -164,7 +164,7 @@ GridTime AdaptiveScheme::find_missed_opening(const wire::IncidentStatus& status)
 
 std::optional<ArmedPosition> AdaptiveScheme::find_actionable_position(Now now) const {
   if (!control_.may_trip_adaptively(incident_->evidence.onset, incident_->evidence.last_onset) ||
-      now.grid < missed_cut_until_ || tables_.is_blocked(now.grid)) {
+      incident_->evidence.last_onset < missed_cut_until_ || tables_.is_blocked(now.grid)) {
     return std::nullopt;
   }
   return tables_.find_position(now.monotonic);
