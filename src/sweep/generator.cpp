@@ -193,8 +193,10 @@ void draw_relief(ScenarioDraft& draft, Profile profile) {
   add_random_relay_fault(draft, EventType::crash, loss_s, (budget + 2) / 3);
   add_random_relay_fault(draft, EventType::pause, loss_s, (budget + 1) / 3);
   add_random_relay_fault(draft, EventType::isolate, loss_s, budget / 3);
-  if (profile == Profile::relief_servers) {
+  if (profile == Profile::relief_storm || profile == Profile::relief_servers) {
     add_report_storm(draft, 0);
+  }
+  if (profile == Profile::relief_servers) {
     const std::uint32_t concentrator =
         draft.random.draw_index(draft.scenario.server_counts.concentrator_count);
     draft.add_event(EventType::crash, loss_s).nodes = {

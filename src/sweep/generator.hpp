@@ -10,7 +10,8 @@
 
 namespace zomara {
 
-/// A distribution of scenarios. docs/studies.md lists what each one draws.
+/// A distribution of scenarios. docs/studies.md lists what each one draws. Its value selects the
+/// random stream, so reordering changes what a seed draws.
 enum class Profile : std::uint8_t {
   protection,
   blackout,
@@ -23,12 +24,13 @@ enum class Profile : std::uint8_t {
   steady,
   stress,
   scripted,
+  relief_storm,
 };
 
 /// Indexed by `Profile`.
-inline constexpr std::array<std::string_view, 11> profile_names = {
-    "protection",      "blackout",      "quiet",  "faults", "relief",  "relief_servers",
-    "relief_cheapest", "relief_second", "steady", "stress", "scripted"};
+inline constexpr std::array<std::string_view, 12> profile_names = {
+    "protection",      "blackout",      "quiet",  "faults", "relief",   "relief_servers",
+    "relief_cheapest", "relief_second", "steady", "stress", "scripted", "relief_storm"};
 
 /// Throws `InputError` for an unknown name.
 Profile parse_profile(std::string_view name);

@@ -30,11 +30,13 @@ struct Observations {
   double shed_mw = 0;
   std::vector<double> shed_error_percent;
   std::vector<double> small_shed_error_percent;
+  std::vector<double> shed_absolute_error_percent;
   std::vector<double> shed_error_mw;
   std::vector<double> nadir_hz;
   std::vector<double> relief_ms;
   std::vector<double> later_relief_ms;
   std::vector<double> relief_or_miss_ms;
+  std::vector<double> later_relief_or_miss_ms;
   std::vector<double> order_inversion_ms;
   std::vector<double> skipped_relay_count;
   std::vector<double> skipped_rank_distance;
@@ -53,6 +55,7 @@ struct Observations {
       shed_mw += incident.shed_mw;
       shed_error_mw.push_back(incident.shed_mw - incident.deficit_mw);
       shed_error_percent.push_back(100 * shed_error_mw.back() / incident.deficit_mw);
+      shed_absolute_error_percent.push_back(std::abs(shed_error_percent.back()));
     }
     if (incident.deficit_mw >= 15 && incident.deficit_mw <= 30) {
       small_shed_error_percent.push_back(shed_error_percent.back());
@@ -63,6 +66,7 @@ struct Observations {
         relief_or_miss_ms.push_back(is_broken ? infinity : relief_ms.back());
         if (&loss != &incident.losses.front()) {
           later_relief_ms.push_back(relief_ms.back());
+          later_relief_or_miss_ms.push_back(relief_or_miss_ms.back());
         }
       }
     }
@@ -129,11 +133,13 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
        get_percent_within_tolerance(all.small_shed_error_percent)}};
   Json distributions = {
       {"shed_error_percent", summarize_distribution(all.shed_error_percent)},
+      {"shed_absolute_error_percent", summarize_distribution(all.shed_absolute_error_percent)},
       {"shed_error_mw", summarize_distribution(all.shed_error_mw)},
       {"nadir_hz", summarize_distribution(all.nadir_hz)},
       {"relief_ms", summarize_distribution(all.relief_ms)},
       {"later_loss_relief_ms", summarize_distribution(all.later_relief_ms)},
       {"relief_or_miss_ms", summarize_distribution(all.relief_or_miss_ms)},
+      {"later_loss_relief_or_miss_ms", summarize_distribution(all.later_relief_or_miss_ms)},
       {"order_inversion_ms", summarize_distribution(all.order_inversion_ms)},
       {"skipped_relay_count", summarize_distribution(all.skipped_relay_count)},
       {"skipped_rank_distance", summarize_distribution(all.skipped_rank_distance)}};
@@ -183,7 +189,7 @@ std::string SweepStatistics::format_text() const {
     }
   }
   text += fmt::format(
-      "\nRelief is for losses of {} MW or more; relief_or_miss_ms counts a broken promise as "
+      "\nRelief is for losses of {} MW or more; the or_miss rows count a broken promise as "
       "inf.\n",
       large_loss_mw);
   for (const auto& [kind, failure] : summary["failures"].items()) {
