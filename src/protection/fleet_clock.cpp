@@ -40,7 +40,11 @@ void FleetClock::record_signal(GridTime now, const wire::IncidentSignal& signal)
 
 void FleetClock::record_share(GridTime now, std::uint32_t peer_index,
                               const wire::IncidentShare& share) {
-  advance_as_of(now, to_grid_time(share.sent_ns()));
+  const GridTime sent = to_grid_time(share.sent_ns());
+  if (sent - std::max(share_time_, to_grid_time(share.first_sent_ns())) > max_share_gap) {
+    gap_time_ = now;
+  }
+  advance_as_of(now, sent);
   share_time_ = as_of_;
   if (share.complete_ns() != 0) {
     peers_[peer_index] = {to_grid_time(share.as_of_ns()), to_grid_time(share.complete_ns())};
@@ -50,7 +54,7 @@ void FleetClock::record_share(GridTime now, std::uint32_t peer_index,
 void FleetClock::advance_as_of(GridTime now, GridTime time) {
   const bool had_peers = share_time_ != distant_past && as_of_ - share_time_ <= 2 * sample_period;
   if (had_peers && time - as_of_ > max_share_gap) {
-    record_gap(now);
+    gap_time_ = now;
   }
   as_of_ = std::max(as_of_, std::min(time, now));
 }

@@ -30,7 +30,9 @@ class FleetClock {
 
   /// The incident has ended, so the absence of shares is no longer a gap.
   void stop_expecting_shares() { share_time_ = distant_past; }
-  void record_gap(GridTime now) { gap_time_ = now; }
+
+  /// False from a gap in its messages until the peers have renewed their exclusions.
+  bool knows_exclusions(GridTime now) const { return now - gap_time_ >= 2 * sample_period; }
 
   GridTime get_as_of() const { return as_of_; }
 

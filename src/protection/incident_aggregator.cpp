@@ -176,14 +176,12 @@ class IncidentAggregator::Implementation {
     if (std::exchange(last_disturbed_feeder_, sender) != sender) {
       disturbed_time_ = std::max(disturbed_time_, time);
     }
-    if (is_active_ && to_grid_time(signal.last_onset_ns()) <= census_time_ + onset_tolerance) {
-      return;
-    }
-    if (evidence_.count_onset(sender)) {
-      // A concentrator that joins an incident late must not pass that off as a further loss.
-      const GridTime last_onset = to_grid_time(signal.last_onset_ns());
-      begin_census(now, to_grid_time(signal.onset_ns()),
-                   signal.is_unacknowledged() ? time : last_onset);
+    // If a peer has acknowledged the onset, its next share starts the incident here.
+    const bool is_new = is_active_
+                            ? to_grid_time(signal.last_onset_ns()) > census_time_ + onset_tolerance
+                            : signal.is_unacknowledged();
+    if (is_new && evidence_.count_onset(sender)) {
+      begin_census(now, to_grid_time(signal.onset_ns()), time);
     }
   }
 
@@ -197,8 +195,8 @@ class IncidentAggregator::Implementation {
       ledger_.latch_order(onset);
       ledger_.begin_incident(time);
     }
-    if (!is_active_ && now - time > signal_period / 2) {
-      clock_.record_gap(now);
+    if (!is_active_) {
+      activation_time_ = now;
     }
     ledger_.begin_census(time);
     schedule_.record_census(now);
@@ -251,7 +249,9 @@ class IncidentAggregator::Implementation {
       schedule_.record_change(now);
     }
     send_shares(now, outbox);
-    send_statuses(now, outbox);
+    if (clock_.knows_exclusions(now)) {
+      send_statuses(now, outbox);
+    }
     published_time_ = now;
     is_urgent_ = false;
   }
@@ -262,6 +262,7 @@ class IncidentAggregator::Implementation {
     shared_complete_ = clock_.get_local_complete(now);
     wire::IncidentShare header;
     header.set_sent_ns(to_nanoseconds(now));
+    header.set_first_sent_ns(to_nanoseconds(activation_time_));
     header.set_as_of_ns(to_nanoseconds(times_.as_of));
     header.set_complete_ns(has_reliable_load() ? to_nanoseconds(shared_complete_) : 0);
     header.set_onset_ns(to_nanoseconds(onset_));
@@ -329,6 +330,7 @@ class IncidentAggregator::Implementation {
   wire::ShedNotice notice_;
   bool is_active_ = false;
   bool is_urgent_ = false;
+  GridTime activation_time_ = distant_past;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
   GridTime cut_census_time_ = distant_past;  ///< The newest census that a notice followed.

@@ -9,6 +9,7 @@ namespace {
 
 /// A feeder takes at most 13 bytes of a share.
 constexpr int max_share_feeder_count = 90;
+constexpr Duration max_repeat_period = 25ms;
 
 GridTime get_age_origin(const wire::IncidentShare& share) {
   return floor_to_sample(to_grid_time(share.as_of_ns()));
@@ -41,21 +42,22 @@ bool has_changed(const FeederObservation& sent, const FeederObservation& current
 std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
     const wire::IncidentShare& header, const FleetLedger& ledger) {
   const GridTime now = to_grid_time(header.sent_ns());
-  const bool is_repeat = floor_to_sample(now) > repeat_time_;
-  repeat_time_ = floor_to_sample(now);
-  repeat_count_ += is_repeat ? 1 : 0;
+  const bool is_repeat =
+      header.complete_ns() > repeated_complete_ns_ || now - repeat_time_ >= max_repeat_period;
+  if (is_repeat) {
+    repeated_complete_ns_ = std::max(repeated_complete_ns_, header.complete_ns());
+    repeat_time_ = now;
+    ++repeat_count_;
+  }
 
   std::vector<std::shared_ptr<wire::Message>> messages;
   wire::IncidentShare* share = nullptr;
   const auto begin_share = [&] {
-    if (share != nullptr) {
-      share->clear_complete_ns();
-    }
     share = messages.emplace_back(std::make_shared<wire::Message>())->mutable_incident_share();
     *share = header;
+    share->clear_complete_ns();
   };
-  if (is_repeat || header.complete_ns() > sent_header_.complete_ns() ||
-      header.census_ns() != sent_header_.census_ns() ||
+  if (is_repeat || header.census_ns() != sent_header_.census_ns() ||
       header.notice().rank() != sent_header_.notice().rank()) {
     begin_share();
   }
@@ -71,7 +73,8 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
     if (has_changed(sent.observation, observation)) {
       sent = {observation, now};
     }
-    const bool is_refreshed = (index + repeat_count_) % (share_refresh_period / sample_period) == 0;
+    const bool is_refreshed =
+        (index + repeat_count_) % (share_refresh_period / max_repeat_period) == 0;
     if (sent.change_time == now ||
         (is_repeat && (is_refreshed || now - sent.change_time <= share_repeat_duration))) {
       if (share == nullptr || share->feeders_size() == max_share_feeder_count) {
@@ -80,6 +83,9 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
       append_observation(feeder, observation, *share);
     }
   }
+  if (is_repeat) {
+    share->set_complete_ns(header.complete_ns());
+  }
   return messages;
 }
 
@@ -87,8 +93,8 @@ bool is_valid_share(GridTime now, const wire::IncidentShare& share, std::size_t 
   const std::array sizes = {share.heard_ages_size(),  share.read_ages_size(),
                             share.opened_ages_size(), share.excluded_ages_size(),
                             share.readiness_size(),   share.is_open_size()};
-  const std::array times_ns = {share.sent_ns(), share.as_of_ns(), share.onset_ns(),
-                               share.census_ns()};
+  const std::array times_ns = {share.sent_ns(), share.first_sent_ns(), share.as_of_ns(),
+                               share.onset_ns(), share.census_ns()};
   return std::ranges::all_of(sizes, [&](int size) { return size == share.feeders_size(); }) &&
          std::ranges::all_of(
              times_ns,

@@ -31,6 +31,7 @@ class ShareWriter {
   std::vector<SentFeeder> sent_;  ///< In the order of `served_feeders_`.
   wire::IncidentShare sent_header_;
   GridTime repeat_time_ = distant_past;
+  std::int64_t repeated_complete_ns_ = 0;
   std::size_t repeat_count_ = 0;
 };
 

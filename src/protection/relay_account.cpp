@@ -1,6 +1,7 @@
 #include "protection/relay_account.hpp"
 
 #include <tuple>
+#include <utility>
 
 namespace zomara {
 namespace {
@@ -26,6 +27,10 @@ void FeederObservation::merge_with(const FeederObservation& other) {
     readiness = other.readiness;
   }
   if (other.read > read) {
+    // A relay that has restarted knows that a breaker is open, but not since when.
+    if (other.is_open && !is_open && read != distant_past) {
+      opened = std::max(opened, read + sample_period);
+    }
     read = other.read;
     is_open = other.is_open;
   }
@@ -50,8 +55,11 @@ void RelayAccount::request_signal(GridTime time, Duration delay) {
 }
 
 bool RelayAccount::is_opening(const FleetTimes& times) const {
-  return observation.readiness == wire::READINESS_OPENING &&
-         times.complete <= observation.heard + breaker_confirmation_time + sample_period;
+  return times.complete <= command_time_ + breaker_confirmation_time + sample_period;
+}
+
+bool RelayAccount::is_excluded(GridTime time) const {
+  return time < observation.excluded + rejoin_delay;
 }
 
 bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const {
@@ -60,29 +68,35 @@ bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const
 }
 
 void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Duration extension) {
+  if (observation.readiness == wire::READINESS_OPENING) {
+    command_time_ = observation.heard;
+    may_have_acted_ = true;
+  }
   if (!is_opening(times) && (is_covered || times.complete > observation.heard + signal_period)) {
     const GridTime time = std::max(observation.heard + sample_period, times.complete);
     request_signal(time, times.as_of - time + times.lateness);
   }
   // A notice that covers an excluded relay may have replaced it.
-  const bool was_excluded = times.as_of < observation.excluded + rejoin_delay;
-  if (was_excluded ? is_covered || has_failed(times, 0s)
-                   : !times.has_gap && has_failed(times, extension)) {
+  if (is_excluded(times.as_of) ? is_covered || has_failed(times, 0s)
+                               : !times.has_gap && has_failed(times, extension)) {
     observation.excluded = floor_to_sample(times.as_of);
   }
-  if (participation_ != wire::PARTICIPATION_EXCLUDED) {
-    counted_time_ = times.as_of;
+  const wire::Participation participation = get_participation_unless_excluded(times);
+  record_possible_lease(times.as_of, participation, is_covered);
+  participation_ = is_excluded(times.as_of) ? wire::PARTICIPATION_EXCLUDED : participation;
+}
+
+/// The other concentrator can begin an exclusion later than this one, and end it sooner.
+void RelayAccount::record_possible_lease(GridTime as_of, wire::Participation participation,
+                                         bool is_covered) {
+  if (!std::exchange(is_excluded_everywhere_, is_excluded(as_of + 3 * sample_period))) {
+    counted_time_ = as_of;
   }
-  participation_ = get_participation_unless_excluded(times);
-  const bool may_follow = is_covered && participation_ < wire::PARTICIPATION_AWAITED;
-  if (times.as_of < counted_time_ + exclusion_spread &&
-      (may_follow || participation_ == wire::PARTICIPATION_ACKNOWLEDGED)) {
-    lease_expiry_ = times.as_of + lease_duration;
+  const bool may_follow = is_covered && participation < wire::PARTICIPATION_AWAITED;
+  if (as_of < counted_time_ + exclusion_spread &&
+      (may_follow || participation == wire::PARTICIPATION_ACKNOWLEDGED)) {
+    lease_expiry_ = as_of + lease_duration;
     may_have_acted_ = may_have_acted_ || may_follow;
-  }
-  may_have_acted_ = may_have_acted_ || is_opening(times);
-  if (times.as_of < observation.excluded + rejoin_delay) {
-    participation_ = wire::PARTICIPATION_EXCLUDED;
   }
 }
 

@@ -59,14 +59,18 @@ class RelayAccount {
   bool is_unable() const {
     return observation.readiness == wire::READINESS_UNABLE && observation.heard >= reset_time_;
   }
+  bool is_excluded(GridTime time) const;
+  void record_possible_lease(GridTime as_of, wire::Participation participation, bool is_covered);
   wire::Participation get_participation_unless_excluded(const FleetTimes& times) const;
 
   GridTime reset_time_ = distant_past;
+  GridTime command_time_ = distant_past;
   GridTime requested_ = distant_past;     ///< A signal for this sample or a later one is due...
   GridTime deadline_ = distant_past;      ///< ...by this sample.
   GridTime counted_time_ = distant_past;  ///< When it was last not excluded.
   GridTime lease_expiry_ = distant_past;  ///< The latest that either concentrator can have granted.
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
+  bool is_excluded_everywhere_ = false;
   bool needs_reply_ = false;
   bool may_have_acted_ = false;
 };

@@ -38,7 +38,7 @@ inline constexpr Duration max_breaker_time = 82ms;
 inline constexpr Duration breaker_confirmation_time = 100ms;
 
 /// A concentrator repeats a change to its peers for the first time, and everything in the second.
-inline constexpr Duration share_repeat_duration = 100ms;
+inline constexpr Duration share_repeat_duration = 120ms;
 inline constexpr Duration share_refresh_period = 160ms;
 
 /// After a longer gap in its tables, a concentrator does not know what an open feeder carried.

@@ -1,1 +1,1 @@
-zomara_add_test(protection zomara::protection zomara::grid zomara::input)
+zomara_add_test(protection zomara::protection zomara::grid zomara::input zomara::study)
