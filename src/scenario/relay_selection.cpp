@@ -39,7 +39,10 @@ std::vector<std::vector<FeederId>> select_relays(const Scenario& scenario,
       const auto first = ranking.begin() + event.relays.first_rank - 1;
       relays.assign(first, first + event.relays.count);
     }
-    if (event.is_node_fault()) {
+    // Isolating the whole fleet is a fault of the network, and would leave no relay to draw.
+    const bool is_blackout =
+        event.type == EventType::isolate && relays.size() == fault_end_s.size();
+    if (event.is_node_fault() && !is_blackout) {
       for (const FeederId relay : relays) {
         double& end_s = fault_end_s[to_index(relay)];
         end_s = std::max(end_s, scenario.get_end_s(event));

@@ -73,6 +73,14 @@ void add_loss_with_faults(ScenarioDraft& draft, double loss_s) {
   add_loss_with_faults(draft, loss_s, loss_s + draw_fault_offset_s(draft));
 }
 
+void add_round_line_fault(ScenarioDraft& draft, double at_s) {
+  ScenarioEvent& sag = draft.add_event(EventType::voltage_sag, at_s);
+  sag.substation = draft.draw_bus();
+  sag.voltage_pu = draft.draw_choice({0.0, 0.2, 0.5, 0.7, 0.9});
+  sag.phase_deg = draft.draw_choice({-30, -20, -10, -5, 0, 10, 20, 30});
+  sag.duration_s = draft.draw_choice({0.08, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0});
+}
+
 // Each of these adds one sequence of events from `start_s`.
 
 void add_two_losses(ScenarioDraft& draft, double start_s) {
@@ -108,11 +116,24 @@ void add_loss_after_relay_outage(ScenarioDraft& draft, double start_s) {
   add_loss_with_faults(draft, start_s + draw_outage_s(draft), start_s);
 }
 
+/// The budget applies at each instant, so other relays may fail as soon as the first ones heal.
+void add_loss_after_rolling_faults(ScenarioDraft& draft, double start_s) {
+  const double outage_s = draft.draw_choice({1.0, 3.0, 5.0, draw_outage_s(draft)});
+  for (const std::string& group : draw_relay_groups(draft, get_largest_unit_mw(draft.get_grid()))) {
+    ScenarioEvent& event = add_node_fault(draft, Role::relay, start_s);
+    event.relays.text = group;
+    event.duration_s = outage_s;
+  }
+  const double fault_s = start_s + outage_s + draft.draw_choice({0.5, 1.0, 2.0, 3.0});
+  add_loss_with_faults(draft, fault_s + draft.draw_choice({0.0, 0.1, 1.0}), fault_s);
+}
+
 /// The promises combine a wide-area outage only with random relay crashes and a large loss.
 void add_loss_in_blackout(ScenarioDraft& draft, double start_s) {
   const double loss_s =
       start_s + draft.draw_choice({0.0, 0.1, 1.0, 5.0, draw_outage_s(draft), draw_outage_s(draft)});
-  add_random_relay_fault(draft, EventType::crash, start_s, get_fault_budget(draft.get_grid()));
+  add_random_relay_fault(draft, EventType::crash, draft.draw_choice({start_s, loss_s}),
+                         get_fault_budget(draft.get_grid()));
   ScenarioEvent& outage = add_power_loss(draft, start_s);
   outage.type = draft.draw_choice({EventType::crash, EventType::pause, EventType::isolate});
   if (outage.type == EventType::isolate) {
@@ -138,7 +159,7 @@ void add_loss_after_price_change(ScenarioDraft& draft, double start_s) {
 
 void add_loss_after_manual_shed(ScenarioDraft& draft, double start_s) {
   draft.add_event(EventType::manual_shed, start_s).mw =
-      ScenarioDraft::round_value(scale_mw(draft.get_grid(), draft.draw_choice({5, 10, 20, 30})));
+      ScenarioDraft::round_value(scale_mw(draft.get_grid(), draft.draw_choice({5, 10, 20, 40})));
   add_loss_with_faults(draft, start_s + draft.draw_choice({0.0, 0.5, 1.0, 2.0, 5.0, 10.0, 20.0}));
 }
 
@@ -178,14 +199,23 @@ void add_loss_after_unit_start(ScenarioDraft& draft, double start_s) {
 
 void add_loss_near_line_fault(ScenarioDraft& draft, double start_s) {
   const double loss_s = start_s + 1;
-  ScenarioEvent& sag = draft.add_event(
-      EventType::voltage_sag,
-      loss_s + draft.draw_choice({-1.0, -0.5, -0.2, -0.1, -0.05, 0.0, 0.0, 0.1, 0.5, 2.0}));
-  sag.substation = draft.draw_bus();
-  sag.voltage_pu = draft.draw_choice({0.2, 0.5, 0.7, 0.9});
-  sag.phase_deg = draft.draw_choice({-30, -20, -10, -5, 0, 10, 20, 30});
-  sag.duration_s = draft.draw_choice({0.08, 0.1, 0.15, 0.2, 0.3, 0.5});
+  add_round_line_fault(
+      draft, loss_s + draft.draw_choice({-1.0, -0.5, -0.2, -0.1, -0.05, 0.0, 0.0, 0.1, 0.5, 2.0}));
   add_loss_with_faults(draft, loss_s);
+}
+
+/// Line faults in quick succession, as when a line recloses onto a fault, and load switching.
+void add_disturbances_without_loss(ScenarioDraft& draft, double start_s) {
+  const double interval_s = draft.draw_choice({0.1, 0.3, 0.5, 1.0, 2.0});
+  const int line_fault_count = draft.draw_choice({2, 3, 5, 10});
+  for (int index = 0; index < line_fault_count; ++index) {
+    add_round_line_fault(draft, start_s + index * interval_s);
+  }
+  ScenarioEvent& step =
+      draft.add_event(EventType::load_step, start_s + draft.draw_choice({0, 1, 2}));
+  step.substation = draft.draw_bus();
+  step.mw = scale_mw(draft.get_grid(), draft.draw_choice({-5, 2, 5}));
+  draft.scenario.duration_s = std::ceil(start_s + line_fault_count * interval_s + 4);
 }
 
 void add_single_loss(ScenarioDraft& draft, double start_s) { add_loss_with_faults(draft, start_s); }
@@ -210,7 +240,8 @@ void draw_scripted(ScenarioDraft& draft) {
       {add_single_loss, add_single_loss, add_two_losses, add_two_losses, add_cascade,
        add_loss_after_relay_outage, add_loss_in_blackout, add_loss_after_price_change,
        add_loss_after_manual_shed, add_loss_during_restore, add_loss_after_load_ramp,
-       add_loss_after_unit_start, add_loss_near_line_fault});
+       add_loss_after_unit_start, add_loss_near_line_fault, add_loss_after_rolling_faults,
+       add_disturbances_without_loss});
   add_sequence(draft, draft.draw_choice({0, 1, 2, 3, 5}));
   make_isolation_two_way(draft.scenario);
 }

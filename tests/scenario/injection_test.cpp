@@ -102,5 +102,13 @@ TEST(RelaySelection, RandomIsSeededAndExcludesFaultyRelays) {
   EXPECT_NE(select_relays(scenario, ranking), selections);
 }
 
+TEST(RelaySelection, RandomDrawsFromAnIsolatedFleet) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 9
+      event = [{at_s = 1, type = "isolate", relays = "all"},
+               {at_s = 2, type = "crash", relays = "random:46"}])",
+                                           "case.toml");
+  EXPECT_EQ(select_relays(scenario, {})[1].size(), 46);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -10,18 +10,24 @@
 namespace zomara {
 namespace {
 
+/// The largest number of relays that have a fault at the same time.
 std::size_t count_faulty_relays(const Scenario& scenario) {
   const std::vector<FeederId> ranking = parse_relay_selector("all", *scenario.grid).feeders;
   const auto selections = select_relays(scenario, ranking);
-  std::set<FeederId> relays;
-  for (std::size_t index = 0; index < selections.size(); ++index) {
-    const ScenarioEvent& event = scenario.events[index];
-    const bool is_blackout = event.type == EventType::isolate && event.relays.text == "all";
-    if (event.is_node_fault() && !is_blackout) {
-      relays.insert(selections[index].begin(), selections[index].end());
+  std::size_t max_count = 0;
+  for (const ScenarioEvent& instant : scenario.events) {
+    std::set<FeederId> relays;
+    for (std::size_t index = 0; index < selections.size(); ++index) {
+      const ScenarioEvent& event = scenario.events[index];
+      const bool is_blackout = event.type == EventType::isolate && event.relays.text == "all";
+      if (event.is_node_fault() && !is_blackout && event.at_s <= instant.at_s &&
+          instant.at_s < scenario.get_end_s(event)) {
+        relays.insert(selections[index].begin(), selections[index].end());
+      }
     }
+    max_count = std::max(max_count, relays.size());
   }
-  return relays.size();
+  return max_count;
 }
 
 TEST(Generator, EveryProfileStaysWithinTheFaultBudgetAndSurvivesARoundTrip) {
