@@ -25,6 +25,7 @@ endif()
 include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+include(cmake/precompiled_headers.cmake)
 
 zomara_add_subdirectories(src)
 zomara_add_subdirectories(apps)

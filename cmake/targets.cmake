@@ -22,6 +22,7 @@ function(zomara_add_library name)
   add_library(zomara::${name} ALIAS zomara_${name})
   set_target_properties(zomara_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_link_libraries(zomara_${name} PUBLIC zomara_options ${ARGN})
+  target_precompile_headers(zomara_${name} REUSE_FROM zomara_library_headers)
   set_property(GLOBAL APPEND PROPERTY ZOMARA_LIBRARIES zomara::${name})
 endfunction()
 
@@ -45,6 +46,7 @@ function(zomara_add_test name)
                              ZOMARA_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                              ZOMARA_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
   target_compile_options(${name}_test PRIVATE -O1)
+  target_precompile_headers(${name}_test REUSE_FROM zomara_test_headers)
   target_link_libraries(${name}_test PRIVATE zomara_options ${ARGN} GTest::gmock_main rapidcheck)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        TEST_FILTER "-*RealTime.*" NO_PRETTY_VALUES
@@ -63,6 +65,9 @@ function(zomara_add_benchmark name)
   target_link_libraries(${name}_benchmark PRIVATE zomara_options ${ARGN} benchmark::benchmark_main)
 endfunction()
 
+# Generates every protobuf header and compiles nothing. clang-tidy needs only this.
+add_custom_target(zomara_schemas)
+
 # Compiles the directory's .proto files into TARGET. Include them as "DIRECTORY/NAME.pb.h".
 function(zomara_add_protobuf target)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
@@ -74,8 +79,12 @@ function(zomara_add_protobuf target)
     set(outputs ${output_directory}/${stem}.pb.cc ${output_directory}/${stem}.pb.h)
     add_custom_command(OUTPUT ${outputs} DEPENDS ${schema}
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${schema})
-    target_sources(${target} PRIVATE ${outputs})
+    list(APPEND generated_files ${outputs})
   endforeach()
+  target_sources(${target} PRIVATE ${generated_files})
+  add_custom_target(${target}_schemas DEPENDS ${generated_files})
+  add_dependencies(${target} ${target}_schemas)
+  add_dependencies(zomara_schemas ${target}_schemas)
   target_include_directories(${target} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(${target} PUBLIC protobuf::libprotobuf-lite)
 endfunction()
