@@ -11,6 +11,7 @@
 
 #include "core/grid.hpp"
 #include "core/options.hpp"
+#include "core/promises.hpp"
 #include "grid/events.hpp"
 #include "grid/settings.hpp"
 #include "record/run_record.hpp"
@@ -20,9 +21,6 @@ namespace zomara {
 
 inline constexpr double max_scenario_duration_s = 7 * 24 * 3600;
 inline constexpr std::size_t max_event_count = 100'000;
-
-/// A run lasts at least this long after its last loss. Closer losses form one incident.
-inline constexpr double loss_recovery_s = 10;
 
 enum class EventType : std::uint8_t {
   unit_trip,

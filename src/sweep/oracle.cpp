@@ -85,7 +85,7 @@ class Oracle {
             time, {.feeder = id, .operation_count = breaker.operation_count, .expiry = time + 1s});
       }
     }
-    return remaining_mw_ <= std::max(0.1 * loss.mw, 3.0);
+    return remaining_mw_ <= get_shed_tolerance_mw(loss.mw);
   }
 
   bool is_frequency_within_limits(GridTime last_loss_time) const {

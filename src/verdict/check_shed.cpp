@@ -5,9 +5,6 @@
 namespace zomara {
 namespace {
 
-constexpr double relative_tolerance = 0.1;
-constexpr double min_tolerance_mw = 3;
-
 // The limits with the whole fleet on fixed stages, from nominal frequency.
 constexpr double fallback_drop_hz = 2.0;
 constexpr double fallback_rise_hz = 1.5;
@@ -82,7 +79,7 @@ void check_amount(const RecordedIncident& incident, ViolationList& violations) {
     const double shed_mw =
         incident.get_shed_mw(is_last ? incident.end_s : incident.losses[index + 1].time_s);
     const double error_mw = shed_mw - deficit_mw;
-    const double tolerance_mw = std::max(relative_tolerance * deficit_mw, min_tolerance_mw);
+    const double tolerance_mw = get_shed_tolerance_mw(deficit_mw);
     if (error_mw > tolerance_mw || (is_last && error_mw < -tolerance_mw - optional_mw)) {
       violations.add_violation(error_mw > 0 ? "over_shed" : "under_shed",
                                "incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",

@@ -12,8 +12,7 @@ namespace zomara {
 
 inline constexpr double infinite_s = std::numeric_limits<double>::infinity();
 
-// The promised limits on a table's use.
-inline constexpr double table_max_age_s = 30;
+/// A relay keeps using its table for at least this long after it last heard.
 inline constexpr double table_min_lifetime_s = 25;
 
 /// A node counts as faulty for this long after its fault ends.

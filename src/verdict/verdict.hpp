@@ -12,9 +12,6 @@
 
 namespace zomara {
 
-/// A smaller loss may shed nothing.
-inline constexpr double optional_loss_mw = 10;
-
 enum class Promise : std::uint8_t {
   injection,
   shed,
