@@ -58,6 +58,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
   }
   fleet_onset_ = to_grid_time(status.onset_ns());
   census_time_ = to_grid_time(status.census_ns());
+  notice_time_ = status.has_notice() ? now.grid : notice_time_;
   if (!incident_ || !is_in_scope(now.grid)) {
     update_incident();
   }
@@ -109,12 +110,14 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
     const bool keeps_ceiling =
         incident_ && incident_->evidence.last_onset == onsets->last_onset &&
         (control_.get_command_time() >= onsets->onset || !is_evaluation_due());
-    return LocalEvidence{onsets->onset, onsets->last_onset,
-                         keeps_ceiling ? incident_->evidence.ceiling_mw
-                                       : get_ceiling_mw(*estimator_.get_estimate())};
+    return LocalEvidence{
+        onsets->onset, onsets->last_onset,
+        keeps_ceiling ? incident_->evidence.ceiling_mw : get_ceiling_mw(*estimator_.get_estimate()),
+        true, onsets->is_loss_confirmed};
   }
   // A relay whose estimator missed the onset still follows notices, to keep the order.
-  if (control_.get_sample_time() - census_time_ < continuous_evaluation_duration &&
+  if (control_.get_sample_time() - std::max(census_time_, notice_time_) <
+          continuous_evaluation_duration &&
       (has_seen_fall() || (incident_ && !incident_->evidence.is_independent)) &&
       can_follow_without_estimate()) {
     return LocalEvidence{fleet_onset_, census_time_, unlimited_mw, false};

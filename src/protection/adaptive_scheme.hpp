@@ -69,6 +69,7 @@ class AdaptiveScheme {
   GridTime status_time_ = distant_past;
   GridTime fleet_onset_ = distant_past;
   GridTime census_time_ = distant_past;
+  GridTime notice_time_ = distant_past;
   /// A relay that starts or wakes during an incident can mistake the recovery for a loss.
   GridTime missed_cut_until_ = distant_past;
   std::unique_ptr<Incident> incident_;

@@ -47,7 +47,9 @@ void FleetClock::record_share(GridTime now, std::uint32_t peer_index,
   advance_as_of(now, sent);
   share_time_ = as_of_;
   if (share.complete_ns() != 0) {
-    peers_[peer_index] = {to_grid_time(share.as_of_ns()), to_grid_time(share.complete_ns())};
+    Peer& peer = peers_[peer_index];
+    peer = {to_grid_time(share.as_of_ns()),
+            std::max(peer.complete, to_grid_time(share.complete_ns()))};
   }
 }
 

@@ -10,8 +10,18 @@ FleetEvidence::FleetEvidence(const Grid& grid, const std::vector<FeederId>& serv
       ceilings_(grid.feeders.size()),
       proposals_(grid.buses.size()) {}
 
-void FleetEvidence::record_ceiling(FeederId feeder, GridTime time, double ceiling_mw) {
-  ceilings_[to_index(feeder)] = {time, ceiling_mw};
+void FleetEvidence::record_ceiling(FeederId feeder, const wire::IncidentSignal& signal) {
+  constexpr std::size_t max_vote_count = 32;
+  ceilings_[to_index(feeder)] = {to_grid_time(signal.sample_ns()), signal.ceiling_mw()};
+  if (!signal.is_ceiling_current()) {
+    return;
+  }
+  std::erase_if(votes_, [&](const Vote& vote) { return vote.feeder == feeder; });
+  if (votes_.size() == max_vote_count) {
+    votes_.erase(votes_.begin());
+  }
+  votes_.push_back({feeder, to_grid_time(signal.onset_ns()), to_grid_time(signal.last_onset_ns()),
+                    signal.ceiling_mw()});
 }
 
 bool FleetEvidence::count_onset(FeederId feeder) {
@@ -28,7 +38,26 @@ bool FleetEvidence::count_onset(FeederId feeder) {
   return true;
 }
 
-bool FleetEvidence::is_corroborated(FeederId sender, double cut_mw, GridTime since) const {
+std::optional<bool> FleetEvidence::count_votes(FeederId sender, const wire::IncidentSignal& signal,
+                                               double cut_mw) const {
+  constexpr int min_vote_count = 6;
+  const auto is_near = [](GridTime time, std::int64_t other_ns) {
+    return std::chrono::abs(time - to_grid_time(other_ns)) <= onset_tolerance;
+  };
+  int vote_count = 0;
+  int support_count = 0;
+  for (const Vote& vote : votes_) {
+    if (vote.feeder != sender && is_near(vote.onset, signal.onset_ns()) &&
+        is_near(vote.last_onset, signal.last_onset_ns())) {
+      ++vote_count;
+      support_count += vote.ceiling_mw >= cut_mw ? 1 : 0;
+    }
+  }
+  return vote_count < min_vote_count ? std::nullopt
+                                     : std::optional(4 * support_count >= vote_count);
+}
+
+bool FleetEvidence::has_witness(FeederId sender, double cut_mw, GridTime since) const {
   const auto has_signalled = [&](FeederId feeder) {
     return feeder != sender && ceilings_[to_index(feeder)].time >= since;
   };

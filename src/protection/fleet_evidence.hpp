@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/grid.hpp"
@@ -15,15 +16,20 @@ class FleetEvidence {
   /// Both arguments must outlive it.
   FleetEvidence(const Grid& grid, const std::vector<FeederId>& served_feeders);
 
-  void record_ceiling(FeederId feeder, GridTime time, double ceiling_mw);
+  void record_ceiling(FeederId feeder, const wire::IncidentSignal& signal);
 
   /// `feeder` has just signalled a new onset. Returns true, and starts a new count, once enough
   /// relays have.
   bool count_onset(FeederId feeder);
 
+  /// Whether a quarter of the relays that have lately sized the same losses as `signal` support a
+  /// cut of `cut_mw` for them. Returns nothing if too few have.
+  std::optional<bool> count_votes(FeederId sender, const wire::IncidentSignal& signal,
+                                  double cut_mw) const;
+
   /// Whether another relay's ceiling, signalled at `since` or later, supports a cut of `cut_mw`. It
   /// must be a neighbour of `sender`, which measures the same bus, unless none has signalled.
-  bool is_corroborated(FeederId sender, double cut_mw, GridTime since) const;
+  bool has_witness(FeederId sender, double cut_mw, GridTime since) const;
 
   /// Returns the lower of `proposal` and the highest recent one from another bus. Its rank
   /// is 0 if there is none.
@@ -35,9 +41,17 @@ class FleetEvidence {
     double load_mw = 0;
   };
 
+  struct Vote {
+    FeederId feeder{};
+    GridTime onset;
+    GridTime last_onset;
+    double ceiling_mw = 0;
+  };
+
   const Grid& grid_;
   const std::vector<FeederId>& served_feeders_;
   std::vector<Ceiling> ceilings_;  ///< By feeder.
+  std::vector<Vote> votes_;        ///< The newest, of distinct relays.
   std::vector<FeederId> onset_feeders_;
   std::vector<wire::ShedNotice> proposals_;  ///< The newest, by bus.
 };

@@ -81,10 +81,14 @@ std::uint32_t FleetLedger::find_last_scope_rank(std::uint32_t first_rank) const 
 }
 
 Duration FleetLedger::get_deadline_extension(const FleetTimes& times) const {
-  const auto failed_count =
-      std::count_if(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-        return entry.standing.relevance != Relevance::none && entry.account.has_failed(times, 0s);
-      });
+  std::size_t failed_count = 0;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    const RelayAccount& account = entries_[index].account;
+    if (account.has_failed(times, 0s) && !account.observation.is_open &&
+        table_[FeederId{index}].can_open(onset_)) {
+      ++failed_count;
+    }
+  }
   const bool is_overloaded = static_cast<double>(failed_count) >
                              max_plausible_failed_share * static_cast<double>(entries_.size());
   return is_overloaded || !use_silent_allowance_ ? deadline_extension : 0s;
@@ -100,6 +104,7 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
   double candidate_mw = candidate_load_share * table_.get_header().load_mw();
   bool has_changed = false;
   is_complete_ = true;
+  earlier_shed_mw_ = 0;
   for (std::uint32_t rank = 1; rank < cut_mw_.size(); ++rank) {
     const std::optional<FeederId> feeder = table_.get_ranking()[rank];
     is_complete_ = is_complete_ && feeder && is_row_usable(*feeder);
@@ -111,8 +116,11 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     const LoadClass load_class = classify_feeder(*feeder, times, rank <= cut_rank, extension);
     has_changed = std::exchange(entry.load_class, load_class) != load_class || has_changed;
     const double load_mw = table_[*feeder].load_mw;
-    if (load_class == LoadClass::following || entry.account.observation.opened >= census_time_) {
+    if (load_class == LoadClass::following || load_class == LoadClass::awaited ||
+        entry.account.observation.opened >= census_time_) {
       cut_mw_[rank] += load_mw;
+    } else if (load_class == LoadClass::opened) {
+      earlier_shed_mw_ += load_mw;
     }
     entry.standing = {entry.account.get_participation()};
     if (load_class < LoadClass::following || !entry.is_in_scope ||

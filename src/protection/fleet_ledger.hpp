@@ -54,8 +54,10 @@ class FleetLedger {
   bool is_in_scope(FeederId feeder) const { return entries_[to_index(feeder)].is_in_scope; }
   RelayStanding get_standing(FeederId feeder) const { return entries_[to_index(feeder)].standing; }
 
-  /// The load through `rank` that has opened since the census or is known to follow a notice.
+  /// The load through `rank` that has opened since the census or may follow a notice.
   double get_cut_mw(std::uint32_t rank) const { return cut_mw_[rank]; }
+  /// The load that opened in this incident before the census.
+  double get_earlier_shed_mw() const { return earlier_shed_mw_; }
 
   /// Whether every feeder's rank, and its load before the onset, are known.
   bool is_complete() const { return is_complete_; }
@@ -92,7 +94,8 @@ class FleetLedger {
   bool use_silent_allowance_;
   FleetTable table_;
   std::vector<Entry> entries_;
-  std::vector<double> cut_mw_;          ///< By rank.
+  std::vector<double> cut_mw_;  ///< By rank.
+  double earlier_shed_mw_ = 0;
   std::uint32_t highest_cut_rank_ = 0;  ///< Of all notices of the incident.
   std::uint32_t last_scope_rank_ = 0;
   GridTime onset_ = distant_past;

@@ -14,8 +14,6 @@
 namespace zomara {
 namespace {
 
-/// Relays detect one loss up to this long apart.
-constexpr Duration onset_tolerance = 60ms;
 /// An onset this long after the last loss that was shed begins a separate incident.
 constexpr Duration incident_gap = 9900ms;
 constexpr Duration idle_timeout = 500ms;
@@ -58,12 +56,12 @@ class IncidentAggregator::Implementation {
     }
 
     if (signal.onset_ns() != 0) {
-      evidence_.record_ceiling(sender, time, signal.ceiling_mw());
+      evidence_.record_ceiling(sender, signal);
       record_onset(now, sender, signal);
-    }
-    handle_notice(now, sender, signal.notice());
-    if (raises_cut(now, signal.proposal())) {
-      handle_notice(now, sender, evidence_.match_proposal(sender, signal.proposal()));
+      handle_notice(now, sender, signal, signal.notice());
+      if (raises_cut(now, signal.proposal())) {
+        handle_notice(now, sender, signal, evidence_.match_proposal(sender, signal.proposal()));
+      }
     }
     publish_if_urgent(now, outbox);
   }
@@ -212,11 +210,30 @@ class IncidentAggregator::Implementation {
            (is_same_order || !ledger_.is_complete());
   }
 
-  void handle_notice(GridTime now, FeederId sender, const wire::ShedNotice& notice) {
-    if (is_active_ && raises_cut(now, notice) &&
-        evidence_.is_corroborated(sender, ledger_.get_cut_mw(notice.rank()),
-                                  std::max(census_time_, clock_.get_as_of() - max_signal_age))) {
+  bool is_corroborated(FeederId sender, const wire::IncidentSignal& signal,
+                       std::uint32_t rank) const {
+    const double cut_mw = ledger_.get_cut_mw(rank);
+    const bool saw_every_loss = to_grid_time(signal.onset_ns()) <= onset_ + onset_tolerance;
+    const std::optional<bool> result = evidence_.count_votes(
+        sender, signal, cut_mw + (saw_every_loss ? ledger_.get_earlier_shed_mw() : 0));
+    return result
+               ? *result
+               : evidence_.has_witness(sender, cut_mw,
+                                       std::max(census_time_, clock_.get_as_of() - max_signal_age));
+  }
+
+  void handle_notice(GridTime now, FeederId sender, const wire::IncidentSignal& signal,
+                     const wire::ShedNotice& notice) {
+    if (!is_active_ || !raises_cut(now, notice)) {
+      return;
+    }
+    if (is_corroborated(sender, signal, notice.rank())) {
       accept_notice(notice);
+    } else if (notice.rank() > held_signal_.notice().rank() ||
+               !raises_cut(now, held_signal_.notice())) {
+      held_sender_ = sender;
+      held_signal_ = signal;
+      *held_signal_.mutable_notice() = notice;
     }
   }
 
@@ -244,6 +261,7 @@ class IncidentAggregator::Implementation {
     if (times_.complete > previous_complete) {
       schedule_.record_complete_sample(now);
     }
+    handle_notice(now, held_sender_, held_signal_, held_signal_.notice());
     if (ledger_.classify_feeders(times_, notice_.rank()) || is_urgent_) {
       changed_time_ = now;
       schedule_.record_change(now);
@@ -328,6 +346,9 @@ class IncidentAggregator::Implementation {
   FleetEvidence evidence_;
   FeederId last_disturbed_feeder_{max_feeder_count};
   wire::ShedNotice notice_;
+  /// The highest notice that lacks support, which may be in signals that are still arriving.
+  wire::IncidentSignal held_signal_;
+  FeederId held_sender_{};
   bool is_active_ = false;
   bool is_urgent_ = false;
   GridTime activation_time_ = distant_past;

@@ -55,7 +55,9 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
   const auto begin_share = [&] {
     share = messages.emplace_back(std::make_shared<wire::Message>())->mutable_incident_share();
     *share = header;
-    share->clear_complete_ns();
+    // Without the repeated changes, a peer that missed a few shares has only the older samples.
+    share->set_complete_ns(
+        std::max<std::int64_t>(0, header.complete_ns() - share_repeat_duration.count()));
   };
   if (is_repeat || header.census_ns() != sent_header_.census_ns() ||
       header.notice().rank() != sent_header_.notice().rank()) {

@@ -16,6 +16,7 @@ struct LocalEvidence {
   GridTime last_onset;
   double ceiling_mw = 0;
   bool is_independent = true;  ///< If not, the onsets are those of a status, and are not signalled.
+  bool is_loss_confirmed = false;
 };
 
 /// A relay's part in the cut.

@@ -15,6 +15,8 @@ constexpr Duration exclusion_renewal_timeout = 80ms;
 /// From the last renewal until every load that omitted the relay has expired, and every notice
 /// that was sized on one has arrived.
 constexpr Duration rejoin_delay = exclusion_renewal_timeout + load_lifetime + 60ms;
+/// A relay that answers but stays closed under notices for this long sees no loss.
+constexpr Duration max_covered_duration = 400ms;
 constexpr Duration max_reading_age = 2 * signal_period;
 /// A relay is acknowledged for this long after its signal was due to arrive.
 constexpr Duration acknowledgement_lifetime = 30ms;
@@ -63,7 +65,8 @@ bool RelayAccount::is_excluded(GridTime time) const {
 }
 
 bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const {
-  return (is_unable() && times.as_of >= reset_time_ + reply_timeout + extension) ||
+  return covered_duration_ >= max_covered_duration + extension ||
+         (is_unable() && times.as_of >= reset_time_ + reply_timeout + extension) ||
          (is_late() && !is_opening(times) && times.complete >= deadline_ + extension);
 }
 
@@ -84,6 +87,13 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
   const wire::Participation participation = get_participation_unless_excluded(times);
   record_possible_lease(times.as_of, participation, is_covered);
   participation_ = is_excluded(times.as_of) ? wire::PARTICIPATION_EXCLUDED : participation;
+  const Duration step =
+      std::min(times.as_of - std::exchange(updated_time_, times.as_of), sample_period);
+  if (participation_ >= wire::PARTICIPATION_AWAITED || is_opening(times)) {
+    covered_duration_ = 0s;
+  } else if (is_covered) {
+    covered_duration_ += step;
+  }
 }
 
 /// The other concentrator can begin an exclusion later than this one, and end it sooner.

@@ -69,6 +69,8 @@ class RelayAccount {
   GridTime deadline_ = distant_past;      ///< ...by this sample.
   GridTime counted_time_ = distant_past;  ///< When it was last not excluded.
   GridTime lease_expiry_ = distant_past;  ///< The latest that either concentrator can have granted.
+  GridTime updated_time_ = distant_past;
+  Duration covered_duration_{};  ///< How long it has stayed closed with a lease and a notice.
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
   bool is_excluded_everywhere_ = false;
   bool needs_reply_ = false;

@@ -12,6 +12,9 @@ inline constexpr GridTime distant_past = to_grid_time(-(std::int64_t{1} << 60));
 inline constexpr Duration continuous_evaluation_duration = 700ms;
 inline constexpr Duration slow_evaluation_period = 100ms;
 
+/// Relays detect one loss up to this long apart.
+inline constexpr Duration onset_tolerance = 60ms;
+
 /// A relay signals at least this often during an incident.
 inline constexpr Duration signal_period = 200ms;
 
