@@ -11,6 +11,8 @@ struct HttpRequest {
   std::string target;  ///< The path and query.
   std::string token;   ///< The bearer token.
   std::string body;
+  /// Further headers. Of those that it receives, a server passes on only `Via`.
+  std::vector<std::pair<std::string, std::string>> headers;
 };
 
 struct HttpResponse {

@@ -48,6 +48,9 @@ http::request<http::string_body> make_message(const Endpoint& endpoint,
   if (!request.body.empty()) {
     message.set(http::field::content_type, "application/json");
   }
+  for (const auto& [name, value] : request.headers) {
+    message.set(name, value);
+  }
   message.body() = request.body;
   message.prepare_payload();
   return message;

@@ -33,6 +33,9 @@ HttpRequest convert_request(http::request<http::string_body> message) {
   if (beast::iequals(authorization.substr(0, scheme.size()), scheme)) {
     request.token = std::string(authorization.substr(scheme.size()));
   }
+  if (const beast::string_view via = message[http::field::via]; !via.empty()) {
+    request.headers.emplace_back("Via", via);
+  }
   return request;
 }
 

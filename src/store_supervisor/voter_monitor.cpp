@@ -1,8 +1,14 @@
 #include "store_supervisor/voter_monitor.hpp"
 
 #include <algorithm>
+#include <atomic>
 
 #include <spdlog/spdlog.h>
+
+#include "runtime/daemon.hpp"
+#include "store_supervisor/early_election.hpp"
+#include "transport/exit_detector.hpp"
+#include "transport/wait.hpp"
 
 namespace zomara {
 namespace {
@@ -38,7 +44,11 @@ class VoterMonitor {
   explicit VoterMonitor(LocalMember& member)
       : member_(member),
         // Defragmentation blocks a member, so members take turns.
-        fragmentation_timer_(defragmentation_spacing * (member.get_index() + 1)) {}
+        fragmentation_timer_(defragmentation_spacing * (member.get_index() + 1)),
+        exit_detector_(member.config, to_index(StorePort::supervisor), [this](std::uint32_t index) {
+          exited_index_ = index;
+          exit_event_.set_event();
+        }) {}
 
   /// Returns the time to sleep until the next poll.
   Duration poll_member() {
@@ -58,13 +68,38 @@ class VoterMonitor {
     return is_serving ? serving_poll_period : waiting_poll_period;
   }
 
+  /// Returns early if another member exits.
+  void watch_members(Duration duration) {
+    wait_until_readable({exit_event_.get_descriptor(), get_stop_descriptor()},
+                        Clock::now() + duration);
+    exit_event_.clear_event();
+    member_.sleep_while_running({});
+    if (const std::uint32_t index = exited_index_.exchange(no_member); index != no_member) {
+      handle_exit(index);
+    }
+  }
+
  private:
+  static constexpr std::uint32_t no_member = -1;
+
+  void handle_exit(std::uint32_t index) {
+    const std::uint64_t leader_id = member_.query_etcd_status().leader_id();
+    for (const etcd::Member& entry : members_.members()) {
+      // Another survivor's failed campaign leaves this member without a leader.
+      if (entry.peer_urls(0) == get_peer_url(index) &&
+          (leader_id == entry.id() || leader_id == 0)) {
+        replace_exited_leader(member_, index, entry.id());
+      }
+    }
+  }
+
   /// A founder is at first the only voter, and must not confirm writes that are on one disk.
   void update_client_port() {
     const auto list =
         member_.local_etcd.call_target(0, etcd::member_list_method, {}, member_status_timeout)
             .response;
     if (list) {
+      members_ = *list;
       const std::size_t voter_count =
           std::count_if(list->members().begin(), list->members().end(),
                         [](const etcd::Member& entry) { return !entry.is_learner(); });
@@ -107,6 +142,10 @@ class VoterMonitor {
   ConditionTimer cold_start_timer_{cold_start_delay};
   ConditionTimer rejoin_timer_{rejoin_delay};
   ConditionTimer fragmentation_timer_;
+  etcd::MemberListResponse members_;
+  std::atomic<std::uint32_t> exited_index_ = no_member;
+  WakeEvent exit_event_;
+  ExitDetector exit_detector_;
 };
 
 }  // namespace
@@ -114,7 +153,7 @@ class VoterMonitor {
 void monitor_voter(LocalMember& member) {
   VoterMonitor monitor(member);
   while (true) {
-    member.sleep_while_running(monitor.poll_member());
+    monitor.watch_members(monitor.poll_member());
   }
 }
 
