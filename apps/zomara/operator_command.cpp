@@ -221,6 +221,9 @@ void install_restore(CLI::App& app, int& exit_code) {
   CommandBuilder builder(app, "restore",
                          "Show the restore interlocks, or reclose with --all, --mw or --feeders",
                          CommandKind::write);
+  // A restore that can close nothing is refused after about 15 s.
+  builder.arguments->session.timeout_s = 20;
+  builder.command.get_option("--timeout")->option_text("SECONDS [20]");
   builder.command.add_flag("--all", builder.arguments->should_restore_all,
                            "Reclose as much as generation carries, highest price first");
   builder.add_field<double>("--mw", "mw", "Reclose at most this many MW")->excludes("--all");

@@ -8,13 +8,12 @@
 #include "api/handlers.hpp"
 #include "api/json.hpp"
 #include "api/system_summary.hpp"
+#include "core/promises.hpp"
 #include "report/report.hpp"
 
 namespace zomara::api {
 namespace {
 
-constexpr Duration promised_table_age = 30s;
-constexpr Duration promised_recovery_time = 10s;
 /// A phase jump corrupts at most this many consecutive samples.
 constexpr int max_spike_sample_count = 3;
 
@@ -73,9 +72,9 @@ PromiseResult judge_shed(const IncidentReport& incident) {
     result.detail = "The MW of some openings was lost with their relays.";
   } else {
     const double error_mw = incident.sum_shed_mw() - loss_mw;
-    const double tolerance_mw = std::max(0.1 * loss_mw, 3.0);
-    result.state =
-        to_state(error_mw <= tolerance_mw && (error_mw >= -tolerance_mw || loss_mw < 10));
+    const double tolerance_mw = get_shed_tolerance_mw(loss_mw);
+    result.state = to_state(error_mw <= tolerance_mw &&
+                            (error_mw >= -tolerance_mw || loss_mw < optional_loss_mw));
     result.detail = fmt::format("{:.1f} MW shed for {:.1f} MW of tripped units.",
                                 incident.sum_shed_mw(), loss_mw);
   }
@@ -106,7 +105,7 @@ PromiseResult judge_frequency(const stored::Incident& incident, const SystemOpti
   const Duration recovery_time = measure_recovery_time(incident, options);
   const bool is_broken =
       incident.nadir_hz() <= options.minimum_hz || incident.peak_hz() >= options.maximum_hz ||
-      final_hz < options.steady_minimum_hz || recovery_time > promised_recovery_time;
+      final_hz < options.steady_minimum_hz || recovery_time > from_seconds(loss_recovery_s);
   return {"1 frequency",
           std::isnan(final_hz) && !is_broken ? PromiseState::unknown : to_state(!is_broken),
           fmt::format("From {:.3f} to {:.3f} Hz, below {:g} Hz until {:.1f} s after the last known "
@@ -130,7 +129,7 @@ PromiseResult judge_table_age(const CommittedState& state, const stored::Inciden
     }
     max_age = std::max(max_age, to_grid_time(entry->record.command_ns()) - table->measured_time);
   }
-  return {"2 fresh table", to_state(max_age <= promised_table_age),
+  return {"2 fresh table", to_state(max_age <= from_seconds(table_max_age_s)),
           fmt::format("The oldest table used was {:.1f} s old.", to_seconds(max_age))};
 }
 

@@ -82,7 +82,10 @@ std::vector<Route> make_api_routes() {
   };
   return {
       // Views are promised, so other clients' reads must not use up their share.
-      {.path = "/api/v1/view", .handle_read = api::get_view, .is_rate_limited = false},
+      {.path = "/api/v1/view",
+       .handle_read = api::get_view,
+       .is_rate_limited = false,
+       .awaits_reopening = true},
       {.path = "/api/v1/status", .handle_read = api::get_status, .is_rate_limited = false},
       {.path = "/api/v1/grid", .handle_read = get_cached_grid, .is_rate_limited = false},
       make_read("/buses", api::list_buses),

@@ -63,6 +63,8 @@ struct Route {
   std::function<HttpResponse(const ApiRequest&)> handle_read;
   std::function<OperatorCommand(const ApiRequest&)> parse_command;
   bool is_rate_limited = true;  ///< For reads: the response counts toward `max_read_bytes_per_s`.
+  /// For reads: the response waits briefly while `FleetState::is_reopening_breaker` holds.
+  bool awaits_reopening = false;
 };
 
 struct ApiSettings {

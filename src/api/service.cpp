@@ -14,6 +14,10 @@ namespace {
 /// Reads may run this far ahead of the rate limit.
 constexpr Duration max_read_burst = 1s;
 
+/// Below the shortest timeout of any client.
+constexpr Duration max_read_deferral = 350ms;
+constexpr std::size_t max_deferred_read_count = 256;
+
 /// A console that one coordinator served calls the others. Any origin may, because a request's
 /// only credential is a bearer token, which a browser never adds by itself.
 HttpResponse make_preflight_response() {
@@ -66,11 +70,6 @@ HttpResponse make_unrouted_response(const std::string& allowed_methods) {
   return response;
 }
 
-bool is_restore(const OperatorCommand& command) {
-  const auto* switching = std::get_if<SwitchingCommand>(&command.action);
-  return switching != nullptr && std::holds_alternative<RestoreCommand>(*switching);
-}
-
 }  // namespace
 
 ApiService::ApiService(Coordinator& coordinator, ApiSettings settings)
@@ -83,9 +82,15 @@ ApiService::ApiService(Coordinator& coordinator, ApiSettings settings)
 
 void ApiService::handle_request(Now now, std::uint64_t id, const HttpRequest& request,
                                 CoordinatorOutput& coordinator_output, ApiOutput& output) {
+  serve_request(now, id, request, deferred_reads_.size() < max_deferred_read_count, output);
+  advance_commands(now, coordinator_output, output);
+}
+
+void ApiService::serve_request(Now now, std::uint64_t id, const HttpRequest& request,
+                               bool may_defer, ApiOutput& output) {
   std::optional<HttpResponse> response;
   try {
-    response = route_request(now, id, request);
+    response = route_request(now, id, request, may_defer);
   } catch (const ApiError& error) {
     response = api::make_error_response(error.status, error.reason, error.what());
   } catch (const InputError& error) {
@@ -97,13 +102,21 @@ void ApiService::handle_request(Now now, std::uint64_t id, const HttpRequest& re
   if (response) {
     send_response(id, std::move(*response), output);
   }
-  advance_commands(now, coordinator_output, output);
+}
+
+void ApiService::serve_deferred_reads(Now now, ApiOutput& output) {
+  while (!deferred_reads_.empty() && (now.monotonic >= deferred_reads_.front().deadline ||
+                                      !coordinator_.get_fleet().is_reopening_breaker(now.grid))) {
+    serve_request(now, deferred_reads_.front().id, deferred_reads_.front().request, false, output);
+    deferred_reads_.pop_front();
+  }
 }
 
 void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output,
                                   ApiOutput& output) {
+  serve_deferred_reads(now, output);
   for (PendingCommand& pending : pending_commands_) {
-    if (pending.command && can_submit(now, pending)) {
+    if (pending.command && can_submit(pending)) {
       coordinator_.handle_command(now, *std::exchange(pending.command, {}), coordinator_output);
     }
   }
@@ -120,7 +133,7 @@ void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output
 }
 
 std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
-                                                      const HttpRequest& request) {
+                                                      const HttpRequest& request, bool may_defer) {
   if (request.method == "OPTIONS") {
     return make_preflight_response();
   }
@@ -138,6 +151,12 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
     const Access access = authenticate_token(request.token);
     authorize_request(route, access);
     validate_query(route, target.query);
+    if (may_defer && route.awaits_reopening &&
+        coordinator_.get_fleet().is_reopening_breaker(now.grid)) {
+      deferred_reads_.push_back(
+          {id, {request.method, request.target, request.token}, now.monotonic + max_read_deferral});
+      return std::nullopt;
+    }
     parameters->merge(target.query);
     const ApiRequest routed{.now = now,
                             .coordinator = coordinator_,
@@ -156,7 +175,7 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
                      fmt::format("{} commands are already in progress.", pending_commands_.size()));
     }
     const OperatorCommand command = route.parse_command(routed);
-    pending_commands_.push_back({id, command.request_id, now.grid, command});
+    pending_commands_.push_back({id, command.request_id, command});
     return std::nullopt;
   }
   return make_unrouted_response(allowed_methods);
@@ -192,30 +211,10 @@ Access ApiService::authenticate_token(const std::string& token) const {
   return is_valid_token(token, settings_.viewer_token) ? Access::viewer : Access::anonymous;
 }
 
-/// Each breaker is read again or becomes unknown, so this turns true within `reading_timeout`.
-bool ApiService::has_reread_breakers(Now now, PendingCommand& pending) const {
-  const std::vector<FeederStatus>& feeders = coordinator_.get_fleet().get_feeders();
-  for (; pending.reread_count < feeders.size(); ++pending.reread_count) {
-    const FeederStatus& feeder = feeders[pending.reread_count];
-    if (feeder.is_known(now.grid) && feeder.read_time < pending.received_time) {
-      return false;
-    }
-  }
-  return true;
-}
-
-bool ApiService::can_submit(Now now, PendingCommand& pending) const {
-  // Results are matched by request id, so a repeat waits for the original's result.
-  const auto first =
-      std::find_if(pending_commands_.begin(), pending_commands_.end(),
-                   [&](const auto& other) { return other.request_id == pending.request_id; });
-  if (&*first != &pending) {
-    return false;
-  }
-  // A breaker can open just before a restore arrives, while its report is still in transit. The
-  // interlocks therefore use only readings that were taken after the request.
-  return !is_restore(*pending.command) || has_reread_breakers(now, pending) ||
-         !coordinator_.get_status(now).is_leader;
+/// Results are matched by request id, so a repeat waits for the original's result.
+bool ApiService::can_submit(const PendingCommand& pending) const {
+  return &*std::ranges::find(pending_commands_, pending.request_id, &PendingCommand::request_id) ==
+         &pending;
 }
 
 }  // namespace zomara

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,8 +31,8 @@ class ApiService {
   /// `coordinator` must outlive the service.
   ApiService(Coordinator& coordinator, ApiSettings settings);
 
-  /// Each request gets one response with its `id`: a read at once, and a command from
-  /// `advance_commands`.
+  /// Each request gets one response with its `id`: at once or, for a command or a deferred read,
+  /// from `advance_commands`.
   void handle_request(Now now, std::uint64_t id, const HttpRequest& request,
                       CoordinatorOutput& coordinator_output, ApiOutput& output);
 
@@ -43,23 +44,31 @@ class ApiService {
   struct PendingCommand {
     std::uint64_t id = 0;
     std::string request_id;
-    GridTime received_time;
     std::optional<OperatorCommand> command;  ///< Empty once it has been submitted.
-    std::size_t reread_count = 0;            ///< Feeders below this index need no more waiting.
   };
 
-  std::optional<HttpResponse> route_request(Now now, std::uint64_t id, const HttpRequest& request);
+  struct DeferredRead {
+    std::uint64_t id = 0;
+    HttpRequest request;
+    MonotonicTime deadline;
+  };
+
+  void serve_request(Now now, std::uint64_t id, const HttpRequest& request, bool may_defer,
+                     ApiOutput& output);
+  void serve_deferred_reads(Now now, ApiOutput& output);
+  std::optional<HttpResponse> route_request(Now now, std::uint64_t id, const HttpRequest& request,
+                                            bool may_defer);
   HttpResponse serve_read(const Route& route, const ApiRequest& request);
   void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output);
   Access authenticate_token(const std::string& token) const;
-  bool has_reread_breakers(Now now, PendingCommand& pending) const;
-  bool can_submit(Now now, PendingCommand& pending) const;
+  bool can_submit(const PendingCommand& pending) const;
 
   Coordinator& coordinator_;
   ApiSettings settings_;
   FeederNames feeder_names_;
   std::vector<Route> routes_;
   std::vector<PendingCommand> pending_commands_;
+  std::deque<DeferredRead> deferred_reads_;
   std::map<int, std::uint64_t> response_counts_;
   MonotonicTime read_budget_time_;  ///< When past reads will have been paid for at the rate limit.
 };

@@ -11,7 +11,7 @@
 
 namespace zomara {
 
-/// The leader may hold a restore for 1.5 s to read the breakers again, and must then commit it.
+/// A coordinator answers a command within 2 s, if only to say that it has no outcome yet.
 inline constexpr Duration default_attempt_timeout = 2500ms;
 
 struct ClientRequest {

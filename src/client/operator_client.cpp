@@ -17,7 +17,8 @@ constexpr Duration poll_period = 250ms;
 /// A view is at most 1.5 s old when it leaves, so one that arrives in time is under 2 s old.
 constexpr Duration view_timeout = 450ms;
 constexpr Duration table_poll_period = 60s;
-constexpr Duration command_deadline = 10s;
+/// A restore that can close nothing is refused after about 15 s.
+constexpr Duration command_deadline = 30s;
 constexpr Duration log_completion_timeout = 30s;
 constexpr Duration export_timeout = log_completion_timeout + 10s;
 

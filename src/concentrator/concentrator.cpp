@@ -103,6 +103,10 @@ class Concentrator::Implementation {
         aggregator_.handle_signal(now, sender, message.incident_signal(), outbox);
         return true;
       case wire::Message::kRelayStatus:
+        if (message.relay_status().is_reopening()) {
+          summaries_.add_trip(sender);
+          return true;
+        }
         return shard_.add_status(now.grid, sender, message.relay_status());
       case wire::Message::kLogAppend:
         return log_.add_records(now.grid, sender, message.log_append(), outbox);

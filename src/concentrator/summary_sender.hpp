@@ -17,6 +17,9 @@ class SummarySender {
   SummarySender(const Grid& grid, const Shard& shard, std::uint32_t concentrator_index,
                 std::uint32_t concentrator_count);
 
+  /// The relay of `feeder` has commanded its reclosed breaker to open.
+  void add_trip(FeederId feeder);
+
   void send_summary(GridTime now, const Shard& shard, std::span<const NodeId> coordinators,
                     Outbox& outbox);
 
@@ -27,6 +30,7 @@ class SummarySender {
     std::int64_t interval_parity = 0;
   };
 
+  std::shared_ptr<wire::Message> trips_;
   IntervalTimer timer_{period};
   std::optional<GridTime> start_time_;
   std::vector<Progress> sent_;  ///< In the order of `Shard::get_feeders`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -13,7 +14,7 @@
 
 namespace zomara {
 
-inline constexpr Duration command_timeout = 3s;
+inline constexpr Duration command_timeout = 2s;
 inline constexpr std::size_t max_request_id_size = 128;
 inline constexpr std::size_t max_operator_name_size = 128;
 
@@ -55,5 +56,13 @@ struct CommandResult {
   /// The reason, message and feeders. For `accepted` it is the committed audit entry.
   stored::AuditEntry outcome;
 };
+
+/// Returns the audit entry with `request_id`, or null.
+template <typename Entries>
+const stored::AuditEntry* find_request(const Entries& entries, const std::string& request_id) {
+  const auto match = std::ranges::find(entries.rbegin(), entries.rend(), request_id,
+                                       &stored::AuditEntry::request_id);
+  return match == entries.rend() ? nullptr : &*match;
+}
 
 }  // namespace zomara

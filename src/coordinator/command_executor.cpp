@@ -13,12 +13,23 @@ namespace zomara {
 namespace {
 
 constexpr std::size_t max_description_size = 1'000;
+constexpr int max_pending_request_count = 16;
 
 void set_outcome(stored::AuditEntry& entry, const std::string& refusal_reason,
                  const std::string& message) {
   entry.set_is_accepted(refusal_reason.empty());
   entry.set_reason(refusal_reason);
   entry.set_message(message);
+}
+
+void set_outcome(stored::AuditEntry& entry, const SwitchingResult& result) {
+  set_outcome(entry, result.reason, result.message);
+  if (!result.feeders.empty()) {
+    entry.clear_feeders();
+    for (const FeederId feeder : result.feeders) {
+      entry.add_feeders(to_index(feeder));
+    }
+  }
 }
 
 CommandEffect refuse_without_audit(const std::string& reason, const std::string& message) {
@@ -74,13 +85,14 @@ struct ActionVisitor {
     wire::SwitchingState state = node.switching;
     SwitchingResult result =
         apply_switching_command(command, operator_name, node.make_switching_context(now), state);
-    set_outcome(effect.outcome, result.reason, result.message);
-    if (!result.feeders.empty()) {
-      effect.outcome.clear_feeders();
-      for (const FeederId feeder : result.feeders) {
-        effect.outcome.add_feeders(to_index(feeder));
-      }
+    if (result.is_pending &&
+        node.get_state().pending_requests.entries_size() >= max_pending_request_count) {
+      return set_outcome(
+          effect.outcome, "restore_in_progress",
+          fmt::format("{} requests already await this restore.", max_pending_request_count));
     }
+    set_outcome(effect.outcome, result);
+    effect.is_pending = result.is_pending;
     if (result.is_accepted) {
       effect.records.push_back({Stream::switching, serialize_switching_state(std::move(state))});
       effect.log_records = std::move(result.log_records);
@@ -102,19 +114,44 @@ CommandEffect execute_command(const Observations& node, const OperatorCommand& c
                     "name, and at most {} for the other fields together.",
                     max_request_id_size, max_operator_name_size, max_description_size));
   }
-  const auto& audit = node.get_state().audit;
-  const auto first = std::ranges::find(audit, command.request_id, &stored::AuditEntry::request_id);
-  if (first != audit.end()) {
+  const CommittedState& state = node.get_state();
+  const stored::AuditEntry* pending =
+      find_request(state.pending_requests.entries(), command.request_id);
+  if (const auto* first =
+          pending != nullptr ? pending : find_request(state.audit, command.request_id)) {
     if (first->command_hash() == effect.outcome.command_hash()) {
-      return {*first};
+      return {.outcome = *first, .is_pending = pending != nullptr};
     }
     return refuse_without_audit("request_id_reused",
                                 fmt::format("request_id {} was used for another command: {}.",
                                             command.request_id, first->description()));
   }
   std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
-  effect.records.push_back({Stream::audit, effect.outcome.SerializeAsString()});
+  if (effect.is_pending) {
+    stored::PendingRequests requests = state.pending_requests;
+    *requests.add_entries() = effect.outcome;
+    effect.records.push_back({Stream::pending_requests, requests.SerializeAsString()});
+  } else {
+    effect.records.push_back({Stream::audit, effect.outcome.SerializeAsString()});
+  }
   return effect;
+}
+
+void resolve_pending_requests(const stored::PendingRequests& requests,
+                              const SwitchingContext& context, const wire::SwitchingState& state,
+                              WriteBatch& batch) {
+  stored::PendingRequests remaining;
+  for (stored::AuditEntry entry : requests.entries()) {
+    if (const auto result = find_restore_outcome(to_grid_time(entry.time_ns()), context, state)) {
+      set_outcome(entry, *result);
+      batch.push_back({Stream::audit, entry.SerializeAsString()});
+    } else {
+      *remaining.add_entries() = std::move(entry);
+    }
+  }
+  if (remaining.entries_size() != requests.entries_size()) {
+    batch.push_back({Stream::pending_requests, remaining.SerializeAsString()});
+  }
 }
 
 }  // namespace zomara

@@ -12,10 +12,16 @@ struct CommandEffect {
   /// The state changes and the audit entry. Empty for a repeated or malformed request.
   WriteBatch records;
   std::vector<wire::LogRecord> log_records;
+  bool is_pending = false;  ///< `outcome` is undecided, and a later write audits it.
 };
 
 /// Decides `command` against the committed state, and changes nothing.
 CommandEffect execute_command(const Observations& node, const OperatorCommand& command,
                               GridTime now);
+
+/// Adds to `batch` the audit entry of each pending request whose outcome `state` decides.
+void resolve_pending_requests(const stored::PendingRequests& requests,
+                              const SwitchingContext& context, const wire::SwitchingState& state,
+                              WriteBatch& batch);
 
 }  // namespace zomara

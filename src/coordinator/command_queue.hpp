@@ -22,9 +22,11 @@ class CommandQueue {
   const OperatorCommand* get_oldest() const {
     return commands_.empty() ? nullptr : &commands_.front().command;
   }
-  /// Records that the write in flight decides the oldest command.
-  void set_outcome(stored::AuditEntry outcome) { commands_.front().outcome = std::move(outcome); }
-  void handle_commit(std::vector<CommandResult>& results);
+  /// Records that the write in flight decides the oldest command, or leaves it pending.
+  void set_outcome(stored::AuditEntry outcome, bool is_pending);
+  /// `audit` is the committed audit trail.
+  void handle_commit(const std::deque<stored::AuditEntry>& audit,
+                     std::vector<CommandResult>& results);
 
   /// Ends the commands that arrived at or before `time`.
   void cancel_commands(MonotonicTime time, std::vector<CommandResult>& results);
@@ -34,9 +36,11 @@ class CommandQueue {
     OperatorCommand command;
     MonotonicTime arrival_time;
     std::optional<stored::AuditEntry> outcome;
+    bool is_pending = false;
   };
 
   std::deque<QueuedCommand> commands_;
+  std::deque<QueuedCommand> pending_commands_;  ///< Committed, and not yet audited.
 };
 
 }  // namespace zomara

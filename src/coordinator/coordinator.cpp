@@ -61,14 +61,7 @@ struct Coordinator::Implementation {
   bool add_log_records(GridTime now, const wire::LogAppend& append) {
     bool is_valid = true;
     for (const wire::LogRecord& record : append.records()) {
-      if (!is_valid_record(*node.config.grid, record, now)) {
-        is_valid = false;
-        continue;
-      }
-      node.inertia.add_opening(record);
-      if (leader) {
-        leader->add_log_record(record);
-      }
+      is_valid &= node.add_log_record(now, record);
     }
     return is_valid;
   }
@@ -137,6 +130,9 @@ void Coordinator::handle_store_response(Now now, const StoreResponse& response,
   const ReplicaEvent event = node.replica.handle_response(now, response);
   node.follow_store(output.log_lines);
   implementation_->apply_event(now, event, output);
+  if (!implementation_->leader) {
+    node.log_queue.remove_committed(node.get_state().log);
+  }
   implementation_->advance_protocol(now, output);
 }
 
@@ -151,6 +147,11 @@ void Coordinator::handle_command(Now now, OperatorCommand command, CoordinatorOu
     return output.command_results.push_back(make_not_leader_result(command.request_id));
   }
   implementation_->leader->add_command(now, std::move(command), output);
+  implementation_->advance_protocol(now, output);
+}
+
+void Coordinator::handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output) {
+  implementation_->node.replica.handle_peer_exit(index);
   implementation_->advance_protocol(now, output);
 }
 
@@ -204,7 +205,7 @@ std::map<std::string, std::uint64_t> Coordinator::get_counters() const {
   const ReplicaCounters& store = implementation_->node.replica.get_counters();
   return {{"invalid_messages", counters.invalid_messages},
           {"tables_committed", counters.tables_committed},
-          {"log_records_dropped", counters.log_records_dropped},
+          {"log_records_dropped", implementation_->node.log_queue.get_dropped_count()},
           {"commands_dropped", counters.commands_dropped},
           {"elections_won", store.elections_won},
           {"store_requests_unavailable", store.unavailable_requests},

@@ -46,6 +46,8 @@ class Coordinator {
   void handle_store_response(Now now, const StoreResponse& response, CoordinatorOutput& output);
   void handle_models(Now now, std::shared_ptr<const ModelSet> models, CoordinatorOutput& output);
   void handle_command(Now now, OperatorCommand command, CoordinatorOutput& output);
+  /// Optional: the driver has evidence that the process of coordinator `index` has exited.
+  void handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output);
 
   const CoordinatorConfig& get_config() const;
   CoordinatorStatus get_status(Now now) const;

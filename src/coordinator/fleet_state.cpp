@@ -9,9 +9,26 @@ namespace {
 /// Concentrators send a summary every 100 ms.
 constexpr Duration max_summary_gap = 600ms;
 constexpr Duration warm_up_duration = 500ms;
+constexpr Duration max_view_age = 2s;
+/// From a trip command to its log record: breaker travel, a sample, a sync and one resend.
+constexpr Duration opening_report_timeout = 300ms;
 
 constexpr double max_feeder_load_mw = 1e4;
 constexpr std::size_t max_counter_count = 128;
+
+void add_reading(FeederStatus& feeder, GridTime read_time, const BreakerState& breaker) {
+  if (read_time <= feeder.read_time) {
+    return;
+  }
+  if (breaker.operation_count != feeder.breaker.operation_count) {
+    feeder.inferred_opening_time = std::min(read_time, feeder.read_time + reading_timeout);
+  }
+  if (feeder.breaker.is_open && !breaker.is_open) {
+    feeder.closing_time = read_time;
+  }
+  feeder.read_time = read_time;
+  feeder.breaker = breaker;
+}
 
 }  // namespace
 
@@ -36,7 +53,26 @@ bool FleetState::add_summary(GridTime now, std::uint32_t concentrator,
   for (const wire::BreakerSummary& breaker : summary.breakers()) {
     is_valid &= add_breaker(now, breaker);
   }
+  for (const std::uint32_t feeder : summary.tripping_feeders()) {
+    is_valid &= add_trip(sent_time, feeder);
+  }
   return is_valid;
+}
+
+bool FleetState::add_trip(GridTime sent_time, std::uint32_t feeder) {
+  if (feeder >= feeders_.size()) {
+    return false;
+  }
+  if (sent_time - feeders_[feeder].closing_time < max_view_age) {
+    reopening_deadlines_[feeder] = sent_time + opening_report_timeout;
+  }
+  return true;
+}
+
+bool FleetState::is_reopening_breaker(GridTime now) const {
+  return std::ranges::any_of(reopening_deadlines_, [&](const auto& entry) {
+    return now < entry.second && !feeders_[entry.first].breaker.is_open;
+  });
 }
 
 bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
@@ -64,16 +100,14 @@ bool FleetState::add_breaker(GridTime now, const wire::BreakerSummary& breaker) 
   if (breaker.feeder() >= feeders_.size() || !is_valid_timestamp(breaker.read_ns(), now)) {
     return false;
   }
-  FeederStatus& feeder = feeders_[breaker.feeder()];
-  const GridTime read_time = to_grid_time(breaker.read_ns());
-  if (read_time > feeder.read_time) {
-    if (breaker.operation_count() != feeder.breaker.operation_count) {
-      feeder.inferred_opening_time = std::min(read_time, feeder.read_time + reading_timeout);
-    }
-    feeder.read_time = read_time;
-    feeder.breaker = {breaker.operation_count(), breaker.is_open()};
-  }
+  add_reading(feeders_[breaker.feeder()], to_grid_time(breaker.read_ns()),
+              {breaker.operation_count(), breaker.is_open()});
   return true;
+}
+
+void FleetState::add_opening(const wire::LogRecord& record) {
+  add_reading(feeders_[record.feeder()], to_grid_time(record.opened_ns()),
+              {record.operation_count(), true});
 }
 
 void FleetState::set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters) {

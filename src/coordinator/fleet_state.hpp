@@ -15,7 +15,7 @@ namespace zomara {
 
 /// A relay is armed while its newest report is at most this old. With the table period and the
 /// 28 s expiry, this leaves a cut-off relay more than 25 s of use.
-inline constexpr Duration report_timeout = 1200ms;
+inline constexpr Duration report_timeout = 1s;
 
 /// A breaker is unknown after this long without a reading, which leaves 0.5 s of a view's 2 s limit
 /// for delivery.
@@ -44,6 +44,7 @@ struct FeederStatus {
   /// Stands in for the time of the last opening if the log lacks it. It is just after the last
   /// reading with a lower count: a relay that kept running after that would have logged the time.
   GridTime inferred_opening_time;
+  GridTime closing_time;  ///< Of the first reading that showed the last closing.
 
   bool is_reporting(GridTime now) const {
     return report_time != GridTime() && now - report_time <= report_timeout;
@@ -72,6 +73,8 @@ class FleetState {
 
   /// Returns false if any entry was invalid. Valid entries apply in either case.
   bool add_summary(GridTime now, std::uint32_t concentrator, const wire::FleetSummary& summary);
+  /// A valid log record is a synced reading, and arrives up to 100 ms before the next summary.
+  void add_opening(const wire::LogRecord& record);
   void set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters);
 
   /// True once fresh summaries have arrived without a gap for long enough to cover every relay.
@@ -81,6 +84,10 @@ class FleetState {
   /// False on the minority side of a partition, where a breaker is unknown although its relay is
   /// healthy and other coordinators hear it.
   bool has_concentrator_majority(GridTime now) const;
+
+  /// True while a breaker that closed within a view's 2 s has been commanded open again, and its
+  /// opening is not yet reported. A view would then show a restoration that is already undone.
+  bool is_reopening_breaker(GridTime now) const;
 
   /// Returns nothing unless `is_current(now)`.
   std::optional<BreakerView> get_view(GridTime now) const;
@@ -92,8 +99,10 @@ class FleetState {
  private:
   bool add_relay(GridTime now, const wire::RelaySummary& relay);
   bool add_breaker(GridTime now, const wire::BreakerSummary& breaker);
+  bool add_trip(GridTime sent_time, std::uint32_t feeder);
 
   std::vector<FeederStatus> feeders_;
+  std::map<std::uint32_t, GridTime> reopening_deadlines_;  ///< By feeder.
   std::vector<ConcentratorStatus> concentrators_;
   GridTime newest_summary_time_;
   GridTime continuous_since_;

@@ -77,9 +77,9 @@ WriteBatch Leader::prepare_write(Now now) {
 
 WriteBatch Leader::prepare_command(GridTime now, const OperatorCommand& command) {
   CommandEffect effect = execute_command(node_, command, now);
-  commands_.set_outcome(std::move(effect.outcome));
+  commands_.set_outcome(std::move(effect.outcome), effect.is_pending);
   for (const wire::LogRecord& record : effect.log_records) {
-    log_.add_local_record(record);
+    node_.log_queue.add_record(record, false);
   }
   return std::move(effect.records);
 }
@@ -91,11 +91,14 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
     return batch;
   }
   switching_step_time_ = now;
-  if (is_switching_active(node_.switching)) {
+  const stored::PendingRequests& requests = node_.get_state().pending_requests;
+  if (is_switching_active(node_.switching) || !requests.entries().empty()) {
+    const SwitchingContext context = node_.make_switching_context(now);
     wire::SwitchingState state = node_.switching;
-    if (advance_switching(node_.make_switching_context(now), state)) {
-      batch.push_back({Stream::switching, serialize_switching_state(std::move(state))});
+    if (advance_switching(context, state)) {
+      batch.push_back({Stream::switching, serialize_switching_state(state)});
     }
+    resolve_pending_requests(requests, context, state, batch);
   }
   const stored::Acknowledgements& committed = node_.get_state().acknowledgements;
   const stored::Acknowledgements remaining = node_.alarms.remove_cleared(committed);
@@ -127,7 +130,7 @@ void Leader::send_switch_orders(Now now, Outbox& outbox) {
 }
 
 void Leader::handle_commit(Now now, CoordinatorOutput& output) {
-  commands_.handle_commit(output.command_results);
+  commands_.handle_commit(node_.get_state().audit, output.command_results);
   log_.handle_commit(now);
   tables_.handle_commit(now, output.messages);
 }

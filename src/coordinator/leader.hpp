@@ -16,7 +16,6 @@ class Leader {
   explicit Leader(Observations& node) : node_(node), tables_(node), log_(node) {}
 
   void add_command(Now now, OperatorCommand command, CoordinatorOutput& output);
-  void add_log_record(const wire::LogRecord& record) { log_.add_record(record); }
 
   /// Submits the next write, if the last has ended and one is due, and sends what is due.
   void advance_time(Now now, CoordinatorOutput& output);

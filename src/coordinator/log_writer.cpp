@@ -1,6 +1,6 @@
 #include "coordinator/log_writer.hpp"
 
-#include <cmath>
+#include <map>
 
 #include "protocol/log_limits.hpp"
 #include "protocol/routing.hpp"
@@ -15,50 +15,11 @@ constexpr std::uint32_t max_recovered_count = 1'000;
 
 }  // namespace
 
-bool is_valid_record(const Grid& grid, const wire::LogRecord& record, GridTime now) {
-  const auto is_valid_time = [&](std::int64_t time_ns) {
-    return time_ns == 0 || is_valid_timestamp(time_ns, now);
-  };
-  return record.feeder() < grid.feeders.size() && record.reporter() < grid.feeders.size() &&
-         grid.feeders[record.feeder()].substation == grid.feeders[record.reporter()].substation &&
-         record.operation_count() > 0 && wire::OpeningCause_IsValid(record.cause()) &&
-         std::isfinite(record.estimate_mw()) && std::isfinite(record.load_mw()) &&
-         is_valid_time(record.opened_ns()) && is_valid_time(record.command_ns()) &&
-         is_valid_time(record.onset_ns());
-}
-
 LogWriter::LogWriter(Observations& node) : node_(node) {
   // The previous leader may have failed between an entry and the pinning of its table.
   for (const LogEntry& entry : node.get_state().log.get_entries()) {
     versions_to_pin_.insert(TableVersion{entry.record.table_version()});
   }
-}
-
-bool LogWriter::is_committed(const wire::LogRecord& record) const {
-  const LogEntry* entry =
-      node_.get_state().log.find_entry(FeederId{record.feeder()}, record.operation_count());
-  return entry != nullptr && !is_upgrade(record, entry->record);
-}
-
-void LogWriter::add_record(const wire::LogRecord& record) {
-  if (is_committed(record)) {
-    return acknowledge_record({record, {record.reporter()}});
-  }
-  if (PendingRecord* pending = queue_record(record)) {
-    pending->reporters.insert(record.reporter());
-  }
-}
-
-LogWriter::PendingRecord* LogWriter::queue_record(const wire::LogRecord& record) {
-  const std::pair key(record.feeder(), record.operation_count());
-  if (queued_.size() >= max_queued_count && !queued_.contains(key)) {
-    ++node_.counters.log_records_dropped;
-    return nullptr;
-  }
-  const auto [match, is_new] = queued_.try_emplace(key);
-  PendingRecord& pending = match->second;
-  pending.record = is_new ? record : merge_records(record, pending.record);
-  return &pending;
 }
 
 /// A store restored from a backup lacks records that relays have deleted. Without this, the log
@@ -72,7 +33,7 @@ void LogWriter::recover_lost_records(GridTime now) {
     for (auto count = log.get_contiguous_count(feeder); count < operation_count; ++count) {
       record.set_operation_count(count + 1);
       if (record.operation_count() <= node_.fleet[feeder].breaker.operation_count) {
-        add_local_record(record);
+        node_.log_queue.add_record(record, false);
       }
     }
   }
@@ -92,10 +53,10 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
     recover_lost_records(now.grid);
   }
   stored::LogBatch records;
-  while (!queued_.empty() && in_flight_.size() < max_batch_count) {
-    PendingRecord pending = std::move(queued_.extract(queued_.begin()).mapped());
-    if (is_committed(pending.record)) {
-      acknowledge_record(pending);  // A duplicate that arrived during the previous write.
+  while (!node_.log_queue.is_empty() && in_flight_.size() < max_batch_count) {
+    QueuedRecord pending = node_.log_queue.take_record();
+    if (node_.get_state().log.contains_record(pending.record)) {
+      acknowledge_record(pending);
       continue;
     }
     *records.add_records() = pending.record;
@@ -134,12 +95,12 @@ void LogWriter::handle_commit(Now now) {
   }
   last_commit_time_ = get_commit_time_bound(submit_time_, now.grid);
   node_.replica.get_state().log.confirm_last_batch(last_commit_time_);
-  for (const PendingRecord& pending : std::exchange(in_flight_, {})) {
+  for (const QueuedRecord& pending : std::exchange(in_flight_, {})) {
     acknowledge_record(pending);
   }
 }
 
-void LogWriter::acknowledge_record(const PendingRecord& pending) {
+void LogWriter::acknowledge_record(const QueuedRecord& pending) {
   for (const std::uint32_t reporter : pending.reporters) {
     acknowledgements_.emplace(pending.record.feeder(), pending.record.operation_count(), reporter);
   }

@@ -9,6 +9,14 @@
 namespace zomara {
 namespace {
 
+/// A relay that still lacks a table this long after its commit receives nothing.
+constexpr Duration max_delivery_time = 2s;
+
+bool has_missed_table(const FeederStatus& status, const stored::TableRecord* table) {
+  return table != nullptr && status.table_age > max_delivery_time &&
+         to_index(status.table_version) < table->header().version();
+}
+
 /// Adds the committed record of the last opening of `feeder` to `context`.
 void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLog& log,
                       SwitchingContext& context) {
@@ -34,11 +42,13 @@ void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLo
 }
 
 void add_feeders(const FleetState& fleet, const CommittedState& state, SwitchingContext& context) {
+  const stored::TableRecord* delivered = state.tables.find_record(context.now - max_delivery_time);
   context.feeders.reserve(fleet.get_feeders().size());
   for (const FeederStatus& status : fleet.get_feeders()) {
     const auto feeder = to_id<FeederId>(context.feeders.size());
     context.feeders.push_back({.is_known = status.is_known(context.now),
-                               .is_relay_reachable = status.is_reporting(context.now),
+                               .is_relay_reachable = status.is_reporting(context.now) &&
+                                                     !has_missed_table(status, delivered),
                                .breaker = status.breaker,
                                .read_time = status.read_time,
                                .load_mw = status.load_mw,
@@ -78,6 +88,16 @@ bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& teleme
     return false;
   }
   inertia.add_telemetry(telemetry);
+  return true;
+}
+
+bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
+  if (!is_valid_record(*config.grid, record, now)) {
+    return false;
+  }
+  fleet.add_opening(record);
+  inertia.add_opening(record);
+  log_queue.add_record(record, true);
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include "coordinator/fleet_state.hpp"
 #include "coordinator/frequency_monitor.hpp"
 #include "coordinator/incident_recorder.hpp"
+#include "coordinator/log_queue.hpp"
 #include "coordinator/model_library.hpp"
 #include "coordinator/unit_tracker.hpp"
 #include "inertia/inertia_estimator.hpp"
@@ -19,7 +20,6 @@ namespace zomara {
 struct CoordinatorCounters {
   std::uint64_t invalid_messages = 0;
   std::uint64_t tables_committed = 0;
-  std::uint64_t log_records_dropped = 0;
   std::uint64_t commands_dropped = 0;
 };
 
@@ -28,9 +28,10 @@ struct CoordinatorCounters {
 struct Observations {
   explicit Observations(CoordinatorConfig coordinator_config);
 
-  // These two return false for an invalid message.
+  // These three return false for an invalid message.
   bool add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace);
   bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
+  bool add_log_record(GridTime now, const wire::LogRecord& record);
 
   /// Call after each store response.
   void follow_store(std::vector<std::string>& log_lines);
@@ -46,6 +47,7 @@ struct Observations {
   Replica replica;
   wire::SwitchingState switching;  ///< `get_state().switching`, parsed.
   FleetState fleet;
+  LogQueue log_queue;
   UnitTracker units;
   FrequencyMonitor frequency;
   ModelLibrary models;

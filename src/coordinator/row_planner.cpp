@@ -9,8 +9,12 @@ namespace {
 
 constexpr int max_snapshot_count = 60;
 
-/// A relay that missed a table is silent in the previous table by this time.
+/// A relay whose table is older than this has missed a newer one.
+constexpr Duration max_current_table_age = 3s;
+/// A relay that missed a table has reported that, or is silent in the previous table, by this time.
 constexpr Duration silence_detection_time = 5s;
+
+constexpr Duration max_arming_delay = 2s;
 
 /// With fewer measured feeders, a tariff's trend is mostly their own noise.
 constexpr int min_trend_feeder_count = 3;
@@ -101,12 +105,34 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
   return rows;
 }
 
+/// True if some relay may act on a table that has been replaced: it is not heard, or it is heard
+/// and receives nothing.
+bool may_hold_old_table(const FleetState& fleet, const std::vector<PreviousRow>& previous_rows,
+                        GridTime now) {
+  const auto is_unheard = [](const PreviousRow& previous) {
+    return previous.row.state == wire::FEEDER_SILENT && previous.row.is_estimated;
+  };
+  const auto reports_old_table = [now](const FeederStatus& status) {
+    return status.table_age > max_current_table_age &&
+           now - status.report_time + status.table_age < table_max_age;
+  };
+  return std::ranges::any_of(previous_rows, is_unheard) ||
+         std::ranges::any_of(fleet.get_feeders(), reports_old_table);
+}
+
+/// Relays receive a table up to 0.2 s apart, so others could rely on a reclosed feeder whose own
+/// table still disarms it. Its first table therefore lets it act, and only the next promises that.
+bool is_newly_closed(const PreviousRow& previous, const FeederStatus& status, GridTime now) {
+  return previous.row.state == wire::FEEDER_DISARMED &&
+         now - status.closing_time < max_arming_delay;
+}
+
 /// A feeder that starts to export must keep acting while a cut-off relay may hold a table that arms
 /// it, or that relay would open out of order. It is silent meanwhile, because each further table
 /// that armed it would restart the wait.
-bool must_keep_acting(const PreviousRow& previous, bool has_silent_relay, GridTime now) {
+bool must_keep_acting(const PreviousRow& previous, bool has_old_table, GridTime now) {
   const GridTime last_armed_time = previous.may_act_until - table_max_age;
-  return now - last_armed_time < (has_silent_relay ? table_max_age : silence_detection_time);
+  return now - last_armed_time < (has_old_table ? table_max_age : silence_detection_time);
 }
 
 }  // namespace
@@ -119,9 +145,7 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
   if (naive_lag_ > 0s) {
     delay_loads(now, rows);
   }
-  const bool has_silent_relay = std::ranges::any_of(previous_rows, [](const PreviousRow& previous) {
-    return previous.row.state == wire::FEEDER_SILENT && previous.row.is_estimated;
-  });
+  const bool has_old_table = may_hold_old_table(fleet, previous_rows, now);
   stored::TableRows table;
   GridTime measured_time = now;
   double total_mw = 0;
@@ -132,13 +156,15 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     const bool is_closed = row.is_estimated ? row.load_mw != 0 : !status.breaker.is_open;
     GridTime may_act_until = previous_rows[index].may_act_until;
     if (can_shed && !row.is_estimated) {
-      row.state = wire::FEEDER_ARMED;
+      row.state = is_newly_closed(previous_rows[index], status, now) ? wire::FEEDER_SILENT
+                                                                     : wire::FEEDER_ARMED;
+      may_act_until = now + table_max_age;
       measured_time = std::min(measured_time, status.report_time);
     } else if (can_shed && now < may_act_until) {
       row.state = wire::FEEDER_SILENT;
       // The row echoes the newest report, and a relay that is cut off one way still receives it.
       may_act_until = std::max(may_act_until, status.report_time + table_max_age);
-    } else if (is_closed && must_keep_acting(previous_rows[index], has_silent_relay, now)) {
+    } else if (is_closed && must_keep_acting(previous_rows[index], has_old_table, now)) {
       row.state = wire::FEEDER_SILENT;
     }
     if (row.state == wire::FEEDER_SILENT) {

@@ -32,19 +32,38 @@ stored::TableRecord make_record(const stored::TableRows& table, GridTime previou
 
 }  // namespace
 
-void TableWriter::prepare_write(Now now, WriteBatch& batch) {
-  const CommittedState& state = node_.get_state();
-  std::uint64_t version = 1;
-  if (!state.tables.records.empty()) {
-    const wire::TableHeader& previous = state.tables.records.back().header();
-    if (now.grid - to_grid_time(previous.planned_ns()) < table_period) {
-      return;
+/// A row is valid only for the process whose report it echoes.
+bool TableWriter::has_relay_restarted() const {
+  for (std::size_t index = 0; index < planned_reports_.size(); ++index) {
+    const BootId planned_boot_id = planned_reports_[index].boot_id;
+    if (planned_boot_id != BootId{} &&
+        planned_boot_id != node_.fleet.get_feeders()[index].boot_id) {
+      return true;
     }
-    version = get_last_version(previous) + 1;
   }
+  return false;
+}
+
+bool TableWriter::is_table_due(GridTime now) const {
+  const auto& records = node_.get_state().tables.records;
+  if (records.empty()) {
+    return true;
+  }
+  const wire::TableHeader& previous = records.back().header();
+  const Duration interval = now - to_grid_time(previous.planned_ns());
+  return interval >= table_period ||
+         now - to_grid_time(previous.measured_ns()) >= table_replacement_age ||
+         (interval >= min_table_interval && has_relay_restarted());
+}
+
+void TableWriter::prepare_write(Now now, WriteBatch& batch) {
+  if (!is_table_due(now.grid)) {
+    return;
+  }
+  const CommittedState& state = node_.get_state();
   stored::TableRows table = row_planner_.plan_rows(node_.fleet, state, now.grid);
   wire::TableHeader& header = *table.mutable_header();
-  header.set_version(version);
+  header.set_version(state.tables.get_newest_version() + 1);
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
   set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
                   get_inertia_or_prior(state.inertia), header);
@@ -59,11 +78,11 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
       {Stream::table_record, make_record(table, last_commit_time_).SerializeAsString()});
   batch.push_back({Stream::table_rows, table.SerializeAsString()});
   planned_reports_ = node_.fleet.get_feeders();
+  is_in_flight_ = true;
 }
 
 void TableWriter::handle_commit(Now now, Outbox& outbox) {
-  const auto reports = std::exchange(planned_reports_, std::nullopt);
-  if (!reports) {
+  if (!std::exchange(is_in_flight_, false)) {
     return;
   }
   ++node_.counters.tables_committed;
@@ -74,7 +93,7 @@ void TableWriter::handle_commit(Now now, Outbox& outbox) {
   // A table that outlasted the lease is never sent, and its successor is already due.
   static_assert(table_period < lease_duration);
   if (node_.replica.has_lease(now)) {
-    send_table(node_.config, state.tables, state.settings, *reports,
+    send_table(node_.config, state.tables, state.settings, planned_reports_,
                *node_.models.get_current_set(), outbox);
   }
 }

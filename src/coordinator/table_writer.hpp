@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "coordinator/observations.hpp"
@@ -9,8 +8,14 @@
 
 namespace zomara {
 
-/// With reports up to 0.2 s old and a commit, a relay's table stays younger than 1.5 s.
 inline constexpr Duration table_period = 800ms;
+
+/// The deliveries of two tables, 0.2 s each, must not overlap.
+inline constexpr Duration min_table_interval = 220ms;
+
+/// A table that armed a failing relay is old from the start, so it is replaced early, at this age.
+/// With the commit and the delivery, a relay's table stays younger than 1.5 s.
+inline constexpr Duration table_replacement_age = report_timeout + min_table_interval;
 
 /// The leader's table cycle: plan, commit, and only then sign and send.
 class TableWriter {
@@ -23,11 +28,15 @@ class TableWriter {
   void handle_commit(Now now, Outbox& outbox);
 
  private:
+  bool is_table_due(GridTime now) const;
+  bool has_relay_restarted() const;
+
   Observations& node_;
   RowPlanner row_planner_;
   OrderScheduler order_scheduler_;
-  /// The fleet as the table in flight saw it.
-  std::optional<std::vector<FeederStatus>> planned_reports_;
+  /// The fleet as the newest table saw it.
+  std::vector<FeederStatus> planned_reports_;
+  bool is_in_flight_ = false;
   GridTime last_commit_time_;
 };
 

@@ -1,3 +1,2 @@
-zomara_add_library(runtime_coordinator PUBLIC zomara::runtime
-                   PRIVATE zomara::api zomara::console zomara::coordinator zomara::etcd
-                   zomara::http)
+zomara_add_library(runtime_coordinator PUBLIC zomara::http zomara::runtime
+                   PRIVATE zomara::api zomara::console zomara::coordinator zomara::etcd)

@@ -15,8 +15,10 @@
 #include "runtime/daemon.hpp"
 #include "runtime/periodic_timer.hpp"
 #include "runtime/worker_thread.hpp"
+#include "runtime_coordinator/command_forwarder.hpp"
 #include "runtime_coordinator/mailbox.hpp"
 #include "transport/control_channel.hpp"
+#include "transport/exit_detector.hpp"
 #include "transport/scheduling.hpp"
 #include "transport/slice_pacer.hpp"
 
@@ -70,6 +72,8 @@ class CoordinatorDaemon {
         api_(coordinator_, make_api_settings(config, [this] { return get_counters(); })),
         control_(config, clock.get_now().grid),
         store_(config),
+        exit_detector_(config, http_port_offset,
+                       [this](std::uint32_t index) { peer_exits_.post_item(index); }),
         http_server_(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
                      std::bind_front(&CoordinatorDaemon::queue_request, this)) {
     model_worker_.post_task([] { set_thread_priority(ThreadPriority::background); });
@@ -94,6 +98,9 @@ class CoordinatorDaemon {
         clock_.get_now(), [this](NodeId sender, const wire::Message& message) {
           coordinator_.handle_message(clock_.get_now(), sender, message, output_);
         });
+    while (const std::optional<std::uint32_t> index = peer_exits_.take_item()) {
+      coordinator_.handle_peer_exit(clock_.get_now(), *index, output_);
+    }
     while (const std::optional<StoreResponse> response = store_responses_.take_item()) {
       coordinator_.handle_store_response(clock_.get_now(), *response, output_);
     }
@@ -102,6 +109,9 @@ class CoordinatorDaemon {
     }
     if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
       coordinator_.handle_timer(now, output_);
+      const CoordinatorStatus status = coordinator_.get_status(now);
+      forwarder_.set_leader(now.monotonic,
+                            status.is_synchronized ? status.leader_index : std::nullopt);
     }
     perform_output();
     return has_more;
@@ -119,8 +129,8 @@ class CoordinatorDaemon {
     if (!queued) {
       return false;
     }
-    responders_.emplace(++request_count_, std::move(queued->responder));
-    api_.handle_request(clock_.get_now(), request_count_, queued->request, output_, api_output_);
+    api_.handle_request(clock_.get_now(), ++request_count_, queued->request, output_, api_output_);
+    open_requests_.emplace(request_count_, std::move(*queued));
     perform_output();
     return true;
   }
@@ -148,9 +158,15 @@ class CoordinatorDaemon {
 
   void send_responses() {
     for (ApiResponse& answer : api_output_) {
-      const auto entry = responders_.extract(answer.id);
-      if (entry && !conditions_.get_isolation(config_.self.id).is_outbound_blocked) {
-        entry.mapped()(std::move(answer.response));
+      const auto entry = open_requests_.extract(answer.id);
+      if (!entry || conditions_.get_isolation(config_.self.id).is_outbound_blocked) {
+        continue;
+      }
+      const auto& [request, respond] = entry.mapped();
+      const bool needs_leader = request.method == "POST" && answer.response.status == 503;
+      if (!needs_leader ||
+          !forwarder_.forward_request(clock_.get_now().monotonic, request, respond)) {
+        respond(std::move(answer.response));
       }
     }
     api_output_.clear();
@@ -175,17 +191,20 @@ class CoordinatorDaemon {
   ApiService api_;
   ApiOutput api_output_;
   std::uint64_t request_count_ = 0;
-  std::map<std::uint64_t, HttpResponder> responders_;
+  std::map<std::uint64_t, QueuedRequest> open_requests_;
+  CommandForwarder forwarder_{config_};
   ControlChannel control_;
   SlicePacer slice_pacer_;
 
   WakeEvent wake_event_;
   Mailbox<StoreResponse> store_responses_{wake_event_, max_queued_result_count};
   Mailbox<std::shared_ptr<const ModelSet>> model_sets_{wake_event_, max_queued_result_count};
+  Mailbox<std::uint32_t> peer_exits_{wake_event_, max_queued_result_count};
   Mailbox<QueuedRequest> requests_{wake_event_, max_queued_request_count};
 
   // These own threads that post to the mailboxes, so they are destroyed first.
   EtcdClient store_;
+  ExitDetector exit_detector_;
   WorkerThread model_worker_;
   HttpServer http_server_;
 };

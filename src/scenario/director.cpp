@@ -41,6 +41,23 @@ std::vector<EventEdge> list_event_edges(const Scenario& scenario, GridTime time_
   return edges;
 }
 
+/// A scenario describes a system that was in service before time 0, and a restore needs 30 s of
+/// measured frequency. Returns how long a new cluster must run first, so that it can restore an
+/// early manual shed.
+Duration get_observation_delay(const Scenario& scenario) {
+  constexpr double required_observation_s = 33;
+  double delay_s = 0;
+  for (const ScenarioEvent& event : scenario.events) {
+    const auto is_earlier_shed = [&](const ScenarioEvent& other) {
+      return other.type == EventType::manual_shed && other.at_s < event.at_s;
+    };
+    if (event.type == EventType::restore && std::ranges::any_of(scenario.events, is_earlier_shed)) {
+      delay_s = std::max(delay_s, required_observation_s - event.at_s);
+    }
+  }
+  return from_seconds(delay_s);
+}
+
 void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& record) {
   for (const FrequencyRecord& row : plant.frequency) {
     if (row.time >= time_zero) {
@@ -155,7 +172,8 @@ class Director::Implementation {
       }
       return;
     }
-    const auto sample_index = (now + settings_.start_delay).time_since_epoch() / sample_period + 1;
+    const Duration delay = std::max(settings_.start_delay, get_observation_delay(scenario_));
+    const auto sample_index = (now + delay).time_since_epoch() / sample_period + 1;
     time_zero_ = GridTime(sample_index * sample_period);
     record_.initial_ranking = *client_.get_ranking();
     selections_ = select_relays(scenario_, record_.initial_ranking);

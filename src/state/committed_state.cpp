@@ -129,6 +129,8 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return parse_into(incidents);
     case Stream::load_history:
       return parse_into(load_history.minutes);
+    case Stream::pending_requests:
+      return parse_into(pending_requests);
   }
   return false;
 }

@@ -27,7 +27,8 @@ struct CommittedState {
   TableArchive tables;
   EventLog log;
   std::deque<stored::AuditEntry> audit;  ///< Oldest first.
-  std::string switching;                 ///< The serialized state of src/switching.
+  stored::PendingRequests pending_requests;
+  std::string switching;  ///< The serialized state of src/switching.
   stored::Acknowledgements acknowledgements;
   std::optional<stored::Inertia> inertia;  ///< Empty until a trip has been recorded.
   std::deque<stored::Incident> incidents;  ///< Oldest first.

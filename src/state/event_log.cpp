@@ -26,8 +26,10 @@ wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogR
   return merged;
 }
 
-bool is_upgrade(const wire::LogRecord& candidate, const wire::LogRecord& existing) {
-  return get_detail_level(merge_records(candidate, existing)) > get_detail_level(existing);
+bool EventLog::contains_record(const wire::LogRecord& record) const {
+  const LogEntry* entry = find_entry(FeederId{record.feeder()}, record.operation_count());
+  return entry != nullptr &&
+         get_detail_level(merge_records(record, entry->record)) == get_detail_level(entry->record);
 }
 
 void EventLog::apply_batch(const stored::LogBatch& batch) {
@@ -52,8 +54,7 @@ const LogEntry* EventLog::find_entry(FeederId feeder, std::uint32_t operation_co
 }
 
 void EventLog::apply_record(const wire::LogRecord& record, GridTime committed_time) {
-  const auto [match, is_new] =
-      entry_indexes_.try_emplace({record.feeder(), record.operation_count()}, entries_.size());
+  const auto [match, is_new] = entry_indexes_.try_emplace(get_opening_key(record), entries_.size());
   if (!is_new) {
     wire::LogRecord& existing = entries_[match->second].record;
     existing = merge_records(record, existing);

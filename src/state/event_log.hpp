@@ -11,6 +11,13 @@
 
 namespace zomara {
 
+/// A feeder's index and its breaker's operation count.
+using OpeningKey = std::pair<std::uint32_t, std::uint32_t>;
+
+inline OpeningKey get_opening_key(const wire::LogRecord& record) {
+  return {record.feeder(), record.operation_count()};
+}
+
 struct LogEntry {
   wire::LogRecord record;
   GridTime committed_time;  ///< Of the first record with this key.
@@ -22,9 +29,6 @@ struct LogEntry {
 /// Combines two records of one opening: the more detailed one, with its absent fields taken from
 /// the other. A relay's own record of its trip command outranks a neighbour's reading.
 wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogRecord& existing);
-
-/// Returns true if merging `candidate` adds information to `existing`.
-bool is_upgrade(const wire::LogRecord& candidate, const wire::LogRecord& existing);
 
 /// The committed openings, each listed once under (feeder, operation count).
 class EventLog {
@@ -41,6 +45,9 @@ class EventLog {
 
   const LogEntry* find_entry(FeederId feeder, std::uint32_t operation_count) const;
 
+  /// Returns true if `record` would add nothing.
+  bool contains_record(const wire::LogRecord& record) const;
+
   /// Returns the count up to which every opening of `feeder` is committed.
   std::uint32_t get_contiguous_count(FeederId feeder) const {
     return contiguous_counts_[to_index(feeder)];
@@ -55,7 +62,7 @@ class EventLog {
   void apply_record(const wire::LogRecord& record, GridTime committed_time);
 
   std::vector<LogEntry> entries_;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> entry_indexes_;
+  std::map<OpeningKey, std::size_t> entry_indexes_;
   std::vector<std::uint32_t> contiguous_counts_;
   std::size_t last_batch_index_ = 0;
 };

@@ -38,13 +38,20 @@ ReplicaEvent Replica::advance_protocol(Now now, bool is_eligible,
   return ReplicaEvent::none;
 }
 
+void Replica::handle_peer_exit(std::uint32_t index) {
+  if (!mirror_.is_store_empty() && mirror_.get_head().leader() == index) {
+    exited_boot_id_ = mirror_.get_head().leader_boot_id();
+  }
+}
+
 bool Replica::should_campaign(Now now) const {
   if (!available_since_ || !mirror_.is_caught_up() || !is_synchronized(now)) {
     return false;
   }
   // The head was unchanged when the last read was sent, so a pause since then is not counted.
-  return mirror_.is_store_empty() || (request_time_ - head_change_time_ >= election_timeout &&
-                                      request_time_ - *available_since_ >= recovery_timeout);
+  return mirror_.is_store_empty() || has_leader_exited() ||
+         (request_time_ - head_change_time_ >= election_timeout &&
+          request_time_ - *available_since_ >= recovery_timeout);
 }
 
 void Replica::submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>& requests) {
@@ -52,6 +59,7 @@ void Replica::submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>&
   if (mirror_.is_store_empty()) {
     head.set_cluster_id(to_index(boot_id_) ^ static_cast<std::uint64_t>(to_nanoseconds(now.grid)));
   }
+  head.set_submitted_ns(to_nanoseconds(now.grid));
   if (!is_leading_) {
     head.set_term(head.term() + 1);
     head.set_leader(index_);
@@ -113,7 +121,11 @@ void Replica::apply_read(Now now, const StoreResponse& response) {
   const std::uint64_t previous_sequence = mirror_.get_head().sequence();
   mirror_.apply_read(response);
   if (mirror_.get_head().sequence() != previous_sequence) {
-    head_change_time_ = now.monotonic;
+    // A head that a store election hid counts from when a poll would have found it. Otherwise the
+    // two elections would run one after the other.
+    static_assert(poll_period + election_timeout - lease_duration >= 500ms, "allowed clock skew");
+    const Duration delay = now.grid - to_grid_time(mirror_.get_head().submitted_ns()) - poll_period;
+    head_change_time_ = now.monotonic - std::clamp(delay, Duration::zero(), election_timeout);
   }
   if (mirror_.is_caught_up()) {
     synchronized_time_ = request_time_;
@@ -131,7 +143,8 @@ bool Replica::is_synchronized(Now now) const {
 }
 
 std::optional<std::uint32_t> Replica::get_leader_index(Now now) const {
-  if (mirror_.is_store_empty() || now.monotonic - head_change_time_ > election_timeout) {
+  if (mirror_.is_store_empty() || has_leader_exited() ||
+      now.monotonic - head_change_time_ > election_timeout) {
     return std::nullopt;
   }
   return mirror_.get_head().leader();

@@ -13,7 +13,8 @@ namespace zomara {
 inline constexpr Duration heartbeat_period = 900ms;
 
 /// After it submits a write that commits, a leader is the only one for this long, because a
-/// follower campaigns only after it has seen the same head for `election_timeout`.
+/// follower campaigns only after it has seen the same head for `election_timeout`, or after the
+/// leader has exited.
 inline constexpr Duration lease_duration = 1200ms;
 inline constexpr Duration election_timeout = 1300ms;
 
@@ -40,6 +41,8 @@ class Replica {
   /// steps down if that lasts for `lease_duration`.
   ReplicaEvent advance_protocol(Now now, bool is_eligible, std::vector<StoreRequest>& requests);
   ReplicaEvent handle_response(Now now, const StoreResponse& response);
+  /// The process of coordinator `index` has exited, so a lease that it held needs no wait.
+  void handle_peer_exit(std::uint32_t index);
 
   bool can_write() const { return is_leading_ && !write_ && !ineligible_since_; }
   bool is_heartbeat_due(Now now) const { return now.monotonic - lease_start_ >= heartbeat_period; }
@@ -60,6 +63,7 @@ class Replica {
   CommittedState& get_state() { return mirror_.get_state(); }
 
  private:
+  bool has_leader_exited() const { return exited_boot_id_ == mirror_.get_head().leader_boot_id(); }
   bool should_campaign(Now now) const;
   void send_request(Now now, StoreRequest request, std::vector<StoreRequest>& requests);
   void apply_read(Now now, const StoreResponse& response);
@@ -81,6 +85,7 @@ class Replica {
   MonotonicTime next_request_time_ = MonotonicTime::min();
 
   MonotonicTime head_change_time_;
+  std::optional<std::uint64_t> exited_boot_id_;
   std::optional<MonotonicTime> available_since_;
   std::optional<MonotonicTime> synchronized_time_;
   ReplicaCounters counters_;

@@ -44,6 +44,7 @@ constexpr std::array<StreamPolicy, stream_count> policies = {{
     {"inertia", 1, unlimited, 100, 0},
     {"incident", 100, unlimited, 100'000, 0},
     {"history", 7 * 24 * 60, 29'000'000, 20, 2},
+    {"pending", 1, unlimited, 1'000, 1},
 }};
 
 }  // namespace

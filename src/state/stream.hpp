@@ -23,9 +23,10 @@ enum class Stream : std::uint8_t {
   inertia,
   incident,
   load_history,
+  pending_requests,
 };
 
-inline constexpr std::size_t stream_count = 12;
+inline constexpr std::size_t stream_count = 13;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

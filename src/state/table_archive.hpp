@@ -58,6 +58,11 @@ struct TableArchive {
   std::deque<stored::Order> orders;
   std::deque<stored::PinnedTable> pinned_tables;
 
+  /// Returns 0 before the first table.
+  std::uint64_t get_newest_version() const {
+    return records.empty() ? 0 : get_last_version(records.back().header());
+  }
+
   /// Returns the retained versions above `after`, ascending. They span at least an hour.
   std::vector<CommittedVersion> list_versions(TableVersion after = {}) const;
 

@@ -141,6 +141,12 @@ class Study {
     } else {
       get_node(action.node).apply_action(action);
     }
+    if (action.node.role == Role::coordinator && action.operation == NodeOperation::kill &&
+        get_node(action.node).get_condition().is_connected()) {
+      for (VirtualCoordinator& coordinator : coordinators_) {
+        coordinator.notify_peer_exit(action.node.index);
+      }
+    }
   }
 
   void perform_action(const SetNetworkConditions& action) {

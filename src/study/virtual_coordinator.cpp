@@ -35,6 +35,15 @@ void VirtualCoordinator::handle_message(NodeId sender, const wire::Message& mess
   perform_output();
 }
 
+void VirtualCoordinator::notify_peer_exit(std::uint32_t index) {
+  if (is_started() && get_condition().is_connected()) {
+    run_after(http_latency.draw_latency(environment_.random), [this, index] {
+      coordinator_->handle_peer_exit(get_now(), index, output_);
+      perform_output();
+    });
+  }
+}
+
 void VirtualCoordinator::send_request(const HttpRequest& request, const ResponseHandler& respond) {
   environment_.scheduler.schedule_after(http_latency.draw_latency(environment_.random),
                                         [=, this] { receive_request(request, respond); });

@@ -24,6 +24,9 @@ class VirtualCoordinator : public VirtualNode {
 
   bool is_acting_leader() const;
 
+  /// The host of coordinator `index` resets the connection that this node holds to it.
+  void notify_peer_exit(std::uint32_t index);
+
  private:
   void start_process() override;
   void handle_message(NodeId sender, const wire::Message& message) override;

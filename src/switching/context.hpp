@@ -15,7 +15,7 @@ namespace zomara {
 /// What the coordinator knows about one feeder.
 struct SwitchingFeeder {
   bool is_known = false;            ///< A reachable relay reads the breaker.
-  bool is_relay_reachable = false;  ///< The feeder's own relay reports, so it can take an order.
+  bool is_relay_reachable = false;  ///< The feeder's own relay reports and receives tables.
   bool is_blocked = false;          ///< Protected or inhibited.
   BreakerState breaker;             ///< The newest reading.
   GridTime read_time;

@@ -16,6 +16,10 @@ constexpr Duration max_telemetry_age = 5s;
 /// Unit outputs are averaged over up to 8 s, so a small change takes that long to show in full.
 constexpr Duration telemetry_settling_time = 8s;
 
+/// An opening is committed and every reachable breaker is read within this time, even across an
+/// election.
+constexpr Duration max_log_delay = 3s;
+
 /// Returns, by substation, whether it has a field check newer than `since`.
 std::vector<bool> find_checked_substations(const Grid& grid, const wire::SwitchingState& state,
                                            GridTime since) {
@@ -62,7 +66,8 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
     const SwitchingFeeder& feeder = context.feeders[index];
     const bool is_read =
-        feeder.read_time > since || is_checked[to_index(context.grid->feeders[index].substation)];
+        std::max(feeder.read_time, to_grid_time(state.log_confirmed_ns())) > since ||
+        is_checked[to_index(context.grid->feeders[index].substation)];
     unread_count += is_read ? 0 : 1;
     unlogged_count += feeder.is_logged ? 0 : 1;
     if (!is_read || !feeder.is_logged) {
@@ -70,6 +75,10 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
     }
   }
   interlock.is_satisfied = interlock.feeders.empty();
+  interlock.is_transient = context.now - since < max_log_delay &&
+                           std::ranges::all_of(interlock.feeders, [&](FeederId feeder) {
+                             return context[feeder].is_known;
+                           });
   interlock.message =
       interlock.is_satisfied
           ? "Every breaker has been read since the last incident, and every opening is committed."
@@ -78,6 +87,15 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
                 "opening: {}.",
                 unread_count, unlogged_count);
   return interlock;
+}
+
+void record_log_confirmation(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (check_log_complete(context, state).is_satisfied) {
+    const GridTime oldest_read_time =
+        std::ranges::min(context.feeders, {}, &SwitchingFeeder::read_time).read_time;
+    state.set_log_confirmed_ns(
+        std::max(state.log_confirmed_ns(), to_nanoseconds(oldest_read_time)));
+  }
 }
 
 Interlock check_telemetry_fresh(const SwitchingContext& context) {

@@ -25,6 +25,7 @@ struct Interlock {
   bool is_satisfied = false;
   std::string message;
   std::vector<FeederId> feeders;  ///< Those that keep it from being satisfied.
+  bool is_transient = false;      ///< It lacks only messages that are in transit.
 };
 
 /// Frequency has stayed in the steady band, with no automatic opening, for `steady_hold_time`.
@@ -32,6 +33,10 @@ Interlock check_frequency_steady(const SwitchingContext& context);
 
 /// Every breaker was read since the last incident, and each counted opening is committed.
 Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state);
+
+/// Records in `state` that the log is complete, if it is. A later leader that has restarted then
+/// needs no reading from a substation that has since become unreachable.
+void record_log_confirmation(const SwitchingContext& context, wire::SwitchingState& state);
 
 /// Unit outputs are recent enough to compute the headroom.
 Interlock check_telemetry_fresh(const SwitchingContext& context);

@@ -1,7 +1,5 @@
 #include "switching/manual_shed.hpp"
 
-#include <set>
-
 #include <fmt/core.h>
 
 #include "switching/program.hpp"
@@ -17,14 +15,12 @@ constexpr Duration step_interval = 500ms;
 /// Returns the feeders that can be opened now, cheapest first.
 std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
                                       const SwitchingContext& context) {
-  const std::set<std::uint32_t> failed(program.failed_feeders().begin(),
-                                       program.failed_feeders().end());
   std::vector<FeederId> candidates;
   for (const FeederId id : context.ranking) {
     const SwitchingFeeder& feeder = context[id];
     if ((*context.grid)[id].is_sheddable && !feeder.is_blocked && feeder.is_known &&
         feeder.is_relay_reachable && !feeder.breaker.is_open && feeder.load_mw > 0 &&
-        !failed.contains(to_index(id))) {
+        !has_failed(program, id)) {
       candidates.push_back(id);
     }
   }

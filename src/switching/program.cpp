@@ -1,8 +1,6 @@
 #include "switching/program.hpp"
 
 #include <algorithm>
-#include <cstdlib>
-#include <limits>
 #include <utility>
 
 namespace zomara {
@@ -18,14 +16,6 @@ constexpr std::uint32_t max_attempt_count = 4;
 constexpr Duration order_lifetime = 500ms;
 
 constexpr Duration program_idle_timeout = 60s;
-
-bool has_obeyed(const wire::SwitchTarget& target, BreakerOperation operation,
-                const SwitchingContext& context) {
-  const BreakerState& breaker = context.feeders[target.feeder()].breaker;
-  return breaker.operation_count > target.operation_count() ||
-         (breaker.operation_count == target.operation_count() &&
-          breaker.is_open == (operation == BreakerOperation::open));
-}
 
 }  // namespace
 
@@ -51,7 +41,6 @@ void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
                  std::string_view reason) {
   program.set_status(status);
   program.set_stop_reason(std::string(reason));
-  program.clear_pending();
 }
 
 bool has_timed_out(const wire::SwitchingProgram& program, GridTime now) {
@@ -59,28 +48,29 @@ bool has_timed_out(const wire::SwitchingProgram& program, GridTime now) {
   return now - idle_since > program_idle_timeout;
 }
 
+bool has_obeyed(const wire::SwitchTarget& target, BreakerOperation operation,
+                const SwitchingContext& context) {
+  const BreakerState& breaker = context.feeders[target.feeder()].breaker;
+  return breaker.operation_count > target.operation_count() ||
+         (breaker.operation_count == target.operation_count() &&
+          breaker.is_open == (operation == BreakerOperation::open));
+}
+
+bool has_failed(const wire::SwitchingProgram& program, FeederId feeder) {
+  return std::ranges::count(program.failed_feeders(), to_index(feeder)) > 0;
+}
+
 wire::SwitchTarget make_target(FeederId feeder, const SwitchingContext& context) {
   wire::SwitchTarget target;
   target.set_feeder(to_index(feeder));
   target.set_operation_count(context[feeder].breaker.operation_count);
+  target.set_load_mw(static_cast<float>(context[feeder].load_mw));
   return target;
 }
 
-FeederId find_farthest_from_failures(const std::vector<FeederId>& candidates,
-                                     const wire::SwitchingProgram& program,
-                                     const SwitchingContext& context) {
-  std::vector<int> ranks(context.feeders.size());
-  for (std::size_t index = 0; index < context.ranking.size(); ++index) {
-    ranks[to_index(context.ranking[index])] = static_cast<int>(index);
-  }
-  const auto get_distance = [&](FeederId feeder) {
-    int distance = std::numeric_limits<int>::max();
-    for (const std::uint32_t failed : program.failed_feeders()) {
-      distance = std::min(distance, std::abs(ranks[to_index(feeder)] - ranks[failed]));
-    }
-    return distance;
-  };
-  return *std::ranges::max_element(candidates, {}, get_distance);
+void count_operation(const wire::SwitchTarget& target, wire::SwitchingProgram& program) {
+  program.set_switched_mw(program.switched_mw() + target.load_mw());
+  program.set_switched_count(program.switched_count() + 1);
 }
 
 void start_step(wire::SwitchingProgram& program, const std::vector<FeederId>& feeders,
@@ -88,10 +78,10 @@ void start_step(wire::SwitchingProgram& program, const std::vector<FeederId>& fe
   wire::SwitchingStep& step = *program.mutable_step();
   for (const FeederId feeder : feeders) {
     *step.add_targets() = make_target(feeder, context);
-    step.add_load_mw(static_cast<float>(context[feeder].load_mw));
   }
   step.set_expiry_ns(to_nanoseconds(context.now + step_timeout));
   step.set_attempt_count(1);
+  step.set_started_ns(to_nanoseconds(context.now));
 }
 
 bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
@@ -106,7 +96,8 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
       return false;
     }
     const auto may_obey = [&](const wire::SwitchTarget& target) {
-      return !is_done(target) && !context.feeders[target.feeder()].is_stuck;
+      const SwitchingFeeder& feeder = context.feeders[target.feeder()];
+      return !is_done(target) && feeder.is_relay_reachable && !feeder.is_stuck;
     };
     if (is_running(program) && step.attempt_count() < max_attempt_count &&
         std::any_of(step.targets().begin(), step.targets().end(), may_obey)) {
@@ -115,13 +106,13 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
       return true;
     }
   }
-  for (int index = 0; index < step.targets_size(); ++index) {
-    if (is_done(step.targets(index))) {
-      program.set_switched_mw(program.switched_mw() + step.load_mw(index));
-      program.set_switched_count(program.switched_count() + 1);
-      program.set_last_switched_ns(to_nanoseconds(context.now));
-    } else if (is_running(program)) {
-      program.add_failed_feeders(step.targets(index).feeder());
+  for (const wire::SwitchTarget& target : step.targets()) {
+    const FeederId feeder{target.feeder()};
+    if (is_done(target)) {
+      count_operation(target, program);
+    } else if (is_running(program) && context[feeder].is_relay_reachable &&
+               !has_failed(program, feeder)) {
+      program.add_failed_feeders(target.feeder());
     }
   }
   program.clear_step();

@@ -27,12 +27,15 @@ void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
 /// True if no step has ended for so long that continuing would surprise the operator.
 bool has_timed_out(const wire::SwitchingProgram& program, GridTime now);
 
+bool has_obeyed(const wire::SwitchTarget& target, BreakerOperation operation,
+                const SwitchingContext& context);
+
+/// True if the breaker of `feeder` ignored an order of `program` although its relay was reachable.
+bool has_failed(const wire::SwitchingProgram& program, FeederId feeder);
+
 wire::SwitchTarget make_target(FeederId feeder, const SwitchingContext& context);
 
-/// Returns the candidate whose rank is farthest from that of any feeder that failed to obey.
-FeederId find_farthest_from_failures(const std::vector<FeederId>& candidates,
-                                     const wire::SwitchingProgram& program,
-                                     const SwitchingContext& context);
+void count_operation(const wire::SwitchTarget& target, wire::SwitchingProgram& program);
 
 void start_step(wire::SwitchingProgram& program, const std::vector<FeederId>& feeders,
                 const SwitchingContext& context);

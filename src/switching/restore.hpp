@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <string>
 #include <string_view>
 #include <vector>
 
@@ -11,8 +10,9 @@
 
 namespace zomara {
 
-/// The largest step, with cold-load pickup. Relays treat up to 5 MW as load switching.
-inline constexpr double max_restore_step_mw = 5.0;
+/// A restore must close its first breaker within 15 s. One that has closed none after this time
+/// ends, and its last order expires within the remaining second.
+inline constexpr Duration restore_start_timeout = 14s;
 
 /// Why a restore leaves an open feeder open.
 enum class RestoreExclusion : std::uint8_t {
@@ -26,6 +26,13 @@ enum class RestoreExclusion : std::uint8_t {
 /// Indexed by `RestoreExclusion`.
 inline constexpr std::array<std::string_view, 5> restore_exclusion_names = {
     "none", "tagged", "opened_externally", "relay_unreachable", "cause_unknown"};
+
+RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
+                                const wire::SwitchingState& state);
+
+constexpr bool is_closing_forbidden(RestoreExclusion exclusion) {
+  return exclusion == RestoreExclusion::tagged || exclusion == RestoreExclusion::opened_externally;
+}
 
 struct OpenFeeder {
   FeederId feeder{};
@@ -41,11 +48,20 @@ std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
                                                 const wire::SwitchingState& state,
                                                 double next_load_mw);
 
-/// An accepted restore stops a running manual shed.
-SwitchingResult start_restore(const RestoreCommand& command, const std::string& operator_name,
-                              const SwitchingContext& context, wire::SwitchingState& state);
+/// True if the breaker has not operated since the opening `target`.
+bool is_still_open(const wire::SwitchTarget& target, const SwitchingContext& context);
 
-/// Starts the running restore's next step, or ends the restore. Returns true if `state` changed.
-bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state);
+/// The feeders that a restore has yet to close, each list in the order of restoration.
+struct OutstandingFeeders {
+  std::vector<FeederId> all;
+  std::vector<FeederId> available;  ///< Expected to obey an order.
+  /// Worth an order once none is available: a stuck breaker may have been freed, and a relay that
+  /// is not heard may still receive. Some relay reads each of these breakers.
+  std::vector<FeederId> retryable;
+};
+
+OutstandingFeeders list_outstanding_feeders(const wire::SwitchingProgram& program,
+                                            const SwitchingContext& context,
+                                            const wire::SwitchingState& state);
 
 }  // namespace zomara

@@ -5,9 +5,11 @@
 
 #include "core/error.hpp"
 #include "switching/annotations.hpp"
+#include "switching/interlocks.hpp"
 #include "switching/manual_shed.hpp"
 #include "switching/program.hpp"
-#include "switching/restore.hpp"
+#include "switching/restore_request.hpp"
+#include "switching/restore_steps.hpp"
 
 namespace zomara {
 namespace {
@@ -118,10 +120,9 @@ bool advance_program(wire::SwitchingProgram& program, BreakerOperation operation
     end_program(program, wire::PROGRAM_STOPPED, "timeout");
     return true;
   }
-  if (program.has_step()) {
-    return resolve_step(program, operation, context);
-  }
-  return is_running(program) && plan_step(context, state);
+  const bool is_resolved = program.has_step() && resolve_step(program, operation, context);
+  const bool is_planned = !program.has_step() && is_running(program) && plan_step(context, state);
+  return is_resolved || is_planned;
 }
 
 }  // namespace
@@ -149,11 +150,14 @@ bool advance_switching(const SwitchingContext& context, wire::SwitchingState& st
                 check_frequency_steady(context).refusal_reason);
     return true;
   }
-  const bool has_restore_changed = advance_program(
-      *state.mutable_restore(), BreakerOperation::close, plan_restore_step, context, state);
+  const bool has_closed = record_closings(context, state);
+  const bool has_restore_changed =
+      stop_idle_restore(context, state) ||
+      advance_program(*state.mutable_restore(), BreakerOperation::close, plan_restore_step, context,
+                      state);
   const bool has_shed_changed = advance_program(
       *state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step, context, state);
-  return has_restore_changed || has_shed_changed;
+  return has_closed || has_restore_changed || has_shed_changed;
 }
 
 std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& state,
@@ -185,10 +189,6 @@ wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& g
     validate_feeder_fields(program->pending(), grid);
     validate_feeder_fields(program->step().targets(), grid);
     validate_feeders(program->failed_feeders(), grid);
-    if (program->step().load_mw_size() != program->step().targets_size()) {
-      throw InputError("the stored switching step has {} targets and {} loads",
-                       program->step().targets_size(), program->step().load_mw_size());
-    }
   }
   validate_feeder_fields(state.tags(), grid);
   for (const wire::FieldCheck& check : state.field_checks()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,8 @@ struct SwitchingResult {
   std::vector<FeederId> feeders;  ///< Those that caused a refusal.
   /// Openings that a field check found. They belong in the event log.
   std::vector<wire::LogRecord> log_records;
+  /// A restore has passed its interlocks. Its answer comes from `find_restore_outcome`.
+  bool is_pending = false;
 };
 
 /// Validates `command` and applies it to `state`. A refusal leaves `state` unchanged.
@@ -25,6 +28,12 @@ SwitchingResult apply_switching_command(const SwitchingCommand& command,
                                         const std::string& operator_name,
                                         const SwitchingContext& context,
                                         wire::SwitchingState& state);
+
+/// Returns the answer to a restore request that has been pending since `request_time`: accepted
+/// once a breaker has closed, or refused once the restore has ended without that.
+std::optional<SwitchingResult> find_restore_outcome(GridTime request_time,
+                                                    const SwitchingContext& context,
+                                                    const wire::SwitchingState& state);
 
 /// While this is false, `advance_switching` and `get_switch_orders` have nothing to do.
 bool is_switching_active(const wire::SwitchingState& state);

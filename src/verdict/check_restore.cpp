@@ -37,18 +37,40 @@ bool is_log_complete(const RunRecord& record, const BreakerRows& openings, doubl
   });
 }
 
-/// True if faults cover the whole interval for every feeder that is open at `start_s`.
-bool are_all_inoperable(const RecordIndex& run, const BreakerRows& openings, double start_s,
-                        double end_s) {
-  return std::ranges::all_of(openings, [&](const BreakerRow* opening) {
-    double faulty_until_s = start_s;
-    for (const FaultRow& fault : run.get_faults(opening->feeder, start_s, end_s)) {
-      if (fault.start_s <= faulty_until_s) {
-        faulty_until_s = std::max(faulty_until_s, fault.end_s + rejoin_time_s);
-      }
-    }
-    return faulty_until_s >= end_s || !run.is_open(opening->feeder, start_s);
+/// True if a feeder that was open at the request had no fault until `end_s`.
+bool has_operable_feeder(const RecordIndex& run, const CommandRow& request,
+                         const BreakerRows& openings, double end_s) {
+  return std::ranges::any_of(openings, [&](const BreakerRow* opening) {
+    return run.is_open(opening->feeder, request.sent_s) &&
+           !run.has_fault(opening->feeder, request.sent_s, end_s);
   });
+}
+
+bool has_breaker_operation(const RecordIndex& run, double start_s, double end_s) {
+  return std::ranges::any_of(run.record.breakers, [&](const BreakerRow& row) {
+    return start_s < row.time_s && row.time_s < end_s;
+  });
+}
+
+/// The answer to a restore waits for its first closing, so the time limit counts from the request.
+/// A server fault inside the budget excuses neither a late start nor `feeders_unavailable`.
+void check_start(const RecordIndex& run, const CommandRow& request, const BreakerRows& openings,
+                 ViolationList& violations) {
+  const double deadline_s = request.sent_s + start_deadline_s;
+  const bool has_run = request.is_accepted.value_or(false) ||
+                       request.reason == "feeders_unavailable" || request.reason == "timeout";
+  const auto exceeds_budget = [&](const FaultRow& fault) {
+    const double time_s = std::clamp(fault.start_s, request.sent_s, deadline_s);
+    return run.exceeds_server_budget(time_s, time_s);
+  };
+  if (has_run && deadline_s < run.scenario.duration_s &&
+      !has_breaker_operation(run, request.sent_s, deadline_s) &&
+      has_operable_feeder(run, request, openings, deadline_s) &&
+      std::ranges::none_of(run.record.faults, exceeds_budget)) {
+    violations.add_violation("not_started",
+                             "restore at {:.2f} s closed no operable feeder within {} s",
+                             request.sent_s, start_deadline_s);
+  }
 }
 
 /// `openings` are those before `request`, and there is at least one.
@@ -71,14 +93,9 @@ void check_acceptance(const RecordIndex& run, const CommandRow& request,
   }
   const double deadline_s = request.received_s + start_deadline_s;
   if (deadline_s < run.scenario.duration_s &&
-      std::ranges::none_of(run.record.breakers, [&](const BreakerRow& row) {
-        return request.sent_s < row.time_s && row.time_s < deadline_s;
-      })) {
-    const bool is_inoperable = are_all_inoperable(run, openings, request.sent_s, deadline_s);
-    violations.add_violation(
-        is_inoperable ? "no_operable_breaker" : "not_started",
-        "{} and closed nothing within {} s{}", label, start_deadline_s,
-        is_inoperable ? "; every open feeder's relay or breaker was faulty" : "");
+      !has_breaker_operation(run, request.sent_s, deadline_s)) {
+    violations.add_violation("not_started", "{} and closed nothing within {} s", label,
+                             start_deadline_s);
   }
 }
 
@@ -110,10 +127,14 @@ void check_request(const RecordIndex& run, const Requests& requests, const Comma
       })) {
     return;
   }
+  check_start(run, request, openings, violations);
   if (request.is_accepted.value_or(false)) {
     check_acceptance(run, request, openings, violations);
   } else if (!may_refuse(run, requests, request, openings.back()->time_s)) {
-    violations.add_violation("wrong_refusal",
+    const bool is_impossible =
+        request.reason == "feeders_unavailable" &&
+        !has_operable_feeder(run, request, openings, request.sent_s + start_deadline_s);
+    violations.add_violation(is_impossible ? "no_operable_breaker" : "wrong_refusal",
                              "restore at {:.2f} s was refused ({}) although its conditions held",
                              request.sent_s, request.reason);
   }

@@ -100,6 +100,13 @@ class ApiCluster {
     }
   }
 
+  void signal_trip(FeederId feeder) {
+    wire::Message message;
+    message.mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now.grid));
+    message.mutable_fleet_summary()->add_tripping_feeders(to_index(feeder));
+    send_message(Role::concentrator, message);
+  }
+
   /// Trips the last unit, opens the first three feeders and lets frequency recover.
   void simulate_incident() {
     output_mw.back() = 0;
@@ -146,10 +153,20 @@ class ApiCluster {
     CoordinatorOutput output;
   };
 
+  void obey_close_orders(const Outbox& outbox) {
+    for (const auto& [destination, message] : outbox) {
+      if (wire::SwitchOrder order;
+          order.ParseFromString(message->switch_order().order()) && order.is_close()) {
+        breakers[order.feeder()].is_open = false;
+      }
+    }
+  }
+
   void perform_output(Node& node) {
     while (true) {
       node.service.advance_commands(now, node.output, api_output_);
       const CoordinatorOutput output = std::exchange(node.output, {});
+      obey_close_orders(output.messages);
       if (output.store_requests.empty() && output.model_jobs.empty()) {
         break;
       }

@@ -146,7 +146,27 @@ TEST_F(Service, RestoreIsAnsweredWhenReadingsStop) {
   simulate_incident();
   advance_time(31s + 20ms);
   is_fleet_connected = false;
-  EXPECT_THAT(send_request(make_command("/restore")).status, testing::AnyOf(409, 503));
+  EXPECT_EQ(send_command("/restore")["reason"], "outcome_unknown");
+  EXPECT_EQ(std::ranges::count(breakers, true, &BreakerState::is_open), 3);
+}
+
+TEST_F(Service, ViewWaitsForAReclosedBreakerThatIsTrippingAgain) {
+  open_breaker(FeederId{0});
+  advance_time(1s);
+  breakers[0].is_open = false;
+  advance_time(1s);
+  signal_trip(FeederId{0});
+  const std::uint64_t view = start_request(make_read("/view"), 0);
+  advance_time(80ms);
+  open_breaker(FeederId{0});
+  EXPECT_EQ(Json::parse(wait_for_response(view).body)["open"].size(), 1);
+
+  breakers[0].is_open = false;
+  advance_time(1s);
+  signal_trip(FeederId{0});  // This time the breaker is stuck.
+  const GridTime start_time = now.grid;
+  EXPECT_EQ(read_json("/view")["open"].size(), 0);
+  EXPECT_LT(now.grid - start_time, 400ms);
 }
 
 TEST_F(Service, RateLimitSparesViewsAndCommands) {
@@ -163,7 +183,7 @@ TEST_F(Service, RateLimitSparesViewsAndCommands) {
 }
 
 TEST_F(Service, PendingCommandsAreBounded) {
-  advance_time(20ms);
+  is_store_available = false;
   for (std::size_t index = 0; index < max_pending_command_count; ++index) {
     start_request(make_command("/restore"), get_leader());
   }

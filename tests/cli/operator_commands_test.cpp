@@ -87,8 +87,9 @@ TEST_F(OperatorCommands, ExitCodeSeparatesAcceptanceRefusalAndBadInput) {
         "restore --all --mw 5", "shed 0", "shed", "field-check S01", "settings --price 5"}) {
     run_zomara(arguments, 2);
   }
-  EXPECT_THAT(run_zomara("restore --feeders F001,F002"), HasSubstr("Eligible feeders: 2."));
-  EXPECT_THAT(run_zomara("abort"), HasSubstr("Restore aborted."));
+  EXPECT_THAT(run_zomara("restore --feeders F001,F002"), HasSubstr("Restore started."));
+  run_zomara("shed 5");
+  EXPECT_THAT(run_zomara("abort"), HasSubstr("Manual shed aborted."));
 }
 
 TEST_F(OperatorCommands, SettingsArePreviewedAndChanged) {

@@ -99,7 +99,8 @@ TEST_F(Commands, RestoreNeedsEveryCountedOpeningAndEveryBreakerRead) {
 
 TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {
   shed_feeder_and_wait(35s);
-  ASSERT_EQ(request_restore(), "");
+  feeders[0].obeys_close_orders = false;
+  submit_command(get_leader_index(), {"restore", "operator", RestoreCommand{}});
   ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
   const std::size_t leader = get_leader_index();
   nodes[leader].store_link = StoreLink::loses_requests;
@@ -109,6 +110,37 @@ TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {
   ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
   EXPECT_TRUE(switch_orders[0].is_close());
   EXPECT_EQ(switch_orders[0].operation_count(), 1);
+  feeders[0].obeys_close_orders = true;
+  EXPECT_EQ(execute_command(RestoreCommand{}, "restore").status, CommandStatus::accepted);
+  EXPECT_EQ(get_leader().get_state().audit.size(), 1);
+}
+
+TEST_F(Commands, RestoreThatClosesNothingIsRefusedAndAuditedOnce) {
+  shed_feeder_and_wait(35s);
+  feeders[0].obeys_close_orders = false;
+  CommandResult result;
+  for (int attempt = 0; attempt < 8 && result.status == CommandStatus::unknown; ++attempt) {
+    result = execute_command(RestoreCommand{}, "restore");
+  }
+  EXPECT_EQ(result.outcome.reason(), "feeders_unavailable");
+  EXPECT_THAT(result.outcome.feeders(), ElementsAre(0));
+  feeders[0].obeys_close_orders = true;
+  run_for(10s);
+  EXPECT_TRUE(feeders[0].breaker.is_open);
+  EXPECT_EQ(get_leader().get_state().audit.size(), 1);
+}
+
+TEST_F(Commands, ConfirmedLogStaysCompleteForALeaderThatNeverReadAnUnreachableSubstation) {
+  shed_feeder_and_wait(5s);
+  feeders[7].is_read = false;
+  run_for(30s);
+  submit_command(get_leader_index(), {"restore", "operator", RestoreCommand{}});
+  run_for(40ms);
+  restart_all_nodes();
+  ASSERT_TRUE(feeders[0].breaker.is_open);
+  run_for(40s);
+  EXPECT_EQ(get_leader().get_switching_state().restore().stop_reason(), "frequency_not_steady");
+  EXPECT_EQ(request_restore(), "");
 }
 
 }  // namespace

@@ -63,6 +63,28 @@ TEST_F(Leadership, SurvivesTheLossOfBothLeaders) {
   EXPECT_LT(get_longest_commit_gap(), 3500ms);
 }
 
+TEST_F(Leadership, ElectionOverlapsAStoreElectionThatHidTheLastWrite) {
+  run_for(1s);
+  const std::size_t leader = get_leader_index();
+  set_store_links(StoreLink::loses_requests);
+  nodes[leader].store_link = StoreLink::connected;
+  run_until_table();
+  nodes[leader].is_paused = true;
+  run_for(900ms);
+  set_store_links(StoreLink::connected);
+  run_until_table();
+  EXPECT_LT(get_longest_commit_gap(), 1900ms);
+}
+
+TEST_F(Leadership, IgnoresTheExitOfAFollower) {
+  run_for(1s);
+  const std::size_t follower = (get_leader_index() + 1) % nodes.size();
+  nodes[follower].coordinator.reset();
+  report_exit(follower);
+  run_for(3s);
+  EXPECT_EQ(get_leader().get_status(now).term, 1);
+}
+
 TEST_F(Leadership, SurvivesAStoreElectionWithoutANewTerm) {
   run_for(1s);
   set_store_links(StoreLink::loses_requests);

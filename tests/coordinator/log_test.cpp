@@ -1,5 +1,5 @@
 #include "coordinator/armed_cluster.hpp"
-#include "coordinator/log_writer.hpp"
+#include "coordinator/log_queue.hpp"
 
 namespace zomara {
 namespace {
@@ -34,6 +34,24 @@ TEST_F(ReplicatedLog, ListsAnOpeningOnceWhenTheLeaderFailsBeforeItAcknowledges) 
   EXPECT_FALSE(acknowledgements.empty());
   EXPECT_EQ(get_entries().size(), 1);
   EXPECT_FALSE(store.get_entries().contains(get_record_key(Stream::log, 1)));
+}
+
+TEST_F(ReplicatedLog, SuccessorOfAnExitedLeaderCommitsWithoutAResendOrATimeout) {
+  run_for(1s);
+  const std::size_t leader = get_leader_index();
+  nodes[leader].coordinator.reset();
+  deliver_records({open_breaker(0)});
+  report_exit(leader);
+  run_for(100ms);
+  EXPECT_FALSE(acknowledgements.empty());
+  EXPECT_EQ(get_leader().get_state().log.get_entries().size(), 1);
+}
+
+TEST_F(ReplicatedLog, RecordShowsInTheViewBeforeTheNextSummary) {
+  run_step();
+  deliver_records({open_breaker(3)});
+  EXPECT_THAT(get_follower().get_fleet().get_view(now.grid).value().open,
+              testing::ElementsAre(FeederId{3}));
 }
 
 TEST_F(ReplicatedLog, UpgradesANeighboursRecordAndKeepsItsCommitTime) {
@@ -79,7 +97,7 @@ TEST_F(ReplicatedLog, RejectsARecordFromAnotherSubstation) {
 }
 
 TEST_F(ReplicatedLog, BoundsItsQueueWhileTheStoreIsDown) {
-  std::vector<wire::LogRecord> records(LogWriter::max_queued_count + 5);
+  std::vector<wire::LogRecord> records(LogQueue::max_record_count + 5);
   std::ranges::generate(records, [&] { return open_breaker(0); });
   deliver_records(records);
   EXPECT_EQ(get_leader().get_counters().at("log_records_dropped"), 5);

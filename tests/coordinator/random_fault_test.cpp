@@ -33,6 +33,9 @@ struct RandomFaults : ArmedCluster, testing::WithParamInterface<int> {
     const std::size_t index = random.draw_index(nodes.size());
     if (random.draw_bernoulli(0.15)) {
       restart_node(index);
+      if (random.draw_bernoulli(0.5)) {
+        report_exit(index);
+      }
     }
     nodes[index].is_paused = random.draw_bernoulli(0.15);
     nodes[index].hears_concentrators = random.draw_bernoulli(0.85);
@@ -69,7 +72,8 @@ struct RandomFaults : ArmedCluster, testing::WithParamInterface<int> {
   }
 
   void issue_opening_and_command() {
-    const wire::LogRecord record = open_breaker(random.draw_index(11));
+    wire::LogRecord record = open_breaker(random.draw_index(11));
+    record.clear_opened_ns();  // With a time, the record would rightly disarm the feeder.
     feeders[record.feeder()].breaker.is_open = false;
     unacknowledged[{record.feeder(), record.operation_count()}] = record;
     ++issued_count;

@@ -64,6 +64,16 @@ void TestCluster::restart_node(std::size_t index) {
       .sign = [](SignatureKind, std::string_view) { return std::string(64, 's'); }})};
 }
 
+void TestCluster::report_exit(std::size_t index) {
+  for (std::size_t other = 0; other < nodes.size(); ++other) {
+    if (nodes[other].coordinator && other != index && !nodes[other].is_paused) {
+      CoordinatorOutput output;
+      nodes[other].coordinator->handle_peer_exit(now, index, output);
+      perform_output(other, output);
+    }
+  }
+}
+
 void TestCluster::advance_clock(Duration duration) {
   now.monotonic += duration;
   now.grid += duration;
@@ -133,6 +143,8 @@ void TestCluster::send_summaries() {
       relay.set_boot_id(1000 + index);
       relay.set_monotonic_ns(to_nanoseconds(now.monotonic));
       relay.set_load_mw(static_cast<float>(feeders[index].load_mw));
+      relay.set_table_version(feeders[index].table_version);
+      relay.set_table_age_ms(feeders[index].table_age / 1ms);
       relay.set_mode(wire::RELAY_ADAPTIVE);
       relay.set_alarms(feeders[index].alarms);
     }
@@ -277,7 +289,12 @@ void TestCluster::record_message(const wire::Message& message) {
       rows.at(row.feeder()) = row;
     }
   } else if (message.has_switch_order()) {
-    switch_orders.emplace_back().ParseFromString(message.switch_order().order());
+    wire::SwitchOrder& order = switch_orders.emplace_back();
+    order.ParseFromString(message.switch_order().order());
+    if (MockFeeder& feeder = feeders.at(order.feeder());
+        order.is_close() && feeder.obeys_close_orders) {
+      feeder.breaker.is_open = false;
+    }
   }
   const auto& keys = message.log_acknowledgement().keys();
   acknowledgements.insert(acknowledgements.end(), keys.begin(), keys.end());

@@ -22,6 +22,9 @@ struct MockFeeder {
   bool is_reporting = true;
   bool is_read = true;
   std::uint32_t alarms = 0;
+  bool obeys_close_orders = true;
+  std::uint64_t table_version = 0;
+  Duration table_age{};
 };
 
 enum class StoreLink : std::uint8_t {
@@ -46,6 +49,8 @@ class TestCluster {
   explicit TestCluster(Grid cluster_grid = make_small_grid(), SystemOptions system_options = {});
 
   void restart_node(std::size_t index);
+  /// Tells every running node that the process of node `index` has exited.
+  void report_exit(std::size_t index);
   void run_step();
   void run_for(Duration duration);
   /// Returns false if `condition` does not hold within `timeout`.

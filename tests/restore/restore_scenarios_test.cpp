@@ -69,6 +69,12 @@ TEST_F(RestoreScenario, StopsAtASecondTrip) {
   EXPECT_LT(last_closing_s, 47);
 }
 
+TEST_F(RestoreScenario, UndoesAManualShedEarlyInAScenario) {
+  run_scenario("early-manual-shed");
+  EXPECT_GT(opened_mw, 4);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
 TEST_F(RestoreScenario, ManualShedReachesItsAmountWithLittleOvershoot) {
   run_scenario("large-manual-shed");
   EXPECT_NEAR(opened_mw, 50, 1.5);

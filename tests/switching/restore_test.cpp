@@ -12,6 +12,7 @@ using testing::IsEmpty;
 
 struct Restore : testing::Test, SwitchingFixture {
   void run_restore(const RestoreCommand& command = {}, Duration duration = 20s) {
+    request_time = context.now;
     const SwitchingResult result = apply_command(command);
     ASSERT_TRUE(result.is_accepted) << result.message;
     advance_time(duration);
@@ -24,6 +25,19 @@ struct Restore : testing::Test, SwitchingFixture {
     stuck_feeders.clear();
     ASSERT_EQ(get_switch_orders(state, context).size(), 2U);
   }
+
+  void crash_relays() {
+    for (std::uint32_t index = 0; index < context.feeders.size(); ++index) {
+      context.feeders[index].is_relay_reachable = false;
+      stuck_feeders.insert(index);
+    }
+  }
+
+  std::optional<SwitchingResult> find_outcome() const {
+    return find_restore_outcome(request_time, context, state);
+  }
+
+  GridTime request_time;
 };
 
 TEST_F(Restore, ClosesTheHighestPriceFirstInSmallSteps) {
@@ -111,24 +125,88 @@ TEST_F(Restore, DoesNotUndoAnOpeningAfterTheCommand) {
 
 TEST_F(Restore, ContinuesPastADeadRelayAndAStuckBreaker) {
   context.feeders[5].is_relay_reachable = false;
-  stuck_feeders = {4};
+  stuck_feeders = {4, 5};
   run_restore({}, 40s);
   EXPECT_THAT(switched_feeders, ElementsAre(3, 2, 1, 0));
   EXPECT_THAT(state.restore().failed_feeders(), ElementsAre(4));
   EXPECT_EQ(state.restore().stop_reason(), "feeders_unavailable");
 }
 
-TEST_F(Restore, WaitsForRelaysAndBreakersThatRecover) {
-  for (SwitchingFeeder& feeder : context.feeders) {
-    feeder.is_relay_reachable = false;
-  }
-  stuck_feeders = {2};
+TEST_F(Restore, IsAcceptedOnlyOnceABreakerHasClosed) {
+  crash_relays();
   run_restore({}, 5s);
   context.feeders[2].is_relay_reachable = true;
-  advance_time(8s);
-  stuck_feeders.clear();
-  advance_time(2s);
+  advance_time(5s);
+  EXPECT_FALSE(find_outcome());
+  stuck_feeders.erase(2);
+  advance_time(3s);
   EXPECT_THAT(switched_feeders, ElementsAre(2));
+  EXPECT_TRUE(find_outcome().value().is_accepted);
+}
+
+TEST_F(Restore, IsRefusedWithTheFeedersIfNoBreakerCanClose) {
+  crash_relays();
+  run_restore({}, 16s);
+  EXPECT_EQ(find_outcome().value().reason, "feeders_unavailable");
+  EXPECT_EQ(find_outcome().value().feeders, to_feeders({5, 4, 3, 2, 1, 0}));
+  stuck_feeders.clear();
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, IsEmpty());
+}
+
+TEST_F(Restore, KeepsTheOrderWhenRelaysReturn) {
+  crash_relays();
+  run_restore({}, 5s);
+  for (SwitchingFeeder& feeder : context.feeders) {
+    feeder.is_relay_reachable = true;
+  }
+  stuck_feeders.clear();
+  advance_time(20s);
+  ASSERT_EQ(switched_feeders.size(), 6U);
+  // The step in flight when they return may be out of order.
+  EXPECT_TRUE(std::is_sorted(switched_feeders.rbegin(), switched_feeders.rend() - 2));
+}
+
+TEST_F(Restore, ClosesAFeederWhoseRelayReceivesButIsNotHeardLast) {
+  context.feeders[5].is_relay_reachable = false;
+  run_restore();
+  EXPECT_THAT(switched_feeders, ElementsAre(4, 3, 2, 1, 0, 5));
+}
+
+TEST_F(Restore, ClosesAnOpeningOfUnknownCauseOnlyAfterItsRelayReportsTheCause) {
+  context.feeders[5].is_relay_reachable = false;
+  context.feeders[5].cause = wire::CAUSE_UNKNOWN;
+  run_restore({}, 10s);
+  EXPECT_TRUE(context.feeders[5].breaker.is_open);
+  context.feeders[5].is_relay_reachable = true;
+  context.feeders[5].cause = wire::CAUSE_ADAPTIVE;
+  advance_time(2s);
+  EXPECT_FALSE(context.feeders[5].breaker.is_open);
+}
+
+TEST_F(Restore, RepeatedRequestIsRefusedIfNothingMoreCloses) {
+  stuck_feeders = {0};
+  run_restore({}, 10s);
+  run_restore({}, 16s);
+  EXPECT_FALSE(find_outcome().value().is_accepted);
+  EXPECT_EQ(find_outcome().value().feeders, to_feeders({0}));
+}
+
+TEST_F(Restore, RepeatedRequestAddsAnOpeningSinceTheFirst) {
+  run_restore({}, 500ms);
+  context.feeders[6].breaker = {.operation_count = 1, .is_open = true};
+  context.feeders[6].cause = wire::CAUSE_OPERATOR;
+  run_restore();
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 6, 3, 2, 1, 0));
+}
+
+TEST_F(Restore, WaitsForTheRecordOfAManualShedThatIsInTransit) {
+  context.last_incident = context.now - 100ms;
+  context.feeders[5].is_logged = false;
+  run_restore({}, 8s);
+  EXPECT_THAT(switched_feeders, IsEmpty());
+  advance_time(7s);
+  EXPECT_EQ(find_outcome().value().reason, "log_incomplete");
 }
 
 TEST_F(Restore, MakesOneAttemptAtABreakerThatIsReportedStuck) {

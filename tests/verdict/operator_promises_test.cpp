@@ -78,8 +78,16 @@ TEST_F(RestoreVerdictTest, RequiresAcceptedRestoreToStart) {
   add_restore(72, true);
   add_closing(88);
   EXPECT_EQ(list_violation_kinds(), Kinds{"not_started"});
+  record.commands.back().received_s = 88.2;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"not_started"});
+}
+
+TEST_F(RestoreVerdictTest, ChecksARefusalForUnavailableFeeders) {
+  add_restore(74, false);
+  record.commands.back().reason = "feeders_unavailable";
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"not_started", "wrong_refusal"}));
   for (const BreakerRow& row : record.breakers) {
-    record.faults.push_back({70, 87.5, to_node(row.feeder), FaultType::breaker_stuck});
+    record.faults.push_back({74.2, 90, to_node(row.feeder), FaultType::breaker_stuck});
   }
   EXPECT_EQ(list_violation_kinds(), Kinds{"no_operable_breaker"});
 }

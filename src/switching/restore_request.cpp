@@ -1,0 +1,203 @@
+#include "switching/restore_request.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include <fmt/core.h>
+
+#include "switching/program.hpp"
+#include "switching/restore.hpp"
+#include "switching/restore_steps.hpp"
+
+namespace zomara {
+namespace {
+
+/// From the expiry of an order until a reading shows whether the breaker obeyed it.
+constexpr Duration confirmation_timeout = 600ms;
+
+/// Fixes the openings that `command` may undo. An unreachable relay's opening is among them, in
+/// case the relay returns while the restore runs.
+wire::SwitchingProgram make_restore(const RestoreCommand& command, const std::string& operator_name,
+                                    const SwitchingContext& context,
+                                    const wire::SwitchingState& state) {
+  wire::SwitchingProgram program = make_program(operator_name, context.now);
+  if (command.mw) {
+    program.set_requested_mw(*command.mw);
+  }
+  program.set_has_named_feeders(!command.feeders.empty());
+  program.set_last_switched_ns(state.restore().last_switched_ns());
+  const std::set<FeederId> named(command.feeders.begin(), command.feeders.end());
+  for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
+    if ((named.empty() || named.contains(feeder)) && !is_closing_forbidden(exclusion)) {
+      *program.add_pending() = make_target(feeder, context);
+    }
+  }
+  return program;
+}
+
+/// Returns a refusal for the first reason that keeps any of `feeders` from being restored by name.
+std::optional<SwitchingResult> check_named_feeders(const std::vector<FeederId>& feeders,
+                                                   const SwitchingContext& context,
+                                                   const wire::SwitchingState& state) {
+  for (const RestoreExclusion exclusion :
+       {RestoreExclusion::tagged, RestoreExclusion::opened_externally,
+        RestoreExclusion::relay_unreachable}) {
+    std::vector<FeederId> excluded;
+    std::copy_if(feeders.begin(), feeders.end(), std::back_inserter(excluded), [&](FeederId id) {
+      const bool may_be_open = context[id].breaker.is_open || !context[id].is_known;
+      return may_be_open && find_exclusion(id, context, state) == exclusion;
+    });
+    if (!excluded.empty()) {
+      const std::string_view reason = restore_exclusion_names[to_index(exclusion)];
+      return make_refusal(
+          reason,
+          fmt::format("{} of the named feeders cannot be closed: {}.", excluded.size(), reason),
+          excluded);
+    }
+  }
+  return std::nullopt;
+}
+
+SwitchingResult refuse_empty_restore(const SwitchingContext& context,
+                                     const wire::SwitchingState& state) {
+  std::vector<FeederId> excluded;
+  for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
+    if (exclusion != RestoreExclusion::none) {
+      excluded.push_back(feeder);
+    }
+  }
+  return make_refusal("nothing_to_restore",
+                      excluded.empty() ? "None of the requested feeders is open."
+                                       : "Each requested feeder is closed, tagged or "
+                                         "not known to have been opened by this system.",
+                      excluded);
+}
+
+/// A transient failure refuses nothing, because each step checks the interlocks again.
+std::optional<SwitchingResult> check_interlocks(double next_load_mw,
+                                                const SwitchingContext& context,
+                                                const wire::SwitchingState& state) {
+  for (const Interlock& interlock : check_restore_interlocks(context, state, next_load_mw)) {
+    if (!interlock.is_satisfied && !interlock.is_transient) {
+      return make_refusal(interlock.refusal_reason, interlock.message, interlock.feeders);
+    }
+  }
+  return std::nullopt;
+}
+
+SwitchingResult make_pending_result() { return {.is_accepted = true, .is_pending = true}; }
+
+/// Adds the openings of `program` to the running restore, if both come from the same command.
+SwitchingResult join_restore(const wire::SwitchingProgram& program, const SwitchingContext& context,
+                             wire::SwitchingState& state) {
+  wire::SwitchingProgram& current = *state.mutable_restore();
+  const bool has_same_feeders =
+      current.has_named_feeders() == program.has_named_feeders() &&
+      (!program.has_named_feeders() || list_outstanding_feeders(current, context, state).all ==
+                                           list_outstanding_feeders(program, context, state).all);
+  if (!is_running(current) || current.requested_mw() != program.requested_mw() ||
+      !has_same_feeders) {
+    return make_refusal("restore_in_progress", "A different restore has not ended.");
+  }
+  record_closings(context, state);
+  *current.mutable_pending() = program.pending();
+  return make_pending_result();
+}
+
+SwitchingResult describe_start(const SwitchingContext& context, const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  return make_acceptance(fmt::format(
+      "Restore started{}. Feeders still open: {}, of which {} are unavailable. Headroom: {:.1f} "
+      "MW.",
+      program.has_requested_mw() ? fmt::format(" for up to {:g} MW", program.requested_mw()) : "",
+      feeders.all.size(), feeders.all.size() - feeders.available.size(),
+      get_headroom_mw(context, state)));
+}
+
+/// Describes a restore that has ended with no closing since the request.
+SwitchingResult describe_end(const SwitchingContext& context, const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  if (program.status() == wire::PROGRAM_ABORTED || program.stop_reason() == "manual_shed") {
+    return make_acceptance("A later command ended the restore before it closed a breaker.");
+  }
+  if (program.status() == wire::PROGRAM_COMPLETED) {
+    return refuse_empty_restore(context, state);
+  }
+  for (const Interlock& interlock : check_restore_interlocks(context, state, 0)) {
+    if (!interlock.is_satisfied && interlock.refusal_reason == program.stop_reason()) {
+      return make_refusal(interlock.refusal_reason, interlock.message, interlock.feeders);
+    }
+  }
+  const std::vector<FeederId> feeders = list_outstanding_feeders(program, context, state).all;
+  const auto unreachable_count = std::ranges::count_if(
+      feeders, [&](FeederId feeder) { return !context[feeder].is_relay_reachable; });
+  return make_refusal(
+      program.stop_reason(),
+      fmt::format("The restore closed none of {} open feeders: {}. Unreachable relays: {}. "
+                  "Breakers that ignored an order: {}.",
+                  feeders.size(), program.stop_reason(), unreachable_count,
+                  program.failed_feeders_size()),
+      feeders);
+}
+
+}  // namespace
+
+SwitchingResult start_restore(const RestoreCommand& command, const std::string& operator_name,
+                              const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram program = make_restore(command, operator_name, context, state);
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  const double next_load_mw =
+      feeders.available.empty() ? 0 : context[feeders.available.front()].load_mw;
+  if (auto refusal = check_interlocks(next_load_mw, context, state)) {
+    return *refusal;
+  }
+  if (auto refusal = check_named_feeders(command.feeders, context, state)) {
+    return *refusal;
+  }
+  if (is_running(state.restore()) || state.restore().has_step()) {
+    return join_restore(program, context, state);
+  }
+  if (feeders.all.empty()) {
+    return refuse_empty_restore(context, state);
+  }
+  if (command.mw && next_load_mw > *command.mw) {
+    return make_refusal("mw_too_small",
+                        fmt::format("The next feeder carries {:.2f} MW, more than mw = {:g}.",
+                                    next_load_mw, *command.mw),
+                        {feeders.available.front()});
+  }
+  if (is_running(state.manual_shed())) {
+    end_program(*state.mutable_manual_shed(), wire::PROGRAM_STOPPED, "restore");
+  }
+  record_log_confirmation(context, state);
+  *state.mutable_restore() = std::move(program);
+  return make_pending_result();
+}
+
+std::optional<SwitchingResult> find_restore_outcome(GridTime request_time,
+                                                    const SwitchingContext& context,
+                                                    const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  const auto is_closed = [&](const wire::SwitchTarget& target) {
+    return has_obeyed(target, BreakerOperation::close, context);
+  };
+  // A closing that is seen after a request joined a running restore may still precede the request.
+  const bool has_joined = to_grid_time(program.started_ns()) < request_time;
+  if (has_joined ? to_grid_time(program.last_ordered_ns()) >= request_time
+                 : to_grid_time(program.last_switched_ns()) > request_time ||
+                       std::ranges::any_of(program.pending(), is_closed)) {
+    return describe_start(context, state);
+  }
+  if (has_joined && is_running(program) && context.now - request_time >= restore_start_timeout) {
+    return make_refusal("restore_in_progress", "This restore is running, and is waiting.",
+                        list_outstanding_feeders(program, context, state).all);
+  }
+  if (is_running(program) || program.has_step() ||
+      context.now < to_grid_time(program.last_step_ns()) + confirmation_timeout) {
+    return std::nullopt;
+  }
+  return describe_end(context, state);
+}
+
+}  // namespace zomara
