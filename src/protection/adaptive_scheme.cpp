@@ -9,8 +9,7 @@ namespace {
 
 /// A neighbour of its sender has already corroborated a notice, so weak evidence suffices.
 constexpr double min_follower_loss_probability = 0.01;
-constexpr Duration estimator_start_time = 1500ms;
-/// Long enough for the recovery, and short enough to rejoin before a separate incident.
+/// Longer than the recovery, and shorter than the time to a separate incident.
 constexpr Duration missed_cut_duration = 9s;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
 constexpr double repeated_notice_share = 0.9;
@@ -43,7 +42,7 @@ void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutp
       (sample.time.time_since_epoch() + evaluation_phase_) % slow_evaluation_period != 0s) {
     return;
   }
-  update_incident();
+  update_incident(now);
   if (incident_) {
     lead_cut(now, is_slow_round_due, output);
   }
@@ -60,7 +59,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
   census_time_ = to_grid_time(status.census_ns());
   notice_time_ = status.has_notice() ? now.grid : notice_time_;
   if (!incident_ || !is_in_scope(now.grid)) {
-    update_incident();
+    update_incident(now);
   }
   status_time_ = now.grid;
   missed_cut_until_ =
@@ -98,10 +97,8 @@ bool AdaptiveScheme::has_failed_sensor() const {
   return health == SensorHealth::stuck || health == SensorHealth::wild;
 }
 
-/// Relays that restart together have no estimate, so none of them could lead a cut through the
-/// rest.
 bool AdaptiveScheme::can_follow_without_estimate() const {
-  return control_.get_start_time() < census_time_ - estimator_start_time && !has_failed_sensor();
+  return control_.may_follow(distant_past) && !has_failed_sensor();
 }
 
 std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
@@ -133,7 +130,7 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
   return evidence;
 }
 
-void AdaptiveScheme::update_incident() {
+void AdaptiveScheme::update_incident(Now now) {
   const std::optional<LocalEvidence> evidence = find_evidence();
   if (incident_ && (!evidence || evidence->onset > incident_->evidence.last_onset + 1s)) {
     tables_.end_incident();
@@ -148,6 +145,12 @@ void AdaptiveScheme::update_incident() {
   // Until something is cut, a suspicion that lasts must not hold on to an old table.
   if (incident_->expected_shed_mw == 0 && incident_->evidence.last_onset != evidence->last_onset) {
     tables_.begin_incident(evidence->onset);
+    incident_->has_table = tables_.has_fresh_table(now.monotonic);
+  } else if (!incident_->has_table && tables_.has_fresh_table(now.monotonic)) {
+    // A table that arrives during the cut serves only to follow a notice.
+    tables_.begin_incident(evidence->onset);
+    incident_->has_table = true;
+    missed_cut_until_ = now.grid + missed_cut_duration;
   }
   incident_->evidence = *evidence;
   incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
@@ -167,7 +170,14 @@ GridTime AdaptiveScheme::find_missed_opening(const wire::IncidentStatus& status)
 
 std::optional<ArmedPosition> AdaptiveScheme::find_actionable_position(Now now) const {
   if (!control_.may_trip_adaptively(incident_->evidence.onset, incident_->evidence.last_onset) ||
-      incident_->evidence.last_onset < missed_cut_until_ || tables_.is_blocked(now.grid)) {
+      incident_->evidence.last_onset < missed_cut_until_) {
+    return std::nullopt;
+  }
+  return find_follower_position(now);
+}
+
+std::optional<ArmedPosition> AdaptiveScheme::find_follower_position(Now now) const {
+  if (!control_.may_follow(incident_->evidence.last_onset) || tables_.is_blocked(now.grid)) {
     return std::nullopt;
   }
   return tables_.find_position(now.monotonic);
@@ -197,7 +207,7 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
     return;
   }
   record_expected_shed(now.grid, notice.cut_mw());
-  const auto position = find_actionable_position(now);
+  const auto position = find_follower_position(now);
   if (!position || !is_lease(now.grid, status) || position->order_id != notice.order_id() ||
       position->rank > notice.rank()) {
     return;
@@ -242,7 +252,8 @@ void AdaptiveScheme::issue_notice(GridTime now, std::uint64_t order_id,
   notice.set_issued_ns(to_nanoseconds(now));
   notice.set_cut_mw(static_cast<float>(decision.cut_mw));
   signaller_.set_notice(
-      notice, decision.cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());
+      notice, decision.needs_lease ||
+                  decision.cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());
 }
 
 void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,
@@ -260,10 +271,9 @@ wire::Readiness AdaptiveScheme::get_readiness(Now now) const {
     return wire::READINESS_OPENING;
   }
   // A quiet trace may show the loss a few samples after the others do.
-  const bool can_follow = incident_
-                              ? find_actionable_position(now).has_value()
-                              : can_follow_without_estimate() && now.grid >= missed_cut_until_ &&
-                                    tables_.has_fresh_table(now.monotonic);
+  const bool can_follow =
+      incident_ ? find_follower_position(now).has_value()
+                : can_follow_without_estimate() && tables_.has_fresh_table(now.monotonic);
   return can_follow || control_.is_open() ? wire::READINESS_FOLLOWING : wire::READINESS_UNABLE;
 }
 

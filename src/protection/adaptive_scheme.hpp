@@ -34,17 +34,20 @@ class AdaptiveScheme {
     LocalCut local_cut;
     FleetKnowledge fleet;
     double expected_shed_mw = 0;
+    bool has_table = false;
   };
 
   bool has_failed_sensor() const;
   bool can_follow_without_estimate() const;
   bool has_seen_fall() const { return fall_detector_.is_falling(control_.get_sample_time()); }
   std::optional<LocalEvidence> find_evidence() const;
-  void update_incident();
+  void update_incident(Now now);
   /// The newest opening of a cut during which the relay started or woke, or `distant_past`.
   GridTime find_missed_opening(const wire::IncidentStatus& status) const;
-  /// Returns nothing if the relay must not open adaptively now.
+  /// Returns nothing if the relay must not open on its own estimate now.
   std::optional<ArmedPosition> find_actionable_position(Now now) const;
+  /// Returns nothing if it must not open even with a lease.
+  std::optional<ArmedPosition> find_follower_position(Now now) const;
 
   Duration get_elapsed_time() const;
   bool is_evaluation_due() const;

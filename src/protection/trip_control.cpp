@@ -6,6 +6,9 @@ namespace {
 /// A pause can fall between deciding and sending, and other relays soon replace the load.
 constexpr Duration command_lifetime = 80ms;
 constexpr Duration fixed_stage_retry_period = 1s;
+/// Short enough for a breaker that was stuck to be counted again before a separate incident.
+constexpr Duration adaptive_retry_period = 7s;
+constexpr Duration follower_start_time = 1s;
 /// A relay that has not run for longer has been paused.
 constexpr Duration max_stall = 200ms;
 constexpr Duration max_lateness = 80ms;
@@ -30,6 +33,12 @@ void TripControl::handle_sample(GridTime now, const Sample& sample) {
 
 bool TripControl::may_trip_adaptively(GridTime onset, GridTime last_onset) const {
   return is_sheddable_ && !breaker_.is_open && command_time_ < onset && start_time_ < last_onset;
+}
+
+bool TripControl::may_follow(GridTime last_onset) const {
+  return is_sheddable_ && !breaker_.is_open &&
+         sample_time_ - command_time_ >= adaptive_retry_period &&
+         (start_time_ < last_onset || sample_time_ - start_time_ >= follower_start_time);
 }
 
 bool TripControl::may_trip_on_stage(GridTime now) const {

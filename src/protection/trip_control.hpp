@@ -40,6 +40,9 @@ class TripControl {
   /// Whether an incident with these onsets may open the breaker. It is commanded at most once in an
   /// incident, and never for a loss that the relay did not see, so no late cut is added.
   bool may_trip_adaptively(GridTime onset, GridTime last_onset) const;
+  /// Whether a notice may open the breaker. Other relays count on a follower, so it need not have
+  /// seen the loss at `last_onset`, if it has run for long enough to see a fall of frequency.
+  bool may_follow(GridTime last_onset) const;
   bool may_trip_on_stage(GridTime now) const;
 
   TripDecision& command_trip(GridTime now, TripMode mode, TableVersion version,
