@@ -8,101 +8,83 @@
 namespace zomara {
 namespace {
 
-constexpr Duration stall_delay = 400ms;
-
-constexpr Duration min_evidence_time = 40ms;
-
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
 
+double get_load_in_range_mw(const wire::LoadProfile& profile, const RankingRange& range) {
+  return std::max(
+      0.0, get_load_below_mw(profile, range.end_mw) - get_load_below_mw(profile, range.begin_mw));
+}
+
 }  // namespace
 
-std::optional<double> ConnectedCut::find_cut_mw(GridTime now, const ShedPolicy& policy,
-                                                const LocalCut& local_cut,
-                                                const ArmedPosition& position) const {
-  if (!fleet_.has_current_load(now)) {
-    return std::nullopt;
+ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy,
+                           const LocalCut& local_cut)
+    : fleet_(fleet), policy_(policy) {
+  const wire::FleetLoad& load = fleet.get_load();
+  const GridTime time = policy.get_estimate().last_onset + policy.get_elapsed_time();
+  const GridTime settled_time = fleet.get_settled_time();
+  const double opened_mw = fleet.get_opened_mw();
+  const Shortfall total = policy.compute_total();
+  const Shortfall missing = policy.get_estimate().shed_mw == 0 ? total : policy.compute_missing();
+  missing_mw_ = missing.median_mw + policy.get_credit_mw();
+
+  // The limit binds at the lower bound of the deficit, so silent relays are predicted there too.
+  RankingRange doubtful =
+      local_cut.unconditional.get_doubtful_range(policy, total.lower_mw, settled_time);
+  if (doubtful.end_mw <= doubtful.begin_mw) {
+    doubtful = local_cut.rounds.get_doubtful_range(policy, settled_time);
   }
-  CutSize pending = get_pending_size(position);
-  const double opened_mw = fleet_.get_opened_mw();
-  if (opened_mw + pending.expected_mw > policy.get_limit_mw() ||
-      policy.contradicts_top_up(pending.expected_mw)) {
-    return std::nullopt;
-  }
-  pending.highest_mw += get_unsettled_mw(load_.silent_closed(), policy, local_cut);
-  const double unobserved_mw =
-      get_load_below_mw(load_.silent_unobserved(), policy.get_unconditional_bound_mw(0s));
-  const CutSize whole = {opened_mw + pending.expected_mw + unobserved_mw,
-                         opened_mw + pending.highest_mw + unobserved_mw};
-  // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
-  const bool restores_order = position.rank < load_.newly_opened_rank() &&
-                              whole.expected_mw < policy.get_deficit_mw() &&
-                              whole.highest_mw < policy.get_limit_mw();
+  const double closed_mw = get_load_in_range_mw(load.silent_closed(), doubtful);
   // Only the trace shows whether unobserved breakers have opened.
-  pending.highest_mw += get_unsettled_mw(load_.silent_unobserved(), policy, local_cut);
-  const double unseen_mw =
-      fleet_.get_opened_after_mw(fleet_.get_last_onset() + policy.get_elapsed_time());
-  pending.expected_mw += unseen_mw;
-  pending.highest_mw += unseen_mw;
-  if (restores_order || policy.allows_cut(whole) || policy.allows_top_up(pending)) {
-    return whole.expected_mw + position.load_mw / 2;
-  }
-  return std::nullopt;
+  by_breakers_ = total.subtract_load(
+      opened_mw + get_load_below_mw(load.silent_unobserved(), policy.get_deficit_mw()), closed_mw);
+  by_trace_ =
+      missing.subtract_load(fleet.get_opened_after_mw(time),
+                            closed_mw + get_load_in_range_mw(load.silent_unobserved(), doubtful));
 }
 
-std::optional<ArmedPosition> ConnectedCut::find_stalled_position(GridTime now,
-                                                                 const ShedPolicy& policy,
-                                                                 const LocalCut& local_cut,
-                                                                 ArmedPosition position) const {
-  if (policy.get_elapsed_time() < stall_delay || !policy.is_under_shed()) {
-    return std::nullopt;
+bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
+  const CutSize cut = get_pending_size(fleet_.get_load(), rank, feeder_mw);
+  const double tolerance_mw = policy_.get_tolerance_mw(feeder_mw);
+  // Each account is a check on the other, in case a status or the trace is wrong.
+  if (fleet_.get_opened_mw() + cut.expected_mw > policy_.get_deficit_mw() + tolerance_mw ||
+      cut.expected_mw > missing_mw_ + tolerance_mw) {
+    return false;
   }
-  std::optional<ArmedPosition> stalled;
-  std::uint32_t low_rank = 0;
-  for (std::uint32_t high_rank = position.rank; high_rank - low_rank > 1;) {
-    position.rank = std::midpoint(low_rank, high_rank);
-    const double following_mw = get_load_below_mw(load_.following(), position.rank);
-    position.load_mw = following_mw - get_load_below_mw(load_.following(), position.rank - 1);
-    if (find_cut_mw(now, policy, local_cut, position)) {
-      low_rank = position.rank;
-      stalled = following_mw > 0 ? std::optional(position) : std::nullopt;
-    } else {
-      high_rank = position.rank;
-    }
+  // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
+  if (rank < fleet_.get_load().newly_opened_rank() && cut.expected_mw < by_breakers_.median_mw &&
+      cut.highest_mw < by_breakers_.lower_mw + tolerance_mw) {
+    return true;
   }
-  return stalled;
+  return policy_.allows_cut(by_trace_, cut) || (policy_.allows_cut(by_breakers_, cut) &&
+                                                missing_mw_ > policy_.get_discount_mw(feeder_mw));
 }
 
-std::optional<double> ConnectedCut::find_slow_cut_mw(GridTime now, double step_mw, double limit_mw,
-                                                     const ArmedPosition& position) const {
-  const double pending_mw = get_pending_size(position).highest_mw;
-  const double cut_mw = fleet_.get_opened_mw() + pending_mw;
-  if (fleet_.has_current_load(now) && pending_mw - position.load_mw < step_mw &&
-      cut_mw < limit_mw) {
-    return cut_mw;
-  }
-  return std::nullopt;
+bool ConnectedCut::includes_rank(std::uint32_t rank) const {
+  const wire::LoadProfile& following = fleet_.get_load().following();
+  return includes_rank(rank,
+                       get_load_below_mw(following, rank) - get_load_below_mw(following, rank - 1));
 }
 
-CutSize ConnectedCut::get_pending_size(const ArmedPosition& position) const {
-  const double following_mw = get_load_below_mw(load_.following(), position.rank - 1);
-  const double awaited_mw = get_load_below_mw(load_.awaited(), position.rank - 1);
+std::optional<std::uint32_t> ConnectedCut::find_last_rank(std::uint32_t known_rank,
+                                                          std::uint32_t own_rank) const {
+  std::uint32_t last_rank = known_rank;
+  for (std::uint32_t end_rank = own_rank; end_rank > last_rank + 1;) {
+    const std::uint32_t rank = std::midpoint(last_rank, end_rank);
+    (includes_rank(rank) ? last_rank : end_rank) = rank;
+  }
+  const wire::LoadProfile& following = fleet_.get_load().following();
+  return get_load_below_mw(following, last_rank) > get_load_below_mw(following, known_rank)
+             ? std::optional(last_rank)
+             : std::nullopt;
+}
+
+CutSize get_pending_size(const wire::FleetLoad& load, std::uint32_t rank, double feeder_mw) {
+  const double following_mw = get_load_below_mw(load.following(), rank - 1);
+  const double awaited_mw = get_load_below_mw(load.awaited(), rank - 1);
   const double silent_mw = std::min(awaited_mw, max_awaited_share * following_mw);
-  return {following_mw - silent_mw + position.load_mw / 2, following_mw + position.load_mw};
-}
-
-double ConnectedCut::get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy,
-                                      const LocalCut& local_cut) const {
-  const Duration elapsed = fleet_.get_settled_time() - fleet_.get_last_onset();
-  // A relay that stayed closed for an earlier loss may still open for this one.
-  const double settled_mw =
-      elapsed < min_evidence_time
-          ? 0
-          : local_cut.get_unconditional_mw_at(fleet_.get_last_onset() + elapsed);
-  return std::max(
-      0.0, get_load_below_mw(silent, local_cut.scale_to_newest_loss(
-                                         policy.get_unconditional_bound_mw(elapsed), policy)) -
-               get_load_below_mw(silent, settled_mw));
+  return {following_mw - silent_mw + feeder_mw / 2, following_mw + feeder_mw, feeder_mw};
 }
 
 }  // namespace zomara

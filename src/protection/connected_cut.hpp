@@ -2,41 +2,33 @@
 
 #include "protection/fleet_knowledge.hpp"
 #include "protection/local_cut.hpp"
-#include "protection/table_latch.hpp"
 
 namespace zomara {
 
-/// Sizes a cut on the fleet's load, as the newest status gives it.
+/// Sizes a cut at one instant, on the fleet's load as the newest status gives it.
 class ConnectedCut {
  public:
-  explicit ConnectedCut(const FleetKnowledge& fleet)
-      : fleet_(fleet), load_(fleet.get_load()), load_time_(fleet.get_load_time()) {}
+  /// `fleet` has a current load. It and `policy` must outlive the cut.
+  ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy, const LocalCut& local_cut);
 
-  /// Returns the size of the whole cut, if `policy` extends it through `position`.
-  std::optional<double> find_cut_mw(GridTime now, const ShedPolicy& policy,
-                                    const LocalCut& local_cut, const ArmedPosition& position) const;
+  /// Whether the cut extends through `rank`, whose feeder carries `feeder_mw`.
+  bool includes_rank(std::uint32_t rank, double feeder_mw) const;
 
-  /// If the cut has stayed well short, the relays at its end cannot lead it. Returns the highest
-  /// position below `position` that `policy` extends it through.
-  std::optional<ArmedPosition> find_stalled_position(GridTime now, const ShedPolicy& policy,
-                                                     const LocalCut& local_cut,
-                                                     ArmedPosition position) const;
-
-  /// As `find_cut_mw`, for a slow round that adds `step_mw`, and must not take the cut past
-  /// `limit_mw`.
-  std::optional<double> find_slow_cut_mw(GridTime now, double step_mw, double limit_mw,
-                                         const ArmedPosition& position) const;
+  /// Returns the last rank of the cut, if it lies between `known_rank` and `own_rank`.
+  std::optional<std::uint32_t> find_last_rank(std::uint32_t known_rank,
+                                              std::uint32_t own_rank) const;
 
  private:
-  /// The load that a cut through one feeder would add to what is confirmed open.
-  CutSize get_pending_size(const ArmedPosition& position) const;
-  /// The part of `silent` that may yet open by itself.
-  double get_unsettled_mw(const wire::LoadProfile& silent, const ShedPolicy& policy,
-                          const LocalCut& local_cut) const;
+  bool includes_rank(std::uint32_t rank) const;
 
   const FleetKnowledge& fleet_;
-  const wire::FleetLoad& load_;
-  GridTime load_time_;
+  const ShedPolicy& policy_;
+  Shortfall by_breakers_;  ///< The deficit less what breaker positions show open.
+  Shortfall by_trace_;
+  double missing_mw_ = 0;
 };
+
+/// The load that a cut through `rank` would add to what is confirmed open.
+CutSize get_pending_size(const wire::FleetLoad& load, std::uint32_t rank, double feeder_mw);
 
 }  // namespace zomara

@@ -17,11 +17,12 @@ struct LeadContext {
   LocalCut& local_cut;
 };
 
-/// A notice to send. The relay opens if `rank` is its own.
+/// A cut through `rank`. The relay opens if that is its own, and otherwise proposes it.
 struct LeadDecision {
   std::uint32_t rank = 0;
   double cut_mw = 0;
   bool needs_lease = true;  ///< It was sized on the fleet's load.
+  bool has_notice = true;
 };
 
 /// Decides, from a relay's own trace, whether it extends the cut.
@@ -37,17 +38,26 @@ class CutLeader {
   bool is_evaluation_due(GridTime last_onset, bool is_in_scope) const;
 
   /// Applies the rules that act on the estimate.
-  std::optional<LeadDecision> extend_cut(const LeadContext& context) const;
+  std::optional<LeadDecision> extend_cut(const LeadContext& context);
 
   /// Applies the rule that acts on the trend of frequency.
   std::optional<LeadDecision> run_slow_round(const LeadContext& context) const;
 
  private:
+  /// Applies the rules that need no message.
+  std::optional<LeadDecision> decide_alone(const LeadContext& context,
+                                           const ShedPolicy& policy) const;
+
+  /// The relays at the end of the cut may have a wider posterior than this one, or none.
+  std::optional<LeadDecision> propose_cut(const LeadContext& context, const ConnectedCut& cut);
+
   SystemOptions options_;
   const DeficitEstimator& estimator_;
   const TripControl& control_;
   const SlowRound& slow_round_;
   double frequency_hz_ = 0;
+  GridTime proposal_load_time_ = distant_past;
+  std::uint32_t proposed_rank_ = 0;  ///< The highest that was sized on that load.
 };
 
 }  // namespace zomara

@@ -24,7 +24,7 @@ struct Protection::Implementation {
     rocof.handle_sample(sample);
     const std::optional<GridTime> onset = rocof.get_onset();
     if (!onset) {
-      tables.end_incident();
+      tables.end_incident(std::exchange(rocof_cut_mw, 0));
       return;
     }
     if (!had_onset) {
@@ -34,6 +34,7 @@ struct Protection::Implementation {
     if (position && control.may_trip_adaptively(*onset, *onset) && !tables.is_blocked(now.grid)) {
       const double deficit_mw = rocof.get_deficit_mw(position->header->kinetic_energy_mw_s());
       tables.record_cut(sample.time, deficit_mw);
+      rocof_cut_mw = deficit_mw;
       if (position->get_threshold_mw() < deficit_mw) {
         TripDecision& trip =
             control.command_trip(now.grid, TripMode::adaptive, position->version, output);
@@ -49,6 +50,7 @@ struct Protection::Implementation {
   TripControl control;
   FixedStageTimer fixed_stage;
   RocofScheme rocof;
+  double rocof_cut_mw = 0;
   AdaptiveScheme adaptive;
 };
 

@@ -5,68 +5,73 @@
 
 namespace zomara {
 
-/// What a cut would shed, if it ended with one relay's feeder.
+/// The load that a cut would add, if it ended with one feeder.
 struct CutSize {
   double expected_mw = 0;  ///< With half of that feeder, so that the cut rounds to the nearest.
-  double highest_mw = 0;   ///< With all of it, and with every silent relay that may still act.
+  double highest_mw = 0;   ///< With all of it, and with every relay that has yet to reply.
+  double last_feeder_mw = 0;
 };
 
-/// Turns one relay's posterior at one instant into decisions. An under-shed can be corrected and an
-/// over-shed cannot, so every rule acts on a lower bound.
+/// The part of the deficit that other openings do not cover.
+struct Shortfall {
+  double median_mw = 0;
+  double lower_mw = 0;  ///< At the allowed risk, and if every doubtful feeder opens.
+
+  Shortfall subtract_load(double certain_mw, double doubtful_mw) const {
+    return {median_mw - certain_mw, lower_mw - certain_mw - doubtful_mw};
+  }
+};
+
+/// Turns one relay's posterior at one instant into a target and a limit. An under-shed can be
+/// corrected and an over-shed cannot, so the limit follows a lower bound.
 class ShedPolicy {
  public:
-  ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime now);
+  /// `estimate` and `header` must outlive the policy.
+  ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime time);
 
-  double get_deficit_mw() const { return deficit_mw_; }
-  double get_shed_mw() const { return estimate_.shed_mw; }
-  bool has_earlier_loss() const { return estimate_.last_onset > estimate_.onset; }
+  const DeficitEstimate& get_estimate() const { return estimate_; }
+  const wire::TableHeader& get_header() const { return header_; }
+  /// Since the newest onset.
   Duration get_elapsed_time() const { return elapsed_; }
 
-  /// Whether `cut`, counted from the incident's onset, is short of the target and improbably past
-  /// the over-shed limit.
-  bool allows_cut(CutSize cut) const;
+  double get_deficit_mw() const { return deficit_mw_; }
+  /// The governor response that the operator lets stand in for shed load.
+  double get_credit_mw() const { return credit_mw_; }
 
-  /// The same for `cut` on top of all that has opened, judged by the imbalance that remains.
-  bool allows_top_up(CutSize cut) const;
+  /// The share of the deficit that has been shed or credited. The bus's coupling cancels in it, so
+  /// relays agree on it far better than on any MW figure.
+  double get_covered_share() const;
 
-  /// The largest top-up that `allows_top_up` accepts, or 0.
-  double get_top_up_mw() const;
+  /// The whole deficit of the incident.
+  Shortfall compute_total() const { return compute_shortfall(estimate_.total_mw, deficit_mw_); }
+  /// The imbalance that the trace shows at this sample.
+  Shortfall compute_missing() const;
 
-  /// Whether more is still missing than a finished cut leaves.
-  bool is_under_shed() const;
+  /// Whether `cut` stays short of the target and under the limit.
+  bool allows_cut(const Shortfall& shortfall, const CutSize& cut) const;
 
-  /// Whether the trace shows that far less than `load_mw` is missing.
-  bool contradicts_top_up(double load_mw) const;
+  /// The largest addition to the shed load that `allows_cut` accepts, or 0.
+  double get_top_up_mw(double last_feeder_mw = 0) const;
 
-  /// The over-shed limit at the posterior median.
-  double get_limit_mw() const { return deficit_mw_ + tolerance_mw_; }
+  /// How far the target is below the deficit.
+  double get_discount_mw(double last_feeder_mw) const;
+  /// How far the limit is above the deficit.
+  double get_tolerance_mw(double last_feeder_mw) const;
+
+  /// The smallest loss for which a relay must act with no message.
+  double get_standalone_loss_mw() const;
 
   /// No cut needs to pass more of the ranking than this, whichever relays have failed.
-  double get_max_reach_mw() const { return max_reach_mw_; }
-
-  /// A relay whose preceding load is less than this opens whether or not it hears anything.
-  double get_unconditional_mw() const;
-
-  /// The largest `get_unconditional_mw` at any relay, from `elapsed` after the newest onset on.
-  double get_unconditional_bound_mw(Duration elapsed) const;
-
-  /// Whether so much is still missing that no connected fleet can be completing the cut.
-  bool is_cut_abandoned() const;
+  double get_max_reach_mw() const;
 
  private:
-  bool allows(const Mixture& posterior, CutSize cut) const;
-  double get_look_alike_share_mw(Duration elapsed) const;
-  double get_unconditional_share_mw(double deficit_mw, Duration elapsed) const;
+  Shortfall compute_shortfall(const Mixture& posterior, double median_mw) const;
 
   const DeficitEstimate& estimate_;
+  const wire::TableHeader& header_;
   double deficit_mw_;
-  double discount_mw_;   ///< The target is this far below the deficit.
-  double tolerance_mw_;  ///< The over-shed limit is this far above it.
   double credit_mw_;
-  double max_reach_mw_;
-  double table_age_s_;
-  double max_single_loss_mw_;
-  Duration elapsed_;  ///< Since the newest onset.
+  Duration elapsed_;
   double risk_;
 };
 

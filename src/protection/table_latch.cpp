@@ -61,9 +61,9 @@ void TableLatch::record_cut(GridTime time, double cut_mw) {
   cut_mw_ = cut_mw;
 }
 
-void TableLatch::end_incident() {
+void TableLatch::end_incident(double passed_mw) {
   if (newest_.header == latched_.header) {
-    newest_.consumed_mw += cut_mw_;
+    newest_.consumed_mw += passed_mw;
     scope_distance_mw_ -= cut_mw_;
   }
   latched_.header.reset();

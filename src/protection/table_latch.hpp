@@ -32,6 +32,12 @@ struct ArmedPosition {
   double get_threshold_mw() const { return preceding_mw + load_mw / 2; }
 };
 
+/// Part of the ranking, by the tabled MW that precede a feeder.
+struct RankingRange {
+  double begin_mw = 0;
+  double end_mw = 0;
+};
+
 /// Holds a relay's newest table and the one in force at the onset. A version planned during an
 /// incident omits the opened feeders, so its thresholds would shed the deficit twice.
 class TableLatch {
@@ -50,7 +56,9 @@ class TableLatch {
   /// The cut has passed `cut_mw` of the ranking, and was last extended at `time`.
   void record_cut(GridTime time, double cut_mw);
 
-  void end_incident();
+  /// Every running relay in the first `passed_mw` of the ranking has opened. A connected fleet
+  /// gives no such figure: it passes over relays that may return before the next incident.
+  void end_incident(double passed_mw);
 
   void record_open_breaker(GridTime time) { open_time_ = time; }
 

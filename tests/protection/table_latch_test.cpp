@@ -51,7 +51,7 @@ TEST_F(TableLatchTest, MovesOnlyToATableThatAccountsForTheCut) {
 TEST_F(TableLatchTest, SubtractsAnEarlierCutFromATableThatPredatesIt) {
   latch.begin_incident(start_time + 1s);
   latch.record_cut(start_time + 2s, 170);
-  latch.end_incident();
+  latch.end_incident(170);
   latch.begin_incident(start_time + 15s);
   EXPECT_EQ(get_position(15s).preceding_mw, 30);
 }

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "protection/shed_policy.hpp"
+#include "protection/table_latch.hpp"
+
+namespace zomara {
+
+struct RoundInput {
+  const ShedPolicy& policy;
+  double unconditional_mw = 0;  ///< `UnconditionalCut::get_reach_mw`.
+  double feeder_mw = 0;         ///< The relay's own load.
+  bool is_disconnected = false;
+  bool is_urgent = false;  ///< Frequency is too low to wait for the schedule.
+};
+
+/// Completes a cut with no message, in series of rounds at fixed times after the onset. Connected
+/// relays follow the same schedule on their own traces, so they know when a silent relay may open.
+///
+/// Relays disagree on the deficit by 10% or more, but agree on the share of it that has been shed.
+/// A reach that starts from a tabled figure and grows with that share is therefore the same at
+/// every relay, and keeps the order (journal/local-rounds.md).
+class LocalRounds {
+ public:
+  /// The schedule advances at samples that lie `tick_offset` plus whole periods after the onset.
+  static constexpr Duration tick_period = breaker_confirmation_time;
+  static constexpr Duration tick_offset = 40ms;
+
+  /// Returns whether a round has just run.
+  bool advance_schedule(const RoundInput& input);
+
+  /// Where a silent relay may have opened after `settled_time`, or may open before its trace shows
+  /// a cut that is commanded now.
+  RankingRange get_doubtful_range(const ShedPolicy& policy, GridTime settled_time) const;
+
+  void set_reach(double reach_mw) { reach_mw_ = reach_mw; }
+
+  /// Tabled MW, failed relays included. It stays 0 while the relay hears its concentrators.
+  double get_reach_mw() const { return reach_mw_; }
+
+  bool is_running() const { return series_.has_value(); }
+
+ private:
+  struct Series {
+    double common_reach_mw = 0;
+    double idle_growth = 1;  ///< Of the common reach, since a round last shed load.
+    int round_count = 0;
+    bool has_shed = false;  ///< The common reach has met a closed feeder.
+  };
+
+  bool may_begin_series(const ShedPolicy& policy, std::int64_t tick, double margin_ratio) const;
+  GridTime get_tick_time(std::int64_t tick) const {
+    return onset_ + tick_offset + tick * tick_period;
+  }
+  bool is_cut_abandoned(const RoundInput& input) const;
+  double compute_private_reach_mw(const RoundInput& input) const;
+  /// Returns this relay's reach in the round, or 0 if the series has ended.
+  double advance_common_reach(const ShedPolicy& policy);
+
+  GridTime onset_ = distant_past;
+  std::int64_t tick_ = -1;
+  std::array<double, 3> covered_shares_{};  ///< At the last three ticks, oldest first.
+  GridTime round_time_ = distant_past;
+  std::optional<Series> series_;
+  double reach_mw_ = 0;
+};
+
+}  // namespace zomara

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protection/shed_policy.hpp"
+#include "protection/table_latch.hpp"
+
+namespace zomara {
+
+/// The promise that a relay opens, with no message, if it lies in the first 60% of a large loss.
+/// It acts in a short window after each onset, so that connected relays know when a silent relay
+/// can be replaced (journal/cut-off-relays.md).
+class UnconditionalCut {
+ public:
+  /// Call it before the other members, whenever a loss is confirmed and `policy` is new.
+  void update_loss(const ShedPolicy& policy);
+
+  /// Whether the relay opens now. If `is_connected`, it leaves a doubtful position to the fleet.
+  bool covers_position(const ShedPolicy& policy, const ArmedPosition& position,
+                       bool is_connected) const;
+
+  /// Where a silent relay may be opening unseen, if the deficit is `deficit_mw`. Breaker positions
+  /// show every command given up to `settled_time`.
+  RankingRange get_doubtful_range(const ShedPolicy& policy, double deficit_mw,
+                                  GridTime settled_time) const;
+
+  /// The promised part of the ranking at the posterior median; 0 for a small loss.
+  double get_reach_mw() const { return reach_mw_; }
+
+  /// Local rounds have passed `reach_mw`, so the cut for a further loss begins there.
+  void record_round(double reach_mw) { round_reach_mw_ = reach_mw; }
+
+ private:
+  bool is_window_open(const ShedPolicy& policy, double preceding_mw) const;
+
+  GridTime onset_ = distant_past;  ///< Of the newest loss, as are the next three.
+  Duration confirmation_delay_{};
+  double earlier_shed_mw_ = 0;
+  double offset_mw_ = 0;  ///< Where its part of the ranking begins.
+  double reach_mw_ = 0;
+  double round_reach_mw_ = 0;
+};
+
+/// Whether a relay that stayed closed in the window, and may yet lie in the first 60%, opens now.
+/// It adds to a completed cut, so relays take turns and each checks that the limit has room.
+bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position);
+
+}  // namespace zomara
