@@ -17,7 +17,7 @@ constexpr Duration incident_duration = 10s;
 // not, so each relay adds a share for a deficit that others are already shedding.
 RocofScheme::RocofScheme(const SystemOptions& options)
     : nominal_hz_(options.nominal_hz),
-      reading_period_(options.naive_independent_shares ? 60ms : 1500ms) {}
+      reading_period_(options.naive_independent_shares ? 40ms : 1500ms) {}
 
 void RocofScheme::handle_sample(const Sample& sample) {
   if (falling_count_ == 0) {

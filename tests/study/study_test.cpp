@@ -105,7 +105,7 @@ TEST(NaiveFailure, StaleTablesOverShed) {
 
 TEST(NaiveFailure, IndependentSharesCountTheDeficitTwice) {
   const IncidentSummary incident = reproduce_naive_failure("double-counting.toml");
-  EXPECT_GT(incident.shed_mw, 1.1 * incident.deficit_mw);
+  EXPECT_GT(incident.shed_mw, 1.5 * incident.deficit_mw);
 }
 
 TEST(NaiveFailure, SharedQueueStarvesArming) {
