@@ -23,6 +23,7 @@ constexpr Duration max_table_age = 30s;
 FleetLedger::FleetLedger(std::size_t feeder_count, const std::vector<FeederId>& served_feeders,
                          const SystemOptions& options)
     : use_silent_allowance_(options.use_silent_allowance),
+      use_breaker_positions_(options.use_breaker_positions),
       table_(feeder_count),
       entries_(feeder_count),
       cut_mw_(feeder_count + 1) {
@@ -64,6 +65,27 @@ void FleetLedger::begin_census(GridTime time) {
     if (entry.is_in_scope && !entry.account.observation.is_open) {
       entry.account.request_signal(time, 0s);
     }
+  }
+}
+
+void FleetLedger::record_signal(FeederId sender, const std::vector<FeederId>& substation_feeders,
+                                const wire::IncidentSignal& signal) {
+  const GridTime time = to_grid_time(signal.sample_ns());
+  const auto merge_observation = [&](FeederId feeder, const FeederObservation& observation) {
+    if (feeder == sender || use_breaker_positions_) {
+      get_account(feeder).observation.merge_with(observation);
+    }
+  };
+  if (!signal.is_deaf()) {
+    merge_observation(sender, {.heard = time, .readiness = signal.readiness()});
+  }
+  for (std::size_t index = 0; index < substation_feeders.size(); ++index) {
+    merge_observation(substation_feeders[index],
+                      {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
+  }
+  for (const wire::BreakerOpening& opening : signal.openings()) {
+    merge_observation(substation_feeders[opening.breaker_index()],
+                      {.opened = time - opening.age_ms() * 1ms});
   }
 }
 

@@ -42,6 +42,14 @@ class FleetLedger {
   /// Expects a signal for the sample at `time` from every relay in the scope.
   void begin_census(GridTime time);
 
+  GridTime get_onset() const { return onset_; }
+  GridTime get_census_time() const { return census_time_; }
+  std::size_t get_feeder_count() const { return entries_.size(); }
+
+  /// Records what `signal` says of its sender, and of the breakers of `substation_feeders`.
+  void record_signal(FeederId sender, const std::vector<FeederId>& substation_feeders,
+                     const wire::IncidentSignal& signal);
+
   RelayAccount& get_account(FeederId feeder) { return entries_[to_index(feeder)].account; }
   const FeederObservation& get_observation(FeederId feeder) const {
     return entries_[to_index(feeder)].account.observation;
@@ -92,6 +100,7 @@ class FleetLedger {
   void write_openings(const FleetTimes& times, wire::FleetLoad& load) const;
 
   bool use_silent_allowance_;
+  bool use_breaker_positions_;
   FleetTable table_;
   std::vector<Entry> entries_;
   std::vector<double> cut_mw_;  ///< By rank.

@@ -8,6 +8,8 @@ namespace {
 
 /// Five signals: at 5% loss on one path, a healthy relay misses it 3 times in 10 million.
 constexpr Duration reply_timeout = 100ms;
+/// A relay that owes a signal gets leases for this long, which is four repeats of a notice.
+constexpr Duration late_lease_duration = 45ms;
 /// Both of a relay's concentrators know of an exclusion within this time.
 constexpr Duration exclusion_spread = 15ms;
 /// An exclusion is renewed at every sample, and shared, for as long as its cause lasts.
@@ -115,7 +117,9 @@ wire::Participation RelayAccount::get_participation_unless_excluded(const FleetT
     return wire::PARTICIPATION_AWAITED;
   }
   if (is_late()) {
-    return wire::PARTICIPATION_LATE;
+    return times.as_of - times.lateness <= deadline_ - reply_timeout + late_lease_duration
+               ? wire::PARTICIPATION_LATE
+               : wire::PARTICIPATION_AWAITED;
   }
   return times.as_of <= observation.heard + times.lateness + acknowledgement_lifetime
              ? wire::PARTICIPATION_ACKNOWLEDGED

@@ -1,5 +1,7 @@
 #include "protection/status_schedule.hpp"
 
+#include <array>
+
 namespace zomara {
 namespace {
 
@@ -14,8 +16,14 @@ constexpr Duration update_duration = 160ms;
 
 }  // namespace
 
-StatusSchedule::StatusSchedule(std::size_t feeder_count, std::uint32_t concentrator_index)
-    : concentrator_index_(concentrator_index), recipients_(feeder_count) {}
+StatusSchedule::StatusSchedule(const FleetLedger& ledger, const FleetClock& clock,
+                               const std::vector<FeederId>& served_feeders,
+                               std::uint32_t concentrator_index)
+    : ledger_(ledger),
+      clock_(clock),
+      served_feeders_(served_feeders),
+      concentrator_index_(concentrator_index),
+      recipients_(ledger.get_feeder_count()) {}
 
 void StatusSchedule::record_peer(FeederId feeder, std::uint32_t peer_index) {
   if ((to_index(feeder) % 2 == 0) == (peer_index < concentrator_index_)) {
@@ -23,11 +31,34 @@ void StatusSchedule::record_peer(FeederId feeder, std::uint32_t peer_index) {
   }
 }
 
-bool StatusSchedule::take_status(GridTime now, const FleetClock& clock, FeederId feeder,
-                                 const RelayStanding& standing) {
+void StatusSchedule::send_statuses(GridTime now, const std::function<wire::Message()>& make_status,
+                                   Outbox& outbox) {
+  std::optional<wire::Message> common;
+  std::array<std::shared_ptr<const wire::Message>, wire::Participation_ARRAYSIZE> messages;
+  const auto get_message = [&](wire::Participation participation) {
+    if (!common) {
+      common = make_status();
+    }
+    if (!messages[participation]) {
+      common->mutable_incident_status()->set_participation(participation);
+      messages[participation] = std::make_shared<wire::Message>(*common);
+    }
+    return messages[participation];
+  };
+  for (const auto relevance : {Relevance::covered, Relevance::candidate, Relevance::reserve}) {
+    for (const FeederId feeder : served_feeders_) {
+      const RelayStanding standing = ledger_.get_standing(feeder);
+      if (standing.relevance == relevance && take_status(now, feeder, standing)) {
+        outbox.push_back({to_node(feeder), get_message(standing.participation)});
+      }
+    }
+  }
+}
+
+bool StatusSchedule::take_status(GridTime now, FeederId feeder, const RelayStanding& standing) {
   Recipient& recipient = recipients_[to_index(feeder)];
   const bool is_primary =
-      !recipient.primary_peer || !clock.is_peer_current(*recipient.primary_peer);
+      !recipient.primary_peer || !clock_.is_peer_current(*recipient.primary_peer);
   if (standing.participation < wire::PARTICIPATION_LATE ||
       recipient.punctual_time == distant_past) {
     recipient.punctual_time = now;

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "protection/fleet_ledger.hpp"
+#include "protocol/outbox.hpp"
 
 namespace zomara {
 
@@ -12,7 +14,9 @@ namespace zomara {
 /// which is the largest cost of an incident, so a relay gets one only when it can use it.
 class StatusSchedule {
  public:
-  StatusSchedule(std::size_t feeder_count, std::uint32_t concentrator_index);
+  /// The references must outlive the schedule.
+  StatusSchedule(const FleetLedger& ledger, const FleetClock& clock,
+                 const std::vector<FeederId>& served_feeders, std::uint32_t concentrator_index);
 
   /// Concentrator `peer_index` also serves `feeder`.
   void record_peer(FeederId feeder, std::uint32_t peer_index);
@@ -27,9 +31,9 @@ class StatusSchedule {
   void record_complete_sample(GridTime now) { update_time_ = now; }
   void record_change(GridTime now) { change_time_ = now; }
 
-  /// Returns whether a status is due, and if so records it as sent.
-  bool take_status(GridTime now, const FleetClock& clock, FeederId feeder,
-                   const RelayStanding& standing);
+  /// Sends the statuses that are due, the most urgent first. Calls `make_status` at most once.
+  void send_statuses(GridTime now, const std::function<wire::Message()>& make_status,
+                     Outbox& outbox);
 
  private:
   struct Recipient {
@@ -40,9 +44,14 @@ class StatusSchedule {
     std::optional<std::uint32_t> primary_peer;  ///< It sends the routine statuses while it can.
   };
 
+  /// Returns whether a status is due, and if so records it as sent.
+  bool take_status(GridTime now, FeederId feeder, const RelayStanding& standing);
   bool is_due(GridTime now, bool is_primary, const Recipient& recipient,
               const RelayStanding& standing) const;
 
+  const FleetLedger& ledger_;
+  const FleetClock& clock_;
+  const std::vector<FeederId>& served_feeders_;
   std::uint32_t concentrator_index_;
   std::vector<Recipient> recipients_;
   GridTime census_time_ = distant_past;

@@ -24,7 +24,7 @@ void TripControl::handle_sample(GridTime now, const Sample& sample) {
   if (!has_current_sample(now - sample_period)) {
     start_time_ = now;
   }
-  if (now - sample_time_ > max_lateness) {
+  if (now - (sample_time_ + sample_period) > max_lateness) {
     late_time_ = now;
   }
   sample_time_ = sample.time;

@@ -36,6 +36,7 @@ class AggregatorPair {
     signal.set_onset_ns(to_nanoseconds(start_time));
     signal.set_last_onset_ns(to_nanoseconds(start_time));
     signal.set_ceiling_mw(200);
+    signal.set_is_unacknowledged(elapsed == 0s);
     return signal;
   }
 
@@ -145,6 +146,35 @@ TEST(IncidentAggregator, AcceptsAProposalOnlyAsFarAsASecondBusSupportsIt) {
   }
   pair.run_for(20ms);
   EXPECT_EQ(pair.get_status().notice().rank(), 60);
+}
+
+TEST(IncidentAggregator, LetsManyCurrentEstimatesOverruleTheSendersNeighbours) {
+  for (const auto& [ceiling_mw, expected_rank] : {std::pair(100.0F, 0U), std::pair(300.0F, 120U)}) {
+    AggregatorPair pair;
+    pair.run_for(40ms);
+    wire::IncidentSignal signal = pair.make_signal();
+    signal.set_ceiling_mw(ceiling_mw);
+    signal.set_is_ceiling_current(true);
+    for (std::uint32_t feeder = 0; feeder < 10; ++feeder) {
+      pair.send_signal(feeder, signal);
+    }
+    pair.send_notice(80);
+    pair.send_notice(120);
+    pair.run_for(20ms);
+    EXPECT_EQ(pair.get_status().notice().rank(), expected_rank);
+  }
+}
+
+TEST(IncidentAggregator, CountsLoadBeyondTheScope) {
+  AggregatorPair pair;
+  pair.run_for(40ms);
+  EXPECT_NEAR(get_load_below_mw(pair.get_status().load().following(), 400), 800, 0.1);
+}
+
+TEST(IncidentAggregator, SendsNoLoadIfItsTableIsOlderThanAnOrdersNoticePeriod) {
+  AggregatorPair pair(0, -31s);
+  pair.run_for(60ms);
+  EXPECT_FALSE(pair.get_status().has_load());
 }
 
 TEST(IncidentAggregator, SendsNothingForOneRelayAlone) {
