@@ -25,6 +25,9 @@ namespace asio = boost::asio;
 
 constexpr Duration progress_period = 100ms;
 constexpr Duration api_timeout = 10s;
+constexpr Duration control_timeout = 30s;
+/// A host that loses power leaves its request unanswered, and its later faults wait behind that.
+constexpr Duration running_host_timeout = 3s;
 constexpr Duration store_start_timeout = 60s;
 constexpr std::size_t api_thread_count = 64;
 
@@ -116,22 +119,25 @@ class RealRunner {
   /// outlasts an unreachable host.
   template <typename Request, typename Handler>
   void post_request(Destination& destination, Request request, Handler handle_reply) {
+    const Duration timeout = progress_.phase == RunPhase::running && &destination != &plant_
+                                 ? running_host_timeout
+                                 : control_timeout;
     ++destination.pending_request_count;
-    asio::post(
-        destination.thread, [this, &destination, request = std::move(request), handle_reply] {
-          try {
-            asio::post(completions_,
-                       std::bind_front(handle_reply, destination.client.send_request(request)));
-          } catch (const std::exception& error) {
-            asio::post(completions_, [this, &destination, message = std::string(error.what())] {
-              if (&destination == &plant_) {
-                throw InputError("the plant failed: {}", message);
-              }
-              run_.warnings.push_back(message);
-            });
+    asio::post(destination.thread, [this, &destination, timeout, request = std::move(request),
+                                    handle_reply] {
+      try {
+        asio::post(completions_, std::bind_front(handle_reply, destination.client.send_request(
+                                                                   request, timeout)));
+      } catch (const std::exception& error) {
+        asio::post(completions_, [this, &destination, message = std::string(error.what())] {
+          if (&destination == &plant_) {
+            throw InputError("the plant failed: {}", message);
           }
-          --destination.pending_request_count;
+          run_.warnings.push_back(message);
         });
+      }
+      --destination.pending_request_count;
+    });
   }
 
   void perform_actions() {

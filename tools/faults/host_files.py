@@ -1,0 +1,44 @@
+"""Read the files that `zomara init` writes for a host, and the logs of the other tools here."""
+
+import csv
+import json
+import tomllib
+from pathlib import Path
+from typing import Any
+
+FORMAT_VERSION = 1
+SERVER_ROLES = ("store", "coordinator", "concentrator")
+
+Document = dict[str, Any]
+
+
+def read_toml(path: Path) -> Document:
+    return tomllib.loads(path.read_text())
+
+
+def read_csv(path: Path) -> list[dict[str, str]]:
+    with path.open(newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def print_log_entry(**fields: Any) -> None:
+    """Write one line to standard output with one call, so that threads do not interleave."""
+    print(json.dumps({"format_version": FORMAT_VERSION, **fields}) + "\n", end="", flush=True)
+
+
+def read_log(path: Path) -> list[Document]:
+    entries = [json.loads(line) for line in path.read_text().splitlines()]
+    if any(entry["format_version"] != FORMAT_VERSION for entry in entries):
+        raise ValueError(f"{path}: format_version must be {FORMAT_VERSION}")
+    return entries
+
+
+def read_node_hosts(plant_directory: Path) -> dict[str, int]:
+    """Return each node's host index. A relay is named by its feeder, as in faults.csv."""
+    feeders = read_csv(plant_directory / "grid/feeders.csv")
+    node_hosts = {}
+    for peer in read_toml(plant_directory / "nodes/plant-0.toml")["peer"]:
+        role, index = peer["id"].split(":")
+        name = feeders[int(index)]["feeder"] if role == "relay" else peer["id"]
+        node_hosts[name] = peer["host_index"]
+    return node_hosts

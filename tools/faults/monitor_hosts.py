@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Exchange heartbeats between a deployment's hosts, and print each gap as a line of JSON.
+
+Run it on every host, so that it is killed and paused together with `zomara up`. Heartbeats carry
+what their sender hears, so the output on the plant's host covers every link. Times are those of the
+local monotonic clock.
+"""
+
+import argparse
+import contextlib
+import json
+import select
+import socket
+import time
+import uuid
+from pathlib import Path
+
+from host_files import Document, print_log_entry, read_toml
+
+HEARTBEAT_PERIOD_S = 0.05
+MIN_GAP_S = 0.5
+MAX_DATAGRAM_SIZE = 65_535
+
+
+def classify_gap(previous: Document, heartbeat: Document) -> str:
+    if heartbeat["boot_id"] != previous["boot_id"]:
+        return "crash"
+    return "pause" if heartbeat["sequence"] == previous["sequence"] + 1 else "isolate"
+
+
+class HostMonitor:
+    def __init__(self, host_directory: Path) -> None:
+        config = read_toml(host_directory / "host.toml")
+        self.host_index = config["host_index"]
+        # The supervisor uses only the TCP port of this number.
+        self.endpoints = [(host["address"], host["port"]) for host in config["host"]]
+        self.socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.socket.bind(self.endpoints[self.host_index])
+        self.boot_id = uuid.uuid4().hex
+        self.sequence = 0
+        self.heartbeats: dict[int, Document] = {}
+        self.receive_times_s: dict[tuple[int, int], float] = {}  # By sender and receiver.
+
+    def exchange_heartbeats(self) -> None:
+        while True:
+            self.send_heartbeat()
+            deadline_s = time.monotonic() + HEARTBEAT_PERIOD_S
+            while select.select([self.socket], [], [], max(0, deadline_s - time.monotonic()))[0]:
+                payload, source = self.socket.recvfrom(MAX_DATAGRAM_SIZE)
+                if source in self.endpoints:
+                    self.handle_heartbeat(self.endpoints.index(source), json.loads(payload))
+
+    def send_heartbeat(self) -> None:
+        self.sequence += 1
+        ages_s = [
+            (sender, round(time.monotonic() - self.receive_times_s[sender, self.host_index], 3))
+            for sender in self.heartbeats
+        ]
+        payload = json.dumps({"boot_id": self.boot_id, "sequence": self.sequence, "ages_s": ages_s})
+        for index, endpoint in enumerate(self.endpoints):
+            if index != self.host_index:
+                with contextlib.suppress(OSError):  # A partition can remove the route.
+                    self.socket.sendto(payload.encode(), socket.MSG_DONTWAIT, endpoint)
+
+    def handle_heartbeat(self, sender: int, heartbeat: Document) -> None:
+        now_s = time.monotonic()
+        gap_type = classify_gap(self.heartbeats.get(sender, heartbeat), heartbeat)
+        self.heartbeats[sender] = heartbeat
+        self.update_link(sender, self.host_index, now_s, gap_type)
+        for peer, age_s in heartbeat["ages_s"]:
+            self.update_link(peer, sender, now_s - age_s, "isolate")
+
+    def update_link(self, sender: int, receiver: int, time_s: float, gap_type: str) -> None:
+        previous_s = self.receive_times_s.get((sender, receiver), time_s)
+        self.receive_times_s[sender, receiver] = max(previous_s, time_s)
+        if time_s - previous_s > MIN_GAP_S:
+            print_log_entry(
+                sender=sender, receiver=receiver, start_s=previous_s, end_s=time_s, type=gap_type
+            )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("host_directory", type=Path)
+    HostMonitor(parser.parse_args().host_directory).exchange_heartbeats()
+
+
+if __name__ == "__main__":
+    main()
