@@ -227,6 +227,17 @@ class Relay::Implementation {
         !(decision.trip->command.mode == TripMode::fallback && block_.is_active(now.grid))) {
       issue_command(now, *decision.trip, output);
     }
+    announce_reopening(output);
+  }
+
+  /// A view waits for a reclosed breaker that is opening again. A repeat of the trip command also
+  /// repeats this message.
+  void announce_reopening(RelayOutput& output) const {
+    if (output.command && breaker_.operation_count > 0) {
+      auto message = std::make_shared<wire::Message>();
+      message->mutable_relay_status()->set_is_reopening(true);
+      send_to_each(concentrators_, message, output.messages);
+    }
   }
 
   void issue_command(Now now, const TripDecision& decision, RelayOutput& output) {
