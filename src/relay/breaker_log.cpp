@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace zomara {
+namespace {
+
+/// Every relay of a substation with an opening has a cleanup to sync, so they take turns.
+Duration get_cleanup_delay(FeederId reporter) {
+  constexpr int turn_count = 128;
+  constexpr Duration min_delay = BreakerLog::max_cleanup_delay / 3;
+  return min_delay + (BreakerLog::max_cleanup_delay - min_delay) *
+                         (to_index(reporter) % turn_count) / turn_count;
+}
+
+}  // namespace
 
 BreakerLog::BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay,
                        const DiskContents& disk, DiskWriter& writer)
@@ -47,12 +58,18 @@ void BreakerLog::set_operation_count(MonotonicTime now, std::uint32_t operation_
   }
 }
 
-void BreakerLog::advance_entries(MonotonicTime now, DiskWriter& writer,
+bool BreakerLog::is_write_due(MonotonicTime now) const {
+  return is_counter_saved_ && std::ranges::any_of(entries_, [&](const auto& item) {
+           return item.second.stage == Stage::waiting && now >= item.second.due_time;
+         });
+}
+
+void BreakerLog::advance_entries(MonotonicTime now, bool starts_write, DiskWriter& writer,
                                  std::vector<const wire::LogRecord*>& records) {
   for (auto& [count, entry] : entries_) {
     if (entry.stage == Stage::waiting && !is_counter_saved_) {
       entry.due_time = now + write_delay_;
-    } else if (entry.stage == Stage::waiting && now >= entry.due_time) {
+    } else if (entry.stage == Stage::waiting && starts_write) {
       writer.stage_change({get_record_key(count), entry.record.SerializeAsString()}, now);
       entry.stage = Stage::writing;
     }
@@ -79,8 +96,9 @@ void BreakerLog::handle_acknowledgement(MonotonicTime now, const wire::LogKey& k
   if (feeder_ == reporter_ && !(is_on_disk && key.reporter() == to_index(reporter_))) {
     return;
   }
+  const MonotonicTime cleanup_time = now + get_cleanup_delay(reporter_);
   if (is_on_disk) {
-    writer.stage_change({get_record_key(item->first), std::nullopt}, now + cleanup_delay);
+    writer.stage_change({get_record_key(item->first), std::nullopt}, cleanup_time);
   } else {
     writer.cancel_change(get_record_key(item->first));
   }
@@ -90,8 +108,7 @@ void BreakerLog::handle_acknowledgement(MonotonicTime now, const wire::LogKey& k
     entries_.erase(entries_.begin());
     ++committed_count_;
   }
-  writer.stage_change({get_committed_key(), std::to_string(committed_count_)},
-                      now + cleanup_delay + write_delay_);
+  writer.stage_change({get_committed_key(), std::to_string(committed_count_)}, cleanup_time);
   set_operation_count(now, operation_count_);
 }
 

@@ -21,10 +21,10 @@ class BreakerLog {
 
   static constexpr Duration first_resend_interval = 100ms;
   static constexpr Duration max_resend_interval = 800ms;
-  /// Deleting acknowledged records is not urgent, and waits until other relays have synced theirs.
-  static constexpr Duration cleanup_delay = 3s;
+  /// Deleting acknowledged records is not urgent, and waits until the incident is over.
+  static constexpr Duration max_cleanup_delay = 30s;
 
-  /// `reporter` is the relay. It writes an opening once `write_delay` has passed unacknowledged.
+  /// `reporter` is the relay. It sends an opening once `write_delay` has passed unacknowledged.
   BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay, const DiskContents& disk,
              DiskWriter& writer);
 
@@ -38,8 +38,11 @@ class BreakerLog {
   /// No record is written while the counter is unsaved. After a roll-back, its key would be reused.
   void set_counter_saved(bool is_saved) { is_counter_saved_ = is_saved; }
 
-  /// Stages due writes, and appends each synced record that is due to be sent to `records`.
-  void advance_entries(MonotonicTime now, DiskWriter& writer,
+  bool is_write_due(MonotonicTime now) const;
+
+  /// Stages every unwritten record if `starts_write`, and appends each synced record that is due to
+  /// be sent to `records`.
+  void advance_entries(MonotonicTime now, bool starts_write, DiskWriter& writer,
                        std::vector<const wire::LogRecord*>& records);
 
   void handle_acknowledgement(MonotonicTime now, const wire::LogKey& key, DiskWriter& writer);

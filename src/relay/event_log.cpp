@@ -12,9 +12,10 @@ namespace {
 constexpr Duration max_timing_gap = 100ms;
 
 /// Neighbours log an opening in turn, by their `distance` after the breaker in a ring. The
-/// acknowledgement reaches the whole substation, so normally at most one of them writes.
+/// acknowledgement reaches the whole substation, so normally at most one of them writes. The gaps
+/// grow, because an acknowledgement is also late under overload, which further writes would worsen.
 Duration get_write_delay(std::size_t distance) {
-  return std::min<Duration>(100ms * static_cast<int>(distance), 1200ms);
+  return std::min<Duration>(100ms * static_cast<int>(distance * (distance + 1) / 2), 1200ms);
 }
 
 }  // namespace
@@ -72,9 +73,12 @@ void RelayEventLog::advance_entries(MonotonicTime now, DiskWriter& writer,
     return;
   }
   has_entries_ = false;
+  // Records that are not yet due share the sync of one that is.
+  const bool starts_write =
+      std::ranges::any_of(logs_, [&](const BreakerLog& log) { return log.is_write_due(now); });
   std::vector<const wire::LogRecord*> records;
   for (BreakerLog& log : logs_) {
-    log.advance_entries(now, writer, records);
+    log.advance_entries(now, starts_write, writer, records);
     has_entries_ |= log.has_entries();
   }
   for (std::size_t first = 0; first < records.size(); first += max_records_per_append) {

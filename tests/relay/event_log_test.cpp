@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "relay/breaker_log.hpp"
 #include "relay/relay_fixture.hpp"
 #include "support/input_error.hpp"
 
@@ -59,6 +60,7 @@ TEST_F(EventLogTest, AttributesUncommandedOpeningToExternalCause) {
 TEST_F(EventLogTest, ReportsNothingUntilSlowWriteCompletes) {
   disk_mode = DiskMode::stalled;
   open_breaker(own_index);
+  run_for(sample_period);
   open_breaker(0);
   run_for(3s);
   EXPECT_FALSE(has_reported_opening(own_index));
@@ -146,14 +148,18 @@ TEST_F(EventLogTest, NeighboursLogInRingOrder) {
   open_breaker(2);
   run_for(200ms);
   EXPECT_TRUE(has_reported_opening(0));
-  EXPECT_FALSE(has_reported_opening(2));
+  const auto count_sent_records = [&](std::uint32_t index) {
+    return std::ranges::count(list_sent_records(), first_feeder + index, &wire::LogRecord::feeder);
+  };
+  EXPECT_EQ(count_sent_records(2), 0);
   const wire::LogRecord record = list_sent_records().at(0);
   EXPECT_EQ(record.reporter(), own_feeder);
   EXPECT_EQ(record.cause(), wire::CAUSE_UNKNOWN);
   EXPECT_TRUE(record.has_opened_ns());
   EXPECT_FALSE(record.has_load_mw());
-  run_for(200ms);
-  EXPECT_TRUE(has_reported_opening(2));
+  run_for(500ms);
+  EXPECT_GT(count_sent_records(2), 0);
+  EXPECT_EQ(write_count, 1) << "both records share one sync";
 }
 
 TEST_F(EventLogTest, NeighbourReportsThePositionWithItsRecord) {
@@ -188,14 +194,14 @@ TEST_F(EventLogTest, RecoversLongHistoryOnEmptyDiskWithBoundedStorage) {
   run_for(5s);
   EXPECT_EQ(count_stored_records(), 16);
   EXPECT_FALSE(reports.back().report.breaker);
-  EXPECT_EQ(commit_records(10s).size(), 1000);
+  EXPECT_EQ(commit_records(10s + BreakerLog::max_cleanup_delay).size(), 1000);
   EXPECT_EQ(count_stored_records(), 0);
   EXPECT_EQ(reports.back().report.breaker, breakers[own_index]);
 }
 
 TEST_F(EventLogTest, RecoversOnlyOpeningsAfterOldDisk) {
   open_breaker(own_index);
-  commit_records(5s);
+  commit_records(BreakerLog::max_cleanup_delay);
   const DiskContents old_disk = disk;
   open_breaker(own_index);
   run_for(1s);
@@ -276,7 +282,8 @@ TEST_P(CrashTest, LogsOpeningUnderOneKey) {
   EXPECT_EQ(list_sent_records().at(0).cause(),
             has_details ? wire::CAUSE_FALLBACK : wire::CAUSE_UNKNOWN);
   EXPECT_EQ(count_stored_records(), 1);
-  EXPECT_THAT(commit_records(5s), testing::ElementsAre(std::pair(own_feeder, 1U)));
+  EXPECT_THAT(commit_records(BreakerLog::max_cleanup_delay),
+              testing::ElementsAre(std::pair(own_feeder, 1U)));
   restart_relay();
   EXPECT_TRUE(commit_records(2s).empty());
 }
