@@ -4,6 +4,7 @@
 
 #include "bus/layout.hpp"
 #include "protocol/packing.hpp"
+#include "transport/scheduling.hpp"
 #include "transport/wait.hpp"
 
 namespace zomara {
@@ -34,6 +35,7 @@ CounterTotals BusBridge::get_counters() const {
 }
 
 void BusBridge::receive_from_plant(const std::stop_token& stop) {
+  set_thread_priority(ThreadPriority::process_bus);
   MonotonicTime next_request_time;
   while (!stop.stop_requested()) {
     if (clock_.get_now().monotonic >= next_request_time) {
@@ -102,6 +104,7 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
 }
 
 void BusBridge::forward_commands(const std::stop_token& stop) {
+  set_thread_priority(ThreadPriority::process_bus);
   while (!stop.stop_requested()) {
     const std::vector<PackedCommand> commands = layout_->take_commands(sample_period);
     if (!commands.empty()) {

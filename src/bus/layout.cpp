@@ -50,7 +50,9 @@ std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) c
 void BusLayout::announce_sample(GridTime time) {
   announcement_ns = to_nanoseconds(std::chrono::steady_clock::now());
   newest_sample_ns = to_nanoseconds(time);
-  wake_tree.wake_members(get_wake_bit(time));
+  for (WakeTree& tree : wake_trees) {
+    tree.wake_members(get_wake_bit(time));
+  }
 }
 
 void BusLayout::post_command(const PackedCommand& command) {

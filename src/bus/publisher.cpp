@@ -8,6 +8,7 @@
 #include "bus/clock.hpp"
 #include "bus/layout.hpp"
 #include "bus/remote_hosts.hpp"
+#include "transport/scheduling.hpp"
 
 namespace zomara {
 
@@ -91,6 +92,7 @@ class BusPublisher::Implementation {
   }
 
   void receive_local_commands(const std::stop_token& stop) {
+    set_thread_priority(ThreadPriority::process_bus);
     while (!stop.stop_requested()) {
       // The timeout finds the command of a relay that died between posting it and waking us.
       for (const PackedCommand& command : layout_->take_commands(sample_period)) {
@@ -100,6 +102,7 @@ class BusPublisher::Implementation {
   }
 
   void serve_bridges(const std::stop_token& stop) {
+    set_thread_priority(ThreadPriority::process_bus);
     while (!stop.stop_requested()) {
       remote_hosts_->receive_from_bridges(sample_period,
                                           std::bind_front(&Implementation::add_command, this));

@@ -1,5 +1,7 @@
 #include "bus/subscriber.hpp"
 
+#include <algorithm>
+
 #include "bus/layout.hpp"
 
 namespace zomara {
@@ -8,12 +10,13 @@ static_assert(BusSubscriber::max_backlog_count < BusLayout::ring_size);
 
 BusSubscriber::BusSubscriber(const NodeConfig& config)
     : layout_(map_bus_layout(config.runtime_directory)),
+      wake_tree_(&layout_->wake_trees.front()),
       feeder_(to_id<FeederId>(config.self.id.index)),
       substation_feeders_(config.substation_feeders),
       breakers_(substation_feeders_.size()) {}
 
 std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
-  layout_->wake_tree.propagate_wake(to_index(feeder_));
+  wake_tree_->propagate_wake(to_index(feeder_));
   constexpr Duration max_backlog = max_backlog_count * sample_period;
   const GridTime newest_time = to_grid_time(layout_->newest_sample_ns);
   if (newest_time - last_read_time_ > max_backlog) {
@@ -54,19 +57,22 @@ void BusSubscriber::send_command(const BreakerCommand& command, bool is_sample_d
   layout_->post_command(packed);
 }
 
-Futex& BusSubscriber::get_sample_futex() { return layout_->wake_tree.get_futex(to_index(feeder_)); }
+Futex& BusSubscriber::join_wake_class(WakeClass wake_class) {
+  wake_tree_ = &layout_->wake_trees.at(to_index(wake_class));
+  return wake_tree_->get_futex(to_index(feeder_));
+}
 
-std::uint32_t BusSubscriber::defer_samples(int count) {
-  deferred_count_ = count;
+std::uint32_t BusSubscriber::defer_samples(GridTime due_time) {
+  due_time_ = due_time;
   std::uint32_t mask = Futex::full_mask;
-  for (int offset = 0; offset <= count; ++offset) {
-    mask &= ~get_wake_bit(last_read_time_ + offset * sample_period);
+  for (GridTime time = last_read_time_; time < due_time; time += sample_period) {
+    mask &= ~get_wake_bit(time);
   }
   return mask;
 }
 
 Duration BusSubscriber::get_lag(MonotonicTime now) const {
-  const GridTime due_time = last_read_time_ + (deferred_count_ + 1) * sample_period;
+  const GridTime due_time = std::max(due_time_, last_read_time_ + sample_period);
   const Duration backlog = to_grid_time(layout_->newest_sample_ns) - due_time;
   if (backlog < 0s || last_read_time_ == GridTime{}) {
     return {};

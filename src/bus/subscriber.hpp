@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "bus/futex.hpp"
+#include "bus/wake_tree.hpp"
 #include "config/node_config.hpp"
 #include "core/process_bus.hpp"
 
@@ -25,11 +25,11 @@ class BusSubscriber {
 
   void send_command(const BreakerCommand& command, bool is_sample_decision = false);
 
-  /// Its count changes with each new sample.
-  Futex& get_sample_futex();
+  /// Returns the futex on which the relay waits from now on. Its count changes with each sample.
+  Futex& join_wake_class(WakeClass wake_class);
 
-  /// Returns the futex mask with which the relay sleeps through the next `count` samples.
-  std::uint32_t defer_samples(int count);
+  /// Returns the futex mask with which the relay sleeps through the samples before `due_time`.
+  std::uint32_t defer_samples(GridTime due_time);
 
   /// How long the oldest unread sample that was not deferred has waited on this host.
   Duration get_lag(MonotonicTime now) const;
@@ -40,11 +40,12 @@ class BusSubscriber {
   std::optional<Sample> read_sample_at(GridTime time);
 
   std::shared_ptr<BusLayout> layout_;
+  WakeTree* wake_tree_;
   FeederId feeder_;
   std::vector<FeederId> substation_feeders_;
   std::vector<BreakerState> breakers_;
   GridTime last_read_time_;
-  int deferred_count_ = 0;
+  GridTime due_time_;
 };
 
 }  // namespace zomara

@@ -51,7 +51,7 @@ class PlantDaemon {
   }
 
   void serve_until_stopped() {
-    set_thread_priority(ThreadPriority::urgent);
+    set_thread_priority(ThreadPriority::process_bus);
     for (GridTime time = plant_.get_time(); !is_stop_requested();) {
       time += sample_period;
       bus_.sleep_until(time - step_lead);

@@ -44,10 +44,7 @@ void PlantStateSaver::save_changes(std::span<const Sample> samples) {
       next_state_.time < saved.time + saved_time_lead / 2) {
     return;
   }
-  const auto task = std::make_shared<std::packaged_task<void()>>(
-      [this] { save_plant_state(next_state_, path_, grid_); });
-  write_ = task->get_future();
-  worker_.post_task([task] { (*task)(); });
+  write_ = worker_.submit_task([this] { save_plant_state(next_state_, path_, grid_); });
 }
 
 void PlantStateSaver::wait_for_write() const {

@@ -22,12 +22,17 @@ const WakeEvent& get_stop_event() {
   return event;
 }
 
+/// The highest that the role uses, because an unprivileged thread can only lower its priority.
 ThreadPriority get_priority(Role role) {
-  if (role == Role::relay) {
-    return ThreadPriority::fleet;
+  switch (role) {
+    case Role::plant:
+    case Role::bus:
+      return ThreadPriority::process_bus;
+    case Role::concentrator:
+      return ThreadPriority::urgent;
+    default:
+      return ThreadPriority::server;
   }
-  return role == Role::coordinator || role == Role::store ? ThreadPriority::server
-                                                          : ThreadPriority::urgent;
 }
 
 void handle_stop_signal(int /*signal*/) {

@@ -21,6 +21,13 @@ void WorkerThread::post_task(std::function<void()> task) {
   condition_.notify_one();
 }
 
+std::future<void> WorkerThread::submit_task(std::function<void()> task) {
+  const auto packaged_task = std::make_shared<std::packaged_task<void()>>(std::move(task));
+  std::future<void> future = packaged_task->get_future();
+  post_task([packaged_task] { (*packaged_task)(); });
+  return future;
+}
+
 void WorkerThread::run_tasks() {
   while (true) {
     std::unique_lock lock(mutex_);

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -16,6 +17,9 @@ class WorkerThread {
   ~WorkerThread();
 
   void post_task(std::function<void()> task);
+
+  /// As `post_task`. The future reports the completion, or the exception that `task` threw.
+  std::future<void> submit_task(std::function<void()> task);
 
  private:
   void run_tasks();

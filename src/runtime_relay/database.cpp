@@ -76,6 +76,10 @@ RelayDatabase::RelayDatabase(const std::filesystem::path& path)
   if (version != 0 && version != schema_version) {
     throw InputError("schema version is {}, expected {}", version, schema_version);
   }
+  if (version == 0) {
+    // An empty file has nothing to roll back, and a journal file would cost three more syncs.
+    execute_sql(connection, "PRAGMA journal_mode = MEMORY");
+  }
   // With a write-ahead log, FULL costs one fsync for each commit.
   execute_sql(connection,
               "PRAGMA page_size = 1024; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"

@@ -6,7 +6,6 @@
 
 #include "bus/subscriber.hpp"
 #include "estimation/response_model.hpp"
-#include "protocol/packing.hpp"
 #include "protocol/routing.hpp"
 #include "relay/pause_detector.hpp"
 #include "relay/relay.hpp"
@@ -16,6 +15,7 @@
 #include "runtime_relay/disk_thread.hpp"
 #include "runtime_relay/input_waiter.hpp"
 #include "runtime_relay/overload_control.hpp"
+#include "runtime_relay/report_sender.hpp"
 #include "runtime_relay/resident_memory.hpp"
 #include "transport/control_channel.hpp"
 #include "transport/scheduling.hpp"
@@ -28,6 +28,8 @@ constexpr Duration disk_load_timeout = 1s;
 constexpr SocketOptions socket_options{.receive_batch_size = 8};
 /// A flood of datagrams delays a sample by at most this many batches.
 constexpr int max_batches_per_iteration = 8;
+/// A relay that has tripped stays urgent this long, because its signals let others top up the cut.
+constexpr Duration urgency_hold_time = 300ms;
 
 static_assert(BusSubscriber::max_backlog_count * sample_period >= PauseDetector::min_pause,
               "A stall that the relay does not treat as a pause must lose no sample");
@@ -66,49 +68,73 @@ class RelayDaemon {
   RelayDaemon(const NodeConfig& config, const HostClock& clock)
       : config_(config),
         clock_(clock),
-        conditions_(config),
         bus_(config),
         control_(config, clock.get_now().grid, socket_options),
-        reports_(config, Channel::report, clock.get_now().grid, {.receive_batch_size = 1}),
-        waiter_(bus_.get_sample_futex(), control_.get_descriptor()),
+        reports_(config, clock.get_now().grid, control_),
         disk_(config.data_directory, InputWaiter::interrupt_wait),
         relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
                disk_.load_contents(disk_load_timeout)) {}
 
+  /// An unprivileged thread cannot regain a priority that it gave up. So each wake class has its
+  /// own thread, and one of them at a time runs the relay.
   void run_loop() {
+    WorkerThread deferred_thread;
+    deferred_thread.post_task([] { set_thread_priority(ThreadPriority::deferred); });
+    set_thread_priority(ThreadPriority::fleet);
     while (!is_stop_requested()) {
-      const Now wake_time = clock_.get_now();
-      overload_.record_wake(wake_time.grid, bus_.get_lag(wake_time.monotonic));
-      // Older samples precede messages, since a relay follows a notice only on its own evidence.
-      // The newest follows them, so that its decision uses the newest incident status.
-      while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
-      }
-      const bool has_more_messages = receive_messages();
-      while (read_sample()) {
-      }
-      if (const std::optional<bool> is_durable = disk_.take_completion()) {
-        const Now now = clock_.get_now();
-        relay_.handle_write_completion(now, *is_durable, output_);
-        perform_output(now);
-      }
-      if (!has_more_messages) {
-        wait_for_input(relay_.is_urgent(wake_time));
-      }
+      deferred_thread.submit_task([this] { run_in_class(WakeClass::deferred); }).get();
+      run_in_class(WakeClass::urgent);
     }
   }
 
  private:
-  void wait_for_input(bool is_urgent) {
-    const GridTime sample_time = bus_.get_last_read_time();
-    const bool should_yield = overload_.should_yield(sample_time, is_urgent);
-    if (std::exchange(is_yielding_, should_yield) != should_yield) {
-      set_thread_priority(should_yield ? ThreadPriority::deferred : ThreadPriority::fleet);
+  /// Returns when the relay leaves `wake_class`, or a stop is requested.
+  void run_in_class(WakeClass wake_class) {
+    InputWaiter waiter(bus_.join_wake_class(wake_class), control_.get_descriptor());
+    while (!is_stop_requested()) {
+      const Now wake_time = clock_.get_now();
+      handle_inputs(wake_time);
+      const bool is_urgent = relay_.is_urgent(wake_time);
+      // With no tables the whole fleet is urgent, and must not starve the servers that would arm
+      // it.
+      if (is_urgent && relay_.has_fresh_table(wake_time)) {
+        urgent_until_ = wake_time.grid + urgency_hold_time;
+      }
+      if ((wake_time.grid < urgent_until_) != (wake_class == WakeClass::urgent)) {
+        return;
+      }
+      const GridTime next_time = bus_.get_last_read_time() + sample_period;
+      if (is_socket_readable_) {
+        std::this_thread::yield();  // The real-time class would let a flood keep the core.
+      } else {
+        waiter.wait_for_input(bus_.defer_samples(is_urgent || wake_class == WakeClass::urgent
+                                                     ? next_time
+                                                     : overload_.get_batch_end(next_time)));
+      }
     }
-    waiter_.wait_for_input(
-        bus_.defer_samples(overload_.get_deferred_count(sample_time, is_urgent)));
   }
 
-  bool receive_messages() {
+  void handle_inputs(Now wake_time) {
+    overload_.record_wake(wake_time.grid, bus_.get_lag(wake_time.monotonic));
+    // Older samples precede messages, since a relay follows a notice only on its own evidence.
+    // The newest follows them, so that its decision uses the newest incident status.
+    while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
+    }
+    receive_messages();
+    while (read_sample()) {
+    }
+    if (const std::optional<bool> is_durable = disk_.take_completion()) {
+      const Now now = clock_.get_now();
+      relay_.handle_write_completion(now, *is_durable, output_);
+      perform_output(now);
+    }
+    const std::optional<GridTime> report_time = reports_.get_oldest_time();
+    if (report_time && overload_.get_batch_end(*report_time) <= bus_.get_last_read_time()) {
+      reports_.flush_reports(clock_.get_now());
+    }
+  }
+
+  void receive_messages() {
     is_socket_readable_ |= InputWaiter::consume_socket_signal();
     for (int batch = 0; is_socket_readable_ && batch < max_batches_per_iteration; ++batch) {
       is_socket_readable_ = control_.receive_messages(
@@ -118,7 +144,6 @@ class RelayDaemon {
             perform_output(now);
           });
     }
-    return is_socket_readable_;
   }
 
   bool read_sample() {
@@ -143,32 +168,13 @@ class RelayDaemon {
       bus_.send_command(*output_.command, is_sample_decision);
       command_expiry_ = output_.command->expiry;
     }
-    if (output_.report && overload_.admit_report(output_.report->report.sample_time)) {
-      send_report(now, *output_.report);
+    if (output_.report) {
+      reports_.queue_report(*output_.report);
     }
     if (output_.write) {
       disk_.start_write(std::move(*output_.write));
     }
     output_.clear();
-  }
-
-  void send_report(Now now, const OutgoingReport& outgoing) {
-    report_credit_ += conditions_.get_storm_factor();
-    const auto copy_count = static_cast<std::size_t>(report_credit_);
-    report_credit_ -= static_cast<double>(copy_count);
-
-    const EncodedReport encoded = encode_report(outgoing.report);
-    if (config_.options.naive_shared_queue) {
-      const auto message = std::make_shared<wire::Message>();
-      message->set_report(encoded.data(), encoded.size());
-      Outbox outbox(copy_count, {outgoing.destination, message});
-      control_.send_messages(now, outbox);
-      return;
-    }
-    for (std::size_t copy = 0; copy < copy_count; ++copy) {
-      reports_.queue_payload(now, outgoing.destination, view_bytes(encoded));
-    }
-    reports_.flush_payloads(now);
   }
 
   void report_drops() {
@@ -185,20 +191,17 @@ class RelayDaemon {
 
   const NodeConfig& config_;
   const HostClock& clock_;
-  LinkConditions conditions_;
   BusSubscriber bus_;
   ControlChannel control_;
-  SecureChannel reports_;
-  InputWaiter waiter_;
+  ReportSender reports_;
   DiskThread disk_;
   Relay relay_;
   RelayOutput output_;
   PeriodicTimer drop_report_timer_{drop_report_period};
   OverloadControl overload_{config_.self.id.index};
   GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
-  bool is_yielding_ = false;
+  GridTime urgent_until_;
   bool is_socket_readable_ = false;
-  double report_credit_ = 0;  ///< The fraction of a report left over from a storm factor.
 };
 
 }  // namespace

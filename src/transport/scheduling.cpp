@@ -1,36 +1,79 @@
 #include "transport/scheduling.hpp"
 
+#include <linux/sched.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
+#include <cstdint>
 
 #include "core/ids.hpp"
+#include "core/time.hpp"
 
 namespace zomara {
 namespace {
 
-/// Indexed by `ThreadPriority`.
-constexpr std::array nice_offsets = {-10, 0, 0, 5, 8};
+struct SchedulingRule {
+  std::uint32_t real_time_priority = 0;  ///< 0 if the thread never uses SCHED_FIFO.
+  // The other fields apply outside the real-time class.
+  std::uint32_t policy = SCHED_OTHER;
+  int nice_offset = 0;
+  /// From Linux 6.12, a woken thread with a shorter time slice runs first. 0 is the default.
+  Duration time_slice{};
+};
 
-// On Linux, the nice value of process 0 is that of the calling thread.
-bool set_nice(int value) { return setpriority(PRIO_PROCESS, 0, value) == 0; }
+/// Indexed by `ThreadPriority`.
+constexpr std::array<SchedulingRule, 6> rules = {{
+    {.real_time_priority = 2, .time_slice = 300us},
+    {.real_time_priority = 1},
+    {.real_time_priority = 1, .policy = SCHED_BATCH, .nice_offset = 3},
+    {.nice_offset = 1},
+    {.policy = SCHED_BATCH, .nice_offset = 7},
+    {.policy = SCHED_BATCH, .nice_offset = 16},
+}};
+
+/// The kernel's `sched_attr`, which glibc declares only from version 2.41.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes);
+  std::uint32_t policy = SCHED_OTHER;
+  std::uint64_t flags = 0;
+  std::int32_t nice = 0;
+  std::uint32_t priority = 0;
+  std::int64_t runtime_ns = 0;
+  std::int64_t deadline_ns = 0;
+  std::int64_t period_ns = 0;
+};
+
+bool set_attributes(const SchedulingAttributes& attributes) {
+  return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
+}
+
+/// The nice value of the highest priority. On Linux, process 0 means the calling thread.
+int find_base_nice() {
+  constexpr int privileged_nice = -10;
+  const int inherited_nice = getpriority(PRIO_PROCESS, 0);
+  return setpriority(PRIO_PROCESS, 0, privileged_nice) == 0 ? privileged_nice : inherited_nice;
+}
 
 }  // namespace
 
 void set_thread_priority(ThreadPriority priority) {
-  static const int inherited_nice = getpriority(PRIO_PROCESS, 0);
-  static const bool can_raise = set_nice(inherited_nice - 1);
-  if (can_raise || priority != ThreadPriority::deferred) {
-    set_nice(inherited_nice + nice_offsets.at(to_index(priority)));
-  }
-  if (priority == ThreadPriority::urgent) {
+  static const int base_nice = find_base_nice();
+  const SchedulingRule& rule = rules.at(to_index(priority));
+  if (rule.real_time_priority > 0) {
     prctl(PR_SET_TIMERSLACK, 1000);
-  } else if (priority == ThreadPriority::fleet) {
-    const sched_param parameters{};
-    sched_setscheduler(0, SCHED_BATCH, &parameters);
+    if (set_attributes({.policy = SCHED_FIFO,
+                        .flags = SCHED_FLAG_RESET_ON_FORK,
+                        .priority = rule.real_time_priority})) {
+      return;
+    }
   }
+  set_attributes({.policy = rule.policy,
+                  .nice = base_nice + rule.nice_offset,
+                  .runtime_ns = rule.time_slice.count()});
 }
 
 }  // namespace zomara

@@ -2,20 +2,25 @@
 
 namespace zomara {
 
-/// At equal priority, a thread that serves hundreds of relays gets no more of a saturated core than
-/// each of them (journal/two-core-cluster.md).
+/// The order in which a host's threads get a core when there are too few, highest first. At equal
+/// priority the kernel starves the threads that compute most, and those are the ones that a cut
+/// needs (journal/two-core-cluster.md).
 enum class ThreadPriority {
-  urgent,  ///< One thread that the whole fleet's trip path depends on.
-  server,
-  /// One of hundreds that wake together. It does not preempt the thread that wakes it, so a
-  /// fan-out finishes in one pass.
+  process_bus,
+  /// One thread that the whole fleet's trip path depends on. In the real-time class it queues
+  /// behind the `fleet` threads that have woken, so it handles their messages as one batch.
+  urgent,
+  /// A relay that a cut can reach. It does not preempt the thread that wakes it, so a fan-out
+  /// finishes in one pass.
   fleet,
+  server,
+  deferred,    ///< A relay that no cut can reach.
   background,  ///< Work that nothing on the trip path waits for.
-  deferred,    ///< A `fleet` thread that yields for now, and may return to `fleet` at any time.
 };
 
-/// Applies to the calling thread and to those that it starts later. `urgent` and `deferred` change
-/// the priority only if the process may raise it: with CAP_SYS_NICE or an RLIMIT_NICE of 30.
+/// Applies to the calling thread. The first three priorities use the real-time class if the process
+/// may (RLIMIT_RTPRIO); threads and programs that the thread starts inherit any other. Without
+/// privileges (RLIMIT_NICE), a thread can lower its priority but not raise it.
 void set_thread_priority(ThreadPriority priority);
 
 }  // namespace zomara

@@ -44,7 +44,7 @@ TEST_F(Subscriber, DeferredSamplesNeitherWakeNorCountAsLagAndAreStillRead) {
   BusSubscriber subscriber = make_subscriber(0);
   publish_samples();
   read_sample_times(subscriber);
-  const std::uint32_t mask = subscriber.defer_samples(2);
+  const std::uint32_t mask = subscriber.defer_samples(sample_time + 3 * sample_period);
   for (const bool is_deferred : {true, true, false}) {
     publish_samples();
     EXPECT_EQ((mask & get_wake_bit(sample_time)) == 0, is_deferred);

@@ -9,35 +9,26 @@ namespace {
 
 constexpr GridTime start_time{100s};
 
-int count_reports_in_one_second(Duration lag) {
+TEST(OverloadControl, RelayBatchesOnlyForAWhileAfterALateWake) {
   OverloadControl control(0);
-  int count = 0;
-  for (GridTime time = start_time; time < start_time + 1s; time += sample_period) {
-    control.record_wake(time + lag, lag);
-    count += control.admit_report(time) ? 1 : 0;
-  }
-  return count;
+  control.record_wake(start_time, OverloadControl::batching_lag);
+  EXPECT_EQ(control.get_batch_end(start_time), start_time);
+  control.record_wake(start_time, 100ms);
+  const GridTime batch_end = control.get_batch_end(start_time);
+  EXPECT_EQ(batch_end, start_time + (OverloadControl::batch_size - 1) * sample_period);
+  EXPECT_EQ(control.get_batch_end(batch_end), batch_end);
+  const GridTime later_time = start_time + OverloadControl::batching_duration;
+  EXPECT_EQ(control.get_batch_end(later_time), later_time);
 }
 
-TEST(OverloadControl, LateRelayReportsLessButNeverFallsSilent) {
-  EXPECT_EQ(count_reports_in_one_second(OverloadControl::throttling_lag), 50);
-  EXPECT_EQ(count_reports_in_one_second(100ms), 10);
-}
-
-TEST(OverloadControl, OnlyLateRelaysThatCannotTripDeferSamplesAndTheyTakeTurns) {
-  std::set<int> deferred_counts;
+TEST(OverloadControl, RelaysEndTheirBatchesInTurn) {
+  std::set<GridTime> batch_ends;
   for (std::uint32_t phase = 0; phase < OverloadControl::batch_size; ++phase) {
     OverloadControl control(phase);
-    control.record_wake(start_time, OverloadControl::batching_lag);
-    EXPECT_EQ(control.get_deferred_count(start_time, false), 0);
     control.record_wake(start_time, 100ms);
-    EXPECT_EQ(control.get_deferred_count(start_time, true), 0);
-    EXPECT_EQ(control.get_deferred_count(start_time + OverloadControl::batching_duration, false),
-              0);
-    deferred_counts.insert(control.get_deferred_count(start_time, false));
+    batch_ends.insert(control.get_batch_end(start_time));
   }
-  EXPECT_EQ(deferred_counts.size(), OverloadControl::batch_size);
-  EXPECT_EQ(*deferred_counts.rbegin(), OverloadControl::batch_size - 1);
+  EXPECT_EQ(batch_ends.size(), OverloadControl::batch_size);
 }
 
 }  // namespace
