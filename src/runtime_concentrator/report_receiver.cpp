@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "transport/scheduling.hpp"
 #include "transport/wait.hpp"
 
 namespace zomara {
@@ -36,6 +37,8 @@ bool ReportReceiver::receive_reports(Now now) {
 }
 
 void ReportReceiver::receive_until_stopped(const std::stop_token& stop, const HostClock& clock) {
+  // A storm must not starve the coordinator and the store on the same host.
+  set_thread_priority(ThreadPriority::server);
   while (!stop.stop_requested()) {
     const Now now = clock.get_now();
     if (!receive_reports(now)) {
