@@ -14,7 +14,7 @@ fi
 # shellcheck disable=SC2034  # Used by the scripts that source this file.
 test_packages=(
   "${build_packages[@]}"
-  libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev
+  libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev python3
 )
 
 run_as_root() {
