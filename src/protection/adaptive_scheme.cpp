@@ -80,7 +80,12 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
 bool AdaptiveScheme::has_incident() const {
   return incident_ &&
          (incident_->expected_shed_mw > 0 || get_elapsed_time() < breaker_confirmation_time ||
-          slow_round_.is_frequency_low());
+          slow_round_.is_frequency_low() || get_loss_probability() > 0.5);
+}
+
+double AdaptiveScheme::get_loss_probability() const {
+  const DeficitEstimate* estimate = estimator_.get_estimate();
+  return estimate != nullptr ? estimate->loss_probability : 0;
 }
 
 bool AdaptiveScheme::is_in_scope(GridTime now) const {
@@ -212,16 +217,15 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
       position->rank > notice.rank()) {
     return;
   }
-  const DeficitEstimate* estimate = estimator_.get_estimate();
   if (has_seen_fall() || slow_round_.is_frequency_low() ||
-      (estimate != nullptr && estimate->loss_probability > min_follower_loss_probability)) {
+      get_loss_probability() > min_follower_loss_probability) {
     command_trip(now.grid, *position, output);
   }
 }
 
 void AdaptiveScheme::lead_cut(Now now, bool is_slow_round_due, ProtectionOutput& output) {
   const auto position = find_actionable_position(now);
-  if (!position) {
+  if (!position || !control_.has_current_sample(now.grid)) {
     return;
   }
   const LeadContext context{now.grid, incident_->evidence.last_onset, *position, incident_->fleet,

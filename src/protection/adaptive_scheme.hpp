@@ -38,6 +38,7 @@ class AdaptiveScheme {
   };
 
   bool has_failed_sensor() const;
+  double get_loss_probability() const;
   bool can_follow_without_estimate() const;
   bool has_seen_fall() const { return fall_detector_.is_falling(control_.get_sample_time()); }
   std::optional<LocalEvidence> find_evidence() const;

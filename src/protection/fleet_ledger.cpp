@@ -28,7 +28,7 @@ FleetLedger::FleetLedger(std::size_t feeder_count, const std::vector<FeederId>& 
       entries_(feeder_count),
       cut_mw_(feeder_count + 1) {
   for (const FeederId feeder : served_feeders) {
-    entries_[to_index(feeder)].is_served = true;
+    entries_[to_index(feeder)].account = RelayAccount(true);
   }
 }
 
@@ -166,15 +166,17 @@ FleetLedger::LoadClass FleetLedger::classify_feeder(FeederId feeder, const Fleet
   if (observation.is_open && observation.read >= onset_) {
     return observation.opened >= onset_ ? LoadClass::opened : LoadClass::inactive;
   }
-  if (!table_[feeder].can_open(onset_)) {
+  const bool has_replied = observation.heard >= census_time_;
+  // A feeder that has just been restored acts before a table arms it.
+  const bool is_restored = has_replied && observation.opened != distant_past &&
+                           observation.readiness != wire::READINESS_UNABLE &&
+                           !table_[feeder].is_blocked;
+  if (!table_[feeder].can_open(onset_) && !is_restored) {
     return LoadClass::inactive;
   }
-  const bool has_replied = observation.heard >= census_time_;
   entry.is_in_scope = entry.is_in_scope || has_replied || table_[feeder].rank <= last_scope_rank_;
   if (entry.is_in_scope) {
-    // A relay's own concentrators exclude it. Any other does so only in case both have failed.
-    account.update_state(times, is_covered,
-                         extension + (entry.is_served ? 0s : deadline_extension));
+    account.update_state(times, is_covered, extension);
   }
   if (account.is_replaceable(times)) {
     return account.is_observed(times) ? LoadClass::silent_closed : LoadClass::silent_unobserved;

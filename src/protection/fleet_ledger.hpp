@@ -86,7 +86,6 @@ class FleetLedger {
     RelayAccount account;
     RelayStanding standing;
     LoadClass load_class = LoadClass::inactive;
-    bool is_served = false;
     bool is_in_scope = false;
   };
 

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <array>
-#include <tuple>
 
 namespace zomara {
 namespace {
 
-/// A feeder takes at most 13 bytes of a share.
-constexpr int max_share_feeder_count = 90;
+/// A feeder takes at most 15 bytes of a share.
+constexpr int max_share_feeder_count = 80;
 constexpr Duration max_repeat_period = 25ms;
 
 GridTime get_age_origin(const wire::IncidentShare& share) {
@@ -26,15 +25,15 @@ void append_observation(FeederId feeder, const FeederObservation& observation,
   share.add_read_ages(encode_age(observation.read));
   share.add_opened_ages(encode_age(observation.opened));
   share.add_excluded_ages(encode_age(observation.excluded));
+  share.add_leased_ages(encode_age(observation.leased));
   share.add_readiness(observation.readiness);
   share.add_is_open(observation.is_open);
 }
 
 /// A newer reading of the same position is no news.
-bool has_changed(const FeederObservation& sent, const FeederObservation& current) {
-  return std::tie(sent.heard, sent.opened, sent.excluded, sent.readiness, sent.is_open) !=
-         std::tie(current.heard, current.opened, current.excluded, current.readiness,
-                  current.is_open);
+bool has_changed(FeederObservation sent, const FeederObservation& current) {
+  sent.read = current.read;
+  return sent != current;
 }
 
 }  // namespace
@@ -94,7 +93,8 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
 bool is_valid_share(GridTime now, const wire::IncidentShare& share, std::size_t feeder_count) {
   const std::array sizes = {share.heard_ages_size(),  share.read_ages_size(),
                             share.opened_ages_size(), share.excluded_ages_size(),
-                            share.readiness_size(),   share.is_open_size()};
+                            share.leased_ages_size(), share.readiness_size(),
+                            share.is_open_size()};
   const std::array times_ns = {share.sent_ns(), share.first_sent_ns(), share.as_of_ns(),
                                share.onset_ns(), share.census_ns()};
   return std::ranges::all_of(sizes, [&](int size) { return size == share.feeders_size(); }) &&
@@ -115,6 +115,7 @@ FeederObservation read_observation(const wire::IncidentShare& share, int index) 
           .read = decode_age(share.read_ages(index)),
           .opened = decode_age(share.opened_ages(index)),
           .excluded = decode_age(share.excluded_ages(index)),
+          .leased = decode_age(share.leased_ages(index)),
           .readiness = share.readiness(index),
           .is_open = share.is_open(index)};
 }

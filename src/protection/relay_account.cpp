@@ -1,5 +1,6 @@
 #include "protection/relay_account.hpp"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -10,7 +11,7 @@ namespace {
 constexpr Duration reply_timeout = 100ms;
 /// A relay that owes a signal gets leases for this long, which is four repeats of a notice.
 constexpr Duration late_lease_duration = 45ms;
-/// Both of a relay's concentrators know of an exclusion within this time.
+/// Within this time a peer learns of an exclusion, and shares any lease that it granted before.
 constexpr Duration exclusion_spread = 15ms;
 /// An exclusion is renewed at every sample, and shared, for as long as its cause lasts.
 constexpr Duration exclusion_renewal_timeout = 80ms;
@@ -40,14 +41,15 @@ void FeederObservation::merge_with(const FeederObservation& other) {
   }
   opened = std::max(opened, other.opened);
   excluded = std::max(excluded, other.excluded);
+  leased = std::max(leased, other.leased);
 }
 
 void RelayAccount::reset_state(GridTime census_time, bool needs_reply) {
   const FeederObservation kept = observation;
-  *this = {};
+  *this = RelayAccount(is_served_);
   observation = kept;
   observation.excluded = distant_past;
-  reset_time_ = counted_time_ = census_time;
+  reset_time_ = census_time;
   needs_reply_ = needs_reply;
 }
 
@@ -73,9 +75,10 @@ bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const
 }
 
 void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Duration extension) {
+  // A relay's own concentrators exclude it. Any other does so only in case both have failed.
+  extension += is_served_ ? 0s : 3 * reply_timeout;
   if (observation.readiness == wire::READINESS_OPENING) {
     command_time_ = observation.heard;
-    may_have_acted_ = true;
   }
   if (!is_opening(times) && (is_covered || times.complete > observation.heard + signal_period)) {
     const GridTime time = std::max(observation.heard + sample_period, times.complete);
@@ -86,33 +89,28 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
                                : !times.has_gap && has_failed(times, extension)) {
     observation.excluded = floor_to_sample(times.as_of);
   }
-  const wire::Participation participation = get_participation_unless_excluded(times);
-  record_possible_lease(times.as_of, participation, is_covered);
-  participation_ = is_excluded(times.as_of) ? wire::PARTICIPATION_EXCLUDED : participation;
+  if (!std::exchange(had_current_exclusion_, has_current_exclusion(times.as_of))) {
+    exclusion_start_ = times.as_of;
+  }
+  participation_ = compute_participation(times);
   const Duration step =
       std::min(times.as_of - std::exchange(updated_time_, times.as_of), sample_period);
   if (participation_ >= wire::PARTICIPATION_AWAITED || is_opening(times)) {
     covered_duration_ = 0s;
   } else if (is_covered) {
     covered_duration_ += step;
+    was_notified_ = true;
+  }
+  if (is_served_ && participation_ <= (is_covered ? wire::PARTICIPATION_LATE
+                                                  : wire::PARTICIPATION_ACKNOWLEDGED)) {
+    observation.leased = floor_to_sample(times.as_of);
   }
 }
 
-/// The other concentrator can begin an exclusion later than this one, and end it sooner.
-void RelayAccount::record_possible_lease(GridTime as_of, wire::Participation participation,
-                                         bool is_covered) {
-  if (!std::exchange(is_excluded_everywhere_, is_excluded(as_of + 3 * sample_period))) {
-    counted_time_ = as_of;
+wire::Participation RelayAccount::compute_participation(const FleetTimes& times) const {
+  if (is_excluded(times.as_of)) {
+    return wire::PARTICIPATION_EXCLUDED;
   }
-  const bool may_follow = is_covered && participation < wire::PARTICIPATION_AWAITED;
-  if (as_of < counted_time_ + exclusion_spread &&
-      (may_follow || participation == wire::PARTICIPATION_ACKNOWLEDGED)) {
-    lease_expiry_ = as_of + lease_duration;
-    may_have_acted_ = may_have_acted_ || may_follow;
-  }
-}
-
-wire::Participation RelayAccount::get_participation_unless_excluded(const FleetTimes& times) const {
   if (needs_reply_ && observation.heard < reset_time_) {
     return wire::PARTICIPATION_AWAITED;
   }
@@ -126,16 +124,22 @@ wire::Participation RelayAccount::get_participation_unless_excluded(const FleetT
              : wire::PARTICIPATION_COUNTED;
 }
 
+bool RelayAccount::has_current_exclusion(GridTime as_of) const {
+  return as_of < observation.excluded + exclusion_renewal_timeout;
+}
+
 bool RelayAccount::is_replaceable(const FleetTimes& times) const {
-  if (times.as_of >= observation.excluded + exclusion_renewal_timeout || is_opening(times)) {
+  if (!had_current_exclusion_ || is_opening(times)) {
     return false;
   }
-  return is_unable() || (times.as_of >= counted_time_ + exclusion_spread &&
-                         times.complete >= lease_expiry_ + max_breaker_time);
+  return is_unable() ||
+         (times.as_of >= exclusion_start_ + exclusion_spread &&
+          times.complete >= observation.leased + lease_duration + breaker_confirmation_time);
 }
 
 bool RelayAccount::is_observed(const FleetTimes& times) const {
-  const GridTime needed = is_unable() ? observation.heard : lease_expiry_ - lease_duration;
+  const GridTime needed =
+      is_unable() ? observation.heard : std::max(observation.leased, requested_);
   return observation.read >= std::max(needed, reset_time_) &&
          times.as_of - observation.read <= max_reading_age;
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "protection/fleet_clock.hpp"
 
 namespace zomara {
@@ -12,10 +10,12 @@ struct FeederObservation {
   GridTime read = distant_past;      ///< The newest reading of its breaker by any relay.
   GridTime opened = distant_past;    ///< The first sample that showed its newest opening.
   GridTime excluded = distant_past;  ///< The newest sample at which a concentrator excluded it.
+  GridTime leased = distant_past;    ///< The same at which one let it follow or lead.
   wire::Readiness readiness = wire::READINESS_FOLLOWING;  ///< As of `heard`.
   bool is_open = false;                                   ///< As of `read`.
 
   void merge_with(const FeederObservation& other);
+  bool operator==(const FeederObservation&) const = default;
 };
 
 /// Decides whether one relay gets a lease, and whether other feeders may replace its load. The two
@@ -25,6 +25,9 @@ struct FeederObservation {
 ///     replaceable -> heard again -> (every load that omits it expires) -> counted
 class RelayAccount {
  public:
+  /// `is_served` is whether this concentrator sends the relay its statuses.
+  explicit RelayAccount(bool is_served = false) : is_served_(is_served) {}
+
   FeederObservation observation;
 
   /// Forgets the last incident. If `needs_reply`, the relay has no lease until it is heard, so it
@@ -52,7 +55,7 @@ class RelayAccount {
   bool is_observed(const FleetTimes& times) const;
 
   /// Whether it may have acted on a notice or a load in this incident.
-  bool may_have_acted() const { return may_have_acted_; }
+  bool may_have_acted() const { return was_notified_ || command_time_ >= reset_time_; }
 
  private:
   bool is_late() const { return observation.heard < requested_; }
@@ -60,21 +63,21 @@ class RelayAccount {
     return observation.readiness == wire::READINESS_UNABLE && observation.heard >= reset_time_;
   }
   bool is_excluded(GridTime time) const;
-  void record_possible_lease(GridTime as_of, wire::Participation participation, bool is_covered);
-  wire::Participation get_participation_unless_excluded(const FleetTimes& times) const;
+  wire::Participation compute_participation(const FleetTimes& times) const;
+  bool has_current_exclusion(GridTime as_of) const;
 
   GridTime reset_time_ = distant_past;
   GridTime command_time_ = distant_past;
-  GridTime requested_ = distant_past;     ///< A signal for this sample or a later one is due...
-  GridTime deadline_ = distant_past;      ///< ...by this sample.
-  GridTime counted_time_ = distant_past;  ///< When it was last not excluded.
-  GridTime lease_expiry_ = distant_past;  ///< The latest that either concentrator can have granted.
+  GridTime requested_ = distant_past;        ///< A signal for this sample or a later one is due...
+  GridTime deadline_ = distant_past;         ///< ...by this sample.
+  GridTime exclusion_start_ = distant_past;  ///< Of its unbroken sequence of renewals.
   GridTime updated_time_ = distant_past;
   Duration covered_duration_{};  ///< How long it has stayed closed with a lease and a notice.
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
-  bool is_excluded_everywhere_ = false;
+  bool had_current_exclusion_ = false;
+  bool is_served_;
+  bool was_notified_ = false;
   bool needs_reply_ = false;
-  bool may_have_acted_ = false;
 };
 
 }  // namespace zomara

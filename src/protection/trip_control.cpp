@@ -21,7 +21,10 @@ TripControl::TripControl(const ProtectionSettings& settings)
       is_sheddable_(settings.is_sheddable) {}
 
 void TripControl::handle_sample(GridTime now, const Sample& sample) {
-  if (!has_current_sample(now - sample_period)) {
+  if (sample_time_ == distant_past) {
+    first_sample_time_ = sample.time;
+  }
+  if (sample.time - sample_time_ > max_stall + sample_period) {
     start_time_ = now;
   }
   if (now - (sample_time_ + sample_period) > max_lateness) {
@@ -38,7 +41,8 @@ bool TripControl::may_trip_adaptively(GridTime onset, GridTime last_onset) const
 bool TripControl::may_follow(GridTime last_onset) const {
   return is_sheddable_ && !breaker_.is_open &&
          sample_time_ - command_time_ >= adaptive_retry_period &&
-         (start_time_ < last_onset || sample_time_ - start_time_ >= follower_start_time);
+         (first_sample_time_ < last_onset ||
+          sample_time_ - first_sample_time_ >= follower_start_time);
 }
 
 bool TripControl::may_trip_on_stage(GridTime now) const {

@@ -66,6 +66,7 @@ class TripControl {
   bool is_sheddable_;
   BreakerState breaker_;
   GridTime sample_time_ = distant_past;
+  GridTime first_sample_time_ = distant_past;
   GridTime start_time_ = distant_past;
   GridTime late_time_ = distant_past;
   GridTime command_time_ = distant_past;

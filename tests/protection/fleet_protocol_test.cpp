@@ -76,7 +76,7 @@ std::uint32_t find_inverted_rank(const ModelScenario& scenario,
   std::vector<std::optional<Duration>> times_by_rank(opening_times.size() + 1);
   for (std::size_t feeder = 0; feeder < opening_times.size(); ++feeder) {
     if (scenario.relay_faults[feeder].start > scenario.duration) {
-      times_by_rank[scenario.ranks[feeder]] = opening_times[feeder].value_or(1h);
+      times_by_rank[scenario.ranks[feeder]] = opening_times[feeder].value_or(scenario.duration);
     }
   }
   const Duration allowance = 100ms + 2 * (scenario.delay + scenario.jitter);

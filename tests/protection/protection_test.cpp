@@ -147,7 +147,7 @@ TEST(Protection, AddsNoLateCutAfterAPauseThatFollowsTheOnset) {
   relay.run_until(loss_time + 400ms, true);
   for (Duration elapsed = 420ms; elapsed < 800ms; elapsed += sample_period) {
     relay.run_until(loss_time + elapsed);
-    relay.receive_notice(80);
+    relay.receive_notice(80, 0s, wire::PARTICIPATION_EXCLUDED);
   }
   EXPECT_TRUE(relay.trips.empty());
 }
@@ -158,8 +158,18 @@ TEST(Protection, AddsNoLateCutAfterAPause) {
   relay.run_until(2s);
   relay.run_until(loss_time + 300ms, true);
   relay.run_until(loss_time + 600ms);
-  relay.receive_notice(80);
+  relay.receive_notice(80, 0s, wire::PARTICIPATION_EXCLUDED);
   EXPECT_TRUE(relay.trips.empty());
+}
+
+TEST(Protection, FollowsAfterAPauseOnceItIsCountedAgain) {
+  SingleRelay relay(1);
+  relay.schedule_event();
+  relay.run_until(2s);
+  relay.run_until(loss_time + 300ms, true);
+  relay.run_until(loss_time + 600ms);
+  relay.receive_notice(80);
+  EXPECT_EQ(relay.trips.size(), 1);
 }
 
 TEST(Protection, UsesItsFixedStageOnceItsTableHasExpired) {
