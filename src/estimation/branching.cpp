@@ -1,231 +1,309 @@
 #include "estimation/branching.hpp"
 
-#include "estimation/measured_loss.hpp"
+#include <Eigen/LU>
+
+#include "estimation/loss_step.hpp"
+#include "estimation/nuisance_events.hpp"
 #include "estimation/priors.hpp"
+#include "estimation/shed_step.hpp"
 
 namespace zomara {
 namespace {
 
-using enum SwingFilter::State;
+// Noise alone passes each limit about once in 1,000 samples.
+constexpr double max_squared_distance = 14;
+constexpr double max_score = 3.3;
+constexpr double max_mean_score = 1.15;
+
+/// An event that leaves a larger residual is not worth a filter.
+constexpr double max_residual_score = 6;
+
+constexpr double min_suspected_weight = 0.01;
+
+/// The ratio of adjacent classes of size, for a loss whose step was not measured.
+constexpr double size_class_ratio = 2.5;
+
+double compute_squared_distance(const Innovation& innovation) {
+  return innovation.mean.dot(innovation.covariance.inverse() * innovation.mean);
+}
 
 class Brancher {
  public:
   Brancher(const SampleContext& context, const Hypothesis& parent,
            std::vector<Hypothesis>& children)
-      : context_(context),
-        law_(context.dynamics.step_law),
-        parent_(parent),
-        children_(children),
-        fit_(assess_routine_fit(context, parent)),
-        spike_hz_(measure_spike_hz(context, parent)) {}
+      : context_(context), parent_(parent), children_(children) {}
 
-  void add_level_changes() {
-    if (!parent_.voltage || fit_.is_plausible()) {
+  void add_events() {
+    add_edge();
+    add_steps(parent_);
+    if (parent_.is_in_sag) {
+      apply_sag_end(context_, add_child(parent_, log_prior::sag_end));
+      add_steps(Hypothesis(children_.back()));
+    }
+    const Innovation innovation = compute_innovation(context_, parent_.filter);
+    const Eigen::Array2d scores = innovation.get_scores();
+    const bool has_voltage_moved = std::abs(scores[1]) > max_residual_score;
+    if ((has_voltage_moved && is_recovery_error(innovation.mean[1])) ||
+        std::abs(parent_.mean_scores[1]) > max_mean_score) {
+      apply_level_correction(context_, add_child(parent_, log_prior::wrong_voltage_level));
+    }
+    if (context_.observation.gap > 0s && parent_.can_have_shed(context_.observation.time)) {
+      allow_unseen_shed(parent_.get_missing_mw() / 2,
+                        add_child(parent_, log_prior::steps_hidden_in_gap));
+    }
+    if (!has_voltage_moved) {
+      add_frequency_events(scores[0] < -max_score || parent_.mean_scores[0] < -max_mean_score);
+    }
+  }
+
+  void add_suspected_edges() {
+    // Until its ramp has been measured several times, a loss absorbs a phase jump as a change of
+    // size.
+    constexpr Duration ramp_measuring_time = 200ms;
+    constexpr double suspicious_score = 2.2;
+    const bool is_ramp_unknown =
+        parent_.loss && context_.observation.time - parent_.loss->onset <= ramp_measuring_time;
+    const bool follows_edge = (parent_.edge_history & 0b110) != 0;
+    if (!is_ramp_unknown && !follows_edge) {
       return;
     }
-    if (context_.smooth_voltage) {
-      // A step hidden in an earlier edge was taken for a change of level.
-      if (!fit_.is_voltage_plausible) {
-        add_child(log_prior::wrong_voltage_level).voltage = context_.smooth_voltage;
+    if (is_ramp_unknown && parent_.is_in_sag && parent_.weight > min_suspected_weight) {
+      apply_sag_end(context_, add_child(parent_, log_prior::sag_end));
+    }
+    const Innovation innovation = compute_innovation(context_, parent_.filter);
+    if (!is_sample_routine(context_, parent_)) {
+      if (follows_edge) {
+        add_edge();
       }
-      return;
-    }
-    if (const std::optional<Hypothesis> cleared = make_sag_end()) {
-      apply_routine_step(context_, children_.emplace_back(*cleared));
-    }
-    if (std::abs(measure_step_mw(context_, *parent_.voltage)) >
-        context_.observation.get_step_resolution_mw(law_)) {
-      add_sag_start(*parent_.voltage);
+    } else if (is_ramp_unknown && parent_.weight > min_suspected_weight &&
+               (parent_.routine_sample_count == 1 ||
+                std::abs(innovation.get_scores()[0]) > suspicious_score)) {
+      add_edge();
+      ++children_.back().routine_sample_count;  // Its voltage has recovered as it should.
     }
   }
 
-  void add_branches() {
-    const bool has_measured_loss = parent_.voltage && add_voltage_branches();
-    if (fit_.is_frequency_plausible() || has_measured_loss) {
-      return;
+  void add_hidden_losses() {
+    const Innovation whole = compute_innovation(context_, parent_.filter);
+    double max_coupled_mw = context_.dynamics.load_mw / 3;
+    if (context_.dynamics.step_law.is_trusted && !parent_.is_in_sag) {
+      // A sag that starts only adds to the dip. Shed load can reduce it.
+      const double dip_pu = 3 * std::sqrt(whole.covariance(1, 1)) - whole.mean[1];
+      max_coupled_mw =
+          std::min(max_coupled_mw, 2 * dip_pu / context_.dynamics.step_law.dip_pu_per_mw +
+                                       parent_.get_missing_mw() / 2);
     }
-    add_artefacts();
-    add_background_change();
-    // With every step measured, a misfit is an error of the model and must not become a loss.
-    constexpr Duration max_hidden_age = 500ms;
-    if (parent_.voltage && context_.observation.time > parent_.last_edge_time + max_hidden_age) {
-      return;
-    }
-    if (parent_.loss_count > 0) {
-      add_unexpected_shed();
-    }
-    // The edge of a sag hides a loss for two samples. Its ramp then causes another branching.
-    if (fit_.is_frequency_low() && !has_voltage_edge() &&
-        (parent_.loss_count == 0 ||
-         context_.observation.frequency_hz < context_.dynamics.nominal_hz)) {
-      add_losses_without_step();
-    }
-  }
-
-  void add_revised_edge(double next_voltage_pu) {
-    // Fitting the level amplifies noise by 1 / (1 - dip_decay), which is 35.
-    if (!has_voltage_edge() || !context_.observation.is_voltage_exact(law_)) {
-      return;
-    }
-    VoltageTrack voltage = *parent_.voltage;
-    voltage.start_sag(context_.observation.voltage_pu);
-    voltage.fit_level(context_.observation.voltage_pu, next_voltage_pu);
-    const double hidden_mw = measure_step_mw(context_, voltage);
-    const double edge_mw = measure_step_mw(context_, *parent_.voltage) - hidden_mw;
-    const double min_mw = context_.observation.get_min_loss_step_mw(law_) / 10;
-    // A further step in the next period would read as a hidden one 35 times its size.
-    const double max_shed_step_mw =
-        StepLaw::shed_voltage_ratio * StepLaw::max_coupling * parent_.get_missing_mw();
-    if (voltage.level_pu > 0 && std::abs(hidden_mw) > min_mw && edge_mw > min_mw &&
-        -hidden_mw < max_shed_step_mw) {
-      const Hypothesis edge = make_edge(log_prior::sag_start, voltage);
-      apply_routine_step(context_, children_.emplace_back(edge));
-      add_measured_losses(context_, edge, OnsetTiming::newest_period, children_);
+    for (const Gaussian& coupled_mw : list_size_classes(max_coupled_mw)) {
+      Hypothesis& child =
+          add_loss(parent_, get_loss_log_prior() + get_edge_log_prior(), {coupled_mw});
+      apply_sag_edge(context_, whole, child);
     }
   }
 
  private:
-  Hypothesis make_child(double log_prior) const {
-    Hypothesis child = parent_;
+  Hypothesis& add_child(const Hypothesis& base, double log_prior) {
+    Hypothesis& child = children_.emplace_back(base);
     child.log_weight += log_prior;
-    child.mean_score = 0;
+    child.event_history |= 1;
+    child.mean_scores.setZero();
     return child;
   }
 
-  Hypothesis& add_child(double log_prior) { return children_.emplace_back(make_child(log_prior)); }
-
-  static void ignore_voltage(Hypothesis& hypothesis) {
-    hypothesis.log_weight += hypothesis.voltage ? log_prior::step_law_failure : 0;
-    hypothesis.voltage.reset();
-  }
-
-  /// The scale of a jump follows the observed one, which gives it a heavy-tailed prior.
-  double get_jump_sigma_hz() const { return std::max(0.2, std::abs(spike_hz_.mean)); }
-
-  bool has_voltage_edge() const {
-    return parent_.voltage && !context_.smooth_voltage && !fit_.is_voltage_plausible &&
-           std::abs(measure_step_mw(context_, *parent_.voltage)) >
-               context_.observation.get_min_loss_step_mw(law_);
-  }
-
-  /// Returns true if voltage and phase agree on a loss.
-  bool add_voltage_branches() {
-    if (context_.smooth_voltage) {
-      return false;
+  Hypothesis& add_loss(const Hypothesis& base, double log_prior, const LossStep& step) {
+    if (earlier_sources_.empty() && parent_.loss) {
+      estimate_sources(context_.point, context_.dynamics, parent_.filter, *parent_.loss, 0,
+                       earlier_sources_);
+      earlier_sources_ = condense_sources(std::move(earlier_sources_));
+    } else if (earlier_sources_.empty()) {
+      earlier_sources_ = make_initial_sources(context_.point.get_table().inertia_relative_sigma);
     }
-    if (const std::optional<Hypothesis> cleared = make_sag_end()) {
-      // A loss that appears only now may have been hidden in the start of the sag.
-      add_measured_losses(context_, *cleared, OnsetTiming::recent, children_);
-    }
-    if (!fit_.is_voltage_plausible) {
-      Hypothesis& child = add_child(0);
-      child.mean_score = parent_.mean_score;
-      ignore_voltage(child);
-      apply_routine_step(context_, child);
-    }
-    return add_measured_losses(context_, parent_, OnsetTiming::newest_period, children_);
-  }
-
-  void add_sag_start(VoltageTrack voltage) {
-    const bool is_swell = !voltage.is_in_sag() && measure_step_mw(context_, voltage) < 0;
-    voltage.start_sag(context_.observation.voltage_pu);
-    Hypothesis& child = children_.emplace_back(
-        make_edge(is_swell ? log_prior::swell_start : log_prior::sag_start, voltage));
-    const Gaussian hidden_mw = compute_hidden_shed_prior(context_, parent_);
-    if (hidden_mw.variance > 0) {
-      apply_measured_shed(context_, hidden_mw, child);
-    }
-  }
-
-  std::optional<Hypothesis> make_sag_end() const {
-    VoltageTrack voltage = *parent_.voltage;
-    if (!voltage.is_in_sag()) {
-      return std::nullopt;
-    }
-    const double edge_mw = measure_step_mw(context_, voltage);
-    voltage.end_sag();
-    if (std::abs(edge_mw) < 0.01 * std::abs(measure_step_mw(context_, voltage))) {
-      return std::nullopt;
-    }
-    return make_edge(log_prior::sag_end, voltage);
-  }
-
-  /// `voltage` has the level after the edge, so what remains of the step moved power.
-  Hypothesis make_edge(double log_prior, const VoltageTrack& voltage) const {
-    Hypothesis child = make_child(log_prior);
-    child.voltage = voltage;
-    child.last_edge_time = context_.observation.time;
-    allow_phase_shift(get_jump_sigma_hz(), child);
+    Hypothesis& child = add_child(base, log_prior + log_prior::size_class);
+    child.step_history |= 1;
+    apply_loss(context_, step, earlier_sources_, child);
     return child;
   }
 
-  void add_losses_without_step() {
-    Hypothesis base = make_child(log_prior::loss_without_step);
-    ignore_voltage(base);
-    apply_routine_step(context_, base);
-    add_loss_hypotheses(context_, base, {std::nullopt, OnsetTiming::recent}, children_);
+  double get_loss_log_prior() const {
+    return parent_.loss ? log_prior::later_loss : log_prior::first_loss;
   }
 
-  /// Also repairs a filter whose balance of power is wrong for any other reason.
-  void add_unexpected_shed() {
-    Hypothesis& child = add_child(log_prior::unexpected_shed);
-    ignore_voltage(child);
-    allow_earlier_change(2 * context_.observation.frequency_noise_hz, child);
-    const double total_mw = child.filter.get_mean(lost_mw);
-    const double missing_mw = child.get_missing_mw();
-    const double size_mw =
-        std::clamp(spike_hz_.mean / law_.spike_hz_per_mw / StepLaw::mean_coupling, 0.0, missing_mw);
-    apply_unmeasured_shed(context_, Gaussian::from_sigma(size_mw, 0.7 * size_mw + 0.05 * total_mw),
-                          child);
-  }
-
-  /// Dispatch, secondary control and starting units move power and excite the modes with no step.
-  void add_background_change() {
-    const double noise_hz = context_.observation.frequency_noise_hz;
-    constexpr double share_of_load = 0.003;
-    const double sigma_mw = share_of_load * context_.dynamics.load_mw;
-    Hypothesis& child = add_child(parent_.voltage ? log_prior::background_change
-                                                  : log_prior::unverified_background_change);
-    for (const SwingFilter::State state : {background_mw, slow_rocof_mw, fast_rocof_mw}) {
-      child.filter.shift_state(state, Gaussian::from_sigma(0, sigma_mw));
+  double get_edge_log_prior() const {
+    if ((parent_.edge_history & 0b110) != 0) {
+      return log_prior::further_edge;
     }
-    allow_earlier_change(2 * noise_hz, child);
-    apply_routine_step(context_, child);
+    const Innovation innovation = compute_innovation(context_, parent_.filter);
+    const bool is_swell = !parent_.is_in_sag && innovation.get_scores()[1] > max_score;
+    return is_swell ? log_prior::swell_start : log_prior::sag_start;
   }
 
-  void add_artefacts() {
-    const Gaussian jump_hz = Gaussian::from_sigma(0, get_jump_sigma_hz());
-    for (const bool is_lasting : {false, true}) {
-      Hypothesis& child = add_child(is_lasting ? log_prior::frequency_jump : log_prior::phase_jump);
-      child.filter.shift_state(period_mean_hz, jump_hz);
-      child.filter.shift_state(coi_hz, is_lasting ? jump_hz : Gaussian{});
-      apply_routine_step(context_, child);
+  /// True if a wrong split of the voltage into level and dip could cause `change_pu`.
+  bool is_recovery_error(double change_pu) const {
+    constexpr double max_recovery_pu = 0.002;
+    // Long after a step, a larger rise is shed load.
+    constexpr double max_lasting_recovery_pu = 5e-5;
+    return change_pu > -max_recovery_pu &&
+           change_pu < (parent_.edge_history != 0 || (parent_.step_history & 0b10) != 0
+                            ? max_recovery_pu
+                            : max_lasting_recovery_pu);
+  }
+
+  void add_edge() {
+    apply_sag_edge(context_, compute_innovation(context_, parent_.filter),
+                   add_child(parent_, get_edge_log_prior()));
+  }
+
+  /// Adds the steps of power that explain what `base` leaves of the sample.
+  void add_steps(const Hypothesis& base) {
+    const Innovation innovation = compute_innovation(context_, base.filter);
+    const StepSignature loss = StepSignature::from_loss(context_, base);
+    const StepSignature shed = StepSignature::from_shed(context_, base);
+
+    Innovation residual{-innovation.mean, innovation.covariance};
+    const Gaussian deficit_mw = loss.extract_size_mw(residual);
+    const double misfit = compute_squared_distance(residual);
+    const bool is_shedding = base.can_have_shed(context_.observation.time);
+    if (is_significant(deficit_mw) &&
+        misfit < square(is_shedding ? max_score : 2 * max_residual_score)) {
+      add_deficit(base, deficit_mw);
+    } else if (is_shedding) {
+      add_deficit_with_shed(base, innovation, loss, shed);
     }
+    residual = innovation;
+    const Gaussian removed_mw = shed.extract_size_mw(residual);
+    if (!base.loss && is_significant(removed_mw) &&
+        compute_squared_distance(residual) < square(max_residual_score)) {
+      apply_switching(context_, removed_mw.mean, add_child(base, log_prior::switching));
+    }
+  }
+
+  /// In coupled MW, voltage falls by deficit - shed / 2 and phase by deficit - shed.
+  void add_deficit_with_shed(const Hypothesis& base, const Innovation& innovation,
+                             const StepSignature& loss, const StepSignature& shed) {
+    Eigen::Matrix2d directions;
+    directions << -loss.get_direction(), shed.get_direction();
+    const Eigen::Matrix2d solver = directions.inverse();
+    const Eigen::Vector2d sizes_mw = solver * innovation.mean;
+    const Eigen::Matrix2d covariance =
+        solver *
+        (innovation.covariance + loss.compute_covariance(sizes_mw[0]) +
+         shed.compute_covariance(sizes_mw[1])) *
+        solver.transpose();
+    const double max_shed_mw =
+        base.filter.get_mean(SwingFilter::coupled_lost_mw) + 4 * get_feeder_mw(context_.dynamics);
+    const double margin_mw = 2 * max_residual_score * std::sqrt(covariance(1, 1));
+    if (sizes_mw[1] > -margin_mw && sizes_mw[1] < max_shed_mw + margin_mw) {
+      add_deficit(base, {sizes_mw[0], covariance(0, 0)});
+      add_masked_deficit(base, {sizes_mw[0], covariance(0, 0)});
+    }
+  }
+
+  /// A deficit under the phase's noise cancels twice as much shed load in the voltage. Only the
+  /// later ramp shows it, so it needs a hypothesis although this sample gives no sign of it.
+  void add_masked_deficit(const Hypothesis& base, Gaussian coupled_mw) {
+    constexpr double negligible_share = 0.025;
+    const double sigma_mw = coupled_mw.get_sigma();
+    const double share = sigma_mw / base.filter.get_mean(SwingFilter::coupled_lost_mw);
+    if (is_significant(coupled_mw) || coupled_mw.mean < -2 * sigma_mw) {
+      return;
+    }
+    const double feeder_mw = get_feeder_mw(context_.dynamics);
+    const auto add_opening = [&](double size_mw, double log_prior) {
+      apply_export_opening(context_, Gaussian::from_sigma(size_mw, size_mw / 2),
+                           add_child(base, log_prior));
+    };
+    if (get_export_mw() > 0) {
+      add_opening(std::min(get_export_mw(), feeder_mw) / get_apparent_ratio(base),
+                  log_prior::export_opening);
+    }
+    if (share > negligible_share) {
+      add_opening(std::min(1.5 * sigma_mw, 2 * feeder_mw), log_prior::masked_deficit);
+    }
+  }
+
+  double get_export_mw() const { return context_.point.get_table().openable_export_mw; }
+
+  static bool is_significant(Gaussian size_mw) { return size_mw.mean > 1.5 * size_mw.get_sigma(); }
+
+  /// A loss, a restored feeder and the opening of a feeder that exported all make the same step.
+  void add_deficit(const Hypothesis& base, Gaussian coupled_mw) {
+    if (!is_significant(coupled_mw) || coupled_mw.mean > context_.dynamics.load_mw) {
+      return;
+    }
+    if (coupled_mw.mean > Observation::min_loss_step_mw) {
+      add_loss(base, get_loss_log_prior(), {coupled_mw});
+    }
+    const double feeder_count =
+        coupled_mw.mean * get_apparent_ratio(base) / get_feeder_mw(context_.dynamics);
+    const bool is_shedding = base.can_have_shed(context_.observation.time);
+    if (is_shedding && feeder_count < max_score) {
+      apply_export_opening(
+          context_, {coupled_mw.mean, coupled_mw.variance + square(coupled_mw.mean / 2)},
+          add_child(base,
+                    (get_export_mw() > 0 ? log_prior::export_opening : log_prior::masked_deficit) -
+                        square(feeder_count) / 2));
+    }
+    // A restore stops at a loss.
+    const bool is_usual = !is_shedding && feeder_count < 10;
+    apply_switching(
+        context_, -coupled_mw.mean,
+        add_child(base, is_usual ? log_prior::switching : log_prior::unusual_switching));
+  }
+
+  void add_frequency_events(bool is_frequency_low) {
+    const double hidden_mw = max_residual_score * context_.compute_step_noise_mw();
+    const std::vector<Gaussian> sizes =
+        list_size_classes(std::min(hidden_mw, context_.dynamics.load_mw / 3));
+    const bool is_verified = sizes.empty() || parent_.loss || !is_frequency_low;
+    apply_background_change(
+        context_, add_child(parent_, is_verified ? log_prior::background_change
+                                                 : log_prior::unverified_background_change));
+    apply_frequency_jump(context_, add_child(parent_, log_prior::frequency_jump));
+    if (is_frequency_low &&
+        (!parent_.loss || context_.observation.frequency_hz < context_.dynamics.nominal_hz)) {
+      for (const Gaussian& coupled_mw : sizes) {
+        add_loss(parent_, log_prior::late_loss, {.coupled_mw = coupled_mw, .has_step = false});
+      }
+    }
+  }
+
+  static std::vector<Gaussian> list_size_classes(double max_coupled_mw) {
+    constexpr double relative_sigma = 0.25;
+    std::vector<Gaussian> sizes;
+    double coupled_mw = 4 * Observation::min_loss_step_mw;
+    while (coupled_mw < max_coupled_mw) {
+      sizes.push_back(Gaussian::from_sigma(coupled_mw, relative_sigma * coupled_mw));
+      coupled_mw *= size_class_ratio;
+    }
+    return sizes;
   }
 
   const SampleContext& context_;
-  const StepLaw& law_;
   const Hypothesis& parent_;
   std::vector<Hypothesis>& children_;
-  RoutineFit fit_;
-  Gaussian spike_hz_;  ///< The phase shift that would explain the sample, over one period.
+  SourceList earlier_sources_;  ///< Computed for the first child with a new loss.
 };
 
 }  // namespace
 
-void add_level_changes(const SampleContext& context, const Hypothesis& parent,
+bool is_sample_routine(const SampleContext& context, const Hypothesis& parent) {
+  return compute_squared_distance(compute_innovation(context, parent.filter)) <
+             max_squared_distance &&
+         parent.mean_scores.abs().maxCoeff() < max_mean_score;
+}
+
+void add_events(const SampleContext& context, const Hypothesis& parent,
+                std::vector<Hypothesis>& children) {
+  Brancher(context, parent, children).add_events();
+}
+
+void add_suspected_edges(const SampleContext& context, const Hypothesis& parent,
+                         std::vector<Hypothesis>& children) {
+  Brancher(context, parent, children).add_suspected_edges();
+}
+
+void add_hidden_losses(const SampleContext& context, const Hypothesis& parent,
                        std::vector<Hypothesis>& children) {
-  Brancher(context, parent, children).add_level_changes();
-}
-
-void add_branches(const SampleContext& context, const Hypothesis& parent,
-                  std::vector<Hypothesis>& children) {
-  Brancher(context, parent, children).add_branches();
-}
-
-void add_revised_edge(const SampleContext& context, const Hypothesis& parent,
-                      double next_voltage_pu, std::vector<Hypothesis>& children) {
-  Brancher(context, parent, children).add_revised_edge(next_voltage_pu);
+  Brancher(context, parent, children).add_hidden_losses();
 }
 
 }  // namespace zomara

@@ -6,20 +6,23 @@
 
 namespace zomara {
 
-// Each function appends other explanations of a sample that is not routine. `parent` has been
-// predicted to that sample. The children have their step applied and await the frequency update.
+// In each function `parent` has been predicted to the sample. The children have their event applied
+// and await `fit_sample`, which allows for shed load in the same period.
 
-/// The start or end of a sag: at most two children.
-void add_level_changes(const SampleContext& context, const Hypothesis& parent,
+/// True if `parent` explains the sample with no event and no shed load.
+bool is_sample_routine(const SampleContext& context, const Hypothesis& parent);
+
+/// Appends the events that could explain a sample that is not routine.
+void add_events(const SampleContext& context, const Hypothesis& parent,
+                std::vector<Hypothesis>& children);
+
+/// Appends the edges that are worth a hypothesis even if other hypotheses find the sample routine.
+void add_suspected_edges(const SampleContext& context, const Hypothesis& parent,
+                         std::vector<Hypothesis>& children);
+
+/// The start of a sag hides any loss in the same period, until later samples show its recovery and
+/// its ramp. Appends a child for each class of size.
+void add_hidden_losses(const SampleContext& context, const Hypothesis& parent,
                        std::vector<Hypothesis>& children);
-
-/// A loss, unexpected shed load or a measurement artefact: up to dozens of children.
-void add_branches(const SampleContext& context, const Hypothesis& parent,
-                  std::vector<Hypothesis>& children);
-
-/// The start of a sag hides any step of power in the same period, but that step's recovery shows in
-/// the next voltage. Appends the explanations that `add_branches` could not know a sample earlier.
-void add_revised_edge(const SampleContext& context, const Hypothesis& parent,
-                      double next_voltage_pu, std::vector<Hypothesis>& children);
 
 }  // namespace zomara

@@ -32,6 +32,9 @@ struct DeficitEstimate : IncidentOnsets {
   Mixture missing_mw;  ///< `total_mw` less the load whose breakers have opened by this sample.
   double shed_mw = 0;  ///< The posterior mean of the load shed by the whole fleet so far.
   double shed_sigma_mw = 0;
+  /// The shed load over the total. Coupling and inertia cancel in it, so relays agree on it
+  /// closely.
+  double shed_share = 0;
 
   std::optional<UnitId> unit;  ///< The source of the newest loss, if one unit is probable.
 };

@@ -6,8 +6,6 @@
 namespace zomara {
 namespace {
 
-/// A longer gap can hold both a loss and the load shed for it, which look like a smaller loss.
-constexpr Duration max_gap = 60ms;
 constexpr Duration max_gap_in_incident = 180ms;
 
 /// After a start or a gap, the baseline and the noise need this long without a step.
@@ -39,11 +37,11 @@ class DeficitEstimator::Implementation {
                                   sample.frequency_hz,
                                   voltage_pu,
                                   monitor_.get_frequency_noise_bound_hz(),
-                                  monitor_.get_voltage_noise_pu(),
+                                  monitor_.get_voltage_noise_bound_pu(),
                                   gap};
     if (!previous_time_ || !can_bridge_gap(observation, is_in_incident)) {
       disturbance_.reset();
-      detector_.reset_baseline({sample.frequency_hz, 0, {.level_pu = voltage_pu}});
+      detector_.reset_baseline(Baseline::from_observation(observation));
       ready_time_ = sample.time + settling_time;
     }
     previous_time_ = sample.time;
@@ -66,7 +64,7 @@ class DeficitEstimator::Implementation {
 
   bool can_bridge_gap(const Observation& observation, bool is_in_incident) const {
     const Duration gap = observation.gap;
-    if (is_in_incident || gap <= max_gap) {
+    if (is_in_incident || gap <= Disturbance::max_gap_with_loss) {
       return gap <= max_gap_in_incident;
     }
     // A stall of a whole host in which nothing happened must not blind all its relays.
@@ -91,12 +89,13 @@ class DeficitEstimator::Implementation {
     if (disturbance_->has_unexplained_fall()) {
       SystemOptions options = options_;
       options.use_step_evidence = false;
-      start_disturbance(options,
-                        {observation.frequency_hz, 0, {.level_pu = observation.voltage_pu}},
-                        observation);
+      start_disturbance(options, Baseline::from_observation(observation), observation);
     } else if (disturbance_->is_finished()) {
       detector_.reset_baseline(disturbance_->compute_baseline());
       disturbance_->correct_table(table_);
+      if (disturbance_->has_failed()) {
+        ready_time_ = observation.time + settling_time;
+      }
       disturbance_.reset();
     }
   }

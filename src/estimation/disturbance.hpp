@@ -1,9 +1,9 @@
 #pragma once
 
 #include "estimation/hypothesis_bank.hpp"
+#include "estimation/posterior.hpp"
 #include "estimation/ramp_detector.hpp"
 #include "estimation/shed_knowledge.hpp"
-#include "estimation/voltage_monitor.hpp"
 
 namespace zomara {
 
@@ -11,6 +11,9 @@ namespace zomara {
 /// its incident ends.
 class Disturbance {
  public:
+  /// A longer gap can hold both a loss and the load shed for it, which look like a smaller loss.
+  static constexpr Duration max_gap_with_loss = 60ms;
+
   /// `baseline` is as of the sample before `first`. Pass `first` to `process_sample` as well.
   Disturbance(const SystemOptions& options, OperatingPoint point, const Baseline& baseline,
               const Observation& first);
@@ -25,47 +28,55 @@ class Disturbance {
 
   const IncidentOnsets& get_onsets() const { return estimate_; }
   bool is_finished() const;
+  /// True if it finished because it lost track of the events. The grid may not be quiet.
+  bool has_failed() const { return has_failed_; }
 
   /// A fall with no voltage step counts as dispatch at work, until it leaves the steady band at
   /// speed. The caller then starts a new analysis that does not rely on the voltage.
   bool has_unexplained_fall() const { return unexplained_sample_count_ > 2; }
 
   /// Subtracts a confirmed incident from a table that was measured before it.
-  void correct_table(TableSummary& table) const;
+  void correct_table(TableSummary& table);
 
   /// Where the onset detector resumes.
   Baseline compute_baseline() const;
 
  private:
-  SampleEvidence collect_evidence(const Observation& observation);
   SampleContext advance_context(const SampleEvidence& evidence);
   void update_bank(const SampleEvidence& evidence);
-  void stop_measuring_steps();
+  void check_step_law();
+  void record_shed_share();
+  const Posterior& get_posterior();
   double get_coi_hz() const;
   GridTime get_end_time() const;
 
-  double compute_loss_probability(bool needs_step_signature) const;
+  double compute_loss_probability();
   void update_confirmation();
   void update_onsets();
+  bool has_voltage_moved() const;
   void count_unexplained_fall();
 
   OperatingPoint point_;
   SwingDynamics dynamics_;
   GovernorModel governors_;
-  VoltageMonitor voltage_;
   HypothesisBank bank_;
+  Posterior posterior_;
   ShedKnowledge shed_;
   RampDetector ramp_;
 
   Baseline initial_baseline_;
-  /// The first samples, for `stop_measuring_steps`.
+  /// The first samples, until the voltage has been seen to follow `StepLaw`.
   std::vector<SampleEvidence> history_;
+  bool is_law_verified_ = false;
 
   double steady_minimum_hz_;
   double lagging_hz_;  ///< A moving mean of frequency.
+  double previous_voltage_pu_;
+  GridTime voltage_step_time_;
   GridTime start_time_;
   Observation newest_;
   DeficitEstimate estimate_;
+  bool is_posterior_current_ = false;
   bool is_estimate_current_ = false;
   bool has_failed_ = false;
   int unexplained_sample_count_ = 0;

@@ -1,7 +1,6 @@
 #include "estimation/governor_model.hpp"
 
 #include <algorithm>
-#include <bit>
 
 namespace zomara {
 namespace {
@@ -45,14 +44,6 @@ void GovernorModel::advance_sample(double deviation_hz) {
     governor.turbine_mw += governor.turbine_gain * (governor.servo_mw - governor.turbine_mw);
     total_mw_ += governor.turbine_mw;
   }
-}
-
-double GovernorModel::get_response_mw(UnitSet tripped_units) const {
-  double response_mw = total_mw_;
-  for (; tripped_units != 0; tripped_units &= tripped_units - 1) {
-    response_mw -= get_unit_response_mw(std::countr_zero(tripped_units));
-  }
-  return response_mw;
 }
 
 }  // namespace zomara

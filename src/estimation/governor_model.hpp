@@ -14,8 +14,8 @@ class GovernorModel {
 
   void advance_sample(double deviation_hz);
 
-  /// The change of output since the start, of all units but `tripped_units`.
-  double get_response_mw(UnitSet tripped_units) const;
+  /// The change of output since the start.
+  double get_response_mw() const { return total_mw_; }
 
   double get_unit_response_mw(std::size_t unit) const { return governors_[unit].turbine_mw; }
 

@@ -1,18 +1,17 @@
 #pragma once
 
 #include <span>
-
 #include <vector>
 
-#include "estimation/hypothesis.hpp"
+#include "estimation/sample_update.hpp"
 
 namespace zomara {
 
 /// A multiple-hypothesis tracker. It branches at a sample that no probable hypothesis explains, and
-/// prunes and merges so that the usual sample costs a few filter updates.
+/// prunes and merges so that the usual sample costs one filter update.
 class HypothesisBank {
  public:
-  static constexpr std::size_t max_hypothesis_count = 128;
+  static constexpr std::size_t max_hypothesis_count = 16;
 
   explicit HypothesisBank(const Hypothesis& initial);
 
@@ -22,29 +21,25 @@ class HypothesisBank {
   /// Advances over a sample that never arrived.
   void skip_sample(const SampleContext& context);
 
-  void ignore_voltage();
-
   std::span<const Hypothesis> get_hypotheses() const { return hypotheses_; }
-  const Hypothesis& get_best_hypothesis() const { return hypotheses_.front(); }
+  const Hypothesis& get_best_hypothesis() const { return hypotheses_[best_index_]; }
 
-  /// Bit i is set if the bank branched i samples ago.
-  std::uint32_t get_branch_history() const { return branch_history_; }
-
-  /// True if voltage is measuring every step, and the last 32 samples were routine.
-  bool is_settled() const { return branch_history_ == 0 && get_best_hypothesis().voltage; }
+  /// Bit i is set if the period i samples ago probably had an event or shed load.
+  std::uint32_t get_activity_history() const { return activity_history_; }
 
  private:
-  bool revise_previous_sample(const SampleContext& context);
-  bool is_sample_routine(const SampleContext& context) const;
-  std::vector<Hypothesis> select_parents() const;
-  void temper_settled_weights();
-  bool normalize_and_prune();
-  void merge_similar(GridTime time);
+  bool is_routine(const SampleContext& context) const;
+  bool revise_previous_sample(const SampleContext& context, bool is_routine_sample);
+  void branch_hypotheses(const SampleContext& context, bool is_routine_sample);
+  void normalize_weights();
+  void merge_similar();
 
-  std::vector<Hypothesis> hypotheses_;  ///< The most probable is first.
+  std::vector<Hypothesis> hypotheses_;
+  std::size_t best_index_ = 0;
+  std::vector<Hypothesis> children_;  ///< Empty between samples.
   std::vector<Hypothesis> parents_;  ///< Those that branched at the newest sample, before its step.
   SampleEvidence parents_evidence_;
-  std::uint32_t branch_history_ = 0;
+  std::uint32_t activity_history_ = 0;
 };
 
 }  // namespace zomara

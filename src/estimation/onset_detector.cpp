@@ -17,9 +17,6 @@ constexpr double max_mean_residual_sigmas = max_residual_sigmas / 3;
 // The filter does not follow a swing, which therefore remains in the residuals.
 constexpr double power_gain = 0.025;
 
-// A wrong level shows as the same step at every sample: (1 - dip_decay) times the error.
-constexpr double level_gain = 2;
-
 }  // namespace
 
 void OnsetDetector::reset_baseline(const Baseline& baseline) {
@@ -39,8 +36,9 @@ double OnsetDetector::compute_residual_hz(const Observation& observation) const 
 }
 
 bool OnsetDetector::has_voltage_step(const Observation& observation) const {
-  return std::abs(baseline_.voltage.get_step_pu(observation.voltage_pu)) >
-         observation.get_min_loss_step_mw(law_) * law_.dip_pu_per_mw;
+  const Gaussian step_pu = baseline_.voltage.compute_innovation_pu(observation);
+  return std::abs(step_pu.mean) > Observation::min_loss_step_mw * law_.dip_pu_per_mw &&
+         std::abs(step_pu.mean) > max_residual_sigmas * step_pu.get_sigma();
 }
 
 bool OnsetDetector::has_frequency_departure(const Observation& observation) const {
@@ -57,15 +55,7 @@ void OnsetDetector::update_baseline(const Observation& observation) {
 
   residual_power_hz2_ += power_gain * (mean_residual_hz_ * mean_residual_hz_ - residual_power_hz2_);
 
-  VoltageTrack& voltage = baseline_.voltage;
-  const double max_step_pu = observation.get_min_loss_step_mw(law_) * law_.dip_pu_per_mw;
-  const double step_pu = voltage.get_step_pu(observation.voltage_pu);
-  if (std::abs(step_pu) > std::min(max_step_pu, 0.05)) {
-    voltage = {.level_pu = observation.voltage_pu};
-    return;
-  }
-  voltage.level_pu *= 1 - level_gain * step_pu;
-  voltage.accept_voltage(observation.voltage_pu);
+  baseline_.voltage.add_observation(observation);
 }
 
 }  // namespace zomara

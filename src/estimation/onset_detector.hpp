@@ -1,46 +1,8 @@
 #pragma once
 
-#include <algorithm>
-#include <numbers>
-
-#include "estimation/step_law.hpp"
+#include "estimation/voltage_track.hpp"
 
 namespace zomara {
-
-/// One sample with the measured standard deviations of its noise.
-struct Observation {
-  GridTime time;
-  double frequency_hz = 0;
-  double voltage_pu = 0;
-  double frequency_noise_hz = 0;
-  double voltage_noise_pu = 0;
-  Duration gap{};  ///< The sample periods that were missed just before it.
-
-  /// The noise of a step, which is a difference of two voltages, in coupled MW.
-  double get_step_noise_mw(const StepLaw& law) const {
-    return std::numbers::sqrt2 * voltage_noise_pu / law.dip_pu_per_mw;
-  }
-
-  /// The error of a measured step. One that fell in a gap has recovered for an unknown time.
-  double get_step_sigma_mw(const StepLaw& law, double step_mw) const {
-    const double tolerance =
-        StepLaw::relative_tolerance + to_seconds(gap) / (3 * StepLaw::recovery_time_s);
-    return std::hypot(get_step_noise_mw(law), tolerance * step_mw);
-  }
-
-  /// True if the noise is far below the step of a single feeder.
-  bool is_voltage_exact(const StepLaw& law) const { return get_step_noise_mw(law) < 0.01; }
-
-  /// A smaller step counts as none.
-  double get_step_resolution_mw(const StepLaw& law) const {
-    return std::max(0.003, 3.5 * get_step_noise_mw(law));
-  }
-
-  /// A smaller step is switching or noise. A 5 MW loss at the weakest coupling is 1.5 MW.
-  double get_min_loss_step_mw(const StepLaw& law) const {
-    return std::max(0.6, 5 * get_step_noise_mw(law));
-  }
-};
 
 /// The state of the bus while nothing is happening.
 struct Baseline {
@@ -48,6 +10,10 @@ struct Baseline {
   double rocof_hz_per_s = 0;
   VoltageTrack voltage;
   double swing_hz = 0;  ///< The root mean square of a swing left by an earlier event.
+
+  static Baseline from_observation(const Observation& observation) {
+    return {observation.frequency_hz, 0, VoltageTrack::from_observation(observation)};
+  }
 };
 
 /// Follows the baseline at a few operations a sample, and says when a sample departs from it.

@@ -1,6 +1,7 @@
 #include "estimation/operating_point.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "protocol/table.pb.h"
@@ -46,6 +47,7 @@ void TableSummary::read_header(const wire::TableHeader& header) {
   telemetry_time = time;
   online_units = header.online_units();
   load_mw = header.load_mw();
+  openable_export_mw = header.openable_export_mw();
   kinetic_energy_mw_s = header.kinetic_energy_mw_s();
   inertia_relative_sigma = header.inertia_relative_sigma();
 }
@@ -79,6 +81,9 @@ OperatingPoint::OperatingPoint(const SystemOptions& options, TableSummary table,
   if (nameplate_mw_s_ > 0 && table_.kinetic_energy_mw_s > max_nameplate_ratio * nameplate_mw_s_) {
     table_.kinetic_energy_mw_s = nameplate_mw_s_;
   }
+  for (const wire::UnitResponse& unit : get_response().units()) {
+    largest_unit_mw_ = std::max<double>(largest_unit_mw_, unit.max_mw());
+  }
   find_starting_units();
 }
 
@@ -102,8 +107,8 @@ void OperatingPoint::find_starting_units() {
 
 double OperatingPoint::sum_kinetic_energy_mw_s(UnitSet units) const {
   double sum_mw_s = 0;
-  for (int unit = 0; unit < get_response().units_size() && units >> unit != 0; ++unit) {
-    sum_mw_s += contains_unit(units, unit) ? get_response().units(unit).kinetic_energy_mw_s() : 0;
+  for (; units != 0 && std::countr_zero(units) < get_response().units_size(); units &= units - 1) {
+    sum_mw_s += get_response().units(std::countr_zero(units)).kinetic_energy_mw_s();
   }
   return sum_mw_s;
 }

@@ -20,6 +20,7 @@ struct TableSummary {
   std::vector<double> output_mw;
   std::vector<double> ramp_mw_per_s;  ///< Between the two newest telemetry readings.
   double load_mw = 0;
+  double openable_export_mw = 0;
   double kinetic_energy_mw_s = 0;
   double inertia_relative_sigma = 0;
 
@@ -49,6 +50,8 @@ class OperatingPoint {
   /// The centre-of-inertia RoCoF of 1 MW before any trip.
   double get_rocof_hz_per_mw_s() const { return nominal_hz_ / (2 * table_.kinetic_energy_mw_s); }
 
+  double get_largest_unit_mw() const { return largest_unit_mw_; }
+
   /// A unit that may have been ramping up since its output was measured.
   struct StartingUnit {
     std::optional<UnitId> unit;  ///< Empty for any unit that is offline in the table.
@@ -71,6 +74,7 @@ class OperatingPoint {
   std::shared_ptr<const ResponseModel> model_;
   StepLaw step_law_;
   double nominal_hz_;
+  double largest_unit_mw_ = 0;
   double nameplate_mw_s_ = 0;  ///< Of the table's online units.
   std::vector<StartingUnit> starting_units_;
 };

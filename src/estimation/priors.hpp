@@ -1,27 +1,34 @@
 #pragma once
 
-/// The log probability of each explanation of one sample, against a sample in which nothing
-/// happens. Evidence usually differs by tens, so the order matters and the exact values do not.
+/// The log probability of each event in one sample period, against a period with none. Evidence
+/// usually differs by tens, so the order matters and the exact values do not.
 namespace zomara::log_prior {
 
-inline constexpr double shed_after_loss = -1;
-inline constexpr double sag_end = -1;
-/// At every voltage step, so that measured shed load is the better explanation while it fits.
-inline constexpr double ignored_voltage = -1.5;
-inline constexpr double wrong_voltage_level = -2;
-inline constexpr double loss_with_step = -3;
-inline constexpr double background_change = -3;
-inline constexpr double switching = -4;
-inline constexpr double sag_start = -5;
-inline constexpr double swell_start = -9;
-inline constexpr double unexpected_shed = -5;
-inline constexpr double phase_jump = -7;
-inline constexpr double step_law_failure = -6;
-/// Shed load that is too early, too large, or equal to a step with another cause.
-inline constexpr double coincidental_step = -7;
-inline constexpr double loss_without_step = -7;
-/// With no measured steps it competes with a small loss, which must not be explained away.
+inline constexpr double sag_end = -2;
+/// Within two samples of another edge: a real line fault does not settle in one period.
+inline constexpr double further_edge = -3;
+inline constexpr double sag_start = -7;
+inline constexpr double swell_start = -10;
+
+inline constexpr double first_loss = -3;
+inline constexpr double later_loss = -4.5;
+/// Found by its ramp, because its step was under the noise.
+inline constexpr double late_loss = -6;
+/// Added to each of those three: the share of all sizes that one filter's prior covers.
+inline constexpr double size_class = -1.4;
+
+inline constexpr double export_opening = -1.2;  ///< If the table has a feeder that exports.
+/// A small loss or an export opening in the same period as shed load.
+inline constexpr double masked_deficit = -6;
+inline constexpr double switching = -4.5;
+inline constexpr double unusual_switching = -9;
+
+inline constexpr double background_change = -4;
+/// If noise can hide a step, it competes with a small loss, which must not be explained away.
 inline constexpr double unverified_background_change = -9;
+/// Steps of power whose voltage changes cancel within a gap.
+inline constexpr double steps_hidden_in_gap = -5;
+inline constexpr double wrong_voltage_level = -10;
 inline constexpr double frequency_jump = -12;
 
 }  // namespace zomara::log_prior

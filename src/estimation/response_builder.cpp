@@ -12,7 +12,7 @@ namespace {
 constexpr int perturbed_model_count = 32;
 constexpr std::uint64_t perturbation_seed = 0x5eed;
 constexpr std::size_t max_location_count = 64;
-constexpr int region_count = 2;
+constexpr int region_count = 4;
 
 /// The moments of a sample of amplitude pairs.
 class SwingMoments {

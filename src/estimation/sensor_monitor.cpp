@@ -10,6 +10,7 @@ namespace zomara {
 namespace {
 
 constexpr double min_noise_hz = 0.0004;
+constexpr double min_noise_pu = 3e-7;  // The process bus carries voltage as a float.
 constexpr double wild_noise_hz = 0.015;
 constexpr int wild_block_limit = 3;  // Rounds of shed load can fill most of two blocks with spikes.
 constexpr int averaged_block_count = 20;
@@ -78,11 +79,12 @@ void SensorMonitor::add_block(double frequency_sigma_hz, double voltage_sigma_pu
   block_count_ = std::min(block_count_ + 1, averaged_block_count);
   frequency_noise_hz_ = blend_noise(frequency_noise_hz_, frequency_sigma_hz, block_count_);
   // Steps of shed load can fill most of one block, but not of two.
-  const double quieter_pu =
-      std::min(voltage_sigma_pu, std::exchange(previous_block_noise_pu_, voltage_sigma_pu));
-  voltage_noise_pu_ = blend_noise(voltage_noise_pu_, quieter_pu, block_count_);
-  frequency_noise_bound_hz_ = std::max(
-      frequency_noise_hz_ / (1 - 2 * block_relative_error / std::sqrt(block_count_)), min_noise_hz);
+  const double previous_pu = std::exchange(previous_block_noise_pu_, voltage_sigma_pu);
+  voltage_noise_pu_ =
+      blend_noise(voltage_noise_pu_, std::min(voltage_sigma_pu, 2 * previous_pu), block_count_);
+  const double margin = 1 / (1 - 2 * block_relative_error / std::sqrt(block_count_));
+  frequency_noise_bound_hz_ = std::max(margin * frequency_noise_hz_, min_noise_hz);
+  voltage_noise_bound_pu_ = std::max(margin * voltage_noise_pu_, min_noise_pu);
 }
 
 SensorHealth SensorMonitor::get_health() const {

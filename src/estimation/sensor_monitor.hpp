@@ -47,9 +47,9 @@ class SensorMonitor {
   bool has_noise_estimate() const { return block_count_ > 0; }
 
   double get_frequency_noise_hz() const { return frequency_noise_hz_; }
-  double get_voltage_noise_pu() const { return voltage_noise_pu_; }
 
-  /// The frequency noise raised by twice its standard error, and at least a floor.
+  /// Each is the noise raised by twice its standard error, and at least a floor.
+  double get_voltage_noise_bound_pu() const { return voltage_noise_bound_pu_; }
   double get_frequency_noise_bound_hz() const { return frequency_noise_bound_hz_; }
 
  private:
@@ -62,6 +62,7 @@ class SensorMonitor {
   double frequency_noise_hz_ = 0;
   double frequency_noise_bound_hz_ = 0.004;  ///< The value until the first block is complete.
   double voltage_noise_pu_ = 0;
+  double voltage_noise_bound_pu_ = 0.001;
   double previous_block_noise_pu_ = 1;
   double previous_frequency_hz_ = 0;
   int block_count_ = 0;

@@ -1,42 +1,58 @@
 #pragma once
 
 #include <array>
-#include <span>
+#include <optional>
 
-#include "estimation/deficit_estimate.hpp"
-#include "estimation/hypothesis.hpp"
+#include "core/time.hpp"
+#include "estimation/gaussian.hpp"
 
 namespace zomara {
+
+/// From `shed_mw` to `shed_mw + unseen_mw` had opened by `as_of`.
+struct ShedConfirmation {
+  static constexpr double sigma_mw = 0.3;
+
+  GridTime as_of;
+  double shed_mw = 0;
+  double unseen_mw = 0;
+  Gaussian measured_share;  ///< What the trace showed at `as_of`: shed load over lost generation.
+  int loss_count = 0;       ///< At `as_of`.
+};
 
 /// What a relay has been told about shed load, as against what it measures.
 class ShedKnowledge {
  public:
-  /// From `shed_mw` to `shed_mw + unseen_mw` had opened by `as_of`.
-  struct Confirmation {
-    GridTime as_of;
-    double shed_mw = 0;
-    double unseen_mw = 0;
-  };
-
   void set_expected_shed(double expected_mw);
 
-  /// Returns false if it adds nothing.
-  bool add_confirmation(const Confirmation& confirmation);
+  /// Returns true if `get_confirmation` has changed.
+  bool add_confirmation(GridTime as_of, double shed_mw, double unseen_mw);
 
   /// Moves to the next sample period and returns the load that should open in it.
-  Gaussian advance_sample();
+  double advance_sample();
 
-  /// Writes the posteriors of `estimate`, conditioned on the confirmed load. Successive
-  /// confirmations share their errors, so they never enter the filters themselves.
-  void write_posteriors(std::span<const Hypothesis> hypotheses, GridTime time,
-                        double extra_relative_sigma, DeficitEstimate& estimate) const;
+  /// Records what the trace shows at the sample at `time`.
+  void record_measurement(GridTime time, Gaussian shed_share, int loss_count);
+
+  /// The newest confirmation, unless an older one covers clearly more of what had opened.
+  const std::optional<ShedConfirmation>& get_confirmation() const { return selected_; }
 
  private:
-  Confirmation select_confirmation(const Hypothesis& hypothesis, GridTime time) const;
+  struct Measurement {
+    GridTime time;
+    Gaussian shed_share;
+    int loss_count = 0;
+  };
+
+  Measurement& get_measurement(GridTime time);
+  bool select_confirmation(ShedConfirmation confirmation);
 
   double expected_mw_ = 0;
-  std::array<double, 7> commanded_mw_{};         ///< By sample period, newest first.
-  std::array<Confirmation, 4> confirmations_{};  ///< Newest first.
+  std::array<double, 7> commanded_mw_{};        ///< By sample period, newest first.
+  std::array<Measurement, 32> measurements_{};  ///< A ring, indexed by sample number.
+  GridTime newest_time_;
+  GridTime newest_as_of_;
+  std::optional<ShedConfirmation> pending_;  ///< For a sample that has not yet arrived.
+  std::optional<ShedConfirmation> selected_;
 };
 
 }  // namespace zomara

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <initializer_list>
 
 #include <Eigen/Core>
 
@@ -13,6 +14,9 @@ namespace zomara {
 struct SwingDynamics {
   explicit SwingDynamics(const OperatingPoint& point);
 
+  /// The load that the voltage dip of a loss relieves at first, as a share of that loss.
+  Gaussian compute_relief_ratio(double shed_mw) const;
+
   struct Mode {
     double rad_per_s = 0;
     double cosine = 0;  ///< Of one sample period's rotation, times its decay.
@@ -23,27 +27,25 @@ struct SwingDynamics {
   double mode_decay = 1;  ///< Over one sample period.
   /// Two modes stand for many, so this share of each step turns into unpredicted swing in a second.
   double swing_diffusion_ratio = 0;
+  double rocof_hz_per_mw_s = 0;  ///< At the table's inertia.
   double load_mw = 0;
   double nominal_hz = 0;
   StepLaw step_law;
 };
 
-/// A step of power in the newest sample period. Its size in MW is
-/// `coupled_mw * state[inverse_coupling] + mean_mw`, with an independent error of `sigma_mw`.
-struct PowerStep {
-  enum class Kind : std::uint8_t { loss, shed };
+/// A sample less its prediction: frequency in Hz, then voltage in pu.
+struct Innovation {
+  Eigen::Vector2d mean;
+  Eigen::Matrix2d covariance;
 
-  Kind kind = Kind::loss;
-  double coupled_mw = 0;
-  double mean_mw = 0;
-  double sigma_mw = 0;
-  double spike_hz = 0;  ///< Its phase shift, as a mean frequency over the sample period.
-  const wire::SwingResponse* swing = nullptr;
-  double extra_swing_sigma = 0;
+  /// Each in its own standard deviations.
+  Eigen::Array2d get_scores() const { return mean.array() / covariance.diagonal().array().sqrt(); }
 };
 
-/// An extended Kalman filter for the frequency at one bus: the swing equation of the centre of
-/// inertia, load relief, governors and two swing modes. docs/estimator.md gives the equations.
+/// A Kalman filter for the frequency and voltage at one bus. docs/estimator.md gives the equations.
+///
+/// It does not know the source of a loss. Its powers are therefore either *apparent* MW, which
+/// would give the same RoCoF at the table's inertia, or *coupled* MW (see `StepLaw`).
 class SwingFilter {
  public:
   enum State : std::uint8_t {
@@ -54,53 +56,75 @@ class SwingFilter {
     fast_rocof_mw,
     slow_frequency_mw,  ///< The part of each mode that is in phase with frequency.
     fast_frequency_mw,
+    relief_mw,  ///< Load that the voltage dip relieves.
+    dip_pu,     ///< Voltage is `level_pu` less this.
+
+    // The states from here on change only at events.
+    level_pu,
+    prefault_level_pu,  ///< Used only in a sag.
     lost_mw,
     shed_mw,
-    dip_mw,         ///< The steps of power whose voltage dip has not yet recovered.
+    coupled_lost_mw,
+    coupled_shed_mw,
     background_mw,  ///< Surplus that is not part of the incident: load wander and switching.
-    rocof_hz_per_mw_s,
-    inverse_coupling,
-    voltage_exponent,
-    frequency_exponent,
     governor_scale,
+    damping_scale,
+
+    // The newest loss at its onset. Only these states depend on its source.
+    onset_coupled_mw,
+    onset_slow_mw,
+    onset_fast_mw,
+    onset_relief_mw,
+    onset_jump_hz,  ///< From its time within the period, and from a rotor that led the others.
+    onset_mw,
     state_count
   };
   using Vector = Eigen::Matrix<double, state_count, 1>;
   using Matrix = Eigen::Matrix<double, state_count, state_count>;
 
+  /// The change of each listed state for one unit of some cause.
+  using Effect = std::initializer_list<std::pair<State, double>>;
+
+  const Vector& get_means() const { return mean_; }
+  const Matrix& get_covariance() const { return covariance_; }
   double get_mean(State state) const { return mean_[state]; }
-  double get_covariance(State row, State column) const { return covariance_(row, column); }
   Gaussian get_marginal(State state) const { return {mean_[state], covariance_(state, state)}; }
+  double get_relative_variance(State state) const {
+    return covariance_(state, state) / square(mean_[state]);
+  }
+
+  /// The distribution of a quotient, to first order.
+  Gaussian compute_ratio(State numerator, State denominator) const;
 
   double compute_surplus_mw(const SwingDynamics& dynamics, double governor_mw) const;
 
   /// Makes `state` independent of all others.
   void reset_state(State state, Gaussian value);
-  void shift_state(State state, Gaussian change);
   void scale_state(State state, double factor);
+  void shift_state(State state, Gaussian change) {
+    mean_[state] += change.mean;
+    covariance_(state, state) += change.variance;
+  }
+
+  /// Adds `effect` times a new, independent variable.
+  void add_effect(Effect effect, Gaussian cause);
+  /// Adds `effect` times a state that it does not list.
+  void add_effect(Effect effect, State cause);
+  /// Adds `error` times a new standard normal variable.
+  void add_error(const Vector& error) { covariance_.noalias() += error * error.transpose(); }
 
   void advance_sample(const SwingDynamics& dynamics, double governor_mw);
 
-  /// Call it after `advance_sample`.
-  void apply_step(const SwingDynamics& dynamics, const PowerStep& step);
+  Innovation compute_innovation(Gaussian change_hz, Gaussian voltage_pu) const;
 
-  /// The next frequency sample without its noise.
-  Gaussian predict_sample() const;
-
-  /// Both return the log likelihood of the measurement.
-  double update_with_sample(Gaussian sample_hz);
-  double update_state(State state, Gaussian measurement);
-
-  /// Returns `lost_mw` to an earlier, wider value, and moves `shed_mw` with it.
-  void restore_total(Gaussian total_mw);
+  /// Conditions on a sample. If the size of a step in its period was inferred from the same sample,
+  /// `step_error` is the change of state for one standard deviation of that size.
+  void apply_innovation(const Innovation& innovation, const Vector& step_error);
 
   /// Becomes the Gaussian with the moments of a mixture in which `other` has `other_share`.
   void merge_with(const SwingFilter& other, double other_share);
 
  private:
-  void add_outer_product(const Vector& left, const Vector& right);
-  double apply_update(const Vector& cross_covariance, Gaussian prediction, Gaussian measurement);
-
   Vector mean_ = Vector::Zero();
   Matrix covariance_ = Matrix::Zero();
 };

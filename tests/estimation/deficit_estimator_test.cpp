@@ -47,7 +47,7 @@ TEST(DeficitEstimator, ConfirmsLargestUnitAtThirdSample) {
   for (const DeficitEstimator& estimator : fixture.estimators) {
     const DeficitEstimate& estimate = *estimator.get_estimate();
     EXPECT_EQ(estimate.onset, EstimatorFixture::to_time(4.02));
-    EXPECT_GT(estimate.total_mw.get_quantile_mw(risk), 100);
+    EXPECT_GT(estimate.total_mw.get_quantile_mw(1e-3), 100);
     EXPECT_LT(estimate.total_mw.get_quantile_mw(risk), 170);
   }
 }

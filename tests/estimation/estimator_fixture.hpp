@@ -30,7 +30,8 @@ class EstimatorFixture {
                             const SystemOptions& options = {})
       : plant(grid, settings, to_time(0)),
         header(make_steady_header(grid.units, settings.output_mw, to_time(loss_time_s - 1))),
-        models(build_response_models(grid, header.online_units(), options)) {
+        models(build_response_models(grid, header.online_units(), options)),
+        load_scale_(header.load_mw() / sum_peak_mw(grid)) {
     for (std::size_t feeder = 0; feeder < grid.feeders.size(); feeder += feeder_stride) {
       estimators.emplace_back(options);
     }
@@ -73,10 +74,11 @@ class EstimatorFixture {
     constexpr std::size_t coprime_stride = 37;
     for (; commanded_count_ < grid.feeders.size(); ++commanded_count_) {
       const auto feeder = to_id<FeederId>(commanded_count_ * coprime_stride % grid.feeders.size());
-      if (commanded_mw + grid[feeder].peak_mw > cut_mw) {
+      const double load_mw = load_scale_ * grid[feeder].peak_mw;
+      if (commanded_mw + load_mw > cut_mw) {
         break;
       }
-      commanded_mw += grid[feeder].peak_mw;
+      commanded_mw += load_mw;
       plant.command_breaker(plant.get_time(), {.feeder = feeder, .expiry = GridTime::max()});
     }
     for (DeficitEstimator& estimator : estimators) {
@@ -110,6 +112,15 @@ class EstimatorFixture {
     return sum;
   }
 
+  static double sum_peak_mw(const Grid& grid) {
+    double sum = 0;
+    for (const Feeder& feeder : grid.feeders) {
+      sum += feeder.peak_mw;
+    }
+    return sum;
+  }
+
+  double load_scale_;
   std::size_t commanded_count_ = 0;
 };
 

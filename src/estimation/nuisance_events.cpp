@@ -1,0 +1,122 @@
+#include "estimation/nuisance_events.hpp"
+
+#include "estimation/shed_step.hpp"
+
+namespace zomara {
+namespace {
+
+using enum SwingFilter::State;
+
+void record_edge(const SampleContext& context, Gaussian spike_hz, double change_pu,
+                 Hypothesis& hypothesis) {
+  // 20 degrees for a sag of 0.5 pu.
+  constexpr double spike_hz_per_pu = 20.0 / 360 / to_seconds(sample_period) / 0.5;
+  spike_hz.variance += square(spike_hz_per_pu * change_pu);
+  hypothesis.filter.shift_state(period_mean_hz, spike_hz);
+  hypothesis.settling_hz += context.dynamics.step_law.get_settling_ratio() * spike_hz.get_sigma();
+  hypothesis.edge_history |= 1;
+  hypothesis.step_history |= 1;
+}
+
+}  // namespace
+
+void apply_sag_edge(const SampleContext& context, const Innovation& whole, Hypothesis& hypothesis) {
+  constexpr double min_spike_hz = 0.03;
+  SwingFilter& filter = hypothesis.filter;
+  if (!std::exchange(hypothesis.is_in_sag, true)) {
+    filter.reset_state(prefault_level_pu, {});
+    filter.add_effect({{prefault_level_pu, 1}}, level_pu);
+    hypothesis.sag_spike_hz = 0;
+  }
+  const Innovation edge = compute_innovation(context, filter);
+  // Shed load in the same period can cancel the edge.
+  const double hidden_mw = hypothesis.can_have_shed(context.observation.time)
+                               ? hypothesis.get_missing_mw() / get_apparent_ratio(hypothesis)
+                               : 0;
+  const Eigen::Array2d variances =
+      edge.mean.array().square() + whole.mean.array().square() +
+      (hidden_mw * StepSignature::from_shed(context, hypothesis).get_direction()).array().square();
+  if (context.dynamics.step_law.is_trusted) {
+    // The fault multiplies the voltage, and so the dip as well.
+    const double voltage_pu = context.observation.voltage_pu;
+    const double factor = voltage_pu / (voltage_pu - edge.mean[1]);
+    filter.scale_state(level_pu, factor);
+    filter.scale_state(dip_pu, factor);
+    filter.add_effect({{level_pu, filter.get_mean(level_pu)}, {dip_pu, filter.get_mean(dip_pu)}},
+                      Gaussian{0, variances[1] / square(voltage_pu)});
+  }
+  // A sample is the mean of two periods.
+  hypothesis.sag_spike_hz += 2 * edge.mean[0];
+  record_edge(context, {0, square(min_spike_hz) + 3 * variances[0] + 16 * edge.covariance(0, 0)},
+              context.dynamics.step_law.is_trusted ? edge.mean[1] : 0, hypothesis);
+}
+
+void apply_sag_end(const SampleContext& context, Hypothesis& hypothesis) {
+  constexpr double min_spike_hz = 0.02;
+  SwingFilter& filter = hypothesis.filter;
+  // dip * prefault level / level, to first order.
+  const double factor = filter.get_mean(prefault_level_pu) / filter.get_mean(level_pu);
+  const double relative_dip = filter.get_mean(dip_pu) / filter.get_mean(level_pu);
+  filter.scale_state(dip_pu, factor);
+  filter.add_effect({{dip_pu, -relative_dip * factor}}, level_pu);
+  filter.reset_state(level_pu, {});
+  filter.add_effect({{level_pu, 1}, {dip_pu, relative_dip}}, prefault_level_pu);
+  hypothesis.is_in_sag = false;
+  record_edge(
+      context,
+      {-hypothesis.sag_spike_hz, square(min_spike_hz) + square(hypothesis.sag_spike_hz / 2)},
+      (1 - 1 / factor) / 2, hypothesis);
+}
+
+void apply_switching(const SampleContext& context, double removed_mw, Hypothesis& hypothesis) {
+  const StepSignature signature = removed_mw > 0 ? StepSignature::from_shed(context, hypothesis)
+                                                 : StepSignature::from_loss(context, hypothesis);
+  SwingFilter& filter = hypothesis.filter;
+  filter.add_effect({{period_mean_hz, signature.spike_hz}, {dip_pu, -signature.rise_pu}},
+                    Gaussian::from_sigma(removed_mw, removed_mw / 2));
+  signature.add_errors(square(removed_mw), context.dynamics.step_law, hypothesis);
+  // Dispatch follows a restored feeder at once, so added load that is not a loss moves no power.
+  const double surplus_mw = std::max(removed_mw, 0.0) * typical_apparent_ratio;
+  filter.shift_state(
+      background_mw,
+      Gaussian::from_sigma(surplus_mw, 0.4 * surplus_mw + std::min(2 * std::abs(removed_mw), 1.0)));
+  hypothesis.swing_variance_mw2 += 4 * square(surplus_mw);
+  hypothesis.step_history |= 1;
+}
+
+void apply_level_correction(const SampleContext& context, Hypothesis& hypothesis) {
+  // A wrong level shows as the same step at every sample: 1 - dip_decay times the error.
+  const Innovation innovation = compute_innovation(context, hypothesis.filter);
+  const double sigma_pu =
+      std::min(std::sqrt(square(innovation.mean[1]) + innovation.covariance(1, 1)) /
+                   (1 - StepLaw::dip_decay),
+               0.05);
+  hypothesis.filter.add_effect({{level_pu, 1}, {dip_pu, StepLaw::dip_decay}},
+                               Gaussian::from_sigma(0, sigma_pu));
+  const double coupled_mw = sigma_pu / StepSignature::from_shed(context, hypothesis).rise_pu;
+  allow_unseen_shed(std::min(coupled_mw * get_apparent_ratio(hypothesis),
+                             hypothesis.filter.get_mean(lost_mw) / 3),
+                    hypothesis);
+  hypothesis.step_history |= 1;
+}
+
+void apply_background_change(const SampleContext& context, Hypothesis& hypothesis) {
+  constexpr double share_of_load = 0.003;
+  constexpr double share_of_swing = 0.03;
+  const double sigma_mw = share_of_load * context.dynamics.load_mw +
+                          share_of_swing * std::sqrt(hypothesis.get_swing_variance_mw2());
+  for (const SwingFilter::State state : {background_mw, slow_rocof_mw, fast_rocof_mw}) {
+    hypothesis.filter.shift_state(state, Gaussian::from_sigma(0, sigma_mw));
+  }
+  allow_earlier_change(2 * context.observation.frequency_noise_hz, hypothesis.filter);
+  allow_unseen_shed(
+      std::min(sigma_mw, 3 * typical_apparent_ratio * context.compute_step_noise_mw()), hypothesis);
+}
+
+void apply_frequency_jump(const SampleContext& context, Hypothesis& hypothesis) {
+  const Innovation innovation = compute_innovation(context, hypothesis.filter);
+  allow_earlier_change(2 * std::abs(innovation.mean[0]) + context.observation.frequency_noise_hz,
+                       hypothesis.filter);
+}
+
+}  // namespace zomara

@@ -1,0 +1,136 @@
+#include "estimation/posterior.hpp"
+
+#include <functional>
+#include <numeric>
+
+#include "estimation/estimate_writer.hpp"
+
+namespace zomara {
+namespace {
+
+// The shed policy uses no quantile beyond 0.0001.
+constexpr double min_hypothesis_weight = 3e-5;
+constexpr double min_source_weight = 1e-5;
+
+constexpr double max_coverage_ratio = 2.5;
+
+double get_newest_share(const SourceEstimate& source) {
+  const double total_mw = source.total_mw.mean;
+  return total_mw > 0 ? std::clamp(source.newest_mw / total_mw, 0.0, 1.0) : 1;
+}
+
+/// The load shed by the time of `confirmation`, as a share of the source's `loss_count` losses.
+Gaussian compute_confirmed_share(const ShedConfirmation& confirmation, const SourceEstimate& source,
+                                 int loss_count) {
+  const double scale = loss_count > confirmation.loss_count ? 1 - get_newest_share(source) : 1;
+  return {scale * confirmation.measured_share.mean,
+          square(scale) * confirmation.measured_share.variance};
+}
+
+}  // namespace
+
+void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const OperatingPoint& point,
+                                const SwingDynamics& dynamics, const Observation& observation) {
+  constexpr std::size_t usual_source_count = 64;
+  constexpr Duration ramp_proof_time = 120ms;
+  groups_.clear();
+  sources_.clear();
+  sources_.reserve(usual_source_count);
+  no_loss_probability_ = 0;
+  double loss_weight = 0;
+  std::vector<const Hypothesis*> by_weight(hypotheses.size());
+  std::iota(by_weight.begin(), by_weight.end(), hypotheses.data());
+  std::ranges::sort(by_weight, std::greater(), &Hypothesis::weight);
+  for (const Hypothesis* entry : by_weight) {
+    const Hypothesis& hypothesis = *entry;
+    no_loss_probability_ += hypothesis.loss ? 0 : hypothesis.weight;
+    const double total_weight = loss_weight + no_loss_probability_;
+    if (!hypothesis.loss ||
+        hypothesis.weight < min_hypothesis_weight * std::min(total_weight, 1.0)) {
+      continue;
+    }
+    const std::size_t first_index = sources_.size();
+    estimate_sources(point, dynamics, hypothesis.filter, *hypothesis.loss,
+                     min_source_weight * total_weight / hypothesis.weight, sources_);
+    for (SourceEstimate& source : std::span(sources_).subspan(first_index)) {
+      source.weight *= hypothesis.weight;
+      loss_weight += source.weight;
+    }
+    const bool has_signature = hypothesis.has_step_signature(observation, dynamics.step_law);
+    groups_.push_back(
+        {first_index, sources_.size() - first_index, hypothesis.compute_shed_share(),
+         hypothesis.loss->count,
+         has_signature || observation.time - hypothesis.loss->onset >= ramp_proof_time});
+  }
+  const double scale = 1 / (loss_weight + no_loss_probability_);
+  no_loss_probability_ *= scale;
+  for (SourceEstimate& source : sources_) {
+    source.weight *= scale;
+  }
+}
+
+double Posterior::compute_loss_probability(double min_mw, bool counts_sum) const {
+  double probability = 0;
+  for (const SourceEstimate& source : sources_) {
+    const Gaussian total_mw = source.total_mw;
+    if (source.largest_mw > 0 && total_mw.mean > 0) {
+      const double scale = counts_sum ? 1 : total_mw.mean / source.largest_mw;
+      probability += source.weight * (1 - total_mw.get_probability_below(scale * min_mw));
+    }
+  }
+  return probability;
+}
+
+const SourceEstimate* Posterior::find_best_source() const {
+  return sources_.empty() ? nullptr
+                          : &*std::ranges::max_element(sources_, {}, &SourceEstimate::weight);
+}
+
+/// A confirmation of a small part of what the trace shows is no measurement, and one from before
+/// two further losses cannot be related to the total.
+bool Posterior::can_use(const ShedConfirmation& confirmation) const {
+  double usable_probability = 0;
+  for (const Group& group : groups_) {
+    for (const SourceEstimate& source : get_sources(group)) {
+      const double measured_mw =
+          source.total_mw.mean *
+          compute_confirmed_share(confirmation, source, group.loss_count).mean;
+      const bool is_usable =
+          group.loss_count <= confirmation.loss_count + 1 &&
+          measured_mw + 3 * ShedConfirmation::sigma_mw < max_coverage_ratio * confirmation.shed_mw;
+      usable_probability += is_usable ? source.weight : 0;
+    }
+  }
+  return usable_probability > 0.5;
+}
+
+void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmation,
+                               double extra_relative_sigma, DeficitEstimate& estimate) const {
+  const bool is_confirmed = confirmation && can_use(*confirmation);
+  EstimateWriter writer(estimate, extra_relative_sigma);
+  const auto add_source = [&](const SourceEstimate& source, const Group& group) {
+    writer.set_unproven_share(group.is_newest_loss_proven ? 0 : get_newest_share(source));
+    if (is_confirmed) {
+      const Gaussian share = compute_confirmed_share(*confirmation, source, group.loss_count);
+      writer.add_confirmed_source(source, group.shed_share, share, *confirmation);
+    } else {
+      writer.add_source(source, group.shed_share);
+    }
+  };
+  const SourceEstimate* best = find_best_source();
+  double unit_probability = 0;
+  for (const Group& group : groups_) {
+    for (const SourceEstimate& source : get_sources(group)) {
+      if (source.weight > min_source_weight) {
+        add_source(source, group);
+        unit_probability += source.newest_unit == best->newest_unit ? source.weight : 0;
+      }
+    }
+  }
+  add_source({.weight = no_loss_probability_}, {.is_newest_loss_proven = true});
+  writer.write_shed();
+  estimate.shed_share = groups_.empty() ? 0 : groups_.front().shed_share.mean;
+  estimate.unit = unit_probability > 0.5 ? best->newest_unit : std::nullopt;
+}
+
+}  // namespace zomara

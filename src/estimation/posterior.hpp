@@ -1,0 +1,51 @@
+#pragma once
+
+#include <span>
+
+#include "estimation/deficit_estimate.hpp"
+#include "estimation/hypothesis.hpp"
+#include "estimation/shed_knowledge.hpp"
+
+namespace zomara {
+
+/// The distribution of the true MW at one sample, over every hypothesis and every source.
+class Posterior {
+ public:
+  void collect_sources(std::span<const Hypothesis> hypotheses, const OperatingPoint& point,
+                       const SwingDynamics& dynamics, const Observation& observation);
+
+  /// The probability that one loss, or with `counts_sum` all of them together, exceeds `min_mw`.
+  double compute_loss_probability(double min_mw, bool counts_sum) const;
+
+  /// Null if no hypothesis has a loss.
+  const SourceEstimate* find_best_source() const;
+
+  /// Writes the distributions of `estimate`, conditioned on `confirmation`. Successive
+  /// confirmations share their errors, so they never enter the filters themselves.
+  void write_estimate(const std::optional<ShedConfirmation>& confirmation,
+                      double extra_relative_sigma, DeficitEstimate& estimate) const;
+
+ private:
+  /// One hypothesis with a loss.
+  struct Group {
+    std::size_t first_source_index = 0;
+    std::size_t source_count = 0;
+    Gaussian shed_share;
+    int loss_count = 0;
+
+    /// False until the newest loss has had time to show a ramp after its phase spike.
+    bool is_newest_loss_proven = false;
+  };
+
+  std::span<const SourceEstimate> get_sources(const Group& group) const {
+    return std::span(sources_).subspan(group.first_source_index, group.source_count);
+  }
+
+  bool can_use(const ShedConfirmation& confirmation) const;
+
+  std::vector<Group> groups_;  ///< The most probable is first.
+  SourceList sources_;         ///< With posterior probabilities as weights.
+  double no_loss_probability_ = 1;
+};
+
+}  // namespace zomara

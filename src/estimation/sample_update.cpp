@@ -1,0 +1,133 @@
+#include "estimation/sample_update.hpp"
+
+#include <Eigen/LU>
+
+#include "estimation/shed_step.hpp"
+
+namespace zomara {
+namespace {
+
+/// A half-normal distribution of the apparent MW that open in one period.
+struct ShedClass {
+  double probability = 0;
+  double scale_mw = 0;
+};
+
+/// One or two feeders, part of a round, or an operator's block of any size.
+std::array<ShedClass, 3> make_shed_prior(const SampleContext& context,
+                                         const Hypothesis& hypothesis) {
+  constexpr double active_probability = 0.3;
+  constexpr double idle_probability = 0.005;
+  constexpr double coincidence_probability = 1e-4;
+  const Observation& observation = context.observation;
+  const double feeder_mw = get_feeder_mw(context.dynamics);
+  const double total_mw = std::max(hypothesis.filter.get_mean(SwingFilter::lost_mw), feeder_mw);
+  const bool is_loss_new = observation.time - hypothesis.loss->onset < 60ms;
+  const double missing_mw =
+      std::max(hypothesis.get_missing_mw() -
+                   (is_loss_new ? hypothesis.filter.get_mean(SwingFilter::onset_mw) : 0),
+               0.0);
+  // An edge or a gap hides shed load, which a narrow prior would then exclude for good.
+  const bool is_hidden = (hypothesis.edge_history & 1) != 0 || observation.gap > 0s;
+  const double activity =
+      std::max({hypothesis.fit.shed_probability, 2 * missing_mw / total_mw - 0.1,
+                context.expected_shed_mw / feeder_mw, is_hidden ? 1.0 : 0.0});
+  const double probability =
+      hypothesis.can_have_shed(observation.time)
+          ? std::lerp(idle_probability, active_probability, std::min(activity, 1.0))
+          : coincidence_probability;
+  const double round_mw = (is_hidden ? 1 : 0.5) * missing_mw + 0.03 * total_mw;
+  return {{{probability, feeder_mw},
+           {probability, round_mw + context.expected_shed_mw},
+           {coincidence_probability, 0.1 * context.dynamics.load_mw}}};
+}
+
+/// Accumulates the moments of the posterior over the classes of shed load.
+class ShedPosterior {
+ public:
+  /// `measured_mw` is the size that the sample gives under a flat prior.
+  explicit ShedPosterior(Gaussian measured_mw) : measured_mw_(measured_mw) {}
+
+  void add_class(double probability, double scale_mw) {
+    constexpr double min_score = -4;
+    const double variance = measured_mw_.variance + square(scale_mw);
+    const double gain = square(scale_mw) / variance;
+    const double mean_mw = gain * measured_mw_.mean;
+    const double sigma_mw = std::sqrt(gain * measured_mw_.variance);
+    if (!(mean_mw > min_score * sigma_mw)) {
+      return;
+    }
+    // The moments of a Gaussian that is truncated at 0.
+    const double factor = 2 * probability * sigma_mw / scale_mw *
+                          std::exp(-0.5 * square(measured_mw_.mean) / variance);
+    const double mass = factor * get_normal_probability(mean_mw / sigma_mw);
+    const double edge_mw = factor * sigma_mw * Gaussian{0, 1}.get_density(mean_mw / sigma_mw);
+    mass_ += mass;
+    sum_mw_ += mass * mean_mw + edge_mw;
+    sum_mw2_ += mass * (square(mean_mw) + square(sigma_mw)) + edge_mw * mean_mw;
+  }
+
+  /// The likelihood, relative to that of a step of exactly the measured size.
+  double get_mass() const { return mass_; }
+
+  /// The moments, if load was shed at all with `probability`.
+  Gaussian compute_moments(double probability) const {
+    const double mean_mw = probability * sum_mw_ / mass_;
+    return {mean_mw, std::max(probability * sum_mw2_ / mass_ - square(mean_mw), 0.0)};
+  }
+
+ private:
+  Gaussian measured_mw_;
+  double mass_ = 0;
+  double sum_mw_ = 0;
+  double sum_mw2_ = 0;
+};
+
+double compute_log_density(const Innovation& innovation) {
+  return -0.5 * (innovation.mean.dot(innovation.covariance.inverse() * innovation.mean) +
+                 std::log(innovation.covariance.determinant()));
+}
+
+}  // namespace
+
+SampleFit fit_sample(const SampleContext& context, const Hypothesis& hypothesis) {
+  Innovation innovation = compute_innovation(context, hypothesis.filter);
+  const double log_density = compute_log_density(innovation);
+  if (!hypothesis.loss) {
+    return {log_density};
+  }
+  const StepSignature signature = StepSignature::from_shed(context, hypothesis);
+  ShedPosterior posterior(signature.extract_size_mw(innovation));
+  const double apparent_ratio = get_apparent_ratio(hypothesis);
+  double quiet_probability = 1;
+  for (const auto& [probability, scale_mw] : make_shed_prior(context, hypothesis)) {
+    posterior.add_class(probability, scale_mw / apparent_ratio);
+    quiet_probability -= probability;
+  }
+  if (!(posterior.get_mass() > 1e-200)) {
+    return {log_density + std::log(quiet_probability)};
+  }
+  const double step_log_density = compute_log_density(innovation);
+  const double scale = std::max(log_density, step_log_density);
+  const double shed_likelihood = posterior.get_mass() * std::exp(step_log_density - scale);
+  const double likelihood = shed_likelihood + quiet_probability * std::exp(log_density - scale);
+  return {scale + std::log(likelihood), shed_likelihood / likelihood,
+          posterior.compute_moments(shed_likelihood / likelihood)};
+}
+
+void apply_sample(const SampleContext& context, Hypothesis& hypothesis) {
+  constexpr double negligible_mw = 1e-4;
+  constexpr double score_gain = 0.2;
+  const SwingFilter::Vector step_error =
+      hypothesis.fit.shed_mw.mean > negligible_mw
+          ? apply_shed(context, hypothesis.fit.shed_mw, hypothesis)
+          : SwingFilter::Vector::Zero();
+  const Innovation innovation = compute_innovation(context, hypothesis.filter);
+  hypothesis.filter.apply_innovation(innovation, step_error);
+  const Eigen::Array2d scores = innovation.get_scores();
+  hypothesis.mean_scores += score_gain * (scores - hypothesis.mean_scores);
+
+  hypothesis.routine_sample_count += (hypothesis.step_history & 1) == 0 ? 1 : 0;
+}
+
+}  // namespace zomara

@@ -1,0 +1,72 @@
+#include "estimation/source_estimate.hpp"
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <span>
+
+namespace zomara {
+namespace {
+
+/// The result keeps the discrete fields of the first source.
+void merge_into(SourceEstimate& target, const SourceEstimate& other) {
+  if (target.weight == 0) {
+    target = other;
+    return;
+  }
+  target.weight += other.weight;
+  const double share = other.weight / target.weight;
+  const double total_offset_mw = other.total_mw.mean - target.total_mw.mean;
+  const double ratio_offset = other.inertia_ratio.mean - target.inertia_ratio.mean;
+  const auto mix_moments = [&](double first, double second, double offset_product) {
+    return std::lerp(first, second, share) + share * (1 - share) * offset_product;
+  };
+  target.total_mw = {
+      target.total_mw.mean + share * total_offset_mw,
+      mix_moments(target.total_mw.variance, other.total_mw.variance, square(total_offset_mw))};
+  target.inertia_ratio = {target.inertia_ratio.mean + share * ratio_offset,
+                          mix_moments(target.inertia_ratio.variance, other.inertia_ratio.variance,
+                                      square(ratio_offset))};
+  target.covariance_mw =
+      mix_moments(target.covariance_mw, other.covariance_mw, total_offset_mw * ratio_offset);
+  target.tripped_units &= other.tripped_units;
+}
+
+}  // namespace
+
+SourceList make_initial_sources(double inertia_relative_sigma) {
+  constexpr double min_sigma = 0.015;
+  constexpr double nameplate_sigma = 0.03;
+  // journal/deficit-estimator.md has what the tails cost and what they prevent.
+  constexpr double tail_probability = 0.01;
+  constexpr Gaussian tail_in_sigmas = Gaussian::from_sigma(5, 2);
+  const auto make_source = [](double probability, double mean, double variance) {
+    return SourceEstimate{.weight = probability, .inertia_ratio = {mean, variance}};
+  };
+  const double sigma = std::max(inertia_relative_sigma, min_sigma);
+  const double tail_sigma = std::min(sigma, nameplate_sigma);
+  const double offset = tail_in_sigmas.mean * tail_sigma;
+  const double tail_variance = square(sigma) + (tail_in_sigmas.variance - 1) * square(tail_sigma);
+  return {make_source(1 - 2 * tail_probability, 1, square(sigma)),
+          make_source(tail_probability, 1 - offset, tail_variance),
+          make_source(tail_probability, 1 + offset, tail_variance)};
+}
+
+SourceList condense_sources(SourceList sources) {
+  constexpr std::size_t kept_count = 6;
+  std::ranges::stable_sort(sources, std::greater(), &SourceEstimate::weight);
+  if (sources.size() <= kept_count) {
+    return sources;
+  }
+  // One Gaussian for each tail, since one for both would have its mass in the middle.
+  std::array<SourceEstimate, 2> tails;
+  for (const SourceEstimate& source : std::span(sources).subspan(kept_count)) {
+    merge_into(tails[source.total_mw.mean < sources[0].total_mw.mean ? 0 : 1], source);
+  }
+  sources.resize(kept_count);
+  std::ranges::copy_if(tails, std::back_inserter(sources),
+                       [](const SourceEstimate& tail) { return tail.weight > 0; });
+  return sources;
+}
+
+}  // namespace zomara

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/ids.hpp"
+#include "estimation/gaussian.hpp"
+#include "estimation/unit_set.hpp"
+
+namespace zomara {
+
+/// The true size of an incident's losses, given the source of each.
+struct SourceEstimate {
+  double weight = 0;  ///< Their sum is the trace's likelihood relative to the filter's own.
+  Gaussian total_mw;
+  /// The remaining inertia over the table's, which is the true MW for each apparent MW.
+  Gaussian inertia_ratio;
+  double covariance_mw = 0;  ///< Of those two.
+  /// The share of the total's variance that is the error of a factor, and so is skewed upward.
+  double factor_error_share = 0;
+  double newest_mw = 0;
+  double largest_mw = 0;  ///< The largest single loss.
+  UnitSet tripped_units = 0;
+  std::optional<UnitId> newest_unit;
+};
+
+using SourceList = std::vector<SourceEstimate>;
+
+/// The state before any loss: the inertia is usually as tabled, but the nameplates can be wrong.
+SourceList make_initial_sources(double inertia_relative_sigma);
+
+/// Prepares `sources` for a further loss: sorts them by weight and merges the improbable ones.
+SourceList condense_sources(SourceList sources);
+
+}  // namespace zomara

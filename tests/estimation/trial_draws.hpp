@@ -1,0 +1,171 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <utility>
+
+#include "core/random.hpp"
+#include "estimation/estimator_fixture.hpp"
+
+namespace zomara {
+
+enum class TrialKind : std::uint8_t {
+  unit,
+  no_unit,
+  large,          ///< 100 MW or more, at the default noise and voltage exponent.
+  starting_unit,  ///< The unit trips during its ramp or soon after it.
+  inside_sag,
+  sag_edge,     ///< A sag starts or ends from 30 ms before the loss to 160 ms after it.
+  phase_jump,   ///< The same, with no change of voltage.
+  second_loss,  ///< In half of the trials, while the first cut opens.
+  sample_gap,   ///< Each relay misses up to 12 samples near one of two losses.
+  late_start,   ///< Relays start between two losses.
+  load_ramp,
+  restore,  ///< Feeders close before and after the loss.
+};
+
+/// Indexed by `TrialKind`.
+inline constexpr std::array<std::string_view, 12> trial_kind_names = {
+    "unit",       "no_unit",     "large",      "starting_unit", "inside_sag", "sag_edge",
+    "phase_jump", "second_loss", "sample_gap", "late_start",    "load_ramp",  "restore"};
+
+/// The plant and the events of one calibration trial.
+class TrialDraw {
+ public:
+  /// `base` gives the settings that are not drawn.
+  TrialDraw(TrialKind kind, PlantSettings base)
+      : settings(std::move(base)), random_(settings.seed, to_index(kind)) {
+    settings.output_mw = grid_.dispatches[random_.draw_index(grid_.dispatches.size())].output_mw;
+    if (kind != TrialKind::large) {
+      settings.frequency_noise_hz = random_.draw_uniform(0.0005, 0.003);
+      settings.load_voltage_exponent = random_.draw_uniform(0.5, 2);
+    }
+    const bool has_lead_in = kind == TrialKind::starting_unit || kind == TrialKind::restore;
+    first_loss_s = last_loss_s = random_.draw_uniform(2, 3) + (has_lead_in ? 8 : 0);
+    draw_events(kind);
+  }
+
+  PlantSettings settings;
+  std::vector<std::pair<double, PlantEvent>> events;
+  /// By estimator: the interval in seconds whose samples it misses.
+  std::array<std::pair<double, double>, 20> gaps_s{};
+  double first_loss_s = 0;
+  double last_loss_s = 0;
+
+ private:
+  void draw_events(TrialKind kind) {
+    switch (kind) {
+      case TrialKind::unit:
+        return add_loss(0);
+      case TrialKind::no_unit:
+        return add_loss(1);
+      case TrialKind::large:
+        return add_loss(0.2, 100);
+      case TrialKind::starting_unit:
+        return add_starting_unit();
+      case TrialKind::inside_sag:
+      case TrialKind::sag_edge:
+      case TrialKind::phase_jump:
+        add_sag(kind);
+        break;
+      case TrialKind::second_loss:
+      case TrialKind::sample_gap:
+      case TrialKind::late_start:
+        add_loss();
+        draw_second_loss_timing(kind);
+        break;
+      case TrialKind::load_ramp:
+        add_load_ramp();
+        break;
+      case TrialKind::restore:
+        add_restore();
+        break;
+    }
+    add_loss();
+  }
+
+  std::size_t draw_unit(double minimum_mw) {
+    std::size_t unit = 0;
+    do {
+      unit = random_.draw_index(grid_.units.size());
+    } while (grid_.units[unit].max_mw < minimum_mw || unit == tripped_unit_);
+    tripped_unit_ = unit;
+    events.emplace_back(last_loss_s, UnitTrip{to_id<UnitId>(unit)});
+    return unit;
+  }
+
+  BusId draw_bus() { return to_id<BusId>(random_.draw_index(grid_.buses.size())); }
+
+  void add_loss(double unitless_probability = 0.25, double minimum_mw = 10) {
+    if (random_.draw_bernoulli(unitless_probability)) {
+      events.emplace_back(last_loss_s,
+                          GenerationLoss{draw_bus(), random_.draw_uniform(minimum_mw, 170)});
+      return;
+    }
+    const std::size_t unit = draw_unit(minimum_mw);
+    if (settings.output_mw[unit] < minimum_mw || random_.draw_bernoulli(0.5)) {
+      settings.output_mw[unit] = random_.draw_uniform(minimum_mw, grid_.units[unit].max_mw);
+    }
+  }
+
+  void add_starting_unit() {
+    const std::size_t unit = draw_unit(0);
+    settings.output_mw[unit] = 0;
+    const double start_s = first_loss_s - random_.draw_uniform(0.5, 9);
+    events.emplace_back(start_s, UnitStart{to_id<UnitId>(unit),
+                                           random_.draw_uniform(0.5, 1) * grid_.units[unit].max_mw,
+                                           random_.draw_uniform(2, 12)});
+  }
+
+  void add_sag(TrialKind kind) {
+    const VoltageSag sag{draw_bus(),
+                         kind == TrialKind::phase_jump ? 1 : random_.draw_uniform(0.2, 0.95),
+                         random_.draw_uniform(-30, 30), random_.draw_uniform(0.06, 0.4)};
+    double start_s = first_loss_s - random_.draw_uniform(0, sag.duration_s);
+    if (kind != TrialKind::inside_sag) {
+      start_s = first_loss_s + random_.draw_uniform(-0.03, 0.16);
+      start_s -= random_.draw_bernoulli(0.5) ? sag.duration_s : 0;
+    }
+    events.emplace_back(start_s, sag);
+  }
+
+  void draw_second_loss_timing(TrialKind kind) {
+    last_loss_s += kind == TrialKind::late_start
+                       ? random_.draw_uniform(1.2, 5)
+                       : random_.draw_uniform(0, random_.draw_bernoulli(0.5) ? 0.3 : 5);
+    // Half of the relays have no gap, so that the fleet still sheds.
+    for (auto& [start_s, end_s] : std::span(gaps_s).first(gaps_s.size() / 2)) {
+      if (kind == TrialKind::late_start) {
+        end_s = random_.draw_uniform(first_loss_s - 0.5, last_loss_s - 1);
+      } else if (kind == TrialKind::sample_gap) {
+        start_s = random_.draw_bernoulli(0.5) ? first_loss_s : last_loss_s;
+        start_s += random_.draw_uniform(-0.1, 0.2);
+        end_s = start_s + random_.draw_uniform(0.02, 0.24);
+      }
+    }
+  }
+
+  void add_load_ramp() {
+    LoadRamp ramp{{}, random_.draw_uniform(0.7, 1.3), random_.draw_uniform(10, 30)};
+    for (std::size_t feeder = 0; feeder < grid_.feeders.size() / 3; ++feeder) {
+      ramp.feeders.push_back(to_id<FeederId>(feeder));
+    }
+    events.emplace_back(random_.draw_uniform(0, first_loss_s), ramp);
+  }
+
+  void add_restore() {
+    constexpr int feeder_count = 4;
+    for (int index = 0; index < feeder_count; ++index) {
+      const auto feeder = to_id<FeederId>(random_.draw_index(grid_.feeders.size()));
+      events.emplace_back(0, LocalSwitching{feeder, true});
+      events.emplace_back(first_loss_s + random_.draw_uniform(-1, 0.1),
+                          LocalSwitching{feeder, false});
+    }
+  }
+
+  const Grid& grid_ = get_builtin_grid();
+  Random random_;
+  std::optional<std::size_t> tripped_unit_;
+};
+
+}  // namespace zomara
