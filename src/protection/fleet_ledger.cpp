@@ -79,13 +79,13 @@ void FleetLedger::record_signal(FeederId sender, const std::vector<FeederId>& su
   if (!signal.is_deaf()) {
     merge_observation(sender, {.heard = time, .readiness = signal.readiness()});
   }
-  for (std::size_t index = 0; index < substation_feeders.size(); ++index) {
-    merge_observation(substation_feeders[index],
-                      {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
-  }
   for (const wire::BreakerOpening& opening : signal.openings()) {
     merge_observation(substation_feeders[opening.breaker_index()],
                       {.opened = time - opening.age_ms() * 1ms});
+  }
+  for (std::size_t index = 0; index < substation_feeders.size(); ++index) {
+    merge_observation(substation_feeders[index],
+                      {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
   }
 }
 

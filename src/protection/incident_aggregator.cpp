@@ -49,7 +49,10 @@ class IncidentAggregator::Implementation {
     clock_.record_signal(now, signal);
     ledger_.record_signal(sender, grid_[grid_[sender].substation].feeders, signal);
     if (signal.is_deaf() && is_active_) {
-      ledger_.get_account(sender).request_signal(time, 2 * times_.lateness);
+      // Its requests since the census have been answered, so part of the timeout has passed.
+      const Duration answered =
+          std::clamp<Duration>(time - ledger_.get_census_time(), 0s, 2 * sample_period);
+      ledger_.get_account(sender).request_signal(time, 2 * times_.lateness - answered);
     }
     if (signal.is_unacknowledged()) {
       schedule_.record_request(sender, time);

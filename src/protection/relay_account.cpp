@@ -31,15 +31,16 @@ void FeederObservation::merge_with(const FeederObservation& other) {
     heard = other.heard;
     readiness = other.readiness;
   }
+  opened = std::max(opened, other.opened);
   if (other.read > read) {
-    // A relay that has restarted knows that a breaker is open, but not since when.
-    if (other.is_open && !is_open && read != distant_past) {
-      opened = std::max(opened, read + sample_period);
+    // A relay that has restarted knows that a breaker is open, but not since when. A recent
+    // opening gets its latest possible time, because a trace may not show it yet.
+    if (other.is_open && !is_open && read != distant_past && opened <= read) {
+      opened = std::min(other.read, read + max_reading_age);
     }
     read = other.read;
     is_open = other.is_open;
   }
-  opened = std::max(opened, other.opened);
   excluded = std::max(excluded, other.excluded);
   leased = std::max(leased, other.leased);
 }

@@ -11,8 +11,10 @@ constexpr Duration poll_delay = 30ms;
 /// A status that has not arrived after this long is lost.
 constexpr Duration delivery_time = 20ms;
 constexpr Duration notice_repeat_period = 15ms;
-/// Candidates are updated at each sample for this long after a change, while silent load settles.
+/// Candidates are updated at each sample for this long after a change or a census, while silent
+/// load settles.
 constexpr Duration update_duration = 160ms;
+constexpr Duration census_update_duration = 340ms;
 
 }  // namespace
 
@@ -93,9 +95,11 @@ bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& reci
   if (!is_primary || now - census_time_ < acknowledgement_delay) {
     return false;
   }
+  const bool is_settling =
+      now - change_time_ < update_duration || now - census_time_ < census_update_duration;
   return recipient.sent_time < census_time_ || age >= status_period ||
          recipient.sent_standing.participation >= wire::PARTICIPATION_LATE ||
-         (standing.relevance == Relevance::candidate && now - change_time_ < update_duration &&
+         (standing.relevance == Relevance::candidate && is_settling &&
           recipient.sent_time < update_time_);
 }
 
