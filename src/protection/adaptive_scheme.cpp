@@ -138,7 +138,7 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
 void AdaptiveScheme::update_incident(Now now) {
   const std::optional<LocalEvidence> evidence = find_evidence();
   if (incident_ && (!evidence || evidence->onset > incident_->evidence.last_onset + 1s)) {
-    tables_.end_incident(incident_->local_cut.rounds.get_reach_mw());
+    tables_.end_incident(incident_->local_cut.rounds.get_consumed_mw());
     incident_.reset();
   }
   if (!evidence) {
@@ -241,28 +241,28 @@ void AdaptiveScheme::lead_cut(Now now, bool is_slow_round_due, ProtectionOutput&
   if (!decision) {
     return;
   }
-  if (decision->has_notice) {
-    issue_notice(now.grid, *position, *decision);
+  if (decision->action != LeadAction::open_silently) {
+    issue_notice(now.grid, position->order_id, *decision);
   }
-  if (decision->rank == position->rank &&
-      (!decision->needs_lease || incident_->fleet.may_lead(now.grid))) {
+  if (decision->action != LeadAction::propose &&
+      (decision->action != LeadAction::open_on_lease || incident_->fleet.may_lead(now.grid))) {
     command_trip(now.grid, *position, output);
   }
 }
 
-void AdaptiveScheme::issue_notice(GridTime now, const ArmedPosition& position,
+void AdaptiveScheme::issue_notice(GridTime now, std::uint64_t order_id,
                                   const LeadDecision& decision) {
   wire::ShedNotice notice;
-  notice.set_order_id(position.order_id);
+  notice.set_order_id(order_id);
   notice.set_rank(decision.rank);
   notice.set_issued_ns(to_nanoseconds(now));
   notice.set_cut_mw(static_cast<float>(decision.cut_mw));
-  if (decision.rank != position.rank) {
+  if (decision.action == LeadAction::propose) {
     signaller_.set_proposal(notice);
     return;
   }
   signaller_.set_notice(
-      notice, decision.needs_lease ||
+      notice, decision.action == LeadAction::open_on_lease ||
                   decision.cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());
 }
 

@@ -55,7 +55,7 @@ class AdaptiveScheme {
   void record_expected_shed(GridTime now, double shed_mw);
   void follow_notice(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
   void lead_cut(Now now, bool is_slow_round_due, ProtectionOutput& output);
-  void issue_notice(GridTime now, const ArmedPosition& position, const LeadDecision& decision);
+  void issue_notice(GridTime now, std::uint64_t order_id, const LeadDecision& decision);
   void command_trip(GridTime now, const ArmedPosition& position, ProtectionOutput& output);
 
   wire::Readiness get_readiness(Now now) const;

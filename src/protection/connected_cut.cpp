@@ -10,6 +10,16 @@ namespace {
 
 /// Early in a census most awaited relays are healthy, and their signals are in transit.
 constexpr double max_awaited_share = 0.08;
+/// A top-up is proposed by relays within this share of the load past its end, unless it is late.
+constexpr double proposer_load_share = 0.04;
+constexpr Duration stall_delay = 400ms;
+
+RankingRange join_ranges(const RankingRange& first, const RankingRange& second) {
+  if (first.end_mw <= first.begin_mw || second.end_mw <= second.begin_mw) {
+    return first.end_mw <= first.begin_mw ? second : first;
+  }
+  return {std::min(first.begin_mw, second.begin_mw), std::max(first.end_mw, second.end_mw)};
+}
 
 double get_load_in_range_mw(const wire::LoadProfile& profile, const RankingRange& range) {
   return std::max(
@@ -26,15 +36,15 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
   const GridTime settled_time = fleet.get_settled_time();
   const double opened_mw = fleet.get_opened_mw();
   const Shortfall total = policy.compute_total();
-  const Shortfall missing = policy.get_estimate().shed_mw == 0 ? total : policy.compute_missing();
-  missing_mw_ = missing.median_mw + policy.get_credit_mw();
+  const Shortfall missing = policy.compute_missing();
+  missing_mw_ = missing.median_mw;
+  max_missing_mw_ = missing_mw_ + 2 * policy.get_estimate().missing_mw.get_sigma_mw() -
+                    fleet.get_opened_after_mw(time);
 
   // The limit binds at the lower bound of the deficit, so silent relays are predicted there too.
-  RankingRange doubtful =
-      local_cut.unconditional.get_doubtful_range(policy, total.lower_mw, settled_time);
-  if (doubtful.end_mw <= doubtful.begin_mw) {
-    doubtful = local_cut.rounds.get_doubtful_range(policy, settled_time);
-  }
+  const RankingRange doubtful =
+      join_ranges(local_cut.unconditional.get_doubtful_range(policy, total.lower_mw, settled_time),
+                  local_cut.rounds.get_doubtful_range(policy, settled_time));
   const double closed_mw = get_load_in_range_mw(load.silent_closed(), doubtful);
   // Only the trace shows whether unobserved breakers have opened.
   by_breakers_ = total.subtract_load(
@@ -49,7 +59,7 @@ bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
   const double tolerance_mw = policy_.get_tolerance_mw(feeder_mw);
   // Each account is a check on the other, in case a status or the trace is wrong.
   if (fleet_.get_opened_mw() + cut.expected_mw > policy_.get_deficit_mw() + tolerance_mw ||
-      cut.expected_mw > missing_mw_ + tolerance_mw) {
+      cut.expected_mw > max_missing_mw_) {
     return false;
   }
   // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
@@ -65,6 +75,13 @@ bool ConnectedCut::includes_rank(std::uint32_t rank) const {
   const wire::LoadProfile& following = fleet_.get_load().following();
   return includes_rank(rank,
                        get_load_below_mw(following, rank) - get_load_below_mw(following, rank - 1));
+}
+
+bool ConnectedCut::needs_proposal_from(std::uint32_t own_rank) const {
+  // The first cut must reach as far as the best-informed bus allows a cut-off relay to.
+  return fleet_.get_opened_mw() == 0 || policy_.get_elapsed_time() > stall_delay ||
+         get_load_below_mw(fleet_.get_load().following(), own_rank) <
+             missing_mw_ + proposer_load_share * policy_.get_header().load_mw();
 }
 
 std::optional<std::uint32_t> ConnectedCut::find_last_rank(std::uint32_t known_rank,

@@ -14,6 +14,8 @@ class ConnectedCut {
   /// Whether the cut extends through `rank`, whose feeder carries `feeder_mw`.
   bool includes_rank(std::uint32_t rank, double feeder_mw) const;
 
+  bool needs_proposal_from(std::uint32_t own_rank) const;
+
   /// Returns the last rank of the cut, if it lies between `known_rank` and `own_rank`.
   std::optional<std::uint32_t> find_last_rank(std::uint32_t known_rank,
                                               std::uint32_t own_rank) const;
@@ -26,6 +28,7 @@ class ConnectedCut {
   Shortfall by_breakers_;  ///< The deficit less what breaker positions show open.
   Shortfall by_trace_;
   double missing_mw_ = 0;
+  double max_missing_mw_ = 0;
 };
 
 /// The load that a cut through `rank` would add to what is confirmed open.

@@ -15,19 +15,15 @@ constexpr Duration max_proposal_load_age = 110ms;
 /// Once frequency has fallen this share of the way to its minimum, local rounds wait for nothing.
 constexpr double urgent_fall_share = 0.6;
 
-constexpr Duration first_slow_round_delay = 3s;
-constexpr Duration recovery_deadline = 9s;
-constexpr Duration min_recovery_horizon = 3s;
-constexpr double max_slow_step_share = 0.01;
-
 /// A cut through `position` that counts every lower rank.
 LeadDecision make_tabled_cut(const ArmedPosition& position) {
-  return {position.rank, position.preceding_mw + position.load_mw, false};
+  return {LeadAction::open, position.rank, position.preceding_mw + position.load_mw};
 }
 
 /// A cut through `rank` that counts what has opened and what follows notices.
-LeadDecision make_connected_cut(const FleetKnowledge& fleet, std::uint32_t rank) {
-  return {rank,
+LeadDecision make_connected_cut(LeadAction action, const FleetKnowledge& fleet,
+                                std::uint32_t rank) {
+  return {action, rank,
           fleet.get_opened_mw() + get_pending_size(fleet.get_load(), rank + 1, 0).expected_mw};
 }
 
@@ -44,13 +40,16 @@ bool CutLeader::is_evaluation_due(GridTime last_onset, bool is_in_scope) const {
     return std::find(fixed_round_times.begin(), fixed_round_times.end(), elapsed) !=
            fixed_round_times.end();
   }
-  return elapsed < continuous_evaluation_duration ||
+  return elapsed < continuous_evaluation_duration || elapsed == SlowRound::swing_round_delay ||
          (elapsed < evaluation_duration &&
           (elapsed % LocalRounds::tick_period == LocalRounds::tick_offset || !is_in_scope));
 }
 
 std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
+  if (control_.get_sample_time() == last_onset + SlowRound::swing_round_delay) {
+    return add_step(context, slow_round_.compute_swing_step_mw(last_onset, *position.header));
+  }
   // No estimate justifies a cut above the steady band.
   if (std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
     return std::nullopt;
@@ -69,7 +68,12 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   }
   const ConnectedCut cut(fleet, policy, local_cut);
   if (cut.includes_rank(position.rank, position.load_mw)) {
-    return make_connected_cut(fleet, position.rank);
+    // After the first cut, one bus alone cannot add enough to pass the limit.
+    const bool needs_support = policy.get_elapsed_time() > first_cut_delay &&
+                               get_pending_size(fleet.get_load(), position.rank, 0).highest_mw >
+                                   policy.get_tolerance_mw(position.load_mw) / 2;
+    return make_connected_cut(needs_support ? LeadAction::propose : LeadAction::open_on_lease,
+                              fleet, position.rank);
   }
   return propose_cut(context, cut);
 }
@@ -77,7 +81,8 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
 std::optional<LeadDecision> CutLeader::propose_cut(const LeadContext& context,
                                                    const ConnectedCut& cut) {
   const FleetKnowledge& fleet = context.fleet;
-  if (context.now - fleet.get_load_time() > max_proposal_load_age) {
+  if (context.now - fleet.get_load_time() > max_proposal_load_age ||
+      !cut.needs_proposal_from(context.position.rank)) {
     return std::nullopt;
   }
   if (std::exchange(proposal_load_time_, fleet.get_load_time()) != fleet.get_load_time()) {
@@ -89,7 +94,7 @@ std::optional<LeadDecision> CutLeader::propose_cut(const LeadContext& context,
     return std::nullopt;
   }
   proposed_rank_ = *rank;
-  return make_connected_cut(fleet, *rank);
+  return make_connected_cut(LeadAction::propose, fleet, *rank);
 }
 
 std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
@@ -99,7 +104,7 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
   unconditional.update_loss(policy);
   const bool is_urgent =
       frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share);
-  if (rounds.advance_schedule({policy, unconditional.get_reach_mw(), position.load_mw,
+  if (rounds.advance_schedule({policy, position, unconditional.get_reach_mw(),
                                fleet.is_disconnected(now), is_urgent})) {
     unconditional.record_round(rounds.get_reach_mw());
     if (position.get_threshold_mw() < rounds.get_reach_mw()) {
@@ -113,43 +118,39 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
     return make_tabled_cut(position);
   }
   if (!rounds.is_running() && is_late_opening_due(policy, position)) {
-    return LeadDecision{.rank = position.rank, .needs_lease = false, .has_notice = false};
+    return LeadDecision{LeadAction::open_silently, position.rank};
   }
   return std::nullopt;
 }
 
 std::optional<LeadDecision> CutLeader::run_slow_round(const LeadContext& context) const {
+  return add_step(context,
+                  slow_round_.compute_trend_step_mw(control_.get_sample_time() - context.last_onset,
+                                                    *context.position.header));
+}
+
+std::optional<LeadDecision> CutLeader::add_step(const LeadContext& context, double step_mw) const {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
-  const Duration elapsed = control_.get_sample_time() - last_onset;
-  if (elapsed < first_slow_round_delay) {
-    return std::nullopt;
+  const DeficitEstimate* estimate = step_mw > 0 ? estimator_.get_estimate() : nullptr;
+  if (estimate != nullptr) {
+    const ShedPolicy policy(*estimate, *position.header, control_.get_sample_time());
+    step_mw = std::min(step_mw, policy.compute_missing().median_mw + policy.get_credit_mw() +
+                                    policy.get_tolerance_mw(position.load_mw) - position.load_mw);
   }
-  const wire::TableHeader& header = *position.header;
-  const Duration horizon = std::max(recovery_deadline - elapsed, min_recovery_horizon);
-  const double step_mw =
-      std::min(slow_round_.get_shortfall_mw(horizon, header.kinetic_energy_mw_s()),
-               max_slow_step_share * header.load_mw());
   if (step_mw <= 0) {
     return std::nullopt;
   }
   if (fleet.is_disconnected(now)) {
-    local_cut.rounds.set_reach(local_cut.get_reach_mw() + step_mw);
-    return position.get_threshold_mw() < local_cut.get_reach_mw()
-               ? std::optional(make_tabled_cut(position))
-               : std::nullopt;
+    const double reach_mw = local_cut.rounds.add_step(control_.get_sample_time(),
+                                                      local_cut.get_unconditional_mw(), step_mw);
+    return position.get_threshold_mw() < reach_mw ? std::optional(make_tabled_cut(position))
+                                                  : std::nullopt;
   }
-  const double pending_mw = get_pending_size(fleet.get_load(), position.rank, 0).highest_mw;
-  if (!fleet.has_current_load(now) || pending_mw >= step_mw) {
+  if (!fleet.has_current_load(now) ||
+      get_pending_size(fleet.get_load(), position.rank, 0).highest_mw >= step_mw) {
     return std::nullopt;
   }
-  const LeadDecision decision = make_connected_cut(fleet, position.rank);
-  if (const DeficitEstimate* estimate = estimator_.get_estimate()) {
-    const ShedPolicy policy(*estimate, header, control_.get_sample_time());
-    if (decision.cut_mw >= policy.get_deficit_mw() + policy.get_tolerance_mw(position.load_mw)) {
-      return std::nullopt;
-    }
-  }
-  return decision;
+  return make_connected_cut(LeadAction::open_on_lease, fleet, position.rank);
 }
 
 }  // namespace zomara

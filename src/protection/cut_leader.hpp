@@ -17,12 +17,18 @@ struct LeadContext {
   LocalCut& local_cut;
 };
 
-/// A cut through `rank`. The relay opens if that is its own, and otherwise proposes it.
+enum class LeadAction : std::uint8_t {
+  open_silently,  ///< Lower ranks that were replaced must not follow.
+  open,           ///< With a notice.
+  open_on_lease,  ///< The cut was sized on the fleet's load. With no lease, only the notice goes.
+  propose,        ///< It becomes a notice once another bus supports it.
+};
+
+/// A cut through `rank`, which is the relay's own unless it is proposed.
 struct LeadDecision {
+  LeadAction action = LeadAction::propose;
   std::uint32_t rank = 0;
   double cut_mw = 0;
-  bool needs_lease = true;  ///< It was sized on the fleet's load.
-  bool has_notice = true;
 };
 
 /// Decides, from a relay's own trace, whether it extends the cut.
@@ -50,6 +56,9 @@ class CutLeader {
 
   /// The relays at the end of the cut may have a wider posterior than this one, or none.
   std::optional<LeadDecision> propose_cut(const LeadContext& context, const ConnectedCut& cut);
+
+  /// Adds `step_mw` to the cut, or as much of it as the limit allows.
+  std::optional<LeadDecision> add_step(const LeadContext& context, double step_mw) const;
 
   SystemOptions options_;
   const DeficitEstimator& estimator_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
+#include <utility>
 
 namespace zomara {
 namespace {
@@ -12,16 +14,17 @@ constexpr std::int64_t first_series_tick = 4;
 constexpr std::int64_t series_tick_count = 6;
 /// Connected relays have at least this long between two series.
 constexpr Duration series_gap = 500ms;
-/// The smallest deficit for the first series, relative to the standalone loss.
-constexpr double min_first_series_ratio = 0.7;
-/// Another relay's estimate can be this many times this one's.
-constexpr double estimate_spread_ratio = 1.25;
 /// From a connected relay's decision until the trace shows most of its effect.
 constexpr Duration visibility_delay = 120ms;
+/// Another relay's estimate can be this many times this one's.
+constexpr double estimate_spread_ratio = 1.25;
 
 // Shares of the deficit.
 constexpr double first_abandoned_share = 0.12;  ///< A connected fleet leaves less missing.
 constexpr double abandoned_share = 0.07;
+/// Unconditional cuts shed less only if a block of adjacent ranks has failed.
+constexpr double min_unconditional_share = 0.4;
+constexpr double share_spread = 0.01;  ///< Between relays.
 constexpr double max_stalled_progress = 0.03;
 constexpr double min_progress = 0.004;
 constexpr double max_settled_progress = 0.12;  ///< After more, slow breakers get another tick.
@@ -32,30 +35,40 @@ constexpr double idle_aimed_share = 1.04;
 /// Below 1, because the next feeders may include fewer failed relays than the earlier ones did.
 constexpr double idle_gain = 0.8;
 
-/// The first round of a series passes this share of a low quantile of the deficit.
+/// The private reach is this share of a low quantile of the deficit.
 constexpr double private_reach_share = 1.04;
-constexpr double private_reach_quantile = 0.1;
+constexpr double private_reach_quantile = 0.15;
 /// Unconditional cuts end between the promised share and this many times it.
 constexpr double max_unconditional_ratio = 1.35;
 /// Tabled MW passed for each MW shed, with the whole fault budget.
 constexpr double reach_per_shed_mw = 1.1;
 constexpr double max_reach_per_shed_mw = 1.6;
 
-// The common reach starts at this share of the load, times a power of `start_ratio`. The ratio
-// exceeds the disagreement between relays, so each can tell which power is shedding load.
-constexpr double start_load_share = 0.11;
-constexpr double start_ratio = 2.2;
-/// Of the first round's reach.
-constexpr double max_start_share = 0.85;
-constexpr double max_idle_growth = 1.2 * start_ratio / max_start_share;
-/// Of the median deficit. A lower common reach cannot be the one that sheds load.
-constexpr double min_shedding_reach_share = 0.48;
+// The ranking is divided into bands that begin at this share of the load times a power of
+// `band_ratio`. Even bands open in the first round and odd ones in the second, so every trace shows
+// the parity of the band in which the cut ends. Any posterior is narrow enough to tell the rest.
+constexpr double base_band_load_share = 0.15;
+constexpr double band_ratio = 2;
+/// That band begins below this share of the median deficit, and the next of its parity above.
+constexpr double max_band_begin_share = 1.25;
 
-double get_start_reach_mw(const wire::TableHeader& header, double max_mw) {
-  const double base_mw = start_load_share * header.load_mw();
-  return base_mw *
-         std::pow(start_ratio, std::floor(std::log(max_mw / base_mw) / std::log(start_ratio)));
+/// The missing share above which a series begins at `tick`.
+double get_abandoned_share(std::int64_t tick) {
+  if (tick % series_tick_count != first_series_tick) {
+    return std::numeric_limits<double>::infinity();
+  }
+  return tick == first_series_tick ? first_abandoned_share : abandoned_share;
 }
+
+double get_band_begin_mw(const wire::TableHeader& header, double band) {
+  return base_band_load_share * header.load_mw() * std::pow(band_ratio, band);
+}
+
+double get_band(const wire::TableHeader& header, double reach_mw) {
+  return std::floor(std::log(reach_mw / get_band_begin_mw(header, 0)) / std::log(band_ratio));
+}
+
+bool is_even_band(double band) { return std::fmod(band, 2) == 0; }
 
 }  // namespace
 
@@ -65,50 +78,58 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
     onset_ = policy.get_estimate().last_onset;
     tick_ = -1;
     series_.reset();
-    round_time_ = std::min(round_time_, onset_ - series_gap);
+    round_time_ = distant_past;
   }
   const std::int64_t tick = (policy.get_elapsed_time() - tick_offset) / tick_period;
   if (tick <= tick_) {
     return false;
   }
-  tick_ = tick;
+  const std::int64_t previous_tick = std::exchange(tick_, tick);
   std::shift_left(covered_shares_.begin(), covered_shares_.end(), 1);
   covered_shares_.back() = policy.get_covered_share();
-
-  double reach_mw = 0;
-  if (is_running()) {
-    reach_mw = advance_common_reach(policy);
-  } else if (is_cut_abandoned(input)) {
-    reach_mw = compute_private_reach_mw(input);
-    if (reach_mw > 0) {
-      series_ = Series{get_start_reach_mw(policy.get_header(), max_start_share * reach_mw)};
-    }
+  if (!series_ && is_series_due(input, previous_tick)) {
+    series_ = Series{compute_private_reach_mw(input)};
+    has_passed_gap_ = has_passed_gap_ || covered_shares_.back() < min_unconditional_share;
+  }
+  double reach_mw = series_ ? run_round(input) : 0;
+  if (!input.is_disconnected) {
+    return false;
   }
   if (input.is_urgent && tick >= first_series_tick && tick % 2 == 0 &&
       covered_shares_.back() < 1 - first_abandoned_share) {
     reach_mw = std::max(reach_mw, compute_private_reach_mw(input));
   }
-  if (reach_mw <= 0) {
-    return false;
-  }
-  round_time_ = get_tick_time(tick);
-  if (input.is_disconnected) {
-    reach_mw_ = std::max(reach_mw_, std::min(reach_mw, policy.get_max_reach_mw()));
-  }
-  return input.is_disconnected;
+  reach_mw_ = std::max(reach_mw_, std::min(reach_mw, policy.get_max_reach_mw()));
+  return reach_mw > 0;
 }
 
-bool LocalRounds::is_cut_abandoned(const RoundInput& input) const {
+double LocalRounds::add_step(GridTime time, double unconditional_mw, double step_mw) {
+  if (std::exchange(step_time_, time) != time) {
+    reach_mw_ = std::max(reach_mw_, unconditional_mw) + step_mw;
+  }
+  return reach_mw_;
+}
+
+bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_tick) const {
+  // A connected relay only predicts the others, so it errs toward a series.
+  const double margin = input.is_disconnected ? 0 : share_spread;
+  const double missing_share = 1 - covered_shares_.back();
+  if (missing_share + margin < get_abandoned_share(tick_) ||
+      covered_shares_.back() - covered_shares_.front() > max_stalled_progress + margin ||
+      get_tick_time(tick_) - round_time_ < series_gap) {
+    return false;
+  }
   const ShedPolicy& policy = input.policy;
-  const double missing_mw = (1 - covered_shares_.back()) * policy.get_deficit_mw();
-  return may_begin_series(policy, tick_, 1) &&
-         covered_shares_.back() - covered_shares_.front() < max_stalled_progress &&
-         missing_mw > policy.get_tolerance_mw(input.is_disconnected ? 2 * input.feeder_mw : 0);
+  // Connected relays are slow to confirm a small loss, and can leave half of a feeder missing.
+  return !input.is_disconnected ||
+         ((tick_ > first_series_tick || (previous_tick >= 0 && input.unconditional_mw > 0)) &&
+          missing_share * policy.get_deficit_mw() >
+              policy.get_tolerance_mw(2 * input.position.load_mw));
 }
 
 double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
   const ShedPolicy& policy = input.policy;
-  const double step_mw = reach_per_shed_mw * policy.get_top_up_mw(input.feeder_mw);
+  const double step_mw = reach_per_shed_mw * policy.get_top_up_mw(input.position.load_mw);
   if (reach_mw_ > 0) {
     return std::max(reach_mw_, input.unconditional_mw) + step_mw;
   }
@@ -117,55 +138,62 @@ double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
                   max_unconditional_ratio * input.unconditional_mw + step_mw);
 }
 
-double LocalRounds::advance_common_reach(const ShedPolicy& policy) {
-  auto& [common_mw, idle_growth, round_count, has_shed] = *series_;
-  const double share = covered_shares_[2];
-  const double progress = round_count++ > 0 ? share - covered_shares_[1] : 0;
-  const double deficit_mw = policy.get_deficit_mw();
-  if (progress > min_progress) {
-    has_shed = true;
-    idle_growth = 1;
-    common_mw *= common_mw < min_shedding_reach_share * deficit_mw ? start_ratio : 1;
+double LocalRounds::run_round(const RoundInput& input) {
+  const wire::TableHeader& header = input.policy.get_header();
+  const int round_index = series_->round_count++;
+  if (round_index < 2) {
+    round_time_ = get_tick_time(tick_);
+    const bool is_due =
+        round_index == 1 || is_even_band(get_band(header, input.position.get_threshold_mw()));
+    return is_due ? series_->private_reach_mw : 0;
   }
-  if (share >= completed_share || idle_growth > max_idle_growth) {
+  if (round_index == 2) {
+    const auto [initial_share, even_share, share] = covered_shares_;
+    const bool is_even = even_share - initial_share > share - even_share;
+    const double band = get_band(header, max_band_begin_share * input.policy.get_deficit_mw());
+    // With no load shed the parity is unknown, and only the lower band is safe.
+    const bool is_confirmed = share - initial_share > min_progress && is_even_band(band) == is_even;
+    series_->common_reach_mw = get_band_begin_mw(header, is_confirmed ? band : band - 1);
+  }
+  return advance_common_reach(input.policy);
+}
+
+double LocalRounds::advance_common_reach(const ShedPolicy& policy) {
+  Series& series = *series_;
+  const double share = covered_shares_[2];
+  const double progress = share - covered_shares_[1];
+  if (progress > min_progress && series.round_count > 3) {
+    series.has_shed = true;
+    series.idle_growth = 1;
+  }
+  if (share >= completed_share || series.idle_growth > band_ratio * band_ratio) {
     series_.reset();
     return 0;
   }
   // Whatever the common reach, a round adds no more than this relay's own trace shows missing.
-  const double max_mw =
-      std::max(reach_mw_, std::min(common_mw, max_reach_per_shed_mw * share * deficit_mw)) +
-      (idle_aimed_share - share) * deficit_mw;
-  if (progress < max_settled_progress) {
+  const double deficit_mw = policy.get_deficit_mw();
+  const double passed_mw =
+      std::min(series.common_reach_mw, max_reach_per_shed_mw * share * deficit_mw);
+  const double max_mw = std::max(reach_mw_, passed_mw) + (idle_aimed_share - share) * deficit_mw;
+  if (progress < max_settled_progress || !series.has_shed) {
     const double growth =
-        1 + (has_shed ? aimed_share - share : idle_gain * (idle_aimed_share - share));
-    common_mw *= growth;
-    idle_growth *= growth;
+        1 + (series.has_shed ? aimed_share - share : idle_gain * (idle_aimed_share - share));
+    series.common_reach_mw *= growth;
+    series.idle_growth *= growth;
   }
-  return std::min(common_mw, max_mw);
-}
-
-bool LocalRounds::may_begin_series(const ShedPolicy& policy, std::int64_t tick,
-                                   double margin_ratio) const {
-  if (tick % series_tick_count != first_series_tick ||
-      get_tick_time(tick) - round_time_ < series_gap) {
-    return false;
-  }
-  const double missing_share = margin_ratio * (1 - policy.get_covered_share());
-  // Connected relays are slow to confirm a small loss, and frequency is slow to fall.
-  return tick == first_series_tick
-             ? missing_share > first_abandoned_share &&
-                   margin_ratio * policy.get_deficit_mw() >
-                       min_first_series_ratio * policy.get_standalone_loss_mw()
-             : missing_share > abandoned_share;
+  round_time_ = get_tick_time(tick_);
+  return std::min(series.common_reach_mw, max_mw);
 }
 
 RankingRange LocalRounds::get_doubtful_range(const ShedPolicy& policy,
                                              GridTime settled_time) const {
-  const std::int64_t last_tick =
-      (policy.get_elapsed_time() + visibility_delay - tick_offset - 1ms) / tick_period;
-  bool may_overlap = is_running() || round_time_ > settled_time;
-  for (std::int64_t tick = tick_ + 1; tick <= last_tick; ++tick) {
-    may_overlap = may_overlap || may_begin_series(policy, tick, estimate_spread_ratio);
+  const double missing_share = 1 + share_spread - policy.get_covered_share();
+  bool may_overlap = series_ || round_time_ > settled_time;
+  for (std::int64_t tick =
+           (policy.get_elapsed_time() + visibility_delay - tick_offset - 1ms) / tick_period;
+       !may_overlap && tick >= 0 && get_tick_time(tick) > settled_time; --tick) {
+    may_overlap = missing_share > get_abandoned_share(tick) &&
+                  get_tick_time(tick) - round_time_ >= series_gap;
   }
   if (!may_overlap) {
     return {};

@@ -11,8 +11,9 @@ namespace zomara {
 
 struct RoundInput {
   const ShedPolicy& policy;
+  const ArmedPosition& position;
   double unconditional_mw = 0;  ///< `UnconditionalCut::get_reach_mw`.
-  double feeder_mw = 0;         ///< The relay's own load.
+
   bool is_disconnected = false;
   bool is_urgent = false;  ///< Frequency is too low to wait for the schedule.
 };
@@ -36,36 +37,44 @@ class LocalRounds {
   /// a cut that is commanded now.
   RankingRange get_doubtful_range(const ShedPolicy& policy, GridTime settled_time) const;
 
-  void set_reach(double reach_mw) { reach_mw_ = reach_mw; }
+  /// Extends the reach for a slow round, once for the sample at `time`, and returns it.
+  double add_step(GridTime time, double unconditional_mw, double step_mw);
 
   /// Tabled MW, failed relays included. It stays 0 while the relay hears its concentrators.
   double get_reach_mw() const { return reach_mw_; }
+
+  /// The part of the ranking that a later incident on the same table may take as open. It is 0 if
+  /// a block of relays in it has stayed closed, since they may return.
+  double get_consumed_mw() const { return has_passed_gap_ ? 0 : reach_mw_; }
 
   bool is_running() const { return series_.has_value(); }
 
  private:
   struct Series {
+    double private_reach_mw = 0;  ///< From this relay's own posterior, for the first two rounds.
     double common_reach_mw = 0;
     double idle_growth = 1;  ///< Of the common reach, since a round last shed load.
     int round_count = 0;
     bool has_shed = false;  ///< The common reach has met a closed feeder.
   };
 
-  bool may_begin_series(const ShedPolicy& policy, std::int64_t tick, double margin_ratio) const;
   GridTime get_tick_time(std::int64_t tick) const {
     return onset_ + tick_offset + tick * tick_period;
   }
-  bool is_cut_abandoned(const RoundInput& input) const;
+  bool is_series_due(const RoundInput& input, std::int64_t previous_tick) const;
   double compute_private_reach_mw(const RoundInput& input) const;
-  /// Returns this relay's reach in the round, or 0 if the series has ended.
+  /// Both return this relay's reach in the round, or 0.
+  double run_round(const RoundInput& input);
   double advance_common_reach(const ShedPolicy& policy);
 
   GridTime onset_ = distant_past;
   std::int64_t tick_ = -1;
   std::array<double, 3> covered_shares_{};  ///< At the last three ticks, oldest first.
   GridTime round_time_ = distant_past;
+  GridTime step_time_ = distant_past;
   std::optional<Series> series_;
   double reach_mw_ = 0;
+  bool has_passed_gap_ = false;
 };
 
 }  // namespace zomara

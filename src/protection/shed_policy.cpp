@@ -11,11 +11,12 @@ namespace {
 // journal/shed-policy.md has the measurements behind these values.
 constexpr double promised_error_share = 0.1;
 constexpr double discount_share = 0.03;
-constexpr double tolerance_share = 0.06;
+constexpr double tolerance_share = 0.065;
 /// The wander of load hides an imbalance of this share of the load.
 constexpr double resolution_share = 0.0015;
-/// 40 MW of the 890 MW that the built-in grid can generate.
-constexpr double standalone_load_share = 0.044;
+/// The promise begins at 40 MW. A small grid cannot wait for a message even below that.
+constexpr double standalone_loss_mw = 39;
+constexpr double standalone_load_share = 0.08;
 
 // One relay's probability of passing the over-shed limit. It grows tenfold in each period, so that
 // a posterior that stays wide ends in a centred cut and not in an under-shed.
@@ -36,16 +37,21 @@ ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader&
                      initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
 
 double ShedPolicy::get_covered_share() const {
-  const double total_mw = estimate_.total_mw.get_mean_mw();
-  return total_mw > 0 ? (estimate_.shed_mw + credit_mw_) / total_mw : 1;
+  return deficit_mw_ > 0 ? estimate_.shed_share + credit_mw_ / deficit_mw_ : 1;
 }
 
-Shortfall ShedPolicy::compute_shortfall(const Mixture& posterior, double median_mw) const {
-  return {median_mw - credit_mw_, posterior.get_quantile_mw(risk_)};
+Shortfall ShedPolicy::compute_total() const {
+  if (!lower_mw_) {
+    lower_mw_ = estimate_.total_mw.get_quantile_mw(risk_);
+  }
+  return {deficit_mw_ - credit_mw_, *lower_mw_};
 }
 
 Shortfall ShedPolicy::compute_missing() const {
-  return compute_shortfall(estimate_.missing_mw, estimate_.missing_mw.get_quantile_mw(0.5));
+  const Mixture& missing = estimate_.missing_mw;
+  return estimate_.shed_mw == 0
+             ? compute_total()
+             : Shortfall{missing.get_quantile_mw(0.5) - credit_mw_, missing.get_quantile_mw(risk_)};
 }
 
 bool ShedPolicy::allows_cut(const Shortfall& shortfall, const CutSize& cut) const {
@@ -67,12 +73,12 @@ double ShedPolicy::get_discount_mw(double last_feeder_mw) const {
 }
 
 double ShedPolicy::get_tolerance_mw(double last_feeder_mw) const {
-  return std::max(tolerance_share * deficit_mw_,
+  return std::max(tolerance_share * compute_total().lower_mw,
                   last_feeder_mw / 2 + resolution_share * header_.load_mw());
 }
 
 double ShedPolicy::get_standalone_loss_mw() const {
-  return standalone_load_share * header_.load_mw();
+  return std::min(standalone_loss_mw, standalone_load_share * header_.load_mw());
 }
 
 double ShedPolicy::get_max_reach_mw() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "estimation/deficit_estimator.hpp"
 #include "protocol/table.pb.h"
 
@@ -43,7 +45,7 @@ class ShedPolicy {
   double get_covered_share() const;
 
   /// The whole deficit of the incident.
-  Shortfall compute_total() const { return compute_shortfall(estimate_.total_mw, deficit_mw_); }
+  Shortfall compute_total() const;
   /// The imbalance that the trace shows at this sample.
   Shortfall compute_missing() const;
 
@@ -65,14 +67,13 @@ class ShedPolicy {
   double get_max_reach_mw() const;
 
  private:
-  Shortfall compute_shortfall(const Mixture& posterior, double median_mw) const;
-
   const DeficitEstimate& estimate_;
   const wire::TableHeader& header_;
   double deficit_mw_;
   double credit_mw_;
   Duration elapsed_;
   double risk_;
+  mutable std::optional<double> lower_mw_;  ///< A relay that opens unconditionally never needs it.
 };
 
 /// The largest cut that `estimate` does not contradict.

@@ -9,6 +9,19 @@ constexpr Duration block_duration = 500ms;
 constexpr Duration round_period = 1500ms;
 /// Covers the swing between substations and the wander of load.
 constexpr double recovery_margin_hz = 0.04;
+/// After the incident, only a frequency this close to the band's edge justifies an opening.
+constexpr double late_margin_hz = 0.015;
+
+constexpr Duration first_round_delay = 3s;
+constexpr Duration recovery_deadline = 9s;
+constexpr Duration last_incident_round_delay = 9800ms;
+constexpr Duration min_horizon = 3s;
+constexpr double max_step_share = 0.01;
+
+/// Each half period of the governors' swing keeps at most this share of its amplitude.
+constexpr double swing_decay_ratio = 0.8;
+constexpr double swing_rad_per_s = 0.6;
+constexpr double swing_margin_hz = 0.06;
 
 }  // namespace
 
@@ -26,6 +39,11 @@ bool SlowRound::handle_sample(const Sample& sample) {
   sum_hz_ = 0;
   sample_count_ = 0;
   ++block_count_;
+  const double mean_hz = get_mean_of_three_hz(2);
+  if (mean_hz > crest_hz_ || sample.time - crest_time_ > swing_round_delay) {
+    crest_hz_ = mean_hz;
+    crest_time_ = sample.time;
+  }
   low_duration_ = blocks_hz_.back() < steady_minimum_hz_ ? low_duration_ + block_duration : 0s;
   return sample.time.time_since_epoch() % round_period == Duration::zero();
 }
@@ -34,18 +52,35 @@ bool SlowRound::is_frequency_low() const {
   return block_count_ > 0 && blocks_hz_.back() < steady_minimum_hz_ + 2 * recovery_margin_hz;
 }
 
-double SlowRound::get_shortfall_mw(Duration horizon, double kinetic_energy_mw_s) const {
-  const double goal_hz = steady_minimum_hz_ + recovery_margin_hz;
-  if (block_count_ < blocks_hz_.size() || !(blocks_hz_.back() < goal_hz)) {
+double SlowRound::get_mean_of_three_hz(std::size_t first_index) const {
+  return (blocks_hz_[first_index] + blocks_hz_[first_index + 1] + blocks_hz_[first_index + 2]) / 3;
+}
+
+double SlowRound::compute_trend_step_mw(Duration elapsed, const wire::TableHeader& header) const {
+  const double margin_hz =
+      elapsed > last_incident_round_delay ? late_margin_hz : recovery_margin_hz;
+  if (elapsed < first_round_delay || block_count_ < blocks_hz_.size() ||
+      !(blocks_hz_.back() < steady_minimum_hz_ + margin_hz)) {
     return 0;
   }
   // The two means are centred 1.75 s and 0.75 s ago.
-  const double earlier_hz = (blocks_hz_[0] + blocks_hz_[1] + blocks_hz_[2]) / 3;
-  const double later_hz = (blocks_hz_[2] + blocks_hz_[3] + blocks_hz_[4]) / 3;
-  const double horizon_s = to_seconds(horizon);
-  const double predicted_hz = later_hz + (later_hz - earlier_hz) * (horizon_s + 0.75);
-  return std::max(0.0,
-                  2 * kinetic_energy_mw_s / nominal_hz_ * (goal_hz - predicted_hz) / horizon_s);
+  const double later_hz = get_mean_of_three_hz(2);
+  const double horizon_s = to_seconds(std::max(recovery_deadline - elapsed, min_horizon));
+  const double predicted_hz = later_hz + (later_hz - get_mean_of_three_hz(0)) * (horizon_s + 0.75);
+  const double rocof_hz_per_s =
+      (steady_minimum_hz_ + recovery_margin_hz - predicted_hz) / horizon_s;
+  return std::clamp(2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s, 0.0,
+                    max_step_share * std::abs(header.load_mw()));
+}
+
+double SlowRound::compute_swing_step_mw(GridTime onset, const wire::TableHeader& header) const {
+  if (crest_time_ < onset) {
+    return 0;
+  }
+  const double trough_hz = nominal_hz_ - swing_decay_ratio * (crest_hz_ - nominal_hz_);
+  const double rocof_hz_per_s =
+      swing_rad_per_s * (steady_minimum_hz_ + swing_margin_hz - trough_hz);
+  return std::max(0.0, 2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s);
 }
 
 }  // namespace zomara

@@ -5,12 +5,16 @@
 
 #include "core/options.hpp"
 #include "core/process_bus.hpp"
+#include "protocol/table.pb.h"
 
 namespace zomara {
 
 /// Watches the recovery of frequency, for the last round of shedding. It needs no deficit estimate.
 class SlowRound {
  public:
+  /// About a quarter of the governors' period before that trough, where a step raises it most.
+  static constexpr Duration swing_round_delay = 9s;
+
   explicit SlowRound(const SystemOptions& options);
 
   /// Returns whether a round is due. Rounds fall on the same samples for every relay.
@@ -25,11 +29,17 @@ class SlowRound {
   /// How long frequency has been below the steady band.
   Duration get_low_duration() const { return low_duration_; }
 
-  /// The load to shed so that frequency, on its present trend, is inside the steady band within
-  /// `horizon`. It is 0 if the trend suffices.
-  double get_shortfall_mw(Duration horizon, double kinetic_energy_mw_s) const;
+  /// The load to shed, `elapsed` after the newest onset, so that frequency on its present trend is
+  /// inside the steady band in time. It is 0 if the trend suffices.
+  double compute_trend_step_mw(Duration elapsed, const wire::TableHeader& header) const;
+
+  /// The load to shed at `swing_round_delay` after `onset`, so that the trough that follows the
+  /// governors' overshoot stays inside the steady band.
+  double compute_swing_step_mw(GridTime onset, const wire::TableHeader& header) const;
 
  private:
+  double get_mean_of_three_hz(std::size_t first_index) const;
+
   double nominal_hz_;
   double steady_minimum_hz_;
   /// Means of half-second blocks, oldest first. Three blocks average out generator swings.
@@ -38,6 +48,8 @@ class SlowRound {
   double sum_hz_ = 0;
   int sample_count_ = 0;
   Duration low_duration_{};
+  double crest_hz_ = 0;  ///< The highest mean of three blocks in the last 9 s.
+  GridTime crest_time_;
 };
 
 }  // namespace zomara

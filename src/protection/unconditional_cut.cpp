@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 namespace zomara {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration window_duration = 120ms;
 // A smaller loss is confirmed later, so the start of the ranking has a longer window. That part is
 // this many times the standalone loss.
 constexpr Duration long_window_duration = 160ms;
-constexpr double long_window_ratio = 1.3;
+constexpr double long_window_ratio = 1.15;
 // A loss with no measured step is confirmed after the window. A relay then acts until the first
 // multiple of its time to confirm, and expects other relays to until the second.
 constexpr double own_confirmation_ratio = 1.2;
@@ -24,19 +25,22 @@ constexpr double other_confirmation_ratio = 1.6;
 /// Of the deficit: at this relay's median, and at the true value.
 constexpr double max_median_share = 0.87;
 constexpr double max_reach_share = 0.9;
+/// Of the deficit: every relay's first cut reaches this far.
+constexpr double certain_share = 0.45;
 
 /// How a relay weighs two errors: staying closed inside the promised share, and opening beyond the
 /// end of the cut, which breaks the order.
 struct Odds {
   double min_promised_probability = 0;
   double max_beyond_odds = 0;  ///< Against lying inside the promised share.
+  double min_loss_ratio = 1;   ///< The smallest loss that counts, relative to the standalone loss.
 };
 
 /// Stricter than the connected relays' limit, so their first cut includes this relay's rank.
-constexpr Odds first_odds = {0.25, 1e-3};
+constexpr Odds first_odds = {0.45, 1e-3, 0.6};
 /// Once this share is shed, connected relays know the deficit and are completing the cut.
 constexpr double calibrating_share = 0.1;
-constexpr Odds calibrated_odds = {1e-3, 0.05};
+constexpr Odds calibrated_odds = {1e-3, 0.05, 0.9};
 
 struct LatePass {
   Odds odds;
@@ -45,11 +49,11 @@ struct LatePass {
 
 // Each pass gives every rank one slot, and the last slot opens its breakers within 2 s.
 constexpr std::array<LatePass, 3> late_passes = {
-    {{{0.03, 1}, 1.09}, {{1e-3, 1}, 1.075}, {{1e-5, 1}, 1.06}}};
+    {{{0.03, 1}, 1.09}, {{1e-3, 1}, 1.07}, {{1e-5, 1}, 1.05}}};
 constexpr Duration first_late_slot = 700ms;
 constexpr std::int64_t late_slot_count = 4;
 /// Of the deficit: what adjacent cut-off ranks can open in one slot.
-constexpr double late_slot_share = 0.05;
+constexpr double late_slot_share = 0.04;
 constexpr double min_completed_share = 0.88;
 
 /// The loss is `posterior` less `base_mw`, and its cut reaches the feeder after `preceding_mw`.
@@ -60,7 +64,7 @@ bool has_odds(const Odds& odds, const ShedPolicy& policy, const Mixture& posteri
   const double drift = 1 + load_drift_per_s * std::clamp(to_seconds(table_age), 0.0, 30.0);
   const double min_promised_mw =
       std::max((preceding_mw + feeder_mw) / (promised_share * drift) + policy.get_credit_mw(),
-               policy.get_standalone_loss_mw());
+               odds.min_loss_ratio * policy.get_standalone_loss_mw());
   const double promised = 1 - posterior.get_probability_below(base_mw + min_promised_mw);
   return promised > odds.min_promised_probability &&
          posterior.get_probability_below(base_mw + policy.get_credit_mw() + drift * preceding_mw +
@@ -80,7 +84,8 @@ void UnconditionalCut::update_loss(const ShedPolicy& policy) {
     confirmation_delay_ = policy.get_elapsed_time();
   }
   const double loss_mw = policy.get_deficit_mw() - earlier_shed_mw_;
-  if (is_window_open(policy, 0) && loss_mw > promised_share * policy.get_standalone_loss_mw()) {
+  if (is_window_open(policy, 0) &&
+      loss_mw > first_odds.min_loss_ratio * policy.get_standalone_loss_mw()) {
     reach_mw_ = offset_mw_ + promised_share * std::max(0.0, loss_mw - policy.get_credit_mw());
   }
 }
@@ -108,7 +113,11 @@ RankingRange UnconditionalCut::get_doubtful_range(const ShedPolicy& policy, doub
   const Duration settled = settled_time - onset_;
   const double end_mw = max_reach_share * deficit_mw;
   if (settled < window_duration || settled < other_confirmation_ratio * confirmation_delay_) {
-    return {earlier_shed_mw_ / 3, end_mw};
+    // In a loss so clear that it was confirmed at once, the first ranks have opened if they run.
+    const bool has_first_cut_settled =
+        confirmation_delay_ <= first_cut_delay && settled >= first_cut_delay &&
+        deficit_mw - earlier_shed_mw_ > 2 * policy.get_standalone_loss_mw();
+    return {has_first_cut_settled ? certain_share * deficit_mw : earlier_shed_mw_ / 3, end_mw};
   }
   if (settled < long_window_duration) {
     // A loss that is large enough to be confirmed at once has opened the whole first part.
@@ -126,20 +135,26 @@ bool UnconditionalCut::is_window_open(const ShedPolicy& policy, double preceding
 }
 
 bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position) {
-  const Duration delay = policy.get_elapsed_time() - first_late_slot;
+  const DeficitEstimate& estimate = policy.get_estimate();
+  const Duration delay =
+      estimate.last_onset + policy.get_elapsed_time() - estimate.onset - first_late_slot;
   const std::int64_t slot = delay / breaker_confirmation_time;
   if (delay < 0s || slot / late_slot_count >= std::ssize(late_passes) ||
       slot % late_slot_count != position.rank % late_slot_count) {
     return false;
   }
-  const LatePass& pass = late_passes[slot / late_slot_count];
   const double covered_share = policy.get_covered_share();
+  if (covered_share < min_completed_share ||
+      position.preceding_mw > covered_share * policy.get_deficit_mw()) {
+    return false;
+  }
   const double added_share = std::max(late_slot_share, position.load_mw / policy.get_deficit_mw());
-  return covered_share > min_completed_share &&
-         covered_share + added_share < pass.max_covered_share &&
-         position.preceding_mw < covered_share * policy.get_deficit_mw() &&
-         has_odds(pass.odds, policy, policy.get_estimate().total_mw, 0, position.preceding_mw,
-                  position.load_mw);
+  return std::ranges::any_of(std::span(late_passes).first(slot / late_slot_count + 1),
+                             [&](const LatePass& pass) {
+                               return covered_share + added_share < pass.max_covered_share &&
+                                      has_odds(pass.odds, policy, estimate.total_mw, 0,
+                                               position.preceding_mw, position.load_mw);
+                             });
 }
 
 }  // namespace zomara

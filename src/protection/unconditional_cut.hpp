@@ -5,6 +5,9 @@
 
 namespace zomara {
 
+/// The third sample after a loss is the first that can confirm it.
+inline constexpr Duration first_cut_delay = 2 * sample_period;
+
 /// The promise that a relay opens, with no message, if it lies in the first 60% of a large loss.
 /// It acts in a short window after each onset, so that connected relays know when a silent relay
 /// can be replaced (journal/cut-off-relays.md).
