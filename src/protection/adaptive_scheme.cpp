@@ -261,6 +261,7 @@ void AdaptiveScheme::issue_notice(GridTime now, std::uint64_t order_id,
     signaller_.set_proposal(notice);
     return;
   }
+  incident_->fleet.expect_status(now);
   signaller_.set_notice(
       notice, decision.action == LeadAction::open_on_lease ||
                   decision.cut_mw > repeated_notice_share * incident_->local_cut.get_reach_mw());

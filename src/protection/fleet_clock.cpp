@@ -12,6 +12,7 @@ constexpr double weight_decay_per_sample = 0.8;
 constexpr double slowest_quantile = 0.99;
 /// Few relays are both later than this and have one of the slowest breakers.
 constexpr double command_quantile = 0.8;
+constexpr Duration max_share_period = sample_period + 5ms;
 constexpr Duration peer_timeout = 100ms;
 /// Shares repeat each change for longer than this, so a shorter gap hides nothing.
 constexpr Duration max_share_gap = 80ms;
@@ -33,7 +34,7 @@ void FleetClock::record_signal(GridTime now, const wire::IncidentSignal& signal)
     }
     weighted_sample_ = time;
   }
-  ++lateness_weights_[std::clamp<std::int64_t>((now - time) / bucket_width, 0,
+  ++lateness_weights_[std::clamp<std::int64_t>((get_arrival_time(now) - time) / bucket_width, 0,
                                                std::ssize(lateness_weights_) - 1)];
   lateness_ = get_lateness_quantile(slowest_quantile);
 }
@@ -61,6 +62,10 @@ void FleetClock::advance_as_of(GridTime now, GridTime time) {
   as_of_ = std::max(as_of_, std::min(time, now));
 }
 
+GridTime FleetClock::get_arrival_time(GridTime now) const {
+  return std::min(now, as_of_ + max_share_period);
+}
+
 Duration FleetClock::get_lateness_quantile(double probability) const {
   double remaining = probability * std::reduce(lateness_weights_.begin(), lateness_weights_.end());
   Duration lateness = bucket_width / 2;
@@ -75,7 +80,7 @@ Duration FleetClock::get_lateness_quantile(double probability) const {
 }
 
 GridTime FleetClock::get_local_complete(GridTime now) const {
-  return floor_to_sample(std::min(now - lateness_, as_of_));
+  return floor_to_sample(std::min(get_arrival_time(now) - lateness_, as_of_));
 }
 
 bool FleetClock::is_peer_current(std::uint32_t peer_index) const {

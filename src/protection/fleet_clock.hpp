@@ -55,6 +55,8 @@ class FleetClock {
   static constexpr Duration bucket_width = 2ms;
 
   void advance_as_of(GridTime now, GridTime time);
+  /// When the message in hand arrived. It is before `now` while a backlog is being read.
+  GridTime get_arrival_time(GridTime now) const;
   Duration get_lateness_quantile(double probability) const;
 
   std::vector<Peer> peers_;

@@ -83,6 +83,9 @@ bool FleetKnowledge::has_current_load(GridTime now) const {
 }
 
 bool FleetKnowledge::has_lost_statuses(GridTime now) const {
+  if (request_time_ > status_time_ && now - request_time_ >= first_status_timeout) {
+    return true;
+  }
   // An onset can be revised by two samples after a status has acknowledged it.
   return status_time_ < last_onset_ - 2 * sample_period ? now - last_onset_ >= first_status_timeout
                                                         : now - status_time_ > status_timeout;

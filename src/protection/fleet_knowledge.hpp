@@ -42,6 +42,11 @@ class FleetKnowledge {
   /// Gives `estimator` the opened load at the newest sample for which every signal has arrived.
   void confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const;
 
+  /// The relay has sent a notice for its own rank, which a status must answer.
+  void expect_status(GridTime now) {
+    request_time_ = request_time_ > status_time_ ? request_time_ : now;
+  }
+
   /// Whether so many statuses are missing that a notice would not reach this relay.
   bool has_lost_statuses(GridTime now) const;
 
@@ -55,6 +60,7 @@ class FleetKnowledge {
   GridTime load_time_ = distant_past;
   GridTime load_sent_time_ = distant_past;
   GridTime lead_expiry_ = distant_past;
+  GridTime request_time_ = distant_past;
   GridTime status_time_ = distant_past;
   std::uint32_t notice_rank_ = 0;
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;

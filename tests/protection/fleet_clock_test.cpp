@@ -27,12 +27,18 @@ void record_share(FleetClock& clock, Duration sent, Duration complete) {
 TEST(FleetClock, WaitsForOneLateHostButNotForOneLateRelay) {
   for (const auto& [late_count, expected] : {std::pair(1, 140ms), std::pair(25, 60ms)}) {
     FleetClock clock(3);
-    record_signals(clock, 60ms, 78ms, late_count);
     record_signals(clock, 140ms, 3ms, 500);
+    record_signals(clock, 60ms, 83ms, late_count);
     const FleetTimes times = clock.get_times(start_time + 146ms);
     EXPECT_EQ(times.complete - start_time, expected);
     EXPECT_EQ(times.complete - times.settled, 100ms);
   }
+}
+
+TEST(FleetClock, DoesNotTakeItsOwnPauseForLateness) {
+  FleetClock clock(3);
+  record_signals(clock, 0ms, 150ms, 100);
+  EXPECT_LT(clock.get_times(start_time + 150ms).lateness, 30ms);
 }
 
 TEST(FleetClock, StopsWhileNoMessageArrives) {

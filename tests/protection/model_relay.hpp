@@ -73,6 +73,7 @@ class ModelRelay {
       notice.set_order_id(1);
       notice.set_rank(rank_);
       notice.set_issued_ns(to_nanoseconds(now));
+      fleet_.expect_status(now);
       signaller_.set_notice(notice, true);
       if (fleet_.may_lead(now)) {
         control_.command_trip(now, TripMode::adaptive, {}, output);
