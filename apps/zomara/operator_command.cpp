@@ -17,6 +17,7 @@ struct Arguments {
   std::size_t limit = 50;
   std::string name;
   std::string state;
+  double retained_days = 365;
   bool is_csv = false;
   bool is_preview = false;
   bool should_restore_all = false;
@@ -284,11 +285,28 @@ void install_field_check(CLI::App& app, int& exit_code) {
   });
 }
 
+void install_archive(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "archive",
+                         "Save the event log and the audit trail, then delete their old entries",
+                         CommandKind::write);
+  builder.command.add_option("file", builder.arguments->name, "The JSON file to create")
+      ->required()
+      ->check(CLI::NonexistentPath);
+  builder.command
+      .add_option("--keep-days", builder.arguments->retained_days,
+                  "The age up to which entries stay in the store")
+      ->check(CLI::Range(0.0, 10'000.0))
+      ->option_text("DAYS [365]");
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    return session.archive_records(arguments.name, arguments.retained_days);
+  });
+}
+
 void install_operator_commands(CLI::App& app, int& exit_code) {
   for (const CommandInstaller install :
        {install_status, install_coverage, install_table, install_history, install_log,
         install_alarms, install_settings, install_shed, install_restore, install_abort, install_tag,
-        install_field_check}) {
+        install_field_check, install_archive}) {
     install(app, exit_code);
   }
   install_listing(app, exit_code, "incidents", "Show the newest incidents", format_incidents);

@@ -81,6 +81,15 @@ OperatorCommand parse_manual_shed(const ApiRequest& request) {
   return finish_command(body, ManualShedCommand{*take_mw(body)});
 }
 
+OperatorCommand parse_trim(const ApiRequest& request) {
+  RequestBody body(request);
+  const double before_s = *body.take_number(body.require_key("before_s"));
+  if (before_s < 0 || before_s > max_time_s) {
+    throw InputError("before_s must be from 0 to {}, got {}", max_time_s, before_s);
+  }
+  return finish_command(body, TrimCommand{GridTime(from_seconds(before_s))});
+}
+
 OperatorCommand parse_abort(const ApiRequest& request) {
   RequestBody body(request);
   return finish_command(body, AbortCommand{});

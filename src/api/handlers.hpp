@@ -53,6 +53,7 @@ OperatorCommand parse_acknowledgement(const ApiRequest& request);
 OperatorCommand parse_settings(const ApiRequest& request);
 OperatorCommand parse_restore(const ApiRequest& request);
 OperatorCommand parse_manual_shed(const ApiRequest& request);
+OperatorCommand parse_trim(const ApiRequest& request);
 OperatorCommand parse_abort(const ApiRequest& request);
 OperatorCommand parse_tags(const ApiRequest& request);
 OperatorCommand parse_field_check(const ApiRequest& request);

@@ -31,7 +31,8 @@ HttpResponse get_log_csv(const ApiRequest& request) {
   std::string text =
       "feeder,substation,tariff,customers,operation_count,opened_utc,committed_utc,cause,"
       "table_version,estimate_mw,load_mw,reporter,lost_fields\r\n";
-  for (const auto& [record, committed_time] : request.get_synchronized_state().log.get_entries()) {
+  for (const auto& [record, committed_time, batch_number] :
+       request.get_synchronized_state().log.get_entries()) {
     const Feeder& feeder = grid.feeders.at(record.feeder());
     const std::array cells = {
         format_text_cell(feeder.name),

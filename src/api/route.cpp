@@ -12,9 +12,6 @@ std::string_view get_openapi_document();
 
 namespace {
 
-/// The year 2255; later times overflow `GridTime`.
-constexpr double max_time_s = 9e9;
-
 template <typename Number>
 std::optional<Number> find_number(const Parameters& parameters, std::string_view name,
                                   Number maximum) {
@@ -98,6 +95,7 @@ std::vector<Route> make_api_routes() {
       make_read("/log", api::list_log_entries, {"order", "offset", "limit"}),
       make_read("/log.csv", api::get_log_csv),
       make_read("/audit", api::list_audit_entries, {"order", "offset", "limit"}),
+      make_command("/trim", api::parse_trim),
       make_read("/incidents", api::list_incidents, {"order", "offset", "limit"}),
       make_read("/incidents/{id}", api::get_incident),
       make_read("/incidents/{id}/report", api::get_incident_report),

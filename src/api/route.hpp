@@ -15,6 +15,9 @@
 
 namespace zomara {
 
+/// The year 2255; later times overflow `GridTime`.
+inline constexpr double max_time_s = 9e9;
+
 /// Each level includes the ones before it.
 enum class Access : std::uint8_t { anonymous, viewer, operator_role };
 

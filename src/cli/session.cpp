@@ -1,9 +1,15 @@
 #include "cli/session.hpp"
 
+#include <algorithm>
 #include <random>
+
+#include "input/files.hpp"
 
 namespace zomara::cli {
 namespace {
+
+/// Just above the age below which coordinators refuse to trim.
+constexpr double min_retained_s = 61;
 
 std::string generate_request_id() {
   std::random_device source;
@@ -31,12 +37,39 @@ void Session::print_newest(const std::string& path, std::size_t max_count, Forma
 bool Session::run_command(const std::string& path, Json body) {
   const std::string request_id =
       options_.request_id.empty() ? generate_request_id() : options_.request_id;
+  const Json outcome = send_command(path, std::move(body), request_id);
+  print_response(outcome, format_outcome);
+  return outcome.at("accepted");
+}
+
+bool Session::archive_records(const std::string& path, double retained_days) {
+  const double before_s = client_.get_status().at("time_s").get<double>() -
+                          std::max(retained_days * 86'400, min_retained_s);
+  const Json archive = {{"format_version", 1},
+                        {"log", client_.get_pages("/log").at("items")},
+                        {"audit", client_.get_pages("/audit").at("items")}};
+  write_durable_file(path, archive.dump() + '\n');
+  Json outcome;
+  do {  // Each command deletes a limited number of records.
+    outcome = send_command("/trim", {{"before_s", before_s}}, generate_request_id());
+  } while (outcome.at("accepted"));
+  if (outcome.at("reason") == "nothing_to_trim") {
+    outcome.update(
+        {{"accepted", true},
+         {"reason", nullptr},
+         {"message",
+          fmt::format("Saved {} log entries and {} audit entries to {}, and trimmed the store.",
+                      archive["log"].size(), archive["audit"].size(), path)}});
+  }
+  print_response(outcome, format_outcome);
+  return outcome.at("accepted");
+}
+
+Json Session::send_command(const std::string& path, Json body, const std::string& request_id) {
   body["request_id"] = request_id;
   body["operator"] = options_.operator_name;
   try {
-    const Json outcome = client_.post_json(path, body);
-    print_response(outcome, format_outcome);
-    return outcome.at("accepted");
+    return client_.post_json(path, body);
   } catch (const UnavailableError& error) {
     throw UnavailableError(
         "{}\nThe command may have taken effect. To repeat it safely, add --request-id {}",

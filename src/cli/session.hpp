@@ -31,7 +31,13 @@ class Session {
   /// Sends a command and prints its outcome. Returns true if it was accepted.
   bool run_command(const std::string& path, Json body = Json::object());
 
+  /// Writes the whole log and audit trail to `path` and syncs it. Only then does it delete the
+  /// entries older than `retained_days`. Returns false if that was refused.
+  bool archive_records(const std::string& path, double retained_days);
+
  private:
+  Json send_command(const std::string& path, Json body, const std::string& request_id);
+
   SessionOptions options_;
   ApiClient client_;
 };

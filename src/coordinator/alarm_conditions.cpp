@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/capacity.hpp"
 #include "coordinator/coverage.hpp"
 
 namespace zomara {
@@ -14,6 +15,7 @@ using enum AlarmSeverity;
 constexpr Duration max_commit_gap = 5s;
 /// A shorter delay of a summary or a log record is normal.
 constexpr Duration alarm_delay = 2s;
+constexpr double capacity_alarm_share = 0.75;
 
 void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& alarms) {
   if (!node.get_storage_error().empty()) {
@@ -28,6 +30,22 @@ void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& al
       alarms.push_back({fmt::format("concentrator_{}_unreachable", index), warning,
                         fmt::format("Concentrator {} is unreachable.", index)});
     }
+  }
+}
+
+void add_content_alarms(const CommittedState& state, std::vector<Alarm>& alarms) {
+  if (const double share = get_used_capacity_share(state); share >= capacity_alarm_share) {
+    alarms.push_back(
+        {share >= 1 ? "records_full" : "records_nearly_full", share >= 1 ? critical : warning,
+         fmt::format("The event log or the audit trail is {:.0f}% full. Run `zomara archive`.",
+                     100 * share)});
+  }
+  if (state.rollback.fleet_version() != 0) {
+    alarms.push_back(
+        {rollback_alarm_id, critical,
+         fmt::format("The store ended at table version {}, and relays held version {}. Enter lost "
+                     "tags and settings again, then acknowledge this alarm.",
+                     state.rollback.stored_version(), state.rollback.fleet_version())});
   }
 }
 
@@ -128,6 +146,7 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
     add_feeder_alarms(now.grid, node, alarms);
   }
   add_server_alarms(now, node, alarms);
+  add_content_alarms(node.get_state(), alarms);
   return alarms;
 }
 

@@ -7,6 +7,9 @@
 
 namespace zomara {
 
+/// Acknowledging this alarm clears it, and permits restores again.
+inline constexpr const char* rollback_alarm_id = "store_rolled_back";
+
 /// Returns an alarm, without times or acknowledgement, for each abnormal condition that holds.
 std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node);
 

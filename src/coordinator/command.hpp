@@ -35,11 +35,16 @@ struct AlarmAcknowledgement {
   std::string alarm_id;
 };
 
+/// Deletes the log and audit entries that were committed before a time.
+struct TrimCommand {
+  GridTime before;
+};
+
 struct OperatorCommand {
   /// Chosen by the client. Repeating a request id returns the first outcome and changes nothing.
   std::string request_id;
   std::string operator_name;
-  std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand> action;
+  std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand, TrimCommand> action;
 };
 
 enum class CommandStatus : std::uint8_t {

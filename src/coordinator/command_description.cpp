@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/time_format.hpp"
 #include "protocol/keys.hpp"
 
 namespace zomara {
@@ -35,6 +36,10 @@ struct DescriptionVisitor {
 
   Description operator()(const AlarmAcknowledgement& command) const {
     return {"Acknowledge alarm " + command.alarm_id};
+  }
+
+  Description operator()(const TrimCommand& command) const {
+    return {"Trim the log and the audit trail before " + format_utc(command.before)};
   }
 
   Description operator()(const SwitchingCommand& command) const {

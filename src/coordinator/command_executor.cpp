@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <boost/locale/encoding_utf.hpp>
 
+#include "coordinator/alarm_conditions.hpp"
+#include "coordinator/capacity.hpp"
 #include "coordinator/command_description.hpp"
 #include "coordinator/settings.hpp"
 #include "switching/switching.hpp"
@@ -79,6 +81,16 @@ struct ActionVisitor {
     }
     set_outcome(effect.outcome, "", "Acknowledged: " + alarm->message);
     effect.records.push_back({Stream::acknowledgements, acknowledgements.SerializeAsString()});
+    if (alarm->id == rollback_alarm_id) {
+      effect.records.push_back({Stream::rollback, ""});
+    }
+  }
+
+  void operator()(const TrimCommand& command) const {
+    TrimPlan plan = plan_trim(command, node.get_state(), node.fleet, now);
+    set_outcome(effect.outcome, plan.refusal_reason, plan.message);
+    effect.records = std::move(plan.log_records);
+    effect.trimmed_audit_count = plan.audit_entry_count;
   }
 
   void operator()(const SwitchingCommand& command) const {
@@ -99,6 +111,31 @@ struct ActionVisitor {
     }
   }
 };
+
+bool ends_program(const OperatorCommand& command, const wire::SwitchingState& state) {
+  const auto* action = std::get_if<SwitchingCommand>(&command.action);
+  return action != nullptr && std::holds_alternative<AbortCommand>(*action) &&
+         is_switching_active(state);
+}
+
+CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,
+                                GridTime now, CommandEffect effect) {
+  const CommittedState& state = node.get_state();
+  std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
+  if (state.audit_size_bytes >= max_audit_size_bytes && effect.trimmed_audit_count == 0 &&
+      !ends_program(command, node.switching)) {
+    return refuse_without_audit("audit_full", "The audit trail is full. Run `zomara archive`.");
+  }
+  if (effect.is_pending) {
+    stored::PendingRequests requests = state.pending_requests;
+    *requests.add_entries() = effect.outcome;
+    effect.records.push_back({Stream::pending_requests, requests.SerializeAsString()});
+  } else {
+    effect.records.push_back(
+        {Stream::audit, effect.outcome.SerializeAsString(), effect.trimmed_audit_count});
+  }
+  return effect;
+}
 
 }  // namespace
 
@@ -126,15 +163,7 @@ CommandEffect execute_command(const Observations& node, const OperatorCommand& c
                                 fmt::format("request_id {} was used for another command: {}.",
                                             command.request_id, first->description()));
   }
-  std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
-  if (effect.is_pending) {
-    stored::PendingRequests requests = state.pending_requests;
-    *requests.add_entries() = effect.outcome;
-    effect.records.push_back({Stream::pending_requests, requests.SerializeAsString()});
-  } else {
-    effect.records.push_back({Stream::audit, effect.outcome.SerializeAsString()});
-  }
-  return effect;
+  return apply_new_command(node, command, now, std::move(effect));
 }
 
 void resolve_pending_requests(const stored::PendingRequests& requests,

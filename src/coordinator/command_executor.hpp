@@ -12,6 +12,7 @@ struct CommandEffect {
   /// The state changes and the audit entry. Empty for a repeated or malformed request.
   WriteBatch records;
   std::vector<wire::LogRecord> log_records;
+  std::size_t trimmed_audit_count = 0;
   bool is_pending = false;  ///< `outcome` is undecided, and a later write audits it.
 };
 

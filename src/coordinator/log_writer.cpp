@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "coordinator/capacity.hpp"
 #include "protocol/log_limits.hpp"
 #include "protocol/routing.hpp"
 
@@ -52,8 +53,10 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
   if (now.grid - recovery_time_ >= recovery_period) {
     recover_lost_records(now.grid);
   }
+  const std::size_t entry_count = node_.get_state().log.get_entries().size();
   stored::LogBatch records;
-  while (!node_.log_queue.is_empty() && in_flight_.size() < max_batch_count) {
+  while (!node_.log_queue.is_empty() && in_flight_.size() < max_batch_count &&
+         entry_count + in_flight_.size() < max_log_entry_count) {
     QueuedRecord pending = node_.log_queue.take_record();
     if (node_.get_state().log.contains_record(pending.record)) {
       acknowledge_record(pending);

@@ -155,6 +155,7 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.frequency_hz = frequency.get_newest_hz();
   context.steady_since = frequency.get_steady_since(now);
   context.last_incident = frequency.get_last_excursion();
+  context.is_store_rolled_back = get_state().rollback.fleet_version() != 0;
   add_feeders(fleet, get_state(), context);
   const UnitState& unit_state = units.get_state();
   context.telemetry_time = unit_state.measured_time;

@@ -1,9 +1,14 @@
 #include "coordinator/table_writer.hpp"
 
+#include <algorithm>
+
 #include "coordinator/table_slices.hpp"
 
 namespace zomara {
 namespace {
+
+/// More than the versions of all unexpired tables, so that no relay is ahead of the next one.
+constexpr std::uint64_t rollback_version_margin = 2'000;
 
 void add_order_header(const stored::Order& order, stored::TableRows& table) {
   double sheddable_mw = 0;
@@ -28,6 +33,26 @@ stored::TableRecord make_record(const stored::TableRows& table, GridTime previou
   record.set_committed_ns(table.header().planned_ns());
   record.set_previous_committed_ns(to_nanoseconds(previous_commit_time));
   return record;
+}
+
+/// Relays hold only committed versions. If most are ahead of the store, a backup or a new store has
+/// replaced it, which `batch` then records. Versions continue from the relays'.
+std::uint64_t choose_version(const TableArchive& tables, const FleetState& fleet,
+                             WriteBatch& batch) {
+  std::vector<std::uint64_t> versions;
+  for (const FeederStatus& status : fleet.get_feeders()) {
+    versions.push_back(to_index(status.table_version));
+  }
+  const auto median = versions.begin() + (std::ssize(versions) - 1) / 2;
+  std::ranges::nth_element(versions, median);
+  if (*median <= tables.get_newest_version()) {
+    return tables.get_newest_version() + 1;
+  }
+  stored::Rollback rollback;
+  rollback.set_stored_version(tables.get_newest_version());
+  rollback.set_fleet_version(*median);
+  batch.push_back({Stream::rollback, rollback.SerializeAsString()});
+  return *median + rollback_version_margin;
 }
 
 }  // namespace
@@ -63,7 +88,7 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   const CommittedState& state = node_.get_state();
   stored::TableRows table = row_planner_.plan_rows(node_.fleet, state, now.grid);
   wire::TableHeader& header = *table.mutable_header();
-  header.set_version(state.tables.get_newest_version() + 1);
+  header.set_version(choose_version(state.tables, node_.fleet, batch));
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
   set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
                   get_inertia_or_prior(state.inertia), header);

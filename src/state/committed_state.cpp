@@ -51,12 +51,24 @@ bool is_valid(const stored::PinnedTable& table, std::size_t feeder_count) {
 }
 
 bool is_valid(const stored::LogBatch& batch, std::size_t feeder_count) {
-  return has_valid_feeders(batch.records(), feeder_count, &wire::LogRecord::feeder) &&
+  const auto get_highest_feeder = [](const stored::RetainedEntry& entry) {
+    return std::max(entry.record().feeder(), entry.record().reporter());
+  };
+  return static_cast<std::size_t>(batch.checkpoint().trimmed_counts_size()) <= feeder_count &&
+         has_valid_feeders(batch.checkpoint().retained_entries(), feeder_count,
+                           get_highest_feeder) &&
+         has_valid_feeders(batch.records(), feeder_count, &wire::LogRecord::feeder) &&
          has_valid_feeders(batch.records(), feeder_count, &wire::LogRecord::reporter);
 }
 
 bool is_valid(const stored::AuditEntry& entry, std::size_t feeder_count) {
   return has_valid_feeders(entry.feeders(), feeder_count);
+}
+
+bool is_valid(const stored::PendingRequests& requests, std::size_t feeder_count) {
+  return std::ranges::all_of(requests.entries(), [&](const stored::AuditEntry& entry) {
+    return is_valid(entry, feeder_count);
+  });
 }
 
 template <typename Record>
@@ -117,7 +129,11 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return true;
     }
     case Stream::audit:
-      return parse_into(audit);
+      if (!parse_into(audit)) {
+        return false;
+      }
+      audit_size_bytes += audit.back().ByteSizeLong();
+      return true;
     case Stream::switching:
       switching = bytes;
       return true;
@@ -131,6 +147,8 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return parse_into(load_history.minutes);
     case Stream::pending_requests:
       return parse_into(pending_requests);
+    case Stream::rollback:
+      return parse_into(rollback);
   }
   return false;
 }
@@ -146,13 +164,18 @@ void CommittedState::trim_stream(Stream stream, std::size_t record_count) {
     case Stream::pinned_table:
       return trim_records(tables.pinned_tables, record_count);
     case Stream::audit:
-      return trim_records(audit, record_count);
+      for (; audit.size() > record_count; audit.pop_front()) {
+        audit_size_bytes -= audit.front().ByteSizeLong();
+      }
+      return;
+    case Stream::log:
+      return log.trim_batches(record_count);
     case Stream::incident:
       return trim_records(incidents, record_count);
     case Stream::load_history:
       return trim_records(load_history.minutes, record_count);
     default:
-      return;  // The log is never trimmed, and a record of any other stream replaces the last.
+      return;  // A record of any other stream replaces the last.
   }
 }
 

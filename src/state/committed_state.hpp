@@ -27,6 +27,8 @@ struct CommittedState {
   TableArchive tables;
   EventLog log;
   std::deque<stored::AuditEntry> audit;  ///< Oldest first.
+  std::size_t audit_size_bytes = 0;
+  stored::Rollback rollback;
   stored::PendingRequests pending_requests;
   std::string switching;  ///< The serialized state of src/switching.
   stored::Acknowledgements acknowledgements;

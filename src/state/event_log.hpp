@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <functional>
 #include <map>
 #include <utility>
 #include <vector>
@@ -21,6 +23,8 @@ inline OpeningKey get_opening_key(const wire::LogRecord& record) {
 struct LogEntry {
   wire::LogRecord record;
   GridTime committed_time;  ///< Of the first record with this key.
+  std::uint64_t batch_number =
+      0;  ///< Of the batch that stores it, counted by this copy of the log.
 
   /// Returns the time of the opening or, if that was lost, of the commit, which is later.
   GridTime get_opening_time() const;
@@ -33,9 +37,21 @@ wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogR
 /// The committed openings, each listed once under (feeder, operation count).
 class EventLog {
  public:
-  explicit EventLog(std::size_t feeder_count) : contiguous_counts_(feeder_count) {}
+  explicit EventLog(std::size_t feeder_count)
+      : contiguous_counts_(feeder_count), trimmed_counts_(feeder_count) {}
 
   void apply_batch(const stored::LogBatch& batch);
+
+  /// Returns how many of the oldest batches were submitted before `time`.
+  std::size_t count_batches_before(GridTime time) const;
+
+  /// Returns the checkpoint that replaces the oldest `batch_count` batches. It retains an entry if
+  /// `is_needed`, or if an earlier opening of its breaker is retained or missing.
+  stored::LogCheckpoint make_checkpoint(
+      std::size_t batch_count, const std::function<bool(const wire::LogRecord&)>& is_needed) const;
+
+  /// The store now holds only the newest `batch_count` batches.
+  void trim_batches(std::size_t batch_count);
 
   /// Sets the commit time of the entries that the last batch added.
   void confirm_last_batch(GridTime committed_time);
@@ -59,12 +75,19 @@ class EventLog {
   }
 
  private:
-  void apply_record(const wire::LogRecord& record, GridTime committed_time);
+  void apply_checkpoint(const stored::LogCheckpoint& checkpoint);
+  void add_entry(LogEntry entry);
+  bool is_trimmed(const wire::LogRecord& record) const {
+    return record.operation_count() <= trimmed_counts_[record.feeder()];
+  }
 
   std::vector<LogEntry> entries_;
   std::map<OpeningKey, std::size_t> entry_indexes_;
   std::vector<std::uint32_t> contiguous_counts_;
-  std::size_t last_batch_index_ = 0;
+  std::vector<std::uint32_t> trimmed_counts_;
+  std::deque<GridTime> batch_times_;  ///< Of the stored batches, oldest first.
+  std::uint64_t applied_batch_count_ = 0;
+  std::size_t last_batch_size_ = 0;
 };
 
 }  // namespace zomara

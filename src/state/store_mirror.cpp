@@ -146,11 +146,12 @@ PreparedWrite StoreMirror::prepare_write(stored::Head head, WriteBatch batch) co
     head.add_streams();
   }
   StoreRequest request;
-  for (const auto& [stream, bytes] : batch) {
+  for (const auto& [stream, bytes, trimmed_count] : batch) {
     stored::StreamRange& range = *head.mutable_streams(to_index(stream));
     request.puts.push_back({get_record_key(stream, range.next()), bytes});
     range.set_next(range.next() + 1);
-    const std::uint64_t retained_count = get_retained_count(stream, grid_->feeders.size());
+    const std::uint64_t retained_count = std::min(get_retained_count(stream, grid_->feeders.size()),
+                                                  range.next() - range.first() - trimmed_count);
     if (range.next() - range.first() > retained_count) {
       request.deletes.push_back({get_record_key(stream, range.first()),
                                  get_record_key(stream, range.next() - retained_count)});
@@ -164,9 +165,9 @@ PreparedWrite StoreMirror::prepare_write(stored::Head head, WriteBatch batch) co
 }
 
 void StoreMirror::apply_write(const PreparedWrite& write) {
-  for (const auto& [stream, bytes] : write.batch) {
-    state_.apply_record(stream, bytes);
-    ++next_indexes_[to_index(stream)];
+  for (const StreamRecord& record : write.batch) {
+    state_.apply_record(record.stream, record.bytes);
+    ++next_indexes_[to_index(record.stream)];
   }
   head_ = write.head;
   head_bytes_ = write.request.puts.back().value;

@@ -14,6 +14,7 @@ namespace zomara {
 struct StreamRecord {
   Stream stream;
   std::string bytes;
+  std::uint64_t trimmed_count = 0;  ///< How many of the oldest records its write also deletes.
 };
 
 /// Records that commit together.

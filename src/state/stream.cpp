@@ -38,13 +38,14 @@ constexpr std::array<StreamPolicy, stream_count> policies = {{
     {"rows", 5'000, 10'000'000, 500, 3},
     {"pinned", 1'000, 16'000'000, 600, 6},
     {"log", unlimited, unlimited, 100, 10},
-    {"audit", 10'000, unlimited, 500, 1},
+    {"audit", unlimited, unlimited, 500, 1},
     {"switching", 1, unlimited, 1'000, 10},
     {"acknowledgements", 1, unlimited, 1'000, 3},
     {"inertia", 1, unlimited, 100, 0},
     {"incident", 100, unlimited, 100'000, 0},
     {"history", 7 * 24 * 60, 29'000'000, 20, 2},
     {"pending", 1, unlimited, 1'000, 1},
+    {"rollback", 1, unlimited, 100, 0},
 }};
 
 }  // namespace

@@ -24,9 +24,10 @@ enum class Stream : std::uint8_t {
   incident,
   load_history,
   pending_requests,
+  rollback,
 };
 
-inline constexpr std::size_t stream_count = 13;
+inline constexpr std::size_t stream_count = 14;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

@@ -46,6 +46,7 @@ struct SwitchingContext {
   std::optional<GridTime> last_automatic_opening;
   /// The newest opening of any cause, or frequency excursion. Breakers must be read after it.
   std::optional<GridTime> last_incident;
+  bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
 
   const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }
 };

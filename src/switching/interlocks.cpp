@@ -98,6 +98,16 @@ void record_log_confirmation(const SwitchingContext& context, wire::SwitchingSta
   }
 }
 
+Interlock check_tags_intact(const SwitchingContext& context) {
+  return {.name = "tags_intact",
+          .refusal_reason = "store_rolled_back",
+          .is_satisfied = !context.is_store_rolled_back,
+          .message = context.is_store_rolled_back
+                         ? "The store has lost data. Enter the do-not-close tags again, then "
+                           "acknowledge the alarm store_rolled_back."
+                         : "No loss of do-not-close tags is known."};
+}
+
 Interlock check_telemetry_fresh(const SwitchingContext& context) {
   const bool is_fresh = context.now - context.telemetry_time <= max_telemetry_age;
   return {

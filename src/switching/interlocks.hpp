@@ -38,6 +38,9 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
 /// needs no reading from a substation that has since become unreachable.
 void record_log_confirmation(const SwitchingContext& context, wire::SwitchingState& state);
 
+/// No do-not-close tag can have been lost with the store.
+Interlock check_tags_intact(const SwitchingContext& context);
+
 /// Unit outputs are recent enough to compute the headroom.
 Interlock check_telemetry_fresh(const SwitchingContext& context);
 

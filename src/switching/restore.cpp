@@ -36,7 +36,8 @@ std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
                                                 const wire::SwitchingState& state,
                                                 double next_load_mw) {
   return {check_frequency_steady(context), check_log_complete(context, state),
-          check_telemetry_fresh(context), check_headroom(context, state, next_load_mw)};
+          check_telemetry_fresh(context), check_headroom(context, state, next_load_mw),
+          check_tags_intact(context)};
 }
 
 bool is_still_open(const wire::SwitchTarget& target, const SwitchingContext& context) {

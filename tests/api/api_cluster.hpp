@@ -205,7 +205,7 @@ class ApiCluster {
       relay.set_sample_ns(to_nanoseconds(now.grid));
       relay.set_load_mw(breakers[index].is_open ? 0
                                                 : static_cast<float>(grid.feeders[index].peak_mw));
-      relay.set_table_version(1);
+      relay.set_table_version(store_.get_entries().size() > 1 ? 1 : 0);
       relay.set_mode(wire::RELAY_ADAPTIVE);
       wire::BreakerSummary& breaker = *message.mutable_fleet_summary()->add_breakers();
       breaker.set_feeder(index);

@@ -67,6 +67,7 @@ struct OpenApi : testing::Test, ApiCluster {
                          "rotation_period_s": 86400, "reserve_credit": 0.5},
     "/api/v1/settings/preview": {"should_rotate": true},
     "/api/v1/restore": {"mw": 5, "feeders": ["F001"], "operator": "Ana"},
+    "/api/v1/trim": {"before_s": 0},
     "/api/v1/shed": {"mw": 5},
     "/api/v1/tags": {"feeders": ["F002"], "is_tagged": true, "note": "crew on the line"},
     "/api/v1/field-checks": {"substation": "S40", "open_feeders": ["F460"], "note": "crew 4"}

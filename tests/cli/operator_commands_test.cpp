@@ -100,6 +100,22 @@ TEST_F(OperatorCommands, SettingsArePreviewedAndChanged) {
   EXPECT_THAT(run_zomara("settings"), testing::ContainsRegex("F003 +500 +yes"));
 }
 
+TEST_F(OperatorCommands, ArchiveDeletesOnlyWhatItHasSaved) {
+  cluster.simulate_incident();
+  cluster.breakers[0].is_open = false;
+  run_zomara("tag F002");
+  cluster.advance_time(70s);
+  run_zomara("archive --keep-days 0 " + (directory / "missing/archive.json").string(), 2);
+  EXPECT_EQ(cluster.read_json("/log")["total_count"], 3);
+
+  const std::string command = "archive --keep-days 0 " + (directory / "archive.json").string();
+  EXPECT_THAT(run_zomara(command), HasSubstr("Saved 3 log entries and 1 audit entries"));
+  EXPECT_EQ(Json::parse(read_file(directory / "archive.json"))["log"][0]["feeder"], "F001");
+  EXPECT_EQ(cluster.read_json("/log")["total_count"], 2);
+  EXPECT_THAT(cluster.read_json("/audit")["items"][0].dump(), HasSubstr("Trim"));
+  EXPECT_THAT(run_zomara(command, 2), HasSubstr("already exists"));
+}
+
 TEST_F(OperatorCommands, RepeatedRequestIdShedsOnce) {
   run_zomara("shed 5 --request-id a");
   run_zomara("shed 5 --request-id a");

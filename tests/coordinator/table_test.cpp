@@ -40,6 +40,41 @@ TEST_F(Tables, LetAnExporterActWhileASilentRelayMayHoldATableThatArmsIt) {
   EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
 }
 
+TEST_F(Tables, LetAnExporterActWhileAReportingRelayHoldsATableThatArmsIt) {
+  feeders[0].load_mw = -2;
+  for (; feeders[1].table_age < 28s; feeders[1].table_age += 1s) {
+    run_for(1s);
+  }
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  feeders[1].table_age = 1s;
+  run_for(2s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+}
+
+TEST_F(Tables, LetAReclosedFeederActBeforeTheyArmIt) {
+  open_breaker(0);
+  run_until_table();
+  feeders[0].breaker.is_open = false;
+  run_until_table();
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  run_until_table();
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+}
+
+TEST_F(Tables, StayYoungWhileRelaysFail) {
+  for (MockFeeder& feeder : feeders) {
+    feeder.is_reporting = false;
+    EXPECT_FALSE(
+        run_until([&] { return now.grid - to_grid_time(header.measured_ns()) > 1300ms; }, 2100ms));
+  }
+}
+
+TEST_F(Tables, FollowARestartOfARelayEarly) {
+  ++feeders[0].restart_count;
+  run_for(300ms);
+  EXPECT_EQ(rows[0].echo_boot_id(), 2000);
+}
+
 TEST_F(Tables, KeepTheirOrderWhenLoadsChange) {
   const std::uint32_t expected_rank = rows[4].positions(0).rank();
   feeders[4].load_mw = 30;

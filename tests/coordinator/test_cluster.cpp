@@ -140,7 +140,7 @@ void TestCluster::send_summaries() {
       wire::RelaySummary& relay = *summary.add_relays();
       relay.set_feeder(index);
       relay.set_sample_ns(time_ns);
-      relay.set_boot_id(1000 + index);
+      relay.set_boot_id(1000 * (feeders[index].restart_count + 1) + index);
       relay.set_monotonic_ns(to_nanoseconds(now.monotonic));
       relay.set_load_mw(static_cast<float>(feeders[index].load_mw));
       relay.set_table_version(feeders[index].table_version);

@@ -22,6 +22,7 @@ struct MockFeeder {
   bool is_reporting = true;
   bool is_read = true;
   std::uint32_t alarms = 0;
+  std::uint32_t restart_count = 0;
   bool obeys_close_orders = true;
   std::uint64_t table_version = 0;
   Duration table_age{};
