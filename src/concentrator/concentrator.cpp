@@ -86,11 +86,13 @@ class Concentrator::Implementation {
     } else if (sender.role == Role::coordinator && sender.index < coordinators_.size()) {
       is_valid = handle_coordinator_message(now, sender, message, outbox);
     } else if (sender.role == Role::concentrator && message.has_incident_share()) {
-      aggregator_.handle_share(now, sender.index, message.incident_share(), outbox);
+      aggregator_.handle_share(now, sender.index, message.incident_share());
       is_valid = true;
     }
     rejected_message_count_ += is_valid ? 0 : 1;
   }
+
+  void finish_batch(Now now, Outbox& outbox) { aggregator_.finish_batch(now, outbox); }
 
   void set_counter(const std::string& name, std::uint64_t value) { counters_[name] = value; }
 
@@ -100,7 +102,7 @@ class Concentrator::Implementation {
                             Outbox& outbox) {
     switch (message.body_case()) {
       case wire::Message::kIncidentSignal:
-        aggregator_.handle_signal(now, sender, message.incident_signal(), outbox);
+        aggregator_.handle_signal(now, sender, message.incident_signal());
         return true;
       case wire::Message::kRelayStatus:
         if (message.relay_status().is_reopening()) {
@@ -217,6 +219,10 @@ void Concentrator::handle_timer(Now now, Outbox& outbox) {
 void Concentrator::handle_message(Now now, NodeId sender, const wire::Message& message,
                                   Outbox& outbox) {
   implementation_->handle_message(now, sender, message, outbox);
+}
+
+void Concentrator::finish_batch(Now now, Outbox& outbox) {
+  implementation_->finish_batch(now, outbox);
 }
 
 void Concentrator::set_counter(const std::string& name, std::uint64_t value) {

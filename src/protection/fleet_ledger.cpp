@@ -128,7 +128,7 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
   is_complete_ = true;
   earlier_shed_mw_ = 0;
   for (std::uint32_t rank = 1; rank < cut_mw_.size(); ++rank) {
-    const std::optional<FeederId> feeder = table_.get_ranking()[rank];
+    const std::optional<FeederId> feeder = fetch_ranked_feeder(rank);
     is_complete_ = is_complete_ && feeder && is_row_usable(*feeder);
     cut_mw_[rank] = cut_mw_[rank - 1];
     if (!feeder) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/options.hpp"
+#include "core/prefetch.hpp"
 #include "protection/fleet_table.hpp"
 #include "protection/relay_account.hpp"
 
@@ -82,7 +83,7 @@ class FleetLedger {
     silent_unobserved
   };
 
-  struct Entry {
+  struct alignas(64) Entry {
     RelayAccount account;
     RelayStanding standing;
     LoadClass load_class = LoadClass::inactive;
@@ -95,6 +96,18 @@ class FleetLedger {
   Duration get_deadline_extension(const FleetTimes& times) const;
   LoadClass classify_feeder(FeederId feeder, const FleetTimes& times, bool is_covered,
                             Duration extension);
+  /// Returns the feeder at `rank`, for a pass in rank order. That order is random in memory, so it
+  /// also prefetches the state of a later rank.
+  std::optional<FeederId> fetch_ranked_feeder(std::uint32_t rank) const {
+    constexpr std::uint32_t prefetch_distance = 12;
+    const auto& ranking = table_.get_ranking();
+    if (rank + prefetch_distance < ranking.size()) {
+      const FeederId later = ranking[rank + prefetch_distance].value_or(FeederId{});
+      prefetch_object(entries_[to_index(later)]);
+      prefetch_object(table_[later]);
+    }
+    return ranking[rank];
+  }
   bool is_row_usable(FeederId feeder) const;
   void write_openings(const FleetTimes& times, wire::FleetLoad& load) const;
 

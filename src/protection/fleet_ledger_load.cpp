@@ -32,7 +32,8 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
   LoadProfileBuilder closed(silent_bin_count, table_.get_header().load_mw() / 2 / silent_bin_count);
   LoadProfileBuilder unobserved = closed;
   double preceding_mw = 0;
-  for (const std::optional<FeederId> feeder : table_.get_ranking()) {
+  for (std::uint32_t rank = 1; rank <= entries_.size(); ++rank) {
+    const std::optional<FeederId> feeder = fetch_ranked_feeder(rank);
     if (!feeder) {
       continue;
     }

@@ -35,8 +35,7 @@ class IncidentAggregator::Implementation {
 
   void add_slice(const std::shared_ptr<const wire::TableSlice>& slice) { ledger_.add_slice(slice); }
 
-  void handle_signal(GridTime now, FeederId sender, const wire::IncidentSignal& signal,
-                     Outbox& outbox) {
+  void handle_signal(GridTime now, FeederId sender, const wire::IncidentSignal& signal) {
     if (!is_valid_signal(now, sender, signal)) {
       ++rejected_count_;
       return;
@@ -65,11 +64,9 @@ class IncidentAggregator::Implementation {
         notices_.handle_signal(now, sender, signal);
       }
     }
-    publish_if_urgent(now, outbox);
   }
 
-  void handle_share(GridTime now, std::uint32_t sender_index, const wire::IncidentShare& share,
-                    Outbox& outbox) {
+  void handle_share(GridTime now, std::uint32_t sender_index, const wire::IncidentShare& share) {
     if (sender_index >= settings_.concentrator_count ||
         !is_valid_share(now, share, grid_.feeders.size())) {
       ++rejected_count_;
@@ -85,7 +82,12 @@ class IncidentAggregator::Implementation {
     adopt_census(now, to_grid_time(share.onset_ns()), to_grid_time(share.census_ns()));
     merge_observations(sender_index, share);
     notices_.merge_notice(now, share.notice());
-    publish_if_urgent(now, outbox);
+  }
+
+  void finish_batch(GridTime now, Outbox& outbox) {
+    if (is_active_ && now - published_time_ >= min_publication_gap && is_urgent(now)) {
+      publish_state(now, outbox);
+    }
   }
 
   void handle_timer(GridTime now, Outbox& outbox) {
@@ -188,12 +190,6 @@ class IncidentAggregator::Implementation {
            clock_.get_complete(now) > times_.complete;
   }
 
-  void publish_if_urgent(GridTime now, Outbox& outbox) {
-    if (is_active_ && now - published_time_ >= min_publication_gap && is_urgent(now)) {
-      publish_state(now, outbox);
-    }
-  }
-
   void publish_state(GridTime now, Outbox& outbox) {
     const GridTime previous_complete = std::exchange(times_, clock_.get_times(now)).complete;
     if (times_.complete > previous_complete) {
@@ -289,14 +285,18 @@ void IncidentAggregator::handle_slice(Now /*now*/,
   implementation_->add_slice(slice);
 }
 
-void IncidentAggregator::handle_signal(Now now, FeederId sender, const wire::IncidentSignal& signal,
-                                       Outbox& outbox) {
-  implementation_->handle_signal(now.grid, sender, signal, outbox);
+void IncidentAggregator::handle_signal(Now now, FeederId sender,
+                                       const wire::IncidentSignal& signal) {
+  implementation_->handle_signal(now.grid, sender, signal);
 }
 
 void IncidentAggregator::handle_share(Now now, std::uint32_t sender_index,
-                                      const wire::IncidentShare& share, Outbox& outbox) {
-  implementation_->handle_share(now.grid, sender_index, share, outbox);
+                                      const wire::IncidentShare& share) {
+  implementation_->handle_share(now.grid, sender_index, share);
+}
+
+void IncidentAggregator::finish_batch(Now now, Outbox& outbox) {
+  implementation_->finish_batch(now.grid, outbox);
 }
 
 void IncidentAggregator::handle_timer(Now now, Outbox& outbox) {

@@ -33,9 +33,13 @@ class IncidentAggregator {
   /// Takes every verified slice of the whole fleet, not only those of the served relays.
   void handle_slice(Now now, const std::shared_ptr<const wire::TableSlice>& slice);
 
-  void handle_signal(Now now, FeederId sender, const wire::IncidentSignal& signal, Outbox& outbox);
-  void handle_share(Now now, std::uint32_t sender_index, const wire::IncidentShare& share,
-                    Outbox& outbox);
+  void handle_signal(Now now, FeederId sender, const wire::IncidentSignal& signal);
+  void handle_share(Now now, std::uint32_t sender_index, const wire::IncidentShare& share);
+
+  /// Publishes what the signals and shares so far have made urgent. A publication costs time in
+  /// proportion to the fleet, so call it only after all the messages that are waiting.
+  void finish_batch(Now now, Outbox& outbox);
+
   void handle_timer(Now now, Outbox& outbox);
 
   /// While this is false, `handle_timer` does nothing.

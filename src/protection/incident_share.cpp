@@ -3,24 +3,35 @@
 #include <algorithm>
 #include <array>
 
+#include <google/protobuf/io/coded_stream.h>
+
+#include "protocol/arena_message.hpp"
+#include "protocol/outbox.hpp"
+
 namespace zomara {
 namespace {
 
-/// A feeder takes at most 15 bytes of a share.
-constexpr int max_share_feeder_count = 80;
+/// Leaves space for the tags and lengths of the arrays, and for one more feeder.
+constexpr std::size_t full_share_size = max_message_size - 60;
 constexpr Duration max_repeat_period = 25ms;
 
 GridTime get_age_origin(const wire::IncidentShare& share) {
   return floor_to_sample(to_grid_time(share.as_of_ns()));
 }
 
-void append_observation(FeederId feeder, const FeederObservation& observation,
-                        wire::IncidentShare& share) {
-  const auto encode_age = [origin = get_age_origin(share)](GridTime time) {
-    const Duration age = std::max(origin - time, Duration::zero());
-    return age > opening_retention ? 0 : static_cast<std::uint32_t>(1 + age / sample_period);
+/// Returns the serialized size that it adds.
+std::size_t append_observation(FeederId feeder, const FeederObservation& observation,
+                               wire::IncidentShare& share) {
+  std::size_t size = 2;  // The readiness and the breaker position.
+  const auto count_bytes = [&size](std::uint32_t value) {
+    size += google::protobuf::io::CodedOutputStream::VarintSize32(value);
+    return value;
   };
-  share.add_feeders(to_index(feeder));
+  const auto encode_age = [&, origin = get_age_origin(share)](GridTime time) {
+    const Duration age = std::max(origin - time, Duration::zero());
+    return count_bytes(age > opening_retention ? 0 : 1 + age / sample_period);
+  };
+  share.add_feeders(count_bytes(to_index(feeder)));
   share.add_heard_ages(encode_age(observation.heard));
   share.add_read_ages(encode_age(observation.read));
   share.add_opened_ages(encode_age(observation.opened));
@@ -28,6 +39,7 @@ void append_observation(FeederId feeder, const FeederObservation& observation,
   share.add_leased_ages(encode_age(observation.leased));
   share.add_readiness(observation.readiness);
   share.add_is_open(observation.is_open);
+  return size;
 }
 
 /// A newer reading of the same position is no news.
@@ -51,8 +63,10 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
 
   std::vector<std::shared_ptr<wire::Message>> messages;
   wire::IncidentShare* share = nullptr;
+  std::size_t share_size = 0;
   const auto begin_share = [&] {
-    share = messages.emplace_back(std::make_shared<wire::Message>())->mutable_incident_share();
+    share_size = header.ByteSizeLong();
+    share = messages.emplace_back(make_arena_message<wire::Message>())->mutable_incident_share();
     *share = header;
     // Without the repeated changes, a peer that missed a few shares has only the older samples.
     share->set_complete_ns(
@@ -78,10 +92,10 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
         (index + repeat_count_) % (share_refresh_period / max_repeat_period) == 0;
     if (sent.change_time == now ||
         (is_repeat && (is_refreshed || now - sent.change_time <= share_repeat_duration))) {
-      if (share == nullptr || share->feeders_size() == max_share_feeder_count) {
+      if (share == nullptr || share_size > full_share_size) {
         begin_share();
       }
-      append_observation(feeder, observation, *share);
+      share_size += append_observation(feeder, observation, *share);
     }
   }
   if (is_repeat) {

@@ -11,11 +11,15 @@
 #include "runtime/drop_reports.hpp"
 #include "runtime/periodic_timer.hpp"
 #include "runtime_concentrator/report_receiver.hpp"
+#include "transport/burst_pacer.hpp"
 #include "transport/control_channel.hpp"
 #include "transport/wait.hpp"
 
 namespace zomara {
 namespace {
+
+/// Under a sustained load, the daemon stops receiving after this long and sends its output.
+constexpr Duration max_receive_duration = 4ms;
 
 class ConcentratorDaemon {
  public:
@@ -35,29 +39,51 @@ class ConcentratorDaemon {
     const std::jthread report_thread(
         [this](const std::stop_token& stop) { reports_.receive_until_stopped(stop, clock_); });
     while (!is_stop_requested()) {
-      const Now now = clock_.get_now();
-      const bool has_more =
-          control_.receive_messages(now, [&](NodeId sender, const wire::Message& message) {
-            handle_message(now, sender, message);
-          });
-      if (counter_timer_.consume_expiry(now)) {
-        update_counters();
+      const bool has_more = receive_messages();
+      concentrator_.finish_batch(clock_.get_now(), outbox_);
+      send_messages();
+      if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
+        handle_timer(now);
+        send_messages();
       }
-      if (timer_.consume_expiry(now)) {
-        reports_.take_batch(batch_);
-        concentrator_.handle_reports(now, batch_);
-        concentrator_.handle_timer(now, outbox_);
-        phasors_.publish_reports(now.grid, batch_.reports);
-      }
-      control_.send_messages(now, outbox_);
       if (!has_more) {
         wait_until_readable({control_.get_descriptor()},
-                            std::min(timer_.get_deadline(), control_.get_next_release_time()));
+                            std::min({timer_.get_deadline(), control_.get_next_release_time(),
+                                      summary_pacer_.get_next_release_time()}));
       }
     }
   }
 
  private:
+  /// Returns true if more may be waiting.
+  bool receive_messages() {
+    Now now = clock_.get_now();
+    const MonotonicTime deadline = now.monotonic + max_receive_duration;
+    bool has_more = true;
+    for (; has_more && now.monotonic < deadline; now = clock_.get_now()) {
+      has_more = control_.receive_messages(now, [&](NodeId sender, const wire::Message& message) {
+        handle_message(now, sender, message);
+      });
+    }
+    return has_more;
+  }
+
+  void send_messages() {
+    const Now now = clock_.get_now();
+    summary_pacer_.pace_messages(now.monotonic, outbox_);
+    control_.send_messages(now, outbox_);
+  }
+
+  void handle_timer(Now now) {
+    if (counter_timer_.consume_expiry(now)) {
+      update_counters();
+    }
+    reports_.take_batch(batch_);
+    concentrator_.handle_reports(now, batch_);
+    concentrator_.handle_timer(now, outbox_);
+    phasors_.publish_reports(now.grid, batch_.reports);
+  }
+
   void handle_message(Now now, NodeId sender, const wire::Message& message) {
     if (message.has_node_counters()) {
       field_drops_.add_report(sender, message.node_counters());
@@ -86,6 +112,7 @@ class ConcentratorDaemon {
   const HostClock& clock_;
   Concentrator concentrator_;
   ControlChannel control_;
+  BurstPacer summary_pacer_{wire::Message::kFleetSummary};
   ReportReceiver reports_;
   PhasorServer phasors_;
   PeriodicTimer timer_{Concentrator::timer_period};

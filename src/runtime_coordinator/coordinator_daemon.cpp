@@ -17,10 +17,10 @@
 #include "runtime/worker_thread.hpp"
 #include "runtime_coordinator/command_forwarder.hpp"
 #include "runtime_coordinator/mailbox.hpp"
+#include "transport/burst_pacer.hpp"
 #include "transport/control_channel.hpp"
 #include "transport/exit_detector.hpp"
 #include "transport/scheduling.hpp"
-#include "transport/slice_pacer.hpp"
 
 namespace zomara {
 namespace {
@@ -138,7 +138,7 @@ class CoordinatorDaemon {
   void perform_output() {
     const Now now = clock_.get_now();
     api_.advance_commands(now, output_, api_output_);
-    slice_pacer_.pace_slices(now.monotonic, output_.messages);
+    slice_pacer_.pace_messages(now.monotonic, output_.messages);
     control_.send_messages(now, output_.messages);
     for (const StoreRequest& request : output_.store_requests) {
       store_.send_request(request, [this](StoreResponse response) {
@@ -194,7 +194,7 @@ class CoordinatorDaemon {
   std::map<std::uint64_t, QueuedRequest> open_requests_;
   CommandForwarder forwarder_{config_};
   ControlChannel control_;
-  SlicePacer slice_pacer_;
+  BurstPacer slice_pacer_{wire::Message::kTableSlice};
 
   WakeEvent wake_event_;
   Mailbox<StoreResponse> store_responses_{wake_event_, max_queued_result_count};

@@ -1,10 +1,19 @@
 #include "transport/control_channel.hpp"
 
+#include <optional>
+#include <utility>
+
 namespace zomara {
 
 void ControlChannel::send_messages(Now now, Outbox& outbox) {
   const wire::Message* previous_message = nullptr;
+  std::optional<Role> previous_role;
   for (const OutgoingMessage& outgoing : outbox) {
+    // Incomplete bundles of notices must not wait for the messages to servers that follow them.
+    const Role role = outgoing.destination.role;
+    if (std::exchange(previous_role, role) == Role::relay && role != Role::relay) {
+      flush_payloads(now);
+    }
     if (outgoing.message.get() != previous_message) {
       outgoing.message->SerializeToString(&serialized_message_);
       previous_message = outgoing.message.get();

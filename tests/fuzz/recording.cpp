@@ -213,6 +213,7 @@ void deliver_message(Relay& node, Now now, NodeId sender, const wire::Message& m
 void deliver_message(Concentrator& node, Now now, NodeId sender, const wire::Message& message,
                      Outbox& outbox) {
   node.handle_message(now, sender, message, outbox);
+  node.finish_batch(now, outbox);
 }
 
 void deliver_message(StoredCoordinator& node, Now now, NodeId sender, const wire::Message& message,

@@ -42,7 +42,8 @@ class AggregatorPair {
 
   void send_signal(std::uint32_t feeder, const wire::IncidentSignal& signal) {
     Outbox outbox;
-    aggregators[0].handle_signal(make_now(elapsed), FeederId{feeder}, signal, outbox);
+    aggregators[0].handle_signal(make_now(elapsed), FeederId{feeder}, signal);
+    aggregators[0].finish_batch(make_now(elapsed), outbox);
     deliver_messages(outbox);
   }
 
@@ -93,7 +94,8 @@ class AggregatorPair {
         ++status_count;
       } else {
         Outbox peer_outbox;
-        aggregators[1].handle_share(make_now(elapsed), 0, message->incident_share(), peer_outbox);
+        aggregators[1].handle_share(make_now(elapsed), 0, message->incident_share());
+        aggregators[1].finish_batch(make_now(elapsed), peer_outbox);
         record_peer_status(peer_outbox);
       }
     }
@@ -254,7 +256,8 @@ TEST(IncidentAggregator, RejectsImpossibleValues) {
   wire::IncidentShare share;
   share.add_feeders(0);
   Outbox outbox;
-  pair.aggregators[0].handle_share(make_now(0s), 1, share, outbox);
+  pair.aggregators[0].handle_share(make_now(0s), 1, share);
+  pair.aggregators[0].finish_batch(make_now(0s), outbox);
   EXPECT_EQ(pair.aggregators[0].get_rejected_count(), 4);
 }
 

@@ -120,16 +120,18 @@ class ModelFleet {
 
   void deliver_message(NodeId sender, NodeId node, const wire::Message& message) {
     const Now now = make_now(get_time());
-    Outbox outbox;
     if (node.role == Role::relay) {
       apply_output(node, get_relay(node.index).handle_status(now.grid, message.incident_status()));
-    } else if (sender.role == Role::relay) {
-      get_concentrator(node.index)
-          .handle_signal(now, FeederId{sender.index}, message.incident_signal(), outbox);
-    } else {
-      get_concentrator(node.index)
-          .handle_share(now, sender.index, message.incident_share(), outbox);
+      return;
     }
+    IncidentAggregator& aggregator = get_concentrator(node.index);
+    if (sender.role == Role::relay) {
+      aggregator.handle_signal(now, FeederId{sender.index}, message.incident_signal());
+    } else {
+      aggregator.handle_share(now, sender.index, message.incident_share());
+    }
+    Outbox outbox;
+    aggregator.finish_batch(now, outbox);
     send_messages(node, outbox);
   }
 
