@@ -20,19 +20,20 @@ struct SchedulingRule {
   std::uint32_t real_time_priority = 0;  ///< 0 if the thread never uses SCHED_FIFO.
   // The other fields apply outside the real-time class.
   std::uint32_t policy = SCHED_OTHER;
-  int nice_offset = 0;
+  int privileged_nice = 0;
+  int nice_increment = 0;  ///< Applies instead if the process may not lower its nice value.
   /// From Linux 6.12, a woken thread with a shorter time slice runs first. 0 is the default.
   Duration time_slice{};
 };
 
 /// Indexed by `ThreadPriority`.
 constexpr std::array<SchedulingRule, 6> rules = {{
-    {.real_time_priority = 2, .time_slice = 300us},
-    {.real_time_priority = 1},
-    {.real_time_priority = 1, .policy = SCHED_BATCH, .nice_offset = 3},
-    {.nice_offset = 1},
-    {.policy = SCHED_BATCH, .nice_offset = 7},
-    {.policy = SCHED_BATCH, .nice_offset = 16},
+    {.real_time_priority = 2, .privileged_nice = -10, .time_slice = 300us},
+    {.real_time_priority = 1, .privileged_nice = -10},
+    {.real_time_priority = 1, .policy = SCHED_BATCH, .privileged_nice = -5, .nice_increment = 3},
+    {.privileged_nice = -10},
+    {.policy = SCHED_BATCH, .privileged_nice = 1, .nice_increment = 7},
+    {.policy = SCHED_BATCH, .privileged_nice = 10, .nice_increment = 16},
 }};
 
 /// The kernel's `sched_attr`, which glibc declares only from version 2.41.
@@ -51,17 +52,17 @@ bool set_attributes(const SchedulingAttributes& attributes) {
   return syscall(SYS_sched_setattr, 0, &attributes, 0) == 0;
 }
 
-/// The nice value of the highest priority. On Linux, process 0 means the calling thread.
-int find_base_nice() {
-  constexpr int privileged_nice = -10;
-  const int inherited_nice = getpriority(PRIO_PROCESS, 0);
-  return setpriority(PRIO_PROCESS, 0, privileged_nice) == 0 ? privileged_nice : inherited_nice;
+/// On Linux, process 0 means the calling thread.
+int select_nice(const SchedulingRule& rule) {
+  static const int inherited_nice = getpriority(PRIO_PROCESS, 0);
+  static const bool is_privileged =
+      setpriority(PRIO_PROCESS, 0, rules.front().privileged_nice) == 0;
+  return is_privileged ? rule.privileged_nice : inherited_nice + rule.nice_increment;
 }
 
 }  // namespace
 
 void set_thread_priority(ThreadPriority priority) {
-  static const int base_nice = find_base_nice();
   const SchedulingRule& rule = rules.at(to_index(priority));
   if (rule.real_time_priority > 0) {
     prctl(PR_SET_TIMERSLACK, 1000);
@@ -71,9 +72,8 @@ void set_thread_priority(ThreadPriority priority) {
       return;
     }
   }
-  set_attributes({.policy = rule.policy,
-                  .nice = base_nice + rule.nice_offset,
-                  .runtime_ns = rule.time_slice.count()});
+  set_attributes(
+      {.policy = rule.policy, .nice = select_nice(rule), .runtime_ns = rule.time_slice.count()});
 }
 
 }  // namespace zomara
