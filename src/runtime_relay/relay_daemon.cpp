@@ -75,42 +75,51 @@ class RelayDaemon {
         relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
                disk_.load_contents(disk_load_timeout)) {}
 
-  /// An unprivileged thread cannot regain a priority that it gave up. So each wake class has its
-  /// own thread, and one of them at a time runs the relay.
+  /// An unprivileged thread cannot regain a priority that it gave up. So the deferred class has its
+  /// own thread, and one thread at a time runs the relay.
   void run_loop() {
     WorkerThread deferred_thread;
     deferred_thread.post_task([] { set_thread_priority(ThreadPriority::deferred); });
     set_thread_priority(ThreadPriority::fleet);
     while (!is_stop_requested()) {
-      deferred_thread.submit_task([this] { run_in_class(WakeClass::deferred); }).get();
-      run_in_class(WakeClass::urgent);
+      if (wake_class_ == WakeClass::deferred) {
+        deferred_thread.submit_task([this] { run_until_class_changes(); }).get();
+      } else {
+        run_until_class_changes();
+      }
     }
   }
 
  private:
-  /// Returns when the relay leaves `wake_class`, or a stop is requested.
-  void run_in_class(WakeClass wake_class) {
+  void run_until_class_changes() {
+    const WakeClass wake_class = wake_class_;
     InputWaiter waiter(bus_.join_wake_class(wake_class), control_.get_descriptor());
     while (!is_stop_requested()) {
       const Now wake_time = clock_.get_now();
       handle_inputs(wake_time);
       const bool is_urgent = relay_.is_urgent(wake_time);
-      // With no tables the whole fleet is urgent, and must not starve the servers that would arm
-      // it.
-      if (is_urgent && relay_.has_fresh_table(wake_time)) {
-        urgent_until_ = wake_time.grid + urgency_hold_time;
-      }
-      if ((wake_time.grid < urgent_until_) != (wake_class == WakeClass::urgent)) {
+      update_wake_class(wake_time, is_urgent);
+      if (wake_class_ != wake_class) {
         return;
       }
-      const GridTime next_time = bus_.get_last_read_time() + sample_period;
       if (is_socket_readable_) {
         std::this_thread::yield();  // The real-time class would let a flood keep the core.
-      } else {
-        waiter.wait_for_input(bus_.defer_samples(is_urgent || wake_class == WakeClass::urgent
-                                                     ? next_time
-                                                     : overload_.get_batch_end(next_time)));
+        continue;
       }
+      const GridTime next_time = bus_.get_last_read_time() + sample_period;
+      const bool may_batch = !is_urgent && wake_class == WakeClass::deferred;
+      waiter.wait_for_input(
+          bus_.defer_samples(may_batch ? overload_.get_batch_end(next_time) : next_time));
+    }
+  }
+
+  void update_wake_class(Now now, bool is_urgent) {
+    // With no tables the whole fleet is urgent, and must not starve the servers that would arm it.
+    if (is_urgent && relay_.has_fresh_table(now)) {
+      urgent_until_ = now.grid + urgency_hold_time;
+      wake_class_ = relay_.is_in_largest_cut() ? WakeClass::leading : WakeClass::urgent;
+    } else if (now.grid >= urgent_until_) {
+      wake_class_ = WakeClass::deferred;
     }
   }
 
@@ -200,6 +209,7 @@ class RelayDaemon {
   PeriodicTimer drop_report_timer_{drop_report_period};
   OverloadControl overload_{config_.self.id.index};
   GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
+  WakeClass wake_class_ = WakeClass::deferred;
   GridTime urgent_until_;
   bool is_socket_readable_ = false;
 };
