@@ -37,7 +37,7 @@ struct BusLayout {
   std::atomic<std::int64_t> clock_offset_ns;  ///< Sample clock less monotonic clock; 0 if unset.
   std::atomic<std::int64_t> newest_sample_ns;
   std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
-  std::array<WakeTree, to_index(WakeClass::deferred) + 1> wake_trees;  ///< By `WakeClass`.
+  std::array<WakeTree, 2> wake_trees;         ///< By `WakeClass`.
   alignas(cache_line_size) Futex command_futex;
   std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1> posted_command_bits;
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;

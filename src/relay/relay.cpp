@@ -122,8 +122,6 @@ class Relay::Implementation {
 
   bool is_urgent(Now now) const { return protection_.is_urgent(now); }
 
-  bool is_in_largest_cut() const { return table_.is_in_largest_cut(); }
-
   const RelayCounters& get_counters() const { return counters_; }
 
  private:
@@ -345,8 +343,6 @@ void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& outpu
 bool Relay::has_fresh_table(Now now) const { return implementation_->has_fresh_table(now); }
 
 bool Relay::is_urgent(Now now) const { return implementation_->is_urgent(now); }
-
-bool Relay::is_in_largest_cut() const { return implementation_->is_in_largest_cut(); }
 
 const RelayCounters& Relay::get_counters() const { return implementation_->get_counters(); }
 

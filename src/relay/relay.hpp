@@ -65,9 +65,6 @@ class Relay {
   /// False while a delay of a few samples cannot delay a trip.
   bool is_urgent(Now now) const;
 
-  /// Whether the cut for the largest unit would reach this relay if none had failed.
-  bool is_in_largest_cut() const;
-
   const RelayCounters& get_counters() const;
 
  private:

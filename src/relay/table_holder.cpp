@@ -55,9 +55,6 @@ bool TableHolder::accept_table(MonotonicTime now, const wire::TableHeader& heade
   }
   version_ = TableVersion{header.version()};
   expiry_ = report_time - std::chrono::milliseconds(row.oldest_input_lead_ms()) + max_age;
-  is_in_largest_cut_ = std::ranges::any_of(header.unit_output_mw(), [&](float output_mw) {
-    return row.positions(0).preceding_mw() < output_mw;
-  });
   return true;
 }
 

@@ -31,7 +31,6 @@ class TableHolder {
   TableVersion get_version() const { return version_; }
   MonotonicTime get_expiry() const { return expiry_; }
   bool is_fresh(MonotonicTime now) const { return now < expiry_; }
-  bool is_in_largest_cut() const { return is_in_largest_cut_; }
 
   /// The age of the table's oldest input, or zero with no table.
   Duration get_age(MonotonicTime now) const {
@@ -41,7 +40,6 @@ class TableHolder {
  private:
   BootId boot_id_;
   TableVersion version_{};
-  bool is_in_largest_cut_ = false;
   MonotonicTime expiry_ = MonotonicTime::min();
   std::uint64_t seen_version_ = 0;
   std::int64_t seen_planned_ns_ = 0;

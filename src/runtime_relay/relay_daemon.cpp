@@ -117,7 +117,7 @@ class RelayDaemon {
     // With no tables the whole fleet is urgent, and must not starve the servers that would arm it.
     if (is_urgent && relay_.has_fresh_table(now)) {
       urgent_until_ = now.grid + urgency_hold_time;
-      wake_class_ = relay_.is_in_largest_cut() ? WakeClass::leading : WakeClass::urgent;
+      wake_class_ = WakeClass::urgent;
     } else if (now.grid >= urgent_until_) {
       wake_class_ = WakeClass::deferred;
     }
