@@ -23,7 +23,7 @@ static_assert(max_share_gap < share_repeat_duration && max_share_gap < peer_time
 void FleetClock::record_signal(GridTime now, const wire::IncidentSignal& signal) {
   const GridTime time = to_grid_time(signal.sample_ns());
   advance_as_of(now, time);
-  if (signal.is_reply()) {
+  if (signal.is_untimed()) {
     return;
   }
   if (time > weighted_sample_) {

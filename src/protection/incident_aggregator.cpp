@@ -152,10 +152,13 @@ class IncidentAggregator::Implementation {
     if (std::exchange(last_disturbed_feeder_, sender) != sender) {
       disturbed_time_ = std::max(disturbed_time_, time);
     }
+    const GridTime last_onset = to_grid_time(signal.last_onset_ns());
+    const bool is_counted = last_onset <= ledger_.get_census_time() + onset_tolerance;
+    if (is_counted && signal.is_ceiling_current()) {
+      last_loss_time_ = std::max(last_loss_time_, last_onset);
+    }
     // If a peer has acknowledged the onset, its next share starts the incident here.
-    const bool is_new = is_active_ ? to_grid_time(signal.last_onset_ns()) >
-                                         ledger_.get_census_time() + onset_tolerance
-                                   : signal.is_unacknowledged();
+    const bool is_new = is_active_ ? !is_counted : signal.is_unacknowledged();
     if (is_new && evidence_.count_onset(sender)) {
       begin_census(now, to_grid_time(signal.onset_ns()), time);
     }
@@ -164,7 +167,7 @@ class IncidentAggregator::Implementation {
   void begin_census(GridTime now, GridTime onset, GridTime time) {
     // A new incident discards exclusions, which an unexpired notice still relies on.
     const bool is_new_incident = !is_active_ || (notices_.get_notice().rank() == 0 &&
-                                                 onset > cut_census_time_ + incident_gap &&
+                                                 onset > last_loss_time_ + incident_gap &&
                                                  onset > ledger_.get_census_time() + signal_period);
     if (is_new_incident) {
       ledger_.latch_order(onset);
@@ -198,10 +201,6 @@ class IncidentAggregator::Implementation {
     notices_.retry_held_notice(now);
     const bool has_news = std::exchange(has_new_census_, false) || has_new_notice();
     published_notice_ = notices_.get_notice();
-    if (published_notice_.rank() != 0 && now - ledger_.get_census_time() < 1s &&
-        to_grid_time(published_notice_.issued_ns()) >= ledger_.get_census_time()) {
-      cut_census_time_ = ledger_.get_census_time();
-    }
     if (ledger_.classify_feeders(times_, published_notice_.rank()) || has_news) {
       changed_time_ = now;
       schedule_.record_change(now);
@@ -266,8 +265,8 @@ class IncidentAggregator::Implementation {
   bool is_active_ = false;
   bool has_new_census_ = false;
   GridTime activation_time_ = distant_past;
-  GridTime cut_census_time_ = distant_past;  ///< The newest census that a notice followed.
-  FleetTimes times_;                         ///< Of the last publication.
+  GridTime last_loss_time_ = distant_past;  ///< The newest onset that a relay has confirmed.
+  FleetTimes times_;                        ///< Of the last publication.
   GridTime disturbed_time_ = distant_past;
   GridTime changed_time_ = distant_past;
   GridTime shared_complete_ = distant_past;

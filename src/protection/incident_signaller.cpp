@@ -92,7 +92,7 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   signal.set_sample_ns(to_nanoseconds(sample_time_));
   signal.set_readiness(role.readiness);
   signal.set_is_deaf(role.is_deaf);
-  signal.set_is_reply(status_time_ == sample_time_);
+  signal.set_is_untimed(status_time_ == sample_time_ || role.is_open);
   signal.set_is_unacknowledged(unacknowledged_since_ != distant_past || is_status_overdue());
   if (evidence != nullptr && evidence->is_independent) {
     signal.set_onset_ns(to_nanoseconds(evidence->onset));
