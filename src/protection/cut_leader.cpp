@@ -104,8 +104,8 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
   unconditional.update_loss(policy);
   const bool is_urgent =
       frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share);
-  if (rounds.advance_schedule({policy, position, unconditional.get_reach_mw(),
-                               fleet.is_disconnected(now), is_urgent})) {
+  if (rounds.advance_schedule(
+          {policy, position, unconditional, fleet.is_disconnected(now), is_urgent})) {
     unconditional.record_round(rounds.get_reach_mw());
     if (position.get_threshold_mw() < rounds.get_reach_mw()) {
       return make_tabled_cut(position);
@@ -114,7 +114,13 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
   if (!position.is_latched || control_.has_run_late_since(policy.get_estimate().onset)) {
     return std::nullopt;
   }
-  if (unconditional.covers_position(policy, position, fleet.has_current_load(now))) {
+  const bool is_connected = fleet.has_current_load(now);
+  // After a further loss, its notice would also open lower ranks that have returned since the
+  // first. Only a status counts those, so a relay that expects one gives it time to arrive.
+  const bool leaves_cut_to_status =
+      fleet.get_opened_mw() > 0 && policy.get_estimate().last_onset > policy.get_estimate().onset &&
+      !fleet.is_disconnected(now) && (is_connected || policy.get_elapsed_time() < status_delay);
+  if (!leaves_cut_to_status && unconditional.covers_position(policy, position, is_connected)) {
     return make_tabled_cut(position);
   }
   if (!rounds.is_running() && is_late_opening_due(policy, position)) {

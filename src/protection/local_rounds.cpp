@@ -2,28 +2,31 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
+
 #include <utility>
 
 namespace zomara {
 namespace {
 
 // A series can begin at 440 ms, when a connected fleet has replaced its failed relays, and then
-// every 600 ms.
+// every 1.6 s. It ends soon enough to leave connected relays a window before the next.
 constexpr std::int64_t first_series_tick = 4;
-constexpr std::int64_t series_tick_count = 6;
-/// Connected relays have at least this long between two series.
-constexpr Duration series_gap = 500ms;
+constexpr std::int64_t series_tick_count = 16;
+constexpr int max_round_count = 13;
 /// From a connected relay's decision until the trace shows most of its effect.
 constexpr Duration visibility_delay = 120ms;
 /// Another relay's estimate can be this many times this one's.
 constexpr double estimate_spread_ratio = 1.25;
+/// Relative to the standalone loss: no relay runs rounds if this one's median is lower.
+constexpr double min_deficit_ratio = 0.4;
 
 // Shares of the deficit.
 constexpr double first_abandoned_share = 0.12;  ///< A connected fleet leaves less missing.
 constexpr double abandoned_share = 0.07;
-/// Unconditional cuts shed less only if a block of adjacent ranks has failed.
-constexpr double min_unconditional_share = 0.4;
+/// With no network, unconditional cuts shed the first share, and private rounds the second. Less
+/// shows a block of failed ranks, which connected relays are probably replacing.
+constexpr double min_unconditional_share = 0.3;
+constexpr double min_private_share = 0.62;
 constexpr double share_spread = 0.01;  ///< Between relays.
 constexpr double max_stalled_progress = 0.03;
 constexpr double min_progress = 0.004;
@@ -38,8 +41,8 @@ constexpr double idle_gain = 0.8;
 /// The private reach is this share of a low quantile of the deficit.
 constexpr double private_reach_share = 1.04;
 constexpr double private_reach_quantile = 0.15;
-/// Unconditional cuts end between the promised share and this many times it.
-constexpr double max_unconditional_ratio = 1.35;
+constexpr double private_limit_share = 1.1;
+constexpr double private_limit_quantile = 0.05;
 /// Tabled MW passed for each MW shed, with the whole fault budget.
 constexpr double reach_per_shed_mw = 1.1;
 constexpr double max_reach_per_shed_mw = 1.6;
@@ -52,12 +55,12 @@ constexpr double band_ratio = 2;
 /// That band begins below this share of the median deficit, and the next of its parity above.
 constexpr double max_band_begin_share = 1.25;
 
-/// The missing share above which a series begins at `tick`.
-double get_abandoned_share(std::int64_t tick) {
-  if (tick % series_tick_count != first_series_tick) {
-    return std::numeric_limits<double>::infinity();
+/// Whether a series can begin at `tick`, for a covered share within `margin` of `share`.
+bool can_begin_series(std::int64_t tick, double share, double margin) {
+  if (tick == first_series_tick) {
+    return share + margin > min_unconditional_share && share - margin < 1 - first_abandoned_share;
   }
-  return tick == first_series_tick ? first_abandoned_share : abandoned_share;
+  return tick % series_tick_count == first_series_tick && share - margin < 1 - abandoned_share;
 }
 
 double get_band_begin_mw(const wire::TableHeader& header, double band) {
@@ -89,7 +92,6 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
   covered_shares_.back() = policy.get_covered_share();
   if (!series_ && is_series_due(input, previous_tick)) {
     series_ = Series{compute_private_reach_mw(input)};
-    has_passed_gap_ = has_passed_gap_ || covered_shares_.back() < min_unconditional_share;
   }
   double reach_mw = series_ ? run_round(input) : 0;
   if (!input.is_disconnected) {
@@ -100,6 +102,8 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
     reach_mw = std::max(reach_mw, compute_private_reach_mw(input));
   }
   reach_mw_ = std::max(reach_mw_, std::min(reach_mw, policy.get_max_reach_mw()));
+  has_passed_gap_ =
+      has_passed_gap_ || (reach_mw > 0 && covered_shares_.back() < min_unconditional_share);
   return reach_mw > 0;
 }
 
@@ -114,28 +118,31 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
   // A connected relay only predicts the others, so it errs toward a series.
   const double margin = input.is_disconnected ? 0 : share_spread;
   const double missing_share = 1 - covered_shares_.back();
-  if (missing_share + margin < get_abandoned_share(tick_) ||
-      covered_shares_.back() - covered_shares_.front() > max_stalled_progress + margin ||
-      get_tick_time(tick_) - round_time_ < series_gap) {
+  if (!can_begin_series(tick_, covered_shares_.back(), margin) ||
+      covered_shares_.back() - covered_shares_.front() > max_stalled_progress + margin) {
     return false;
   }
   const ShedPolicy& policy = input.policy;
-  // Connected relays are slow to confirm a small loss, and can leave half of a feeder missing.
-  return !input.is_disconnected ||
-         ((tick_ > first_series_tick || (previous_tick >= 0 && input.unconditional_mw > 0)) &&
-          missing_share * policy.get_deficit_mw() >
-              policy.get_tolerance_mw(2 * input.position.load_mw));
+  // A small loss is left to the governors. Connected relays can leave half of a feeder missing.
+  return !input.is_disconnected || (previous_tick >= 0 && input.unconditional.get_reach_mw() > 0 &&
+                                    missing_share * policy.get_deficit_mw() >
+                                        policy.get_tolerance_mw(2 * input.position.load_mw));
 }
 
 double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
   const ShedPolicy& policy = input.policy;
   const double step_mw = reach_per_shed_mw * policy.get_top_up_mw(input.position.load_mw);
   if (reach_mw_ > 0) {
-    return std::max(reach_mw_, input.unconditional_mw) + step_mw;
+    return std::max(reach_mw_, input.unconditional.get_reach_mw()) + step_mw;
   }
-  const double deficit_mw = policy.get_estimate().total_mw.get_quantile_mw(private_reach_quantile);
-  return std::min(private_reach_share * (deficit_mw - policy.get_credit_mw()),
-                  max_unconditional_ratio * input.unconditional_mw + step_mw);
+  const Mixture& total = policy.get_estimate().total_mw;
+  const double cut_mw =
+      std::min(private_reach_share * total.get_quantile_mw(private_reach_quantile),
+               private_limit_share * total.get_quantile_mw(private_limit_quantile) -
+                   input.position.load_mw / 2);
+  // Connected relays may have shed part of the load, so the round adds only what is missing.
+  return std::min(cut_mw - policy.get_credit_mw(),
+                  input.unconditional.compute_max_reach_mw(policy) + step_mw);
 }
 
 double LocalRounds::run_round(const RoundInput& input) {
@@ -164,9 +171,9 @@ double LocalRounds::advance_common_reach(const ShedPolicy& policy) {
   const double progress = share - covered_shares_[1];
   if (progress > min_progress && series.round_count > 3) {
     series.has_shed = true;
-    series.idle_growth = 1;
   }
-  if (share >= completed_share || series.idle_growth > band_ratio * band_ratio) {
+  if (share >= completed_share || share < min_private_share ||
+      series.round_count > max_round_count) {
     series_.reset();
     return 0;
   }
@@ -179,7 +186,6 @@ double LocalRounds::advance_common_reach(const ShedPolicy& policy) {
     const double growth =
         1 + (series.has_shed ? aimed_share - share : idle_gain * (idle_aimed_share - share));
     series.common_reach_mw *= growth;
-    series.idle_growth *= growth;
   }
   round_time_ = get_tick_time(tick_);
   return std::min(series.common_reach_mw, max_mw);
@@ -187,19 +193,17 @@ double LocalRounds::advance_common_reach(const ShedPolicy& policy) {
 
 RankingRange LocalRounds::get_doubtful_range(const ShedPolicy& policy,
                                              GridTime settled_time) const {
-  const double missing_share = 1 + share_spread - policy.get_covered_share();
+  const double deficit_mw = policy.get_deficit_mw();
   bool may_overlap = series_ || round_time_ > settled_time;
   for (std::int64_t tick =
            (policy.get_elapsed_time() + visibility_delay - tick_offset - 1ms) / tick_period;
        !may_overlap && tick >= 0 && get_tick_time(tick) > settled_time; --tick) {
-    may_overlap = missing_share > get_abandoned_share(tick) &&
-                  get_tick_time(tick) - round_time_ >= series_gap;
+    may_overlap = can_begin_series(tick, policy.get_covered_share(), share_spread);
   }
-  if (!may_overlap) {
+  if (!may_overlap || deficit_mw < min_deficit_ratio * policy.get_standalone_loss_mw()) {
     return {};
   }
   // In a large loss, a running relay in the first half has opened unconditionally.
-  const double deficit_mw = policy.get_deficit_mw();
   return {deficit_mw > estimate_spread_ratio * policy.get_standalone_loss_mw() ? deficit_mw / 2 : 0,
           estimate_spread_ratio * deficit_mw};
 }

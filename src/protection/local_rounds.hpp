@@ -4,15 +4,14 @@
 #include <cstdint>
 #include <optional>
 
-#include "protection/shed_policy.hpp"
-#include "protection/table_latch.hpp"
+#include "protection/unconditional_cut.hpp"
 
 namespace zomara {
 
 struct RoundInput {
   const ShedPolicy& policy;
   const ArmedPosition& position;
-  double unconditional_mw = 0;  ///< `UnconditionalCut::get_reach_mw`.
+  const UnconditionalCut& unconditional;
 
   bool is_disconnected = false;
   bool is_urgent = false;  ///< Frequency is too low to wait for the schedule.
@@ -53,7 +52,7 @@ class LocalRounds {
   struct Series {
     double private_reach_mw = 0;  ///< From this relay's own posterior, for the first two rounds.
     double common_reach_mw = 0;
-    double idle_growth = 1;  ///< Of the common reach, since a round last shed load.
+
     int round_count = 0;
     bool has_shed = false;  ///< The common reach has met a closed feeder.
   };

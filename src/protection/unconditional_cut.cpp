@@ -97,7 +97,8 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
   const double preceding_mw = std::max(0.0, position.preceding_mw - offset_mw_);
   // A relay that an earlier cut passed over has been replaced.
   if (!is_window_open(policy, position.preceding_mw) ||
-      position.preceding_mw < earlier_shed_mw_ / 2 || preceding_mw > max_median_share * loss_mw) {
+      position.preceding_mw + position.load_mw < earlier_shed_mw_ / 2 ||
+      preceding_mw > max_median_share * loss_mw) {
     return false;
   }
   if (!is_connected && policy.get_elapsed_time() <= long_window_duration &&
@@ -115,7 +116,8 @@ RankingRange UnconditionalCut::get_doubtful_range(const ShedPolicy& policy, doub
   if (settled < window_duration || settled < other_confirmation_ratio * confirmation_delay_) {
     // In a loss so clear that it was confirmed at once, the first ranks have opened if they run.
     const bool has_first_cut_settled =
-        confirmation_delay_ <= first_cut_delay && settled >= first_cut_delay &&
+        confirmation_delay_ <= first_cut_delay &&
+        settled >= (earlier_shed_mw_ > 0 ? status_delay : first_cut_delay) &&
         deficit_mw - earlier_shed_mw_ > 2 * policy.get_standalone_loss_mw();
     return {has_first_cut_settled ? certain_share * deficit_mw : earlier_shed_mw_ / 3, end_mw};
   }
@@ -125,6 +127,17 @@ RankingRange UnconditionalCut::get_doubtful_range(const ShedPolicy& policy, doub
     return {std::max(0.0, deficit_mw - first_part_mw), std::min(first_part_mw, end_mw)};
   }
   return {};
+}
+
+double UnconditionalCut::compute_max_reach_mw(const ShedPolicy& policy) const {
+  const double loss_mw =
+      policy.get_estimate().total_mw.get_quantile_mw(1 - calibrated_odds.min_promised_probability) -
+      earlier_shed_mw_;
+  if (loss_mw < calibrated_odds.min_loss_ratio * policy.get_standalone_loss_mw()) {
+    return reach_mw_;
+  }
+  return offset_mw_ + std::min(promised_share * loss_mw,
+                               max_median_share * (policy.get_deficit_mw() - earlier_shed_mw_));
 }
 
 bool UnconditionalCut::is_window_open(const ShedPolicy& policy, double preceding_mw) const {

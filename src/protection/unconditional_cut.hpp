@@ -7,6 +7,8 @@ namespace zomara {
 
 /// The third sample after a loss is the first that can confirm it.
 inline constexpr Duration first_cut_delay = 2 * sample_period;
+/// After a further loss, a relay that has been hearing statuses gives one this long to arrive.
+inline constexpr Duration status_delay = 80ms;
 
 /// The promise that a relay opens, with no message, if it lies in the first 60% of a large loss.
 /// It acts in a short window after each onset, so that connected relays know when a silent relay
@@ -27,6 +29,9 @@ class UnconditionalCut {
 
   /// The promised part of the ranking at the posterior median; 0 for a small loss.
   double get_reach_mw() const { return reach_mw_; }
+
+  /// About how far the cut of a relay with this posterior has reached after the window.
+  double compute_max_reach_mw(const ShedPolicy& policy) const;
 
   /// Local rounds have passed `reach_mw`, so the cut for a further loss begins there.
   void record_round(double reach_mw) { round_reach_mw_ = reach_mw; }
