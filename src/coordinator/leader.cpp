@@ -131,7 +131,7 @@ void Leader::send_switch_orders(Now now, Outbox& outbox) {
 
 void Leader::handle_commit(Now now, CoordinatorOutput& output) {
   commands_.handle_commit(node_.get_state().audit, output.command_results);
-  log_.handle_commit(now);
+  log_.handle_commit();
   tables_.handle_commit(now, output.messages);
 }
 

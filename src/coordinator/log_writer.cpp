@@ -68,7 +68,6 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
   }
   // A batch without records still gives followers the commit time of the previous one.
   if (!in_flight_.empty() || last_commit_time_ != GridTime()) {
-    submit_time_ = now.grid;
     records.set_committed_ns(to_nanoseconds(now.grid));
     records.set_previous_committed_ns(to_nanoseconds(std::exchange(last_commit_time_, {})));
     batch.push_back({Stream::log, records.SerializeAsString()});
@@ -92,11 +91,11 @@ void LogWriter::pin_table(WriteBatch& batch) {
   }
 }
 
-void LogWriter::handle_commit(Now now) {
+void LogWriter::handle_commit() {
   if (in_flight_.empty()) {
     return;
   }
-  last_commit_time_ = get_commit_time_bound(submit_time_, now.grid);
+  last_commit_time_ = node_.replica.get_commit_time();
   node_.replica.get_state().log.confirm_last_batch(last_commit_time_);
   for (const QueuedRecord& pending : std::exchange(in_flight_, {})) {
     acknowledge_record(pending);

@@ -16,7 +16,7 @@ class LogWriter {
   explicit LogWriter(Observations& node);
 
   void prepare_write(Now now, WriteBatch& batch);
-  void handle_commit(Now now);
+  void handle_commit();
   void send_acknowledgements(Outbox& outbox);
 
  private:
@@ -33,7 +33,6 @@ class LogWriter {
   /// The operation count of each breaker whose log was incomplete at `recovery_time_`.
   std::vector<std::pair<FeederId, std::uint32_t>> incomplete_breakers_;
   GridTime recovery_time_;
-  GridTime submit_time_;
 };
 
 }  // namespace zomara

@@ -113,7 +113,7 @@ void TableWriter::handle_commit(Now now, Outbox& outbox) {
   ++node_.counters.tables_committed;
   CommittedState& state = node_.replica.get_state();
   stored::TableRecord& record = state.tables.records.back();
-  last_commit_time_ = get_commit_time_bound(to_grid_time(record.header().planned_ns()), now.grid);
+  last_commit_time_ = node_.replica.get_commit_time();
   record.set_committed_ns(to_nanoseconds(last_commit_time_));
   // A table that outlasted the lease is never sent, and its successor is already due.
   static_assert(table_period < lease_duration);

@@ -20,7 +20,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t max_outstanding_requests = 1024;
 constexpr Duration timer_period = 50ms;
 /// Leaves time for the timer that expires a queued request.
-constexpr Duration request_timeout = store_timeout - timer_period - 30ms;
+constexpr Duration timeout_margin = timer_period + 30ms;
+constexpr Duration status_timeout = store_timeout - timeout_margin;
 /// A follower forwards to a failed leader, and loses the request, until it notices the failure.
 /// After this time without a leader's answer, the fault is in this client's path to the leader.
 constexpr Duration follower_delay = 1200ms;
@@ -33,7 +34,7 @@ class EtcdClient::Implementation {
   explicit Implementation(const NodeConfig& config)
       : rpc_(config, StorePort::client),
         statuses_(rpc_.get_target_count()),
-        is_probing_(rpc_.get_target_count()) {
+        probes_(rpc_.get_target_count()) {
     rpc_.start_timer(Clock::now(), [this] { handle_timer(); });
   }
 
@@ -53,8 +54,9 @@ class EtcdClient::Implementation {
     }
     ++outstanding_count_;
     const auto now = Clock::now();
-    auto pending = std::make_shared<const PendingRequest>(PendingRequest{
-        request.id, encode_transaction(request), now + request_timeout, std::move(callback)});
+    auto pending = std::make_shared<const PendingRequest>(
+        PendingRequest{request.id, encode_transaction(request),
+                       now + request.timeout - timeout_margin, std::move(callback)});
     std::unique_lock lock(mutex_);
     queue_.push_back(std::move(pending));
     lock.unlock();
@@ -73,7 +75,7 @@ class EtcdClient::Implementation {
     const auto query = std::make_shared<Query>();
     query->statuses.resize(member_count);
     for (std::size_t index = 0; index < member_count; ++index) {
-      rpc_.start_call(index, etcd::status_method, {}, Clock::now() + request_timeout,
+      rpc_.start_call(index, etcd::status_method, {}, Clock::now() + status_timeout,
                       [query, index](RpcResult<etcd::StatusResponse> result) {
                         const std::lock_guard lock(query->mutex);
                         query->statuses[index] = std::move(result.response);
@@ -99,6 +101,11 @@ class EtcdClient::Implementation {
   };
   using RequestPointer = std::shared_ptr<const PendingRequest>;
 
+  struct ProbeState {
+    MonotonicTime repeat_time;           ///< When an unanswered probe is followed by another.
+    MonotonicTime completed_start_time;  ///< Of the newest probe that has ended.
+  };
+
   void handle_timer() {
     const auto now = Clock::now();
     expire_queued_requests(now);
@@ -108,7 +115,7 @@ class EtcdClient::Implementation {
     has_recent_response_ = false;
     if (!confirm_leader(now) || is_stalled || now >= next_probe_time_) {
       next_probe_time_ = now + idle_probe_period;
-      for (std::size_t index = 0; index < is_probing_.size(); ++index) {
+      for (std::size_t index = 0; index < probes_.size(); ++index) {
         probe_member(index);
       }
     }
@@ -124,16 +131,20 @@ class EtcdClient::Implementation {
     return is_confirmed;
   }
 
+  /// Probes overlap, so that a slow member's answer counts and a lost probe delays nothing.
   void probe_member(std::size_t index) {
-    if (is_probing_[index]) {
+    const auto start_time = Clock::now();
+    if (start_time < probes_[index].repeat_time) {
       return;
     }
-    is_probing_[index] = true;
-    rpc_.start_call(index, etcd::status_method, {}, Clock::now() + request_timeout,
-                    [this, index](RpcResult<etcd::StatusResponse> result) {
-                      is_probing_[index] = false;
-                      set_status(index, std::move(result.response));
-                      send_queued_requests();
+    probes_[index].repeat_time = start_time + status_timeout;
+    rpc_.start_call(index, etcd::status_method, {}, start_time + max_store_timeout,
+                    [this, index, start_time](RpcResult<etcd::StatusResponse> result) {
+                      if (start_time > probes_[index].completed_start_time) {
+                        probes_[index] = {.completed_start_time = start_time};
+                        set_status(index, std::move(result.response));
+                        send_queued_requests();
+                      }
                     });
   }
 
@@ -193,7 +204,7 @@ class EtcdClient::Implementation {
   std::deque<RequestPointer> queue_;  ///< Requests that wait for a member with a leader.
 
   // Used only on the thread of `rpc_`.
-  std::vector<bool> is_probing_;
+  std::vector<ProbeState> probes_;
   MonotonicTime next_probe_time_;
   bool had_outstanding_request_ = false;
   bool has_recent_response_ = false;

@@ -24,7 +24,7 @@ class EtcdClient {
   /// Answers outstanding requests with `unavailable`. No callback runs afterward.
   ~EtcdClient();
 
-  /// Calls `callback` exactly once, within `store_timeout`. A request is never sent twice.
+  /// Calls `callback` exactly once, within `request.timeout`. A request is never sent twice.
   void send_request(const StoreRequest& request, StoreCallback callback);
 
   /// Returns the index of the member that leads now. Blocks for at most `store_timeout`, and for

@@ -97,6 +97,13 @@ void trim_records(std::deque<Record>& records, std::size_t record_count) {
   }
 }
 
+/// A table was committed before the next one was submitted.
+void correct_commit_time(const stored::TableRecord& next, stored::TableRecord& record) {
+  record.set_committed_ns(next.previous_committed_ns() != 0
+                              ? next.previous_committed_ns()
+                              : std::min(record.committed_ns(), next.committed_ns()));
+}
+
 }  // namespace
 
 bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
@@ -110,9 +117,8 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       if (!parse_into(tables.records)) {
         return false;
       }
-      const std::int64_t confirmed_ns = tables.records.back().previous_committed_ns();
-      if (confirmed_ns != 0 && tables.records.size() > 1) {
-        tables.records.end()[-2].set_committed_ns(confirmed_ns);
+      if (tables.records.size() > 1) {
+        correct_commit_time(tables.records.back(), tables.records.end()[-2]);
       }
       return true;
     }

@@ -73,6 +73,7 @@ void Replica::submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>&
 
 void Replica::send_request(Now now, StoreRequest request, std::vector<StoreRequest>& requests) {
   request.id = ++request_id_;
+  request.timeout = request_timeout_;
   requests.push_back(std::move(request));
   is_request_pending_ = true;
   request_time_ = now.monotonic;
@@ -86,11 +87,17 @@ ReplicaEvent Replica::handle_response(Now now, const StoreResponse& response) {
   if (response.status == StoreStatus::unavailable) {
     ++counters_.unavailable_requests;
     available_since_.reset();
+    request_timeout_ = std::min(2 * request_timeout_, max_store_timeout);
     next_request_time_ = request_time_ + retry_delay;
     return ReplicaEvent::none;
   }
   available_since_ = available_since_.value_or(now.monotonic);
+  // A process that was paused reads its response long after the timeout.
+  const Duration elapsed = now.monotonic - request_time_;
+  const Duration latency = std::min(elapsed, request_timeout_);
+  request_timeout_ = std::clamp(2 * latency, store_timeout, max_store_timeout);
   if (const std::optional<PreparedWrite> write = std::exchange(write_, std::nullopt)) {
+    commit_time_ = now.grid - elapsed + latency;
     return resolve_write(now, *write, response);
   }
   apply_read(now, response);

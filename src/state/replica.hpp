@@ -52,6 +52,8 @@ class Replica {
   bool has_lease(Now now) const {
     return is_leading_ && now.monotonic - lease_start_ < lease_duration;
   }
+  /// The latest time at which the last committed write can have applied.
+  GridTime get_commit_time() const { return commit_time_; }
   bool is_synchronized(Now now) const;
   /// True if it has been synchronized at any time since it started.
   bool is_loaded() const { return synchronized_time_.has_value(); }
@@ -78,10 +80,13 @@ class Replica {
   MonotonicTime lease_start_;
   std::optional<PreparedWrite> write_;
   MonotonicTime write_submit_time_;
+  GridTime commit_time_;
 
   std::uint64_t request_id_ = 0;
   bool is_request_pending_ = false;
   MonotonicTime request_time_;
+  /// It grows while the store is slow, because no attempt would succeed in a fixed, shorter time.
+  Duration request_timeout_ = store_timeout;
   MonotonicTime next_request_time_ = MonotonicTime::min();
 
   MonotonicTime head_change_time_;

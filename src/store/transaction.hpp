@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -13,14 +12,9 @@ namespace zomara {
 /// etcd's limit on the comparisons, and on the other operations, of one transaction.
 inline constexpr std::size_t max_transaction_operations = 128;
 
-/// Every request gets exactly one response, within this time.
+/// The range of `StoreRequest::timeout`.
 inline constexpr Duration store_timeout = 600ms;
-
-/// The latest time at which a successful request can have applied. A process that was paused reads
-/// its response much later than that.
-constexpr GridTime get_commit_time_bound(GridTime submit_time, GridTime response_time) {
-  return std::min(response_time, submit_time + store_timeout);
-}
+inline constexpr Duration max_store_timeout = 2400ms;
 
 struct KeyValue {
   std::string key;
@@ -47,6 +41,7 @@ struct StoreRequest {
   std::vector<KeyRange> deletes;
   std::vector<KeyValue> puts;
   std::vector<KeyRange> reads;
+  Duration timeout = store_timeout;  ///< The request gets exactly one response, within this time.
 };
 
 enum class StoreStatus : std::uint8_t {

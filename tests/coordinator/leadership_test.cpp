@@ -94,6 +94,21 @@ TEST_F(Leadership, SurvivesAStoreElectionWithoutANewTerm) {
   EXPECT_EQ(get_leader().get_status(now).term, 1);
 }
 
+TEST_F(Leadership, SendsTablesThroughAStoreSlowerThanTheFirstTimeout) {
+  store_latency = 700ms;
+  run_for(20s);
+  EXPECT_GT(header.version(), 20);
+}
+
+TEST_F(Leadership, DatesARepeatedWriteByItsLastAttempt) {
+  set_store_links(StoreLink::loses_requests);
+  run_for(3s);
+  const GridTime recovery_time = now.grid;
+  set_store_links(StoreLink::connected);
+  run_for(3s);
+  EXPECT_GE(get_follower().get_state().tables.list_versions().at(1).committed_time, recovery_time);
+}
+
 TEST_F(Leadership, SendsNoTableThatTheStoreDidNotConfirm) {
   set_store_links(StoreLink::loses_responses);
   run_for(10s);

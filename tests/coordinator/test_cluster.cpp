@@ -253,7 +253,10 @@ void TestCluster::perform_output(std::size_t index, CoordinatorOutput& output) {
   }
   for (const StoreRequest& request : output.store_requests) {
     if (node.store_link == StoreLink::connected) {
-      node.responses.emplace_back(now.grid, store.apply_request(request));
+      const StoreResponse response = store.apply_request(request);
+      node.responses.emplace_back(
+          now.grid + std::min(store_latency, request.timeout),
+          store_latency <= request.timeout ? response : StoreResponse{request.id});
       continue;
     }
     if (node.store_link == StoreLink::loses_responses) {

@@ -82,6 +82,7 @@ class TestCluster {
   Now now{MonotonicTime(1h), GridTime(std::chrono::days(20'000))};
   Duration step = Coordinator::timer_period;
   MemoryStore store;
+  Duration store_latency{};
   std::vector<TestNode> nodes{3};
 
   std::vector<MockFeeder> feeders;
