@@ -1,6 +1,7 @@
 #include "relay/event_log.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "protocol/log_limits.hpp"
@@ -15,7 +16,8 @@ constexpr Duration max_timing_gap = 100ms;
 /// acknowledgement reaches the whole substation, so normally at most one of them writes. The gaps
 /// grow, because an acknowledgement is also late under overload, which further writes would worsen.
 Duration get_write_delay(std::size_t distance) {
-  return std::min<Duration>(100ms * static_cast<int>(distance * (distance + 1) / 2), 1200ms);
+  constexpr std::array delays = {0ms, 100ms, 200ms, 500ms, 900ms, 1200ms};
+  return delays[std::min(distance, delays.size() - 1)];
 }
 
 }  // namespace

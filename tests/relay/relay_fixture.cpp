@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "estimation/response_model.hpp"
+#include "relay/table_slices.hpp"
 
 namespace zomara {
 
@@ -87,30 +88,11 @@ void RelayFixture::perform_output(RelayOutput& output) {
 }
 
 wire::TableSlice RelayFixture::make_slice(std::uint64_t version) const {
-  wire::TableSlice slice;
-  wire::TableHeader& header = *slice.mutable_header();
-  header.set_version(version);
-  header.set_planned_ns(to_nanoseconds(now.grid));
-  header.set_load_mw(780);
-  header.set_kinetic_energy_mw_s(3000);
-  header.set_inertia_factor(1);
-  header.add_orders()->set_version(version);
-  wire::TableRow& row = *slice.add_rows();
-  row.set_feeder(own_feeder);
-  row.set_state(wire::FEEDER_ARMED);
-  row.set_load_mw(2);
-  row.add_positions()->set_rank(1);
-  row.set_echo_boot_id(to_index(reports.back().report.boot_id));
-  row.set_echo_monotonic_ns(to_nanoseconds(reports.back().report.monotonic_time));
-  return slice;
+  return make_table_slice(version, now.grid, reports.back().report);
 }
 
 wire::Message RelayFixture::sign_slice(const wire::TableSlice& slice) const {
-  wire::Message message;
-  wire::SignedTableSlice& body = *message.mutable_table_slice();
-  body.set_slice(slice.SerializeAsString());
-  body.set_signature(sign_payload(SignatureKind::table_slice, body.slice(), coordinator_keys));
-  return message;
+  return sign_table_slice(slice, coordinator_keys);
 }
 
 wire::Message RelayFixture::make_order(bool is_close, std::uint32_t operation_count) const {

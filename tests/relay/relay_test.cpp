@@ -66,5 +66,19 @@ TEST_F(RelayTest, KeepsReportingFiniteValuesWithFailedSensor) {
   EXPECT_TRUE(commands.empty());
 }
 
+TEST_F(RelayTest, AnnouncesATripOnlyForAReclosedBreaker) {
+  const auto is_announcement = [](const OutgoingMessage& item) {
+    return item.message->relay_status().is_reopening();
+  };
+  for (const std::uint32_t operation_count : {0, 1}) {
+    breakers[own_index].operation_count = operation_count;
+    restart_relay();
+    run_for(1s);
+    run_until_trip();
+    ASSERT_FALSE(commands.empty());
+    EXPECT_EQ(std::ranges::any_of(messages, is_announcement), operation_count > 0);
+  }
+}
+
 }  // namespace
 }  // namespace zomara

@@ -1,9 +1,12 @@
+#include <fstream>
+
 #include <gtest/gtest.h>
 
 #include "bus/publisher.hpp"
 #include "input/files.hpp"
 #include "input/grid_files.hpp"
 #include "protocol/routing.hpp"
+#include "relay/table_slices.hpp"
 #include "runtime_relay/disk_thread.hpp"
 #include "support/node_process.hpp"
 #include "support/test_nodes.hpp"
@@ -21,7 +24,6 @@ constexpr NodeId coordinator_id{Role::coordinator, 0};
 class RelayDaemonRealTime : public testing::Test {
  protected:
   RelayDaemonRealTime() {
-    const ConcentratorPair concentrators = get_concentrators(substation, 3);
     for (const NodeId id :
          {plant_id, relay_id, coordinator_id, concentrators[0], concentrators[1]}) {
       nodes.add_node(id);
@@ -63,6 +65,31 @@ class RelayDaemonRealTime : public testing::Test {
     ASSERT_TRUE(run_plant_until([&] { return get_summary().relays_size() > 0; }));
   }
 
+  void arm_relay(std::uint64_t version, float preceding_mw) {
+    const wire::RelaySummary& summary = *get_summary().relays().rbegin();
+    wire::TableSlice slice =
+        make_table_slice(version, publisher->get_now().grid,
+                         {.boot_id = BootId{summary.boot_id()},
+                          .monotonic_time = to_monotonic_time(summary.monotonic_ns())});
+    slice.mutable_rows(0)->mutable_positions(0)->set_preceding_mw(preceding_mw);
+    Outbox outbox{{concentrators[0], std::make_shared<wire::Message>(sign_table_slice(
+                                         slice, nodes.make_config(coordinator_id).keys))}};
+    coordinator->send_messages(publisher->get_now(), outbox);
+    ASSERT_TRUE(run_plant_until(
+        [&] { return get_summary().relays().rbegin()->table_version() == version; }));
+  }
+
+  /// The relay's main thread runs only while the relay is in the urgent wake class.
+  bool is_main_thread_running() {
+    const auto read_statistics = [&] {
+      std::string line;
+      std::getline(std::ifstream(fmt::format("/proc/{}/schedstat", relay->get_pid())), line);
+      return line;
+    };
+    const std::string statistics = read_statistics();
+    return run_plant_until([&] { return read_statistics() != statistics; }, 500ms);
+  }
+
   void expect_trip() {
     rocof_hz_per_s = -2;
     EXPECT_TRUE(run_plant_until([&] { return breakers[0].is_open; }));
@@ -79,6 +106,7 @@ class RelayDaemonRealTime : public testing::Test {
 
   Grid grid = load_grid();
   Substation substation = grid[grid.feeders[0].substation];
+  ConcentratorPair concentrators = get_concentrators(substation, 3);
   std::vector<BreakerState> breakers = std::vector<BreakerState>(max_feeders_per_substation);
   double frequency_hz = 50;
   double rocof_hz_per_s = 0;
@@ -110,6 +138,19 @@ TEST_F(RelayDaemonRealTime, TripsWithAFullDiskButReportsOnlyOnceItIsSynced) {
   EXPECT_FALSE(run_plant_until([&] { return is_opening_reported(); }, 1s));
   EXPECT_NE(get_summary().relays().rbegin()->alarms() & wire::RELAY_ALARM_DISK, 0);
   set_file_size_limit(*relay, RLIM_INFINITY);
+  EXPECT_TRUE(run_plant_until([&] { return is_opening_reported(); }));
+}
+
+TEST_F(RelayDaemonRealTime, RunsOnItsUrgentThreadOnlyWhileACutCanReachIt) {
+  start_relay();
+  EXPECT_TRUE(wait_until([&] { return !is_main_thread_running(); }));
+  arm_relay(1, 0);
+  EXPECT_TRUE(is_main_thread_running());
+  arm_relay(2, 700);
+  EXPECT_TRUE(wait_until([&] { return !is_main_thread_running(); }));
+  arm_relay(3, 0);
+  EXPECT_TRUE(is_main_thread_running());
+  expect_trip();
   EXPECT_TRUE(run_plant_until([&] { return is_opening_reported(); }));
 }
 
