@@ -46,7 +46,9 @@ class ConcentratorDaemon {
         handle_timer(now);
         send_messages();
       }
-      if (!has_more) {
+      if (has_more) {
+        std::this_thread::yield();  // Relays on this host have the same real-time priority.
+      } else {
         wait_until_readable({control_.get_descriptor()},
                             std::min({timer_.get_deadline(), control_.get_next_release_time(),
                                       summary_pacer_.get_next_release_time()}));
