@@ -13,3 +13,44 @@ Size was not the cause either. The same 20 losses in virtual time at 460 relays,
 substations crashed and a 5 ms delay, gave 10 trips of 256 to 293 ms. With leases in the fleet
 protocol (`e425bc0`) the same 10 took 209 to 247 ms. What size added was queueing:
 see [gateway.md](gateway.md).
+
+## What the round trip costs
+
+The same 20 losses in virtual time, at `53a4ce0`, with 460 relays:
+
+| Faults at the loss | Median, ms | Worst, ms | Commanded at the third sample, median |
+|---|---|---|---|
+| A random 10%, no delay | 155 | 204 | 72% of the loss |
+| Four whole substations, 5 ms each way | 185 | 237 | 57% |
+
+We suspected late leases, and a trace showed none. At the third and fourth samples most buses can
+bound the loss from below at only 65 to 85%. The best-informed buses set the cut, and the rest of it
+follows their notice one round trip later. So this difference belongs to the network and the kind of
+fault, at any size.
+
+## Why 20,000 relays did not arm
+
+We ran the old build again at that size, with counters on every host. Each server received 146,000 to
+234,000 datagrams a second, and its tunnel thread used 86 to 100% of a core. The leader sends a table
+as 20,000 datagrams at once, into a transmit queue of 2,000, which dropped 1,600 to 10,300 in most
+seconds. Slices always leave in the same order, so the drops probably hit the same last substations
+each time. With [gateways and paced slices](gateway.md), 20,000 relays armed in 7 s.
+
+The first pacer gave each slice a release time. A leader that had been busy then released all that
+were overdue at once, and the queue still dropped up to 825 at 10,000 relays. It now never catches up.
+
+## The concentrator's control thread
+
+At `682b2e1`, three trips at 10,000 relays held. One at 20,000 broke the order, with the control
+threads at 83 to 100% of a core. Notices probably waited there until their 80 ms leases had expired.
+
+Each publication passes over the whole fleet's ledger, and one was allowed every 2 ms, ahead of any
+messages that were waiting. We recorded one concentrator's input in a study of 10,000 relays and
+replayed it under a profiler.
+
+| Change | Gain by itself |
+|---|---|
+| Fill a share by its real size, not by 80 feeders | 7,305 to 4,555 datagrams in the first second |
+| Prefetch the ledger's entries in rank order | The ledger's passes fell from 28% to 19% of the profile. Wall time was too noisy to confirm it. |
+| Drain the socket, for up to 4 ms, before publishing | Not measured by itself |
+| Send summaries in paced batches of 128, not 375 at once | Not measured by itself |
