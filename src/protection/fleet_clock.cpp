@@ -99,12 +99,17 @@ GridTime FleetClock::get_complete(GridTime now) const {
 
 FleetTimes FleetClock::get_times(GridTime now) const {
   const GridTime complete = get_complete(now);
+  std::vector<bool> is_current(peers_.size());
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    is_current[index] = is_peer_current(index);
+  }
   return {.as_of = as_of_,
           .complete = complete,
           .settled = floor_to_sample(complete - max_breaker_time -
                                      get_lateness_quantile(command_quantile)),
           .lateness = lateness_,
-          .has_gap = now - gap_time_ < share_refresh_period + 2 * sample_period};
+          .has_gap = now - gap_time_ < share_refresh_period + 2 * sample_period,
+          .is_peer_current = std::move(is_current)};
 }
 
 }  // namespace zomara

@@ -18,6 +18,7 @@ struct FleetTimes {
   GridTime settled = distant_past;   ///< Commands decided up to this sample show in `complete`.
   Duration lateness{};               ///< From a sample to the arrival of its slowest signals.
   bool has_gap = false;  ///< Messages were missed, and the peers have yet to repeat them all.
+  std::vector<bool> is_peer_current;  ///< By concentrator.
 };
 
 /// Derives the `FleetTimes` from the measured lateness of signals, and from the peers' shares.
@@ -41,9 +42,6 @@ class FleetClock {
   /// `FleetTimes::complete` for this concentrator's own relays alone.
   GridTime get_local_complete(GridTime now) const;
 
-  /// Whether the peer's recent shares say that it sends the fleet's load.
-  bool is_peer_current(std::uint32_t peer_index) const;
-
   FleetTimes get_times(GridTime now) const;
 
  private:
@@ -54,6 +52,8 @@ class FleetClock {
 
   static constexpr Duration bucket_width = 2ms;
 
+  /// Whether the peer's recent shares say that it sends the fleet's load.
+  bool is_peer_current(std::uint32_t peer_index) const;
   void advance_as_of(GridTime now, GridTime time);
   /// When the message in hand arrived. It is before `now` while a backlog is being read.
   GridTime get_arrival_time(GridTime now) const;

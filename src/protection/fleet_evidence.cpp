@@ -20,8 +20,8 @@ void FleetEvidence::record_ceiling(FeederId feeder, const wire::IncidentSignal& 
   if (votes_.size() == max_vote_count) {
     votes_.erase(votes_.begin());
   }
-  votes_.push_back({feeder, to_grid_time(signal.onset_ns()), to_grid_time(signal.last_onset_ns()),
-                    signal.ceiling_mw()});
+  votes_.push_back({feeder, to_grid_time(signal.sample_ns()), to_grid_time(signal.onset_ns()),
+                    to_grid_time(signal.last_onset_ns()), signal.ceiling_mw()});
 }
 
 bool FleetEvidence::count_onset(FeederId feeder) {
@@ -46,15 +46,22 @@ std::optional<bool> FleetEvidence::count_votes(FeederId sender, const wire::Inci
   };
   int vote_count = 0;
   int support_count = 0;
+  int informed_count = 0;
   for (const Vote& vote : votes_) {
-    if (vote.feeder != sender && is_near(vote.onset, signal.onset_ns()) &&
-        is_near(vote.last_onset, signal.last_onset_ns())) {
+    if (vote.feeder != sender && vote.time >= to_grid_time(signal.sample_ns()) - max_signal_age) {
       ++vote_count;
       support_count += vote.ceiling_mw >= cut_mw ? 1 : 0;
+      informed_count +=
+          is_near(vote.onset, signal.onset_ns()) && is_near(vote.last_onset, signal.last_onset_ns())
+              ? 1
+              : 0;
     }
   }
-  return vote_count < min_vote_count ? std::nullopt
-                                     : std::optional(4 * support_count >= vote_count);
+  const bool is_supported =
+      4 * support_count >= (informed_count >= min_vote_count ? informed_count : vote_count);
+  return (is_supported ? vote_count : informed_count) >= min_vote_count
+             ? std::optional(is_supported)
+             : std::nullopt;
 }
 
 bool FleetEvidence::has_witness(FeederId sender, double cut_mw, GridTime since) const {

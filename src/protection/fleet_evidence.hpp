@@ -22,8 +22,9 @@ class FleetEvidence {
   /// relays have.
   bool count_onset(FeederId feeder);
 
-  /// Whether a quarter of the relays that have lately sized the same losses as `signal` support a
-  /// cut of `cut_mw` for them. Returns nothing if too few have.
+  /// Whether a quarter of the relays that have lately sized a loss support a cut of `cut_mw`.
+  /// Returns nothing if too few have, or if those against it have not seen the same losses as
+  /// `signal`.
   std::optional<bool> count_votes(FeederId sender, const wire::IncidentSignal& signal,
                                   double cut_mw) const;
 
@@ -43,6 +44,7 @@ class FleetEvidence {
 
   struct Vote {
     FeederId feeder{};
+    GridTime time;
     GridTime onset;
     GridTime last_onset;
     double ceiling_mw = 0;

@@ -61,9 +61,13 @@ void FleetLedger::begin_incident(GridTime census_time) {
 
 void FleetLedger::begin_census(GridTime time) {
   census_time_ = time;
+  poll_relays(time, 0s);
+}
+
+void FleetLedger::poll_relays(GridTime time, Duration delay) {
   for (Entry& entry : entries_) {
     if (entry.is_in_scope && !entry.account.observation.is_open) {
-      entry.account.request_signal(time, 0s);
+      entry.account.request_signal(time, delay);
     }
   }
 }
@@ -87,6 +91,15 @@ void FleetLedger::record_signal(FeederId sender, const std::vector<FeederId>& su
     merge_observation(substation_feeders[index],
                       {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
   }
+}
+
+void FleetLedger::record_deaf_relay(FeederId feeder, GridTime time, Duration lateness) {
+  Entry& entry = entries_[to_index(feeder)];
+  // Inside the scope its requests have been answered, so part of the timeout has passed.
+  const Duration answered = std::exchange(entry.is_in_scope, true)
+                                ? std::clamp<Duration>(time - census_time_, 0s, 2 * sample_period)
+                                : 0s;
+  entry.account.request_signal(time, 2 * lateness - answered);
 }
 
 std::uint32_t FleetLedger::find_last_scope_rank(std::uint32_t first_rank) const {
@@ -125,6 +138,7 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
   const Duration extension = get_deadline_extension(times);
   double candidate_mw = candidate_load_share * table_.get_header().load_mw();
   bool has_changed = false;
+  bool has_new_silence = false;
   is_complete_ = true;
   earlier_shed_mw_ = 0;
   for (std::uint32_t rank = 1; rank < cut_mw_.size(); ++rank) {
@@ -144,7 +158,11 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     } else if (load_class == LoadClass::opened) {
       earlier_shed_mw_ += load_mw;
     }
-    entry.standing = {entry.account.get_participation()};
+    const wire::Participation participation = entry.account.get_participation();
+    has_new_silence = has_new_silence || (participation == wire::PARTICIPATION_AWAITED &&
+                                          entry.standing == RelayStanding{wire::PARTICIPATION_LATE,
+                                                                          Relevance::covered});
+    entry.standing = {participation};
     if (load_class < LoadClass::following || !entry.is_in_scope ||
         entry.account.is_opening(times)) {
       continue;
@@ -154,6 +172,11 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     if (candidate_mw >= 0 && (load_class != LoadClass::following || rank > highest_cut_rank_)) {
       candidate_mw += load_class == LoadClass::following ? -load_mw : load_mw;
     }
+  }
+  // Relays fail in groups, and the heartbeat would find the rest of the group much later.
+  if (has_new_silence && times.complete - poll_time_ >= signal_period) {
+    poll_time_ = times.complete;
+    poll_relays(poll_time_, times.as_of - poll_time_ + times.lateness);
   }
   return has_changed;
 }

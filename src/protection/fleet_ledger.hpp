@@ -51,9 +51,15 @@ class FleetLedger {
   void record_signal(FeederId sender, const std::vector<FeederId>& substation_feeders,
                      const wire::IncidentSignal& signal);
 
+  /// The relay said, at the sample `time`, that it hears no status.
+  void record_deaf_relay(FeederId feeder, GridTime time, Duration lateness);
+
+  const RelayAccount& get_account(FeederId feeder) const {
+    return entries_[to_index(feeder)].account;
+  }
   RelayAccount& get_account(FeederId feeder) { return entries_[to_index(feeder)].account; }
   const FeederObservation& get_observation(FeederId feeder) const {
-    return entries_[to_index(feeder)].account.observation;
+    return get_account(feeder).observation;
   }
 
   /// Classifies every feeder. `cut_rank` is that of the unexpired notice, or 0. Returns whether
@@ -90,6 +96,8 @@ class FleetLedger {
     bool is_in_scope = false;
   };
 
+  /// Calls `RelayAccount::request_signal` for every closed feeder in the scope.
+  void poll_relays(GridTime time, Duration delay);
   /// The rank at which the scope of a loss that is shed from `first_rank` on ends.
   std::uint32_t find_last_scope_rank(std::uint32_t first_rank) const;
   /// How much longer than usual a relay is awaited.
@@ -121,6 +129,7 @@ class FleetLedger {
   std::uint32_t last_scope_rank_ = 0;
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
+  GridTime poll_time_ = distant_past;
   bool is_complete_ = false;
 };
 

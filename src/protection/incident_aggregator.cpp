@@ -30,7 +30,7 @@ class IncidentAggregator::Implementation {
         ledger_(grid.feeders.size(), settings_.served_feeders, settings_.options),
         clock_(settings_.concentrator_count),
         shares_(settings_.served_feeders),
-        schedule_(ledger_, clock_, settings_.served_feeders, settings_.concentrator_index),
+        schedule_(ledger_, settings_.served_feeders, settings_.concentrator_index),
         evidence_(grid, settings_.served_feeders) {}
 
   void add_slice(const std::shared_ptr<const wire::TableSlice>& slice) { ledger_.add_slice(slice); }
@@ -48,10 +48,7 @@ class IncidentAggregator::Implementation {
     clock_.record_signal(now, signal);
     ledger_.record_signal(sender, grid_[grid_[sender].substation].feeders, signal);
     if (signal.is_deaf() && is_active_) {
-      // Its requests since the census have been answered, so part of the timeout has passed.
-      const Duration answered =
-          std::clamp<Duration>(time - ledger_.get_census_time(), 0s, 2 * sample_period);
-      ledger_.get_account(sender).request_signal(time, 2 * times_.lateness - answered);
+      ledger_.record_deaf_relay(sender, time, times_.lateness);
     }
     if (signal.is_unacknowledged()) {
       schedule_.record_request(sender, time);
@@ -132,8 +129,7 @@ class IncidentAggregator::Implementation {
       if (is_earlier_incident) {
         observation.excluded = distant_past;
       }
-      ledger_.get_account(feeder).observation.merge_with(observation);
-      schedule_.record_peer(feeder, sender_index);
+      ledger_.get_account(feeder).merge_share(sender_index, observation);
     }
   }
 
@@ -208,7 +204,7 @@ class IncidentAggregator::Implementation {
     send_shares(now, outbox);
     if (clock_.knows_exclusions(now)) {
       schedule_.send_statuses(
-          now, [&] { return make_status(now); }, outbox);
+          now, times_, [&] { return make_status(now); }, outbox);
     }
     published_time_ = now;
   }

@@ -22,7 +22,7 @@ GridTime get_age_origin(const wire::IncidentShare& share) {
 /// Returns the serialized size that it adds.
 std::size_t append_observation(FeederId feeder, const FeederObservation& observation,
                                wire::IncidentShare& share) {
-  std::size_t size = 2;  // The readiness and the breaker position.
+  std::size_t size = 3;  // The readiness and the two flags.
   const auto count_bytes = [&size](std::uint32_t value) {
     size += google::protobuf::io::CodedOutputStream::VarintSize32(value);
     return value;
@@ -37,6 +37,7 @@ std::size_t append_observation(FeederId feeder, const FeederObservation& observa
   share.add_opened_ages(encode_age(observation.opened));
   share.add_excluded_ages(encode_age(observation.excluded));
   share.add_leased_ages(encode_age(observation.leased));
+  share.add_has_failed(observation.has_failed);
   share.add_readiness(observation.readiness);
   share.add_is_open(observation.is_open);
   return size;
@@ -107,8 +108,8 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
 bool is_valid_share(GridTime now, const wire::IncidentShare& share, std::size_t feeder_count) {
   const std::array sizes = {share.heard_ages_size(),  share.read_ages_size(),
                             share.opened_ages_size(), share.excluded_ages_size(),
-                            share.leased_ages_size(), share.readiness_size(),
-                            share.is_open_size()};
+                            share.leased_ages_size(), share.has_failed_size(),
+                            share.readiness_size(),   share.is_open_size()};
   const std::array times_ns = {share.sent_ns(), share.first_sent_ns(), share.as_of_ns(),
                                share.onset_ns(), share.census_ns()};
   return std::ranges::all_of(sizes, [&](int size) { return size == share.feeders_size(); }) &&
@@ -131,7 +132,8 @@ FeederObservation read_observation(const wire::IncidentShare& share, int index) 
           .excluded = decode_age(share.excluded_ages(index)),
           .leased = decode_age(share.leased_ages(index)),
           .readiness = share.readiness(index),
-          .is_open = share.is_open(index)};
+          .is_open = share.is_open(index),
+          .has_failed = share.has_failed(index)};
 }
 
 }  // namespace zomara

@@ -50,6 +50,7 @@ void RelayAccount::reset_state(GridTime census_time, bool needs_reply) {
   *this = RelayAccount(is_served_);
   observation = kept;
   observation.excluded = distant_past;
+  observation.has_failed = false;
   reset_time_ = census_time;
   needs_reply_ = needs_reply;
 }
@@ -59,6 +60,16 @@ void RelayAccount::request_signal(GridTime time, Duration delay) {
     requested_ = time;
     deadline_ = time + delay + reply_timeout;
   }
+}
+
+void RelayAccount::merge_share(std::uint32_t peer_index, const FeederObservation& shared) {
+  observation.merge_with(shared);
+  peer_index_ = peer_index;
+  has_failed_at_peer_ = shared.has_failed;
+}
+
+std::optional<std::uint32_t> RelayAccount::find_current_peer(const FleetTimes& times) const {
+  return peer_index_ && times.is_peer_current[*peer_index_] ? peer_index_ : std::nullopt;
 }
 
 bool RelayAccount::is_opening(const FleetTimes& times) const {
@@ -85,9 +96,12 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
     const GridTime time = std::max(observation.heard + sample_period, times.complete);
     request_signal(time, times.as_of - time + times.lateness);
   }
+  observation.has_failed = !times.has_gap && has_failed(times, extension);
+  // The fault may be this concentrator's, so a running peer must agree.
+  const bool is_agreed =
+      observation.has_failed && (has_failed_at_peer_ || !find_current_peer(times));
   // A notice that covers an excluded relay may have replaced it.
-  if (is_excluded(times.as_of) ? is_covered || has_failed(times, 0s)
-                               : !times.has_gap && has_failed(times, extension)) {
+  if (is_excluded(times.as_of) ? is_covered || has_failed(times, 0s) : is_agreed) {
     observation.excluded = floor_to_sample(times.as_of);
   }
   if (!std::exchange(had_current_exclusion_, has_current_exclusion(times.as_of))) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protection/fleet_clock.hpp"
 
 namespace zomara {
@@ -13,6 +15,7 @@ struct FeederObservation {
   GridTime leased = distant_past;    ///< The same at which one let it follow or lead.
   wire::Readiness readiness = wire::READINESS_FOLLOWING;  ///< As of `heard`.
   bool is_open = false;                                   ///< As of `read`.
+  bool has_failed = false;  ///< In the view of one concentrator, so it is not merged.
 
   void merge_with(const FeederObservation& other);
   bool operator==(const FeederObservation&) const = default;
@@ -37,6 +40,12 @@ class RelayAccount {
   /// Expects a signal for the sample `time` or a later one. `delay` is how long the relay needs to
   /// learn that.
   void request_signal(GridTime time, Duration delay);
+
+  /// Takes what concentrator `peer_index`, which serves the relay, has shared of it.
+  void merge_share(std::uint32_t peer_index, const FeederObservation& shared);
+
+  /// The other concentrator that serves the relay, if its shares are current.
+  std::optional<std::uint32_t> find_current_peer(const FleetTimes& times) const;
 
   /// Whether it has missed a deadline, or has said that it cannot open.
   bool has_failed(const FleetTimes& times, Duration extension) const;
@@ -75,6 +84,8 @@ class RelayAccount {
   Duration covered_duration_{};  ///< How long it has stayed closed with a lease and a notice.
   wire::Participation participation_ = wire::PARTICIPATION_AWAITED;
   bool had_current_exclusion_ = false;
+  std::optional<std::uint32_t> peer_index_;
+  bool has_failed_at_peer_ = false;
   bool is_served_;
   bool was_notified_ = false;
   bool needs_reply_ = false;

@@ -18,22 +18,16 @@ constexpr Duration census_update_duration = 340ms;
 
 }  // namespace
 
-StatusSchedule::StatusSchedule(const FleetLedger& ledger, const FleetClock& clock,
+StatusSchedule::StatusSchedule(const FleetLedger& ledger,
                                const std::vector<FeederId>& served_feeders,
                                std::uint32_t concentrator_index)
     : ledger_(ledger),
-      clock_(clock),
       served_feeders_(served_feeders),
       concentrator_index_(concentrator_index),
       recipients_(ledger.get_feeder_count()) {}
 
-void StatusSchedule::record_peer(FeederId feeder, std::uint32_t peer_index) {
-  if ((to_index(feeder) % 2 == 0) == (peer_index < concentrator_index_)) {
-    recipients_[to_index(feeder)].primary_peer = peer_index;
-  }
-}
-
-void StatusSchedule::send_statuses(GridTime now, const std::function<wire::Message()>& make_status,
+void StatusSchedule::send_statuses(GridTime now, const FleetTimes& times,
+                                   const std::function<wire::Message()>& make_status,
                                    Outbox& outbox) {
   std::optional<wire::Message> common;
   std::array<std::shared_ptr<const wire::Message>, wire::Participation_ARRAYSIZE> messages;
@@ -50,17 +44,19 @@ void StatusSchedule::send_statuses(GridTime now, const std::function<wire::Messa
   for (const auto relevance : {Relevance::covered, Relevance::candidate, Relevance::reserve}) {
     for (const FeederId feeder : served_feeders_) {
       const RelayStanding standing = ledger_.get_standing(feeder);
-      if (standing.relevance == relevance && take_status(now, feeder, standing)) {
+      if (standing.relevance == relevance && take_status(now, times, feeder, standing)) {
         outbox.push_back({to_node(feeder), get_message(standing.participation)});
       }
     }
   }
 }
 
-bool StatusSchedule::take_status(GridTime now, FeederId feeder, const RelayStanding& standing) {
+bool StatusSchedule::take_status(GridTime now, const FleetTimes& times, FeederId feeder,
+                                 const RelayStanding& standing) {
   Recipient& recipient = recipients_[to_index(feeder)];
-  const bool is_primary =
-      !recipient.primary_peer || !clock_.is_peer_current(*recipient.primary_peer);
+  // Each of the two concentrators sends the routine statuses to half of their relays.
+  const std::optional<std::uint32_t> peer = ledger_.get_account(feeder).find_current_peer(times);
+  const bool is_primary = !peer || (to_index(feeder) % 2 == 0) != (*peer < concentrator_index_);
   if (standing.participation < wire::PARTICIPATION_LATE ||
       recipient.punctual_time == distant_past) {
     recipient.punctual_time = now;

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include "protection/fleet_ledger.hpp"
@@ -15,11 +14,8 @@ namespace zomara {
 class StatusSchedule {
  public:
   /// The references must outlive the schedule.
-  StatusSchedule(const FleetLedger& ledger, const FleetClock& clock,
-                 const std::vector<FeederId>& served_feeders, std::uint32_t concentrator_index);
-
-  /// Concentrator `peer_index` also serves `feeder`.
-  void record_peer(FeederId feeder, std::uint32_t peer_index);
+  StatusSchedule(const FleetLedger& ledger, const std::vector<FeederId>& served_feeders,
+                 std::uint32_t concentrator_index);
 
   /// The relay had no acknowledgement at the sample `time`.
   void record_request(FeederId feeder, GridTime time) {
@@ -32,8 +28,8 @@ class StatusSchedule {
   void record_change(GridTime now) { change_time_ = now; }
 
   /// Sends the statuses that are due, the most urgent first. Calls `make_status` at most once.
-  void send_statuses(GridTime now, const std::function<wire::Message()>& make_status,
-                     Outbox& outbox);
+  void send_statuses(GridTime now, const FleetTimes& times,
+                     const std::function<wire::Message()>& make_status, Outbox& outbox);
 
  private:
   struct Recipient {
@@ -41,16 +37,15 @@ class StatusSchedule {
     GridTime request_time = distant_past;
     GridTime punctual_time = distant_past;  ///< When it last owed no signal.
     RelayStanding sent_standing;
-    std::optional<std::uint32_t> primary_peer;  ///< It sends the routine statuses while it can.
   };
 
   /// Returns whether a status is due, and if so records it as sent.
-  bool take_status(GridTime now, FeederId feeder, const RelayStanding& standing);
+  bool take_status(GridTime now, const FleetTimes& times, FeederId feeder,
+                   const RelayStanding& standing);
   bool is_due(GridTime now, bool is_primary, const Recipient& recipient,
               const RelayStanding& standing) const;
 
   const FleetLedger& ledger_;
-  const FleetClock& clock_;
   const std::vector<FeederId>& served_feeders_;
   std::uint32_t concentrator_index_;
   std::vector<Recipient> recipients_;
