@@ -12,6 +12,9 @@ namespace {
 constexpr double max_step_share = 0.01;
 constexpr Duration step_interval = 500ms;
 
+/// Relays would count a step as part of their cut, so none follows an automatic opening this soon.
+constexpr Duration incident_hold_time = 3s;
+
 /// Returns the feeders that can be opened now, cheapest first.
 std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
                                       const SwitchingContext& context) {
@@ -86,8 +89,9 @@ bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState
   }
   const double maximum_hz = (context.options.nominal_hz + context.options.steady_maximum_hz) / 2;
   const bool has_frequency = context.steady_since.has_value();
-  if (context.now < to_grid_time(program.last_step_ns()) + step_interval || !has_frequency ||
-      context.frequency_hz > maximum_hz) {
+  const bool has_incident = context.last_automatic_opening > context.now - incident_hold_time;
+  if (context.now < to_grid_time(program.last_step_ns()) + step_interval || has_incident ||
+      !has_frequency || context.frequency_hz > maximum_hz) {
     return false;
   }
   start_step(program, step, context);

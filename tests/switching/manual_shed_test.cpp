@@ -45,6 +45,14 @@ TEST_F(ManualShed, WaitsWhileFrequencyIsAboveTheBand) {
   EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8));
 }
 
+TEST_F(ManualShed, WaitsWhileRelaysAreShedding) {
+  context.last_automatic_opening = context.now;
+  run_shed(1.5, 2900ms);
+  EXPECT_TRUE(switched_feeders.empty());
+  advance_time(200ms);
+  EXPECT_THAT(switched_feeders, ElementsAre(6));
+}
+
 TEST_F(ManualShed, SecondRequestAddsToTheRunningOne) {
   run_shed(3, 200ms);
   run_shed(3);
