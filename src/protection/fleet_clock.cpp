@@ -46,7 +46,7 @@ void FleetClock::record_share(GridTime now, std::uint32_t peer_index,
     gap_time_ = now;
   }
   advance_as_of(now, sent);
-  share_time_ = as_of_;
+  share_time_ = peer_expected_time_ = as_of_;
   if (share.complete_ns() != 0) {
     Peer& peer = peers_[peer_index];
     peer = {to_grid_time(share.as_of_ns()),
@@ -55,7 +55,7 @@ void FleetClock::record_share(GridTime now, std::uint32_t peer_index,
 }
 
 void FleetClock::advance_as_of(GridTime now, GridTime time) {
-  const bool had_peers = share_time_ != distant_past && as_of_ - share_time_ <= 2 * sample_period;
+  const bool had_peers = as_of_ - peer_expected_time_ <= 2 * sample_period;
   if (had_peers && time - as_of_ > max_share_gap) {
     gap_time_ = now;
   }

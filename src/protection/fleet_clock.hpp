@@ -29,8 +29,9 @@ class FleetClock {
   void record_signal(GridTime now, const wire::IncidentSignal& signal);
   void record_share(GridTime now, std::uint32_t peer_index, const wire::IncidentShare& share);
 
-  /// The incident has ended, so the absence of shares is no longer a gap.
-  void stop_expecting_shares() { share_time_ = distant_past; }
+  /// Between these two calls, an absence of shares is a gap.
+  void begin_incident() { peer_expected_time_ = as_of_; }
+  void end_incident() { peer_expected_time_ = distant_past; }
 
   /// False from a gap in its messages until the peers have renewed their exclusions.
   bool knows_exclusions(GridTime now) const { return now - gap_time_ >= 2 * sample_period; }
@@ -65,6 +66,7 @@ class FleetClock {
   Duration lateness_{};
   GridTime as_of_ = distant_past;
   GridTime share_time_ = distant_past;
+  GridTime peer_expected_time_ = distant_past;  ///< When a peer was last taken to be running.
   GridTime gap_time_ = distant_past;
 };
 

@@ -113,9 +113,9 @@ class IncidentAggregator::Implementation {
   }
 
   void expire_state(GridTime now) {
-    is_active_ = is_active_ && now - disturbed_time_ <= idle_timeout;
-    if (!is_active_) {
-      clock_.stop_expecting_shares();
+    if (now - disturbed_time_ > idle_timeout) {
+      is_active_ = false;
+      clock_.end_incident();
     }
     notices_.expire_notice(now);
   }
@@ -171,6 +171,7 @@ class IncidentAggregator::Implementation {
     }
     if (!is_active_) {
       activation_time_ = now;
+      clock_.begin_incident();
     }
     ledger_.begin_census(time);
     schedule_.record_census(now);

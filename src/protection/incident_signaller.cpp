@@ -31,9 +31,10 @@ void IncidentSignaller::handle_sample(const Sample& sample) {
 
 void IncidentSignaller::handle_status(const wire::IncidentStatus& status) {
   status_time_ = sample_time_;
-  if (status.participation() >= wire::PARTICIPATION_LATE) {
-    is_reply_due_ = true;
-  } else if (to_grid_time(status.census_ns()) >= signalled_onset_) {
+  const bool is_polled = status.participation() >= wire::PARTICIPATION_LATE;
+  is_reply_due_ = is_reply_due_ || is_polled;
+  if ((!is_polled || status.participation() == wire::PARTICIPATION_EXCLUDED) &&
+      to_grid_time(status.census_ns()) >= signalled_onset_) {
     unacknowledged_since_ = distant_past;
   }
   if (status.notice().rank() >= notice_.rank()) {

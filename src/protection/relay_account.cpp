@@ -143,18 +143,21 @@ bool RelayAccount::has_current_exclusion(GridTime as_of) const {
   return as_of < observation.excluded + exclusion_renewal_timeout;
 }
 
+GridTime RelayAccount::get_last_opening_time() const {
+  return std::max(observation.leased + lease_duration, command_time_) + breaker_confirmation_time;
+}
+
 bool RelayAccount::is_replaceable(const FleetTimes& times) const {
   if (!had_current_exclusion_ || is_opening(times)) {
     return false;
   }
-  return is_unable() ||
-         (times.as_of >= exclusion_start_ + exclusion_spread &&
-          times.complete >= observation.leased + lease_duration + breaker_confirmation_time);
+  return is_unable() || (times.as_of >= exclusion_start_ + exclusion_spread &&
+                         times.complete >= get_last_opening_time());
 }
 
 bool RelayAccount::is_observed(const FleetTimes& times) const {
-  const GridTime needed =
-      is_unable() ? observation.heard : std::max(observation.leased, requested_);
+  const GridTime settled = may_have_acted() ? get_last_opening_time() : requested_;
+  const GridTime needed = is_unable() ? observation.heard : settled;
   return observation.read >= std::max(needed, reset_time_) &&
          times.as_of - observation.read <= max_reading_age;
 }

@@ -73,6 +73,8 @@ class RelayAccount {
   }
   bool is_excluded(GridTime time) const;
   wire::Participation compute_participation(const FleetTimes& times) const;
+  /// The sample that shows the last opening that its leases and its command can cause.
+  GridTime get_last_opening_time() const;
   bool has_current_exclusion(GridTime as_of) const;
 
   GridTime reset_time_ = distant_past;
