@@ -16,9 +16,14 @@ StoreRequest make_put(std::size_t value_bytes) {
   return {.puts = {{"key", std::string(value_bytes, 'x')}}};
 }
 
-/// Times `recover` on a serving cluster of three, given its leader.
-void measure_recovery(benchmark::State& state, void (*recover)(StoreCluster&, std::uint32_t)) {
+/// Times `recover` on a serving cluster of three, given its leader, after `write_count` writes.
+void measure_recovery(benchmark::State& state, void (*recover)(StoreCluster&, std::uint32_t),
+                      int write_count = 0) {
   StoreCluster cluster;
+  cluster.start_all_members();
+  for (int index = 0; index < write_count; ++index) {
+    cluster.commit_request({.puts = {{std::to_string(index), std::string(3'000, 'x')}}});
+  }
   double worst_s = 0;
   for ([[maybe_unused]] auto iteration : state) {
     cluster.start_all_members();
@@ -63,6 +68,9 @@ void configure_recovery(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK_CAPTURE(measure_recovery, kill_leader, kill_leader)->Apply(configure_recovery);
 BENCHMARK_CAPTURE(measure_recovery, pause_leader, pause_leader)->Apply(configure_recovery);
 BENCHMARK_CAPTURE(measure_recovery, rejoin_follower, rejoin_follower)->Apply(configure_recovery);
+// As large as a store after a week, and with a compacted log.
+BENCHMARK_CAPTURE(measure_recovery, rejoin_from_snapshot, rejoin_follower, 6'500)
+    ->Apply(configure_recovery);
 BENCHMARK_CAPTURE(measure_recovery, restart_all, restart_all)->Apply(configure_recovery);
 
 void measure_commit(benchmark::State& state) {

@@ -1,0 +1,1 @@
+zomara_add_test(runtime_coordinator zomara::runtime_coordinator)
