@@ -1,7 +1,6 @@
 #include "protection/connected_cut.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "protection/load_profile.hpp"
 
@@ -86,11 +85,8 @@ bool ConnectedCut::needs_proposal_from(std::uint32_t own_rank) const {
 
 std::optional<std::uint32_t> ConnectedCut::find_last_rank(std::uint32_t known_rank,
                                                           std::uint32_t own_rank) const {
-  std::uint32_t last_rank = known_rank;
-  for (std::uint32_t end_rank = own_rank; end_rank > last_rank + 1;) {
-    const std::uint32_t rank = std::midpoint(last_rank, end_rank);
-    (includes_rank(rank) ? last_rank : end_rank) = rank;
-  }
+  const std::uint32_t last_rank = find_last_rank_if(
+      known_rank, own_rank, [&](std::uint32_t rank) { return includes_rank(rank); });
   const wire::LoadProfile& following = fleet_.get_load().following();
   return get_load_below_mw(following, last_rank) > get_load_below_mw(following, known_rank)
              ? std::optional(last_rank)

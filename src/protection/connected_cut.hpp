@@ -1,5 +1,7 @@
 #pragma once
 
+#include <numeric>
+
 #include "protection/fleet_knowledge.hpp"
 #include "protection/local_cut.hpp"
 
@@ -30,6 +32,18 @@ class ConnectedCut {
   double missing_mw_ = 0;
   double max_missing_mw_ = 0;
 };
+
+/// Returns the last rank before `end_rank` that satisfies `is_included`, by bisection. It is
+/// `first_rank` if no later one does.
+template <typename Predicate>
+std::uint32_t find_last_rank_if(std::uint32_t first_rank, std::uint32_t end_rank,
+                                Predicate is_included) {
+  while (end_rank > first_rank + 1) {
+    const std::uint32_t rank = std::midpoint(first_rank, end_rank);
+    (is_included(rank) ? first_rank : end_rank) = rank;
+  }
+  return first_rank;
+}
 
 /// The load that a cut through `rank` would add to what is confirmed open.
 CutSize get_pending_size(const wire::FleetLoad& load, std::uint32_t rank, double feeder_mw);

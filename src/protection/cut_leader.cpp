@@ -6,8 +6,8 @@
 namespace zomara {
 namespace {
 
-// Estimates change quickly at first, then slowly, and then only with the wander of load.
-constexpr Duration evaluation_duration = 7000ms;
+/// A cut through a long run of stuck breakers takes seconds, but must end with the incident.
+constexpr Duration evaluation_duration = 9500ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
 /// An older status would not show that the cut has already passed the proposed rank.
@@ -25,6 +25,16 @@ LeadDecision make_connected_cut(LeadAction action, const FleetKnowledge& fleet,
                                 std::uint32_t rank) {
   return {action, rank,
           fleet.get_opened_mw() + get_pending_size(fleet.get_load(), rank + 1, 0).expected_mw};
+}
+
+/// A cut that adds `step_mw`, rounded up to a whole feeder, but ends no later than `own_rank`.
+LeadDecision make_connected_step(const FleetKnowledge& fleet, std::uint32_t own_rank,
+                                 double step_mw) {
+  const std::uint32_t rank = find_last_rank_if(1, own_rank + 1, [&](std::uint32_t candidate) {
+    return get_pending_size(fleet.get_load(), candidate, 0).highest_mw < step_mw;
+  });
+  return make_connected_cut(rank == own_rank ? LeadAction::open_on_lease : LeadAction::propose,
+                            fleet, rank);
 }
 
 }  // namespace
@@ -47,19 +57,19 @@ bool CutLeader::is_evaluation_due(GridTime last_onset, bool is_in_scope) const {
 
 std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
-  if (control_.get_sample_time() == last_onset + SlowRound::swing_round_delay) {
-    return add_step(context, slow_round_.compute_swing_step_mw(last_onset, *position.header));
-  }
-  // No estimate justifies a cut above the steady band.
-  if (std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
-    return std::nullopt;
-  }
   const DeficitEstimate* estimate = estimator_.get_estimate();
   if (estimate == nullptr || !estimate->is_loss_confirmed) {
     return std::nullopt;
   }
-  const GridTime time = control_.get_sample_time();
-  const ShedPolicy policy(*estimate, *position.header, time);
+  const ShedPolicy policy(*estimate, *position.header, control_.get_sample_time(),
+                          surplus_onset_ == last_onset ? surplus_mw_ : 0);
+  if (policy.get_elapsed_time() == SlowRound::swing_round_delay) {
+    return add_step(context, slow_round_.compute_swing_step_mw(policy));
+  }
+  // No estimate of the deficit justifies a cut above the steady band.
+  if (std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
+    return std::nullopt;
+  }
   if (auto decision = decide_alone(context, policy)) {
     return decision;
   }
@@ -129,34 +139,41 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
   return std::nullopt;
 }
 
-std::optional<LeadDecision> CutLeader::run_slow_round(const LeadContext& context) const {
+std::optional<LeadDecision> CutLeader::run_slow_round(const LeadContext& context) {
   return add_step(context,
                   slow_round_.compute_trend_step_mw(control_.get_sample_time() - context.last_onset,
                                                     *context.position.header));
 }
 
-std::optional<LeadDecision> CutLeader::add_step(const LeadContext& context, double step_mw) const {
+std::optional<LeadDecision> CutLeader::add_step(const LeadContext& context, double step_mw) {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
-  const DeficitEstimate* estimate = step_mw > 0 ? estimator_.get_estimate() : nullptr;
-  if (estimate != nullptr) {
-    const ShedPolicy policy(*estimate, *position.header, control_.get_sample_time());
-    step_mw = std::min(step_mw, policy.compute_missing().median_mw + policy.get_credit_mw() +
+  const GridTime time = control_.get_sample_time();
+  if (const DeficitEstimate* estimate = step_mw > 0 ? estimator_.get_estimate() : nullptr) {
+    const ShedPolicy policy(*estimate, *position.header, time);
+    const double missing_mw = policy.compute_missing().median_mw;
+    if (estimate->is_loss_confirmed && !fleet.is_disconnected(now) &&
+        time - last_onset <= SlowRound::swing_round_delay) {
+      // The next evaluations shed it, and replace any relay that fails to.
+      surplus_mw_ = std::max(0.0, step_mw + position.load_mw / 2 +
+                                      policy.get_discount_mw(position.load_mw) - missing_mw);
+      surplus_onset_ = last_onset;
+      return std::nullopt;
+    }
+    step_mw = std::min(step_mw, missing_mw + policy.get_credit_mw() +
                                     policy.get_tolerance_mw(position.load_mw) - position.load_mw);
   }
   if (step_mw <= 0) {
     return std::nullopt;
   }
   if (fleet.is_disconnected(now)) {
-    const double reach_mw = local_cut.rounds.add_step(control_.get_sample_time(),
-                                                      local_cut.get_unconditional_mw(), step_mw);
+    const double reach_mw =
+        local_cut.rounds.add_step(time, local_cut.get_unconditional_mw(), step_mw);
     return position.get_threshold_mw() < reach_mw ? std::optional(make_tabled_cut(position))
                                                   : std::nullopt;
   }
-  if (!fleet.has_current_load(now) ||
-      get_pending_size(fleet.get_load(), position.rank, 0).highest_mw >= step_mw) {
-    return std::nullopt;
-  }
-  return make_connected_cut(LeadAction::open_on_lease, fleet, position.rank);
+  return fleet.has_current_load(now)
+             ? std::optional(make_connected_step(fleet, position.rank, step_mw))
+             : std::nullopt;
 }
 
 }  // namespace zomara

@@ -47,7 +47,7 @@ class CutLeader {
   std::optional<LeadDecision> extend_cut(const LeadContext& context);
 
   /// Applies the rule that acts on the trend of frequency.
-  std::optional<LeadDecision> run_slow_round(const LeadContext& context) const;
+  std::optional<LeadDecision> run_slow_round(const LeadContext& context);
 
  private:
   /// Applies the rules that need no message.
@@ -58,13 +58,15 @@ class CutLeader {
   std::optional<LeadDecision> propose_cut(const LeadContext& context, const ConnectedCut& cut);
 
   /// Adds `step_mw` to the cut, or as much of it as the limit allows.
-  std::optional<LeadDecision> add_step(const LeadContext& context, double step_mw) const;
+  std::optional<LeadDecision> add_step(const LeadContext& context, double step_mw);
 
   SystemOptions options_;
   const DeficitEstimator& estimator_;
   const TripControl& control_;
   const SlowRound& slow_round_;
   double frequency_hz_ = 0;
+  GridTime surplus_onset_ = distant_past;
+  double surplus_mw_ = 0;  ///< What slow rounds have added to the target for that loss.
   GridTime proposal_load_time_ = distant_past;
   std::uint32_t proposed_rank_ = 0;  ///< The highest that was sized on that load.
 };

@@ -9,9 +9,9 @@ namespace zomara {
 namespace {
 
 // A series can begin at 440 ms, when a connected fleet has replaced its failed relays, and then
-// every 1.6 s. It ends soon enough to leave connected relays a window before the next.
+// every 800 ms. One that sheds nothing ends at once, which leaves connected relays a window.
 constexpr std::int64_t first_series_tick = 4;
-constexpr std::int64_t series_tick_count = 16;
+constexpr std::int64_t series_tick_count = 8;
 constexpr int max_round_count = 13;
 /// From a connected relay's decision until the trace shows most of its effect.
 constexpr Duration visibility_delay = 120ms;
@@ -29,7 +29,7 @@ constexpr double min_unconditional_share = 0.3;
 constexpr double min_private_share = 0.62;
 constexpr double share_spread = 0.01;  ///< Between relays.
 constexpr double max_stalled_progress = 0.03;
-constexpr double min_progress = 0.004;
+constexpr double min_progress = 0.006;
 constexpr double max_settled_progress = 0.12;  ///< After more, slow breakers get another tick.
 constexpr double completed_share = 0.96;
 constexpr double aimed_share = 0.99;
@@ -91,10 +91,15 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
   std::shift_left(covered_shares_.begin(), covered_shares_.end(), 1);
   covered_shares_.back() = policy.get_covered_share();
   if (!series_ && is_series_due(input, previous_tick)) {
-    series_ = Series{compute_private_reach_mw(input)};
+    series_ = Series{input.is_disconnected ? compute_private_reach_mw(input) : 0};
   }
-  double reach_mw = series_ ? run_round(input) : 0;
+  const bool takes_part = series_ && series_->private_reach_mw > 0;
+  const double round_mw = series_ ? run_round(input) : 0;
+  double reach_mw = takes_part ? round_mw : 0;
   if (!input.is_disconnected) {
+    if (input.is_urgent) {
+      series_.reset();
+    }
     return false;
   }
   if (input.is_urgent && tick >= first_series_tick && tick % 2 == 0 &&
@@ -133,7 +138,7 @@ double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
   const ShedPolicy& policy = input.policy;
   const double step_mw = reach_per_shed_mw * policy.get_top_up_mw(input.position.load_mw);
   if (reach_mw_ > 0) {
-    return std::max(reach_mw_, input.unconditional.get_reach_mw()) + step_mw;
+    return std::max(reach_mw_, input.unconditional.get_reach_mw()) + idle_gain * step_mw;
   }
   const Mixture& total = policy.get_estimate().total_mw;
   const double cut_mw =
@@ -141,7 +146,7 @@ double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
                private_limit_share * total.get_quantile_mw(private_limit_quantile) -
                    input.position.load_mw / 2);
   // Connected relays may have shed part of the load, so the round adds only what is missing.
-  return std::min(cut_mw - policy.get_credit_mw(),
+  return std::min(cut_mw / policy.get_drift_ratio() - policy.get_credit_mw(),
                   input.unconditional.compute_max_reach_mw(policy) + step_mw);
 }
 
@@ -156,11 +161,15 @@ double LocalRounds::run_round(const RoundInput& input) {
   }
   if (round_index == 2) {
     const auto [initial_share, even_share, share] = covered_shares_;
+    if (share - initial_share < min_progress) {
+      series_.reset();
+      return 0;
+    }
     const bool is_even = even_share - initial_share > share - even_share;
     const double band = get_band(header, max_band_begin_share * input.policy.get_deficit_mw());
-    // With no load shed the parity is unknown, and only the lower band is safe.
-    const bool is_confirmed = share - initial_share > min_progress && is_even_band(band) == is_even;
-    series_->common_reach_mw = get_band_begin_mw(header, is_confirmed ? band : band - 1);
+
+    series_->common_reach_mw =
+        get_band_begin_mw(header, is_even_band(band) == is_even ? band : band - 1);
   }
   return advance_common_reach(input.policy);
 }

@@ -50,7 +50,7 @@ class LocalRounds {
 
  private:
   struct Series {
-    double private_reach_mw = 0;  ///< From this relay's own posterior, for the first two rounds.
+    double private_reach_mw = 0;  ///< For the first two rounds; 0 if the relay takes no part.
     double common_reach_mw = 0;
 
     int round_count = 0;

@@ -27,11 +27,11 @@ constexpr double risk_growth_period_s = 2;
 }  // namespace
 
 ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header,
-                       GridTime time)
+                       GridTime time, double surplus_mw)
     : estimate_(estimate),
       header_(header),
       deficit_mw_(std::max(0.0, estimate.total_mw.get_quantile_mw(0.5))),
-      credit_mw_(header.reserve_credit() * header.dependable_reserve_mw()),
+      credit_mw_(header.reserve_credit() * header.dependable_reserve_mw() - surplus_mw),
       elapsed_(time - estimate.last_onset),
       risk_(std::min(final_risk,
                      initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
@@ -75,6 +75,12 @@ double ShedPolicy::get_discount_mw(double last_feeder_mw) const {
 double ShedPolicy::get_tolerance_mw(double last_feeder_mw) const {
   return std::max(tolerance_share * compute_total().lower_mw,
                   last_feeder_mw / 2 + resolution_share * header_.load_mw());
+}
+
+double ShedPolicy::get_drift_ratio() const {
+  constexpr double load_drift_per_s = 0.004;
+  const Duration table_age = estimate_.onset - to_grid_time(header_.planned_ns());
+  return 1 + load_drift_per_s * std::clamp(to_seconds(table_age), 0.0, 30.0);
 }
 
 double ShedPolicy::get_standalone_loss_mw() const {

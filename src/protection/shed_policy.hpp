@@ -28,8 +28,9 @@ struct Shortfall {
 /// corrected and an over-shed cannot, so the limit follows a lower bound.
 class ShedPolicy {
  public:
-  /// `estimate` and `header` must outlive the policy.
-  ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime time);
+  /// `estimate` and `header` must outlive the policy. `surplus_mw` raises the target.
+  ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime time,
+             double surplus_mw = 0);
 
   const DeficitEstimate& get_estimate() const { return estimate_; }
   const wire::TableHeader& get_header() const { return header_; }
@@ -37,7 +38,7 @@ class ShedPolicy {
   Duration get_elapsed_time() const { return elapsed_; }
 
   double get_deficit_mw() const { return deficit_mw_; }
-  /// The governor response that the operator lets stand in for shed load.
+  /// The governor response that the operator lets stand in for shed load, less the surplus.
   double get_credit_mw() const { return credit_mw_; }
 
   /// The share of the deficit that has been shed or credited. The bus's coupling cancels in it, so
@@ -59,6 +60,9 @@ class ShedPolicy {
   double get_discount_mw(double last_feeder_mw) const;
   /// How far the limit is above the deficit.
   double get_tolerance_mw(double last_feeder_mw) const;
+
+  /// By what factor loads can have changed between the table and the onset.
+  double get_drift_ratio() const;
 
   /// The smallest loss for which a relay must act with no message.
   double get_standalone_loss_mw() const;

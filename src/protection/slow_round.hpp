@@ -5,7 +5,7 @@
 
 #include "core/options.hpp"
 #include "core/process_bus.hpp"
-#include "protocol/table.pb.h"
+#include "protection/shed_policy.hpp"
 
 namespace zomara {
 
@@ -35,7 +35,7 @@ class SlowRound {
 
   /// The load to shed at `swing_round_delay` after `onset`, so that the trough that follows the
   /// governors' overshoot stays inside the steady band.
-  double compute_swing_step_mw(GridTime onset, const wire::TableHeader& header) const;
+  double compute_swing_step_mw(const ShedPolicy& policy) const;
 
  private:
   double get_mean_of_three_hz(std::size_t first_index) const;

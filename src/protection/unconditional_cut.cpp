@@ -9,8 +9,6 @@ namespace {
 
 /// 60%, with a margin for the difference between two table versions.
 constexpr double promised_share = 0.62;
-/// Loads can change this fast, so an old table misstates a position.
-constexpr double load_drift_per_s = 0.004;
 
 /// Long enough for the first openings to show in the trace.
 constexpr Duration window_duration = 120ms;
@@ -40,7 +38,7 @@ struct Odds {
 constexpr Odds first_odds = {0.45, 1e-3, 0.6};
 /// Once this share is shed, connected relays know the deficit and are completing the cut.
 constexpr double calibrating_share = 0.1;
-constexpr Odds calibrated_odds = {1e-3, 0.05, 0.9};
+constexpr Odds calibrated_odds = {1e-3, 0.1, 0.9};
 
 struct LatePass {
   Odds odds;
@@ -49,7 +47,7 @@ struct LatePass {
 
 // Each pass gives every rank one slot, and the last slot opens its breakers within 2 s.
 constexpr std::array<LatePass, 3> late_passes = {
-    {{{0.03, 1}, 1.09}, {{1e-3, 1}, 1.07}, {{1e-5, 1}, 1.05}}};
+    {{{0.2, 1}, 1.09}, {{0.01, 1}, 1.08}, {{1e-4, 0.5}, 1.05}}};
 constexpr Duration first_late_slot = 700ms;
 constexpr std::int64_t late_slot_count = 4;
 /// Of the deficit: what adjacent cut-off ranks can open in one slot.
@@ -59,9 +57,7 @@ constexpr double min_completed_share = 0.88;
 /// The loss is `posterior` less `base_mw`, and its cut reaches the feeder after `preceding_mw`.
 bool has_odds(const Odds& odds, const ShedPolicy& policy, const Mixture& posterior, double base_mw,
               double preceding_mw, double feeder_mw) {
-  const Duration table_age =
-      policy.get_estimate().onset - to_grid_time(policy.get_header().planned_ns());
-  const double drift = 1 + load_drift_per_s * std::clamp(to_seconds(table_age), 0.0, 30.0);
+  const double drift = policy.get_drift_ratio();
   const double min_promised_mw =
       std::max((preceding_mw + feeder_mw) / (promised_share * drift) + policy.get_credit_mw(),
                odds.min_loss_ratio * policy.get_standalone_loss_mw());
@@ -152,13 +148,15 @@ bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position
   const Duration delay =
       estimate.last_onset + policy.get_elapsed_time() - estimate.onset - first_late_slot;
   const std::int64_t slot = delay / breaker_confirmation_time;
-  if (delay < 0s || slot / late_slot_count >= std::ssize(late_passes) ||
+  // The posterior of a sum of losses says little about the first.
+  if (estimate.last_onset - estimate.onset > long_window_duration || delay < 0s ||
+      slot / late_slot_count >= std::ssize(late_passes) ||
       slot % late_slot_count != position.rank % late_slot_count) {
     return false;
   }
   const double covered_share = policy.get_covered_share();
   if (covered_share < min_completed_share ||
-      position.preceding_mw > covered_share * policy.get_deficit_mw()) {
+      position.preceding_mw > max_reach_share * policy.get_deficit_mw()) {
     return false;
   }
   const double added_share = std::max(late_slot_share, position.load_mw / policy.get_deficit_mw());
