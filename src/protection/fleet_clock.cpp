@@ -55,7 +55,8 @@ void FleetClock::record_share(GridTime now, std::uint32_t peer_index,
 }
 
 void FleetClock::advance_as_of(GridTime now, GridTime time) {
-  const bool had_peers = as_of_ - peer_expected_time_ <= 2 * sample_period;
+  const bool had_peers =
+      peer_expected_time_ != distant_past && as_of_ - peer_expected_time_ <= 2 * sample_period;
   if (had_peers && time - as_of_ > max_share_gap) {
     gap_time_ = now;
   }
