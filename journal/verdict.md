@@ -14,6 +14,10 @@ frequency and inverted responses. On all 360 records, the number of violations o
 that of the acceptance checker, a separate Python program. The records produced 25 kinds of violation.
 `verdict_test` has a failing record for every kind.
 
+A later comparison used 358 uncorrupted records: 310 `scripted` and 48 from seven other profiles, of which nine
+broke a promise. The counts were equal on 356. The other two had a substation that lost only inbound traffic,
+which is the third difference below.
+
 ## Deliberate differences
 
 Three concern events that only this project's scenario format has:

@@ -55,3 +55,23 @@ started together in a fixed order, and reversing that order reversed the result.
 
 What remains is spread over the first touch of each object. Giving one relay several samples in a row would
 keep it in cache, but would reorder samples against messages, so it was not tried.
+
+## A second attempt at speed
+
+The aim was twice the throughput of a sweep. It was **missed**, and nothing below was kept for it. Each row is
+the CPU time of four `stress` scenarios on one thread, summed over 3 or 4 rounds in which both variants started
+together, in shuffled order, on a busy 32-core machine. One binary varied by up to 40% between rounds.
+
+| Change, by itself | CPU s, before and after | Why it is not in the code |
+|---|---|---|
+| Huge pages for `malloc` | 26.7, 26.7 | No gain |
+| mimalloc | 26.7, 27.1 | No gain |
+| `-O3` and link-time optimization | 29.1, 21.4; repeated: 30.9, 27.7 | The gain did not repeat, and every test would link slowly |
+| AVX-512 on top of that | 21.4, 23.4 | No gain, so arithmetic was not the limit |
+| One hypothesis only, from 1 s after a loss | 30.9, 18.2 | An upper bound: it discards the posterior's tails |
+| Settled samples filtered in batches of ten | 57.6, 46.7 | The estimator was then rewritten |
+| The same batches in the rewritten estimator | 37.8, 34.2 | Too little for a second path through the estimator |
+| Link-time optimization and AVX2, rewritten estimator | 57.7, 50.0 | It does not run on every x86-64 processor |
+
+The plant's noise draws, the scheduler and table building were the first suspects. None reached 1% of the
+profile. The hypothesis bank took 42%, two thirds of that in the nine quiet seconds after each cut.
