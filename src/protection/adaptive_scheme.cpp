@@ -11,6 +11,8 @@ namespace {
 constexpr double min_follower_loss_probability = 0.01;
 /// Longer than the recovery, and shorter than the time to a separate incident.
 constexpr Duration missed_cut_duration = 9s;
+/// A top-up can come when frequency has long recovered.
+constexpr Duration fall_retention = 10s;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
 constexpr double repeated_notice_share = 0.9;
 
@@ -100,6 +102,12 @@ bool AdaptiveScheme::is_in_scope(GridTime now) const {
 bool AdaptiveScheme::has_failed_sensor() const {
   const SensorHealth health = estimator_.get_sensor_health();
   return health == SensorHealth::stuck || health == SensorHealth::wild;
+}
+
+bool AdaptiveScheme::has_seen_fall() const {
+  const GridTime time = control_.get_sample_time();
+  return fall_detector_.is_falling(time) ||
+         fall_detector_.has_fallen_since(std::max(fleet_onset_, time - fall_retention));
 }
 
 bool AdaptiveScheme::can_follow_without_estimate() const {

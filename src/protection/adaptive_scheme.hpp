@@ -40,7 +40,7 @@ class AdaptiveScheme {
   bool has_failed_sensor() const;
   double get_loss_probability() const;
   bool can_follow_without_estimate() const;
-  bool has_seen_fall() const { return fall_detector_.is_falling(control_.get_sample_time()); }
+  bool has_seen_fall() const;
   std::optional<LocalEvidence> find_evidence() const;
   void update_incident(Now now);
   /// The newest opening of a cut during which the relay started or woke, or `distant_past`.
