@@ -30,7 +30,7 @@ class Plant::Implementation {
         parameters_(draw_true_parameters(grid, settings_)),
         loads_(grid, settings_),
         swing_(parameters_, settings_, compute_initial_bus_loads_mw()),
-        steps_(parameters_.step_couplings),
+        steps_(parameters_.step_couplings, settings_.step_reference_mw),
         sensors_(grid, settings_, parameters_, loads_),
         telemetry_random_(make_plant_random(settings_, PlantStream::telemetry)),
         time_(start_time),

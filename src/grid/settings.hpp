@@ -16,6 +16,8 @@ struct PlantSettings {
   /// Gaussian noise on each voltage sample. The reference plant has none; set it to test how much
   /// a result depends on an exact voltage (journal/plant-model.md).
   double voltage_noise_pu = 0;
+  /// The loss that lowers voltage by 0.03 pu and shifts phase by 5 degrees at a coupling of 1.
+  double step_reference_mw = 170;
 
   // Only the calibration case turns these off. A scenario file cannot.
   bool has_governors = true;

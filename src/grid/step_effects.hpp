@@ -10,11 +10,12 @@ namespace zomara {
 class StepEffects {
  public:
   /// `couplings` must outlive this object.
-  explicit StepEffects(const std::vector<double>& couplings) : couplings_(couplings) {}
+  StepEffects(const std::vector<double>& couplings, double reference_mw)
+      : couplings_(couplings), reference_mw_(reference_mw) {}
 
   /// `deficit_mw` is positive for lost generation or added load, and negative for shed load.
   void apply_step(double deficit_mw) {
-    const double size = deficit_mw / 170;
+    const double size = deficit_mw / reference_mw_;
     voltage_change_pu_ -= (deficit_mw > 0 ? 0.03 : 0.015) * size;
     phase_cycles_ -= 5.0 / 360 * size;
   }
@@ -32,6 +33,7 @@ class StepEffects {
 
  private:
   const std::vector<double>& couplings_;
+  double reference_mw_;
   double voltage_change_pu_ = 0;  ///< At a coupling of 1.
   double phase_cycles_ = 0;
 };

@@ -27,6 +27,7 @@ void visit_plant_keys(Settings& plant, Visitor&& visit) {
   visit("load_voltage_exponent", plant.load_voltage_exponent, NumberRange{0, 5});
   visit("inertia_scale", plant.inertia_scale, NumberRange{0.25, 4});
   visit("voltage_noise_pu", plant.voltage_noise_pu, NumberRange{0, 0.1});
+  visit("step_reference_mw", plant.step_reference_mw, NumberRange{1, 1e6});
 }
 
 /// Calls `visit(key, field, maximum)` for each key of `[servers]`.

@@ -33,6 +33,15 @@ TEST_F(PlantTest, LossGivesPhaseSpikeOfTwoSamplesAndDecayingVoltageDip) {
   EXPECT_NEAR(sample.voltage_pu, 1 - 0.03 * coupling * std::exp(-1), 1e-6);
 }
 
+TEST_F(PlantTest, StepReferenceScalesTheVoltageDip) {
+  settings.step_reference_mw = 680;
+  const double coupling = draw_true_parameters(grid, settings).step_couplings[0];
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time + 19999us, GenerationLoss{BusId{20}, 170});
+  advance_until(plant, 20ms);
+  EXPECT_NEAR(plant.get_samples()[0].voltage_pu, 1 - 0.0075 * coupling, 1e-6);
+}
+
 TEST_F(PlantTest, BreakerOpensOnceAfterItsTravelTime) {
   Plant plant(grid, settings, start_time);
   plant.command_breaker(start_time + 3ms, make_command(2, BreakerOperation::open, 0));
