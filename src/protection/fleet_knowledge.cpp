@@ -13,7 +13,7 @@ constexpr Duration first_status_timeout = 100ms;
 /// Long enough for connected relays to replace one that was cut off during the incident.
 constexpr Duration disconnection_timeout = 700ms;
 /// One small feeder is too little to calibrate an estimate by.
-constexpr double min_confirmed_mw = 2;
+constexpr double min_confirmed_load_share = 0.003;
 
 }  // namespace
 
@@ -70,7 +70,7 @@ double FleetKnowledge::get_opened_after_mw(GridTime time) const {
 void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const {
   const GridTime complete = to_grid_time(load_.complete_ns());
   const double load_mw = get_opened_mw() - get_opened_after_mw(complete);
-  if (load_mw >= min_confirmed_mw) {
+  if (load_mw > min_confirmed_load_share * get_load_below_mw(load_.following(), max_feeder_count)) {
     estimator.set_confirmed_shed(
         complete, load_mw,
         get_load_below_mw(load_.silent_unobserved(), 2 * unconditional_mw + load_mw));
