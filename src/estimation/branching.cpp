@@ -2,6 +2,7 @@
 
 #include <Eigen/LU>
 
+#include "estimation/loss_sources.hpp"
 #include "estimation/loss_step.hpp"
 #include "estimation/nuisance_events.hpp"
 #include "estimation/priors.hpp"
@@ -111,8 +112,9 @@ class Brancher {
 
   Hypothesis& add_loss(const Hypothesis& base, double log_prior, const LossStep& step) {
     if (earlier_sources_.empty() && parent_.loss) {
-      estimate_sources(context_.point, context_.dynamics, parent_.filter, *parent_.loss, 0,
-                       earlier_sources_);
+      estimate_sources(
+          {context_.point, context_.dynamics, context_.observation, parent_.filter, *parent_.loss},
+          0, earlier_sources_);
       earlier_sources_ = condense_sources(std::move(earlier_sources_));
     } else if (earlier_sources_.empty()) {
       earlier_sources_ = make_initial_sources(context_.point.get_table().inertia_relative_sigma);
@@ -162,10 +164,12 @@ class Brancher {
     const Gaussian deficit_mw = loss.extract_size_mw(residual);
     const double misfit = compute_squared_distance(residual);
     const bool is_shedding = base.can_have_shed(context_.observation.time);
-    if (is_significant(deficit_mw) &&
-        misfit < square(is_shedding ? max_score : 2 * max_residual_score)) {
+    const bool is_pure = is_significant(deficit_mw) &&
+                         misfit < square(is_shedding ? max_score : 2 * max_residual_score);
+    if (is_pure) {
       add_deficit(base, deficit_mw);
-    } else if (is_shedding) {
+    }
+    if (is_shedding && (!is_pure || misfit > 1)) {
       add_deficit_with_shed(base, innovation, loss, shed);
     }
     residual = innovation;

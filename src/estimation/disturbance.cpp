@@ -13,7 +13,6 @@ constexpr std::size_t max_history_size = 64;
 
 /// The added error of every estimate while the trace departs from the model.
 constexpr double misfit_relative_sigma = 0.12;
-constexpr Duration settled_refresh_period = 200ms;
 
 }  // namespace
 
@@ -23,10 +22,10 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
       dynamics_(point_),
       governors_(point_, baseline.frequency_hz - options.nominal_hz),
       bank_(make_quiet_hypothesis(dynamics_, baseline, first.frequency_noise_hz)),
+      steps_(baseline.voltage),
       initial_baseline_(baseline),
       steady_minimum_hz_(options.steady_minimum_hz),
       lagging_hz_(baseline.frequency_hz),
-      previous_voltage_pu_(baseline.voltage.level_pu.mean - baseline.voltage.dip_pu.mean),
       start_time_(first.time),
       newest_{.time = first.time - sample_period} {
   estimate_.onset = estimate_.last_onset = first.time;
@@ -42,18 +41,13 @@ void Disturbance::process_sample(const Observation& observation) {
     newest_ = {.time = newest_.time + sample_period};
     bank_.skip_sample(advance_context({newest_, 0, shed_.advance_sample()}));
   }
-  if (std::abs(observation.voltage_pu - previous_voltage_pu_) / dynamics_.step_law.dip_pu_per_mw >
-      std::max(Observation::min_loss_step_mw,
-               5 * observation.get_step_noise_mw(dynamics_.step_law))) {
-    voltage_step_time_ = observation.time;
-  }
-  previous_voltage_pu_ = observation.voltage_pu;
+  steps_.add_observation(observation, dynamics_.step_law);
   newest_ = observation;
   const SampleEvidence evidence{observation,
                                 observation.frequency_hz - initial_baseline_.frequency_hz,
                                 shed_.advance_sample()};
   update_bank(evidence);
-  if (!has_failed_ && dynamics_.step_law.is_trusted && !is_law_verified_) {
+  if (!has_failed_ && dynamics_.step_law.is_trusted) {
     if (history_.size() < max_history_size) {
       history_.push_back(evidence);
     }
@@ -63,8 +57,7 @@ void Disturbance::process_sample(const Observation& observation) {
     return;
   }
   record_shed_share();
-  if (bank_.get_activity_history() != 0 || !estimate_.is_loss_confirmed ||
-      observation.time.time_since_epoch() % settled_refresh_period < sample_period) {
+  if ((observation.time - start_time_) % get_refresh_period() < sample_period) {
     is_posterior_current_ = is_estimate_current_ = false;
   }
   update_onsets();
@@ -72,6 +65,18 @@ void Disturbance::process_sample(const Observation& observation) {
     update_confirmation();
     count_unexplained_fall();
   }
+}
+
+/// The sources cost more than the filters, and change slowly once the steps have ended.
+Duration Disturbance::get_refresh_period() const {
+  constexpr std::uint32_t last_twelve_samples = 0xfff;
+  if ((bank_.get_activity_history() & last_twelve_samples) != 0 || newest_.gap > 0s) {
+    return sample_period;
+  }
+  if (!estimate_.is_loss_confirmed || bank_.get_activity_history() != 0) {
+    return 3 * sample_period;
+  }
+  return newest_.time - estimate_.last_onset < 2s ? 200ms : 500ms;
 }
 
 SampleContext Disturbance::advance_context(const SampleEvidence& evidence) {
@@ -90,18 +95,24 @@ void Disturbance::update_bank(const SampleEvidence& evidence) {
 }
 
 void Disturbance::check_step_law() {
-  // Two losses and both edges of two sags make six.
-  constexpr int max_step_count = 6;
+  constexpr double min_recovery_sigmas = 20;
+  constexpr std::uint32_t last_four_samples = 0b1111;
   const Hypothesis& best = bank_.get_best_hypothesis();
   const double recovery_pu = best.filter.get_mean(SwingFilter::dip_pu) * (1 - StepLaw::dip_decay);
   is_law_verified_ =
-      (best.step_history & 0b1111) == 0 && std::abs(recovery_pu) > 20 * newest_.voltage_noise_pu;
-  if (is_law_verified_ || std::popcount(best.step_history) <= max_step_count) {
+      is_law_verified_ || ((bank_.get_activity_history() & last_four_samples) == 0 &&
+                           std::abs(recovery_pu) > min_recovery_sigmas * newest_.voltage_noise_pu);
+  // Two losses and both edges of two sags make six. A restore can make any number.
+  const int max_step_count = is_law_verified_ ? 12 : 6;
+  const bool is_switching =
+      best.edge_history == 0 && best.filter.get_mean(SwingFilter::lost_mw) < min_loss_mw;
+  if (is_switching || std::popcount(best.step_history) <= max_step_count) {
     return;
   }
   dynamics_.step_law.is_trusted = false;
   estimate_.is_fit_consistent = false;
   if (std::ssize(history_) <= (newest_.time - start_time_) / sample_period) {
+    has_failed_ = estimate_.is_loss_confirmed;
     return;
   }
   // The hypotheses so far have read steps into a voltage that does not follow the law.
@@ -115,7 +126,14 @@ void Disturbance::check_step_law() {
 
 void Disturbance::record_shed_share() {
   constexpr double min_weight = 0.9;
-  const int loss_count = bank_.get_best_hypothesis().get_loss_count();
+  const Hypothesis& best = bank_.get_best_hypothesis();
+  if (!best.loss) {
+    return;
+  }
+  const int loss_count = best.loss->count;
+  shed_.record_step(
+      best.fit.shed_mw.mean /
+      std::max(best.filter.get_mean(SwingFilter::coupled_lost_mw), Observation::min_loss_step_mw));
   double weight = 0;
   double sum = 0;
   double square_sum = 0;
@@ -124,7 +142,7 @@ void Disturbance::record_shed_share() {
     // modes.
     if (hypothesis.loss && hypothesis.loss->count == loss_count &&
         (hypothesis.step_history & 0b11) == 0) {
-      const Gaussian share = hypothesis.compute_shed_share();
+      const Gaussian share = hypothesis.compute_shed_share().value;
       weight += hypothesis.weight;
       sum += hypothesis.weight * share.mean;
       square_sum += hypothesis.weight * (square(share.mean) + share.variance);
@@ -143,15 +161,14 @@ const Posterior& Disturbance::get_posterior() {
   return posterior_;
 }
 
-bool Disturbance::has_voltage_moved() const { return newest_.time - voltage_step_time_ < 500ms; }
-
 void Disturbance::count_unexplained_fall() {
   constexpr double lag_s = 0.2;
   constexpr double min_deficit_mw = 10;
   const double fall_hz = lagging_hz_ - newest_.frequency_hz;
   lagging_hz_ -= fall_hz * to_seconds(sample_period) / lag_s;
   // A relay that starts below the band is in an incident, whose swing is no new loss.
-  const bool is_unexplained = dynamics_.step_law.is_trusted && !has_voltage_moved() &&
+  const bool is_unexplained = dynamics_.step_law.is_trusted &&
+                              !steps_.has_voltage_moved(newest_.time) &&
                               initial_baseline_.frequency_hz >= steady_minimum_hz_ &&
                               newest_.frequency_hz < steady_minimum_hz_ &&
                               fall_hz > min_deficit_mw * point_.get_rocof_hz_per_mw_s() * lag_s;
@@ -176,16 +193,27 @@ void Disturbance::update_onsets() {
   estimate_.loss_count = loss->count;
 }
 
+/// Frequency may have been rising, as after a manual shed.
+bool Disturbance::has_fallen(const Loss& loss) const {
+  constexpr double min_score = 4;
+  constexpr double max_trend_s = 0.5;
+  const double trend_hz =
+      loss.start_change_hz +
+      loss.start_rocof_hz_per_s * std::min(to_seconds(newest_.time - loss.onset), max_trend_s);
+  return newest_.frequency_hz - initial_baseline_.frequency_hz <
+         std::max(trend_hz, 0.0) - min_score * newest_.frequency_noise_hz;
+}
+
 void Disturbance::update_confirmation() {
   const double start_hz = initial_baseline_.frequency_hz;
   // A return from above nominal is the governors' doing.
   ramp_.add_sample(newest_.frequency_hz - std::min(start_hz, dynamics_.nominal_hz));
-  const bool has_fallen = newest_.frequency_hz < start_hz - 4 * newest_.frequency_noise_hz;
   const bool has_ramp = ramp_.has_sustained_ramp();
   // The posterior is costly, so the best hypothesis is tested first.
   const Hypothesis& best = bank_.get_best_hypothesis();
   estimate_.is_loss_confirmed =
-      has_fallen && best.filter.get_mean(SwingFilter::lost_mw) > min_loss_mw &&
+      best.loss && has_fallen(*best.loss) &&
+      best.filter.get_mean(SwingFilter::lost_mw) > min_loss_mw &&
       (has_ramp || best.has_step_signature(newest_, dynamics_.step_law)) &&
       compute_loss_probability() > confirmation_probability;
 }
@@ -208,6 +236,7 @@ const DeficitEstimate& Disturbance::get_estimate() {
     get_posterior().write_estimate(shed_.get_confirmation(),
                                    estimate_.is_fit_consistent ? 0 : misfit_relative_sigma,
                                    estimate_);
+    estimate_.shed_share = steps_.align_shed_share(estimate_.shed_share);
   }
   return estimate_;
 }
@@ -235,7 +264,7 @@ bool Disturbance::is_finished() const {
   if (overdue >= 0s) {
     return (bank_.get_activity_history() &
             (estimate_.is_loss_confirmed ? last_three_samples : min_duration_samples)) == 0 ||
-           (overdue >= 1s && !has_voltage_moved()) || overdue >= incident_gap;
+           (overdue >= 1s && !steps_.has_voltage_moved(newest_.time)) || overdue >= incident_gap;
   }
   if (estimate_.is_loss_confirmed || newest_.time - start_time_ < min_duration ||
       (bank_.get_activity_history() & min_duration_samples) != 0) {

@@ -4,6 +4,7 @@
 #include "estimation/posterior.hpp"
 #include "estimation/ramp_detector.hpp"
 #include "estimation/shed_knowledge.hpp"
+#include "estimation/step_tally.hpp"
 
 namespace zomara {
 
@@ -44,6 +45,7 @@ class Disturbance {
  private:
   SampleContext advance_context(const SampleEvidence& evidence);
   void update_bank(const SampleEvidence& evidence);
+  Duration get_refresh_period() const;
   void check_step_law();
   void record_shed_share();
   const Posterior& get_posterior();
@@ -51,9 +53,10 @@ class Disturbance {
   GridTime get_end_time() const;
 
   double compute_loss_probability();
+  bool has_fallen(const Loss& loss) const;
   void update_confirmation();
   void update_onsets();
-  bool has_voltage_moved() const;
+
   void count_unexplained_fall();
 
   OperatingPoint point_;
@@ -63,16 +66,16 @@ class Disturbance {
   Posterior posterior_;
   ShedKnowledge shed_;
   RampDetector ramp_;
+  StepTally steps_;
 
   Baseline initial_baseline_;
-  /// The first samples, until the voltage has been seen to follow `StepLaw`.
+  /// The first samples, which are analysed again if the voltage does not follow `StepLaw`.
   std::vector<SampleEvidence> history_;
   bool is_law_verified_ = false;
 
   double steady_minimum_hz_;
   double lagging_hz_;  ///< A moving mean of frequency.
-  double previous_voltage_pu_;
-  GridTime voltage_step_time_;
+
   GridTime start_time_;
   Observation newest_;
   DeficitEstimate estimate_;

@@ -78,7 +78,7 @@ void EstimateWriter::add_confirmed_source(const SourceEstimate& source, Gaussian
 
 void EstimateWriter::add_component(const Component& component) {
   constexpr double min_relative_weight = 3e-6;
-  constexpr double max_relative_sigma = 0.2;
+  constexpr double max_relative_sigma = 0.4;
   if (!(component.weight > min_relative_weight * total_weight_)) {
     return;
   }
@@ -92,7 +92,7 @@ void EstimateWriter::add_component(const Component& component) {
       compute_sigma_mw(missing_mw, component.total_mw.variance - 2 * component.covariance_mw2 +
                                        component.shed_mw.variance);
   // A log-normal variable has about this ratio of its 3-sigma distance to the normal one's.
-  const double skew = 1 + 1.7 * component.factor_error_share *
+  const double skew = 1 + 1.7 * square(component.factor_error_share) *
                               std::min(max_relative_sigma, total_sigma_mw / std::abs(total_mw));
   const double weight = component.weight * (unproven_share_ > 0 ? 0.5 : 1);
   estimate_.total_mw.add_component(weight, total_mw, total_sigma_mw, skew);

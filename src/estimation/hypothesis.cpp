@@ -57,20 +57,34 @@ double SampleContext::compute_step_noise_mw() const {
                         : dynamics.load_mw;
 }
 
+bool Hypothesis::is_recovery_visible(const Observation& observation, const StepLaw& law,
+                                     int sample_count) const {
+  constexpr double min_score = 3;
+  return filter.get_mean(onset_coupled_mw) * (1 - StepLaw::dip_decay) * sample_count >
+         min_score * observation.get_step_noise_mw(law);
+}
+
 bool Hypothesis::has_step_signature(const Observation& observation, const StepLaw& law) const {
   // If noise hides the voltage's recovery, two more samples of the ramp replace it.
-  const double recovery_mw =
-      filter.get_mean(onset_coupled_mw) * (1 - StepLaw::dip_decay) * routine_sample_count;
-  const int required_count = recovery_mw > 3 * observation.get_step_noise_mw(law) ? 2 : 4;
+  const int required_count = is_recovery_visible(observation, law, routine_sample_count) ? 2 : 4;
   return law.is_trusted && loss && loss->has_step && routine_sample_count >= required_count &&
          3 * routine_sample_count * sample_period >= 2 * (observation.time - loss->onset);
 }
 
-Gaussian Hypothesis::compute_shed_share() const {
-  // Both quotients agree to first order. The one with the surer denominator is more nearly linear.
-  return filter.get_relative_variance(coupled_lost_mw) < filter.get_relative_variance(lost_mw)
-             ? filter.compute_ratio(coupled_shed_mw, coupled_lost_mw)
-             : filter.compute_ratio(shed_mw, lost_mw);
+ShedShare Hypothesis::compute_shed_share() const {
+  constexpr double precise_sigma = 0.015;
+  constexpr double max_linear_sigma = 0.1;
+  // The steps measure the coupled quotient, and the remaining RoCoF measures the apparent one.
+  const Gaussian coupled = filter.compute_ratio(coupled_shed_mw, coupled_lost_mw);
+  const Gaussian apparent = filter.compute_ratio(shed_mw, lost_mw);
+  if (coupled.variance < std::max(apparent.variance / 2, square(precise_sigma)) &&
+      filter.get_relative_variance(coupled_lost_mw) < square(max_linear_sigma)) {
+    return {coupled};
+  }
+  const Gaussian total_mw = filter.get_marginal(lost_mw);
+  return {apparent, total_mw,
+          (filter.get_covariance()(shed_mw, lost_mw) / total_mw.variance - apparent.mean) /
+              total_mw.mean};
 }
 
 Hypothesis make_quiet_hypothesis(const SwingDynamics& dynamics, const Baseline& baseline,
@@ -98,8 +112,7 @@ Hypothesis make_quiet_hypothesis(const SwingDynamics& dynamics, const Baseline& 
   hypothesis.swing_variance_mw2 = square(swing_mw / typical_swing_amplitude);
   add_prior(coi_hz, 0, 1.5 * baseline.swing_hz);
   add_prior(period_mean_hz, 0, 1.5 * baseline.swing_hz);
-  add_prior(damping_scale, 1, 0.25);
-  add_prior(governor_scale, 1, 0.15);
+  add_prior(response_scale, 1, 0.2);
 
   const VoltageTrack& voltage = baseline.voltage;
   filter.add_effect({{level_pu, 1}, {dip_pu, 1}}, Gaussian{0, voltage.covariance_pu2});

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "estimation/governor_model.hpp"
-#include "estimation/loss_sources.hpp"
+#include "estimation/loss.hpp"
 #include "estimation/onset_detector.hpp"
 
 namespace zomara {
@@ -51,6 +51,7 @@ struct Hypothesis {
 
   SampleFit fit;  ///< Of the newest sample that has been fitted.
 
+  double shed_activity = 0;       ///< 1 when load was shed, and then decaying.
   double settling_hz = 0;         ///< The standard deviation of the next period's phase shift.
   double swing_variance_mw2 = 0;  ///< The squared steps before the newest loss, less their decay.
   double loss_swing_share = 0;    ///< The share of that loss's squared swing that remains.
@@ -60,14 +61,20 @@ struct Hypothesis {
   int get_loss_count() const { return loss ? loss->count : 0; }
 
   /// A relay needs three samples to decide, and a breaker at least 50 ms to open.
-  bool can_have_shed(GridTime time) const { return loss && time - loss->first_onset >= 80ms; }
+  bool can_have_shed(GridTime time) const {
+    return loss && (time - loss->first_onset >= 80ms || !loss->has_step);
+  }
+
+  /// True if the dip of the newest loss recovers by more than the noise in `sample_count` periods.
+  bool is_recovery_visible(const Observation& observation, const StepLaw& law,
+                           int sample_count) const;
 
   /// True if voltage and phase have followed `StepLaw` since the newest loss, for long enough to
   /// exclude a sag with gradual edges.
   bool has_step_signature(const Observation& observation, const StepLaw& law) const;
 
-  /// The shed load as a share of the incident's losses. There must be a loss.
-  Gaussian compute_shed_share() const;
+  /// There must be a loss.
+  ShedShare compute_shed_share() const;
 
   double get_missing_mw() const {
     return std::max(filter.get_mean(SwingFilter::lost_mw) - filter.get_mean(SwingFilter::shed_mw),

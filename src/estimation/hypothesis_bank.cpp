@@ -146,13 +146,16 @@ bool HypothesisBank::is_routine(const SampleContext& context) const {
 }
 
 /// Losses hidden in an edge cost several filters, so they are added a sample late, and only if an
-/// edge was probable or the step that explained the sample has not recovered as it should.
+/// edge was probable or the step that explained the sample has not visibly recovered.
 bool HypothesisBank::revise_previous_sample(const SampleContext& context, bool is_routine_sample) {
-  if (parents_.empty() ||
-      sum_weights(hypotheses_, [&](const Hypothesis& hypothesis) {
-        return ((is_routine_sample ? hypothesis.edge_history : hypothesis.step_history) & 0b10) !=
-               0;
-      }) < min_revised_weight) {
+  const auto may_hide_loss = [&](const Hypothesis& hypothesis) {
+    const bool is_step_verified =
+        is_routine_sample &&
+        (!hypothesis.loss ||
+         hypothesis.is_recovery_visible(context.observation, context.dynamics.step_law, 1));
+    return ((is_step_verified ? hypothesis.edge_history : hypothesis.step_history) & 0b10) != 0;
+  };
+  if (parents_.empty() || sum_weights(hypotheses_, may_hide_loss) < min_revised_weight) {
     return false;
   }
   const SampleContext previous{parents_evidence_, context.point, context.dynamics,

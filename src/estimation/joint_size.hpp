@@ -22,6 +22,14 @@ class JointSize {
     condition_on_ratio(apparent_mw, inertia_, earlier_);
   }
 
+  /// Multiplies the density by the newest loss to the power `exponent`, to first order.
+  void apply_power_law(double exponent) {
+    const double slope_per_mw = exponent / std::max(newest_mw_.mean, 3 * newest_mw_.get_sigma());
+    newest_mw_.mean += slope_per_mw * newest_mw_.variance;
+    earlier_.value.mean += slope_per_mw * earlier_.covariance;
+    inertia_.value.mean += slope_per_mw * inertia_.covariance;
+  }
+
   bool is_plausible() const { return squared_distance_ < max_squared_distance && jacobian_ > 0; }
 
   /// The joint density of the measurements.

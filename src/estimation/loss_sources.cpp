@@ -1,9 +1,12 @@
 #include "estimation/loss_sources.hpp"
 
 #include <bit>
+#include <functional>
+#include <numeric>
 
 #include "estimation/joint_size.hpp"
 #include "estimation/priors.hpp"
+#include "estimation/size_priors.hpp"
 
 namespace zomara {
 namespace {
@@ -11,7 +14,8 @@ namespace {
 using enum SwingFilter::State;
 
 constexpr double unit_trip_probability = 0.75;
-constexpr double starting_trip_probability = 0.05;
+constexpr double starting_trip_probability = 0.15;
+constexpr double suspected_start_probability = 0.5;
 constexpr double multiple_trip_probability = 0.01;
 
 /// A source that is this much less probable than the others moves no quantile that is used.
@@ -25,67 +29,30 @@ const double size_class_count = std::exp(-log_prior::size_class);
 
 struct Source {
   double probability = 0;
-  const wire::SwingResponse* swing = nullptr;
+  SourceResponse response;
   std::optional<UnitId> unit;
   std::optional<Gaussian> size_mw;  ///< Empty for any size, which is rarely above `max_mw`.
   double max_mw = 0;
-  Gaussian inertia_share;  ///< Of the table's inertia.
-  double ramp_mw_per_s = 0;
-  double balance_sigma_mw = 0;  ///< By which the other units' surplus changes with the loss.
 };
-
-/// Half of the sizes are uniform up to `max_mw`, and half are log-uniform over a factor of 50.
-double compute_size_density(Gaussian size_mw, double max_mw) {
-  constexpr double log_size_range = 4;
-  constexpr double excess_density_ratio = 0.2;
-  const double in_range = size_mw.get_probability_below(max_mw);
-  return 0.5 *
-         (in_range / max_mw + std::lerp(excess_density_ratio, 1.0, in_range) /
-                                  (log_size_range * std::max(size_mw.mean, size_mw.get_sigma())));
-}
-
-/// The density of the coupled size, given the true size.
-double compute_coupling_density(Gaussian coupled_mw, Gaussian size_mw, const StepLaw& law) {
-  // Ruling out the true unit would leave only sources that lose less inertia, and so more MW.
-  constexpr double excess_density_ratio = 0.03;
-  constexpr double max_excess_ratio = 1.6;
-  constexpr double other_coupling_probability = 0.004;
-  const double log_uniform_density = 0.25 / std::max(coupled_mw.mean, coupled_mw.get_sigma());
-  if (!law.is_trusted) {
-    return log_uniform_density;
-  }
-  const auto get_probability_below = [&](double coupling) {
-    return Gaussian{coupled_mw.mean, coupled_mw.variance + square(coupling) * size_mw.variance}
-        .get_probability_below(coupling * size_mw.mean);
-  };
-  const double in_range = std::lerp(get_probability_below(StepLaw::max_coupling),
-                                    get_probability_below(max_excess_ratio * StepLaw::max_coupling),
-                                    excess_density_ratio) -
-                          get_probability_below(StepLaw::min_coupling);
-  const double range_mw =
-      (StepLaw::max_coupling - StepLaw::min_coupling) * std::max(size_mw.mean, size_mw.get_sigma());
-  return std::max(in_range, 0.0) / range_mw + other_coupling_probability * log_uniform_density;
-}
 
 class SourceEnumerator {
  public:
-  SourceEnumerator(const OperatingPoint& point, const SwingDynamics& dynamics,
-                   const SwingFilter& filter, const Loss& loss, double min_weight,
-                   SourceList& sources)
-      : point_(point),
-        dynamics_(dynamics),
-        loss_(loss),
+  SourceEnumerator(const TrackedLoss& tracked, double min_weight, SourceList& sources)
+      : point_(tracked.point),
+        dynamics_(tracked.dynamics),
+        loss_(tracked.loss),
         sources_(sources),
         min_weight_(min_weight),
-        likelihood_(filter, loss.prior),
-        coupled_mw_(filter.get_marginal(onset_coupled_mw)),
-        slope_mw_(std::max(filter.get_mean(onset_mw) + filter.get_mean(onset_slow_mw) +
-                               filter.get_mean(onset_fast_mw) - filter.get_mean(onset_relief_mw),
-                           filter.get_marginal(onset_mw).get_sigma())),
-        commitment_sigma_(point.compute_commitment_sigma(loss.earlier.front().tripped_units)),
-        remaining_inertia_share_(1 -
-                                 point.compute_inertia_share(loss.earlier.front().tripped_units)) {
-    const Gaussian share = filter.compute_ratio(onset_coupled_mw, coupled_lost_mw);
+        apparent_size_(tracked),
+        coupled_mw_(tracked.filter.get_marginal(onset_coupled_mw)),
+        slope_mw_(apparent_size_.get_slope_mw()),
+        remaining_inertia_share_(
+            1 - point_.compute_inertia_share(loss_.earlier.front().tripped_units)) {
+    // The filter's prior spans every source, so a size beyond its posterior is an extrapolation.
+    constexpr double max_score = 4;
+    const Gaussian apparent_mw = tracked.filter.get_marginal(onset_mw);
+    max_apparent_mw_ = apparent_mw.mean + max_score * apparent_mw.get_sigma();
+    const Gaussian share = tracked.filter.compute_ratio(onset_coupled_mw, coupled_lost_mw);
     ratio_to_earlier_ = {share.mean / (1 - share.mean),
                          share.variance / square(square(1 - share.mean))};
   }
@@ -104,20 +71,21 @@ class SourceEnumerator {
   /// The table says little about the output of a unit that is ramping up.
   void add_starting_units() {
     constexpr double min_ramp_duration_s = 1.0;
-    constexpr double usual_ramp_duration_s = 5.0;
-    // The filter may have taken the swing that the ramp started for a lasting surplus.
-    constexpr double balance_relative_sigma = 0.12;
+    constexpr double usual_ramp_duration_s = 7.0;
     const wire::BusResponse& response = point_.get_response();
     for (const auto& [unit, max_mw] : point_.get_starting_units()) {
-      add_source(
-          {.probability = starting_trip_probability,
-           .swing = unit ? &response.units(to_index(*unit)).trip() : &response.any_location(),
-           .unit = unit,
-           .max_mw =
-               unit ? max_mw : max_mw * std::min(get_table_age_s() / usual_ramp_duration_s, 1.0),
-           .inertia_share = unit ? get_inertia_share(to_index(*unit)) : Gaussian{},
-           .ramp_mw_per_s = slope_mw_ / min_ramp_duration_s,
-           .balance_sigma_mw = balance_relative_sigma * slope_mw_});
+      Source source{.probability = loss_.follows_imbalance ? suspected_start_probability
+                                                           : starting_trip_probability,
+                    .response = {&response.any_location(), {}, slope_mw_ / min_ramp_duration_s},
+                    .unit = unit,
+                    .max_mw = max_mw};
+      if (unit) {
+        source.response.swing = &response.units(to_index(*unit)).trip();
+        source.response.inertia_share = get_inertia_share(to_index(*unit));
+      } else {
+        source.max_mw *= std::min(get_table_age_s() / usual_ramp_duration_s, 1.0);
+      }
+      add_source(source);
     }
   }
 
@@ -125,16 +93,16 @@ class SourceEnumerator {
     const wire::BusResponse& response = point_.get_response();
     for (const wire::RegionResponse& region : response.regions()) {
       add_source({.probability = (1 - unit_trip_probability) * region.share(),
-                  .swing = &region.loss(),
+                  .response = {&region.loss()},
                   .max_mw = point_.get_largest_unit_mw()});
     }
     // Units that trip together take inertia with them, about in proportion to their output.
     const double inertia_share = slope_mw_ / (slope_mw_ + dynamics_.load_mw);
     if (inertia_share > min_inertia_share) {
       add_source({.probability = multiple_trip_probability,
-                  .swing = &response.any_location(),
-                  .max_mw = dynamics_.load_mw / 2,
-                  .inertia_share = Gaussian::from_sigma(0.9 * inertia_share, 0.2 * inertia_share)});
+                  .response = {&response.any_location(),
+                               Gaussian::from_sigma(0.9 * inertia_share, 0.2 * inertia_share)},
+                  .max_mw = dynamics_.load_mw / 2});
     }
   }
 
@@ -167,46 +135,20 @@ class SourceEnumerator {
     // Dispatch may have started to move the unit since its output was measured.
     const double moved_probability = std::min(0.001 * age_s * age_s, 0.3);
     Source source{.probability = probability * (1 - moved_probability),
-                  .swing = &response.trip(),
+                  .response = {&response.trip(), get_inertia_share(unit), ramp_mw_per_s},
                   .unit = to_id<UnitId>(unit),
-                  .size_mw = Gaussian::from_sigma(output_mw, sigma_mw),
-                  .inertia_share = get_inertia_share(unit),
-                  .ramp_mw_per_s = ramp_mw_per_s};
+                  .size_mw = Gaussian::from_sigma(output_mw, sigma_mw)};
     const SizeLikelihood size = add_source(source);
     // Without its tabled output, a small unit is no different from a loss with no unit.
-    if (source.inertia_share.mean > min_inertia_share) {
+    if (source.response.inertia_share.mean > min_inertia_share) {
       source.probability = probability * moved_probability;
       source.size_mw = Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw);
       add_sized_source(source, size);
     }
   }
 
-  OnsetShape predict_shape(const Source& source) const {
-    // A unit that is ramping up runs faster than the rest, so bus frequency drops when it leaves.
-    constexpr double stiffness_per_load_per_rad = 0.3;  // As seen from a bus near the unit.
-    const double lead_hz = source.ramp_mw_per_s /
-                           (2 * std::numbers::pi * stiffness_per_load_per_rad * dynamics_.load_mw);
-    const wire::SwingResponse& swing = *source.swing;
-    const double slope_ratio = 1 + swing.slow_mean() + swing.fast_mean() - loss_.relief_ratio.mean;
-    const double square_mw2 = square(slope_mw_ / std::max(slope_ratio, 0.3));
-    const double swing_mw = source.inertia_share.mean * loss_.earlier_swing_mw;
-    // The end of the ramp also starts a swing.
-    const double extra_mw2 = square_mw2 * square(commitment_sigma_) / 2 +
-                             square(Loss::swing_change_ratio * swing_mw) +
-                             square(source.ramp_mw_per_s / dynamics_.modes[0].rad_per_s) / 2;
-    const double jump_mw2_s2 =
-        square(slope_mw_ * loss_.onset_sigma_s) + square(Loss::swing_jump_s * swing_mw);
-    return {
-        {swing.slow_mean(), swing.fast_mean(), loss_.relief_ratio.mean, 0},
-        {square_mw2 * swing.slow_variance() + extra_mw2,
-         square_mw2 * swing.fast_variance() + extra_mw2, square_mw2 * loss_.relief_ratio.variance,
-         square(dynamics_.rocof_hz_per_mw_s) * jump_mw2_s2 + square(lead_hz)},
-        square_mw2 * swing.covariance()};
-  }
-
   SizeLikelihood add_source(const Source& source) {
-    SizeLikelihood size = likelihood_.evaluate_shape(predict_shape(source));
-    size.apparent_mw.variance += square(source.balance_sigma_mw);
+    const SizeLikelihood size = apparent_size_.evaluate_response(source.response);
     add_sized_source(source, size);
     return size;
   }
@@ -214,8 +156,8 @@ class SourceEnumerator {
   void add_sized_source(const Source& source, const SizeLikelihood& size) {
     const UnitSet units = source.unit ? to_unit_set(to_index(*source.unit)) : 0;
     const Gaussian kept_share{
-        std::max(1 - source.inertia_share.mean / remaining_inertia_share_, 0.05),
-        source.inertia_share.variance};
+        std::max(1 - source.response.inertia_share.mean / remaining_inertia_share_, 0.05),
+        source.response.inertia_share.variance};
     const double max_likelihood =
         source.probability * size.evidence * bound_size_density(source, size);
     for (const SourceEstimate& earlier : loss_.earlier) {
@@ -228,12 +170,18 @@ class SourceEnumerator {
         joint.condition_on_step_ratio(ratio_to_earlier_);
       }
       joint.condition_on_apparent_size(size.apparent_mw);
-      if (!joint.is_plausible()) {
+      if (!joint.is_plausible() ||
+          joint.get_newest_mw().mean > max_apparent_mw_ * joint.get_inertia_ratio().mean) {
         continue;
       }
       const double weight = earlier.weight * size.evidence * compute_likelihood(source, joint);
       if (weight > min_weight && std::isfinite(weight)) {
         total_weight_ += weight;
+        if (!source.size_mw && !loss_.is_tied) {
+          // The densities of the size and of the coupling both fall with the size.
+          constexpr double density_exponent = -1.5;
+          joint.apply_power_law(density_exponent);
+        }
         const Gaussian size_mw = joint.get_newest_mw();
         sources_.push_back({weight, joint.get_total_mw(), joint.get_inertia_ratio(),
                             joint.get_covariance_mw(), source.size_mw ? 0 : size.shape_error_share,
@@ -253,9 +201,7 @@ class SourceEnumerator {
   }
 
   /// Stands for a flat prior. `compute_likelihood` replaces its density by the source's.
-  Gaussian get_wide_size_mw() const {
-    return Gaussian::from_sigma(0.9 * slope_mw_, 0.7 * slope_mw_);
-  }
+  Gaussian get_wide_size_mw() const { return Gaussian::from_sigma(0.9 * slope_mw_, slope_mw_); }
 
   double compute_likelihood(const Source& source, const JointSize& joint) const {
     const Gaussian size_mw = joint.get_newest_mw();
@@ -274,12 +220,13 @@ class SourceEnumerator {
   const Loss& loss_;
   SourceList& sources_;
   double min_weight_;
-  OnsetLikelihood likelihood_;
+  ApparentSize apparent_size_;
   Gaussian coupled_mw_;
   Gaussian ratio_to_earlier_;  ///< Of the coupled sizes. Used only if the loss is tied.
   double slope_mw_;            ///< The bus's initial RoCoF, in apparent MW.
-  double commitment_sigma_;
+
   double remaining_inertia_share_;
+  double max_apparent_mw_;
   double total_weight_ = 0;
 };
 
@@ -297,16 +244,33 @@ SourceEstimate make_unknown_source(const SwingFilter& filter, const Loss& loss) 
   return estimate;
 }
 
+/// The sources can make a hypothesis more probable by about the ratio of the filter's prior volume
+/// to theirs. Any more is an error of linearization, which must not displace the other hypotheses.
+void limit_evidence(const TrackedLoss& tracked, std::span<SourceEstimate> sources) {
+  constexpr double max_measured_sigma = 0.08;
+  const auto sum_weights = [](std::span<const SourceEstimate> list) {
+    return std::transform_reduce(list.begin(), list.end(), 0.0, std::plus(),
+                                 std::mem_fn(&SourceEstimate::weight));
+  };
+  const double max_gain =
+      tracked.filter.get_relative_variance(onset_coupled_mw) < square(max_measured_sigma) ? 30 : 3;
+  const double scale =
+      std::min(1.0, max_gain * sum_weights(tracked.loss.earlier) / sum_weights(sources));
+  for (SourceEstimate& source : sources) {
+    source.weight *= scale;
+  }
+}
+
 }  // namespace
 
-void estimate_sources(const OperatingPoint& point, const SwingDynamics& dynamics,
-                      const SwingFilter& filter, const Loss& loss, double min_weight,
-                      SourceList& sources) {
-  SourceEnumerator enumerator(point, dynamics, filter, loss, min_weight, sources);
+void estimate_sources(const TrackedLoss& tracked, double min_weight, SourceList& sources) {
+  const std::size_t first_index = sources.size();
+  SourceEnumerator enumerator(tracked, min_weight, sources);
   enumerator.add_losses_without_unit();
   enumerator.add_unit_trips();
   enumerator.add_starting_units();
-  sources.push_back(make_unknown_source(filter, loss));
+  sources.push_back(make_unknown_source(tracked.filter, tracked.loss));
+  limit_evidence(tracked, std::span(sources).subspan(first_index));
 }
 
 }  // namespace zomara

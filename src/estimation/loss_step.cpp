@@ -15,14 +15,14 @@ constexpr double size_relative_sigma = 0.35;
 constexpr double apparent_relative_sigma = 0.55;
 constexpr Gaussian inertia_growth = Gaussian::from_sigma(1.12, 0.15);
 constexpr double extra_swing_variance = 0.1 * 0.1;
-constexpr double rotor_lead_s = 0.015;
+constexpr double rotor_lead_s = 0.02;
 constexpr double max_inertia_share = 0.25;
 
 /// Less inertia makes every apparent MW larger.
 void remove_inertia(SwingFilter& filter) {
   SwingFilter::Vector error = SwingFilter::Vector::Zero();
   for (const SwingFilter::State state :
-       {lost_mw, shed_mw, background_mw, relief_mw, governor_scale, damping_scale}) {
+       {lost_mw, shed_mw, background_mw, relief_mw, response_scale}) {
     error[state] = filter.get_mean(state) * inertia_growth.get_sigma();
     filter.scale_state(state, inertia_growth.mean);
   }
@@ -41,12 +41,12 @@ void set_size_prior(const LossStep& step, bool is_tied, Hypothesis& hypothesis) 
   } else {
     // onset_mw = lost_mw * onset_coupled_mw / coupled_lost_mw, with the second-order term as noise.
     constexpr double min_relative_variance = 0.02 * 0.02;
-    const double share = coupled_mw / filter.get_mean(coupled_lost_mw);
+
     filter.reset_state(onset_mw, {0, filter.compute_ratio(lost_mw, coupled_lost_mw).variance *
                                              step.coupled_mw.variance +
                                          min_relative_variance * square(ratio * coupled_mw)});
-    filter.add_effect({{onset_mw, share}}, lost_mw);
-    filter.add_effect({{onset_mw, -share * ratio}}, coupled_lost_mw);
+    filter.add_ratio_error(SwingFilter::Effect{{onset_mw, 1}}, coupled_mw, lost_mw,
+                           coupled_lost_mw);
   }
   filter.add_effect({{onset_mw, ratio}}, onset_coupled_mw);
 }
@@ -63,9 +63,13 @@ void set_shape_prior(const SampleContext& context, const Loss& loss, SwingFilter
   filter.add_effect({{onset_slow_mw, 1}, {onset_fast_mw, 1}},
                     Gaussian{0, square_mw2 * swing.covariance()});
   filter.reset_state(onset_relief_mw, {0, square_mw2 * loss.relief_ratio.variance});
-  const double jump_mw2_s2 = square_mw2 * (square(loss.onset_sigma_s) + square(rotor_lead_s)) +
-                             square(Loss::swing_jump_s * swing_mw);
-  filter.reset_state(onset_jump_hz, {0, square(context.dynamics.rocof_hz_per_mw_s) * jump_mw2_s2});
+  const double rocof2 = square(context.dynamics.rocof_hz_per_mw_s);
+  const Eigen::Matrix2d jump = loss.compute_jump_covariance(
+      std::sqrt(rocof2 * square_mw2),
+      context.dynamics.step_law.spike_hz_per_mw * filter.get_mean(onset_coupled_mw),
+      rocof2 * (square_mw2 * square(rotor_lead_s) + square(Loss::swing_jump_s * swing_mw)));
+  filter.reset_state(onset_jump_hz, {0, jump(0, 0)});
+  filter.reset_state(onset_spike_hz, {0, jump(1, 1)});
   filter.add_effect({{onset_slow_mw, swing.slow_mean()},
                      {onset_fast_mw, swing.fast_mean()},
                      {onset_relief_mw, loss.relief_ratio.mean}},
@@ -88,12 +92,11 @@ void apply_onset_states(const SwingDynamics& dynamics, SwingFilter& filter) {
                      {period_mean_hz, -change_hz / 6}},
                     onset_fast_mw);
   filter.add_effect({{coi_hz, 1}, {period_mean_hz, 0.5}}, onset_jump_hz);
+  filter.add_effect({{period_mean_hz, 1}}, onset_spike_hz);
 }
 
 void apply_voltage_and_phase(const SampleContext& context, const LossStep& step,
                              Hypothesis& hypothesis) {
-  // `onset_jump_hz` covers the timing of the ramp, except for this share of its first period.
-  constexpr double ramp_curvature_share = 0.35;
   StepSignature signature = StepSignature::from_loss(context, hypothesis);
   SwingFilter& filter = hypothesis.filter;
   if (!step.has_step) {
@@ -111,26 +114,41 @@ void apply_voltage_and_phase(const SampleContext& context, const LossStep& step,
   filter.add_effect(
       {{coupled_lost_mw, 1}, {dip_pu, signature.rise_pu}, {period_mean_hz, -signature.spike_hz}},
       onset_coupled_mw);
-  signature.spike_variance_hz2 -= (1 - square(ramp_curvature_share)) * square(signature.ramp_hz);
+  // The onset states carry the errors of timing, so `onset_coupled_mw` is the size that the dip
+  // shows.
+  const double tolerance2 = square(context.dynamics.step_law.get_tolerance());
+  const double timing_variance =
+      signature.rise_variance_pu2 / square(signature.rise_pu) - tolerance2;
+  filter.shift_state(coupled_lost_mw, {0, timing_variance * square(step.coupled_mw.mean)});
+  signature.spike_variance_hz2 = tolerance2 * square(signature.spike_hz);
+  signature.rise_variance_pu2 = tolerance2 * square(signature.rise_pu);
   signature.add_errors(square(step.coupled_mw.mean), context.dynamics.step_law, hypothesis);
 }
 
 Loss describe_loss(const SampleContext& context, const LossStep& step, const Hypothesis& parent) {
   constexpr double max_tied_relative_variance = 0.2 * 0.2;
+  constexpr double min_imbalance_share = 0.0025;
   constexpr double late_onset_sigma_s = 0.12;
   const Observation& observation = context.observation;
   const SwingFilter& filter = parent.filter;
-  Loss loss{.count = parent.get_loss_count() + 1,
-            .first_onset = parent.loss ? parent.loss->first_onset : observation.time,
-            .onset = observation.time,
-            .onset_sigma_s = step.has_step ? 0.29 * period_s + 0.6 * to_seconds(observation.gap)
-                                           : late_onset_sigma_s,
-            .has_step = step.has_step,
-            .is_tied = parent.loss && context.dynamics.step_law.is_trusted &&
-                       filter.get_mean(lost_mw) > filter.get_mean(coupled_lost_mw) / 2 &&
-                       filter.get_relative_variance(coupled_lost_mw) < max_tied_relative_variance,
-            .earlier_swing_mw = std::sqrt(parent.get_swing_variance_mw2()),
-            .relief_ratio = context.dynamics.compute_relief_ratio(filter.get_mean(shed_mw))};
+  Loss loss{
+      .count = parent.get_loss_count() + 1,
+      .first_onset = parent.loss ? parent.loss->first_onset : observation.time,
+      .onset = observation.time,
+      .extra_age_sigma_s = step.has_step ? 0.7 * to_seconds(observation.gap) : late_onset_sigma_s,
+      .has_step = step.has_step,
+      .is_tied = parent.loss && context.dynamics.step_law.is_trusted &&
+                 filter.get_mean(lost_mw) > filter.get_mean(coupled_lost_mw) / 2 &&
+                 filter.get_relative_variance(coupled_lost_mw) < max_tied_relative_variance,
+      .follows_imbalance = !parent.loss && (parent.event_history != parent.step_history ||
+                                            std::abs(filter.get_mean(background_mw)) >
+                                                min_imbalance_share * context.dynamics.load_mw),
+      .start_change_hz = filter.get_mean(coi_hz),
+      .start_rocof_hz_per_s =
+          context.dynamics.rocof_hz_per_mw_s *
+          filter.compute_surplus_mw(context.dynamics, context.governors.get_response_mw()),
+      .earlier_swing_mw = std::sqrt(parent.get_swing_variance_mw2()),
+      .relief_ratio = context.dynamics.compute_relief_ratio(filter.get_mean(shed_mw))};
   for (std::size_t unit = 0; unit < context.point.get_table().output_mw.size(); ++unit) {
     loss.governor_mw[unit] = static_cast<float>(context.governors.get_unit_response_mw(unit));
   }
@@ -154,6 +172,11 @@ void apply_loss(const SampleContext& context, const LossStep& step, const Source
   apply_voltage_and_phase(context, step, hypothesis);
   apply_onset_states(context.dynamics, filter);
   hypothesis.loss = loss;
+  if (!step.has_step) {
+    // Relays at more strongly coupled buses may already have acted.
+    constexpr double unseen_share = 0.2;
+    allow_unseen_shed(unseen_share * filter.get_mean(onset_mw), hypothesis);
+  }
 }
 
 }  // namespace zomara

@@ -80,17 +80,27 @@ void apply_switching(const SampleContext& context, double removed_mw, Hypothesis
   filter.shift_state(
       background_mw,
       Gaussian::from_sigma(surplus_mw, 0.4 * surplus_mw + std::min(2 * std::abs(removed_mw), 1.0)));
-  hypothesis.swing_variance_mw2 += 4 * square(surplus_mw);
+  const double relief_ratio =
+      StepLaw::shed_voltage_ratio * context.dynamics.compute_relief_ratio(0).mean;
+  const double load_mw = relief_ratio * typical_apparent_ratio * removed_mw;
+  filter.shift_state(relief_mw, Gaussian::from_sigma(-load_mw, load_mw));
+  for (const SwingFilter::State state : {slow_rocof_mw, fast_rocof_mw}) {
+    filter.shift_state(state, {0, square(surplus_mw) *
+                                      context.point.get_response().any_location().slow_variance()});
+  }
+  hypothesis.swing_variance_mw2 +=
+      square(surplus_mw) + 2 * surplus_mw * std::sqrt(hypothesis.swing_variance_mw2);
   hypothesis.step_history |= 1;
 }
 
 void apply_level_correction(const SampleContext& context, Hypothesis& hypothesis) {
   // A wrong level shows as the same step at every sample: 1 - dip_decay times the error.
   const Innovation innovation = compute_innovation(context, hypothesis.filter);
-  const double sigma_pu =
-      std::min(std::sqrt(square(innovation.mean[1]) + innovation.covariance(1, 1)) /
-                   (1 - StepLaw::dip_decay),
-               0.05);
+  constexpr double max_sigma_pu = 0.05;
+  const double noise_pu = 3 * std::sqrt(innovation.covariance(1, 1));
+  const double sigma_pu = std::min(
+      noise_pu + std::max(std::abs(innovation.mean[1]) - noise_pu, 0.0) / (1 - StepLaw::dip_decay),
+      max_sigma_pu);
   hypothesis.filter.add_effect({{level_pu, 1}, {dip_pu, StepLaw::dip_decay}},
                                Gaussian::from_sigma(0, sigma_pu));
   const double coupled_mw = sigma_pu / StepSignature::from_shed(context, hypothesis).rise_pu;

@@ -4,9 +4,9 @@ namespace zomara {
 namespace {
 
 constexpr double two_pi = 2 * std::numbers::pi;
-constexpr int shape_state_count = 4;
-constexpr int size_index = 4;
-constexpr int constant_index = 5;
+constexpr int shape_state_count = OnsetShape::state_count;
+constexpr int size_index = shape_state_count;
+constexpr int constant_index = size_index + 1;
 
 /// Integrates exp(-y^T form y / 2) over the first `Count` entries of y by Gaussian elimination,
 /// which leaves the Schur complement in the lower triangle. Returns the product of the pivots, or
@@ -56,7 +56,7 @@ OnsetFactor OnsetFactor::from_filter(const SwingFilter& filter) {
   const double determinant = eliminate_variables<count>(matrix);
   OnsetFactor factor{
       matrix.bottomRightCorner<count + 1, count + 1>().selfadjointView<Eigen::Lower>(),
-      1 / std::sqrt(determinant)};
+      1 / std::sqrt(determinant), filter.get_marginal(SwingFilter::onset_coupled_mw)};
   factor.form *= -1;
   return factor;
 }
@@ -64,28 +64,41 @@ OnsetFactor OnsetFactor::from_filter(const SwingFilter& filter) {
 OnsetLikelihood::OnsetLikelihood(const SwingFilter& filter, const OnsetFactor& prior) {
   OnsetFactor factor = OnsetFactor::from_filter(filter);
   factor.form -= find_divisible_share(factor, prior) * prior.form;
+  // The coupled size keeps its prior. If no step measured it, the filter is linear only near that.
+  const Gaussian coupled_mw = prior.coupled_mw;
+  constexpr int last = OnsetFactor::state_count;
+  factor.form(0, 0) += 1 / coupled_mw.variance;
+  factor.form(last, 0) -= coupled_mw.mean / coupled_mw.variance;
+  factor.form(last, last) +=
+      (square(coupled_mw.mean) - square(factor.coupled_mw.mean - coupled_mw.mean)) /
+      coupled_mw.variance;
   scale_ = factor.scale / prior.scale * std::sqrt(two_pi / eliminate_variables<1>(factor.form));
-  form_ = factor.form.bottomRightCorner<6, 6>().selfadjointView<Eigen::Lower>();
+  form_ = factor.form.bottomRightCorner<constant_index + 1, constant_index + 1>()
+              .selfadjointView<Eigen::Lower>();
 }
 
 [[gnu::flatten]] SizeLikelihood OnsetLikelihood::evaluate_shape(const OnsetShape& shape) const {
   // The shape's states become their differences from `mean_per_mw` times the size.
-  Eigen::Matrix<double, 6, 6> form = form_;
+  Form form = form_;
   form.col(size_index) += form_.leftCols<shape_state_count>() * shape.mean_per_mw;
   form(size_index, size_index) +=
       shape.mean_per_mw.dot(form.col(size_index).head<shape_state_count>());
   form.row(size_index).head<shape_state_count>() = form.col(size_index).head<shape_state_count>();
   const double noise_precision = form(size_index, size_index);
 
-  const Eigen::Vector4d& variance = shape.variance;
-  const double swing_determinant = variance[0] * variance[1] - square(shape.swing_covariance);
-  form(0, 0) += variance[1] / swing_determinant;
-  form(1, 1) += variance[0] / swing_determinant;
-  form(1, 0) -= shape.swing_covariance / swing_determinant;
+  const auto& variance = shape.variance;
+  const auto add_pair_precision = [&](int first, double covariance) {
+    const double pair_determinant = variance[first] * variance[first + 1] - square(covariance);
+    const double reciprocal = 1 / pair_determinant;
+    form(first, first) += variance[first + 1] * reciprocal;
+    form(first + 1, first + 1) += variance[first] * reciprocal;
+    form(first + 1, first) -= covariance * reciprocal;
+    return pair_determinant;
+  };
   form(2, 2) += 1 / variance[2];
-  form(3, 3) += 1 / variance[3];
-  const double determinant =
-      eliminate_variables<shape_state_count>(form) * swing_determinant * variance[2] * variance[3];
+  double determinant = add_pair_precision(0, shape.swing_covariance) * variance[2] *
+                       add_pair_precision(3, shape.jump_covariance);
+  determinant *= eliminate_variables<shape_state_count>(form);
 
   const double precision = form(size_index, size_index);
   if (!(precision > 0 && determinant > 0)) {

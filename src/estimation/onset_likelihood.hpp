@@ -13,14 +13,18 @@ struct OnsetFactor {
 
   Eigen::Matrix<double, state_count + 1, state_count + 1> form;
   double scale = 1;
+  Gaussian coupled_mw;  ///< The marginal of the first state.
 };
 
 /// What one source predicts of a loss, given its apparent size. The entries are the slow and the
-/// fast swing, the load relief and the frequency jump, as in `SwingFilter`.
+/// fast swing, the load relief, the jump and the spike, as in `SwingFilter`.
 struct OnsetShape {
-  Eigen::Vector4d mean_per_mw;
-  Eigen::Vector4d variance;
+  static constexpr int state_count = 5;
+
+  Eigen::Vector<double, state_count> mean_per_mw;
+  Eigen::Vector<double, state_count> variance;
   double swing_covariance = 0;
+  double jump_covariance = 0;  ///< With the spike.
 };
 
 /// The likelihood of a loss's apparent size x is `evidence * apparent_mw.get_density(x)`.
@@ -40,8 +44,10 @@ class OnsetLikelihood {
   SizeLikelihood evaluate_shape(const OnsetShape& shape) const;
 
  private:
-  /// Over the shape's four states, the apparent size and 1.
-  Eigen::Matrix<double, 6, 6> form_;
+  /// Over the shape's states, the apparent size and 1.
+  using Form = Eigen::Matrix<double, OnsetShape::state_count + 2, OnsetShape::state_count + 2>;
+
+  Form form_;
   double scale_;
 };
 

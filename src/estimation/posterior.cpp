@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "estimation/estimate_writer.hpp"
+#include "estimation/loss_sources.hpp"
 
 namespace zomara {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr double min_hypothesis_weight = 3e-5;
 constexpr double min_source_weight = 1e-5;
 
+constexpr double min_shed_share = -0.1;  // Feeders that export can open first.
 constexpr double max_coverage_ratio = 2.5;
 
 double get_newest_share(const SourceEstimate& source) {
@@ -21,10 +23,12 @@ double get_newest_share(const SourceEstimate& source) {
 
 /// The load shed by the time of `confirmation`, as a share of the source's `loss_count` losses.
 Gaussian compute_confirmed_share(const ShedConfirmation& confirmation, const SourceEstimate& source,
-                                 int loss_count) {
+                                 int loss_count, Gaussian shed_share) {
   const double scale = loss_count > confirmation.loss_count ? 1 - get_newest_share(source) : 1;
-  return {scale * confirmation.measured_share.mean,
-          square(scale) * confirmation.measured_share.variance};
+  const Gaussian recorded = confirmation.measured_share.multiply_by({scale, 0});
+  // Later samples may have revealed more shed load. Too small a share would inflate the total.
+  const Gaussian revised{shed_share.mean - confirmation.later_share, shed_share.variance};
+  return revised.mean > recorded.mean + revised.get_sigma() ? revised : recorded;
 }
 
 }  // namespace
@@ -50,16 +54,20 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
       continue;
     }
     const std::size_t first_index = sources_.size();
-    estimate_sources(point, dynamics, hypothesis.filter, *hypothesis.loss,
+    estimate_sources({point, dynamics, observation, hypothesis.filter, *hypothesis.loss},
                      min_source_weight * total_weight / hypothesis.weight, sources_);
+    // A filter does not know that shed load cannot be negative.
+    const ShedShare shed_share = hypothesis.compute_shed_share();
+    const double weight =
+        hypothesis.weight *
+        std::max(1 - shed_share.value.get_probability_below(min_shed_share), min_hypothesis_weight);
     for (SourceEstimate& source : std::span(sources_).subspan(first_index)) {
-      source.weight *= hypothesis.weight;
+      source.weight *= weight;
       loss_weight += source.weight;
     }
     const bool has_signature = hypothesis.has_step_signature(observation, dynamics.step_law);
     groups_.push_back(
-        {first_index, sources_.size() - first_index, hypothesis.compute_shed_share(),
-         hypothesis.loss->count,
+        {first_index, sources_.size() - first_index, shed_share, hypothesis.loss->count,
          has_signature || observation.time - hypothesis.loss->onset >= ramp_proof_time});
   }
   const double scale = 1 / (loss_weight + no_loss_probability_);
@@ -72,10 +80,9 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
 double Posterior::compute_loss_probability(double min_mw, bool counts_sum) const {
   double probability = 0;
   for (const SourceEstimate& source : sources_) {
-    const Gaussian total_mw = source.total_mw;
-    if (source.largest_mw > 0 && total_mw.mean > 0) {
-      const double scale = counts_sum ? 1 : total_mw.mean / source.largest_mw;
-      probability += source.weight * (1 - total_mw.get_probability_below(scale * min_mw));
+    const double size_mw = counts_sum ? source.total_mw.mean : source.largest_mw;
+    if (size_mw > 0 && source.total_mw.mean > 0) {
+      probability += source.weight * source.compute_probability_above(min_mw / size_mw);
     }
   }
   return probability;
@@ -94,7 +101,8 @@ bool Posterior::can_use(const ShedConfirmation& confirmation) const {
     for (const SourceEstimate& source : get_sources(group)) {
       const double measured_mw =
           source.total_mw.mean *
-          compute_confirmed_share(confirmation, source, group.loss_count).mean;
+          compute_confirmed_share(confirmation, source, group.loss_count, group.shed_share.value)
+              .mean;
       const bool is_usable =
           group.loss_count <= confirmation.loss_count + 1 &&
           measured_mw + 3 * ShedConfirmation::sigma_mw < max_coverage_ratio * confirmation.shed_mw;
@@ -109,12 +117,15 @@ void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmati
   const bool is_confirmed = confirmation && can_use(*confirmation);
   EstimateWriter writer(estimate, extra_relative_sigma);
   const auto add_source = [&](const SourceEstimate& source, const Group& group) {
+    Gaussian shed_share = group.shed_share.condition_on(source);
+    shed_share.mean = std::max(shed_share.mean, min_shed_share);
     writer.set_unproven_share(group.is_newest_loss_proven ? 0 : get_newest_share(source));
     if (is_confirmed) {
-      const Gaussian share = compute_confirmed_share(*confirmation, source, group.loss_count);
-      writer.add_confirmed_source(source, group.shed_share, share, *confirmation);
+      const Gaussian share =
+          compute_confirmed_share(*confirmation, source, group.loss_count, group.shed_share.value);
+      writer.add_confirmed_source(source, shed_share, share, *confirmation);
     } else {
-      writer.add_source(source, group.shed_share);
+      writer.add_source(source, shed_share);
     }
   };
   const SourceEstimate* best = find_best_source();
@@ -129,7 +140,7 @@ void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmati
   }
   add_source({.weight = no_loss_probability_}, {.is_newest_loss_proven = true});
   writer.write_shed();
-  estimate.shed_share = groups_.empty() ? 0 : groups_.front().shed_share.mean;
+  estimate.shed_share = groups_.empty() ? 0 : groups_.front().shed_share.value.mean;
   estimate.unit = unit_probability > 0.5 ? best->newest_unit : std::nullopt;
 }
 

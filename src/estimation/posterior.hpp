@@ -30,7 +30,7 @@ class Posterior {
   struct Group {
     std::size_t first_source_index = 0;
     std::size_t source_count = 0;
-    Gaussian shed_share;
+    ShedShare shed_share;
     int loss_count = 0;
 
     /// False until the newest loss has had time to show a ramp after its phase spike.

@@ -22,16 +22,18 @@ std::array<ShedClass, 3> make_shed_prior(const SampleContext& context,
   const Observation& observation = context.observation;
   const double feeder_mw = get_feeder_mw(context.dynamics);
   const double total_mw = std::max(hypothesis.filter.get_mean(SwingFilter::lost_mw), feeder_mw);
-  const bool is_loss_new = observation.time - hypothesis.loss->onset < 60ms;
+  const bool is_loss_new =
+      hypothesis.loss->has_step && observation.time - hypothesis.loss->onset < 60ms;
   const double missing_mw =
       std::max(hypothesis.get_missing_mw() -
                    (is_loss_new ? hypothesis.filter.get_mean(SwingFilter::onset_mw) : 0),
                0.0);
   // An edge or a gap hides shed load, which a narrow prior would then exclude for good.
   const bool is_hidden = (hypothesis.edge_history & 1) != 0 || observation.gap > 0s;
-  const double activity =
-      std::max({hypothesis.fit.shed_probability, 2 * missing_mw / total_mw - 0.1,
-                context.expected_shed_mw / feeder_mw, is_hidden ? 1.0 : 0.0});
+  constexpr double unfinished_activity = 0.3;
+  const double activity = std::max({hypothesis.shed_activity,
+                                    std::min(missing_mw / total_mw - 0.05, unfinished_activity),
+                                    context.expected_shed_mw / feeder_mw, is_hidden ? 1.0 : 0.0});
   const double probability =
       hypothesis.can_have_shed(observation.time)
           ? std::lerp(idle_probability, active_probability, std::min(activity, 1.0))
@@ -118,6 +120,8 @@ SampleFit fit_sample(const SampleContext& context, const Hypothesis& hypothesis)
 void apply_sample(const SampleContext& context, Hypothesis& hypothesis) {
   constexpr double negligible_mw = 1e-4;
   constexpr double score_gain = 0.2;
+  constexpr double certain_probability = 0.9;
+  constexpr double activity_decay = 0.95;  // Top-ups follow a round for about 0.4 s.
   const SwingFilter::Vector step_error =
       hypothesis.fit.shed_mw.mean > negligible_mw
           ? apply_shed(context, hypothesis.fit.shed_mw, hypothesis)
@@ -127,6 +131,9 @@ void apply_sample(const SampleContext& context, Hypothesis& hypothesis) {
   const Eigen::Array2d scores = innovation.get_scores();
   hypothesis.mean_scores += score_gain * (scores - hypothesis.mean_scores);
 
+  hypothesis.shed_activity = hypothesis.fit.shed_probability > certain_probability
+                                 ? 1
+                                 : activity_decay * hypothesis.shed_activity;
   hypothesis.routine_sample_count += (hypothesis.step_history & 1) == 0 ? 1 : 0;
 }
 

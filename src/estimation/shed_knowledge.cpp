@@ -10,6 +10,8 @@ namespace {
 /// and other relays send their commands a period or two earlier or later.
 constexpr std::array opening_shares = {0.0, 0.03, 0.3, 0.5, 0.15, 0.02, 0.0};
 
+constexpr std::size_t most_likely_delay = 3;
+
 /// A repeated value is worth a new posterior this often, since the measured share improves.
 constexpr Duration repeat_period = 100ms;
 
@@ -34,6 +36,9 @@ bool ShedKnowledge::add_confirmation(GridTime as_of, double shed_mw, double unse
     return false;
   }
   newest_as_of_ = as_of;
+  // Openings that noise hid from the filter can still enter it now.
+  commanded_mw_[most_likely_delay] += std::max(shed_mw - confirmed_mw_, 0.0);
+  confirmed_mw_ = std::max(confirmed_mw_, shed_mw);
   if (as_of > newest_time_) {
     pending_ = {as_of, shed_mw, unseen_mw};
     return false;
@@ -49,9 +54,16 @@ double ShedKnowledge::advance_sample() {
   return opening_mw;
 }
 
+void ShedKnowledge::record_step(double share) {
+  step_sum_ += share;
+  if (selected_) {
+    selected_->later_share += share;
+  }
+}
+
 void ShedKnowledge::record_measurement(GridTime time, Gaussian shed_share, int loss_count) {
   newest_time_ = time;
-  get_measurement(time) = {time, shed_share, loss_count};
+  get_measurement(time) = {time, shed_share, loss_count, step_sum_};
   if (pending_ && pending_->as_of <= time) {
     select_confirmation(*pending_);
     pending_.reset();
@@ -72,6 +84,7 @@ bool ShedKnowledge::select_confirmation(ShedConfirmation confirmation) {
   }
   confirmation.measured_share = measurement.shed_share;
   confirmation.loss_count = measurement.loss_count;
+  confirmation.later_share = step_sum_ - measurement.step_sum;
   // A smaller value is the sender's correction.
   if (selected_ && selected_->loss_count == confirmation.loss_count &&
       confirmation.shed_mw >= selected_->shed_mw) {

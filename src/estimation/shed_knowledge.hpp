@@ -17,6 +17,7 @@ struct ShedConfirmation {
   double unseen_mw = 0;
   Gaussian measured_share;  ///< What the trace showed at `as_of`: shed load over lost generation.
   int loss_count = 0;       ///< At `as_of`.
+  double later_share = 0;   ///< The sum of the steps since then.
 };
 
 /// What a relay has been told about shed load, as against what it measures.
@@ -33,6 +34,9 @@ class ShedKnowledge {
   /// Records what the trace shows at the sample at `time`.
   void record_measurement(GridTime time, Gaussian shed_share, int loss_count);
 
+  /// Call it at each sample, before `record_measurement`, with the share that opened in its period.
+  void record_step(double share);
+
   /// The newest confirmation, unless an older one covers clearly more of what had opened.
   const std::optional<ShedConfirmation>& get_confirmation() const { return selected_; }
 
@@ -41,12 +45,15 @@ class ShedKnowledge {
     GridTime time;
     Gaussian shed_share;
     int loss_count = 0;
+    double step_sum = 0;
   };
 
   Measurement& get_measurement(GridTime time);
   bool select_confirmation(ShedConfirmation confirmation);
 
   double expected_mw_ = 0;
+  double confirmed_mw_ = 0;
+  double step_sum_ = 0;
   std::array<double, 7> commanded_mw_{};        ///< By sample period, newest first.
   std::array<Measurement, 32> measurements_{};  ///< A ring, indexed by sample number.
   GridTime newest_time_;

@@ -9,34 +9,35 @@ using enum SwingFilter::State;
 
 constexpr double period_s = to_seconds(sample_period);
 
-/// Calls `visit(effect, total)` with the coupled and the apparent effect of shedding `size_mw` for
-/// each MW of the state `total`. On average the breakers opened half a period ago.
-template <typename Visitor>
-void visit_shed_effects(const SampleContext& context, const Hypothesis& hypothesis, double size_mw,
-                        Visitor visit) {
+/// The change of state for each apparent MW that is shed. On average the breakers opened half a
+/// period ago.
+std::array<SwingFilter::Gain, 8> compute_apparent_effect(const SampleContext& context,
+                                                         const SwingFilter& filter) {
   const SwingDynamics& dynamics = context.dynamics;
-  const SwingFilter& filter = hypothesis.filter;
-  const StepSignature signature = StepSignature::from_shed(context, hypothesis);
-  const double slow_mw = size_mw * context.point.get_response().shed().slow_mean();
-  const double fast_mw = size_mw * context.point.get_response().shed().fast_mean();
+  const wire::SwingResponse& swing = context.point.get_response().shed();
   // The voltage rises, and the shed feeders no longer give relief.
   const double relief_ratio =
       StepLaw::shed_voltage_ratio * dynamics.compute_relief_ratio(filter.get_mean(shed_mw)).mean +
       filter.get_mean(relief_mw) / dynamics.load_mw;
-  const double change_hz = size_mw * dynamics.rocof_hz_per_mw_s * period_s;
-  visit({{coupled_shed_mw, size_mw},
-         {period_mean_hz, size_mw * signature.spike_hz},
-         {dip_pu, -size_mw * signature.rise_pu}},
-        coupled_lost_mw);
-  visit({{shed_mw, size_mw},
-         {relief_mw, -size_mw * relief_ratio},
-         {coi_hz, change_hz * (1 - relief_ratio) / 2},
-         {period_mean_hz, change_hz / 6},
-         {slow_rocof_mw, slow_mw},
-         {fast_rocof_mw, fast_mw},
-         {slow_frequency_mw, slow_mw * dynamics.modes[0].rad_per_s * period_s / 2},
-         {fast_frequency_mw, fast_mw * dynamics.modes[1].rad_per_s * period_s / 2}},
-        lost_mw);
+  const double change_hz = dynamics.rocof_hz_per_mw_s * period_s;
+  return {{{shed_mw, 1},
+           {relief_mw, -relief_ratio},
+           {coi_hz, change_hz * (1 - relief_ratio) / 2},
+           {period_mean_hz, change_hz / 6},
+           {slow_rocof_mw, swing.slow_mean()},
+           {fast_rocof_mw, swing.fast_mean()},
+           {slow_frequency_mw, swing.slow_mean() * dynamics.modes[0].rad_per_s * period_s / 2},
+           {fast_frequency_mw, swing.fast_mean() * dynamics.modes[1].rad_per_s * period_s / 2}}};
+}
+
+/// The part of a step that is certain enough to measure the apparent ratio by. A step that later
+/// samples retract would leave its correlation behind, and many of those bias the losses.
+double compute_certain_mw(const StepLaw& law, Gaussian coupled_mw) {
+  constexpr double min_score = 2.5;
+  return law.is_trusted
+             ? std::max(coupled_mw.mean - square(min_score) * coupled_mw.variance / coupled_mw.mean,
+                        0.0)
+             : 0;
 }
 
 /// The feeders' locations, their opening times and the load's voltage exponent are unknown.
@@ -52,13 +53,6 @@ void add_response_errors(const SampleContext& context, double square_mw2, SwingF
   filter.shift_state(coi_hz, {0, square_mw2 * square(dynamics.rocof_hz_per_mw_s * period_s) / 12});
   // Twice one step's standard deviation, because the steps of a round share this error.
   filter.shift_state(relief_mw, {0, square_mw2 * dynamics.compute_relief_ratio(0).variance});
-}
-
-/// A total that is safe to divide by.
-double get_total_mw(const Hypothesis& hypothesis, SwingFilter::State total) {
-  const double coupled_mw =
-      std::max(hypothesis.filter.get_mean(coupled_lost_mw), Observation::min_loss_step_mw);
-  return total == lost_mw ? coupled_mw * get_apparent_ratio(hypothesis) : coupled_mw;
 }
 
 }  // namespace
@@ -117,30 +111,32 @@ double get_apparent_ratio(const Hypothesis& hypothesis) {
 
 SwingFilter::Vector apply_shed(const SampleContext& context, Gaussian coupled_mw,
                                Hypothesis& hypothesis) {
-  // The step is a share of the losses, so that errors of the coupling and the inertia cancel.
-  const double lost_coupled_mw = get_total_mw(hypothesis, coupled_lost_mw);
-  SwingFilter::Vector error = SwingFilter::Vector::Zero();
-  visit_shed_effects(context, hypothesis, coupled_mw.get_sigma() / lost_coupled_mw,
-                     [&](SwingFilter::Effect effect, SwingFilter::State total) {
-                       const double total_mw = get_total_mw(hypothesis, total);
-                       for (const auto& [state, gain] : effect) {
-                         error[state] += gain * total_mw;
-                       }
-                     });
-  visit_shed_effects(context, hypothesis, coupled_mw.mean / lost_coupled_mw,
-                     [&](SwingFilter::Effect effect, SwingFilter::State total) {
-                       SwingFilter& filter = hypothesis.filter;
-                       filter.add_effect(effect, total);
-                       filter.add_effect(
-                           effect,
-                           Gaussian{get_total_mw(hypothesis, total) - filter.get_mean(total), 0});
-                     });
+  SwingFilter& filter = hypothesis.filter;
+  const StepSignature signature = StepSignature::from_shed(context, hypothesis);
+  const double ratio = get_apparent_ratio(hypothesis);
+  const auto apparent_effect = compute_apparent_effect(context, filter);
+  SwingFilter::Vector effect = SwingFilter::Vector::Zero();
+  for (const auto& [state, gain] : apparent_effect) {
+    effect[state] = ratio * gain;
+  }
+  effect[coupled_shed_mw] = 1;
+  effect[period_mean_hz] += signature.spike_hz;
+  effect[dip_pu] = -signature.rise_pu;
+  filter.shift_means(coupled_mw.mean * effect);
+
+  // Losses and shed load share the apparent ratio, so its error cancels in their quotient.
+  const double certain_mw = compute_certain_mw(context.dynamics.step_law, coupled_mw);
+  if (certain_mw > 0 && filter.get_mean(coupled_lost_mw) > Observation::min_loss_step_mw) {
+    filter.add_ratio_error(apparent_effect, certain_mw, lost_mw, coupled_lost_mw);
+  }
+  const double ratio_variance =
+      std::min(filter.compute_ratio(lost_mw, coupled_lost_mw).variance, square(ratio));
+  filter.shift_state(shed_mw, {0, square(coupled_mw.mean - certain_mw) * ratio_variance +
+                                      coupled_mw.variance * ratio_variance});
   const double square_mw2 = square(coupled_mw.mean) + coupled_mw.variance;
-  StepSignature::from_shed(context, hypothesis)
-      .add_errors(square_mw2, context.dynamics.step_law, hypothesis);
-  add_response_errors(context, square_mw2 * square(get_apparent_ratio(hypothesis)),
-                      hypothesis.filter);
-  return error;
+  signature.add_errors(square_mw2, context.dynamics.step_law, hypothesis);
+  add_response_errors(context, square_mw2 * square(ratio), filter);
+  return coupled_mw.get_sigma() * effect;
 }
 
 void apply_export_opening(const SampleContext& context, Gaussian coupled_mw,

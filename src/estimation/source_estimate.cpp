@@ -34,6 +34,27 @@ void merge_into(SourceEstimate& target, const SourceEstimate& other) {
 
 }  // namespace
 
+double SourceEstimate::compute_probability_above(double share) const {
+  // The error of a factor shrinks with the value: here to its size at their geometric mean.
+  const double variance = total_mw.variance * std::lerp(1.0, share, factor_error_share);
+  return get_normal_probability((1 - share) * total_mw.mean / std::sqrt(variance));
+}
+
+Gaussian ShedShare::condition_on(const SourceEstimate& source) const {
+  if (slope_per_mw == 0) {
+    return value;
+  }
+  const double total_mw = source.total_mw.mean / source.inertia_ratio.mean;
+  const double variance = (source.total_mw.variance - 2 * total_mw * source.covariance_mw +
+                           square(total_mw) * source.inertia_ratio.variance) /
+                          square(source.inertia_ratio.mean);
+  // The share varies as the reciprocal of the total.
+  const double slope = slope_per_mw * std::clamp(apparent_total_mw.mean / total_mw, 0.5, 2.0);
+  return {value.mean + slope * (total_mw - apparent_total_mw.mean),
+          (value.variance / square(slope_per_mw) + variance - apparent_total_mw.variance) *
+              square(slope)};
+}
+
 SourceList make_initial_sources(double inertia_relative_sigma) {
   constexpr double min_sigma = 0.015;
   constexpr double nameplate_sigma = 0.03;

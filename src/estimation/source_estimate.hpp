@@ -22,6 +22,18 @@ struct SourceEstimate {
   double largest_mw = 0;  ///< The largest single loss.
   UnitSet tripped_units = 0;
   std::optional<UnitId> newest_unit;
+
+  /// The probability that the total exceeds `share` times its mean. Both must be positive.
+  double compute_probability_above(double share) const;
+};
+
+/// The shed load as a share of the incident's losses, before their sources are considered.
+struct ShedShare {
+  Gaussian value;
+  Gaussian apparent_total_mw;
+  double slope_per_mw = 0;  ///< Of the regression of the share on that total.
+
+  Gaussian condition_on(const SourceEstimate& source) const;
 };
 
 using SourceList = std::vector<SourceEstimate>;

@@ -25,7 +25,7 @@ struct StepLaw {
         is_trusted(options.use_step_evidence) {}
 
   /// The relative standard deviation of each dip and of each phase shift.
-  double get_tolerance() const { return is_trusted ? 0.005 : 0.4; }
+  double get_tolerance() const { return is_trusted ? 0.003 : 0.4; }
 
   /// The standard deviation of the phase shift in the period after a step, relative to the step's.
   double get_settling_ratio() const { return is_trusted ? 0 : 0.2; }

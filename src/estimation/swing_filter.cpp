@@ -85,8 +85,9 @@ Gaussian SwingFilter::compute_ratio(State numerator, State denominator) const {
 
 double SwingFilter::compute_surplus_mw(const SwingDynamics& dynamics, double governor_mw) const {
   return mean_[shed_mw] - mean_[lost_mw] + mean_[background_mw] +
-         mean_[governor_scale] * governor_mw + mean_[relief_mw] * (1 + StepLaw::dip_decay) / 2 -
-         mean_[damping_scale] * compute_damping_mw_per_hz(dynamics, mean_[shed_mw]) * mean_[coi_hz];
+         mean_[response_scale] * governor_mw + mean_[relief_mw] * (1 + StepLaw::dip_decay) / 2 -
+         mean_[response_scale] * compute_damping_mw_per_hz(dynamics, mean_[shed_mw]) *
+             mean_[coi_hz];
 }
 
 void SwingFilter::reset_state(State state, Gaussian value) {
@@ -100,7 +101,7 @@ void SwingFilter::scale_state(State state, double factor) {
   covariance_.col(state) *= factor;
 }
 
-void SwingFilter::add_effect(Effect effect, Gaussian cause) {
+void SwingFilter::add_independent_effect(std::span<const Gain> effect, Gaussian cause) {
   for (const auto& [column, column_gain] : effect) {
     mean_[column] += column_gain * cause.mean;
     for (const auto& [row, row_gain] : effect) {
@@ -110,14 +111,27 @@ void SwingFilter::add_effect(Effect effect, Gaussian cause) {
 }
 
 void SwingFilter::add_effect(Effect effect, State cause) {
-  const Vector cross = covariance_.col(cause);
+  add_correlated_effect(effect, get_marginal(cause), covariance_.col(cause));
+}
+
+void SwingFilter::add_ratio_error(std::span<const Gain> effect, double scale, State numerator,
+                                  State denominator) {
+  const Gaussian ratio = compute_ratio(numerator, denominator);
+  add_correlated_effect(
+      effect, {0, square(scale) * ratio.variance},
+      scale / mean_[denominator] *
+          (covariance_.col(numerator) - ratio.mean * covariance_.col(denominator)));
+}
+
+void SwingFilter::add_correlated_effect(std::span<const Gain> effect, Gaussian cause,
+                                        const Vector& cross) {
   for (const auto& [state, gain] : effect) {
     covariance_.col(state) += gain * cross;
   }
   for (const auto& [state, gain] : effect) {
     covariance_.row(state) += gain * cross.transpose();
   }
-  add_effect(effect, Gaussian{mean_[cause], cross[cause]});
+  add_independent_effect(effect, cause);
 }
 
 [[gnu::flatten]] void SwingFilter::advance_sample(const SwingDynamics& shared_dynamics,
@@ -126,15 +140,15 @@ void SwingFilter::add_effect(Effect effect, State cause) {
   const SwingDynamics dynamics = shared_dynamics;
   const double dip_decay = StepLaw::dip_decay;
   const double damping_mw_per_hz = compute_damping_mw_per_hz(dynamics, mean_[shed_mw]);
-  const double frequency_gain = damping_mw_per_hz * mean_[damping_scale];
-  const double damping_mw = damping_mw_per_hz * mean_[coi_hz];
+  const double frequency_gain = damping_mw_per_hz * mean_[response_scale];
+  const double response_mw = governor_mw - damping_mw_per_hz * mean_[coi_hz];
   integrate_period(dynamics, dip_decay, compute_surplus_mw(dynamics, governor_mw), mean_);
 
   const auto apply_jacobian = [&](auto states) {
     const double surplus_mw = states[shed_mw] - states[lost_mw] + states[background_mw] +
-                              governor_mw * states[governor_scale] +
+                              response_mw * states[response_scale] +
                               (1 + dip_decay) / 2 * states[relief_mw] -
-                              frequency_gain * states[coi_hz] - damping_mw * states[damping_scale];
+                              frequency_gain * states[coi_hz];
     integrate_period(dynamics, dip_decay, surplus_mw, states);
   };
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <initializer_list>
+#include <span>
 
 #include <Eigen/Core>
 
@@ -66,24 +67,25 @@ class SwingFilter {
     shed_mw,
     coupled_lost_mw,
     coupled_shed_mw,
-    background_mw,  ///< Surplus that is not part of the incident: load wander and switching.
-    governor_scale,
-    damping_scale,
+    background_mw,   ///< Surplus that is not part of the incident: load wander and switching.
+    response_scale,  ///< Of the governors and of the load's dependence on frequency.
 
     // The newest loss at its onset. Only these states depend on its source.
     onset_coupled_mw,
     onset_slow_mw,
     onset_fast_mw,
     onset_relief_mw,
-    onset_jump_hz,  ///< From its time within the period, and from a rotor that led the others.
+    onset_jump_hz,   ///< From its time within the period, and from a rotor that led the others.
+    onset_spike_hz,  ///< From the same causes, in the first period only.
     onset_mw,
     state_count
   };
   using Vector = Eigen::Matrix<double, state_count, 1>;
   using Matrix = Eigen::Matrix<double, state_count, state_count>;
 
+  using Gain = std::pair<State, double>;
   /// The change of each listed state for one unit of some cause.
-  using Effect = std::initializer_list<std::pair<State, double>>;
+  using Effect = std::initializer_list<Gain>;
 
   const Vector& get_means() const { return mean_; }
   const Matrix& get_covariance() const { return covariance_; }
@@ -101,15 +103,19 @@ class SwingFilter {
   /// Makes `state` independent of all others.
   void reset_state(State state, Gaussian value);
   void scale_state(State state, double factor);
+  void shift_means(const Vector& change) { mean_ += change; }
   void shift_state(State state, Gaussian change) {
     mean_[state] += change.mean;
     covariance_(state, state) += change.variance;
   }
 
   /// Adds `effect` times a new, independent variable.
-  void add_effect(Effect effect, Gaussian cause);
+  void add_effect(Effect effect, Gaussian cause) { add_independent_effect(effect, cause); }
   /// Adds `effect` times a state that it does not list.
   void add_effect(Effect effect, State cause);
+  /// Adds `effect` times `scale` times the error of a quotient. The means do not change.
+  void add_ratio_error(std::span<const Gain> effect, double scale, State numerator,
+                       State denominator);
   /// Adds `error` times a new standard normal variable.
   void add_error(const Vector& error) { covariance_.noalias() += error * error.transpose(); }
 
@@ -125,6 +131,10 @@ class SwingFilter {
   void merge_with(const SwingFilter& other, double other_share);
 
  private:
+  /// `cross` is the covariance of `cause` with each state.
+  void add_correlated_effect(std::span<const Gain> effect, Gaussian cause, const Vector& cross);
+  void add_independent_effect(std::span<const Gain> effect, Gaussian cause);
+
   Vector mean_ = Vector::Zero();
   Matrix covariance_ = Matrix::Zero();
 };

@@ -136,11 +136,14 @@ class CalibrationTrial {
     const double lost_mw = result_.lost_mw;
     const double total_bound_mw = estimate.total_mw.get_quantile_mw(tail);
     const double missing_bound_mw = estimate.missing_mw.get_quantile_mw(tail);
-    const double missing_excess_mw = missing_bound_mw - std::max(lost_mw - result_.shed_mw, 0.0);
+    // A relay cannot count a loss, or an over-shed, that it missed.
+    const double missing_mw = lost_mw - result_.shed_mw;
+    const double missing_excess_mw =
+        missing_bound_mw - (has_gap ? std::max(missing_mw, 0.0) : missing_mw);
     ++result_.estimate_count;
     result_.high_total_count += total_bound_mw > lost_mw ? 1 : 0;
     result_.high_missing_count += missing_excess_mw > 0 ? 1 : 0;
-    // A relay cannot count a loss that it missed.
+
     result_.low_total_count +=
         !has_gap && estimate.total_mw.get_probability_below(lost_mw) > 1 - tail ? 1 : 0;
     result_.excess_ratio =

@@ -8,7 +8,7 @@ namespace {
 
 constexpr double loss_s = EstimatorFixture::loss_time_s;
 constexpr double third_sample_s = 4.06;
-constexpr double risk = 1e-4;
+constexpr double risk = 1e-3;  // The shed policy's lowest.
 constexpr UnitId largest_unit{0};
 
 /// Sheds the boldest relay's lower bound at every sample, and expects that no bound is ever more
@@ -47,7 +47,7 @@ TEST(DeficitEstimator, ConfirmsLargestUnitAtThirdSample) {
   for (const DeficitEstimator& estimator : fixture.estimators) {
     const DeficitEstimate& estimate = *estimator.get_estimate();
     EXPECT_EQ(estimate.onset, EstimatorFixture::to_time(4.02));
-    EXPECT_GT(estimate.total_mw.get_quantile_mw(1e-3), 100);
+    EXPECT_GT(estimate.total_mw.get_quantile_mw(risk), 100);
     EXPECT_LT(estimate.total_mw.get_quantile_mw(risk), 170);
   }
 }
@@ -199,7 +199,7 @@ class ConfirmedShed : public testing::Test {
     fixture.run_until(4.16);
     DeficitEstimator& estimator = fixture.estimators.front();
     estimator.set_confirmed_shed(fixture.plant.get_time(), ratio * fixture.sum_shed_mw());
-    return estimator.get_estimate()->total_mw.get_quantile_mw(1e-3);
+    return estimator.get_estimate()->total_mw.get_quantile_mw(risk);
   }
 };
 
