@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 #include <fmt/core.h>
 
+#include "coordinator/capacity.hpp"
 #include "coordinator/row_planner.hpp"
 #include "coordinator/table_slices.hpp"
 #include "coordinator/test_cluster.hpp"
@@ -10,6 +11,11 @@
 
 namespace zomara {
 namespace {
+
+double measure_heap_mb() {
+  const struct mallinfo2 heap = mallinfo2();
+  return (heap.uordblks + heap.hblkhd) / 1e6;
+}
 
 void plan_table(benchmark::State& state) {
   TestCluster cluster(load_grid({}, state.range(0)));
@@ -59,14 +65,35 @@ void measure_growth(benchmark::State& state) {
       cluster.acknowledgements.clear();
       cluster.step = 400ms;
       cluster.run_for(6h - 30s);
-      const struct mallinfo2 heap = mallinfo2();
       fmt::print(stderr, "hour {:3}: {} keys, store {:.2f} MB, heap with the store {:.2f} MB\n",
                  hour, cluster.store.get_entries().size(), cluster.store.get_size_bytes() / 1e6,
-                 (heap.uordblks + heap.hblkhd) / 1e6);
+                 measure_heap_mb());
     }
   }
 }
 
+/// Reports the size of a full event log, and times the trim of its older half.
+void trim_full_log(benchmark::State& state) {
+  TestCluster cluster(load_grid());
+  cluster.nodes.resize(1);
+  cluster.run_until_table();
+  const double initial_heap_mb = measure_heap_mb();
+  for (std::size_t count = 1; count <= max_log_entry_count; ++count) {
+    cluster.deliver_records({cluster.open_breaker(count % 100)});
+    if (count % 100 == 0) {
+      cluster.run_for(count == max_log_entry_count / 2 ? 70s : cluster.step);
+      cluster.acknowledgements.clear();
+    }
+  }
+  state.counters["heap_mb"] = measure_heap_mb() - initial_heap_mb;
+  state.counters["store_mb"] = cluster.store.get_size_bytes() / 1e6;
+  for ([[maybe_unused]] const auto iteration : state) {
+    cluster.execute_command(TrimCommand{cluster.now.grid - 61s});
+  }
+  state.counters["remaining"] = cluster.get_leader().get_state().log.get_entries().size();
+}
+
+BENCHMARK(trim_full_log)->Iterations(1)->Unit(benchmark::kMillisecond);
 BENCHMARK(plan_table)->Arg(460)->Arg(2'000)->Arg(10'000)->Unit(benchmark::kMillisecond);
 BENCHMARK(sign_table)->Arg(460)->Arg(2'000)->Arg(10'000)->Unit(benchmark::kMillisecond);
 BENCHMARK(measure_growth)

@@ -20,6 +20,7 @@ namespace zomara {
 namespace {
 
 constexpr int max_response_bytes = 256 << 20;
+constexpr Duration reconnect_period = 100ms;
 
 /// OpenSSL's exit handler frees state that gRPC's threads still use. It can be disabled only before
 /// the first other call to OpenSSL.
@@ -38,8 +39,8 @@ grpc::ChannelArguments make_channel_arguments(bool is_local) {
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, reconnect_period / 1ms);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, reconnect_period / 1ms);
   // Despite its name, this is the timeout of a connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 2000);
   // Without pings, TCP's retransmission backoff would outlast a long partition by many seconds.
@@ -71,8 +72,9 @@ class RpcClient::Implementation {
     const auto credentials = grpc::SslCredentials(
         {read_file(tls.authority), read_file(tls.private_key), read_file(tls.certificate)});
     for (const std::string& target : targets) {
-      stubs_.emplace_back(
-          grpc::CreateCustomChannel(target, credentials, make_channel_arguments(is_local)));
+      const auto channel =
+          grpc::CreateCustomChannel(target, credentials, make_channel_arguments(is_local));
+      targets_.push_back({channel, grpc::GenericStub(channel)});
     }
     if (!is_local) {
       link_conditions_.emplace(config);
@@ -97,7 +99,7 @@ class RpcClient::Implementation {
     thread_.join();
   }
 
-  std::size_t get_target_count() const { return stubs_.size(); }
+  std::size_t get_target_count() const { return targets_.size(); }
 
   /// Calls `callback` at `time`, or with `false` when the client stops.
   void start_alarm(MonotonicTime time, std::function<void(bool)> callback) {
@@ -125,15 +127,33 @@ class RpcClient::Implementation {
       }
     };
     start_operation(std::move(operation), [&](Operation& call) {
+      targets_.at(target).reconnect_if_failed();
       call.context.set_deadline(to_grpc_time(deadline));
-      call.reader =
-          stubs_.at(target).PrepareUnaryCall(&call.context, path, to_byte_buffer(request), &queue_);
+      call.reader = targets_.at(target).stub.PrepareUnaryCall(&call.context, path,
+                                                              to_byte_buffer(request), &queue_);
       call.reader->StartCall();
       call.reader->Finish(&call.response, &call.status, &call);
     });
   }
 
  private:
+  struct Target {
+    /// gRPC's own reconnection timer sleeps until a wall-clock time, on a thread that
+    /// `initialize_grpc` cannot replace. After a step backward it would not fire for that long.
+    void reconnect_if_failed() {
+      const auto now = std::chrono::steady_clock::now();
+      if (now >= next_reconnect_time &&
+          channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+        next_reconnect_time = now + reconnect_period;
+        grpc::experimental::ChannelResetConnectionBackoff(channel.get());
+      }
+    }
+
+    std::shared_ptr<grpc::Channel> channel;
+    grpc::GenericStub stub;
+    MonotonicTime next_reconnect_time;
+  };
+
   /// A call or an alarm. Its address is its tag in the completion queue.
   struct Operation {
     grpc::ClientContext context;
@@ -181,7 +201,7 @@ class RpcClient::Implementation {
   NodeId self_;
   std::optional<LinkConditions> link_conditions_;
   grpc::CompletionQueue queue_;
-  std::vector<grpc::GenericStub> stubs_;
+  std::vector<Target> targets_;
   std::mutex mutex_;
   bool is_stopped_ = false;
   std::unordered_map<void*, std::unique_ptr<Operation>> operations_;
