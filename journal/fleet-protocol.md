@@ -1,0 +1,89 @@
+# Leases in the fleet protocol
+
+**Problem.** 59 of 20,000 `protection` scenarios broke a promise, 39 of them by an over-shed. Earlier
+fixes had each added one condition to the concentrator's ledger, and the rate had stopped falling.
+
+## Causes
+
+All 41 saved over-sheds (two from `faults`) were traced to each relay's command and the message
+behind it. Some have two causes.
+
+| Cause | Example seed | Shed, deficit (MW) |
+|---|---|---|
+| A relay that was no longer heard followed a notice while the other concentrator had already excluded it | 5155006 | 22.0, 9.3 |
+| A relay rejoined after 100 ms, but a load that omitted it stayed usable for 275 ms | 5153342 | 43.5, 30.1 |
+| A further loss reached past the scope, and load outside the scope counted as 0 MW | 5153269 | 304.5, 232.1 |
+| A concentrator reconnected with a 34 s old table, and so with the previous order | 5174124 | 69.4, 48.9 |
+| A cut-off relay opened by itself after it had been counted as settled, or at a further loss | 5168208 | 52.9, 39.8 |
+| A local round met a connected top-up | 5016268 | 165.9, 150.0 |
+| A cut-off relay subtracted an earlier cut that higher ranks had shed | 5169204 | 55.3, 22.1 |
+| A lower bound above the true deficit | 5169335 | 60.3, 49.8 |
+
+The first four belong to the protocol. The ledger had used one transition for both "tell it not to
+open" and "let others replace it", with nothing to order the two across concentrators.
+[shed-policy.md](shed-policy.md) and [deficit-estimator.md](deficit-estimator.md) cover the rest.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A notice lists the ranks that it replaced | Not built. It does not fit a datagram at 10,000 relays, and does not stop a relay that follows an older notice. |
+| An exclusion lasts for the whole incident | Not built. A relay that healed must keep the order in an incident 10 s later, and nodes disagree on where that begins. |
+| Every replacement waits for its echo, and the concentrator resizes it | Not built. It closes every race, but makes a round trip the rule. |
+| A status is a short lease, and load counts until every lease has expired | Chosen. |
+
+With leases alone, and the policy and estimator unchanged, every saved case of the first four kinds
+held. The cost is time: a relay that fails after the census is replaced about 280 ms after the onset
+instead of 240 ms. One that fails before it is not affected.
+
+A relay whose last signal has not just been acknowledged sends its notice and follows it, instead
+of opening at once. That is one more hop for that relay, 3 ms in virtual time. Three of the 13 order
+failures involved relays that were cut off about 100 ms into a small loss.
+
+## Measured lateness
+
+Breaker positions were trusted 40 ms after their sample, whatever the network. The concentrator now
+measures how late signals are. That replaced four constants and the count of late replies. Relief p99
+in `relief` went from 247 ms (10,000 trips) to 233 ms (150 trips); the leases came in the same change.
+With four whole substations crashed and 5 ms of delay, it was 249 ms in 120 trips on a later build.
+
+`back-to-back-storm.toml`, with every relay late by up to the given time and three seeds each:
+
+| `max_relay_lag_ms` | 100 | 150 | 200 | 260 |
+|---|---|---|---|---|
+| Order held | 3 | 2 | 2 | 0 |
+| Shed and frequency held | 3 | 3 | 3 | 3 |
+
+Two things inflated the measure. A concentrator's own pause made its queue look like late relays, and
+stretched every timeout for 600 ms. Open relays on a busy host read four samples at a time. Both are
+now left out.
+
+## What the protocol test found
+
+A sweep needs about 2 s for a scenario and found a protocol fault in about 1 of 1,200. The test with
+ideal relays needs 65 ms, and failed 15 of its first 1,200 seeds after the redesign had cleared the
+saved cases.
+
+| Fault | Fix |
+|---|---|
+| A concentrator that reconnected or restarted granted leases before it knew the exclusions | It detects a gap in its peers' shares and waits |
+| A restarted relay reported an open breaker with no time, and that load counted as never shed | The opening is dated from the last closed reading |
+| One concentrator ended an exclusion a few milliseconds before the other renewed it | Granted leases are shared |
+| A concentrator that joined 79 ms late excluded most of the fleet | A share with changes only does not complete a sample |
+| A concentrator that could hear but not send excluded healthy relays | Both must agree |
+
+Wrong guesses:
+
+- Each concentrator first inferred which leases its peer could have granted. That held until leases
+  were shortened for unanswered relays. Sharing one timestamp is simpler.
+- Treating any recent signal as a possible lease kept an excluded relay that answered from ever
+  becoming replaceable: 18 of 8,400 seeds under-shed.
+- A relay that had missed a cut was barred for 9 s by the clock. It then acted on that old loss, and
+  shed 129 MW for 94. The bar now applies to onsets.
+
+## Notices from a wrong posterior
+
+One relay's wrong estimate could take the fleet with it, because one neighbour's old, wide ceiling
+was enough. Current estimates now vote. In the one collapse examined (seed 110001050) that did not
+help, because many relays were wrong together; the estimator had to be fixed. The vote was kept
+because it also stops one neighbour that has not seen the loss from blocking a right notice.
