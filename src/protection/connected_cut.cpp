@@ -1,6 +1,7 @@
 #include "protection/connected_cut.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "protection/load_profile.hpp"
 
@@ -12,6 +13,8 @@ constexpr double max_awaited_share = 0.08;
 /// A top-up is proposed by relays within this share of the load past its end, unless it is late.
 constexpr double proposer_load_share = 0.04;
 constexpr Duration stall_delay = 400ms;
+/// More than a cut-off relay takes, and within the limit even if the median is 50% too high.
+constexpr double uncalibrated_share = 0.72;
 
 RankingRange join_ranges(const RankingRange& first, const RankingRange& second) {
   if (first.end_mw <= first.begin_mw || second.end_mw <= second.begin_mw) {
@@ -23,6 +26,23 @@ RankingRange join_ranges(const RankingRange& first, const RankingRange& second) 
 double get_load_in_range_mw(const wire::LoadProfile& profile, const RankingRange& range) {
   return std::max(
       0.0, get_load_below_mw(profile, range.end_mw) - get_load_below_mw(profile, range.begin_mw));
+}
+
+double get_silent_mw(const wire::FleetLoad& load, const RankingRange& range) {
+  return get_load_in_range_mw(load.silent_closed(), range) +
+         get_load_in_range_mw(load.silent_unobserved(), range);
+}
+
+/// Limits the first cut for a small loss, until breaker positions have calibrated its estimate.
+double get_max_uncalibrated_mw(const FleetKnowledge& fleet, const ShedPolicy& policy) {
+  const double opened_mw = fleet.get_opened_after_mw(policy.get_estimate().last_onset +
+                                                     breaker_confirmation_time - sample_period);
+  const double loss_mw = policy.get_deficit_mw() - policy.get_estimate().shed_mw + opened_mw;
+  const bool is_limited = loss_mw < policy.get_large_loss_mw() &&
+                          opened_mw < calibrating_share * loss_mw &&
+                          policy.get_elapsed_time() < stall_delay;
+  return is_limited ? uncalibrated_share * loss_mw - opened_mw
+                    : std::numeric_limits<double>::infinity();
 }
 
 }  // namespace
@@ -37,8 +57,10 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
   const Shortfall total = policy.compute_total();
   const Shortfall missing = policy.compute_missing();
   missing_mw_ = missing.median_mw;
-  max_missing_mw_ = missing_mw_ + 2 * policy.get_estimate().missing_mw.get_sigma_mw() -
-                    fleet.get_opened_after_mw(time);
+  const double unseen_mw = fleet.get_opened_after_mw(time);
+  max_pending_mw_ =
+      std::min(missing_mw_ + 2 * policy.get_estimate().missing_mw.get_sigma_mw() - unseen_mw,
+               get_max_uncalibrated_mw(fleet, policy));
 
   // The limit binds at the lower bound of the deficit, so silent relays are predicted there too.
   const RankingRange doubtful =
@@ -48,9 +70,12 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
   // Only the trace shows whether unobserved breakers have opened.
   by_breakers_ = total.subtract_load(
       opened_mw + get_load_below_mw(load.silent_unobserved(), policy.get_deficit_mw()), closed_mw);
-  by_trace_ =
-      missing.subtract_load(fleet.get_opened_after_mw(time),
-                            closed_mw + get_load_in_range_mw(load.silent_unobserved(), doubtful));
+  const double first_ranks_mw = get_silent_mw(
+      load, {doubtful.begin_mw,
+             std::min(doubtful.end_mw, UnconditionalCut::certain_share * total.lower_mw)});
+  by_trace_ = missing.subtract_load(
+      unseen_mw, get_silent_mw(load, doubtful) -
+                     local_cut.unconditional.get_absent_mw(policy, first_ranks_mw, settled_time));
 }
 
 bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
@@ -58,7 +83,7 @@ bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
   const double tolerance_mw = policy_.get_tolerance_mw(feeder_mw);
   // Each account is a check on the other, in case a status or the trace is wrong.
   if (fleet_.get_opened_mw() + cut.expected_mw > policy_.get_deficit_mw() + tolerance_mw ||
-      cut.expected_mw > max_missing_mw_) {
+      cut.expected_mw > max_pending_mw_) {
     return false;
   }
   // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.

@@ -30,7 +30,7 @@ class ConnectedCut {
   Shortfall by_breakers_;  ///< The deficit less what breaker positions show open.
   Shortfall by_trace_;
   double missing_mw_ = 0;
-  double max_missing_mw_ = 0;
+  double max_pending_mw_ = 0;
 };
 
 /// Returns the last rank before `end_rank` that satisfies `is_included`, by bisection. It is

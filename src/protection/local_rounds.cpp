@@ -44,8 +44,8 @@ constexpr double private_reach_quantile = 0.15;
 constexpr double private_limit_share = 1.1;
 constexpr double private_limit_quantile = 0.05;
 /// Tabled MW passed for each MW shed, with the whole fault budget.
-constexpr double reach_per_shed_mw = 1.1;
-constexpr double max_reach_per_shed_mw = 1.6;
+constexpr double usual_reach_ratio = 1.1;
+constexpr double max_reach_ratio = 1.2;
 
 // The ranking is divided into bands that begin at this share of the load times a power of
 // `band_ratio`. Even bands open in the first round and odd ones in the second, so every trace shows
@@ -102,7 +102,9 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
     }
     return false;
   }
-  if (input.is_urgent && tick >= first_series_tick && tick % 2 == 0 &&
+  // An extra round among the first two would falsify the parity.
+  if (input.is_urgent && !(takes_part && series_ && series_->round_count <= 2) &&
+      tick >= first_series_tick && tick % 2 == 0 &&
       covered_shares_.back() < 1 - first_abandoned_share) {
     reach_mw = std::max(reach_mw, compute_private_reach_mw(input));
   }
@@ -136,7 +138,7 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
 
 double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
   const ShedPolicy& policy = input.policy;
-  const double step_mw = reach_per_shed_mw * policy.get_top_up_mw(input.position.load_mw);
+  const double step_mw = usual_reach_ratio * policy.get_top_up_mw(input.position.load_mw);
   if (reach_mw_ > 0) {
     return std::max(reach_mw_, input.unconditional.get_reach_mw()) + idle_gain * step_mw;
   }
@@ -188,8 +190,7 @@ double LocalRounds::advance_common_reach(const ShedPolicy& policy) {
   }
   // Whatever the common reach, a round adds no more than this relay's own trace shows missing.
   const double deficit_mw = policy.get_deficit_mw();
-  const double passed_mw =
-      std::min(series.common_reach_mw, max_reach_per_shed_mw * share * deficit_mw);
+  const double passed_mw = std::min(series.common_reach_mw, max_reach_ratio * share * deficit_mw);
   const double max_mw = std::max(reach_mw_, passed_mw) + (idle_aimed_share - share) * deficit_mw;
   if (progress < max_settled_progress || !series.has_shed) {
     const double growth =

@@ -19,7 +19,7 @@ constexpr Duration min_horizon = 3s;
 constexpr double max_step_share = 0.01;
 
 /// Each half period of the governors' swing keeps at most this share of its amplitude.
-constexpr double swing_decay_ratio = 0.8;
+constexpr double swing_decay_ratio = 0.85;
 constexpr double swing_rad_per_s = 0.6;
 /// Above the usual 5%, because units at full output do not respond.
 constexpr double effective_droop_pu = 0.065;
@@ -76,15 +76,14 @@ double SlowRound::compute_trend_step_mw(Duration elapsed, const wire::TableHeade
 
 double SlowRound::compute_swing_step_mw(const ShedPolicy& policy) const {
   const wire::TableHeader& header = policy.get_header();
-  const double remaining_mw = header.load_mw() - policy.get_deficit_mw();
-  if (crest_time_ < policy.get_estimate().last_onset || crest_hz_ <= nominal_hz_ ||
-      remaining_mw <= 0) {
+  if (crest_time_ < policy.get_estimate().last_onset || crest_hz_ <= nominal_hz_) {
     return 0;
   }
-  const double centre_hz =
-      nominal_hz_ * (1 - effective_droop_pu * (1 - policy.get_estimate().shed_share) *
-                             policy.get_deficit_mw() / remaining_mw);
-
+  const double missing_mw =
+      std::max(0.0, 1 - policy.get_estimate().shed_share) * policy.get_deficit_mw();
+  const double generation_mw =
+      std::max<double>(header.load_mw() - policy.get_deficit_mw(), header.load_mw() / 2);
+  const double centre_hz = nominal_hz_ * (1 - effective_droop_pu * missing_mw / generation_mw);
   const double trough_hz = centre_hz - swing_decay_ratio * (crest_hz_ - centre_hz);
   const double rocof_hz_per_s =
       swing_rad_per_s * (steady_minimum_hz_ + recovery_margin_hz - trough_hz);

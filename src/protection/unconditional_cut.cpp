@@ -23,8 +23,9 @@ constexpr double other_confirmation_ratio = 1.6;
 /// Of the deficit: at this relay's median, and at the true value.
 constexpr double max_median_share = 0.87;
 constexpr double max_reach_share = 0.9;
-/// Of the deficit: every relay's first cut reaches this far.
-constexpr double certain_share = 0.45;
+/// Most relays confirm a large loss at once. If this share of it opens after all, the cut stays
+/// within the promised band.
+constexpr double early_absent_share = 0.05;
 
 /// How a relay weighs two errors: staying closed inside the promised share, and opening beyond the
 /// end of the cut, which breaks the order.
@@ -36,8 +37,7 @@ struct Odds {
 
 /// Stricter than the connected relays' limit, so their first cut includes this relay's rank.
 constexpr Odds first_odds = {0.45, 1e-3, 0.6};
-/// Once this share is shed, connected relays know the deficit and are completing the cut.
-constexpr double calibrating_share = 0.1;
+/// Once `calibrating_share` is shed.
 constexpr Odds calibrated_odds = {1e-3, 0.1, 0.9};
 
 struct LatePass {
@@ -110,12 +110,7 @@ RankingRange UnconditionalCut::get_doubtful_range(const ShedPolicy& policy, doub
   const Duration settled = settled_time - onset_;
   const double end_mw = max_reach_share * deficit_mw;
   if (settled < window_duration || settled < other_confirmation_ratio * confirmation_delay_) {
-    // In a loss so clear that it was confirmed at once, the first ranks have opened if they run.
-    const bool has_first_cut_settled =
-        confirmation_delay_ <= first_cut_delay &&
-        settled >= (earlier_shed_mw_ > 0 ? status_delay : first_cut_delay) &&
-        deficit_mw - earlier_shed_mw_ > 2 * policy.get_standalone_loss_mw();
-    return {has_first_cut_settled ? certain_share * deficit_mw : earlier_shed_mw_ / 3, end_mw};
+    return {earlier_shed_mw_ / 3, end_mw};
   }
   if (settled < long_window_duration) {
     // A loss that is large enough to be confirmed at once has opened the whole first part.
@@ -123,6 +118,19 @@ RankingRange UnconditionalCut::get_doubtful_range(const ShedPolicy& policy, doub
     return {std::max(0.0, deficit_mw - first_part_mw), std::min(first_part_mw, end_mw)};
   }
   return {};
+}
+
+double UnconditionalCut::get_absent_mw(const ShedPolicy& policy, double first_ranks_mw,
+                                       GridTime settled_time) const {
+  const double loss_mw = policy.compute_total().lower_mw - earlier_shed_mw_;
+  const Duration settled =
+      settled_time - onset_ - (earlier_shed_mw_ > 0 ? status_delay - first_cut_delay : 0s);
+  if (loss_mw < policy.get_large_loss_mw() || settled < confirmation_delay_) {
+    return 0;
+  }
+  return settled >= 2 * confirmation_delay_
+             ? first_ranks_mw
+             : std::min(first_ranks_mw, early_absent_share * loss_mw);
 }
 
 double UnconditionalCut::compute_max_reach_mw(const ShedPolicy& policy) const {

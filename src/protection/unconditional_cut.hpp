@@ -10,6 +10,9 @@ inline constexpr Duration first_cut_delay = 2 * sample_period;
 /// After a further loss, a relay that has been hearing statuses gives one this long to arrive.
 inline constexpr Duration status_delay = 80ms;
 
+/// Once this share of a loss is shed, connected relays know its size and are completing the cut.
+inline constexpr double calibrating_share = 0.1;
+
 /// The promise that a relay opens, with no message, if it lies in the first 60% of a large loss.
 /// It acts in a short window after each onset, so that connected relays know when a silent relay
 /// can be replaced (journal/cut-off-relays.md).
@@ -26,6 +29,13 @@ class UnconditionalCut {
   /// show every command given up to `settled_time`.
   RankingRange get_doubtful_range(const ShedPolicy& policy, double deficit_mw,
                                   GridTime settled_time) const;
+
+  /// Every running relay opens at once in this share of a large deficit.
+  static constexpr double certain_share = 0.45;
+
+  /// How much of `first_ranks_mw`, the silent load in that share, the trace has shown to be absent.
+  double get_absent_mw(const ShedPolicy& policy, double first_ranks_mw,
+                       GridTime settled_time) const;
 
   /// The promised part of the ranking at the posterior median; 0 for a small loss.
   double get_reach_mw() const { return reach_mw_; }
