@@ -5,13 +5,13 @@ namespace {
 
 using enum SwingFilter::State;
 
-double compute_slope_mw(const SwingFilter& filter) {
+Gaussian compute_slope_mw(const SwingFilter& filter) {
   const Eigen::Vector<double, 6> gains{{1, 1, -1, 0, 0, 1}};
   static_assert(onset_slow_mw + 2 == onset_relief_mw && onset_slow_mw + 5 == onset_mw);
   const Gaussian slope_mw{
       gains.dot(filter.get_means().segment<6>(onset_slow_mw)),
       gains.dot(filter.get_covariance().block<6, 6>(onset_slow_mw, onset_slow_mw) * gains)};
-  return std::max(slope_mw.mean, slope_mw.get_sigma());
+  return {std::max(slope_mw.mean, slope_mw.get_sigma()), slope_mw.variance};
 }
 
 /// Each relay has its own noise, so the boldest of hundreds has an unusual draw. The variance of a
@@ -38,7 +38,7 @@ SizeLikelihood ApparentSize::evaluate_response(const SourceResponse& response) c
   constexpr double min_consistent_ratio = 0.6;
   // The filter may have taken the swing that a unit's ramp started for a lasting surplus.
   constexpr double ramp_error_s = 0.12;
-  const double size_mw = slope_mw_ / compute_slope_ratio(response);
+  const double size_mw = slope_mw_.mean / compute_slope_ratio(response);
   SizeLikelihood size = likelihood_.evaluate_shape(predict_shape(response, size_mw));
   // Otherwise a small loss could explain the trace by the swing of a large one.
   if (size.apparent_mw.mean < min_consistent_ratio * size_mw &&
@@ -50,6 +50,20 @@ SizeLikelihood ApparentSize::evaluate_response(const SourceResponse& response) c
   size.apparent_mw.variance += noise_margin_mw2_ + square(ramp_error_s * response.ramp_mw_per_s);
   size.shape_error_share = shape_mw2 / size.apparent_mw.variance;
   return size;
+}
+
+bool ApparentSize::can_explain_slope(const SourceResponse& response, Gaussian apparent_mw) const {
+  constexpr double max_score = 4.5;
+  constexpr double inertia_sigma = 0.07;
+  const wire::SwingResponse& swing = *response.swing;
+  const double ratio = compute_slope_ratio(response);
+  const Gaussian slope_mw = apparent_mw.multiply_by(
+      {ratio, swing.slow_variance() + swing.fast_variance() + 2 * swing.covariance() +
+                  tracked_.loss.relief_ratio.variance + square(commitment_sigma_) +
+                  square(inertia_sigma * ratio)});
+  const double swing_mw = response.inertia_share.mean * tracked_.loss.earlier_swing_mw;
+  return square(slope_mw.mean - slope_mw_.mean) <
+         square(max_score) * (slope_mw.variance + slope_mw_.variance + square(swing_mw));
 }
 
 double ApparentSize::compute_slope_ratio(const SourceResponse& response) const {

@@ -27,7 +27,10 @@ class ApparentSize {
   explicit ApparentSize(const TrackedLoss& tracked);
 
   /// The bus's initial RoCoF, in apparent MW.
-  double get_slope_mw() const { return slope_mw_; }
+  double get_slope_mw() const { return slope_mw_.mean; }
+
+  /// A quick test that spares most sources `evaluate_response`.
+  bool can_explain_slope(const SourceResponse& response, Gaussian apparent_mw) const;
 
   SizeLikelihood evaluate_response(const SourceResponse& response) const;
 
@@ -38,7 +41,7 @@ class ApparentSize {
 
   TrackedLoss tracked_;
   OnsetLikelihood likelihood_;
-  double slope_mw_;
+  Gaussian slope_mw_;
   double commitment_sigma_;
   double noise_margin_mw2_;
 };

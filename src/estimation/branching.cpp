@@ -49,8 +49,10 @@ class Brancher {
       apply_level_correction(context_, add_child(parent_, log_prior::wrong_voltage_level));
     }
     if (context_.observation.gap > 0s && parent_.can_have_shed(context_.observation.time)) {
-      allow_unseen_shed(parent_.get_missing_mw() / 2,
-                        add_child(parent_, log_prior::steps_hidden_in_gap));
+      allow_unseen_shed(
+          parent_.get_missing_mw() / 2,
+          add_child(parent_, log_prior::steps_hidden_in_gap +
+                                 2 * std::log(context_.observation.gap / sample_period + 1.0)));
     }
     if (!has_voltage_moved) {
       add_frequency_events(scores[0] < -max_score || parent_.mean_scores[0] < -max_mean_score);
@@ -212,7 +214,7 @@ class Brancher {
     }
     const double feeder_mw = get_feeder_mw(context_.dynamics);
     const auto add_opening = [&](double size_mw, double log_prior) {
-      apply_export_opening(context_, Gaussian::from_sigma(size_mw, size_mw / 2),
+      apply_export_opening(context_, Gaussian::from_sigma(size_mw, size_mw / 4),
                            add_child(base, log_prior));
     };
     if (get_export_mw() > 0) {
@@ -233,7 +235,7 @@ class Brancher {
     if (!is_significant(coupled_mw) || coupled_mw.mean > context_.dynamics.load_mw) {
       return;
     }
-    if (coupled_mw.mean > Observation::min_loss_step_mw) {
+    if (coupled_mw.mean > context_.observation.min_loss_step_mw) {
       add_loss(base, get_loss_log_prior(), {coupled_mw});
     }
     const double feeder_count =
@@ -270,10 +272,10 @@ class Brancher {
     }
   }
 
-  static std::vector<Gaussian> list_size_classes(double max_coupled_mw) {
+  std::vector<Gaussian> list_size_classes(double max_coupled_mw) const {
     constexpr double relative_sigma = 0.25;
     std::vector<Gaussian> sizes;
-    double coupled_mw = 4 * Observation::min_loss_step_mw;
+    double coupled_mw = 4 * context_.observation.min_loss_step_mw;
     while (coupled_mw < max_coupled_mw) {
       sizes.push_back(Gaussian::from_sigma(coupled_mw, relative_sigma * coupled_mw));
       coupled_mw *= size_class_ratio;

@@ -38,7 +38,8 @@ class DeficitEstimator::Implementation {
                                   voltage_pu,
                                   monitor_.get_frequency_noise_bound_hz(),
                                   monitor_.get_voltage_noise_bound_pu(),
-                                  gap};
+                                  gap,
+                                  table_.get_min_loss_mw() * StepLaw::min_coupling / 3};
     if (!previous_time_ || !can_bridge_gap(observation, is_in_incident)) {
       disturbance_.reset();
       detector_.reset_baseline(Baseline::from_observation(observation));

@@ -5,8 +5,6 @@
 namespace zomara {
 namespace {
 
-/// Between the largest load switching, 5 MW, and the smallest loss that must be shed, 10 MW.
-constexpr double min_loss_mw = 6;
 constexpr double confirmation_probability = 0.9999;
 constexpr Duration incident_gap = 10s;
 constexpr std::size_t max_history_size = 64;
@@ -22,6 +20,7 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
       dynamics_(point_),
       governors_(point_, baseline.frequency_hz - options.nominal_hz),
       bank_(make_quiet_hypothesis(dynamics_, baseline, first.frequency_noise_hz)),
+      ramp_(dynamics_.load_mw * dynamics_.rocof_hz_per_mw_s),
       steps_(baseline.voltage),
       initial_baseline_(baseline),
       steady_minimum_hz_(options.steady_minimum_hz),
@@ -104,8 +103,8 @@ void Disturbance::check_step_law() {
                            std::abs(recovery_pu) > min_recovery_sigmas * newest_.voltage_noise_pu);
   // Two losses and both edges of two sags make six. A restore can make any number.
   const int max_step_count = is_law_verified_ ? 12 : 6;
-  const bool is_switching =
-      best.edge_history == 0 && best.filter.get_mean(SwingFilter::lost_mw) < min_loss_mw;
+  const bool is_switching = best.edge_history == 0 && best.filter.get_mean(SwingFilter::lost_mw) <
+                                                          point_.get_table().get_min_loss_mw();
   if (is_switching || std::popcount(best.step_history) <= max_step_count) {
     return;
   }
@@ -133,7 +132,7 @@ void Disturbance::record_shed_share() {
   const int loss_count = best.loss->count;
   shed_.record_step(
       best.fit.shed_mw.mean /
-      std::max(best.filter.get_mean(SwingFilter::coupled_lost_mw), Observation::min_loss_step_mw));
+      std::max(best.filter.get_mean(SwingFilter::coupled_lost_mw), newest_.min_loss_step_mw));
   double weight = 0;
   double sum = 0;
   double square_sum = 0;
@@ -163,7 +162,7 @@ const Posterior& Disturbance::get_posterior() {
 
 void Disturbance::count_unexplained_fall() {
   constexpr double lag_s = 0.2;
-  constexpr double min_deficit_mw = 10;
+  const double min_deficit_mw = 1.7 * point_.get_table().get_min_loss_mw();
   const double fall_hz = lagging_hz_ - newest_.frequency_hz;
   lagging_hz_ -= fall_hz * to_seconds(sample_period) / lag_s;
   // A relay that starts below the band is in an incident, whose swing is no new loss.
@@ -197,6 +196,9 @@ void Disturbance::update_onsets() {
 bool Disturbance::has_fallen(const Loss& loss) const {
   constexpr double min_score = 4;
   constexpr double max_trend_s = 0.5;
+  if (newest_.time - loss.onset > 1s && newest_.frequency_hz > dynamics_.nominal_hz) {
+    return false;  // A late fall toward nominal is the governors' doing.
+  }
   const double trend_hz =
       loss.start_change_hz +
       loss.start_rocof_hz_per_s * std::min(to_seconds(newest_.time - loss.onset), max_trend_s);
@@ -213,7 +215,7 @@ void Disturbance::update_confirmation() {
   const Hypothesis& best = bank_.get_best_hypothesis();
   estimate_.is_loss_confirmed =
       best.loss && has_fallen(*best.loss) &&
-      best.filter.get_mean(SwingFilter::lost_mw) > min_loss_mw &&
+      best.filter.get_mean(SwingFilter::lost_mw) > point_.get_table().get_min_loss_mw() &&
       (has_ramp || best.has_step_signature(newest_, dynamics_.step_law)) &&
       compute_loss_probability() > confirmation_probability;
 }
@@ -221,7 +223,7 @@ void Disturbance::update_confirmation() {
 double Disturbance::compute_loss_probability() {
   // Several switching steps are not a loss, unless together they take frequency out of its band.
   const bool counts_sum = estimate_.is_loss_confirmed || get_coi_hz() < steady_minimum_hz_;
-  return get_posterior().compute_loss_probability(min_loss_mw, counts_sum);
+  return get_posterior().compute_loss_probability(point_.get_table().get_min_loss_mw(), counts_sum);
 }
 
 void Disturbance::set_confirmed_shed(GridTime as_of, double shed_mw, double unseen_mw) {
@@ -232,7 +234,7 @@ void Disturbance::set_confirmed_shed(GridTime as_of, double shed_mw, double unse
 
 const DeficitEstimate& Disturbance::get_estimate() {
   if (!std::exchange(is_estimate_current_, true)) {
-    estimate_.loss_probability = compute_loss_probability();
+    estimate_.loss_probability = estimate_.is_loss_confirmed ? 1 : compute_loss_probability();
     get_posterior().write_estimate(shed_.get_confirmation(),
                                    estimate_.is_fit_consistent ? 0 : misfit_relative_sigma,
                                    estimate_);

@@ -56,7 +56,7 @@ void EstimateWriter::add_confirmed_source(const SourceEstimate& source, Gaussian
   for (const auto& [probability, ratio] : coverage_classes) {
     const Gaussian residual{ratio.mean * confirmed_mw - predicted_mw.mean,
                             ratio.variance * square(confirmed_mw) +
-                                square(ShedConfirmation::sigma_mw) + predicted_mw.variance};
+                                square(confirmation.get_sigma_mw()) + predicted_mw.variance};
     if (!(square(residual.mean) < square(max_score) * residual.variance)) {
       continue;
     }

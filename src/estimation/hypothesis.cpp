@@ -28,11 +28,14 @@ void allow_steps_in_gap(const SampleContext& context, Hypothesis& hypothesis) {
 }
 
 void add_process_noise(const SampleContext& context, Hypothesis& hypothesis) {
-  /// The governors' time constants are uncertain, so one scale does not fit their whole response.
+  // The governors' time constants are uncertain, so one scale does not fit their whole response.
   constexpr double governor_error_ratio = 0.1;
+  // They were already responding to an imbalance from before the disturbance.
+  constexpr double imbalance_error_ratio = 0.3;
   SwingFilter& filter = hypothesis.filter;
   const double wander_mw2 = square(wander_ratio * context.dynamics.load_mw) +
-                            square(governor_error_ratio * context.governors.get_response_mw());
+                            square(governor_error_ratio * context.governors.get_response_mw()) +
+                            square(imbalance_error_ratio * filter.get_mean(background_mw));
   filter.shift_state(background_mw, {0, wander_mw2 * period_s});
   filter.add_effect({{level_pu, 1}, {prefault_level_pu, 1}},
                     Gaussian{0, context.observation.get_level_wander_pu2()});

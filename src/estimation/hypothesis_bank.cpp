@@ -92,7 +92,7 @@ bool can_absorb(const Hypothesis& major, const Hypothesis& minor) {
 }  // namespace
 
 HypothesisBank::HypothesisBank(const Hypothesis& initial) {
-  constexpr std::size_t usual_count = 4;
+  constexpr std::size_t usual_count = 8;
   hypotheses_.reserve(usual_count);
   children_.reserve(usual_count);
   hypotheses_.push_back(initial);

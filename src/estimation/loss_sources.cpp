@@ -23,6 +23,7 @@ constexpr double min_relative_weight = 1e-5;
 
 /// The loss of less inertia than this makes no difference to the trace.
 constexpr double min_inertia_share = 0.08;
+constexpr double min_kept_share = 0.05;
 
 /// A source's own density of sizes replaces the hypothesis's prior for its class of size.
 const double size_class_count = std::exp(-log_prior::size_class);
@@ -129,20 +130,25 @@ class SourceEnumerator {
         std::max(std::abs(table.ramp_mw_per_s[unit]) - 2.5 * noise_mw, 0.0);
     const double sigma_mw = 0.2 + noise_mw + 0.25 * std::abs(governor_mw) +
                             std::min(ramp_mw_per_s * age_s, 0.3 * response.max_mw());
-    if (output_mw + 4 * sigma_mw < slope_mw_ / 5 || output_mw - 4 * sigma_mw > 4 * slope_mw_) {
-      return;
-    }
     // Dispatch may have started to move the unit since its output was measured.
     const double moved_probability = std::min(0.001 * age_s * age_s, 0.3);
     Source source{.probability = probability * (1 - moved_probability),
                   .response = {&response.trip(), get_inertia_share(unit), ramp_mw_per_s},
                   .unit = to_id<UnitId>(unit),
                   .size_mw = Gaussian::from_sigma(output_mw, sigma_mw)};
+    const Gaussian moved_mw = Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw);
+    const double kept_share =
+        std::max(remaining_inertia_share_ - source.response.inertia_share.mean, min_kept_share);
+    if (!apparent_size_.can_explain_slope(source.response,
+                                          (moved_probability > 0.01 ? moved_mw : *source.size_mw)
+                                              .multiply_by({1 / kept_share, 0}))) {
+      return;
+    }
     const SizeLikelihood size = add_source(source);
     // Without its tabled output, a small unit is no different from a loss with no unit.
     if (source.response.inertia_share.mean > min_inertia_share) {
       source.probability = probability * moved_probability;
-      source.size_mw = Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw);
+      source.size_mw = moved_mw;
       add_sized_source(source, size);
     }
   }
@@ -156,7 +162,7 @@ class SourceEnumerator {
   void add_sized_source(const Source& source, const SizeLikelihood& size) {
     const UnitSet units = source.unit ? to_unit_set(to_index(*source.unit)) : 0;
     const Gaussian kept_share{
-        std::max(1 - source.response.inertia_share.mean / remaining_inertia_share_, 0.05),
+        std::max(1 - source.response.inertia_share.mean / remaining_inertia_share_, min_kept_share),
         source.response.inertia_share.variance};
     const double max_likelihood =
         source.probability * size.evidence * bound_size_density(source, size);
@@ -230,20 +236,6 @@ class SourceEnumerator {
   double total_weight_ = 0;
 };
 
-/// A trace that no source explains must not be forced onto one.
-SourceEstimate make_unknown_source(const SwingFilter& filter, const Loss& loss) {
-  constexpr double unknown_source_probability = 1e-6;
-  const Gaussian apparent_mw = filter.get_marginal(onset_mw);
-  SourceEstimate estimate = loss.earlier.front();
-  estimate.weight *= unknown_source_probability;
-  estimate.newest_mw = 0.8 * estimate.inertia_ratio.mean * apparent_mw.mean;
-  estimate.total_mw.mean += estimate.newest_mw;
-  estimate.total_mw.variance += apparent_mw.variance + square(0.2 * estimate.newest_mw);
-  estimate.largest_mw = std::max(estimate.largest_mw, estimate.newest_mw);
-  estimate.newest_unit.reset();
-  return estimate;
-}
-
 /// The sources can make a hypothesis more probable by about the ratio of the filter's prior volume
 /// to theirs. Any more is an error of linearization, which must not displace the other hypotheses.
 void limit_evidence(const TrackedLoss& tracked, std::span<SourceEstimate> sources) {
@@ -263,13 +255,28 @@ void limit_evidence(const TrackedLoss& tracked, std::span<SourceEstimate> source
 
 }  // namespace
 
+SourceEstimate make_unknown_source(const SwingFilter& filter, const Loss& loss,
+                                   double probability) {
+  const Gaussian apparent_mw = filter.get_marginal(onset_mw);
+  SourceEstimate estimate = loss.earlier.front();
+  estimate.weight *= probability;
+  estimate.newest_mw = 0.8 * estimate.inertia_ratio.mean * apparent_mw.mean;
+  estimate.total_mw.mean += estimate.newest_mw;
+  estimate.total_mw.variance += apparent_mw.variance + square(0.2 * estimate.newest_mw);
+  estimate.largest_mw = std::max(estimate.largest_mw, estimate.newest_mw);
+  estimate.newest_unit.reset();
+  return estimate;
+}
+
 void estimate_sources(const TrackedLoss& tracked, double min_weight, SourceList& sources) {
   const std::size_t first_index = sources.size();
   SourceEnumerator enumerator(tracked, min_weight, sources);
   enumerator.add_losses_without_unit();
   enumerator.add_unit_trips();
   enumerator.add_starting_units();
-  sources.push_back(make_unknown_source(tracked.filter, tracked.loss));
+  // A trace that no source explains must not be forced onto one.
+  constexpr double unknown_source_probability = 1e-6;
+  sources.push_back(make_unknown_source(tracked.filter, tracked.loss, unknown_source_probability));
   limit_evidence(tracked, std::span(sources).subspan(first_index));
 }
 

@@ -128,6 +128,7 @@ void apply_voltage_and_phase(const SampleContext& context, const LossStep& step,
 Loss describe_loss(const SampleContext& context, const LossStep& step, const Hypothesis& parent) {
   constexpr double max_tied_relative_variance = 0.2 * 0.2;
   constexpr double min_imbalance_share = 0.0025;
+  // On a real grid, damper windings also offset the ramp as if it had begun earlier.
   constexpr double late_onset_sigma_s = 0.12;
   const Observation& observation = context.observation;
   const SwingFilter& filter = parent.filter;
@@ -135,7 +136,9 @@ Loss describe_loss(const SampleContext& context, const LossStep& step, const Hyp
       .count = parent.get_loss_count() + 1,
       .first_onset = parent.loss ? parent.loss->first_onset : observation.time,
       .onset = observation.time,
-      .extra_age_sigma_s = step.has_step ? 0.7 * to_seconds(observation.gap) : late_onset_sigma_s,
+      .extra_age_sigma_s = step.has_step && context.dynamics.step_law.is_trusted
+                               ? 0.7 * to_seconds(observation.gap)
+                               : late_onset_sigma_s,
       .has_step = step.has_step,
       .is_tied = parent.loss && context.dynamics.step_law.is_trusted &&
                  filter.get_mean(lost_mw) > filter.get_mean(coupled_lost_mw) / 2 &&

@@ -9,15 +9,14 @@ namespace zomara {
 
 /// One sample with the measured standard deviations of its noise.
 struct Observation {
-  /// A smaller step is switching. A 5 MW loss at the weakest coupling is 1.5 coupled MW.
-  static constexpr double min_loss_step_mw = 0.6;
-
   GridTime time;
   double frequency_hz = 0;
   double voltage_pu = 0;
   double frequency_noise_hz = 0;
   double voltage_noise_pu = 0;
   Duration gap{};  ///< The sample periods that were missed just before it.
+
+  double min_loss_step_mw = 0;  ///< A step of fewer coupled MW is switching.
 
   /// The noise of a difference of two voltages, in coupled MW.
   double get_step_noise_mw(const StepLaw& law) const {

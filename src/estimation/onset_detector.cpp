@@ -37,7 +37,7 @@ double OnsetDetector::compute_residual_hz(const Observation& observation) const 
 
 bool OnsetDetector::has_voltage_step(const Observation& observation) const {
   const Gaussian step_pu = baseline_.voltage.compute_innovation_pu(observation);
-  return std::abs(step_pu.mean) > Observation::min_loss_step_mw * law_.dip_pu_per_mw &&
+  return std::abs(step_pu.mean) > observation.min_loss_step_mw * law_.dip_pu_per_mw &&
          std::abs(step_pu.mean) > max_residual_sigmas * step_pu.get_sigma();
 }
 

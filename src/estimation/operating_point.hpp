@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -26,6 +27,10 @@ struct TableSummary {
 
   void read_header(const wire::TableHeader& header);
   bool is_usable() const;
+
+  /// The smallest loss that is confirmed: between the largest load switching, 5 MW, and the
+  /// smallest loss that must be shed, 10 MW. It is less on a grid for which that much is severe.
+  double get_min_loss_mw() const { return load_mw > 0 ? std::min(6.0, 0.025 * load_mw) : 6.0; }
 
   /// Allows for an incident that the table does not yet reflect.
   void subtract_incident(double lost_mw, double lost_inertia_share);

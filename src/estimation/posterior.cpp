@@ -13,6 +13,10 @@ namespace {
 constexpr double min_hypothesis_weight = 3e-5;
 constexpr double min_source_weight = 1e-5;
 
+/// One wide source stands for those of a less probable hypothesis, with this evidence.
+constexpr double min_enumerated_weight = 7e-4;
+constexpr double typical_evidence = 1;
+
 constexpr double min_shed_share = -0.1;  // Feeders that export can open first.
 constexpr double max_coverage_ratio = 2.5;
 
@@ -21,10 +25,10 @@ double get_newest_share(const SourceEstimate& source) {
   return total_mw > 0 ? std::clamp(source.newest_mw / total_mw, 0.0, 1.0) : 1;
 }
 
-/// The load shed by the time of `confirmation`, as a share of the source's `loss_count` losses.
+/// The load shed by the time of `confirmation`, as a share of all the source's losses.
 Gaussian compute_confirmed_share(const ShedConfirmation& confirmation, const SourceEstimate& source,
-                                 int loss_count, Gaussian shed_share) {
-  const double scale = loss_count > confirmation.loss_count ? 1 - get_newest_share(source) : 1;
+                                 GridTime last_onset, Gaussian shed_share) {
+  const double scale = last_onset > confirmation.as_of ? 1 - get_newest_share(source) : 1;
   const Gaussian recorded = confirmation.measured_share.multiply_by({scale, 0});
   // Later samples may have revealed more shed load. Too small a share would inflate the total.
   const Gaussian revised{shed_share.mean - confirmation.later_share, shed_share.variance};
@@ -54,8 +58,13 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
       continue;
     }
     const std::size_t first_index = sources_.size();
-    estimate_sources({point, dynamics, observation, hypothesis.filter, *hypothesis.loss},
-                     min_source_weight * total_weight / hypothesis.weight, sources_);
+    if (hypothesis.weight > min_enumerated_weight * std::min(total_weight, 1.0)) {
+      estimate_sources({point, dynamics, observation, hypothesis.filter, *hypothesis.loss},
+                       min_source_weight * total_weight / hypothesis.weight, sources_);
+    } else {
+      sources_.push_back(
+          make_unknown_source(hypothesis.filter, *hypothesis.loss, typical_evidence));
+    }
     // A filter does not know that shed load cannot be negative.
     const ShedShare shed_share = hypothesis.compute_shed_share();
     const double weight =
@@ -68,6 +77,7 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
     const bool has_signature = hypothesis.has_step_signature(observation, dynamics.step_law);
     groups_.push_back(
         {first_index, sources_.size() - first_index, shed_share, hypothesis.loss->count,
+         hypothesis.loss->onset,
          has_signature || observation.time - hypothesis.loss->onset >= ramp_proof_time});
   }
   const double scale = 1 / (loss_weight + no_loss_probability_);
@@ -101,11 +111,11 @@ bool Posterior::can_use(const ShedConfirmation& confirmation) const {
     for (const SourceEstimate& source : get_sources(group)) {
       const double measured_mw =
           source.total_mw.mean *
-          compute_confirmed_share(confirmation, source, group.loss_count, group.shed_share.value)
+          compute_confirmed_share(confirmation, source, group.last_onset, group.shed_share.value)
               .mean;
       const bool is_usable =
           group.loss_count <= confirmation.loss_count + 1 &&
-          measured_mw + 3 * ShedConfirmation::sigma_mw < max_coverage_ratio * confirmation.shed_mw;
+          measured_mw + 3 * confirmation.get_sigma_mw() < max_coverage_ratio * confirmation.shed_mw;
       usable_probability += is_usable ? source.weight : 0;
     }
   }
@@ -122,7 +132,7 @@ void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmati
     writer.set_unproven_share(group.is_newest_loss_proven ? 0 : get_newest_share(source));
     if (is_confirmed) {
       const Gaussian share =
-          compute_confirmed_share(*confirmation, source, group.loss_count, group.shed_share.value);
+          compute_confirmed_share(*confirmation, source, group.last_onset, group.shed_share.value);
       writer.add_confirmed_source(source, shed_share, share, *confirmation);
     } else {
       writer.add_source(source, shed_share);

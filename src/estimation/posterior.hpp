@@ -32,6 +32,7 @@ class Posterior {
     std::size_t source_count = 0;
     ShedShare shed_share;
     int loss_count = 0;
+    GridTime last_onset;
 
     /// False until the newest loss has had time to show a ramp after its phase spike.
     bool is_newest_loss_proven = false;

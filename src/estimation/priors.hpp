@@ -26,8 +26,8 @@ inline constexpr double unusual_switching = -9;
 inline constexpr double background_change = -4;
 /// If noise can hide a step, it competes with a small loss, which must not be explained away.
 inline constexpr double unverified_background_change = -9;
-/// Steps of power whose voltage changes cancel within a gap.
-inline constexpr double steps_hidden_in_gap = -5;
+/// Steps of power whose voltage changes cancel within a gap, for each pair of its periods.
+inline constexpr double steps_hidden_in_gap = -6.5;
 inline constexpr double wrong_voltage_level = -10;
 inline constexpr double frequency_jump = -12;
 

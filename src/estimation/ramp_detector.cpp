@@ -6,17 +6,21 @@
 namespace zomara {
 namespace {
 
-constexpr double min_depth_hz = 0.06;
-
 /// The slope of a small loss is under the noise of eight samples, but its depth lasts.
 constexpr int sustained_sample_count = 25;
 
 }  // namespace
 
+RampDetector::RampDetector(double load_rocof_hz_per_s) {
+  // The fall that 1.1% of the load causes in a second. A grid with more inertia wanders less.
+  constexpr double load_share_s = 0.011;
+  min_depth_hz_ = std::clamp(load_share_s * load_rocof_hz_per_s, 0.02, 0.06);
+}
+
 void RampDetector::add_sample(double change_hz) {
   std::shift_left(changes_hz_.begin(), changes_hz_.end(), 1);
   changes_hz_.back() = change_hz;
-  low_sample_count_ = change_hz < -min_depth_hz ? low_sample_count_ + 1 : 0;
+  low_sample_count_ = change_hz < -min_depth_hz_ ? low_sample_count_ + 1 : 0;
 }
 
 bool RampDetector::has_sustained_ramp() const {
@@ -27,7 +31,7 @@ bool RampDetector::has_sustained_ramp() const {
   if (low_sample_count_ >= sustained_sample_count) {
     return true;
   }
-  if (get_pair_hz(0) >= 0 || get_pair_hz(pair_count - 1) > -min_depth_hz) {
+  if (get_pair_hz(0) >= 0 || get_pair_hz(pair_count - 1) > -min_depth_hz_) {
     return false;
   }
   const double mean_fall_hz = (get_pair_hz(0) - get_pair_hz(pair_count - 1)) / (pair_count - 1);

@@ -8,6 +8,9 @@ namespace zomara {
 /// one: it leaves the 40 ms measurement window, and frequency returns to where it was.
 class RampDetector {
  public:
+  /// `load_rocof_hz_per_s` is the RoCoF of a deficit equal to the whole load.
+  explicit RampDetector(double load_rocof_hz_per_s);
+
   /// `change_hz` is the frequency less its value before the disturbance.
   void add_sample(double change_hz);
 
@@ -17,6 +20,7 @@ class RampDetector {
   static constexpr int pair_count = 4;
 
   std::array<double, 2 * pair_count> changes_hz_{};  ///< Oldest first.
+  double min_depth_hz_;
   int low_sample_count_ = 0;
 };
 

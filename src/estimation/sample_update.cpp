@@ -34,8 +34,12 @@ std::array<ShedClass, 3> make_shed_prior(const SampleContext& context,
   const double activity = std::max({hypothesis.shed_activity,
                                     std::min(missing_mw / total_mw - 0.05, unfinished_activity),
                                     context.expected_shed_mw / feeder_mw, is_hidden ? 1.0 : 0.0});
+  // Without steps to go by, relays need the longer ramp to confirm a loss.
+  const bool is_too_early = !context.dynamics.step_law.is_trusted && hypothesis.loss->has_step &&
+                            context.expected_shed_mw == 0 &&
+                            observation.time - hypothesis.loss->first_onset < 200ms;
   const double probability =
-      hypothesis.can_have_shed(observation.time)
+      hypothesis.can_have_shed(observation.time) && !is_too_early
           ? std::lerp(idle_probability, active_probability, std::min(activity, 1.0))
           : coincidence_probability;
   const double round_mw = (is_hidden ? 1 : 0.5) * missing_mw + 0.03 * total_mw;

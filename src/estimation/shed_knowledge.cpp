@@ -18,7 +18,7 @@ constexpr Duration repeat_period = 100ms;
 /// The total deficit that `confirmation` implies if it is complete, `score` standard errors up.
 double infer_total_mw(const ShedConfirmation& confirmation, double score) {
   const Gaussian share = confirmation.measured_share;
-  return (confirmation.shed_mw + score * ShedConfirmation::sigma_mw) /
+  return (confirmation.shed_mw + score * confirmation.get_sigma_mw()) /
          std::max(share.mean - score * share.get_sigma(), 1e-3);
 }
 

@@ -10,14 +10,15 @@ namespace zomara {
 
 /// From `shed_mw` to `shed_mw + unseen_mw` had opened by `as_of`.
 struct ShedConfirmation {
-  static constexpr double sigma_mw = 0.3;
-
   GridTime as_of;
   double shed_mw = 0;
   double unseen_mw = 0;
   Gaussian measured_share;  ///< What the trace showed at `as_of`: shed load over lost generation.
   int loss_count = 0;       ///< At `as_of`.
   double later_share = 0;   ///< The sum of the steps since then.
+
+  /// The error that does not grow with the load: that of a few feeders' tabled values.
+  double get_sigma_mw() const { return std::min(0.3, 0.1 * shed_mw); }
 };
 
 /// What a relay has been told about shed load, as against what it measures.

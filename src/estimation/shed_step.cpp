@@ -126,7 +126,7 @@ SwingFilter::Vector apply_shed(const SampleContext& context, Gaussian coupled_mw
 
   // Losses and shed load share the apparent ratio, so its error cancels in their quotient.
   const double certain_mw = compute_certain_mw(context.dynamics.step_law, coupled_mw);
-  if (certain_mw > 0 && filter.get_mean(coupled_lost_mw) > Observation::min_loss_step_mw) {
+  if (certain_mw > 0 && filter.get_mean(coupled_lost_mw) > context.observation.min_loss_step_mw) {
     filter.add_ratio_error(apparent_effect, certain_mw, lost_mw, coupled_lost_mw);
   }
   const double ratio_variance =

@@ -29,6 +29,14 @@ inline double compute_coupling_density(Gaussian coupled_mw, Gaussian size_mw, co
   if (!law.is_trusted) {
     return compute_log_uniform_density(coupled_mw);
   }
+  constexpr double range = StepLaw::max_coupling - StepLaw::min_coupling;
+  const double margin_mw = std::min(StepLaw::max_coupling * size_mw.mean - coupled_mw.mean,
+                                    coupled_mw.mean / StepLaw::min_coupling - size_mw.mean);
+  if (margin_mw > 0 &&
+      square(margin_mw) >
+          6 * (size_mw.variance + coupled_mw.variance / square(StepLaw::min_coupling))) {
+    return 1 / (range * size_mw.mean);
+  }
   const auto compute_uniform_density = [&](double min_coupling, double max_coupling) {
     const auto get_probability_below = [&](double coupling) {
       return Gaussian{coupled_mw.mean, coupled_mw.variance + square(coupling) * size_mw.variance}

@@ -21,7 +21,7 @@ class StepTally {
       (step_mw > 0 ? fall_mw_ : rise_mw_) += std::abs(step_mw);
     }
     if (std::abs(dip_pu_ - previous_pu) / law.dip_pu_per_mw >
-        std::max(Observation::min_loss_step_mw, resolution_mw)) {
+        std::max(observation.min_loss_step_mw, resolution_mw)) {
       change_time_ = observation.time;
     }
   }
