@@ -33,7 +33,7 @@ open" and "let others replace it", with nothing to order the two across concentr
 | A status is a short lease, and load counts until every lease has expired | Chosen. |
 
 With leases alone, and the policy and estimator unchanged, every saved case of the first four kinds
-held. The cost is time: a relay that fails after the census is replaced about 280 ms after the onset
+held. The cost is time: by the timeouts, a relay that fails after the census is replaced about 280 ms after the onset
 instead of 240 ms. One that fails before it is not affected.
 
 A relay whose last signal has not just been acknowledged sends its notice and follows it, instead
@@ -60,7 +60,7 @@ now left out.
 
 ## What the protocol test found
 
-A sweep needs about 2 s for a scenario and found a protocol fault in about 1 of 1,200. The test with
+A sweep needs about 2 s for a scenario and found a protocol fault in about 1 of 1,300. The test with
 ideal relays needs 65 ms, and failed 15 of its first 1,200 seeds after the redesign had cleared the
 saved cases.
 

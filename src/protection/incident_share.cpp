@@ -89,7 +89,9 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
     if (has_changed(sent.observation, observation)) {
       sent = {observation, now};
     }
+    // A peer must know every exclusion before it grants a lease.
     const bool is_refreshed =
+        ledger.get_standing(feeder).participation == wire::PARTICIPATION_EXCLUDED ||
         (index + repeat_count_) % (share_refresh_period / max_repeat_period) == 0;
     if (sent.change_time == now ||
         (is_repeat && (is_refreshed || now - sent.change_time <= share_repeat_duration))) {

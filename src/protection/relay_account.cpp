@@ -156,8 +156,10 @@ bool RelayAccount::is_replaceable(const FleetTimes& times) const {
 }
 
 bool RelayAccount::is_observed(const FleetTimes& times) const {
-  const GridTime settled = may_have_acted() ? get_last_opening_time() : requested_;
-  const GridTime needed = is_unable() ? observation.heard : settled;
+  GridTime needed = times.complete >= deadline_ ? requested_ : distant_past;
+  if (may_have_acted() && !is_unable()) {
+    needed = std::max(needed, get_last_opening_time());
+  }
   return observation.read >= std::max(needed, reset_time_) &&
          times.as_of - observation.read <= max_reading_age;
 }
