@@ -37,7 +37,12 @@ constexpr double aimed_share = 0.99;
 constexpr double idle_aimed_share = 1.04;
 /// Below 1, because the next feeders may include fewer failed relays than the earlier ones did.
 constexpr double idle_gain = 0.8;
+/// Past this share of the load, a step has so many feeders that their failures average out.
+constexpr double many_feeders_load_share = 0.14;
+constexpr double many_feeders_idle_gain = 1.15;
 
+/// A further private round adds this share of what is missing.
+constexpr double repeated_step_gain = 0.8;
 /// The private reach is this share of a low quantile of the deficit.
 constexpr double private_reach_share = 1.04;
 constexpr double private_reach_quantile = 0.15;
@@ -140,7 +145,7 @@ double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
   const ShedPolicy& policy = input.policy;
   const double step_mw = usual_reach_ratio * policy.get_top_up_mw(input.position.load_mw);
   if (reach_mw_ > 0) {
-    return std::max(reach_mw_, input.unconditional.get_reach_mw()) + idle_gain * step_mw;
+    return std::max(reach_mw_, input.unconditional.get_reach_mw()) + repeated_step_gain * step_mw;
   }
   const Mixture& total = policy.get_estimate().total_mw;
   const double cut_mw =
@@ -193,8 +198,12 @@ double LocalRounds::advance_common_reach(const ShedPolicy& policy) {
   const double passed_mw = std::min(series.common_reach_mw, max_reach_ratio * share * deficit_mw);
   const double max_mw = std::max(reach_mw_, passed_mw) + (idle_aimed_share - share) * deficit_mw;
   if (progress < max_settled_progress || !series.has_shed) {
+    const double gain =
+        series.common_reach_mw > many_feeders_load_share * policy.get_header().load_mw()
+            ? many_feeders_idle_gain
+            : idle_gain;
     const double growth =
-        1 + (series.has_shed ? aimed_share - share : idle_gain * (idle_aimed_share - share));
+        1 + (series.has_shed ? aimed_share - share : gain * (idle_aimed_share - share));
     series.common_reach_mw *= growth;
   }
   round_time_ = get_tick_time(tick_);

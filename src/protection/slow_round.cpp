@@ -57,6 +57,12 @@ double SlowRound::get_mean_of_three_hz(std::size_t first_index) const {
   return (blocks_hz_[first_index] + blocks_hz_[first_index + 1] + blocks_hz_[first_index + 2]) / 3;
 }
 
+double SlowRound::extrapolate_hz(Duration horizon) const {
+  // The two means are centred 1.75 s and 0.75 s ago.
+  const double later_hz = get_mean_of_three_hz(2);
+  return later_hz + (later_hz - get_mean_of_three_hz(0)) * (to_seconds(horizon) + 0.75);
+}
+
 double SlowRound::compute_trend_step_mw(Duration elapsed, const wire::TableHeader& header) const {
   const double margin_hz =
       elapsed > last_incident_round_delay ? late_margin_hz : recovery_margin_hz;
@@ -64,12 +70,9 @@ double SlowRound::compute_trend_step_mw(Duration elapsed, const wire::TableHeade
       !(blocks_hz_.back() < steady_minimum_hz_ + margin_hz)) {
     return 0;
   }
-  // The two means are centred 1.75 s and 0.75 s ago.
-  const double later_hz = get_mean_of_three_hz(2);
-  const double horizon_s = to_seconds(std::max(recovery_deadline - elapsed, min_horizon));
-  const double predicted_hz = later_hz + (later_hz - get_mean_of_three_hz(0)) * (horizon_s + 0.75);
+  const Duration horizon = std::max(recovery_deadline - elapsed, min_horizon);
   const double rocof_hz_per_s =
-      (steady_minimum_hz_ + recovery_margin_hz - predicted_hz) / horizon_s;
+      (steady_minimum_hz_ + recovery_margin_hz - extrapolate_hz(horizon)) / to_seconds(horizon);
   return std::clamp(2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s, 0.0,
                     max_step_share * std::abs(header.load_mw()));
 }
@@ -84,7 +87,9 @@ double SlowRound::compute_swing_step_mw(const ShedPolicy& policy) const {
   const double generation_mw =
       std::max<double>(header.load_mw() - policy.get_deficit_mw(), header.load_mw() / 2);
   const double centre_hz = nominal_hz_ * (1 - effective_droop_pu * missing_mw / generation_mw);
-  const double trough_hz = centre_hz - swing_decay_ratio * (crest_hz_ - centre_hz);
+  // An earlier incident can have left the centre lower, which only the trend shows.
+  const double trough_hz =
+      std::min(centre_hz - swing_decay_ratio * (crest_hz_ - centre_hz), extrapolate_hz(1s));
   const double rocof_hz_per_s =
       swing_rad_per_s * (steady_minimum_hz_ + recovery_margin_hz - trough_hz);
   return std::max(0.0, 2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s);

@@ -38,6 +38,7 @@ class SlowRound {
   double compute_swing_step_mw(const ShedPolicy& policy) const;
 
  private:
+  double extrapolate_hz(Duration horizon) const;
   double get_mean_of_three_hz(std::size_t first_index) const;
 
   double nominal_hz_;
