@@ -166,6 +166,7 @@ void AdaptiveScheme::update_incident(Now now) {
     missed_cut_until_ = now.grid + missed_cut_duration;
   }
   incident_->evidence = *evidence;
+  incident_->evidence.has_missed_cut = evidence->last_onset < missed_cut_until_;
   incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
 }
 

@@ -20,6 +20,13 @@ static_assert(max_share_gap < share_repeat_duration && max_share_gap < peer_time
 
 }  // namespace
 
+GridTime FleetTimes::get_lease_expiry(wire::Participation participation) const {
+  // A follower acts as the status arrives. A leader may act at one of the next three samples.
+  const Duration minimum =
+      (participation == wire::PARTICIPATION_ACKNOWLEDGED ? 4 : 2) * sample_period;
+  return as_of + std::clamp(max_share_period + 5 * lateness / 2, minimum, max_lease_duration);
+}
+
 void FleetClock::record_signal(GridTime now, const wire::IncidentSignal& signal) {
   const GridTime time = to_grid_time(signal.sample_ns());
   advance_as_of(now, time);

@@ -19,6 +19,9 @@ struct FleetTimes {
   Duration lateness{};               ///< From a sample to the arrival of its slowest signals.
   bool has_gap = false;  ///< Messages were missed, and the peers have yet to repeat them all.
   std::vector<bool> is_peer_current;  ///< By concentrator.
+
+  /// When a status that is sent now stops being a lease.
+  GridTime get_lease_expiry(wire::Participation participation) const;
 };
 
 /// Derives the `FleetTimes` from the measured lateness of signals, and from the peers' shares.

@@ -21,6 +21,7 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
   const wire::FleetLoad& load = status.load();
   return is_recent(status.sent_ns(), now, max_signal_age) &&
          is_recent(status.as_of_ns(), now, max_signal_age + signal_period) &&
+         status.lease_expiry_ns() <= status.as_of_ns() + max_lease_duration.count() &&
          is_recent(status.onset_ns(), now, max_onset_age) &&
          is_recent(status.census_ns(), now, max_onset_age) &&
          (!status.has_load() || (is_recent(load.complete_ns(), now, max_onset_age) &&
@@ -34,7 +35,7 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
 
 bool is_lease(GridTime now, const wire::IncidentStatus& status) {
   return status.participation() < wire::PARTICIPATION_AWAITED &&
-         is_recent(status.as_of_ns(), now, lease_duration);
+         now <= to_grid_time(status.lease_expiry_ns());
 }
 
 void FleetKnowledge::set_onsets(GridTime onset, GridTime last_onset) {
@@ -54,7 +55,7 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
   if (participation_ != wire::PARTICIPATION_ACKNOWLEDGED) {
     lead_expiry_ = distant_past;
   } else {
-    lead_expiry_ = to_grid_time(status.as_of_ns()) + lease_duration;
+    lead_expiry_ = to_grid_time(status.lease_expiry_ns());
   }
 }
 

@@ -59,9 +59,9 @@ void FleetLedger::begin_incident(GridTime census_time) {
   }
 }
 
-void FleetLedger::begin_census(GridTime time) {
+void FleetLedger::begin_census(GridTime time, Duration poll_delay) {
   census_time_ = time;
-  poll_relays(time, 0s);
+  poll_relays(time, poll_delay);
 }
 
 void FleetLedger::poll_relays(GridTime time, Duration delay) {

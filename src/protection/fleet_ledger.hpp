@@ -40,8 +40,9 @@ class FleetLedger {
   /// Discards the scope and the exclusions. Call `latch_order` before, and `begin_census` after.
   void begin_incident(GridTime census_time);
 
-  /// Expects a signal for the sample at `time` from every relay in the scope.
-  void begin_census(GridTime time);
+  /// Expects a signal for the sample at `time` from every relay in the scope. One that has not
+  /// seen the onset gets `poll_delay` longer, to answer a poll.
+  void begin_census(GridTime time, Duration poll_delay);
 
   GridTime get_onset() const { return onset_; }
   GridTime get_census_time() const { return census_time_; }

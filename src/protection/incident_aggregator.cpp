@@ -173,7 +173,9 @@ class IncidentAggregator::Implementation {
       activation_time_ = now;
       clock_.begin_incident();
     }
-    ledger_.begin_census(time);
+    // Relief depends on the first census only, because a later one already knows most failures.
+    const Duration round_trip = 2 * std::min<Duration>(floor_to_sample(now) - time, sample_period);
+    ledger_.begin_census(time, round_trip + (is_new_incident ? 0ms : routine_poll_extension));
     schedule_.record_census(now);
     is_active_ = has_new_census_ = true;
   }

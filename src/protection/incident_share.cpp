@@ -36,7 +36,7 @@ std::size_t append_observation(FeederId feeder, const FeederObservation& observa
   share.add_read_ages(encode_age(observation.read));
   share.add_opened_ages(encode_age(observation.opened));
   share.add_excluded_ages(encode_age(observation.excluded));
-  share.add_leased_ages(encode_age(observation.leased));
+  share.add_leased_ages(encode_age(observation.lease_expiry - max_lease_duration));
   share.add_has_failed(observation.has_failed);
   share.add_readiness(observation.readiness);
   share.add_is_open(observation.is_open);
@@ -132,7 +132,7 @@ FeederObservation read_observation(const wire::IncidentShare& share, int index) 
           .read = decode_age(share.read_ages(index)),
           .opened = decode_age(share.opened_ages(index)),
           .excluded = decode_age(share.excluded_ages(index)),
-          .leased = decode_age(share.leased_ages(index)),
+          .lease_expiry = decode_age(share.leased_ages(index)) + max_lease_duration,
           .readiness = share.readiness(index),
           .is_open = share.is_open(index),
           .has_failed = share.has_failed(index)};

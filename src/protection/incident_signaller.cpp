@@ -95,7 +95,7 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   signal.set_is_deaf(role.is_deaf);
   signal.set_is_untimed(status_time_ == sample_time_ || role.is_open);
   signal.set_is_unacknowledged(unacknowledged_since_ != distant_past || is_status_overdue());
-  if (evidence != nullptr && evidence->is_independent) {
+  if (evidence != nullptr && evidence->is_independent && !evidence->has_missed_cut) {
     signal.set_onset_ns(to_nanoseconds(evidence->onset));
     signal.set_last_onset_ns(to_nanoseconds(evidence->last_onset));
     signal.set_ceiling_mw(static_cast<float>(evidence->ceiling_mw));

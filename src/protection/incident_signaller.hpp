@@ -17,6 +17,7 @@ struct LocalEvidence {
   double ceiling_mw = 0;
   bool is_independent = true;  ///< If not, the onsets are those of a status, and are not signalled.
   bool is_loss_confirmed = false;
+  bool has_missed_cut = false;  ///< Its onsets may be the recovery, and are not signalled either.
 };
 
 /// A relay's part in the cut.

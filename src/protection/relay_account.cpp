@@ -42,7 +42,7 @@ void FeederObservation::merge_with(const FeederObservation& other) {
     is_open = other.is_open;
   }
   excluded = std::max(excluded, other.excluded);
-  leased = std::max(leased, other.leased);
+  lease_expiry = std::max(lease_expiry, other.lease_expiry);
 }
 
 void RelayAccount::reset_state(GridTime census_time, bool needs_reply) {
@@ -56,10 +56,9 @@ void RelayAccount::reset_state(GridTime census_time, bool needs_reply) {
 }
 
 void RelayAccount::request_signal(GridTime time, Duration delay) {
-  if (!is_late()) {
-    requested_ = time;
-    deadline_ = time + delay + reply_timeout;
-  }
+  const GridTime deadline = time + delay + reply_timeout;
+  deadline_ = is_late() ? std::min(deadline_, deadline) : deadline;
+  requested_ = is_late() ? requested_ : time;
 }
 
 void RelayAccount::merge_share(std::uint32_t peer_index, const FeederObservation& shared) {
@@ -94,7 +93,8 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
   }
   if (!is_opening(times) && (is_covered || times.complete > observation.heard + signal_period)) {
     const GridTime time = std::max(observation.heard + sample_period, times.complete);
-    request_signal(time, times.as_of - time + times.lateness);
+    request_signal(
+        time, times.as_of - time + times.lateness + (is_covered ? 0ms : routine_poll_extension));
   }
   observation.has_failed = !times.has_gap && has_failed(times, extension);
   // The fault may be this concentrator's, so a running peer must agree.
@@ -118,7 +118,8 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
   }
   if (is_served_ && participation_ <= (is_covered ? wire::PARTICIPATION_LATE
                                                   : wire::PARTICIPATION_ACKNOWLEDGED)) {
-    observation.leased = floor_to_sample(times.as_of);
+    observation.merge_with(
+        {.lease_expiry = floor_to_sample(times.get_lease_expiry(participation_))});
   }
 }
 
@@ -144,7 +145,7 @@ bool RelayAccount::has_current_exclusion(GridTime as_of) const {
 }
 
 GridTime RelayAccount::get_last_opening_time() const {
-  return std::max(observation.leased + lease_duration, command_time_) + breaker_confirmation_time;
+  return std::max(observation.lease_expiry, command_time_) + breaker_confirmation_time;
 }
 
 bool RelayAccount::is_replaceable(const FleetTimes& times) const {

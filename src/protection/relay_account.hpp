@@ -6,13 +6,16 @@
 
 namespace zomara {
 
+/// Four more polls for a relay that no cut is waiting for. A fleet makes thousands of such checks.
+inline constexpr Duration routine_poll_extension = 80ms;
+
 /// What the concentrators know of one feeder. Observations merge by time, in any order.
 struct FeederObservation {
-  GridTime heard = distant_past;     ///< The newest signal from its relay that was not deaf.
-  GridTime read = distant_past;      ///< The newest reading of its breaker by any relay.
-  GridTime opened = distant_past;    ///< The first sample that showed its newest opening.
-  GridTime excluded = distant_past;  ///< The newest sample at which a concentrator excluded it.
-  GridTime leased = distant_past;    ///< The same at which one let it follow or lead.
+  GridTime heard = distant_past;         ///< The newest signal from its relay that was not deaf.
+  GridTime read = distant_past;          ///< The newest reading of its breaker by any relay.
+  GridTime opened = distant_past;        ///< The first sample that showed its newest opening.
+  GridTime excluded = distant_past;      ///< The newest sample at which a concentrator excluded it.
+  GridTime lease_expiry = distant_past;  ///< The sample in which its last usable lease ends.
   wire::Readiness readiness = wire::READINESS_FOLLOWING;  ///< As of `heard`.
   bool is_open = false;                                   ///< As of `read`.
   bool has_failed = false;  ///< In the view of one concentrator, so it is not merged.

@@ -10,7 +10,7 @@ constexpr Duration acknowledgement_delay = 10ms;
 constexpr Duration poll_delay = 30ms;
 /// A status that has not arrived after this long is lost.
 constexpr Duration delivery_time = 20ms;
-constexpr Duration notice_repeat_period = 15ms;
+constexpr Duration repeat_period = 15ms;
 /// Candidates are updated at each sample for this long after a change or a census, while silent
 /// load settles.
 constexpr Duration update_duration = 160ms;
@@ -37,6 +37,8 @@ void StatusSchedule::send_statuses(GridTime now, const FleetTimes& times,
     }
     if (!messages[participation]) {
       common->mutable_incident_status()->set_participation(participation);
+      common->mutable_incident_status()->set_lease_expiry_ns(
+          to_nanoseconds(times.get_lease_expiry(participation)));
       messages[participation] = std::make_shared<wire::Message>(*common);
     }
     return messages[participation];
@@ -77,11 +79,11 @@ bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& reci
   }
   // The order depends on a notice, so both concentrators send it.
   if (standing.relevance == Relevance::covered) {
-    return standing != recipient.sent_standing || age >= notice_repeat_period;
+    return standing != recipient.sent_standing || age >= repeat_period;
   }
   if (standing.participation >= wire::PARTICIPATION_LATE) {
     // The other concentrator joins in if the first poll gets no reply.
-    return now - census_time_ >= poll_delay && age >= sample_period &&
+    return now - census_time_ >= poll_delay && age >= repeat_period &&
            (is_primary || now - recipient.punctual_time >= poll_delay);
   }
   if (recipient.request_time >=

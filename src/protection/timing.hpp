@@ -30,8 +30,8 @@ inline constexpr Duration notice_lifetime = 240ms;
 /// Older signals, shares and statuses are dropped.
 inline constexpr Duration max_signal_age = 400ms;
 
-/// A relay opens on a status only this long after the newest message that the status reflects.
-inline constexpr Duration lease_duration = 80ms;
+/// A relay opens on a status at most this long after the newest message that the status reflects.
+inline constexpr Duration max_lease_duration = 140ms;
 
 /// A relay sizes a cut on the load in a status for this long, counted in the same way.
 inline constexpr Duration load_lifetime = status_period + 80ms;

@@ -43,10 +43,12 @@ class SingleRelay {
   }
 
   void receive_notice(std::uint32_t rank, Duration age = 0s,
-                      wire::Participation participation = wire::PARTICIPATION_COUNTED) {
+                      wire::Participation participation = wire::PARTICIPATION_COUNTED,
+                      Duration lease_duration = 40ms) {
     wire::IncidentStatus status;
     status.set_sent_ns(to_nanoseconds(plant_.get_time()));
     status.set_as_of_ns(status.sent_ns());
+    status.set_lease_expiry_ns(to_nanoseconds(plant_.get_time() + lease_duration));
     status.set_participation(participation);
     status.mutable_notice()->set_order_id(1);
     status.mutable_notice()->set_rank(rank);
@@ -110,6 +112,7 @@ TEST(Protection, FollowsOnlyAFreshNoticeThatCoversAndCountsIt) {
   relay.run_until(loss_time + 100ms);
   relay.receive_notice(74);
   relay.receive_notice(80, 600ms);
+  relay.receive_notice(80, 0s, wire::PARTICIPATION_COUNTED, -1ms);
   relay.receive_notice(80, 0s, wire::PARTICIPATION_EXCLUDED);
   EXPECT_TRUE(relay.trips.empty());
   relay.receive_notice(80);
