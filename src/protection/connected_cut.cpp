@@ -13,6 +13,8 @@ constexpr double max_awaited_share = 0.08;
 /// A top-up is proposed by relays within this share of the load past its end, unless it is late.
 constexpr double proposer_load_share = 0.04;
 constexpr Duration stall_delay = 400ms;
+/// Tabled load can be this many times what a calibrated trace shows shed.
+constexpr double max_shed_error_ratio = 1.1;
 /// More than a cut-off relay takes, and within the limit even if the median is 50% too high.
 constexpr double uncalibrated_share = 0.72;
 
@@ -57,7 +59,10 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
   const Shortfall total = policy.compute_total();
   const Shortfall missing = policy.compute_missing();
   missing_mw_ = missing.median_mw;
-  const double unseen_mw = fleet.get_opened_after_mw(time);
+  // The edge of a sag can hide openings from the trace for a few samples.
+  const double unseen_mw =
+      std::max(fleet.get_opened_after_mw(time),
+               opened_mw - max_shed_error_ratio * policy.get_estimate().shed_mw);
   max_pending_mw_ =
       std::min(missing_mw_ + 2 * policy.get_estimate().missing_mw.get_sigma_mw() - unseen_mw,
                get_max_uncalibrated_mw(fleet, policy));

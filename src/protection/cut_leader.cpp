@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <utility>
+
+#include "protection/late_opening.hpp"
 
 namespace zomara {
 namespace {

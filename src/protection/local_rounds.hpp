@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "protection/round_series.hpp"
 #include "protection/unconditional_cut.hpp"
 
 namespace zomara {
@@ -12,17 +13,13 @@ struct RoundInput {
   const ShedPolicy& policy;
   const ArmedPosition& position;
   const UnconditionalCut& unconditional;
-
   bool is_disconnected = false;
   bool is_urgent = false;  ///< Frequency is too low to wait for the schedule.
 };
 
-/// Completes a cut with no message, in series of rounds at fixed times after the onset. Connected
-/// relays follow the same schedule on their own traces, so they know when a silent relay may open.
-///
-/// Relays disagree on the deficit by 10% or more, but agree on the share of it that has been shed.
-/// A reach that starts from a tabled figure and grows with that share is therefore the same at
-/// every relay, and keeps the order (journal/local-rounds.md).
+/// Schedules the rounds that complete a cut with no message, at fixed times after the onset.
+/// Connected relays follow the same schedule on their own traces, so they know when a silent relay
+/// may open.
 class LocalRounds {
  public:
   /// The schedule advances at samples that lie `tick_offset` plus whole periods after the onset.
@@ -49,29 +46,21 @@ class LocalRounds {
   bool is_running() const { return series_.has_value(); }
 
  private:
-  struct Series {
-    double private_reach_mw = 0;  ///< For the first two rounds; 0 if the relay takes no part.
-    double common_reach_mw = 0;
-
-    int round_count = 0;
-    bool has_shed = false;  ///< The common reach has met a closed feeder.
-  };
-
   GridTime get_tick_time(std::int64_t tick) const {
     return onset_ + tick_offset + tick * tick_period;
   }
   bool is_series_due(const RoundInput& input, std::int64_t previous_tick) const;
   double compute_private_reach_mw(const RoundInput& input) const;
-  /// Both return this relay's reach in the round, or 0.
+  /// Returns this relay's reach in the round at the newest tick, or 0.
   double run_round(const RoundInput& input);
-  double advance_common_reach(const ShedPolicy& policy);
 
   GridTime onset_ = distant_past;
   std::int64_t tick_ = -1;
   std::array<double, 3> covered_shares_{};  ///< At the last three ticks, oldest first.
   GridTime round_time_ = distant_past;
   GridTime step_time_ = distant_past;
-  std::optional<Series> series_;
+  std::optional<RoundSeries> series_;
+  bool is_in_series_ = false;  ///< Otherwise the relay only predicts the series of others.
   double reach_mw_ = 0;
   bool has_passed_gap_ = false;
 };

@@ -57,8 +57,4 @@ class UnconditionalCut {
   double round_reach_mw_ = 0;
 };
 
-/// Whether a relay that stayed closed in the window, and may yet lie in the first 60%, opens now.
-/// It adds to a completed cut, so relays take turns and each checks that the limit has room.
-bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position);
-
 }  // namespace zomara

@@ -56,6 +56,14 @@ TEST_F(TableLatchTest, SubtractsAnEarlierCutFromATableThatPredatesIt) {
   EXPECT_EQ(get_position(15s).preceding_mw, 30);
 }
 
+TEST_F(TableLatchTest, DoesNotSubtractTheCutOfAConnectedFleet) {
+  latch.begin_incident(start_time + 1s);
+  latch.record_cut(start_time + 2s, 170);
+  latch.end_incident(0);
+  latch.begin_incident(start_time + 15s);
+  EXPECT_EQ(get_position(15s).preceding_mw, 200);
+}
+
 TEST_F(TableLatchTest, KeepsTheOrderOfTheOnsetUnlessAConcentratorNamesAnother) {
   const auto header = make_header(5, 0s);
   wire::OrderHeader& pending = *header->add_orders();

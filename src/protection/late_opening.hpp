@@ -1,0 +1,12 @@
+#pragma once
+
+#include "protection/shed_policy.hpp"
+#include "protection/table_latch.hpp"
+
+namespace zomara {
+
+/// Whether a relay that the cut has passed over, and that may lie in the promised 60%, opens now.
+/// It adds to a completed cut, so ranks have separate time slots and each checks the limit.
+bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position);
+
+}  // namespace zomara

@@ -1,0 +1,45 @@
+#include "protection/late_opening.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protection/posteriors.hpp"
+
+namespace zomara {
+namespace {
+
+std::optional<Duration> find_opening_time(GaussianLoss loss, std::uint32_t rank,
+                                          double shed_share = 0.97) {
+  for (Duration elapsed = 40ms; elapsed < 10s; elapsed += 100ms) {
+    if (is_late_opening_due(loss.make_policy(elapsed, shed_share), make_position(rank))) {
+      return elapsed;
+    }
+  }
+  return std::nullopt;
+}
+
+TEST(LateOpening, GivesAdjacentRanksSeparateSlots) {
+  EXPECT_EQ(find_opening_time({100, 10}, 24), 740ms);
+  EXPECT_EQ(find_opening_time({100, 10}, 25), 840ms);
+}
+
+TEST(LateOpening, OpensADoubtfulRankLastButWithinTwoSeconds) {
+  EXPECT_EQ(find_opening_time({100, 6}, 35), 1440ms);
+  EXPECT_EQ(find_opening_time({100, 5}, 35), 1840ms);
+}
+
+TEST(LateOpening, NeverOpensARankThatIsMoreProbablyBeyondTheCut) {
+  EXPECT_FALSE(find_opening_time({100, 10}, 42));
+}
+
+TEST(LateOpening, AddsNothingToACutThatIsNearItsLimit) {
+  EXPECT_FALSE(find_opening_time({100, 10}, 24, 1.06));
+}
+
+TEST(LateOpening, DoesNotApplyToASumOfLosses) {
+  GaussianLoss losses(48, 1);
+  losses.estimate.last_onset += 500ms;
+  EXPECT_FALSE(find_opening_time(losses, 4));
+}
+
+}  // namespace
+}  // namespace zomara

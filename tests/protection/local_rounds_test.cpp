@@ -1,0 +1,84 @@
+#include "protection/local_rounds.hpp"
+
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "protection/local_cut.hpp"
+#include "protection/posteriors.hpp"
+
+namespace zomara {
+namespace {
+
+/// A relay that hears nothing, unless it `is_connected`.
+struct LocalRelay {
+  /// Returns whether it opens.
+  bool handle_sample(Duration elapsed, double shed_share) {
+    const ShedPolicy policy = loss.make_policy(elapsed, shed_share);
+    cut.unconditional.update_loss(policy);
+    return (cut.rounds.advance_schedule({policy, position, cut.unconditional, !is_connected}) &&
+            position.get_threshold_mw() < cut.rounds.get_reach_mw()) ||
+           cut.unconditional.covers_position(policy, position, is_connected);
+  }
+
+  GaussianLoss loss;
+  ArmedPosition position;
+  bool is_connected = false;
+  bool is_open = false;
+  LocalCut cut;
+};
+
+/// Every tenth relay is dead, and the medians of the others are up to 12% wrong.
+std::vector<LocalRelay> run_blackout(double deficit_mw) {
+  std::vector<LocalRelay> relays;
+  for (std::uint32_t rank = 1; rank < 150; ++rank) {
+    if (rank % 10 != 0) {
+      const double mean_mw = deficit_mw * (0.88 + 0.04 * (rank * 3 % 7));
+      relays.push_back({{mean_mw, 0.1 * mean_mw}, make_position(rank)});
+    }
+  }
+  double shed_mw = 0;
+  for (Duration elapsed = 40ms; elapsed < 3s; elapsed += LocalRounds::tick_period) {
+    const double shed_share = shed_mw / deficit_mw;
+    for (LocalRelay& relay : relays) {
+      if (!relay.is_open && relay.handle_sample(elapsed, shed_share)) {
+        relay.is_open = true;
+        shed_mw += feeder_mw;
+      }
+    }
+  }
+  return relays;
+}
+
+TEST(LocalRounds, ShedTheDeficitInOrderAlthoughEstimatesDisagree) {
+  for (int deficit_mw = 45; deficit_mw <= 170; deficit_mw += 5) {
+    const std::vector<LocalRelay> relays = run_blackout(deficit_mw);
+    const auto open_count = std::ranges::count_if(relays, &LocalRelay::is_open);
+    EXPECT_NEAR(feeder_mw * static_cast<double>(open_count), deficit_mw, 0.08 * deficit_mw);
+    EXPECT_TRUE(std::ranges::is_partitioned(relays, &LocalRelay::is_open)) << deficit_mw << " MW";
+  }
+}
+
+TEST(LocalRounds, LeaveASmallLossToTheGovernors) {
+  EXPECT_TRUE(std::ranges::none_of(run_blackout(15), &LocalRelay::is_open));
+}
+
+TEST(LocalRounds, DoNotBeginWhileAConnectedFleetIsShedding) {
+  LocalRelay relay{{100, 1}, make_position(40)};
+  for (Duration elapsed = 40ms; elapsed < 1s; elapsed += LocalRounds::tick_period) {
+    EXPECT_FALSE(relay.handle_sample(elapsed, elapsed < 400ms ? 0.6 : 0.7));
+  }
+}
+
+TEST(LocalRounds, DelayAConnectedRelayOnlyAroundASeriesThatShedsNothing) {
+  LocalRelay relay{{100, 1}, make_position(90), true};
+  for (Duration elapsed = 40ms; elapsed < 1100ms; elapsed += sample_period) {
+    relay.handle_sample(elapsed, 0.6);
+    const RankingRange range = relay.cut.rounds.get_doubtful_range(
+        relay.loss.make_policy(elapsed, 0.6), start_time + elapsed - breaker_confirmation_time);
+    EXPECT_EQ(range.end_mw > 0, elapsed > 320ms && elapsed < 640ms) << elapsed / 1ms << " ms";
+  }
+}
+
+}  // namespace
+}  // namespace zomara
