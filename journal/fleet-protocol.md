@@ -87,3 +87,14 @@ One relay's wrong estimate could take the fleet with it, because one neighbour's
 was enough. Current estimates now vote. In the one collapse examined (seed 110001050) that did not
 help, because many relays were wrong together; the estimator had to be fixed. The vote was kept
 because it also stops one neighbour that has not seen the loss from blocking a right notice.
+
+A proposal first needed two buses, so the boldest 5% of the fleet set the cut. With five, over-sheds
+in 60 variants of 10 failing scenarios fell from 12 to 2. Mean relief rose from 159 to 164 ms in 48
+trips, and the slowest stayed at 236 ms.
+
+## Timeouts
+
+| Change | Result |
+|---|---|
+| A follower's lease of 40 ms plus lateness, instead of 80 ms | With the 46 cheapest crashing 8 ms after the onset sample, median relief fell from 370 to 329 ms in 24 trips |
+| Time for more polls in a later census and at a heartbeat; a relay that missed the cut starts no census | With one concentrator down, 5% loss and 20 ms of delay, healthy relays had been excluded before a second loss in 15 of 50 variants of two scenarios. The 12 that were run again held. |

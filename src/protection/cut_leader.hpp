@@ -21,7 +21,7 @@ enum class LeadAction : std::uint8_t {
   open_silently,  ///< Lower ranks that were replaced must not follow.
   open,           ///< With a notice.
   open_on_lease,  ///< The cut was sized on the fleet's load. With no lease, only the notice goes.
-  propose,        ///< It becomes a notice once another bus supports it.
+  propose,        ///< It becomes a notice once other buses support it.
 };
 
 /// A cut through `rank`, which is the relay's own unless it is proposed.

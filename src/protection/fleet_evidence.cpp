@@ -79,17 +79,25 @@ bool FleetEvidence::has_witness(FeederId sender, double cut_mw, GridTime since) 
 
 wire::ShedNotice FleetEvidence::match_proposal(FeederId sender, const wire::ShedNotice& proposal) {
   constexpr Duration proposal_lifetime = 60ms;
+  // With a smaller quorum, the few boldest posteriors set the cut (journal/fleet-protocol.md).
+  constexpr std::size_t buses_per_proposal = 8;
+  constexpr std::size_t min_quorum = 2;
+  constexpr std::size_t max_quorum = 5;
   const GridTime time = to_grid_time(proposal.issued_ns());
-  wire::ShedNotice& own = proposals_[to_index(grid_[sender].bus)];
-  own.Clear();
-  const wire::ShedNotice* highest = &wire::ShedNotice::default_instance();
+  const std::size_t quorum =
+      std::clamp(grid_.buses.size() / buses_per_proposal, min_quorum, max_quorum);
+  proposals_[to_index(grid_[sender].bus)] = proposal;
+  std::vector<const wire::ShedNotice*> recent;
   for (const wire::ShedNotice& other : proposals_) {
-    if (other.rank() > highest->rank() && is_recent(other.issued_ns(), time, proposal_lifetime)) {
-      highest = &other;
+    if (other.rank() > 0 && is_recent(other.issued_ns(), time, proposal_lifetime)) {
+      recent.push_back(&other);
     }
   }
-  own = proposal;
-  return highest->rank() < proposal.rank() ? *highest : proposal;
+  if (recent.size() < quorum) {
+    return {};
+  }
+  std::ranges::sort(recent, std::greater(), &wire::ShedNotice::rank);
+  return recent[quorum - 1]->rank() < proposal.rank() ? *recent[quorum - 1] : proposal;
 }
 
 }  // namespace zomara

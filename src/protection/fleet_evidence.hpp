@@ -32,8 +32,7 @@ class FleetEvidence {
   /// must be a neighbour of `sender`, which measures the same bus, unless none has signalled.
   bool has_witness(FeederId sender, double cut_mw, GridTime since) const;
 
-  /// Returns the lower of `proposal` and the highest recent one from another bus. Its rank
-  /// is 0 if there is none.
+  /// Lowers `proposal` to the rank that a quorum of buses has lately proposed, or to 0.
   wire::ShedNotice match_proposal(FeederId sender, const wire::ShedNotice& proposal);
 
  private:

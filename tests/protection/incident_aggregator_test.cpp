@@ -136,10 +136,11 @@ TEST(IncidentAggregator, DropsANoticeThatTheSendersNeighboursContradict) {
   EXPECT_EQ(pair.get_status().notice().rank(), 60);
 }
 
-TEST(IncidentAggregator, AcceptsAProposalOnlyAsFarAsASecondBusSupportsIt) {
+TEST(IncidentAggregator, AcceptsAProposalOnlyAsFarAsFiveBusesSupportIt) {
   AggregatorPair pair;
   pair.run_for(40ms);
-  for (const auto& [feeder, rank] : {std::pair(0, 90), std::pair(1, 80), std::pair(100, 60)}) {
+  for (const auto& [feeder, rank] : {std::pair(0, 90), std::pair(1, 80), std::pair(50, 70),
+                                     std::pair(100, 60), std::pair(150, 75), std::pair(200, 85)}) {
     wire::IncidentSignal signal = pair.make_signal();
     signal.mutable_proposal()->set_order_id(1);
     signal.mutable_proposal()->set_rank(rank);
