@@ -23,7 +23,8 @@ Shard::Shard(const Grid& grid, std::uint32_t concentrator_index, std::uint32_t c
     : grid_(grid),
       substations_(list_served_substations(grid, {Role::concentrator, concentrator_index},
                                            concentrator_count)),
-      slots_(grid.feeders.size(), std::numeric_limits<std::uint32_t>::max()) {
+      slots_(grid.feeders.size(), std::numeric_limits<std::uint32_t>::max()),
+      confirmed_times_(grid.substations.size(), GridTime::min()) {
   for (const SubstationId substation : substations_) {
     for (const FeederId feeder : grid[substation].feeders) {
       slots_[to_index(feeder)] = feeders_.size();
@@ -49,7 +50,33 @@ const ServedFeeder* Shard::add_report(GridTime now, const Report& report) {
   if (report.breaker) {
     update_breaker(*feeder, report.sample_time, *report.breaker);
   }
+  if (report.movement_count) {
+    confirm_readings(grid_[report.feeder].substation, report.sample_time, *report.movement_count);
+  }
   return feeder;
+}
+
+/// Counts only rise, so if older readings have the same sum, no breaker has moved since.
+void Shard::confirm_readings(SubstationId substation, GridTime read_time,
+                             std::uint16_t movement_count) {
+  GridTime& confirmed_time = confirmed_times_[to_index(substation)];
+  if (read_time <= confirmed_time) {
+    return;
+  }
+  const std::span<ServedFeeder> feeders = get_feeders(substation);
+  std::uint16_t known_count = 0;
+  for (const ServedFeeder& feeder : feeders) {
+    if (feeder.breaker_read_time > read_time) {
+      return;
+    }
+    known_count += count_movements(feeder.breaker);
+  }
+  if (known_count == movement_count) {
+    confirmed_time = read_time;
+    for (ServedFeeder& feeder : feeders) {
+      feeder.breaker_read_time = read_time;
+    }
+  }
 }
 
 bool Shard::add_status(GridTime now, FeederId sender, const wire::RelayStatus& status) {

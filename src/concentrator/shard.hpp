@@ -47,10 +47,13 @@ class Shard {
   const std::vector<SubstationId>& get_substations() const { return substations_; }
 
  private:
+  void confirm_readings(SubstationId substation, GridTime read_time, std::uint16_t movement_count);
+
   const Grid& grid_;
   std::vector<SubstationId> substations_;
-  std::vector<ServedFeeder> feeders_;  ///< Grouped by substation.
-  std::vector<std::uint32_t> slots_;   ///< By feeder: its index in `feeders_`, if it is served.
+  std::vector<ServedFeeder> feeders_;      ///< Grouped by substation.
+  std::vector<std::uint32_t> slots_;       ///< By feeder: its index in `feeders_`, if it is served.
+  std::vector<GridTime> confirmed_times_;  ///< By substation.
 };
 
 }  // namespace zomara

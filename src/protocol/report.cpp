@@ -11,7 +11,9 @@ constexpr std::uint8_t report_format_version = 1;
 constexpr std::uint8_t adaptive_flag = 1;
 constexpr std::uint8_t breaker_known_flag = 2;
 constexpr std::uint8_t breaker_open_flag = 4;
-constexpr std::uint8_t all_flags = adaptive_flag | breaker_known_flag | breaker_open_flag;
+constexpr std::uint8_t movement_count_flag = 8;
+constexpr std::uint8_t all_flags =
+    adaptive_flag | breaker_known_flag | breaker_open_flag | movement_count_flag;
 
 /// The wire layout: little-endian, IEEE 754, no padding.
 struct [[gnu::packed]] PackedReport {
@@ -30,6 +32,7 @@ struct [[gnu::packed]] PackedReport {
   float load_mw;
   float sampled_load_mw;
   std::uint16_t steady_ms;
+  std::uint16_t movement_count;
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -39,9 +42,9 @@ static_assert(sizeof(PackedReport) == encoded_report_size);
 
 EncodedReport encode_report(const Report& report) {
   const BreakerState breaker = report.breaker.value_or(BreakerState{});
-  const int flags = (report.is_adaptive ? adaptive_flag : 0) |
-                    (report.breaker ? breaker_known_flag : 0) |
-                    (breaker.is_open ? breaker_open_flag : 0);
+  const int flags =
+      (report.is_adaptive ? adaptive_flag : 0) | (report.breaker ? breaker_known_flag : 0) |
+      (breaker.is_open ? breaker_open_flag : 0) | (report.movement_count ? movement_count_flag : 0);
   return std::bit_cast<EncodedReport>(PackedReport{
       .format_version = report_format_version,
       .flags = static_cast<std::uint8_t>(flags),
@@ -58,6 +61,7 @@ EncodedReport encode_report(const Report& report) {
       .load_mw = report.load_mw,
       .sampled_load_mw = report.sampled_load_mw,
       .steady_ms = report.steady_ms,
+      .movement_count = report.movement_count.value_or(0),
   });
 }
 
@@ -87,6 +91,9 @@ std::optional<Report> decode_report(std::string_view bytes) {
   };
   if ((packed.flags & breaker_known_flag) != 0) {
     report.breaker = BreakerState{packed.operation_count, (packed.flags & breaker_open_flag) != 0};
+  }
+  if ((packed.flags & movement_count_flag) != 0) {
+    report.movement_count = std::uint16_t{packed.movement_count};
   }
   return report;
 }

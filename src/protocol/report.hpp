@@ -11,6 +11,11 @@
 
 namespace zomara {
 
+/// Returns how many times a breaker has opened or closed. It never decreases.
+constexpr std::uint32_t count_movements(const BreakerState& breaker) {
+  return 2 * breaker.operation_count - (breaker.is_open ? 1 : 0);
+}
+
 /// What a relay sends at each sample. A report replaces every earlier one, so any may be lost.
 struct Report {
   GridTime sample_time;
@@ -27,6 +32,9 @@ struct Report {
   float sampled_load_mw = 0;  ///< Not filtered. It equals `load_mw` while the breaker is open.
   /// The relay's own breaker. Empty while one of its openings is not yet on the relay's disk.
   std::optional<BreakerState> breaker;
+  /// The sum of `count_movements` over the substation's breakers, modulo 2^16, once all their
+  /// openings are synced. An unchanged sum is a new reading of every breaker.
+  std::optional<std::uint16_t> movement_count;
   /// How long frequency has stayed in the steady band at this relay. It saturates.
   std::uint16_t steady_ms = 0;
   bool is_adaptive = false;  ///< The relay holds a fresh table and its response model.
@@ -35,7 +43,7 @@ struct Report {
   bool operator==(const Report&) const = default;
 };
 
-inline constexpr std::size_t encoded_report_size = 65;
+inline constexpr std::size_t encoded_report_size = 67;
 using EncodedReport = std::array<char, encoded_report_size>;
 
 EncodedReport encode_report(const Report& report);

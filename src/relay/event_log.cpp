@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/log_limits.hpp"
+#include "protocol/report.hpp"
 
 namespace zomara {
 namespace {
@@ -117,6 +118,18 @@ std::optional<BreakerState> RelayEventLog::get_synced_state(std::size_t breaker_
     return std::nullopt;
   }
   return states_[breaker_index];
+}
+
+std::optional<std::uint16_t> RelayEventLog::count_synced_movements() const {
+  std::uint16_t movement_count = 0;
+  for (std::size_t index = 0; index < logs_.size(); ++index) {
+    const std::optional<BreakerState> state = get_synced_state(index);
+    if (!state) {
+      return std::nullopt;
+    }
+    movement_count += count_movements(*state);
+  }
+  return movement_count;
 }
 
 std::shared_ptr<const wire::Message> RelayEventLog::make_status() const {

@@ -31,6 +31,8 @@ class RelayEventLog {
 
   /// Returns nothing before the first sample, or while the breaker has an unsynced opening.
   std::optional<BreakerState> get_synced_state(std::size_t breaker_index) const;
+  /// Returns `Report::movement_count`.
+  std::optional<std::uint16_t> count_synced_movements() const;
 
   /// Returns a `RelayStatus` for the last sample.
   std::shared_ptr<const wire::Message> make_status() const;

@@ -285,6 +285,7 @@ class Relay::Implementation {
         .load_mw = to_finite_float(load_mw),
         .sampled_load_mw = to_finite_float(breaker_.is_open ? load_mw : sample.load_mw),
         .breaker = event_log_.get_synced_state(breaker_index_),
+        .movement_count = event_log_.count_synced_movements(),
         .steady_ms = to_saturated_milliseconds<std::uint16_t>(sample.time - steady_since),
         .is_adaptive = has_fresh_table(now) && config_.options.scheme != Scheme::fixed_stages,
         .alarms = get_alarms(now),

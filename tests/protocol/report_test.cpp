@@ -22,11 +22,13 @@ TEST(ReportTest, RoundTripsEveryField) {
                 9,
                 10,
                 BreakerState{11, true},
+                13,
                 12,
                 true,
                 5};
   EXPECT_EQ(decode_report(encode_to_string(report)), report);
   report.breaker.reset();
+  report.movement_count.reset();
   EXPECT_EQ(decode_report(encode_to_string(report)), report);
 }
 
