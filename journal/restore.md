@@ -23,8 +23,13 @@ noise, and still catches a 1 Hz swing that passes the limit by 10 mHz (`steady_m
 A restarted coordinator has not watched for 30 s. Relays run the same monitor and report the result,
 so a restore is accepted 8 s after every coordinator and concentrator restarts.
 
-A breaker can open just before a restore request, with its report still in transit. The API therefore
-holds the request until every readable breaker has been read again. Answers took 30 to 135 ms.
+A breaker can open just before a restore request, with its report still in transit. The API first held
+the request until every readable breaker had been read again. Now the first step waits for that, and
+the answer waits for the first step.
+
+A new cluster has measured no frequency at all, so it refused to undo a manual shed in the first 30 s
+of a scenario. Counting the time before a first start as steady would have weakened the interlock
+itself. The runner instead lets such a cluster run before time 0, as a system in service has.
 
 ## Pace
 
@@ -59,6 +64,53 @@ over no healthy feeder, and kept frequency above 49.96 Hz.
 Ordering more breakers after each failure would be faster, but if they all obeyed, the step would
 exceed 5 MW.
 
+## What "accepted" means
+
+19,353 `faults` scenarios had 149 restore failures. In 141 a restore was accepted while every open
+feeder's relay or breaker was faulty. The guess that these were repeats after a restore had closed all
+that it could was wrong: only 7 were. Typically a loss of 40 to 80 MW opens fewer than 46 feeders, and
+those relays then fail, which is inside the fault budget.
+
+| Option | Why not, or result |
+|---|---|
+| Accept, and wait for the relays (before) | Tells the operator that load is returning when none is |
+| Refuse at once if no open feeder's relay is heard (not built) | Wrong if one returns within 15 s. It cannot see a stuck breaker, or a fault just after the request |
+| Refuse with `no_headroom` (not built) | The one refusal that the promise names, and false |
+| **Commit the restore, and answer at its first closing; refuse if it ends without one** | "Accepted" implies "started", by construction. The median answer takes 0.6 s, from about 0.1 s |
+
+The unanswered request is in the store, so a new leader answers it. The other 8 failures, and what the
+first version of this design got wrong:
+
+- The leader paused just after accepting. Its successor had restarted since a substation was last
+  heard, so to it the log was incomplete. The confirmation is now committed.
+- A second "restore all" was refused as a different restore, because a manual shed had opened a feeder
+  since the first. It now joins the first and adds that opening.
+- Relays that had just failed, or that report but receive nothing, took four attempts for each step.
+  Failed steps also counted against the headroom. Load now counts when a closing is seen.
+- A relay that is cut off only outbound still obeys, and its neighbours confirm the closing. Such
+  relays now get orders when no other is left.
+- A repeated request was accepted for a closing 0.1 s before it, which a new leader saw 2 s late. It now
+  needs a step that started after it. It also gets its own 14 s.
+
+Of the same 149 scenarios, 24 now end with a restore that starts, and 125 with a refusal. Neither checker
+fails any, but **that overstates the result**: both excuse any refusal near a server fault (119) or after
+an accepted restore (6). In our verdict that excuse does not cover `feeders_unavailable` if any open
+feeder was healthy throughout, and the 15 s count from the request, not from the later answer.
+
+| The 125 refusals | Count |
+|---|---|
+| No open feeder could be operated at any instant of the 15 s | 112 |
+| One could for under 2 s | 11 |
+| Some relays were cut off only outbound, but the cause of their openings was unknown | 1 |
+| The same with a known cause; 23 stuck breakers and a leader change came first | 1 |
+
+**No system can start the 112.** Only a feeder's own relay can command its breaker, and a breaker may
+close only after a restore request, which reaches relays only over the wide-area network. A crashed
+or paused relay commands nothing, one that receives nothing cannot learn of the request, and a stuck
+breaker ignores commands. If one of these holds for every open feeder for 15 s, nothing closes. Accepting
+then breaks "starts within 15 s", and refusing breaks "is accepted". Only the refusal is true. Without a
+server fault, the sweep still reports it as `no_operable_breaker`.
+
 ## A trip during a restore
 
 60 runs tripped a second unit 0 to 10 s into a restore, with no faults. At first more than 25 broke
@@ -70,6 +122,17 @@ In 30 of them a view fails the check. A breaker recloses and trips again within 
 0.1 s old shows it closed. That was its position within the allowed 2 s, but the check compares only the
 two ends of that window. Showing closings late would hide most of these cases and make the view less
 current, so it was not done.
+
+Latency alone cannot remove those failures: an opening must be sampled and synced before any view shows
+it. A trip command, however, precedes its opening by 50 ms or more. The relay of a reclosed breaker now
+announces the command. While breakers are opening and one that closed in the last 2 s is still shown
+closed, a view waits up to 0.35 s. A log record also counts as a reading, up to 0.1 s before the next
+summary. In 40 new runs, 16 of them with a lossy network and a dead concentrator, views failed in 15
+before and in none after; the two changes were not measured apart. A relay that is cut off within 2 s of
+reclosing announces nothing, so its view can still fail that check, although it is under 2 s old.
+
+One of the 40 broke the order: a trip came 0.27 s after the table that first armed a reclosed feeder,
+and other relays acted on that table while its own relay did not. Such a feeder is now silent for one table.
 
 ## Manual shed
 

@@ -22,6 +22,9 @@ seed 146) found a cut-off relay with a 21 s old table opening above one. Keeping
 a while does not end the problem, since each such table starts the wait again. It is silent instead:
 it still acts, and no new table promises that it will.
 
+That wait applied only while some relay was silent. A relay that is cut off only inbound keeps reporting,
+and two held-out scenarios broke the order that way. The age of the table that it reports now counts too.
+
 ## Silent relays across a change of leader
 
 A new leader may never have heard a silent relay. Each stored table therefore says how long each silent

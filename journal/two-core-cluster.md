@@ -31,8 +31,7 @@ With all but the last, the main job still failed 12 of 12.
 
 Tracing gRPC's timer thread showed that it sleeps until a wall-clock time. With the clock stepped back
 an hour and the store's leader then paused, no table was committed for the rest of the run. The same
-run passes with the replacement. gRPC 1.51 may schedule reconnections on another timer thread; a step
-while a member is already unreachable has not been tested.
+run passes with the replacement. Reconnection had the same fault on another thread ([failover.md](failover.md)).
 
 ## Waking less
 

@@ -106,7 +106,7 @@ class Concentrator::Implementation {
         return true;
       case wire::Message::kRelayStatus:
         if (message.relay_status().is_reopening()) {
-          summaries_.add_trip(sender);
+          summaries_.add_reopening();
           return true;
         }
         return shard_.add_status(now.grid, sender, message.relay_status());

@@ -10,7 +10,6 @@ namespace {
 constexpr std::size_t summary_overhead = 12;
 constexpr std::size_t max_relay_size = 60;
 constexpr std::size_t max_breaker_size = 23;
-constexpr int max_trip_count = 256;
 
 void fill_relay(const ServedFeeder& feeder, wire::RelaySummary& summary) {
   const Report& report = feeder.report;
@@ -49,20 +48,12 @@ SummarySender::SummarySender(const Grid& grid, const Shard& shard, std::uint32_t
   }
 }
 
-void SummarySender::add_trip(FeederId feeder) {
-  if (!trips_) {
-    trips_ = std::make_shared<wire::Message>();
-  }
-  if (trips_->fleet_summary().tripping_feeders_size() < max_trip_count) {
-    trips_->mutable_fleet_summary()->add_tripping_feeders(to_index(feeder));
-  }
-}
-
 void SummarySender::send_summary(GridTime now, const Shard& shard,
                                  std::span<const NodeId> coordinators, Outbox& outbox) {
-  if (trips_) {
-    trips_->mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now));
-    send_to_each(coordinators, std::exchange(trips_, nullptr), outbox);
+  if (std::exchange(has_reopening_, false)) {
+    const std::shared_ptr<wire::Message> message = make_summary(now);
+    message->mutable_fleet_summary()->set_has_reopening(true);
+    send_to_each(coordinators, message, outbox);
   }
   // An empty summary means that no relay is reachable, so listen for one period before the first.
   start_time_ = start_time_.value_or(now);

@@ -17,8 +17,8 @@ class SummarySender {
   SummarySender(const Grid& grid, const Shard& shard, std::uint32_t concentrator_index,
                 std::uint32_t concentrator_count);
 
-  /// The relay of `feeder` has commanded its reclosed breaker to open.
-  void add_trip(FeederId feeder);
+  /// A relay has commanded its reclosed breaker to open.
+  void add_reopening() { has_reopening_ = true; }
 
   void send_summary(GridTime now, const Shard& shard, std::span<const NodeId> coordinators,
                     Outbox& outbox);
@@ -30,7 +30,7 @@ class SummarySender {
     std::int64_t interval_parity = 0;
   };
 
-  std::shared_ptr<wire::Message> trips_;
+  bool has_reopening_ = false;
   IntervalTimer timer_{period};
   std::optional<GridTime> start_time_;
   std::vector<Progress> sent_;  ///< In the order of `Shard::get_feeders`.

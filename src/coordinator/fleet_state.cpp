@@ -53,26 +53,17 @@ bool FleetState::add_summary(GridTime now, std::uint32_t concentrator,
   for (const wire::BreakerSummary& breaker : summary.breakers()) {
     is_valid &= add_breaker(now, breaker);
   }
-  for (const std::uint32_t feeder : summary.tripping_feeders()) {
-    is_valid &= add_trip(sent_time, feeder);
+  if (summary.has_reopening()) {
+    last_trip_time_ = std::max(last_trip_time_, sent_time);
   }
   return is_valid;
 }
 
-bool FleetState::add_trip(GridTime sent_time, std::uint32_t feeder) {
-  if (feeder >= feeders_.size()) {
-    return false;
-  }
-  if (sent_time - feeders_[feeder].closing_time < max_view_age) {
-    reopening_deadlines_[feeder] = sent_time + opening_report_timeout;
-  }
-  return true;
-}
-
 bool FleetState::is_reopening_breaker(GridTime now) const {
-  return std::ranges::any_of(reopening_deadlines_, [&](const auto& entry) {
-    return now < entry.second && !feeders_[entry.first].breaker.is_open;
-  });
+  return now - last_trip_time_ < opening_report_timeout &&
+         std::ranges::any_of(feeders_, [now](const FeederStatus& feeder) {
+           return !feeder.breaker.is_open && now - feeder.closing_time < max_view_age;
+         });
 }
 
 bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
@@ -108,6 +99,7 @@ bool FleetState::add_breaker(GridTime now, const wire::BreakerSummary& breaker) 
 void FleetState::add_opening(const wire::LogRecord& record) {
   add_reading(feeders_[record.feeder()], to_grid_time(record.opened_ns()),
               {record.operation_count(), true});
+  last_trip_time_ = std::max(last_trip_time_, to_grid_time(record.opened_ns()));
 }
 
 void FleetState::set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters) {

@@ -85,8 +85,8 @@ class FleetState {
   /// healthy and other coordinators hear it.
   bool has_concentrator_majority(GridTime now) const;
 
-  /// True while a breaker that closed within a view's 2 s has been commanded open again, and its
-  /// opening is not yet reported. A view would then show a restoration that is already undone.
+  /// True while breakers are opening and one that closed within a view's 2 s is still shown closed.
+  /// It has the lowest rank, so a view would show a restoration that is already being undone.
   bool is_reopening_breaker(GridTime now) const;
 
   /// Returns nothing unless `is_current(now)`.
@@ -99,10 +99,9 @@ class FleetState {
  private:
   bool add_relay(GridTime now, const wire::RelaySummary& relay);
   bool add_breaker(GridTime now, const wire::BreakerSummary& breaker);
-  bool add_trip(GridTime sent_time, std::uint32_t feeder);
 
   std::vector<FeederStatus> feeders_;
-  std::map<std::uint32_t, GridTime> reopening_deadlines_;  ///< By feeder.
+  GridTime last_trip_time_;
   std::vector<ConcentratorStatus> concentrators_;
   GridTime newest_summary_time_;
   GridTime continuous_since_;

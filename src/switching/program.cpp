@@ -99,7 +99,10 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
       const SwitchingFeeder& feeder = context.feeders[target.feeder()];
       return !is_done(target) && feeder.is_relay_reachable && !feeder.is_stuck;
     };
-    if (is_running(program) && step.attempt_count() < max_attempt_count &&
+    // A restore that has only failed so far tries other breakers first, and these again later.
+    const bool is_searching = operation == BreakerOperation::close &&
+                              program.switched_count() == 0 && !program.failed_feeders().empty();
+    if (is_running(program) && !is_searching && step.attempt_count() < max_attempt_count &&
         std::any_of(step.targets().begin(), step.targets().end(), may_obey)) {
       step.set_attempt_count(step.attempt_count() + 1);
       step.set_expiry_ns(to_nanoseconds(context.now + step_timeout));

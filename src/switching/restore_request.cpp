@@ -24,6 +24,7 @@ wire::SwitchingProgram make_restore(const RestoreCommand& command, const std::st
   if (command.mw) {
     program.set_requested_mw(*command.mw);
   }
+  program.set_last_requested_ns(program.started_ns());
   program.set_has_named_feeders(!command.feeders.empty());
   program.set_last_switched_ns(state.restore().last_switched_ns());
   const std::set<FeederId> named(command.feeders.begin(), command.feeders.end());
@@ -100,6 +101,7 @@ SwitchingResult join_restore(const wire::SwitchingProgram& program, const Switch
     return make_refusal("restore_in_progress", "A different restore has not ended.");
   }
   record_closings(context, state);
+  current.set_last_requested_ns(program.last_requested_ns());
   *current.mutable_pending() = program.pending();
   return make_pending_result();
 }

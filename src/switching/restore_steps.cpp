@@ -151,14 +151,14 @@ bool start_step_within_headroom(const std::vector<FeederId>& step, const Switchi
 std::string_view find_stop_reason(const SwitchingContext& context,
                                   const wire::SwitchingState& state) {
   const wire::SwitchingProgram& program = state.restore();
+  if (context.now - to_grid_time(program.last_requested_ns()) < restore_start_timeout) {
+    return {};
+  }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   if (program.last_switched_ns() > program.started_ns()) {
     const bool has_retried =
         context.now - to_grid_time(program.last_switched_ns()) >= retry_duration;
     return has_retried && feeders.available.empty() ? "feeders_unavailable" : "";
-  }
-  if (context.now - to_grid_time(program.started_ns()) < restore_start_timeout) {
-    return {};
   }
   if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
     return failed->refusal_reason;

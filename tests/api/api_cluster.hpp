@@ -100,10 +100,10 @@ class ApiCluster {
     }
   }
 
-  void signal_trip(FeederId feeder) {
+  void signal_reopening() {
     wire::Message message;
     message.mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now.grid));
-    message.mutable_fleet_summary()->add_tripping_feeders(to_index(feeder));
+    message.mutable_fleet_summary()->set_has_reopening(true);
     send_message(Role::concentrator, message);
   }
 

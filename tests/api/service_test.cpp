@@ -155,7 +155,7 @@ TEST_F(Service, ViewWaitsForAReclosedBreakerThatIsTrippingAgain) {
   advance_time(1s);
   breakers[0].is_open = false;
   advance_time(1s);
-  signal_trip(FeederId{0});
+  signal_reopening();
   const std::uint64_t view = start_request(make_read("/view"), 0);
   advance_time(80ms);
   open_breaker(FeederId{0});
@@ -163,7 +163,7 @@ TEST_F(Service, ViewWaitsForAReclosedBreakerThatIsTrippingAgain) {
 
   breakers[0].is_open = false;
   advance_time(1s);
-  signal_trip(FeederId{0});  // This time the breaker is stuck.
+  signal_reopening();  // This time the breaker is stuck.
   const GridTime start_time = now.grid;
   EXPECT_EQ(read_json("/view")["open"].size(), 0);
   EXPECT_LT(now.grid - start_time, 400ms);

@@ -68,6 +68,29 @@ TEST_F(SummaryTest, ShowsOnlySyncedReadingsOfNeighbour) {
   EXPECT_FALSE(relays.contains(0));
 }
 
+TEST_F(SummaryTest, UnchangedMovementCountRereadsTheBreakerOfAFailedRelay) {
+  std::uint16_t movement_count = 0;
+  filter_report = [&](Report& report) {
+    report.movement_count = movement_count;
+    return report.feeder != FeederId{0};
+  };
+  collect_summaries(200ms);
+  EXPECT_EQ(breakers.at(0).read_ns(), to_nanoseconds(now.grid));
+  const std::int64_t opening_ns = to_nanoseconds(now.grid);
+  movement_count = 1;
+  collect_summaries(200ms);
+  EXPECT_EQ(breakers.at(0).read_ns(), opening_ns);
+}
+
+TEST_F(SummaryTest, ForwardsAReopeningAtTheNextTimer) {
+  wire::Message message;
+  message.mutable_relay_status()->set_is_reopening(true);
+  concentrator.handle_message(now, {Role::relay, 2}, message, outbox);
+  run_for(Concentrator::timer_period);
+  EXPECT_TRUE(
+      list_sent(leader, wire::Message::kFleetSummary).at(0).fleet_summary().has_reopening());
+}
+
 TEST_F(SummaryTest, ReportFromFutureDoesNotHideLaterOnes) {
   const GridTime end = now.grid + 100ms;
   filter_report = [&](Report& report) {

@@ -97,6 +97,17 @@ TEST_F(Commands, RestoreNeedsEveryCountedOpeningAndEveryBreakerRead) {
   EXPECT_TRUE(switch_orders.empty());
 }
 
+TEST_F(Commands, FieldCheckIsAuditedAndLoggedAndPermitsARestore) {
+  feeders[7].is_read = false;
+  shed_feeder_and_wait(35s);
+  ASSERT_EQ(request_restore(), "log_incomplete");
+  execute_command(FieldCheckCommand{SubstationId{1}, {FeederId{7}}, "crew 4"});
+  EXPECT_EQ(get_leader().get_state().audit.back().description(),
+            "Field check of S1, 1 open: crew 4");
+  EXPECT_NE(get_leader().get_state().log.find_entry(FeederId{7}, 1), nullptr);
+  EXPECT_EQ(request_restore(), "");
+}
+
 TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {
   shed_feeder_and_wait(35s);
   feeders[0].obeys_close_orders = false;

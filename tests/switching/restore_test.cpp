@@ -154,6 +154,15 @@ TEST_F(Restore, IsRefusedWithTheFeedersIfNoBreakerCanClose) {
   EXPECT_THAT(switched_feeders, IsEmpty());
 }
 
+TEST_F(Restore, RepeatedRequestGetsItsOwnStartTimeout) {
+  crash_relays();
+  run_restore({}, 10s);
+  run_restore({}, 10s);
+  stuck_feeders.clear();
+  advance_time(2s);
+  EXPECT_TRUE(find_outcome().value().is_accepted);
+}
+
 TEST_F(Restore, KeepsTheOrderWhenRelaysReturn) {
   crash_relays();
   run_restore({}, 5s);
