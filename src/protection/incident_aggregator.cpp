@@ -154,7 +154,7 @@ class IncidentAggregator::Implementation {
       last_loss_time_ = std::max(last_loss_time_, last_onset);
     }
     // If a peer has acknowledged the onset, its next share starts the incident here.
-    const bool is_new = is_active_ ? !is_counted : signal.is_unacknowledged();
+    const bool is_new = is_active_ ? !is_counted : signal.is_unacknowledged() || signal.is_deaf();
     if (is_new && evidence_.count_onset(sender)) {
       begin_census(now, to_grid_time(signal.onset_ns()), time);
     }

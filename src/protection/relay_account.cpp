@@ -108,6 +108,10 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
     exclusion_start_ = times.as_of;
   }
   participation_ = compute_participation(times);
+  record_lease(times, is_covered);
+}
+
+void RelayAccount::record_lease(const FleetTimes& times, bool is_covered) {
   const Duration step =
       std::min(times.as_of - std::exchange(updated_time_, times.as_of), sample_period);
   if (participation_ >= wire::PARTICIPATION_AWAITED || is_opening(times)) {

@@ -75,6 +75,7 @@ class RelayAccount {
     return observation.readiness == wire::READINESS_UNABLE && observation.heard >= reset_time_;
   }
   bool is_excluded(GridTime time) const;
+  void record_lease(const FleetTimes& times, bool is_covered);
   wire::Participation compute_participation(const FleetTimes& times) const;
   /// The sample that shows the last opening that its leases and its command can cause.
   GridTime get_last_opening_time() const;
