@@ -62,7 +62,8 @@ std::vector<std::size_t> compute_failure_distances(const wire::SwitchingProgram&
 std::vector<FeederId> order_retries(std::vector<FeederId> feeders, std::uint32_t retry_count) {
   if (!feeders.empty()) {
     std::ranges::sort(feeders, {}, [](FeederId feeder) { return to_index(feeder) * 0x9e3779b9U; });
-    std::ranges::rotate(feeders, feeders.begin() + retry_count % std::ssize(feeders));
+    std::rotate(feeders.begin(), feeders.begin() + retry_count % std::ssize(feeders),
+                feeders.end());
   }
   return feeders;
 }
