@@ -59,6 +59,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
   }
   fleet_onset_ = to_grid_time(status.onset_ns());
   census_time_ = to_grid_time(status.census_ns());
+  fleet_order_id_ = status.has_load() ? status.order_id() : fleet_order_id_;
   notice_time_ = status.has_notice() ? now.grid : notice_time_;
   if (!incident_ || !is_in_scope(now.grid)) {
     update_incident(now);
@@ -95,7 +96,7 @@ bool AdaptiveScheme::is_in_scope(GridTime now) const {
       incident_ && incident_->evidence.last_onset > incident_->evidence.onset;
   // Outside the scope, only the unconditional cut is known, and the whole cut is under twice that.
   return tables_.is_in_scope(has_further_loss ? 2 * incident_->expected_shed_mw : 0) ||
-         now - status_time_ < 2 * status_period || now - control_.get_command_time() < 1s;
+         has_recent_status(now) || now - control_.get_command_time() < 1s;
 }
 
 /// A drifting sensor still counts, because a slow real decline looks the same.
@@ -194,7 +195,15 @@ std::optional<ArmedPosition> AdaptiveScheme::find_follower_position(Now now) con
   if (!control_.may_follow(incident_->evidence.last_onset) || tables_.is_blocked(now.grid)) {
     return std::nullopt;
   }
-  return tables_.find_position(now.monotonic);
+  const std::optional<ArmedPosition> position = tables_.find_position(now.monotonic);
+  // A relay that missed the first loss can hold a newer order than the one that the fleet latched.
+  const bool may_have_missed_onset =
+      has_recent_status(now.grid) && control_.has_run_late_since(fleet_onset_);
+  if (position && may_have_missed_onset &&
+      fleet_order_id_.value_or(position->order_id) != position->order_id) {
+    return std::nullopt;
+  }
+  return position;
 }
 
 Duration AdaptiveScheme::get_elapsed_time() const {

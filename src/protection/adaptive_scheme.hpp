@@ -37,6 +37,7 @@ class AdaptiveScheme {
     bool has_table = false;
   };
 
+  bool has_recent_status(GridTime now) const { return now - status_time_ < 2 * status_period; }
   bool has_failed_sensor() const;
   double get_loss_probability() const;
   bool can_follow_without_estimate() const;
@@ -71,6 +72,7 @@ class AdaptiveScheme {
   IncidentSignaller signaller_;
   FallDetector fall_detector_;
   GridTime status_time_ = distant_past;
+  std::optional<std::uint64_t> fleet_order_id_;
   GridTime fleet_onset_ = distant_past;
   GridTime census_time_ = distant_past;
   GridTime notice_time_ = distant_past;

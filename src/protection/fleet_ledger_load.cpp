@@ -39,6 +39,7 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
     }
     const Entry& entry = entries_[to_index(*feeder)];
     const TabledFeeder& row = table_[*feeder];
+    const double doubtful_mw = entry.account.is_unable() ? 0 : row.load_mw;
     switch (entry.load_class) {
       case LoadClass::inactive:
         continue;
@@ -51,11 +52,11 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
         following.add_load(row.rank - 1, row.load_mw);
         break;
       case LoadClass::silent_closed:
-        closed.add_load(preceding_mw, row.load_mw);
+        closed.add_load(preceding_mw, doubtful_mw);
         break;
       case LoadClass::silent_unobserved:
         // A relay that had a lease may have opened at any position.
-        unobserved.add_load(entry.account.may_have_acted() ? 0 : preceding_mw, row.load_mw);
+        unobserved.add_load(entry.account.may_have_acted() ? 0 : preceding_mw, doubtful_mw);
         break;
     }
     preceding_mw += row.load_mw;

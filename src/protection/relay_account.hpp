@@ -63,6 +63,11 @@ class RelayAccount {
   /// Whether no message, past or future, can still open its breaker in this cut.
   bool is_replaceable(const FleetTimes& times) const;
 
+  /// Whether it has said that it cannot open, with or without a message.
+  bool is_unable() const {
+    return observation.readiness == wire::READINESS_UNABLE && observation.heard >= reset_time_;
+  }
+
   /// Whether another relay still reads its breaker.
   bool is_observed(const FleetTimes& times) const;
 
@@ -71,9 +76,6 @@ class RelayAccount {
 
  private:
   bool is_late() const { return observation.heard < requested_; }
-  bool is_unable() const {
-    return observation.readiness == wire::READINESS_UNABLE && observation.heard >= reset_time_;
-  }
   bool is_excluded(GridTime time) const;
   void record_lease(const FleetTimes& times, bool is_covered);
   wire::Participation compute_participation(const FleetTimes& times) const;

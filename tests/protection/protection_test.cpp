@@ -57,6 +57,16 @@ class SingleRelay {
     record_output();
   }
 
+  void receive_order(std::uint64_t order_id, Duration onset) {
+    wire::IncidentStatus status;
+    status.set_sent_ns(to_nanoseconds(plant_.get_time()));
+    status.set_as_of_ns(status.sent_ns());
+    status.set_onset_ns(to_nanoseconds(start_time + onset));
+    status.set_order_id(order_id);
+    status.mutable_load();
+    protection_.handle_status(get_now(), status, output_);
+  }
+
   std::vector<TripDecision> trips;
   std::uint32_t rank_noticed_with_trip = 0;
 
@@ -173,6 +183,19 @@ TEST(Protection, FollowsAfterAPauseOnceItIsCountedAgain) {
   relay.run_until(loss_time + 600ms);
   relay.receive_notice(80);
   EXPECT_EQ(relay.trips.size(), 1);
+}
+
+TEST(Protection, ActsOnlyInTheFleetsOrderAfterMissingAnOnset) {
+  for (const auto& [order_id, trip_count] : {std::pair(1U, 1U), std::pair(2U, 0U)}) {
+    SingleRelay relay(1);
+    relay.schedule_event();
+    relay.run_until(1500ms);
+    relay.run_until(1620ms, true);
+    relay.run_until(2s);
+    relay.receive_order(order_id, 1560ms);
+    relay.run_until(loss_time + 200ms);
+    EXPECT_EQ(relay.trips.size(), trip_count) << "order_id " << order_id;
+  }
 }
 
 TEST(Protection, UsesItsFixedStageOnceItsTableHasExpired) {
