@@ -79,3 +79,36 @@ Two changes each cleared one sweep failure. Together they made
   that opens just ahead of them (`relief` seed 20230, which breaks the order).
 - A concentrator begins no new incident while a notice is unexpired. Today that discards the
   exclusions, and relays that were replaced follow (`protection` seed 21389: 48.9 MW for 13.3).
+
+## Second version
+
+59 of 20,000 `protection` scenarios still broke a promise. [cut-off-relays.md](cut-off-relays.md) and
+[local-rounds.md](local-rounds.md) have the rules for a relay that hears nothing, which replace those above.
+
+**Proposals.** Only the relay at the end of the cut could extend it, whatever its posterior. Over 3,149 unit trips, the
+0.1% quantile at 60 ms was 77% of the loss at the median bus and 90% at the second best. Now any connected relay proposes
+the whole cut. A large top-up needs other buses even at the relay's own rank, because a few relays that misread a sag as
+445 MW shed 362 MW for 170.
+
+**Small losses in two steps.** Nothing needs a small loss relieved in one round, so its first cut is at most 72% of the
+median. It was meant for six over-sheds by units that tripped while starting, and cleared none: those medians were twice
+the loss, and the estimator had to change. It stays as a margin, with no measured gain.
+
+**Tolerance.** It was 6% of the median, which is 4 MW when a 26 MW loss has a median of 70 MW. It is now 6.5% of the lower bound.
+
+**The governors' swing.** Every late recovery at light load had one shape: a period of about 11 s, a crest of 50.14 to
+50.33 Hz at about 6 s, and a trough of 49.76 to 49.80 Hz after 10 s. The slow round saw it too late, and an opening after
+10 s is false unless frequency is already low. A step lifts the trough most a quarter period before it, so there is one round
+at 9 s. A first version acted on a predicted trough under 49.84 Hz. In 74 runs with the round turned off, at night or with two
+losses, it would have acted in 22, and none fell below 49.81 Hz. It now acts under 49.8 Hz. As a single command the step could be
+absorbed by stuck breakers, so it raises the target instead.
+
+**Other grids.** The MW constants became shares of the load or of the last feeder. `protection` profile:
+
+| Grid | Broken | Cause |
+|---|---|---|
+| `examples/small-island` | 14 of 600 | 13 miss the steady band, most through a barely damped governor swing; 1 passes the lower limit |
+| The built-in grid times 4, with both `step_reference_mw` at 680 | 1 of 100 | Two of 46 cut-off relays stayed closed after a loss in a sag |
+| `--relay-count 2000` | 0 of 30 | |
+
+Before the estimator's smallest loss scaled too, the small island broke about 9% of 1,500.

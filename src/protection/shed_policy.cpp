@@ -17,6 +17,7 @@ constexpr double resolution_share = 0.0015;
 /// The promise begins at 40 MW. A small grid cannot wait for a message even below that.
 constexpr double standalone_loss_mw = 39;
 constexpr double standalone_load_share = 0.08;
+constexpr double large_loss_load_share = 0.085;
 
 // One relay's probability of passing the over-shed limit. It grows tenfold in each period, so that
 // a posterior that stays wide ends in a centred cut and not in an under-shed.
@@ -85,6 +86,10 @@ double ShedPolicy::get_drift_ratio() const {
 
 double ShedPolicy::get_standalone_loss_mw() const {
   return std::min(standalone_loss_mw, standalone_load_share * header_.load_mw());
+}
+
+double ShedPolicy::get_large_loss_mw() const {
+  return std::max(2 * get_standalone_loss_mw(), large_loss_load_share * header_.load_mw());
 }
 
 double ShedPolicy::get_max_reach_mw() const {

@@ -68,7 +68,7 @@ class ShedPolicy {
   double get_standalone_loss_mw() const;
 
   /// Only a larger loss makes frequency fall so fast that one more round matters.
-  double get_large_loss_mw() const { return 2 * get_standalone_loss_mw(); }
+  double get_large_loss_mw() const;
 
   /// No cut needs to pass more of the ranking than this, whichever relays have failed.
   double get_max_reach_mw() const;

@@ -92,7 +92,9 @@ double SlowRound::compute_swing_step_mw(const ShedPolicy& policy) const {
       std::min(centre_hz - swing_decay_ratio * (crest_hz_ - centre_hz), extrapolate_hz(1s));
   const double rocof_hz_per_s =
       swing_rad_per_s * (steady_minimum_hz_ + recovery_margin_hz - trough_hz);
-  return std::max(0.0, 2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s);
+  return trough_hz < steady_minimum_hz_
+             ? 2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s
+             : 0;
 }
 
 }  // namespace zomara

@@ -10,9 +10,9 @@ namespace {
 /// Long enough for the first openings to show in the trace.
 constexpr Duration window_duration = 120ms;
 // A smaller loss is confirmed later, so the start of the ranking has a longer window. That part is
-// this many times the standalone loss.
+// this share of the smallest large loss.
 constexpr Duration long_window_duration = 160ms;
-constexpr double long_window_ratio = 1.15;
+constexpr double long_window_share = 0.575;
 // A loss with no measured step is confirmed after the window. A relay then acts until the first
 // multiple of its time to confirm, and expects other relays to until the second.
 constexpr double own_confirmation_ratio = 1.2;
@@ -29,7 +29,7 @@ constexpr double other_replaced_share = 1.0 / 3;
 constexpr double early_absent_share = 0.05;
 
 /// Stricter than the connected relays' limit, so their first cut includes this relay's rank.
-constexpr PromiseOdds first_odds = {0.45, 1e-3, 0.6};
+constexpr PromiseOdds first_odds = {0.45, 3e-4, 0.6};
 /// Once `calibrating_share` is shed.
 constexpr PromiseOdds calibrated_odds = {1e-3, 0.1, 0.9};
 
@@ -81,7 +81,7 @@ RankingRange UnconditionalCut::get_doubtful_range(const ShedPolicy& policy, doub
   }
   if (settled < long_window_duration) {
     // A loss that is large enough to be confirmed at once has opened the whole first part.
-    const double first_part_mw = long_window_ratio * policy.get_standalone_loss_mw();
+    const double first_part_mw = long_window_share * policy.get_large_loss_mw();
     return {std::max(0.0, deficit_mw - first_part_mw), std::min(first_part_mw, end_mw)};
   }
   return {};
@@ -113,7 +113,7 @@ double UnconditionalCut::compute_max_reach_mw(const ShedPolicy& policy) const {
 
 bool UnconditionalCut::is_window_open(const ShedPolicy& policy, double preceding_mw) const {
   const Duration elapsed = policy.get_elapsed_time();
-  const bool is_long = preceding_mw < long_window_ratio * policy.get_standalone_loss_mw();
+  const bool is_long = preceding_mw < long_window_share * policy.get_large_loss_mw();
   return elapsed <= (is_long ? long_window_duration : window_duration) ||
          elapsed <= own_confirmation_ratio * confirmation_delay_;
 }
