@@ -58,7 +58,7 @@ void print_row(std::string_view name, std::vector<TrialResult> results, std::uin
     }
     return sum;
   };
-  const double percent_per_estimate = 100 / sum_counts(&TrialResult::estimate_count);
+  const double percent_per_estimate = 100 / std::max(sum_counts(&TrialResult::estimate_count), 1.0);
   const auto worst = std::ranges::max_element(results, {}, &TrialResult::excess_ratio);
   fmt::print("| {:13} | {:6.3f} | {:6.3f} | {:6.3f} | {:4} | {:5.1f} ({:6}) | {:4} | {:4} | {:4} |",
              name, percent_per_estimate * sum_counts(&TrialResult::high_total_count),

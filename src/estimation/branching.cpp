@@ -79,7 +79,7 @@ class Brancher {
         add_edge();
       }
     } else if (is_ramp_unknown && parent_.weight > min_suspected_weight &&
-               (parent_.routine_sample_count == 1 ||
+               (parent_.routine_sample_count <= 1 ||
                 std::abs(innovation.get_scores()[0]) > suspicious_score)) {
       add_edge();
       ++children_.back().routine_sample_count;  // Its voltage has recovered as it should.
@@ -118,10 +118,13 @@ class Brancher {
           {context_.point, context_.dynamics, context_.observation, parent_.filter, *parent_.loss},
           0, earlier_sources_);
       earlier_sources_ = condense_sources(std::move(earlier_sources_));
+      // A step that no source explains, such as a restored feeder, must not start a chain of
+      // losses.
+      earlier_log_evidence_ = std::log(extract_evidence(earlier_sources_));
     } else if (earlier_sources_.empty()) {
       earlier_sources_ = make_initial_sources(context_.point.get_table().inertia_relative_sigma);
     }
-    Hypothesis& child = add_child(base, log_prior + log_prior::size_class);
+    Hypothesis& child = add_child(base, log_prior + log_prior::size_class + earlier_log_evidence_);
     child.step_history |= 1;
     apply_loss(context_, step, earlier_sources_, child);
     return child;
@@ -235,12 +238,14 @@ class Brancher {
     if (!is_significant(coupled_mw) || coupled_mw.mean > context_.dynamics.load_mw) {
       return;
     }
-    if (coupled_mw.mean > context_.observation.min_loss_step_mw) {
+    const bool is_shedding = base.can_have_shed(context_.observation.time);
+    // With shed load to cancel its dip, noise alone would make a loss of any step.
+    const double margin_mw = is_shedding ? 2 * coupled_mw.get_sigma() : 0;
+    if (coupled_mw.mean > context_.observation.min_loss_step_mw + margin_mw) {
       add_loss(base, get_loss_log_prior(), {coupled_mw});
     }
     const double feeder_count =
         coupled_mw.mean * get_apparent_ratio(base) / get_feeder_mw(context_.dynamics);
-    const bool is_shedding = base.can_have_shed(context_.observation.time);
     if (is_shedding && feeder_count < max_score) {
       apply_export_opening(
           context_, {coupled_mw.mean, coupled_mw.variance + square(coupled_mw.mean / 2)},
@@ -259,7 +264,9 @@ class Brancher {
     const double hidden_mw = max_residual_score * context_.compute_step_noise_mw();
     const std::vector<Gaussian> sizes =
         list_size_classes(std::min(hidden_mw, context_.dynamics.load_mw / 3));
-    const bool is_verified = sizes.empty() || parent_.loss || !is_frequency_low;
+    const bool follows_switching = parent_.step_history != parent_.edge_history;
+    const bool is_verified =
+        (sizes.empty() && !follows_switching) || parent_.loss || !is_frequency_low;
     apply_background_change(
         context_, add_child(parent_, is_verified ? log_prior::background_change
                                                  : log_prior::unverified_background_change));
@@ -287,6 +294,7 @@ class Brancher {
   const Hypothesis& parent_;
   std::vector<Hypothesis>& children_;
   SourceList earlier_sources_;  ///< Computed for the first child with a new loss.
+  double earlier_log_evidence_ = 0;
 };
 
 }  // namespace

@@ -46,6 +46,7 @@ class DeficitEstimator::Implementation {
       ready_time_ = sample.time + settling_time;
     }
     previous_time_ = sample.time;
+    detector_.update_governor_lag(sample.frequency_hz);
     const bool had_noise_estimate = monitor_.has_noise_estimate();
     monitor_.add_sample(sample.frequency_hz, voltage_pu, is_in_incident);
     if (sample.time < ready_time_ && had_noise_estimate &&

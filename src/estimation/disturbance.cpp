@@ -18,7 +18,7 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
                          const Baseline& baseline, const Observation& first)
     : point_(std::move(point)),
       dynamics_(point_),
-      governors_(point_, baseline.frequency_hz - options.nominal_hz),
+      governors_(point_, baseline),
       bank_(make_quiet_hypothesis(dynamics_, baseline, first.frequency_noise_hz)),
       ramp_(dynamics_.load_mw * dynamics_.rocof_hz_per_mw_s),
       steps_(baseline.voltage),
@@ -117,7 +117,7 @@ void Disturbance::check_step_law() {
   // The hypotheses so far have read steps into a voltage that does not follow the law.
   bank_ = HypothesisBank(make_quiet_hypothesis(dynamics_, initial_baseline_,
                                                history_.front().observation.frequency_noise_hz));
-  governors_ = GovernorModel(point_, initial_baseline_.frequency_hz - dynamics_.nominal_hz);
+  governors_ = GovernorModel(point_, initial_baseline_);
   for (const SampleEvidence& evidence : history_) {
     update_bank(evidence);
   }
@@ -188,8 +188,10 @@ void Disturbance::update_onsets() {
                                   loss->first_onset - start_time_ <= max_ramp_delay;
     estimate_.onset = began_with_spike ? start_time_ : loss->first_onset;
   }
-  estimate_.last_onset = loss->count == 1 ? estimate_.onset : loss->onset;
-  estimate_.loss_count = loss->count;
+  const GridTime last_onset = bank_.get_best_hypothesis().get_last_onset(point_.get_table());
+  const bool has_later_loss = last_onset > loss->first_onset;
+  estimate_.last_onset = has_later_loss ? last_onset : estimate_.onset;
+  estimate_.loss_count = has_later_loss ? loss->count : 1;
 }
 
 /// Frequency may have been rising, as after a manual shed.
@@ -216,8 +218,23 @@ void Disturbance::update_confirmation() {
   estimate_.is_loss_confirmed =
       best.loss && has_fallen(*best.loss) &&
       best.filter.get_mean(SwingFilter::lost_mw) > point_.get_table().get_min_loss_mw() &&
-      (has_ramp || best.has_step_signature(newest_, dynamics_.step_law)) &&
-      compute_loss_probability() > confirmation_probability;
+      (has_ramp || best.has_step_signature(newest_, dynamics_.step_law)) && is_loss_certain(best);
+}
+
+bool Disturbance::is_loss_certain(const Hypothesis& best) {
+  constexpr double corroborated_probability = 0.95;
+  constexpr double ramp_probability = 0.999;
+  constexpr Duration ramp_time = 400ms;
+  const double probability = compute_loss_probability();
+  // Load wander limits how well the ramp sizes a small loss. The step bounds it from below.
+  const Gaussian coupled_mw = best.filter.get_marginal(SwingFilter::onset_coupled_mw);
+  const double min_loss_mw = point_.get_table().get_min_loss_mw();
+  const bool is_step_large =
+      dynamics_.step_law.is_trusted && newest_.time - best.loss->onset >= ramp_time &&
+      coupled_mw.mean - 3 * coupled_mw.get_sigma() > StepLaw::max_coupling * min_loss_mw;
+  return probability > confirmation_probability ||
+         (is_step_large && probability > corroborated_probability &&
+          get_posterior().compute_loss_probability(min_loss_mw / 4, true) > ramp_probability);
 }
 
 double Disturbance::compute_loss_probability() {

@@ -54,6 +54,7 @@ class Disturbance {
 
   double compute_loss_probability();
   bool has_fallen(const Loss& loss) const;
+  bool is_loss_certain(const Hypothesis& best);
   void update_confirmation();
   void update_onsets();
 

@@ -17,9 +17,12 @@ double compute_lag_gain(double time_constant_s) {
 
 }  // namespace
 
-GovernorModel::GovernorModel(const OperatingPoint& point, double initial_deviation_hz)
+GovernorModel::GovernorModel(const OperatingPoint& point, const Baseline& baseline)
     : governors_(point.get_table().output_mw.size()),
-      initial_error_hz_(compute_error_hz(initial_deviation_hz)) {
+      initial_error_hz_(compute_error_hz(baseline.frequency_hz + baseline.governor_lag_hz -
+                                         point.get_nominal_hz())) {
+  const double error_hz =
+      compute_error_hz(baseline.frequency_hz - point.get_nominal_hz()) - initial_error_hz_;
   const TableSummary& table = point.get_table();
   for (std::size_t index = 0; index < governors_.size(); ++index) {
     if (!contains_unit(table.online_units, index)) {
@@ -31,6 +34,8 @@ GovernorModel::GovernorModel(const OperatingPoint& point, double initial_deviati
         unit.governor_mw_per_hz(), -std::clamp(table.output_mw[index], 0.0, limit_mw),
         std::clamp(unit.max_mw() - table.output_mw[index], 0.0, limit_mw),
         compute_lag_gain(unit.servo_time_s()), compute_lag_gain(unit.turbine_time_s())};
+    // The servo is fast, so only the turbine still lags.
+    governors_[index].servo_mw = governors_[index].compute_demand_mw(error_hz);
   }
 }
 
@@ -38,9 +43,8 @@ void GovernorModel::advance_sample(double deviation_hz) {
   const double error_hz = compute_error_hz(deviation_hz) - initial_error_hz_;
   total_mw_ = 0;
   for (Governor& governor : governors_) {
-    const double demand_mw =
-        std::clamp(error_hz * governor.gain_mw_per_hz, governor.min_mw, governor.max_mw);
-    governor.servo_mw += governor.servo_gain * (demand_mw - governor.servo_mw);
+    governor.servo_mw +=
+        governor.servo_gain * (governor.compute_demand_mw(error_hz) - governor.servo_mw);
     governor.turbine_mw += governor.turbine_gain * (governor.servo_mw - governor.turbine_mw);
     total_mw_ += governor.turbine_mw;
   }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "estimation/onset_detector.hpp"
 #include "estimation/operating_point.hpp"
 
 namespace zomara {
@@ -9,8 +10,7 @@ namespace zomara {
 /// The units' primary response to the frequency that this relay measures.
 class GovernorModel {
  public:
-  /// The governors are taken as settled at `initial_deviation_hz` from nominal.
-  GovernorModel(const OperatingPoint& point, double initial_deviation_hz);
+  GovernorModel(const OperatingPoint& point, const Baseline& baseline);
 
   void advance_sample(double deviation_hz);
 
@@ -28,6 +28,10 @@ class GovernorModel {
     double turbine_gain = 0;
     double servo_mw = 0;
     double turbine_mw = 0;
+
+    double compute_demand_mw(double error_hz) const {
+      return std::clamp(error_hz * gain_mw_per_hz, min_mw, max_mw);
+    }
   };
 
   std::vector<Governor> governors_;

@@ -16,6 +16,30 @@ constexpr double swing_coherence_s = 0.6;
 /// The generators' flux, and with it the phase, settles with a time constant of about 30 ms.
 constexpr double settling_decay = 0.5;
 
+/// Of the smallest loss that is confirmed.
+constexpr double negligible_loss_share = 0.25;
+
+/// A step that no ramp has followed was switching, such as a restored feeder. Its coupled MW must
+/// not count toward a later loss.
+void retire_refuted_losses(const SampleContext& context, Hypothesis& hypothesis) {
+  constexpr Duration ramp_time = 300ms;
+  constexpr double min_apparent_ratio = 0.5;
+  SwingFilter& filter = hypothesis.filter;
+  const double min_loss_mw = context.point.get_table().get_min_loss_mw();
+  const double limit_mw = std::clamp(min_apparent_ratio * filter.get_mean(coupled_lost_mw),
+                                     negligible_loss_share * min_loss_mw, min_loss_mw / 2);
+  if (!hypothesis.loss || context.observation.time - hypothesis.loss->onset < ramp_time ||
+      filter.get_mean(lost_mw) > limit_mw) {
+    return;
+  }
+  filter.add_effect({{background_mw, -1}}, lost_mw);
+  filter.add_effect({{background_mw, 1}}, shed_mw);
+  for (const SwingFilter::State state : {lost_mw, shed_mw, coupled_lost_mw, coupled_shed_mw}) {
+    filter.reset_state(state, {});
+  }
+  hypothesis.loss.reset();
+}
+
 /// Steps in a gap show together in the next voltage, but their spikes and their times are lost.
 void allow_steps_in_gap(const SampleContext& context, Hypothesis& hypothesis) {
   constexpr Gaussian spike_hz = Gaussian::from_sigma(0, 0.3);
@@ -30,12 +54,13 @@ void allow_steps_in_gap(const SampleContext& context, Hypothesis& hypothesis) {
 void add_process_noise(const SampleContext& context, Hypothesis& hypothesis) {
   // The governors' time constants are uncertain, so one scale does not fit their whole response.
   constexpr double governor_error_ratio = 0.1;
-  // They were already responding to an imbalance from before the disturbance.
-  constexpr double imbalance_error_ratio = 0.3;
+  // Secondary control removes a surplus, such as that of a manual shed.
+  constexpr double surplus_error_ratio = 0.2;
   SwingFilter& filter = hypothesis.filter;
-  const double wander_mw2 = square(wander_ratio * context.dynamics.load_mw) +
-                            square(governor_error_ratio * context.governors.get_response_mw()) +
-                            square(imbalance_error_ratio * filter.get_mean(background_mw));
+  const double wander_mw2 =
+      square(wander_ratio * context.dynamics.load_mw) +
+      square(governor_error_ratio * context.governors.get_response_mw()) +
+      square(surplus_error_ratio * std::max(filter.get_mean(background_mw), 0.0));
   filter.shift_state(background_mw, {0, wander_mw2 * period_s});
   filter.add_effect({{level_pu, 1}, {prefault_level_pu, 1}},
                     Gaussian{0, context.observation.get_level_wander_pu2()});
@@ -72,6 +97,14 @@ bool Hypothesis::has_step_signature(const Observation& observation, const StepLa
   const int required_count = is_recovery_visible(observation, law, routine_sample_count) ? 2 : 4;
   return law.is_trusted && loss && loss->has_step && routine_sample_count >= required_count &&
          3 * routine_sample_count * sample_period >= 2 * (observation.time - loss->onset);
+}
+
+GridTime Hypothesis::get_last_onset(const TableSummary& table) const {
+  const Gaussian size_mw = filter.get_marginal(onset_mw);
+  return size_mw.mean >
+                 std::max(negligible_loss_share * table.get_min_loss_mw(), 2 * size_mw.get_sigma())
+             ? loss->onset
+             : loss->previous_onset;
 }
 
 ShedShare Hypothesis::compute_shed_share() const {
@@ -127,6 +160,7 @@ Hypothesis make_quiet_hypothesis(const SwingDynamics& dynamics, const Baseline& 
 }
 
 void predict_period(const SampleContext& context, Hypothesis& hypothesis) {
+  retire_refuted_losses(context, hypothesis);
   hypothesis.filter.advance_sample(context.dynamics, context.governors.get_response_mw());
   add_process_noise(context, hypothesis);
   hypothesis.swing_variance_mw2 *= square(context.dynamics.mode_decay);

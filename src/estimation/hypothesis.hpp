@@ -73,6 +73,9 @@ struct Hypothesis {
   /// exclude a sag with gradual edges.
   bool has_step_signature(const Observation& observation, const StepLaw& law) const;
 
+  /// The onset of the newest loss that has measurably changed the balance. There must be a loss.
+  GridTime get_last_onset(const TableSummary& table) const;
+
   /// There must be a loss.
   ShedShare compute_shed_share() const;
 

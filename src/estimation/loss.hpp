@@ -14,6 +14,7 @@ struct Loss {
 
   int count = 1;  ///< Of the incident's losses, this one included.
   GridTime first_onset;
+  GridTime previous_onset;  ///< Of the newest earlier loss that mattered.
   GridTime onset;
   double extra_age_sigma_s =
       0;  ///< If it may have happened before the period that ends at `onset`.

@@ -72,7 +72,7 @@ class SourceEnumerator {
   /// The table says little about the output of a unit that is ramping up.
   void add_starting_units() {
     constexpr double min_ramp_duration_s = 1.0;
-    constexpr double usual_ramp_duration_s = 7.0;
+    const double usual_ramp_duration_s = loss_.follows_imbalance ? 3 : 7;
     const wire::BusResponse& response = point_.get_response();
     for (const auto& [unit, max_mw] : point_.get_starting_units()) {
       Source source{.probability = loss_.follows_imbalance ? suspected_start_probability
@@ -240,10 +240,6 @@ class SourceEnumerator {
 /// to theirs. Any more is an error of linearization, which must not displace the other hypotheses.
 void limit_evidence(const TrackedLoss& tracked, std::span<SourceEstimate> sources) {
   constexpr double max_measured_sigma = 0.08;
-  const auto sum_weights = [](std::span<const SourceEstimate> list) {
-    return std::transform_reduce(list.begin(), list.end(), 0.0, std::plus(),
-                                 std::mem_fn(&SourceEstimate::weight));
-  };
   const double max_gain =
       tracked.filter.get_relative_variance(onset_coupled_mw) < square(max_measured_sigma) ? 30 : 3;
   const double scale =

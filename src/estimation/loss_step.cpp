@@ -127,7 +127,7 @@ void apply_voltage_and_phase(const SampleContext& context, const LossStep& step,
 
 Loss describe_loss(const SampleContext& context, const LossStep& step, const Hypothesis& parent) {
   constexpr double max_tied_relative_variance = 0.2 * 0.2;
-  constexpr double min_imbalance_share = 0.0025;
+  constexpr double min_imbalance_share = 0.003;
   // On a real grid, damper windings also offset the ramp as if it had begun earlier.
   constexpr double late_onset_sigma_s = 0.12;
   const Observation& observation = context.observation;
@@ -135,6 +135,8 @@ Loss describe_loss(const SampleContext& context, const LossStep& step, const Hyp
   Loss loss{
       .count = parent.get_loss_count() + 1,
       .first_onset = parent.loss ? parent.loss->first_onset : observation.time,
+      .previous_onset =
+          parent.loss ? parent.get_last_onset(context.point.get_table()) : observation.time,
       .onset = observation.time,
       .extra_age_sigma_s = step.has_step && context.dynamics.step_law.is_trusted
                                ? 0.7 * to_seconds(observation.gap)
@@ -144,7 +146,8 @@ Loss describe_loss(const SampleContext& context, const LossStep& step, const Hyp
                  filter.get_mean(lost_mw) > filter.get_mean(coupled_lost_mw) / 2 &&
                  filter.get_relative_variance(coupled_lost_mw) < max_tied_relative_variance,
       .follows_imbalance = !parent.loss && (parent.event_history != parent.step_history ||
-                                            std::abs(filter.get_mean(background_mw)) >
+                                            std::abs(filter.get_mean(background_mw)) +
+                                                    std::sqrt(parent.swing_variance_mw2) / 4 >
                                                 min_imbalance_share * context.dynamics.load_mw),
       .start_change_hz = filter.get_mean(coi_hz),
       .start_rocof_hz_per_s =

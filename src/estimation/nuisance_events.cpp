@@ -29,8 +29,10 @@ void apply_sag_edge(const SampleContext& context, const Innovation& whole, Hypot
     hypothesis.sag_spike_hz = 0;
   }
   const Innovation edge = compute_innovation(context, filter);
-  // Shed load in the same period can cancel the edge.
-  const double hidden_mw = hypothesis.can_have_shed(context.observation.time)
+  // Shed load in the same period can cancel most of the edge.
+  constexpr double min_score = 3;
+  const double hidden_mw = hypothesis.can_have_shed(context.observation.time) &&
+                                   std::abs(whole.get_scores()[1]) > min_score
                                ? hypothesis.get_missing_mw() / get_apparent_ratio(hypothesis)
                                : 0;
   const Eigen::Array2d variances =

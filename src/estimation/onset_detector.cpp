@@ -26,6 +26,7 @@ void OnsetDetector::reset_baseline(const Baseline& baseline) {
 
 Baseline OnsetDetector::compute_baseline(double frequency_noise_hz) const {
   Baseline baseline = baseline_;
+  baseline.governor_lag_hz = lagging_hz_.value_or(baseline.frequency_hz) - baseline.frequency_hz;
   baseline.swing_hz =
       std::sqrt(std::max(residual_power_hz2_ - frequency_noise_hz * frequency_noise_hz / 9, 0.0));
   return baseline;
@@ -45,6 +46,12 @@ bool OnsetDetector::has_frequency_departure(const Observation& observation) cons
   const double noise_hz = observation.frequency_noise_hz;
   return std::abs(compute_residual_hz(observation)) > max_residual_sigmas * noise_hz ||
          mean_residual_hz_ < -max_mean_residual_sigmas * noise_hz;
+}
+
+void OnsetDetector::update_governor_lag(double frequency_hz) {
+  constexpr double typical_turbine_time_s = 4;
+  const double lagging_hz = lagging_hz_.value_or(frequency_hz);
+  lagging_hz_ = lagging_hz + (frequency_hz - lagging_hz) * (period_s / typical_turbine_time_s);
 }
 
 void OnsetDetector::update_baseline(const Observation& observation) {

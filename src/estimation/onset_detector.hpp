@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "estimation/voltage_track.hpp"
 
 namespace zomara {
@@ -10,6 +12,8 @@ struct Baseline {
   double rocof_hz_per_s = 0;
   VoltageTrack voltage;
   double swing_hz = 0;  ///< The root mean square of a swing left by an earlier event.
+  /// The frequency at which the governors would be settled, less `frequency_hz`.
+  double governor_lag_hz = 0;
 
   static Baseline from_observation(const Observation& observation) {
     return {observation.frequency_hz, 0, VoltageTrack::from_observation(observation)};
@@ -29,11 +33,15 @@ class OnsetDetector {
 
   void update_baseline(const Observation& observation);
 
+  /// Call it at every sample, in a disturbance too.
+  void update_governor_lag(double frequency_hz);
+
  private:
   double compute_residual_hz(const Observation& observation) const;
 
   StepLaw law_;
   Baseline baseline_;
+  std::optional<double> lagging_hz_;
   double mean_residual_hz_ = 0;
   double residual_power_hz2_ = 0;  ///< A slow moving mean of the square of `mean_residual_hz_`.
 };

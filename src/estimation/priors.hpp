@@ -24,7 +24,7 @@ inline constexpr double switching = -4.5;
 inline constexpr double unusual_switching = -9;
 
 inline constexpr double background_change = -4;
-/// If noise can hide a step, it competes with a small loss, which must not be explained away.
+/// After a step, or if noise can hide one, it must not explain a small loss away.
 inline constexpr double unverified_background_change = -9;
 /// Steps of power whose voltage changes cancel within a gap, for each pair of its periods.
 inline constexpr double steps_hidden_in_gap = -6.5;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
-#include <span>
+#include <numeric>
 
 namespace zomara {
 namespace {
@@ -71,6 +71,19 @@ SourceList make_initial_sources(double inertia_relative_sigma) {
   return {make_source(1 - 2 * tail_probability, 1, square(sigma)),
           make_source(tail_probability, 1 - offset, tail_variance),
           make_source(tail_probability, 1 + offset, tail_variance)};
+}
+
+double sum_weights(std::span<const SourceEstimate> sources) {
+  return std::transform_reduce(sources.begin(), sources.end(), 0.0, std::plus(),
+                               std::mem_fn(&SourceEstimate::weight));
+}
+
+double extract_evidence(SourceList& sources) {
+  const double evidence = std::min(sum_weights(sources), 1.0);
+  for (SourceEstimate& source : sources) {
+    source.weight /= evidence;
+  }
+  return evidence;
 }
 
 SourceList condense_sources(SourceList sources) {

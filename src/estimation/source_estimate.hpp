@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/ids.hpp"
@@ -40,6 +41,11 @@ using SourceList = std::vector<SourceEstimate>;
 
 /// The state before any loss: the inertia is usually as tabled, but the nameplates can be wrong.
 SourceList make_initial_sources(double inertia_relative_sigma);
+
+double sum_weights(std::span<const SourceEstimate> sources);
+
+/// If the weights sum to less than 1, normalizes them and returns that sum. Otherwise returns 1.
+double extract_evidence(SourceList& sources);
 
 /// Prepares `sources` for a further loss: sorts them by weight and merges the improbable ones.
 SourceList condense_sources(SourceList sources);

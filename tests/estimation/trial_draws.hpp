@@ -13,6 +13,7 @@ enum class TrialKind : std::uint8_t {
   unit,
   no_unit,
   large,          ///< 100 MW or more, at the default noise and voltage exponent.
+  small,          ///< 10 to 15 MW with no unit.
   starting_unit,  ///< The unit trips during its ramp or soon after it.
   inside_sag,
   sag_edge,     ///< A sag starts or ends from 30 ms before the loss to 160 ms after it.
@@ -22,12 +23,14 @@ enum class TrialKind : std::uint8_t {
   late_start,   ///< Relays start between two losses.
   load_ramp,
   restore,  ///< Feeders close before and after the loss.
+  no_loss,  ///< 5 MW of load is switched on, in half of the trials near a sag.
 };
 
 /// Indexed by `TrialKind`.
-inline constexpr std::array<std::string_view, 12> trial_kind_names = {
-    "unit",       "no_unit",     "large",      "starting_unit", "inside_sag", "sag_edge",
-    "phase_jump", "second_loss", "sample_gap", "late_start",    "load_ramp",  "restore"};
+inline constexpr std::array<std::string_view, 14> trial_kind_names = {
+    "unit",       "no_unit",   "large",      "small",       "starting_unit",
+    "inside_sag", "sag_edge",  "phase_jump", "second_loss", "sample_gap",
+    "late_start", "load_ramp", "restore",    "no_loss"};
 
 /// The plant and the events of one calibration trial.
 class TrialDraw {
@@ -61,6 +64,9 @@ class TrialDraw {
         return add_loss(1);
       case TrialKind::large:
         return add_loss(0.2, 100);
+      case TrialKind::small:
+        events.emplace_back(last_loss_s, GenerationLoss{draw_bus(), random_.draw_uniform(10, 15)});
+        return;
       case TrialKind::starting_unit:
         return add_starting_unit();
       case TrialKind::inside_sag:
@@ -74,6 +80,8 @@ class TrialDraw {
         add_loss();
         draw_second_loss_timing(kind);
         break;
+      case TrialKind::no_loss:
+        return add_switching();
       case TrialKind::load_ramp:
         add_load_ramp();
         break;
@@ -143,6 +151,14 @@ class TrialDraw {
         end_s = start_s + random_.draw_uniform(0.02, 0.24);
       }
     }
+  }
+
+  void add_switching() {
+    events.emplace_back(first_loss_s, LoadStep{draw_bus(), 5});
+    if (random_.draw_bernoulli(0.5)) {
+      add_sag(TrialKind::sag_edge);
+    }
+    last_loss_s += 4;  // Frequency takes that long to fall by the depth of a ramp.
   }
 
   void add_load_ramp() {
