@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <future>
 #include <thread>
 #include <utility>
 
@@ -17,6 +18,7 @@
 #include "input/files.hpp"
 #include "record/record_writer.hpp"
 #include "testbed/store_monitor.hpp"
+#include "transport/scheduling.hpp"
 
 namespace zomara {
 namespace {
@@ -263,7 +265,13 @@ class RealRunner {
 
 RealRun run_scenario(const Scenario& scenario, const Testbed& testbed,
                      const ProgressHandler& handle_progress) {
-  return RealRunner(scenario, testbed).execute_scenario(handle_progress);
+  // An operator's client would not wait for a core behind the relays. It gets its own thread, so
+  // that the nodes of a later run do not inherit its priority.
+  const auto execute_scenario = [&] {
+    set_thread_priority(ThreadPriority::server);
+    return RealRunner(scenario, testbed).execute_scenario(handle_progress);
+  };
+  return std::async(std::launch::async, execute_scenario).get();
 }
 
 void write_real_run(const std::filesystem::path& directory, const RealRun& run, const Grid& grid) {
