@@ -1,6 +1,3 @@
-#include <functional>
-#include <thread>
-
 #include "bus/bridge.hpp"
 #include "runtime/daemon.hpp"
 #include "runtime/drop_reports.hpp"
@@ -12,12 +9,7 @@ namespace {
 
 void serve_bus(const NodeConfig& config) {
   const BusBridge bridge(config);
-  Gateway control_gateway(config, Channel::control);
-  Gateway report_gateway(config, Channel::report);
-  const std::jthread control_thread(
-      std::bind_front(&Gateway::forward_until_stopped, &control_gateway));
-  const std::jthread report_thread(
-      std::bind_front(&Gateway::forward_until_stopped, &report_gateway));
+  const HostGateways gateways(config);
   const HostClock clock(config.runtime_directory);
   if (!wait_for_sample_clock(clock)) {
     return;
@@ -28,8 +20,7 @@ void serve_bus(const NodeConfig& config) {
   Outbox outbox;
   while (!wait_for_stop(drop_report_period)) {
     CounterTotals totals = bridge.get_counters();
-    control_gateway.get_counters().add_drops_to(totals);
-    report_gateway.get_counters().add_drops_to(totals);
+    gateways.add_drops_to(totals);
     append_drop_report(totals, concentrator, outbox);
     control.send_messages(clock.get_now(), outbox);
   }

@@ -141,9 +141,7 @@ class DeploymentWriter {
     const Feeder& feeder = deployment_.grid->feeders[config.self.id.index];
     config.peers = relay_peers_;
     const NodeId bus_node{Role::bus, config.self.host_index};
-    if (keys_.contains(bus_node)) {
-      config.peers.push_back(get_peer(bus_node));
-    }
+    config.peers.push_back(get_peer(keys_.contains(bus_node) ? bus_node : NodeId{Role::plant, 0}));
     config.substation_feeders = (*deployment_.grid)[feeder.substation].feeders;
     config.is_sheddable = feeder.is_sheddable;
     if (const auto& stage = stages_[config.self.id.index]) {

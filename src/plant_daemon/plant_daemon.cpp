@@ -12,6 +12,7 @@
 #include "runtime/daemon.hpp"
 #include "runtime/drop_reports.hpp"
 #include "transport/control_channel.hpp"
+#include "transport/gateway.hpp"
 #include "transport/scheduling.hpp"
 
 namespace zomara {
@@ -42,6 +43,7 @@ class PlantDaemon {
         saver_(config.data_directory / "state.toml", *grid_),
         bus_(config, *grid_, saver_.get_saved_state().time),
         channel_(config, bus_.get_now().grid),
+        gateways_(config),
         plant_(*grid_, load_plant_settings(config, grid_), round_up_to_sample(bus_.get_now().grid),
                saver_.get_saved_state().breakers) {
     if (config.has_fault_injection) {
@@ -121,7 +123,9 @@ class PlantDaemon {
     for (std::uint32_t index = 0; index < config_.server_counts.coordinator_count; ++index) {
       outbox.push_back({{Role::coordinator, index}, message});
     }
-    append_drop_report(bus_.get_counters(), {Role::concentrator, 0}, outbox);
+    CounterTotals totals = bus_.get_counters();
+    gateways_.add_drops_to(totals);
+    append_drop_report(totals, {Role::concentrator, 0}, outbox);
     channel_.send_messages(bus_.get_now(), outbox);
   }
 
@@ -130,6 +134,7 @@ class PlantDaemon {
   PlantStateSaver saver_;
   BusPublisher bus_;
   ControlChannel channel_;
+  HostGateways gateways_;
   /// Excludes the server's thread, which changes neither the samples nor the telemetry.
   std::mutex mutex_;
   Plant plant_;

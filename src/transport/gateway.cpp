@@ -1,6 +1,6 @@
 #include "transport/gateway.hpp"
 
-#include <thread>
+#include <functional>
 
 #include "transport/scheduling.hpp"
 #include "transport/wait.hpp"
@@ -48,6 +48,17 @@ void Gateway::forward_until_stopped(const std::stop_token& stop) {
                           std::chrono::steady_clock::now() + stop_poll_period);
     }
   }
+}
+
+HostGateways::HostGateways(const NodeConfig& config)
+    : control_gateway_(config, Channel::control),
+      report_gateway_(config, Channel::report),
+      control_thread_(std::bind_front(&Gateway::forward_until_stopped, &control_gateway_)),
+      report_thread_(std::bind_front(&Gateway::forward_until_stopped, &report_gateway_)) {}
+
+void HostGateways::add_drops_to(CounterTotals& totals) const {
+  control_gateway_.get_counters().add_drops_to(totals);
+  report_gateway_.get_counters().add_drops_to(totals);
 }
 
 }  // namespace zomara

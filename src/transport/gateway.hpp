@@ -1,6 +1,7 @@
 #pragma once
 
 #include <stop_token>
+#include <thread>
 
 #include "transport/routed_socket.hpp"
 
@@ -11,7 +12,8 @@ namespace zomara {
 /// a failure of it is a network failure (journal/gateway.md).
 class Gateway {
  public:
-  /// `config` is that of the host's bus node. Throws `InputError` if the port cannot be bound.
+  /// `config` is that of the host's bus node or plant. Throws `InputError` if the port cannot be
+  /// bound.
   Gateway(const NodeConfig& config, Channel channel);
 
   /// Forwards the datagrams that are waiting. Returns true if more may be.
@@ -25,6 +27,20 @@ class Gateway {
   Channel channel_;
   ChannelCounters counters_;
   RoutedSocket socket_;
+};
+
+/// Runs a host's gateway for each wide-area channel, each on its own thread.
+class HostGateways {
+ public:
+  explicit HostGateways(const NodeConfig& config);
+
+  void add_drops_to(CounterTotals& totals) const;
+
+ private:
+  Gateway control_gateway_;
+  Gateway report_gateway_;
+  std::jthread control_thread_;
+  std::jthread report_thread_;
 };
 
 }  // namespace zomara

@@ -30,7 +30,7 @@ Endpoint get_gateway_endpoint(const Peer& bus_node, Channel channel) {
 std::vector<NodeRoute> list_node_routes(const NodeConfig& config, Channel channel) {
   std::map<std::uint32_t, Endpoint> gateway_by_host;
   for (const Peer& peer : config.peers) {
-    if (peer.id.role == Role::bus) {
+    if (is_on_process_bus(peer.id.role)) {
       gateway_by_host[peer.host_index] = get_gateway_endpoint(peer, channel);
     }
   }

@@ -9,7 +9,7 @@ namespace zomara {
 
 /// UDP, on the plant and on bus nodes. Bus nodes also use `bus_port_offset`.
 inline constexpr std::uint16_t clock_port_offset = 5;
-/// UDP, on bus nodes: the host's gateways.
+/// UDP, on the same nodes: the host's gateways.
 inline constexpr std::uint16_t control_gateway_port_offset = 6;
 inline constexpr std::uint16_t report_gateway_port_offset = 7;
 
@@ -24,9 +24,12 @@ constexpr bool is_wide_area(Channel channel) {
   return channel == Channel::control || channel == Channel::report;
 }
 
+/// Each host has exactly one such node, which also runs the host's gateways.
+constexpr bool is_on_process_bus(Role role) { return role == Role::plant || role == Role::bus; }
+
 /// Whether nodes of `role` send or receive on `channel`.
 constexpr bool uses_channel(Role role, Channel channel) {
-  return is_wide_area(channel) || role == Role::plant || role == Role::bus;
+  return is_wide_area(channel) || is_on_process_bus(role);
 }
 
 /// Where `peer` receives `channel`. The port is 0 if its role only sends on that channel.
@@ -36,7 +39,7 @@ Endpoint get_channel_endpoint(const Peer& peer, Channel channel);
 Endpoint get_gateway_endpoint(const Peer& bus_node, Channel channel);
 
 /// A node's routes to its peers. Between a relay and a concentrator on another host, both
-/// directions pass the gateway of the relay's host, if `config` lists a bus node there. All others
+/// directions pass the gateway of the relay's host, if `config` lists its node. All others
 /// are direct.
 std::vector<NodeRoute> list_node_routes(const NodeConfig& config, Channel channel);
 

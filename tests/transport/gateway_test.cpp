@@ -58,6 +58,20 @@ TEST_F(GatewayTest, SendsTheMessagesOfItsRelaysInOneDatagram) {
   EXPECT_EQ(receive_all(concentrator), expected);
 }
 
+TEST_F(GatewayTest, RelaysOnThePlantHostUseThePlantGateway) {
+  constexpr NodeId plant_id{Role::plant, 0};
+  constexpr NodeId plant_relay_id{Role::relay, remote_relay_count + 1};
+  nodes.add_node(plant_id, 2);
+  nodes.add_node(plant_relay_id, 2);
+  Gateway plant_gateway(nodes.make_config(plant_id), Channel::control);
+  SecureChannel concentrator = open_channel(concentrator_id);
+  SecureChannel relay = open_channel(plant_relay_id);
+  send_payload(relay, concentrator_id, "notice");
+  EXPECT_THAT(receive_all(concentrator), IsEmpty());
+  plant_gateway.forward_datagrams();
+  EXPECT_THAT(receive_all(concentrator), ElementsAre("notice"));
+}
+
 TEST_F(GatewayTest, DeliversOneDatagramOfAFanOutToEveryRelay) {
   SecureChannel concentrator = open_channel(concentrator_id);
   const std::string expected(800, 's');
