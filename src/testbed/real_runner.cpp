@@ -27,9 +27,10 @@ namespace asio = boost::asio;
 
 constexpr Duration progress_period = 100ms;
 constexpr Duration api_timeout = 10s;
+/// A fault must outlast a partition, or the host would never end an earlier one.
 constexpr Duration control_timeout = 30s;
-/// A host that loses power leaves its request unanswered, and its later faults wait behind that.
-constexpr Duration running_host_timeout = 3s;
+/// A host that loses power leaves a poll unanswered, and its later faults wait behind that.
+constexpr Duration poll_timeout = 3s;
 constexpr Duration store_start_timeout = 60s;
 constexpr std::size_t api_thread_count = 64;
 
@@ -120,10 +121,8 @@ class RealRunner {
   /// Calls `handle_reply` on the runner's thread. A run cannot continue without the plant, but it
   /// outlasts an unreachable host.
   template <typename Request, typename Handler>
-  void post_request(Destination& destination, Request request, Handler handle_reply) {
-    const Duration timeout = progress_.phase == RunPhase::running && &destination != &plant_
-                                 ? running_host_timeout
-                                 : control_timeout;
+  void post_request(Destination& destination, Request request, Handler handle_reply,
+                    Duration timeout = control_timeout) {
     ++destination.pending_request_count;
     asio::post(destination.thread, [this, &destination, timeout, request = std::move(request),
                                     handle_reply] {
@@ -202,13 +201,14 @@ class RealRunner {
 
   /// A host that is unreachable must not accumulate requests, each with its own timeout.
   void poll_applied_actions() {
+    const auto confirm_actions = [this](const std::vector<ControlNode>& actions) {
+      for (const ControlNode& action : actions) {
+        director_.confirm_action(action, action.time);
+      }
+    };
     for (Destination& host : hosts_) {
       if (host.pending_request_count == 0 && !director_.get_record().faults.empty()) {
-        post_request(host, TakeAppliedActions{}, [this](const std::vector<ControlNode>& actions) {
-          for (const ControlNode& action : actions) {
-            director_.confirm_action(action, action.time);
-          }
-        });
+        post_request(host, TakeAppliedActions{}, confirm_actions, poll_timeout);
       }
     }
   }

@@ -144,13 +144,15 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--earliest-loss-s", type=float, default=2)
     parser.add_argument("--latest-loss-s", type=float, default=9)
+    parser.add_argument("--no-commands", action="store_true", help="for a long outage of the API")
     arguments = parser.parse_args()
     draft = ScenarioDraft(arguments.plant_directory, arguments.seed, arguments.duration_s)
     loss_s = draft.random.uniform(arguments.earliest_loss_s, arguments.latest_loss_s)
     last_loss_s = draft.add_incident(loss_s)
     draft.add_background_conditions(loss_s)
     draft.add_relay_faults(loss_s)
-    draft.add_operator_commands(last_loss_s)
+    if not arguments.no_commands:
+        draft.add_operator_commands(last_loss_s)
     print(draft.format_toml(), end="")
 
 

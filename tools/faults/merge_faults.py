@@ -12,6 +12,10 @@ from pathlib import Path
 from host_files import read_csv, read_log, read_node_hosts
 from monitor_hosts import MIN_GAP_S
 
+# Injected faults must last longer. The product's own load can cause a shorter gap, and that must
+# not excuse a broken promise.
+MIN_FAULT_S = 2.0
+
 
 @dataclass(frozen=True, order=True)
 class Gap:
@@ -86,6 +90,7 @@ def read_gaps(gap_path: Path, record_directory: Path) -> list[Gap]:
         )
         for row in read_log(gap_path)
         if row["end_s"] > zero_s and row["start_s"] < zero_s + end_s
+        if row["end_s"] - row["start_s"] >= MIN_FAULT_S
     ]
 
 
