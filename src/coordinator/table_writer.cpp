@@ -7,6 +7,10 @@
 namespace zomara {
 namespace {
 
+/// Early tables are limited to one in this time, with a burst of two. An overloaded host reports
+/// late, and each further table would add to its load.
+constexpr Duration early_table_interval = 2s;
+
 /// More than the versions of all unexpired tables, so that no relay is ahead of the next one.
 constexpr std::uint64_t rollback_version_margin = 2'000;
 
@@ -69,20 +73,29 @@ bool TableWriter::has_relay_restarted() const {
   return false;
 }
 
-bool TableWriter::is_table_due(GridTime now) const {
+bool TableWriter::poll_schedule(GridTime now) {
   const auto& records = node_.get_state().tables.records;
   if (records.empty()) {
     return true;
   }
   const wire::TableHeader& previous = records.back().header();
   const Duration interval = now - to_grid_time(previous.planned_ns());
-  return interval >= table_period ||
-         now - to_grid_time(previous.measured_ns()) >= table_replacement_age ||
-         (interval >= min_table_interval && has_relay_restarted());
+  if (interval >= table_period) {
+    return true;
+  }
+  if (early_budget_time_ > now + early_table_interval) {
+    return false;
+  }
+  const bool is_early = now - to_grid_time(previous.measured_ns()) >= table_replacement_age ||
+                        (interval >= min_table_interval && has_relay_restarted());
+  if (is_early) {
+    early_budget_time_ = std::max(early_budget_time_, now) + early_table_interval;
+  }
+  return is_early;
 }
 
 void TableWriter::prepare_write(Now now, WriteBatch& batch) {
-  if (!is_table_due(now.grid)) {
+  if (!poll_schedule(now.grid)) {
     return;
   }
   const CommittedState& state = node_.get_state();

@@ -28,7 +28,8 @@ class TableWriter {
   void handle_commit(Now now, Outbox& outbox);
 
  private:
-  bool is_table_due(GridTime now) const;
+  /// Returns true if a table is due, and then counts it as planned.
+  bool poll_schedule(GridTime now);
   bool has_relay_restarted() const;
 
   Observations& node_;
@@ -37,6 +38,7 @@ class TableWriter {
   /// The fleet as the newest table saw it.
   std::vector<FeederStatus> planned_reports_;
   bool is_in_flight_ = false;
+  GridTime early_budget_time_;  ///< When past early tables will be within their rate limit.
   GridTime last_commit_time_;
 };
 

@@ -75,6 +75,14 @@ TEST_F(Tables, FollowARestartOfARelayEarly) {
   EXPECT_EQ(rows[0].echo_boot_id(), 2000);
 }
 
+TEST_F(Tables, AreEarlyAtALimitedRate) {
+  for (int round = 0; round < 200; ++round) {
+    ++feeders[0].restart_count;
+    run_for(100ms);
+  }
+  EXPECT_LE(header.version(), 1 + 20s / 800ms + 2 + 20s / 2s);
+}
+
 TEST_F(Tables, KeepTheirOrderWhenLoadsChange) {
   const std::uint32_t expected_rank = rows[4].positions(0).rank();
   feeders[4].load_mw = 30;
