@@ -92,6 +92,10 @@ A proposal first needed two buses, so the boldest 5% of the fleet set the cut. W
 in 60 variants of 10 failing scenarios fell from 12 to 2. Mean relief rose from 159 to 164 ms in 48
 trips, and the slowest stayed at 236 ms.
 
+A ceiling is never below 6 MW, so 5 MW of switching let one drifting sensor open the ranks below it:
+31 of 96 scenarios that combined the two, or a drift with a line fault. With a second relay required
+to find a loss 99% probable, none did, and 96 losses of 7 to 11 MW kept the order.
+
 ## Timeouts
 
 | Change | Result |

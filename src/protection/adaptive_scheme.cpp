@@ -13,6 +13,7 @@ constexpr double min_follower_loss_probability = 0.01;
 constexpr Duration missed_cut_duration = 9s;
 /// A top-up can come when frequency has long recovered.
 constexpr Duration fall_retention = 10s;
+constexpr double min_witness_loss_probability = 0.99;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
 constexpr double repeated_notice_share = 0.9;
 
@@ -121,10 +122,13 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
     const bool keeps_ceiling =
         incident_ && incident_->evidence.last_onset == onsets->last_onset &&
         (control_.get_command_time() >= onsets->onset || !is_evaluation_due());
-    return LocalEvidence{
-        onsets->onset, onsets->last_onset,
-        keeps_ceiling ? incident_->evidence.ceiling_mw : get_ceiling_mw(*estimator_.get_estimate()),
-        true, onsets->is_loss_confirmed};
+    return LocalEvidence{.onset = onsets->onset,
+                         .last_onset = onsets->last_onset,
+                         .ceiling_mw = keeps_ceiling ? incident_->evidence.ceiling_mw
+                                                     : get_ceiling_mw(*estimator_.get_estimate()),
+                         .is_loss_confirmed = onsets->is_loss_confirmed,
+                         .is_loss_probable = onsets->is_loss_confirmed ||
+                                             get_loss_probability() > min_witness_loss_probability};
   }
   // A relay whose estimator missed the onset still follows notices, to keep the order.
   if (control_.get_sample_time() - std::max(census_time_, notice_time_) <
@@ -140,7 +144,7 @@ std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
   const GridTime time = control_.get_sample_time();
   LocalEvidence evidence = incident_ ? incident_->evidence : LocalEvidence{time, time};
   evidence.ceiling_mw = unlimited_mw;
-  evidence.is_independent = true;
+  evidence.is_independent = evidence.is_loss_probable = true;
   return evidence;
 }
 

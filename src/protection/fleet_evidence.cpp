@@ -12,7 +12,8 @@ FleetEvidence::FleetEvidence(const Grid& grid, const std::vector<FeederId>& serv
 
 void FleetEvidence::record_ceiling(FeederId feeder, const wire::IncidentSignal& signal) {
   constexpr std::size_t max_vote_count = 32;
-  ceilings_[to_index(feeder)] = {to_grid_time(signal.sample_ns()), signal.ceiling_mw()};
+  ceilings_[to_index(feeder)] = {to_grid_time(signal.sample_ns()), signal.ceiling_mw(),
+                                 signal.is_loss_probable()};
   if (!signal.is_ceiling_current()) {
     return;
   }
@@ -68,6 +69,11 @@ bool FleetEvidence::has_witness(FeederId sender, double cut_mw, GridTime since) 
   const auto has_signalled = [&](FeederId feeder) {
     return feeder != sender && ceilings_[to_index(feeder)].time >= since;
   };
+  if (std::none_of(served_feeders_.begin(), served_feeders_.end(), [&](FeederId feeder) {
+        return has_signalled(feeder) && ceilings_[to_index(feeder)].is_loss_probable;
+      })) {
+    return false;
+  }
   const std::vector<FeederId>& neighbours = grid_[grid_[sender].substation].feeders;
   const std::vector<FeederId>& witnesses =
       std::any_of(neighbours.begin(), neighbours.end(), has_signalled) ? neighbours

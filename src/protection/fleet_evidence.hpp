@@ -30,6 +30,7 @@ class FleetEvidence {
 
   /// Whether another relay's ceiling, signalled at `since` or later, supports a cut of `cut_mw`. It
   /// must be a neighbour of `sender`, which measures the same bus, unless none has signalled.
+  /// Some other relay must also find a loss probable.
   bool has_witness(FeederId sender, double cut_mw, GridTime since) const;
 
   /// Lowers `proposal` to the rank that a quorum of buses has lately proposed, or to 0.
@@ -39,6 +40,7 @@ class FleetEvidence {
   struct Ceiling {
     GridTime time = distant_past;
     double load_mw = 0;
+    bool is_loss_probable = false;
   };
 
   struct Vote {

@@ -1,6 +1,7 @@
 #include "protection/incident_signaller.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace zomara {
 namespace {
@@ -72,6 +73,11 @@ bool IncidentSignaller::is_signal_due(const LocalEvidence& evidence, RelayRole r
     unacknowledged_since_ = sample_time_;
     return true;
   }
+  // Of a loss that is clear at once, the relays that open give enough evidence.
+  if (evidence.is_loss_probable && !std::exchange(has_signalled_probable_loss_, true) &&
+      sample_time_ - evidence.onset > 2 * sample_period) {
+    return true;
+  }
   const Duration unacknowledged = sample_time_ - unacknowledged_since_;
   return (unacknowledged >= onset_repeat_delay && unacknowledged < onset_repeat_duration) ||
          is_status_overdue() || sample_time_ - sent_time_ >= signal_period ||
@@ -99,6 +105,7 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
     signal.set_onset_ns(to_nanoseconds(evidence->onset));
     signal.set_last_onset_ns(to_nanoseconds(evidence->last_onset));
     signal.set_ceiling_mw(static_cast<float>(evidence->ceiling_mw));
+    signal.set_is_loss_probable(evidence->is_loss_probable);
     signal.set_is_ceiling_current(evidence->is_loss_confirmed && !role.is_open &&
                                   role.readiness == wire::READINESS_FOLLOWING);
   }
@@ -110,7 +117,8 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   }
   write_breakers(signal);
   sent_time_ = sample_time_;
-  signalled_ceiling_mw_ = signal.ceiling_mw();
+  signalled_ceiling_mw_ = evidence != nullptr ? evidence->ceiling_mw : 0;
+  has_signalled_probable_loss_ = evidence != nullptr && evidence->is_loss_probable;
   signalled_role_ = role;
   is_reply_due_ = has_unsent_cut_ = false;
   return message;

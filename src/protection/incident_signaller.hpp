@@ -17,6 +17,7 @@ struct LocalEvidence {
   double ceiling_mw = 0;
   bool is_independent = true;  ///< If not, the onsets are those of a status, and are not signalled.
   bool is_loss_confirmed = false;
+  bool is_loss_probable = false;
   bool has_missed_cut = false;  ///< Its onsets may be the recovery, and are not signalled either.
 };
 
@@ -67,6 +68,7 @@ class IncidentSignaller {
   GridTime signalled_onset_ = distant_past;
   double signalled_ceiling_mw_ = 0;
   RelayRole signalled_role_;
+  bool has_signalled_probable_loss_ = false;
   bool is_reply_due_ = false;
 
   wire::ShedNotice notice_;

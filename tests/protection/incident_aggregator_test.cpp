@@ -36,6 +36,7 @@ class AggregatorPair {
     signal.set_onset_ns(to_nanoseconds(start_time));
     signal.set_last_onset_ns(to_nanoseconds(start_time));
     signal.set_ceiling_mw(200);
+    signal.set_is_loss_probable(true);
     signal.set_is_unacknowledged(elapsed == 0s);
     return signal;
   }

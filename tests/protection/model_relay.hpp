@@ -28,6 +28,7 @@ class ModelRelay {
       // A further loss is recognized only at its third sample.
       if (elapsed >= (&loss == losses_.data() ? 0ms : 40ms)) {
         evidence_ = {start_time + losses_[0].onset, start_time + loss.onset, 1000};
+        evidence_->is_loss_probable = true;
         fleet_.set_onsets(evidence_->onset, evidence_->last_onset);
       }
       if (elapsed >= 40ms + evidence_delay_) {
