@@ -17,6 +17,8 @@ constexpr Duration stall_delay = 400ms;
 constexpr double max_shed_error_ratio = 1.1;
 /// More than a cut-off relay takes, and within the limit even if the median is 50% too high.
 constexpr double uncalibrated_share = 0.72;
+/// Openings of this share of a loss suffice to calibrate its estimate.
+constexpr double calibrating_share = 0.1;
 
 RankingRange join_ranges(const RankingRange& first, const RankingRange& second) {
   if (first.end_mw <= first.begin_mw || second.end_mw <= second.begin_mw) {

@@ -16,7 +16,7 @@ struct LatePass {
 
 // Each pass gives every rank one slot, and the last slot opens its breakers within 2 s.
 constexpr std::array<LatePass, 3> passes = {
-    {{{0.2, 1}, 1.09}, {{0.01, 1}, 1.08}, {{1e-4, 0.5}, 1.05}}};
+    {{{0.4, 1}, 1.09}, {{0.03, 1}, 1.08}, {{1e-4, 0.5}, 1.05}}};
 constexpr Duration first_slot_delay = 700ms;
 constexpr std::int64_t slot_count = 4;
 /// The posterior of a sum of losses that are further apart says little about the first.
@@ -24,6 +24,7 @@ constexpr Duration max_loss_gap = 160ms;
 
 // Shares of the deficit.
 constexpr double slot_share = 0.04;  ///< What adjacent cut-off ranks can open in one slot.
+/// Until the last pass, a relay waits for connected relays to complete the cut this far.
 constexpr double min_completed_share = 0.88;
 
 }  // namespace
@@ -37,7 +38,7 @@ bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position
   const double covered_share = policy.get_covered_share();
   if (loss_gap > max_loss_gap || delay < 0s || pass_count > std::ssize(passes) ||
       slot_index % slot_count != position.rank % slot_count ||
-      covered_share < min_completed_share ||
+      (covered_share < min_completed_share && pass_count < std::ssize(passes)) ||
       position.preceding_mw > max_unconditional_share * policy.get_deficit_mw()) {
     return false;
   }

@@ -7,7 +7,7 @@
 namespace zomara {
 namespace {
 
-/// Long enough for the first openings to show in the trace.
+/// It ends as the first breakers open.
 constexpr Duration window_duration = 120ms;
 // A smaller loss is confirmed later, so the start of the ranking has a longer window. That part is
 // this share of the smallest large loss.
@@ -30,15 +30,21 @@ constexpr double early_absent_share = 0.05;
 
 /// Stricter than the connected relays' limit, so their first cut includes this relay's rank.
 constexpr PromiseOdds first_odds = {0.45, 3e-4, 0.6};
-/// Once `calibrating_share` is shed.
-constexpr PromiseOdds calibrated_odds = {1e-3, 0.1, 0.9};
+/// At the last sample of the window, openings are calibrating the connected relays, which then
+/// complete the cut.
+constexpr PromiseOdds last_odds = {1e-3, 0.1, 0.9};
+
+Duration get_window_duration(const ShedPolicy& policy, double preceding_mw) {
+  return preceding_mw < long_window_share * policy.get_large_loss_mw() ? long_window_duration
+                                                                       : window_duration;
+}
 
 }  // namespace
 
 void UnconditionalCut::update_loss(const ShedPolicy& policy) {
   const DeficitEstimate& estimate = policy.get_estimate();
   if (estimate.last_onset > onset_) {
-    if (estimate.last_onset > std::max(estimate.onset, onset_ + breaker_confirmation_time)) {
+    if (estimate.last_onset > std::max(estimate.onset, onset_) + long_window_duration) {
       earlier_shed_mw_ = estimate.shed_mw;
       offset_mw_ = std::max(promised_share * earlier_shed_mw_, round_reach_mw_);
     }
@@ -63,10 +69,11 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
       preceding_mw > max_median_share * loss_mw) {
     return false;
   }
-  if (!is_connected && policy.get_elapsed_time() <= long_window_duration &&
-      estimate.shed_mw - earlier_shed_mw_ > calibrating_share * loss_mw) {
-    return calibrated_odds.favour_opening(
-        policy, {estimate.total_mw, earlier_shed_mw_, preceding_mw, position.load_mw});
+  if (!is_connected &&
+      policy.get_elapsed_time() == get_window_duration(policy, position.preceding_mw) &&
+      last_odds.favour_opening(
+          policy, {estimate.total_mw, earlier_shed_mw_, preceding_mw, position.load_mw})) {
+    return true;
   }
   return first_odds.favour_opening(policy,
                                    {estimate.missing_mw, 0, preceding_mw, position.load_mw});
@@ -102,9 +109,9 @@ double UnconditionalCut::get_absent_mw(const ShedPolicy& policy, double first_ra
 
 double UnconditionalCut::compute_max_reach_mw(const ShedPolicy& policy) const {
   const double loss_mw =
-      policy.get_estimate().total_mw.get_quantile_mw(1 - calibrated_odds.min_promised_probability) -
+      policy.get_estimate().total_mw.get_quantile_mw(1 - last_odds.min_promised_probability) -
       earlier_shed_mw_;
-  if (loss_mw < calibrated_odds.min_loss_ratio * policy.get_standalone_loss_mw()) {
+  if (loss_mw < last_odds.min_loss_ratio * policy.get_standalone_loss_mw()) {
     return reach_mw_;
   }
   return offset_mw_ + std::min(promised_share * loss_mw,
@@ -113,8 +120,7 @@ double UnconditionalCut::compute_max_reach_mw(const ShedPolicy& policy) const {
 
 bool UnconditionalCut::is_window_open(const ShedPolicy& policy, double preceding_mw) const {
   const Duration elapsed = policy.get_elapsed_time();
-  const bool is_long = preceding_mw < long_window_share * policy.get_large_loss_mw();
-  return elapsed <= (is_long ? long_window_duration : window_duration) ||
+  return elapsed <= get_window_duration(policy, preceding_mw) ||
          elapsed <= own_confirmation_ratio * confirmation_delay_;
 }
 

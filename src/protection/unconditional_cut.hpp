@@ -10,9 +10,6 @@ inline constexpr Duration first_cut_delay = 2 * sample_period;
 /// After a further loss, a relay that has been hearing statuses gives one this long to arrive.
 inline constexpr Duration status_delay = 80ms;
 
-/// Once this share of a loss is shed, connected relays know its size and are completing the cut.
-inline constexpr double calibrating_share = 0.1;
-
 /// The promise that a relay opens, with no message, if it lies in the first 60% of a large loss.
 /// It acts in a short window after each onset, so that connected relays know when a silent relay
 /// can be replaced (journal/cut-off-relays.md).

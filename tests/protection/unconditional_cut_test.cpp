@@ -33,11 +33,11 @@ TEST_F(UnconditionalCutTest, CoversNothingInASmallLoss) {
   EXPECT_FALSE(covers_rank(1, 40ms));
 }
 
-TEST_F(UnconditionalCutTest, CoversAPossibleLargerLossOnceLoadHasBeenShed) {
+TEST_F(UnconditionalCutTest, CoversAPossibleLargerLossAtTheEndOfTheWindow) {
   loss.estimate.total_mw.add_component(0.05, 150, 8);
   EXPECT_FALSE(covers_rank(45, 100ms));
-  EXPECT_TRUE(covers_rank(45, 100ms, 0.2));
-  EXPECT_FALSE(covers_rank(45, 100ms, 0.2, true));
+  EXPECT_TRUE(covers_rank(45, 120ms, 0.2));
+  EXPECT_FALSE(covers_rank(45, 120ms, 0.2, true));
 }
 
 TEST_F(UnconditionalCutTest, EveryCoveredRankIsDoubtfulUntilItsSampleHasSettled) {
