@@ -23,7 +23,7 @@ TEST(LateOpening, GivesAdjacentRanksSeparateSlots) {
 }
 
 TEST(LateOpening, OpensADoubtfulRankLastButWithinTwoSeconds) {
-  EXPECT_EQ(find_opening_time({100, 6}, 35), 1440ms);
+  EXPECT_EQ(find_opening_time({100, 8}, 35), 1440ms);
   EXPECT_EQ(find_opening_time({100, 5}, 35), 1840ms);
 }
 

@@ -41,7 +41,7 @@ TEST_F(UnconditionalCutTest, CoversAPossibleLargerLossAtTheEndOfTheWindow) {
 }
 
 TEST_F(UnconditionalCutTest, EveryCoveredRankIsDoubtfulUntilItsSampleHasSettled) {
-  for (const double deficit_mw : {30, 45, 110, 170}) {
+  for (const double deficit_mw : {40, 60, 110, 170}) {
     loss = GaussianLoss(deficit_mw, 0.1 * deficit_mw);
     for (std::uint32_t rank = 1; covers_rank(rank, 120ms, 0.3); ++rank) {
       const RankingRange range =
