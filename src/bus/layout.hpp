@@ -15,7 +15,7 @@
 namespace zomara {
 
 /// A host's process bus in shared memory. The source (the plant or the bridge) writes the clock and
-/// readings, and each relay writes only its own command slot. Every operation is wait-free.
+/// readings, and each relay its own command slot. Every operation is wait-free.
 struct BusLayout {
   static constexpr std::uint64_t current_version = 2;
   static constexpr std::size_t ring_size = 16;
@@ -38,6 +38,8 @@ struct BusLayout {
   std::atomic<std::int64_t> newest_sample_ns;
   std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
   std::array<WakeTree, 2> wake_trees;         ///< By `WakeClass`.
+  /// How long recent samples waited for their relays. A lost update is harmless.
+  alignas(cache_line_size) std::atomic<std::int64_t> mean_lag_ns;
   alignas(cache_line_size) Futex command_futex;
   std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1> posted_command_bits;
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;

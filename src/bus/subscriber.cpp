@@ -80,4 +80,17 @@ Duration BusSubscriber::get_lag(MonotonicTime now) const {
   return backlog + (now - to_monotonic_time(layout_->announcement_ns));
 }
 
+Duration BusSubscriber::update_host_lag(MonotonicTime now) {
+  constexpr std::int64_t averaged_sample_count = 1024;
+  Duration mean_lag(layout_->mean_lag_ns.load(std::memory_order_relaxed));
+  // The limit keeps one paused relay from looking like an overload.
+  const Duration lag = std::min(get_lag(now), max_backlog_count * sample_period);
+  if (lag > 0s) {
+    const std::int64_t waiting_sample_count = 1 + lag / sample_period;
+    mean_lag += (lag - mean_lag) * waiting_sample_count / averaged_sample_count;
+    layout_->mean_lag_ns.store(mean_lag.count(), std::memory_order_relaxed);
+  }
+  return mean_lag;
+}
+
 }  // namespace zomara

@@ -34,6 +34,10 @@ class BusSubscriber {
   /// How long the oldest unread sample that was not deferred has waited on this host.
   Duration get_lag(MonotonicTime now) const;
 
+  /// Adds this relay's lag to the host's moving average, and returns that. A relay that runs first
+  /// cannot tell from its own lag that the host is overloaded.
+  Duration update_host_lag(MonotonicTime now);
+
   GridTime get_last_read_time() const { return last_read_time_; }
 
  private:

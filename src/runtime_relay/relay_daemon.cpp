@@ -124,7 +124,7 @@ class RelayDaemon {
   }
 
   void handle_inputs(Now wake_time) {
-    overload_.record_wake(wake_time.grid, bus_.get_lag(wake_time.monotonic));
+    overload_.record_lag(wake_time.grid, bus_.update_host_lag(wake_time.monotonic));
     // Older samples precede messages, since a relay follows a notice only on its own evidence.
     // The newest follows them, so that its decision uses the newest incident status.
     while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
@@ -177,7 +177,7 @@ class RelayDaemon {
       bus_.send_command(*output_.command, is_sample_decision);
       command_expiry_ = output_.command->expiry;
     }
-    if (output_.report) {
+    if (output_.report && overload_.should_report(output_.report->report.sample_time)) {
       reports_.queue_report(*output_.report);
     }
     if (output_.write) {

@@ -28,12 +28,12 @@ struct SchedulingRule {
 
 /// Indexed by `ThreadPriority`.
 constexpr std::array<SchedulingRule, 6> rules = {{
-    {.real_time_priority = 2, .privileged_nice = -10, .time_slice = 300us},
-    {.real_time_priority = 1, .privileged_nice = -10},
-    {.real_time_priority = 1, .policy = SCHED_BATCH, .privileged_nice = -5, .nice_increment = 3},
-    {.privileged_nice = -10},
-    {.policy = SCHED_BATCH, .privileged_nice = 1, .nice_increment = 7},
-    {.policy = SCHED_BATCH, .privileged_nice = 10, .nice_increment = 16},
+    {.real_time_priority = 2, .privileged_nice = -15, .time_slice = 300us},
+    {.real_time_priority = 1, .privileged_nice = -15},
+    {.real_time_priority = 1, .policy = SCHED_BATCH, .privileged_nice = -5, .nice_increment = 7},
+    {.privileged_nice = -15, .nice_increment = 7},
+    {.policy = SCHED_BATCH, .privileged_nice = 1, .nice_increment = 18},
+    {.policy = SCHED_BATCH, .privileged_nice = 5, .nice_increment = 19},
 }};
 
 /// The kernel's `sched_attr`, which glibc declares only from version 2.41.

@@ -53,6 +53,19 @@ TEST_F(Subscriber, DeferredSamplesNeitherWakeNorCountAsLagAndAreStillRead) {
   EXPECT_THAT(read_sample_times(subscriber), SizeIs(3));
 }
 
+TEST_F(Subscriber, HostLagFollowsManyLateWakesButNotOnePause) {
+  BusSubscriber subscriber = make_subscriber(0);
+  publish_samples();
+  read_sample_times(subscriber);
+  publish_samples();
+  const MonotonicTime late_time = publisher->get_now().monotonic + 10s;
+  EXPECT_LT(subscriber.update_host_lag(late_time), 4ms);
+  for (int wake = 0; wake < 100; ++wake) {
+    subscriber.update_host_lag(late_time);
+  }
+  EXPECT_GT(make_subscriber(0).update_host_lag(late_time), 100ms);
+}
+
 TEST_F(Subscriber, IgnoresTheLastSampleOfAStoppedPlant) {
   publish_samples();
   EXPECT_FALSE(make_subscriber(0).read_sample(sample_time + 1s));
