@@ -35,6 +35,37 @@ for 160 MW, and a plant with no model error, noise or voltage dependence shed 20
 `protection` scenarios now put each loss exactly on a sample instant. A grid with commas in its feeder names
 stopped the generator, so selectors gained an escape.
 
+## Finding rare failures
+
+At 59 failures in 20,000 `protection` scenarios, each new one cost about eight CPU minutes. About half had the
+cheapest 46 relays faulty, and most of those had them isolated. The aim was ten times as many failures a second.
+
+| Draws | Broken | `protection` on the same build |
+|---|---|---|
+| First `stress`: adjacent ranks fail or heal in the cut, with equally likely fault types | 1 of 200 | Not run |
+| `stress`, with mostly isolation, smaller losses and more line faults | 2 of 300 | Not run |
+| The same, after the relay protocol was rewritten | 11 of 1,418 | 3 of 1,250 |
+| The same, after the policy and the estimator were too | 39 of 2,648 | 13 of 2,501 |
+| The same, after their fixes | 19 of 3,590 | 9 of 5,452 |
+
+That is about three times as many for each scenario, so the aim was **missed**. Short runs save little, because
+the ten seconds after a loss are the costly ones. Copies of a failing file with a new seed, and faults moved by
+up to 60 ms, do much better: 21 of 72 broke. They show whether a fix covers a kind of failure, but find no new kind.
+
+`scripted` draws round numbers and whole sequences. It found kinds that continuous draws had not:
+
+| Sequence | Failure at the time |
+|---|---|
+| A second loss exactly 10 s after the first | Some relays ended the first incident in the middle of the second onset, and others sized the sum |
+| A loss during a manual shed | The operator's openings counted as part of the cut |
+| A loss during a restore | A closing was kept as a small first loss |
+| Two large trips at night with no network | One local round added 63 MW with 22 MW missing, and the grid collapsed |
+| Exactly 10 MW with 3 mHz of noise | Nothing opened |
+
+Even there, a threshold and an extreme setting rarely met. Files that crossed them on purpose broke in 22 of 60
+runs at 10 MW, and in 8 of 18 at 40 MW with the cheapest relays isolated, while `protection` broke in fewer than
+2 of 1,000. A low rate over a distribution says little about its corners, so `scripted` now draws these directly.
+
 ## A case that no system can pass
 
 After a small cut, every open feeder may be among the faulty 10%. Restore must be accepted, since both

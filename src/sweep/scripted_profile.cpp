@@ -50,9 +50,8 @@ ScenarioEvent& add_round_fault(ScenarioDraft& draft, Role role, double at_s, dou
   return event;
 }
 
-/// Adds a loss, with relay faults from `fault_s` and, in half of the draws, the rest of the budget.
-void add_loss_with_faults(ScenarioDraft& draft, double loss_s, double fault_s) {
-  const double loss_mw = add_round_loss(draft, loss_s);
+/// Adds relay faults from `fault_s` and, in half of the draws, the rest of the fault budget.
+void add_faults(ScenarioDraft& draft, double loss_s, double loss_mw, double fault_s) {
   const RelayGroupDistribution distribution{
       .random_probability = 0.3, .cheapest_probability = 0.35, .boundary_probability = 0.2};
   for (const std::string& group : draw_relay_groups(draft, loss_mw, distribution)) {
@@ -67,6 +66,10 @@ void add_loss_with_faults(ScenarioDraft& draft, double loss_s, double fault_s) {
     add_worst_network(draft, network_s);
     add_report_storm(draft, network_s);
   }
+}
+
+void add_loss_with_faults(ScenarioDraft& draft, double loss_s, double fault_s) {
+  add_faults(draft, loss_s, add_round_loss(draft, loss_s), fault_s);
 }
 
 void add_loss_with_faults(ScenarioDraft& draft, double loss_s) {
@@ -218,6 +221,18 @@ void add_disturbances_without_loss(ScenarioDraft& draft, double start_s) {
   draft.scenario.duration_s = std::ceil(start_s + line_fault_count * interval_s + 4);
 }
 
+/// The sizes at which a promise begins or changes, with the noisiest sensors.
+void add_loss_at_threshold(ScenarioDraft& draft, double start_s) {
+  const double loss_mw = ScenarioDraft::round_value(
+      scale_mw(draft.get_grid(), draft.draw_choice({5, 10, 10, 30, 40, 40})));
+  set_if_default(draft.scenario.plant, &PlantSettings::frequency_noise_hz, 0.003);
+  ScenarioEvent& loss = draft.add_event(EventType::generation_loss, start_s);
+  loss.substation = draft.draw_bus();
+  loss.mw = loss_mw;
+  draft.end_after_loss(start_s);
+  add_faults(draft, start_s, loss_mw, start_s + draw_fault_offset_s(draft));
+}
+
 void add_single_loss(ScenarioDraft& draft, double start_s) { add_loss_with_faults(draft, start_s); }
 
 void draw_extreme_plant(ScenarioDraft& draft) {
@@ -241,7 +256,7 @@ void draw_scripted(ScenarioDraft& draft) {
        add_loss_after_relay_outage, add_loss_in_blackout, add_loss_after_price_change,
        add_loss_after_manual_shed, add_loss_during_restore, add_loss_after_load_ramp,
        add_loss_after_unit_start, add_loss_near_line_fault, add_loss_after_rolling_faults,
-       add_disturbances_without_loss});
+       add_disturbances_without_loss, add_loss_at_threshold});
   add_sequence(draft, draft.draw_choice({0, 1, 2, 3, 5}));
   make_isolation_two_way(draft.scenario);
 }
