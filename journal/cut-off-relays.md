@@ -74,7 +74,7 @@ No single rule meets both promises. The relay now has three, each safe for a dif
 
 1. **At once**, 62% of the median, under a bound stricter than the connected relays' limit. Any connected relay may
    propose the whole cut, so the fleet's first cut comes from its best buses and includes that rank.
-2. **Once its trace shows 10% shed**, the bold rule. The same openings calibrate the connected relays, which are then
+2. **At the end of a window**, the bold rule. By then the first openings calibrate the connected relays, which are then
    completing the cut. It compares two probabilities, of lying inside 60% and of lying beyond the deficit. That
    replaced six constants. The window ends at 120 ms, the latest that lets the 46 cheapest be replaced within 330 ms.
 3. **From 0.7 to 1.9 s**, if it was passed over. Order is then certain, but the load adds to a finished cut, so ranks
@@ -93,5 +93,8 @@ failed were still broken. These parts were not measured apart.
 | All silent load doubtful for the whole window | 3 of 150 `relief` trips stopped just under 90%, and took 287 to 306 ms |
 | Silent load in the first 45% taken as dead at 140 ms | Those took 211 to 224 ms, but a cut-off block that confirmed one sample later shed 112 MW for 93. Now only 5% of the loss is, until 180 ms. |
 | Connected relays cover 62% of their median at a 2% risk | 38 MW for 26.5, when a starting unit gave some buses a median of 70 MW |
+| The bold rule only once the trace showed 10% shed | A loss confirmed at 60 to 80 ms shows none in time: 8 of 300 unit-less losses with cut-off ranks broke the promise, against 0 without that condition |
+| A window of 160 ms for the first 45 MW | At 3 mHz of noise a weakly coupled relay confirms 40 MW only at 160 to 200 ms: 29 of 105 losses of 20 to 44 MW with the 46 cheapest cut off. With 240 ms, 5 over-shed in a local round instead; none once rounds began from the relay's own reach and left out losses certainly under 39 MW. |
+| The bold rule only without a status | A relay cut off just after the census held one for 280 ms. It must now be under 80 ms old. |
 | Late openings judged on the sum of two losses | 53.9 MW for 19.3 + 22.5 |
 | The unconditional cut at a second loss, in a connected relay | Its notice opened 15 lower ranks that had returned: 45 MW for 35. It now gives a status 80 ms. |

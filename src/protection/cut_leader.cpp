@@ -116,6 +116,9 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
   const auto& [now, last_onset, position, fleet, local_cut] = context;
   auto& [unconditional, rounds] = local_cut;
   unconditional.update_loss(policy);
+  if (fleet.is_disconnected(now)) {
+    unconditional.record_own_reach(policy, position);
+  }
   const bool is_urgent =
       frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share);
   if (rounds.advance_schedule(
@@ -125,7 +128,9 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
       return make_tabled_cut(position);
     }
   }
-  if (!position.is_latched || control_.has_run_late_since(policy.get_estimate().onset)) {
+  // A relay that wakes just after the loss dates it too late, so its window would end too late.
+  if (!position.is_latched ||
+      control_.has_run_late_since(policy.get_estimate().onset - first_cut_delay)) {
     return std::nullopt;
   }
   const bool is_connected = fleet.has_current_load(now);
@@ -134,7 +139,9 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
   const bool leaves_cut_to_status =
       fleet.get_opened_mw() > 0 && policy.get_estimate().last_onset > policy.get_estimate().onset &&
       !fleet.is_disconnected(now) && (is_connected || policy.get_elapsed_time() < status_delay);
-  if (!leaves_cut_to_status && unconditional.covers_position(policy, position, is_connected)) {
+  if (!leaves_cut_to_status &&
+      unconditional.covers_position(policy, position,
+                                    is_connected && now - fleet.get_load_time() < status_delay)) {
     return make_tabled_cut(position);
   }
   if (!rounds.is_running() && is_late_opening_due(policy, position)) {

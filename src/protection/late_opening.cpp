@@ -19,8 +19,6 @@ constexpr std::array<LatePass, 3> passes = {
     {{{0.4, 1}, 1.09}, {{0.03, 1}, 1.08}, {{1e-4, 0.5}, 1.05}}};
 constexpr Duration first_slot_delay = 700ms;
 constexpr std::int64_t slot_count = 4;
-/// The posterior of a sum of losses that are further apart says little about the first.
-constexpr Duration max_loss_gap = 160ms;
 
 // Shares of the deficit.
 constexpr double slot_share = 0.04;  ///< What adjacent cut-off ranks can open in one slot.
@@ -36,7 +34,8 @@ bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position
   const std::int64_t slot_index = delay / breaker_confirmation_time;
   const std::int64_t pass_count = slot_index / slot_count + 1;
   const double covered_share = policy.get_covered_share();
-  if (loss_gap > max_loss_gap || delay < 0s || pass_count > std::ssize(passes) ||
+  // The posterior of a sum of separate losses says little about the first.
+  if (loss_gap > max_joint_loss_gap || delay < 0s || pass_count > std::ssize(passes) ||
       slot_index % slot_count != position.rank % slot_count ||
       (covered_share < min_completed_share && pass_count < std::ssize(passes)) ||
       position.preceding_mw > max_unconditional_share * policy.get_deficit_mw()) {

@@ -16,7 +16,7 @@ constexpr Duration visibility_delay = 120ms;
 /// Another relay's estimate can be this many times this one's.
 constexpr double estimate_spread_ratio = 1.25;
 /// Relative to the standalone loss: no relay runs rounds if this one's median is lower.
-constexpr double min_deficit_ratio = 0.4;
+constexpr double min_deficit_ratio = 0.5;
 
 // Shares of the deficit.
 constexpr double first_abandoned_share = 0.12;  ///< A connected fleet leaves less missing.
@@ -36,6 +36,12 @@ constexpr double private_limit_quantile = 0.05;
 constexpr double usual_reach_ratio = 1.1;
 /// A further private round adds this share of what is missing.
 constexpr double repeated_step_gain = 0.8;
+
+bool may_be_standalone_loss(const ShedPolicy& policy) {
+  constexpr double min_probability = 1e-3;
+  return policy.get_estimate().total_mw.get_probability_below(policy.get_standalone_loss_mw()) <
+         1 - min_probability;
+}
 
 /// Whether a series can begin at `tick`, for a covered share within `margin` of `share`.
 bool can_begin_series(std::int64_t tick, double share, double margin) {
@@ -84,13 +90,20 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
   // A connected relay only predicts the others, so it errs toward a series.
   const double margin = input.is_disconnected ? 0 : share_spread;
   const double missing_share = 1 - covered_shares_.back();
+  // The unconditional cut for a smaller loss can end just before the previous tick.
+  const bool is_window_short =
+      input.is_disconnected &&
+      (tick_ > first_series_tick ||
+       input.policy.get_deficit_mw() > estimate_spread_ratio * input.policy.get_large_loss_mw());
   if (!can_begin_series(tick_, covered_shares_.back(), margin) ||
-      covered_shares_.back() - covered_shares_.front() > max_stalled_progress + margin) {
+      covered_shares_.back() - covered_shares_[is_window_short ? 0 : 1] >
+          max_stalled_progress + margin) {
     return false;
   }
   const ShedPolicy& policy = input.policy;
   // A small loss is left to the governors. Connected relays can leave half of a feeder missing.
   return !input.is_disconnected || (previous_tick >= 0 && input.unconditional.get_reach_mw() > 0 &&
+                                    may_be_standalone_loss(policy) &&
                                     missing_share * policy.get_deficit_mw() >
                                         policy.get_tolerance_mw(2 * input.position.load_mw));
 }
@@ -108,7 +121,7 @@ double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
                    input.position.load_mw / 2);
   // Connected relays may have shed part of the load, so the round adds only what is missing.
   return std::min(cut_mw / policy.get_drift_ratio() - policy.get_credit_mw(),
-                  input.unconditional.compute_max_reach_mw(policy) + step_mw);
+                  input.unconditional.get_own_reach_mw() + input.position.load_mw / 2 + step_mw);
 }
 
 double LocalRounds::run_round(const RoundInput& input) {

@@ -11,6 +11,9 @@ inline constexpr double promised_share = 0.62;
 /// No relay opens for that promise beyond this share of the deficit.
 inline constexpr double max_unconditional_share = 0.9;
 
+/// Losses that are closer than this share one first cut.
+inline constexpr Duration max_joint_loss_gap = 160ms;
+
 /// One feeder's position in the cut for one loss.
 struct LossPosition {
   const Mixture& posterior;  ///< Of the loss plus `base_mw`.

@@ -85,7 +85,9 @@ std::optional<double> RoundSeries::advance_common_reach(const ShedPolicy& policy
   // Whatever the common reach, a round adds no more than this relay's own trace shows missing.
   const double deficit_mw = policy.get_deficit_mw();
   const double passed_mw =
-      std::min(common_reach_mw_, max_reach_ratio * covered_share_ * deficit_mw);
+      round_count_ == private_round_count + 1
+          ? 0
+          : std::min(common_reach_mw_, max_reach_ratio * covered_share_ * deficit_mw);
   const double max_mw =
       std::max(reach_mw, passed_mw) + (idle_target_share - covered_share_) * deficit_mw;
   if (!has_shed_) {

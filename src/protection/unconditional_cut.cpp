@@ -1,6 +1,7 @@
 #include "protection/unconditional_cut.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "protection/promise_odds.hpp"
 
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration window_duration = 120ms;
 // A smaller loss is confirmed later, so the start of the ranking has a longer window. That part is
 // this share of the smallest large loss.
-constexpr Duration long_window_duration = 160ms;
+constexpr Duration long_window_duration = 240ms;
 constexpr double long_window_share = 0.575;
 // A loss with no measured step is confirmed after the window. A relay then acts until the first
 // multiple of its time to confirm, and expects other relays to until the second.
@@ -33,10 +34,15 @@ constexpr PromiseOdds first_odds = {0.45, 3e-4, 0.6};
 /// At the last sample of the window, openings are calibrating the connected relays, which then
 /// complete the cut.
 constexpr PromiseOdds last_odds = {1e-3, 0.1, 0.9};
+/// In the long window those odds apply from this sample on.
+constexpr Duration max_last_odds_delay = 180ms;
 
 Duration get_window_duration(const ShedPolicy& policy, double preceding_mw) {
-  return preceding_mw < long_window_share * policy.get_large_loss_mw() ? long_window_duration
-                                                                       : window_duration;
+  const double first_part_mw = long_window_share * policy.get_large_loss_mw();
+  return preceding_mw < first_part_mw &&
+                 UnconditionalCut::certain_share * policy.get_deficit_mw() < first_part_mw
+             ? long_window_duration
+             : window_duration;
 }
 
 }  // namespace
@@ -44,12 +50,13 @@ Duration get_window_duration(const ShedPolicy& policy, double preceding_mw) {
 void UnconditionalCut::update_loss(const ShedPolicy& policy) {
   const DeficitEstimate& estimate = policy.get_estimate();
   if (estimate.last_onset > onset_) {
-    if (estimate.last_onset > std::max(estimate.onset, onset_) + long_window_duration) {
+    if (estimate.last_onset > std::max(estimate.onset, onset_) + max_joint_loss_gap) {
       earlier_shed_mw_ = estimate.shed_mw;
       offset_mw_ = std::max(promised_share * earlier_shed_mw_, round_reach_mw_);
     }
     onset_ = estimate.last_onset;
     confirmation_delay_ = policy.get_elapsed_time();
+    own_reach_mw_.reset();
   }
   const double loss_mw = policy.get_deficit_mw() - earlier_shed_mw_;
   if (is_window_open(policy, 0) &&
@@ -69,8 +76,9 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
       preceding_mw > max_median_share * loss_mw) {
     return false;
   }
-  if (!is_connected &&
-      policy.get_elapsed_time() == get_window_duration(policy, position.preceding_mw) &&
+  const Duration elapsed = policy.get_elapsed_time();
+  const Duration duration = get_window_duration(policy, position.preceding_mw);
+  if (!is_connected && elapsed >= std::min(duration, max_last_odds_delay) && elapsed <= duration &&
       last_odds.favour_opening(
           policy, {estimate.total_mw, earlier_shed_mw_, preceding_mw, position.load_mw})) {
     return true;
@@ -107,15 +115,19 @@ double UnconditionalCut::get_absent_mw(const ShedPolicy& policy, double first_ra
              : std::min(first_ranks_mw, early_absent_share * loss_mw);
 }
 
-double UnconditionalCut::compute_max_reach_mw(const ShedPolicy& policy) const {
-  const double loss_mw =
-      policy.get_estimate().total_mw.get_quantile_mw(1 - last_odds.min_promised_probability) -
-      earlier_shed_mw_;
-  if (loss_mw < last_odds.min_loss_ratio * policy.get_standalone_loss_mw()) {
-    return reach_mw_;
+void UnconditionalCut::record_own_reach(const ShedPolicy& policy, ArmedPosition position) {
+  constexpr int bisection_count = 6;
+  if (policy.get_elapsed_time() != window_duration &&
+      policy.get_elapsed_time() != long_window_duration) {
+    return;
   }
-  return offset_mw_ + std::min(promised_share * loss_mw,
-                               max_median_share * (policy.get_deficit_mw() - earlier_shed_mw_));
+  double low_mw = own_reach_mw_.value_or(offset_mw_);
+  double high_mw = offset_mw_ + policy.get_deficit_mw() - earlier_shed_mw_;
+  for (int count = 0; count < bisection_count && low_mw < high_mw; ++count) {
+    position.preceding_mw = std::midpoint(low_mw, high_mw);
+    (covers_position(policy, position, false) ? low_mw : high_mw) = position.preceding_mw;
+  }
+  own_reach_mw_ = low_mw;
 }
 
 bool UnconditionalCut::is_window_open(const ShedPolicy& policy, double preceding_mw) const {

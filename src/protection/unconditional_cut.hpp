@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protection/shed_policy.hpp"
 #include "protection/table_latch.hpp"
 
@@ -37,8 +39,10 @@ class UnconditionalCut {
   /// The promised part of the ranking at the posterior median; 0 for a small loss.
   double get_reach_mw() const { return reach_mw_; }
 
-  /// About how far the cut of a relay with this posterior has reached after the window.
-  double compute_max_reach_mw(const ShedPolicy& policy) const;
+  /// At the end of a window, finds how far a feeder like that at `position` would have been
+  /// covered.
+  void record_own_reach(const ShedPolicy& policy, ArmedPosition position);
+  double get_own_reach_mw() const { return own_reach_mw_.value_or(reach_mw_); }
 
   /// Local rounds have passed `reach_mw`, so the cut for a further loss begins there.
   void record_round(double reach_mw) { round_reach_mw_ = reach_mw; }
@@ -51,6 +55,7 @@ class UnconditionalCut {
   double earlier_shed_mw_ = 0;
   double offset_mw_ = 0;  ///< Where its part of the ranking begins.
   double reach_mw_ = 0;
+  std::optional<double> own_reach_mw_;
   double round_reach_mw_ = 0;
 };
 

@@ -51,7 +51,7 @@ TEST_F(UnconditionalCutTest, EveryCoveredRankIsDoubtfulUntilItsSampleHasSettled)
     }
     EXPECT_TRUE(covers_rank(1, 120ms, 0.3));
     EXPECT_EQ(
-        cut.get_doubtful_range(loss.make_policy(260ms), deficit_mw, start_time + 160ms).end_mw, 0);
+        cut.get_doubtful_range(loss.make_policy(340ms), deficit_mw, start_time + 240ms).end_mw, 0);
   }
 }
 
