@@ -28,8 +28,7 @@ std::vector<std::vector<Sample>> record_traces(EstimatorFixture& fixture) {
 void process_samples(DeficitEstimator& estimator, std::span<const Sample> samples) {
   for (const Sample& sample : samples) {
     estimator.handle_sample(sample);
-    if (const IncidentOnsets* incident = estimator.get_incident();
-        incident && incident->is_loss_confirmed) {
+    if (estimator.get_incident() != nullptr) {
       benchmark::DoNotOptimize(estimator.get_estimate()->total_mw.get_quantile_mw(1e-4));
     }
   }

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <optional>
-
-#include "core/ids.hpp"
 #include "core/time.hpp"
 #include "estimation/mixture.hpp"
 
@@ -25,18 +22,16 @@ struct IncidentOnsets {
 struct DeficitEstimate : IncidentOnsets {
   /// The probability that generation was lost, as against a line fault, switching or noise.
   double loss_probability = 0;
-  /// False while the trace fits no hypothesis. The posteriors are then already widened.
+  /// False once the voltage has departed from `StepLaw`. The posteriors are then already widened.
   bool is_fit_consistent = true;
 
   Mixture total_mw;    ///< The sum of the incident's losses.
   Mixture missing_mw;  ///< `total_mw` less the load whose breakers have opened by this sample.
   double shed_mw = 0;  ///< The posterior mean of the load shed by the whole fleet so far.
-  double shed_sigma_mw = 0;
+
   /// The shed load over the total. Coupling and inertia cancel in it, so relays agree on it
   /// closely.
   double shed_share = 0;
-
-  std::optional<UnitId> unit;  ///< The source of the newest loss, if one unit is probable.
 };
 
 }  // namespace zomara

@@ -38,9 +38,10 @@ class DeficitEstimator {
   /// tells the estimator when to expect shed load; the trace decides how much there was.
   void set_expected_shed(double expected_mw);
 
-  /// Sample times must increase. If anything happened in a gap of more than 3 samples, or 9 in a
-  /// confirmed incident, the history is discarded: a relay that wakes in an incident has no
-  /// estimate.
+  /// Sample times must increase. If anything happened in a gap of more than 3 samples, the history
+  /// is
+  /// discarded: a relay that wakes in an incident has no estimate. In a confirmed incident, shed
+  /// load alone may fall in a gap of up to 9.
   void handle_sample(const Sample& sample);
 
   /// Null while the trace is quiet. It is set from the first suspicious sample. An unconfirmed

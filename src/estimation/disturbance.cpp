@@ -2,12 +2,16 @@
 
 #include <bit>
 
+#include "estimation/loss_confirmation.hpp"
+
 namespace zomara {
 namespace {
 
-constexpr double confirmation_probability = 0.9999;
 constexpr Duration incident_gap = 10s;
 constexpr std::size_t max_history_size = 64;
+
+/// The smallest loss that must be shed, over the smallest that is confirmed.
+constexpr double min_shed_loss_ratio = 1.7;
 
 /// The added error of every estimate while the trace departs from the model.
 constexpr double misfit_relative_sigma = 0.12;
@@ -24,7 +28,9 @@ Disturbance::Disturbance(const SystemOptions& options, OperatingPoint point,
       steps_(baseline.voltage),
       initial_baseline_(baseline),
       steady_minimum_hz_(options.steady_minimum_hz),
-      lagging_hz_(baseline.frequency_hz),
+      band_exit_(
+          options.steady_minimum_hz, baseline.frequency_hz,
+          min_shed_loss_ratio * point_.get_table().get_min_loss_mw() * dynamics_.rocof_hz_per_mw_s),
       start_time_(first.time),
       newest_{.time = first.time - sample_period} {
   estimate_.onset = estimate_.last_onset = first.time;
@@ -55,14 +61,16 @@ void Disturbance::process_sample(const Observation& observation) {
   if (has_failed_) {
     return;
   }
-  record_shed_share();
-  if ((observation.time - start_time_) % get_refresh_period() < sample_period) {
+  shed_.record_sample(observation, bank_);
+  if (evidence.expected_shed_mw > 0 ||
+      (observation.time - start_time_) % get_refresh_period() < sample_period) {
     is_posterior_current_ = is_estimate_current_ = false;
   }
   update_onsets();
   if (!estimate_.is_loss_confirmed) {
-    update_confirmation();
-    count_unexplained_fall();
+    update_confirmation({evidence, point_, dynamics_, governors_});
+    band_exit_.add_sample(observation.frequency_hz, !dynamics_.step_law.is_trusted ||
+                                                        steps_.has_voltage_moved(observation.time));
   }
 }
 
@@ -123,55 +131,11 @@ void Disturbance::check_step_law() {
   }
 }
 
-void Disturbance::record_shed_share() {
-  constexpr double min_weight = 0.9;
-  const Hypothesis& best = bank_.get_best_hypothesis();
-  if (!best.loss) {
-    return;
-  }
-  const int loss_count = best.loss->count;
-  shed_.record_step(
-      best.fit.shed_mw.mean /
-      std::max(best.filter.get_mean(SwingFilter::coupled_lost_mw), newest_.min_loss_step_mw));
-  double weight = 0;
-  double sum = 0;
-  double square_sum = 0;
-  for (const Hypothesis& hypothesis : bank_.get_hypotheses()) {
-    // Another step hides the shed load for two samples, in which its distribution has several
-    // modes.
-    if (hypothesis.loss && hypothesis.loss->count == loss_count &&
-        (hypothesis.step_history & 0b11) == 0) {
-      const Gaussian share = hypothesis.compute_shed_share().value;
-      weight += hypothesis.weight;
-      sum += hypothesis.weight * share.mean;
-      square_sum += hypothesis.weight * (square(share.mean) + share.variance);
-    }
-  }
-  if (weight > min_weight) {
-    shed_.record_measurement(
-        newest_.time, {sum / weight, square_sum / weight - square(sum / weight)}, loss_count);
-  }
-}
-
 const Posterior& Disturbance::get_posterior() {
   if (!std::exchange(is_posterior_current_, true)) {
     posterior_.collect_sources(bank_.get_hypotheses(), point_, dynamics_, newest_);
   }
   return posterior_;
-}
-
-void Disturbance::count_unexplained_fall() {
-  constexpr double lag_s = 0.2;
-  const double min_deficit_mw = 1.7 * point_.get_table().get_min_loss_mw();
-  const double fall_hz = lagging_hz_ - newest_.frequency_hz;
-  lagging_hz_ -= fall_hz * to_seconds(sample_period) / lag_s;
-  // A relay that starts below the band is in an incident, whose swing is no new loss.
-  const bool is_unexplained = dynamics_.step_law.is_trusted &&
-                              !steps_.has_voltage_moved(newest_.time) &&
-                              initial_baseline_.frequency_hz >= steady_minimum_hz_ &&
-                              newest_.frequency_hz < steady_minimum_hz_ &&
-                              fall_hz > min_deficit_mw * point_.get_rocof_hz_per_mw_s() * lag_s;
-  unexplained_sample_count_ = is_unexplained ? unexplained_sample_count_ + 1 : 0;
 }
 
 void Disturbance::update_onsets() {
@@ -194,53 +158,14 @@ void Disturbance::update_onsets() {
   estimate_.loss_count = has_later_loss ? loss->count : 1;
 }
 
-/// Frequency may have been rising, as after a manual shed.
-bool Disturbance::has_fallen(const Loss& loss) const {
-  constexpr double min_score = 4;
-  constexpr double max_trend_s = 0.5;
-  if (newest_.time - loss.onset > 1s && newest_.frequency_hz > dynamics_.nominal_hz) {
-    return false;  // A late fall toward nominal is the governors' doing.
-  }
-  const double trend_hz =
-      loss.start_change_hz +
-      loss.start_rocof_hz_per_s * std::min(to_seconds(newest_.time - loss.onset), max_trend_s);
-  return newest_.frequency_hz - initial_baseline_.frequency_hz <
-         std::max(trend_hz, 0.0) - min_score * newest_.frequency_noise_hz;
-}
-
-void Disturbance::update_confirmation() {
+void Disturbance::update_confirmation(const SampleContext& context) {
   const double start_hz = initial_baseline_.frequency_hz;
   // A return from above nominal is the governors' doing.
   ramp_.add_sample(newest_.frequency_hz - std::min(start_hz, dynamics_.nominal_hz));
-  const bool has_ramp = ramp_.has_sustained_ramp();
-  // The posterior is costly, so the best hypothesis is tested first.
   const Hypothesis& best = bank_.get_best_hypothesis();
   estimate_.is_loss_confirmed =
-      best.loss && has_fallen(*best.loss) &&
-      best.filter.get_mean(SwingFilter::lost_mw) > point_.get_table().get_min_loss_mw() &&
-      (has_ramp || best.has_step_signature(newest_, dynamics_.step_law)) && is_loss_certain(best);
-}
-
-bool Disturbance::is_loss_certain(const Hypothesis& best) {
-  constexpr double corroborated_probability = 0.95;
-  constexpr double ramp_probability = 0.999;
-  constexpr Duration ramp_time = 400ms;
-  const double probability = compute_loss_probability();
-  // Load wander limits how well the ramp sizes a small loss. The step bounds it from below.
-  const Gaussian coupled_mw = best.filter.get_marginal(SwingFilter::onset_coupled_mw);
-  const double min_loss_mw = point_.get_table().get_min_loss_mw();
-  const bool is_step_large =
-      dynamics_.step_law.is_trusted && newest_.time - best.loss->onset >= ramp_time &&
-      coupled_mw.mean - 3 * coupled_mw.get_sigma() > StepLaw::max_coupling * min_loss_mw;
-  return probability > confirmation_probability ||
-         (is_step_large && probability > corroborated_probability &&
-          get_posterior().compute_loss_probability(min_loss_mw / 4, true) > ramp_probability);
-}
-
-double Disturbance::compute_loss_probability() {
-  // Several switching steps are not a loss, unless together they take frequency out of its band.
-  const bool counts_sum = estimate_.is_loss_confirmed || get_coi_hz() < steady_minimum_hz_;
-  return get_posterior().compute_loss_probability(point_.get_table().get_min_loss_mw(), counts_sum);
+      has_loss_pattern(context, best, ramp_.has_sustained_ramp()) &&
+      is_loss_certain(context, best, get_posterior(), counts_sum_of_steps());
 }
 
 void Disturbance::set_confirmed_shed(GridTime as_of, double shed_mw, double unseen_mw) {
@@ -251,7 +176,11 @@ void Disturbance::set_confirmed_shed(GridTime as_of, double shed_mw, double unse
 
 const DeficitEstimate& Disturbance::get_estimate() {
   if (!std::exchange(is_estimate_current_, true)) {
-    estimate_.loss_probability = estimate_.is_loss_confirmed ? 1 : compute_loss_probability();
+    estimate_.loss_probability =
+        estimate_.is_loss_confirmed
+            ? 1
+            : get_posterior().compute_loss_probability(point_.get_table().get_min_loss_mw(),
+                                                       counts_sum_of_steps());
     get_posterior().write_estimate(shed_.get_confirmation(),
                                    estimate_.is_fit_consistent ? 0 : misfit_relative_sigma,
                                    estimate_);

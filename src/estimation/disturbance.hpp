@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/band_exit_detector.hpp"
 #include "estimation/hypothesis_bank.hpp"
 #include "estimation/posterior.hpp"
 #include "estimation/ramp_detector.hpp"
@@ -34,7 +35,7 @@ class Disturbance {
 
   /// A fall with no voltage step counts as dispatch at work, until it leaves the steady band at
   /// speed. The caller then starts a new analysis that does not rely on the voltage.
-  bool has_unexplained_fall() const { return unexplained_sample_count_ > 2; }
+  bool has_unexplained_fall() const { return band_exit_.has_exit(); }
 
   /// Subtracts a confirmed incident from a table that was measured before it.
   void correct_table(TableSummary& table);
@@ -47,18 +48,15 @@ class Disturbance {
   void update_bank(const SampleEvidence& evidence);
   Duration get_refresh_period() const;
   void check_step_law();
-  void record_shed_share();
+
   const Posterior& get_posterior();
   double get_coi_hz() const;
   GridTime get_end_time() const;
 
-  double compute_loss_probability();
-  bool has_fallen(const Loss& loss) const;
-  bool is_loss_certain(const Hypothesis& best);
-  void update_confirmation();
+  /// Several switching steps are not a loss, unless together they take frequency out of its band.
+  bool counts_sum_of_steps() const { return get_coi_hz() < steady_minimum_hz_; }
+  void update_confirmation(const SampleContext& context);
   void update_onsets();
-
-  void count_unexplained_fall();
 
   OperatingPoint point_;
   SwingDynamics dynamics_;
@@ -75,7 +73,7 @@ class Disturbance {
   bool is_law_verified_ = false;
 
   double steady_minimum_hz_;
-  double lagging_hz_;  ///< A moving mean of frequency.
+  BandExitDetector band_exit_;
 
   GridTime start_time_;
   Observation newest_;
@@ -83,7 +81,6 @@ class Disturbance {
   bool is_posterior_current_ = false;
   bool is_estimate_current_ = false;
   bool has_failed_ = false;
-  int unexplained_sample_count_ = 0;
 };
 
 }  // namespace zomara

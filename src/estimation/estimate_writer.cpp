@@ -109,15 +109,10 @@ void EstimateWriter::add_component(const Component& component) {
   }
   total_weight_ += component.weight;
   shed_sum_mw_ += component.weight * component.shed_mw.mean;
-  shed_sum_mw2_ += component.weight * (square(component.shed_mw.mean) + component.shed_mw.variance);
 }
 
 void EstimateWriter::write_shed() {
-  const double scale = total_weight_ > 0 ? 1 / total_weight_ : 0;
-  const Gaussian shed_mw{scale * shed_sum_mw_,
-                         scale * shed_sum_mw2_ - square(scale * shed_sum_mw_)};
-  estimate_.shed_mw = shed_mw.mean;
-  estimate_.shed_sigma_mw = shed_mw.get_sigma();
+  estimate_.shed_mw = total_weight_ > 0 ? shed_sum_mw_ / total_weight_ : 0;
 }
 
 }  // namespace zomara

@@ -39,7 +39,6 @@ class EstimateWriter {
   double unproven_share_ = 0;
   double total_weight_ = 0;
   double shed_sum_mw_ = 0;
-  double shed_sum_mw2_ = 0;
 };
 
 }  // namespace zomara

@@ -45,7 +45,12 @@ double fit_hypotheses(const SampleContext& context, std::span<Hypothesis> hypoth
   for (Hypothesis& hypothesis : hypotheses) {
     hypothesis.fit = fit_sample(context, hypothesis);
     hypothesis.log_weight += hypothesis.fit.log_likelihood;
-    if (!std::isfinite(hypothesis.log_weight)) {
+    // A Gaussian prior lets a loss become negative.
+    constexpr double max_negative_score = 3;
+    const Gaussian loss_mw = hypothesis.filter.get_marginal(onset_coupled_mw);
+    const bool is_impossible =
+        hypothesis.loss && loss_mw.mean < -max_negative_score * loss_mw.get_sigma();
+    if (is_impossible || !std::isfinite(hypothesis.log_weight)) {
       hypothesis.log_weight = -std::numeric_limits<double>::infinity();
     }
     best = std::max(best, hypothesis.log_weight);

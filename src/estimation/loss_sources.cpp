@@ -1,8 +1,6 @@
 #include "estimation/loss_sources.hpp"
 
 #include <bit>
-#include <functional>
-#include <numeric>
 
 #include "estimation/joint_size.hpp"
 #include "estimation/priors.hpp"
@@ -192,7 +190,7 @@ class SourceEnumerator {
         sources_.push_back({weight, joint.get_total_mw(), joint.get_inertia_ratio(),
                             joint.get_covariance_mw(), source.size_mw ? 0 : size.shape_error_share,
                             size_mw.mean, std::max(earlier.largest_mw, size_mw.mean),
-                            earlier.tripped_units | units, source.unit});
+                            earlier.tripped_units | units});
       }
     }
   }
@@ -260,7 +258,7 @@ SourceEstimate make_unknown_source(const SwingFilter& filter, const Loss& loss,
   estimate.total_mw.mean += estimate.newest_mw;
   estimate.total_mw.variance += apparent_mw.variance + square(0.2 * estimate.newest_mw);
   estimate.largest_mw = std::max(estimate.largest_mw, estimate.newest_mw);
-  estimate.newest_unit.reset();
+
   return estimate;
 }
 

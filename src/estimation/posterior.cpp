@@ -58,7 +58,10 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
       continue;
     }
     const std::size_t first_index = sources_.size();
-    if (hypothesis.weight > min_enumerated_weight * std::min(total_weight, 1.0)) {
+    // Before its third sample, a first loss shows nothing of its source.
+    const bool has_ramp = hypothesis.loss->count > 1 ||
+                          observation.time - hypothesis.loss->onset >= 2 * sample_period;
+    if (has_ramp && hypothesis.weight > min_enumerated_weight * std::min(total_weight, 1.0)) {
       estimate_sources({point, dynamics, observation, hypothesis.filter, *hypothesis.loss},
                        min_source_weight * total_weight / hypothesis.weight, sources_);
     } else {
@@ -138,20 +141,17 @@ void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmati
       writer.add_source(source, shed_share);
     }
   };
-  const SourceEstimate* best = find_best_source();
-  double unit_probability = 0;
+
   for (const Group& group : groups_) {
     for (const SourceEstimate& source : get_sources(group)) {
       if (source.weight > min_source_weight) {
         add_source(source, group);
-        unit_probability += source.newest_unit == best->newest_unit ? source.weight : 0;
       }
     }
   }
   add_source({.weight = no_loss_probability_}, {.is_newest_loss_proven = true});
   writer.write_shed();
   estimate.shed_share = groups_.empty() ? 0 : groups_.front().shed_share.value.mean;
-  estimate.unit = unit_probability > 0.5 ? best->newest_unit : std::nullopt;
 }
 
 }  // namespace zomara

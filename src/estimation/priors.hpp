@@ -32,3 +32,13 @@ inline constexpr double wrong_voltage_level = -10;
 inline constexpr double frequency_jump = -12;
 
 }  // namespace zomara::log_prior
+
+namespace zomara {
+
+/// Noise alone gives a larger residual, in standard deviations, about once in 1,000 samples.
+inline constexpr double max_noise_score = 3.3;
+
+/// An event that leaves a larger residual is not worth a filter.
+inline constexpr double max_residual_score = 6;
+
+}  // namespace zomara

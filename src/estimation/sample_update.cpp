@@ -1,7 +1,5 @@
 #include "estimation/sample_update.hpp"
 
-#include <Eigen/LU>
-
 #include "estimation/shed_step.hpp"
 
 namespace zomara {
@@ -90,8 +88,8 @@ class ShedPosterior {
 };
 
 double compute_log_density(const Innovation& innovation) {
-  return -0.5 * (innovation.mean.dot(innovation.covariance.inverse() * innovation.mean) +
-                 std::log(innovation.covariance.determinant()));
+  return -0.5 *
+         (innovation.compute_squared_distance() + std::log(innovation.covariance.determinant()));
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 #include "estimation/shed_knowledge.hpp"
 
 #include <numeric>
-#include <utility>
+
+#include "estimation/hypothesis_bank.hpp"
 
 namespace zomara {
 namespace {
@@ -52,6 +53,35 @@ double ShedKnowledge::advance_sample() {
   std::shift_right(commanded_mw_.begin(), commanded_mw_.end(), 1);
   commanded_mw_[0] = 0;
   return opening_mw;
+}
+
+void ShedKnowledge::record_sample(const Observation& observation, const HypothesisBank& bank) {
+  constexpr double min_weight = 0.9;
+  const Hypothesis& best = bank.get_best_hypothesis();
+  if (!best.loss) {
+    return;
+  }
+  const int loss_count = best.loss->count;
+  record_step(best.fit.shed_mw.mean / std::max(best.filter.get_mean(SwingFilter::coupled_lost_mw),
+                                               observation.min_loss_step_mw));
+  double weight = 0;
+  double sum = 0;
+  double square_sum = 0;
+  for (const Hypothesis& hypothesis : bank.get_hypotheses()) {
+    // Another step hides the shed load for two samples, in which its distribution has several
+    // modes.
+    if (hypothesis.loss && hypothesis.loss->count == loss_count &&
+        (hypothesis.step_history & 0b11) == 0) {
+      const Gaussian share = hypothesis.compute_shed_share().value;
+      weight += hypothesis.weight;
+      sum += hypothesis.weight * share.mean;
+      square_sum += hypothesis.weight * (square(share.mean) + share.variance);
+    }
+  }
+  if (weight > min_weight) {
+    record_measurement(observation.time, {sum / weight, square_sum / weight - square(sum / weight)},
+                       loss_count);
+  }
 }
 
 void ShedKnowledge::record_step(double share) {

@@ -8,6 +8,9 @@
 
 namespace zomara {
 
+class HypothesisBank;
+struct Observation;
+
 /// From `shed_mw` to `shed_mw + unseen_mw` had opened by `as_of`.
 struct ShedConfirmation {
   GridTime as_of;
@@ -32,11 +35,8 @@ class ShedKnowledge {
   /// Moves to the next sample period and returns the load that should open in it.
   double advance_sample();
 
-  /// Records what the trace shows at the sample at `time`.
-  void record_measurement(GridTime time, Gaussian shed_share, int loss_count);
-
-  /// Call it at each sample, before `record_measurement`, with the share that opened in its period.
-  void record_step(double share);
+  /// Records how much shed load the hypotheses show at a sample.
+  void record_sample(const Observation& observation, const HypothesisBank& bank);
 
   /// The newest confirmation, unless an older one covers clearly more of what had opened.
   const std::optional<ShedConfirmation>& get_confirmation() const { return selected_; }
@@ -49,6 +49,8 @@ class ShedKnowledge {
     double step_sum = 0;
   };
 
+  void record_step(double share);
+  void record_measurement(GridTime time, Gaussian shed_share, int loss_count);
   Measurement& get_measurement(GridTime time);
   bool select_confirmation(ShedConfirmation confirmation);
 

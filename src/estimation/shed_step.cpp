@@ -1,7 +1,5 @@
 #include "estimation/shed_step.hpp"
 
-#include <Eigen/LU>
-
 namespace zomara {
 namespace {
 

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
-#include "core/ids.hpp"
 #include "estimation/gaussian.hpp"
 #include "estimation/unit_set.hpp"
 
@@ -22,7 +20,6 @@ struct SourceEstimate {
   double newest_mw = 0;
   double largest_mw = 0;  ///< The largest single loss.
   UnitSet tripped_units = 0;
-  std::optional<UnitId> newest_unit;
 
   /// The probability that the total exceeds `share` times its mean. Both must be positive.
   double compute_probability_above(double share) const;

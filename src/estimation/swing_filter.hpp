@@ -5,6 +5,7 @@
 #include <span>
 
 #include <Eigen/Core>
+#include <Eigen/LU>
 
 #include "estimation/gaussian.hpp"
 #include "estimation/operating_point.hpp"
@@ -38,6 +39,8 @@ struct SwingDynamics {
 struct Innovation {
   Eigen::Vector2d mean;
   Eigen::Matrix2d covariance;
+
+  double compute_squared_distance() const { return mean.dot(covariance.inverse() * mean); }
 
   /// Each in its own standard deviations.
   Eigen::Array2d get_scores() const { return mean.array() / covariance.diagonal().array().sqrt(); }

@@ -161,6 +161,7 @@ class InertiaEstimator::Implementation {
       RecordedTrace trace{{buses.begin(), buses.end()},
                           histories_[index].extract_deviations(onset)};
       if (!trace.samples.empty() && !buses.empty()) {
+        trace.initial_rocof_hz_per_s = histories_[index].fit_initial_rocof_hz_per_s(onset);
         trip.traces.push_back(std::move(trace));
       }
     }

@@ -22,6 +22,7 @@ struct TraceDeviation {
 struct RecordedTrace {
   std::vector<BusId> buses;
   std::vector<std::optional<TraceDeviation>> samples;
+  double initial_rocof_hz_per_s = 0;  ///< Just before the trip.
 };
 
 /// What the control centre recorded of one unit trip from a steady state.

@@ -72,6 +72,22 @@ std::vector<std::optional<TraceDeviation>> TraceHistory::extract_deviations(
   return deviations;
 }
 
+double TraceHistory::fit_initial_rocof_hz_per_s(std::int64_t onset) const {
+  // Short, because the imbalance wanders.
+  constexpr int sample_count = 7;
+  double product_sum = 0;
+  double square_sum = 0;
+  for (int offset = 1; offset <= sample_count / 2; ++offset) {
+    const Point* before = find_point(onset - 1 - sample_count / 2 - offset);
+    const Point* after = find_point(onset - 1 - sample_count / 2 + offset);
+    if (before != nullptr && after != nullptr) {
+      product_sum += offset * double{after->frequency_hz - before->frequency_hz};
+      square_sum += 2 * offset * offset;
+    }
+  }
+  return square_sum > 0 ? product_sum / square_sum / to_seconds(sample_period) : 0;
+}
+
 const TraceHistory::Point* TraceHistory::find_point(std::int64_t sample) const {
   const Point& point = points_[sample % points_.size()];
   return point.sample == sample ? &point : nullptr;

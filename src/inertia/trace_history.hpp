@@ -20,6 +20,9 @@ class TraceHistory {
   /// steady before it, or if too many samples are missing.
   std::vector<std::optional<TraceDeviation>> extract_deviations(std::int64_t onset) const;
 
+  /// The slope of frequency just before `onset`, for which `extract_deviations` has a result.
+  double fit_initial_rocof_hz_per_s(std::int64_t onset) const;
+
  private:
   struct Point {
     std::int64_t sample = -1;

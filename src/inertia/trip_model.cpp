@@ -23,6 +23,8 @@ constexpr Eigen::Index parameters_per_unit = 3;
 constexpr int load_ratio_sample_count = 6;
 constexpr double load_ratio_sigma = 0.001;
 
+constexpr double initial_rocof_sigma_hz_per_s = 0.003;
+
 /// A trace averages whichever buses reported, so its error grows with the signal.
 double get_frequency_sigma_hz(double loss_mw, double step_mw) {
   return 3e-4 + 7e-6 * loss_mw + 6e-5 * std::abs(step_mw);
@@ -214,6 +216,10 @@ Eigen::VectorXd TripModel::compute_residuals(const Eigen::VectorXd& parameters) 
     const Eigen::VectorXd weights =
         trace_weights_.row(trace).transpose().array() * values.coupling_scales;
     const Eigen::VectorXd phases = rotor_phases.transpose() * weights / weights.sum();
+    const double initial_rocof_hz_per_s = -(values.imbalance_mw + load_mw_ * values.load_noise[0]) *
+                                          nominal_hz_ / (2 * values.kinetic_energy_mw_s.sum());
+    residuals.push_back((initial_rocof_hz_per_s - trip_.traces[trace].initial_rocof_hz_per_s) /
+                        initial_rocof_sigma_hz_per_s);
     for (int sample = 0; sample < trip_sample_count; ++sample) {
       const std::optional<TraceDeviation>& recorded = trip_.traces[trace].samples[sample];
       if (!recorded) {

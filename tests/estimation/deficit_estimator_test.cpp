@@ -245,6 +245,61 @@ TEST(DeficitEstimator, EndsIncidentTenSecondsAfterLastLoss) {
   EXPECT_EQ(fixture.count_confirmed(), 0);
 }
 
+TEST(DeficitEstimator, StartsNewIncidentForLossExactlyTenSecondsLater) {
+  EstimatorFixture fixture;
+  fixture.schedule_event(loss_s, UnitTrip{UnitId{4}});
+  fixture.schedule_event(loss_s + 10, GenerationLoss{BusId{9}, 25});
+  expect_correct_cut(fixture, 6);
+  fixture.run_until(14.5);
+  ASSERT_EQ(fixture.count_confirmed(), fixture.estimators.size());
+  fixture.run_until(14.6, [](const DeficitEstimate& estimate) {
+    EXPECT_EQ(estimate.onset, EstimatorFixture::to_time(14.02));
+  });
+}
+
+TEST(DeficitEstimator, DoesNotCountRestoredFeedersAsFirstLoss) {
+  EstimatorFixture fixture;
+  for (int index = 0; index < 8; ++index) {
+    const auto feeder = to_id<FeederId>(1 + 50 * index);
+    fixture.schedule_event(0.5 * index, LocalSwitching{feeder, true});
+    fixture.schedule_event(30 + 0.27 * index, LocalSwitching{feeder, false});
+  }
+  fixture.schedule_event(33.007, GenerationLoss{BusId{9}, 30});
+  fixture.run_until(33.3);
+  ASSERT_EQ(fixture.count_confirmed(), fixture.estimators.size());
+  fixture.run_until(33.6, [](const DeficitEstimate& estimate) {
+    ASSERT_EQ(estimate.onset, EstimatorFixture::to_time(33.02));
+  });
+}
+
+TEST(DeficitEstimator, DoesNotTakeLateOpeningsForLosses) {
+  PlantSettings settings = make_peak_settings();
+  settings.frequency_noise_hz = 0.003;
+  EstimatorFixture fixture(settings);
+  fixture.schedule_event(loss_s, UnitTrip{largest_unit});
+  fixture.run_until(4.1);
+  for (int round = 0; round < 20; ++round) {
+    fixture.extend_cut(150 + round);
+    fixture.run_until(4.5 + 0.4 * round, [](const DeficitEstimate& estimate) {
+      ASSERT_EQ(estimate.last_onset, estimate.onset);
+    });
+  }
+  EXPECT_EQ(fixture.count_confirmed(), fixture.estimators.size());
+}
+
+TEST(DeficitEstimator, AllBusesAgreeOnShedShare) {
+  EstimatorFixture fixture;
+  fixture.schedule_event(loss_s, GenerationLoss{BusId{15}, 120});
+  fixture.run_until(4.1);
+  fixture.extend_cut(70);
+  fixture.run_until(4.4);
+  const double first_share = fixture.estimators.front().get_estimate()->shed_share;
+  EXPECT_NEAR(first_share, fixture.sum_shed_mw() / 120, 0.02);
+  for (const DeficitEstimator& estimator : fixture.estimators) {
+    EXPECT_NEAR(estimator.get_estimate()->shed_share, first_share, 1e-4);
+  }
+}
+
 TEST(DeficitEstimator, KeepsBoundsAcrossMissedSamples) {
   for (const int missed_count : {1, 2, 3, 5, 9}) {
     SCOPED_TRACE(missed_count);

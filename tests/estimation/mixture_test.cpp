@@ -30,5 +30,19 @@ TEST(Mixture, ImprobableComponentSetsLowerBound) {
   EXPECT_NEAR(mixture.get_sigma_mw(), std::sqrt(1 + 0.998 * 0.002 * 60 * 60), 1e-9);
 }
 
+TEST(Mixture, QuantileInvertsDistributionOfSharpAndWideComponents) {
+  Mixture mixture;
+  mixture.add_component(0.7, 110, 1);
+  mixture.add_component(0.002, 70, 0.7);
+  mixture.add_component(0.3, 135, 14, 1.2);
+  for (const double probability : {1e-4, 1e-3, 0.003, 0.1, 0.5, 0.8, 0.999}) {
+    const double mw = mixture.get_quantile_mw(probability);
+    EXPECT_LT(mixture.get_probability_below(mw - 0.1), probability);
+    EXPECT_GT(mixture.get_probability_below(mw + 0.1), probability);
+  }
+  mixture.add_component(10, 20, 1);
+  EXPECT_NEAR(mixture.get_quantile_mw(0.5), 20, 0.2);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -1,4 +1,4 @@
-"""Trips each generator of the IEEE 39-bus case in ANDES and writes what relays would measure.
+"""Trips each generator of an IEEE test case in ANDES and writes what relays would measure.
 
 Each trip gets a directory with units.csv, loss.json and one recording for each load bus.
 """
@@ -7,6 +7,7 @@ import argparse
 import csv
 import json
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
 from itertools import product
 from pathlib import Path
 
@@ -19,15 +20,31 @@ FREQUENCY_WINDOW_S = 0.04
 FREQUENCY_NOISE_HZ = 0.001
 TRIP_TIME_S = 3.007  # Between two samples.
 END_TIME_S = 5.0
-GENERATOR_COUNT = 10
 LOAD_MODELS = ("constant_impedance", "constant_power")
 
 
-def simulate_trip(generator_index: int, load_model: str) -> andes.System | None:
+@dataclass(frozen=True)
+class Case:
+    file: str
+    generator_count: int
+    inertia_factors: tuple[float, ...] = ()  # By generator; empty keeps the file's values.
+    voltage_noise_pu: float = 0.0
+
+
+CASES = {
+    "ieee39": Case("ieee39/ieee39_full.xlsx", 10),
+    # The next two are held out: the estimator must not be adjusted to their traces.
+    # Generator 10 stands for the rest of a large system. Here it is an ordinary unit.
+    "ieee39-island": Case("ieee39/ieee39_full.xlsx", 10, (1.2,) * 9 + (0.1,), 1e-4),
+    "ieee14": Case("ieee14/ieee14_full.xlsx", 5, voltage_noise_pu=1e-4),
+}
+
+
+def simulate_trip(case: Case, generator_index: int, load_model: str) -> andes.System | None:
     """Returns the simulated system, or None if the integration does not converge."""
-    system = andes.load(
-        andes.get_case("ieee39/ieee39_full.xlsx"), setup=False, no_output=True, default_config=True
-    )
+    system = andes.load(andes.get_case(case.file), setup=False, no_output=True, default_config=True)
+    for index, factor in enumerate(case.inertia_factors):
+        system.GENROU.M.v[index] *= factor
     generator = system.GENROU.idx.v[generator_index]
     system.add("Toggle", {"model": "SynGen", "dev": generator, "t": TRIP_TIME_S})
     system.setup()
@@ -57,7 +74,7 @@ def write_units(system: andes.System, generator_index: int, directory: Path) -> 
     (directory / "loss.json").write_text(json.dumps(loss))
 
 
-def write_recordings(system: andes.System, seed: int, directory: Path) -> None:
+def write_recordings(case: Case, system: andes.System, seed: int, directory: Path) -> None:
     """Measures frequency as a relay does: the change of bus angle over the window, with noise."""
     random = np.random.default_rng(seed)
     series = system.dae.ts
@@ -71,6 +88,8 @@ def write_recordings(system: andes.System, seed: int, directory: Path) -> None:
         noise_hz = random.normal(0, FREQUENCY_NOISE_HZ, len(times_s))
         frequency_hz = NOMINAL_HZ + change_cycles / FREQUENCY_WINDOW_S + noise_hz
         voltage_pu = np.interp(times_s, series.t, series.y[:, system.Bus.v.a[index]])
+        if case.voltage_noise_pu > 0:
+            voltage_pu += random.normal(0, case.voltage_noise_pu, len(times_s))
         np.savetxt(
             directory / f"bus-{bus}.csv",
             np.column_stack([times_s, frequency_hz, voltage_pu]),
@@ -81,29 +100,31 @@ def write_recordings(system: andes.System, seed: int, directory: Path) -> None:
         )
 
 
-def record_trip(generator_index: int, load_model: str, output_directory: Path) -> str:
+def record_trip(case: Case, generator_index: int, load_model: str, output_directory: Path) -> str:
     """Returns a line of progress."""
     directory = output_directory / load_model / f"generator-{generator_index + 1}"
-    system = simulate_trip(generator_index, load_model)
+    system = simulate_trip(case, generator_index, load_model)
     if system is None:
         return f"{directory}: skipped, ANDES did not converge"
     directory.mkdir(parents=True, exist_ok=True)
     write_units(system, generator_index, directory)
-    write_recordings(system, generator_index, directory)
+    write_recordings(case, system, generator_index, directory)
     return f"{directory}: written"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--case", choices=CASES, default="ieee39")
     parser.add_argument("--jobs", type=int, default=2)
     arguments = parser.parse_args()
+    case = CASES[arguments.case]
     andes.config_logger(stream_level=40)
     andes.System(default_config=True)  # Generates the model code once, before the workers start.
     with ProcessPoolExecutor(arguments.jobs) as executor:
         futures = [
-            executor.submit(record_trip, index, load_model, arguments.output_directory)
-            for load_model, index in product(LOAD_MODELS, range(GENERATOR_COUNT))
+            executor.submit(record_trip, case, index, load_model, arguments.output_directory)
+            for load_model, index in product(LOAD_MODELS, range(case.generator_count))
         ]
         for future in futures:
             print(future.result(), flush=True)
