@@ -196,7 +196,8 @@ std::optional<ArmedPosition> AdaptiveScheme::find_actionable_position(Now now) c
 }
 
 std::optional<ArmedPosition> AdaptiveScheme::find_follower_position(Now now) const {
-  if (!control_.may_follow(incident_->evidence.last_onset) || tables_.is_blocked(now.grid)) {
+  if (!control_.may_follow(incident_->evidence.last_onset) ||
+      control_.get_command_time() >= incident_->evidence.onset || tables_.is_blocked(now.grid)) {
     return std::nullopt;
   }
   const std::optional<ArmedPosition> position = tables_.find_position(now.monotonic);

@@ -10,6 +10,8 @@ namespace zomara {
 namespace {
 
 constexpr Duration first_status_timeout = 100ms;
+/// A load from an earlier census belongs to the last incident, whose positions count what it shed.
+constexpr Duration max_census_lead = 1s;
 /// Long enough for connected relays to replace one that was cut off during the incident.
 constexpr Duration disconnection_timeout = 700ms;
 /// One small feeder is too little to calibrate an estimate by.
@@ -50,6 +52,7 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
   const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
   if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
+    load_census_time_ = to_grid_time(status.census_ns());
     std::tie(load_time_, load_sent_time_) = times;
   }
   if (participation_ != wire::PARTICIPATION_ACKNOWLEDGED) {
@@ -80,7 +83,7 @@ void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, double unconditio
 
 bool FleetKnowledge::has_current_load(GridTime now) const {
   return participation_ < wire::PARTICIPATION_AWAITED && now <= load_time_ + load_lifetime &&
-         load_time_ >= last_onset_;
+         load_time_ >= last_onset_ && load_census_time_ >= onset_ - max_census_lead;
 }
 
 bool FleetKnowledge::has_lost_statuses(GridTime now) const {

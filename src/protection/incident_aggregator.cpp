@@ -161,10 +161,12 @@ class IncidentAggregator::Implementation {
   }
 
   void begin_census(GridTime now, GridTime onset, GridTime time) {
-    // A new incident discards exclusions, which an unexpired notice still relies on.
-    const bool is_new_incident = !is_active_ || (notices_.get_notice().rank() == 0 &&
-                                                 onset > last_loss_time_ + incident_gap &&
-                                                 onset > ledger_.get_census_time() + signal_period);
+    // A new incident discards exclusions, which a notice for an earlier loss still relies on.
+    const wire::ShedNotice& notice = notices_.get_notice();
+    const bool has_earlier_notice = notice.rank() != 0 && to_grid_time(notice.issued_ns()) < onset;
+    const bool is_new_incident =
+        !is_active_ || (!has_earlier_notice && onset > last_loss_time_ + incident_gap &&
+                        onset > ledger_.get_census_time() + signal_period);
     if (is_new_incident) {
       ledger_.latch_order(onset);
       ledger_.begin_incident(time);
