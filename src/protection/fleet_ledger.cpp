@@ -1,6 +1,7 @@
 #include "protection/fleet_ledger.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protection/scope.hpp"
@@ -140,7 +141,8 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
   bool has_changed = false;
   bool has_new_silence = false;
   is_complete_ = true;
-  earlier_shed_mw_ = 0;
+  earlier_shed_mw_ = silent_extent_mw_ = 0;
+  double silent_mw = 0;
   for (std::uint32_t rank = 1; rank < cut_mw_.size(); ++rank) {
     const std::optional<FeederId> feeder = fetch_ranked_feeder(rank);
     is_complete_ = is_complete_ && feeder && is_row_usable(*feeder);
@@ -157,6 +159,9 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
       cut_mw_[rank] += load_mw;
     } else if (load_class == LoadClass::opened) {
       earlier_shed_mw_ += load_mw;
+    } else if (load_class != LoadClass::inactive) {
+      silent_mw += std::abs(load_mw);
+      silent_extent_mw_ = cut_mw_[rank] + earlier_shed_mw_ + silent_mw;
     }
     const wire::Participation participation = entry.account.get_participation();
     has_new_silence = has_new_silence || (participation == wire::PARTICIPATION_AWAITED &&

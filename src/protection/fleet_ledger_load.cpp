@@ -28,8 +28,7 @@ LoadProfileBuilder make_rank_profile(std::size_t bin_count, std::size_t rank_cou
 void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) const {
   LoadProfileBuilder following = make_rank_profile(following_bin_count, entries_.size());
   LoadProfileBuilder awaited = make_rank_profile(awaited_bin_count, entries_.size());
-  // No relay acts alone beyond the first half of the ranking.
-  LoadProfileBuilder closed(silent_bin_count, table_.get_header().load_mw() / 2 / silent_bin_count);
+  LoadProfileBuilder closed(silent_bin_count, silent_extent_mw_ / silent_bin_count);
   LoadProfileBuilder unobserved = closed;
   double preceding_mw = 0;
   for (std::uint32_t rank = 1; rank <= entries_.size(); ++rank) {

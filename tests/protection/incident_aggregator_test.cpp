@@ -169,6 +169,15 @@ TEST(IncidentAggregator, LetsManyCurrentEstimatesOverruleTheSendersNeighbours) {
   }
 }
 
+TEST(IncidentAggregator, ListsSilentLoadInTheSecondHalfOfTheLoad) {
+  AggregatorPair pair;
+  pair.run_for(40ms);
+  pair.send_signal(300, pair.make_signal());
+  pair.run_for(600ms);
+  const wire::LoadProfile& silent = pair.get_status().load().silent_unobserved();
+  EXPECT_NEAR(get_load_below_mw(silent, 610) - get_load_below_mw(silent, 590), feeder_mw, 0.1);
+}
+
 TEST(IncidentAggregator, CountsLoadBeyondTheScope) {
   AggregatorPair pair;
   pair.run_for(40ms);
