@@ -102,3 +102,12 @@ to find a loss 99% probable, none did, and 96 losses of 7 to 11 MW kept the orde
 |---|---|
 | A follower's lease of 40 ms plus lateness, instead of 80 ms | With the 46 cheapest crashing 8 ms after the onset sample, median relief fell from 370 to 329 ms in 24 trips |
 | Time for more polls in a later census and at a heartbeat; a relay that missed the cut starts no census | With one concentrator down, 5% loss and 20 ms of delay, healthy relays had been excluded before a second loss in 15 of 50 variants of two scenarios. The 12 that were run again held. |
+| A stuck breaker is counted again after 7 s, to be ready for the next incident | Removed. With 46 stuck breakers and losses 8 s apart, they absorbed the first cut of every loss. A new incident now resets them instead. |
+| Two buses suffice for a proposal if nothing has been cut after 700 ms | Not kept. 5 of 39 variants of three small losses under-shed with it and without it. |
+
+## Positions of silent load
+
+A leader doubts silent load by its position in MW, so that axis must match the cut-off relays' own.
+It failed to twice. It ended at half of the load in the newest table, which a first cut had reduced,
+and a second loss then took frequency to 51.27 Hz. And for a loss just over 10 s after the
+last, it still began with the earlier cut (70.5 MW shed for 60.3).
