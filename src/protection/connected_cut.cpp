@@ -33,8 +33,12 @@ double get_load_in_range_mw(const wire::LoadProfile& profile, const RankingRange
 }
 
 double get_silent_mw(const wire::FleetLoad& load, const RankingRange& range) {
+  if (range.end_mw <= range.begin_mw) {
+    return 0;
+  }
+  // An unobserved relay that had a lease is listed at 0, whatever its rank.
   return get_load_in_range_mw(load.silent_closed(), range) +
-         get_load_in_range_mw(load.silent_unobserved(), range);
+         get_load_below_mw(load.silent_unobserved(), range.end_mw);
 }
 
 /// Limits the first cut for a small loss, until breaker positions have calibrated its estimate.

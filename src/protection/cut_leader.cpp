@@ -14,6 +14,7 @@ namespace {
 constexpr Duration evaluation_duration = 9500ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
+constexpr Duration max_sample_gap = 3 * sample_period;
 /// An older status would not show that the cut has already passed the proposed rank.
 constexpr Duration max_proposal_load_age = 110ms;
 /// Once frequency has fallen this share of the way to its minimum, local rounds wait for nothing.
@@ -46,6 +47,13 @@ LeadDecision make_connected_step(const FleetKnowledge& fleet, std::uint32_t own_
 CutLeader::CutLeader(const SystemOptions& options, const DeficitEstimator& estimator,
                      const TripControl& control, const SlowRound& slow_round)
     : options_(options), estimator_(estimator), control_(control), slow_round_(slow_round) {}
+
+void CutLeader::handle_sample(const Sample& sample) {
+  frequency_hz_ = sample.frequency_hz;
+  if (sample.time - std::exchange(sample_time_, sample.time) > max_sample_gap) {
+    gap_end_ = sample.time;
+  }
+}
 
 bool CutLeader::is_evaluation_due(GridTime last_onset, bool is_in_scope) const {
   const GridTime time = control_.get_sample_time();
@@ -129,8 +137,8 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
     }
   }
   // A relay that wakes just after the loss dates it too late, so its window would end too late.
-  if (!position.is_latched ||
-      control_.has_run_late_since(policy.get_estimate().onset - first_cut_delay)) {
+  if (!position.is_latched || gap_end_ == last_onset ||
+      control_.has_run_late_since(policy.get_estimate().onset)) {
     return std::nullopt;
   }
   const bool is_connected = fleet.has_current_load(now);
@@ -144,7 +152,9 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
                                     is_connected && now - fleet.get_load_time() < status_delay)) {
     return make_tabled_cut(position);
   }
-  if (!rounds.is_running() && is_late_opening_due(policy, position)) {
+  // A burst of sags can look like a loss and its cut, which breaker positions then disprove.
+  const bool is_cut_disproved = is_connected && fleet.get_opened_mw() == 0;
+  if (!is_cut_disproved && !rounds.is_running() && is_late_opening_due(policy, position)) {
     return LeadDecision{LeadAction::open_silently, position.rank};
   }
   return std::nullopt;

@@ -38,7 +38,7 @@ class CutLeader {
   CutLeader(const SystemOptions& options, const DeficitEstimator& estimator,
             const TripControl& control, const SlowRound& slow_round);
 
-  void handle_sample(const Sample& sample) { frequency_hz_ = sample.frequency_hz; }
+  void handle_sample(const Sample& sample);
 
   /// Whether the newest sample is one at which the relay computes its estimate.
   bool is_evaluation_due(GridTime last_onset, bool is_in_scope) const;
@@ -65,6 +65,8 @@ class CutLeader {
   const TripControl& control_;
   const SlowRound& slow_round_;
   double frequency_hz_ = 0;
+  GridTime sample_time_ = distant_past;
+  GridTime gap_end_ = distant_past;  ///< The first sample after the newest gap.
   GridTime surplus_onset_ = distant_past;
   double surplus_mw_ = 0;  ///< What slow rounds have added to the target for that loss.
   GridTime proposal_load_time_ = distant_past;
