@@ -45,7 +45,8 @@ failures involved relays that were cut off about 100 ms into a small loss.
 Breaker positions were trusted 40 ms after their sample, whatever the network. The concentrator now
 measures how late signals are. That replaced four constants and the count of late replies. Relief p99
 in `relief` went from 247 ms (10,000 trips) to 233 ms (150 trips); the leases came in the same change.
-With four whole substations crashed and 5 ms of delay, it was 249 ms in 120 trips on a later build.
+With four whole substations crashed and 5 ms of delay, it was 249 ms in 120 trips, and 254 ms in the
+same trips after later changes to the estimator, the policy and the quorum, which were not measured apart.
 
 `back-to-back-storm.toml`, with every relay late by up to the given time and three seeds each:
 
@@ -111,3 +112,9 @@ A leader doubts silent load by its position in MW, so that axis must match the c
 It failed to twice. It ended at half of the load in the newest table, which a first cut had reduced,
 and a second loss then took frequency to 51.27 Hz. And for a loss just over 10 s after the
 last, it still began with the earlier cut (70.5 MW shed for 60.3).
+
+## What is left
+
+The protocol test failed 1 of 16,000 seeds and then, after that fix, 1 of 12,000 others. That one
+(seed 2003071) sheds one feeder too many. A relay and its only reporting neighbours had probably
+gone silent together, so its breaker was still taken to be observed.
