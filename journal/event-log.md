@@ -24,13 +24,38 @@ with 5% loss, 20 ms delay and a tenfold storm. The target is 250 ms.
 |---|---|---|---|
 | Resend after 200 ms; neighbours from 300 ms, 150 ms apart | 85 | 278 | 384 |
 | Resend after 100 ms | 84 | 181 | 388 |
-| And neighbours from 100 ms, 100 ms apart (kept) | 84 | 167 | 190 |
+| And neighbours from 100 ms, 100 ms apart | 84 | 167 | 190 |
 
 The first guess treated resends and neighbours as rare paths. With one concentrator left 5% of records
 need a resend, and cut-off relays are 3% of the cut, so each of them sets the p99.
 
 The shorter delay costs some redundant records: in the no-fault case, 13 neighbour records for 98
 openings. The demo scenario, with 46 relays failing, wrote 79 for 102.
+
+Even gaps were wrong on an overloaded host, where every acknowledgement is late and so every neighbour
+wrote ([two-core-cluster.md](two-core-cluster.md)). Three changes followed:
+
+- The turns are at 100, 200, 500, 900 and 1,200 ms. A second turn at 300 ms was tried first. It left
+  views over 300 ms old whenever the first neighbour had failed too.
+- A write also takes the records whose turn has not come, so those cost no sync of their own.
+- Cleanups are spread over 10 to 30 s. They had all come 3 to 4 s after the cut, when a second loss is likely.
+
+## A counter that rolls back
+
+The simulated plant saves its breaker counters on another thread. A crash between an opening and that
+write restored the old count, and the next opening would have had the first one's key.
+
+| Option | Verdict |
+|---|---|
+| Sync before the breaker moves | Puts a disk on the trip path |
+| Publish the opening only once it is saved | A slow disk would look like stuck breakers, and the fleet would replace their load |
+| Skip counts after an unclean start | Relays log every count, so the skipped ones would be false entries |
+| Publish at once, with a mark until the count is saved (chosen) | Only the log waits |
+
+The plant computes each sample 8 ms ahead and starts the write then, so the mark has often cleared
+before any relay reads it. The median time from an opening to its commit stayed at 29 ms. A crash inside
+that window still loses the opening itself, with the rest of the simulation's state, but no relay has
+reported it.
 
 ## The guards are tested
 

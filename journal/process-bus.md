@@ -43,3 +43,33 @@ ThreadSanitizer defers signal handlers, and the test hung under it, so that buil
 
 It began at 8 samples. The relay treats a stall of up to 260 ms as scheduling delay, so a ring of 8
 would have lost samples that it still expects. It is now 16, and a `static_assert` ties the two.
+
+## From a sample to a command
+
+The p99 was 4.9 to 6.6 ms on 8 cores, against a target of 5 ms. Timestamps at each stage showed that
+computing is not the cost: of about 1.6 ms, 1.4 ms is the wait for a core and 0.04 ms the decision. So
+the gain had to come from who waits behind whom.
+
+Three trips each on one 8-core VM, alternating:
+
+| Variant | p50 / p99, ms |
+|---|---|
+| One wake tree; the plant steps at the sample instant | 2.8 / 6.1 |
+| Urgent relays first, a fixed load address, and the step computed 8 ms ahead; no privileges | 2.4 / 4.0 |
+| The same with negative nice values | 2.2 / 4.0 |
+| The same with `SCHED_FIFO` (chosen where permitted) | 1.7 / 2.9 |
+
+The three changes of the second row were not timed apart. The fastest command, which waits for no other
+relay, went from 0.8 to 0.5 ms; that is about the gain of stepping ahead.
+
+A third class, for the 100 relays inside the largest unit's cut, is in commit b04b604. It was faster in
+seven of eight pairs of trips, by a median of 0.16 ms, and left the tail unchanged. That did not justify
+another property in the relay's interface.
+
+## Real relief against virtual
+
+With the 46 cheapest relays crashing, p99 relief was 401 ms in 297 real trips and 374 ms in 6,014
+virtual ones. The first guess was scheduling delay. But on the same 297 seeds, real relief was 1.1 ms
+shorter on average, and the five slowest real trips, all losses with no unit, took 346 to 468 ms in
+virtual time too. A p99 of 297 values is the third largest, and 28% of random samples of that size from
+the virtual runs give 401 ms or more.

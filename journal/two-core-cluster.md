@@ -72,8 +72,74 @@ Raising the concentrators had failed earlier, before their traffic was cut: they
 starved the store. One of the two failures in the last row was also a late table. No variant without
 privileges gained anything.
 
+## Running the cut's work first
+
+Both cores were still busy for 500 ms after an onset: about 40% relay user time, 25% relay kernel time,
+15% syncs and 10% concentrators. Counting held runs was too coarse to compare designs, so a temporary
+trace recorded each sample's **lag**: the time until the last relay of a class had processed it. The same
+VM could be twice as slow five minutes later, with up to 2.6 s of steal time in a run, so only alternating
+runs count.
+
+### Two classes of relay
+
+The 193 relays that a cut can reach are woken first and outrank the other 267. An unprivileged thread
+cannot take back a priority, which is why the earlier attempts gained nothing. So a relay has one thread
+for each class, and hands its loop from one to the other.
+
+Urgent lag in the 400 ms after each loss of the storm scenario, six runs each:
+
+| Urgent relays and concentrators | Median lag, ms | Worst, ms |
+|---|---|---|
+| `SCHED_FIFO` (chosen where permitted) | 7 to 8 | 13 to 76 |
+| Negative nice values | 7 to 11 | 25 to 118 |
+| Unprivileged nice values | 9 to 14 | 35 to 64 |
+
+The difference grows as the VM slows: the real-time median stayed near 10 ms where the others passed
+100 ms. Concentrators have the relays' real-time priority, not a higher one, so that they queue behind
+the relays and read one sample's signals as a batch.
+
+The real-time class moved the failures elsewhere. On slow VMs:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| No table for up to 10 s | etcd shared the leftover time with 267 runnable deferred relays | Servers at nice -15 |
+| A healthy feeder shown as unknown | Probably its opening, unsynced for 2 s | Disk threads 4 nice levels below deferred relays, not 9 |
+| Urgent relays sent every report throughout | They never lag, so they saw no overload | The lag is averaged over the host |
+
+These were made together. After them root held 83 of 83 runs.
+
+Without privileges only ratios of weights are available, within 19 nice levels. The storm with its trips
+300 ms apart, each row alternating with 0 / 3 / 7:
+
+| Nice of concentrators / urgent / deferred | Held | 0 / 3 / 7 held |
+|---|---|---|
+| 0 / 11 / 15 | 3 of 6 | 3 of 6 |
+| 0 / 0 / 11 | 3 of 9 | 4 of 9 |
+| 0 / 7 / 18 (chosen) | 12 of 12 | 9 of 12 |
+
+Both gaps seem to be needed. On slower VMs the chosen row later held only 11 of 18. A 500 us EEVDF slice
+for urgent relays made their worst lag 140 and 181 ms, against 40 and 48 ms, in two runs each.
+
+### Syncs fed on themselves
+
+A sync costs about 1 ms of CPU, mostly in the virtual disk's driver. A cut of 95 feeders caused 100 to
+970 of them in 2 s: a late acknowledgement made the next neighbour write, which made acknowledgements
+later. With the changes in [event-log.md](event-log.md), and lower weights for disk threads, it caused 95
+to 310. A whole run's syncs on an idle VM fell from about 1,000 to 350.
+
+### Each smaller change
+
+| Change | Gain by itself |
+|---|---|
+| Batching reports and deferred samples, with nothing dropped | Relays 0.77-0.98 to 0.65-0.81 cores; storm held 6 of 6, against 4 of 6 |
+| Linking the relay at a fixed address | 15% of an urgent relay's time in an incident, and 10% when quiet. Half of the relays of each run had each build: 81, 63 and 74 us against 96, 74 and 87. Presumably the processes share branch history. It costs the randomization of the code's address. |
+| Mapping the program with huge pages (commit 7ec44a0) | None, by the same method: 75, 64 and 69 us against 71, 64 and 67. Removed. The guess came from TLB misses, and from the kernel's memory monitor, which held a core for 50 ms while it walked 460 page tables. |
+| Urgent relays read two samples a wake under overload | None: worst deferred lag 125-577 ms against 150-597 ms. Not kept. |
+| Polling a late relay every 100 ms instead of every sample | None: 15 of 18 against 14 of 18. Not kept. |
+| Creating a relay's database without a journal file | Fewer syncs at the first start; the effect on arming was within noise |
+
 ## What is left
 
-Both cores are still busy for 500 ms after an onset: about 40% relay user time, mostly the estimator,
-25% relay kernel time, 15% syncs and 10% concentrators. Some 300 relays that the cut cannot reach run
-the whole estimator, which is the largest remaining waste.
+Two losses 300 ms apart in a storm still saturate a slow 2-core VM. Deferred relays then run up to
+800 ms late and lose samples, and concentrators send four times as many statuses to punctual relays, for
+a reason that was not found. The real-time class protects the cut from that; nice values do not.

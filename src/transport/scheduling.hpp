@@ -19,7 +19,7 @@ enum class ThreadPriority {
 };
 
 /// Applies to the calling thread. The first three priorities use the real-time class if the process
-/// may (RLIMIT_RTPRIO); threads and programs that the thread starts inherit any other. Without
+/// may (RLIMIT_RTPRIO). New threads and programs inherit a nice value, but not that class. Without
 /// privileges (RLIMIT_NICE), a thread can lower its priority but not raise it.
 void set_thread_priority(ThreadPriority priority);
 
