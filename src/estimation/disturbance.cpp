@@ -58,6 +58,10 @@ void Disturbance::process_sample(const Observation& observation) {
     }
     check_step_law();
   }
+  // A burst of sags that also inflates the noise estimate leaves no usable measurement.
+  constexpr double max_noise_hz = 0.03;
+  has_failed_ = has_failed_ || (!estimate_.is_fit_consistent && !estimate_.is_loss_confirmed &&
+                                observation.frequency_noise_hz > max_noise_hz);
   if (has_failed_) {
     return;
   }
