@@ -71,4 +71,5 @@ runs at 10 MW, and in 8 of 18 at 40 MW with the cheapest relays isolated, while 
 After a small cut, every open feeder may be among the faulty 10%. Restore must be accepted, since both
 interlocks hold, and must close something within 15 s, which nothing can. Refusing with `no_headroom` would
 pass the check with a false reason, and not drawing the case would hide it. It stays in the profile and counts
-as broken, under its own kind, `no_operable_breaker`.
+as broken, under its own kind, `no_operable_breaker`. Such a restore was later changed to a refusal with the true
+reason; [restore.md](restore.md) says how that is judged.

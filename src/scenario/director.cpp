@@ -15,6 +15,7 @@ namespace {
 constexpr Duration plant_record_period = 1s;
 /// A relay that the final heal restarts may still open, so the export waits this long after it.
 constexpr double export_delay_s = 1;
+constexpr double max_export_repeat_s = 30;
 
 /// The start or the end of `Scenario::events[event_index]`.
 struct EventEdge {
@@ -99,7 +100,9 @@ class Director::Implementation {
     for (; next_edge_ < edges_.size() && edges_[next_edge_].emission_time <= now; ++next_edge_) {
       apply_edge(now, edges_[next_edge_], output);
     }
-    if (phase_ == RunPhase::running && to_seconds(now - *time_zero_) >= get_export_time_s()) {
+    if (phase_ != RunPhase::arming && !export_start_s_ &&
+        to_seconds(now - *time_zero_) >= get_export_time_s()) {
+      export_start_s_ = to_seconds(now - *time_zero_);
       phase_ = RunPhase::exporting;
       client_.start_export(now);
     }
@@ -136,8 +139,7 @@ class Director::Implementation {
       client_.request_ranking(row.table_version);
     }
     if (is_last_plant_record_ && client_.is_export_complete()) {
-      std::ranges::stable_sort(record_.faults, {}, &FaultRow::start_s);
-      phase_ = RunPhase::finished;
+      finish_export();
     }
   }
 
@@ -160,6 +162,19 @@ class Director::Implementation {
 
   double get_export_time_s() const {
     return scenario_.duration_s + (record_.faults.empty() ? 0 : export_delay_s);
+  }
+
+  /// A breaker that opens during the export, as in a long manual shed, makes it start again.
+  void finish_export() {
+    const bool has_new_opening = std::ranges::any_of(record_.breakers, [&](const BreakerRow& row) {
+      return row.operation == BreakerOperation::open && row.time_s >= *export_start_s_;
+    });
+    if (has_new_opening && *export_start_s_ < get_export_time_s() + max_export_repeat_s) {
+      export_start_s_.reset();
+      return;
+    }
+    std::ranges::stable_sort(record_.faults, {}, &FaultRow::start_s);
+    phase_ = RunPhase::finished;
   }
 
   void start_when_armed(GridTime now, DirectorOutput& output) {
@@ -237,6 +252,7 @@ class Director::Implementation {
   RunPhase phase_ = RunPhase::arming;
   std::optional<GridTime> arming_deadline_;
   std::optional<GridTime> time_zero_;
+  std::optional<double> export_start_s_;
   std::vector<std::vector<FeederId>> selections_;  ///< By event.
   std::vector<EventEdge> edges_;
   std::size_t next_edge_ = 0;

@@ -29,8 +29,8 @@ double add_round_loss(ScenarioDraft& draft, double at_s, double minimum_mw = 0) 
   const double reference_mw =
       draft.draw_choice({5, 8, 10, 12, 15, 20, 25, 30, 40, 50, 60, 80, 100, 120, 150, 170});
   loss.substation = draft.draw_bus();
-  loss.mw =
-      ScenarioDraft::round_value(std::max(minimum_mw, scale_mw(draft.get_grid(), reference_mw)));
+  const double loss_mw = std::max(minimum_mw, scale_mw(draft.get_grid(), reference_mw));
+  loss.mw = ScenarioDraft::round_value(std::min(loss_mw, get_generation_mw(draft.scenario) / 2));
   return loss.mw;
 }
 
@@ -102,11 +102,12 @@ void add_two_losses(ScenarioDraft& draft, double start_s) {
 void add_cascade(ScenarioDraft& draft, double start_s) {
   const double interval_s = draft.draw_choice({0.5, 1.0, 2.0, 2.0, 3.0, 5.0, 8.0, 12.0});
   const int loss_count = draft.draw_choice({3, 3, 4, 5});
-  add_loss_with_faults(draft, start_s);
+  // These change the dispatch, so the first loss is drawn after them.
   for (int index = 1; index < loss_count; ++index) {
     add_loss(draft, start_s + index * interval_s,
              {.maximum_mw = get_generation_mw(draft.scenario) / 5 / (loss_count - 1)});
   }
+  add_loss_with_faults(draft, start_s);
   draft.end_after_loss(start_s + (loss_count - 1) * interval_s);
 }
 
@@ -191,7 +192,11 @@ void add_loss_after_load_ramp(ScenarioDraft& draft, double start_s) {
 
 void add_loss_after_unit_start(ScenarioDraft& draft, double start_s) {
   add_loss_with_faults(draft, start_s + draft.draw_choice({0, 1, 2, 5, 10, 12}));
-  const std::vector<UnitId> units = get_remaining_units(draft.scenario);
+  // Without the unit, generation must still exceed any loss.
+  const double max_mw = get_generation_mw(draft.scenario) - get_largest_unit_mw(draft.get_grid());
+  std::vector<UnitId> units = get_remaining_units(draft.scenario);
+  std::erase_if(
+      units, [&](UnitId unit) { return draft.scenario.plant.output_mw[to_index(unit)] >= max_mw; });
   if (units.size() > 1) {
     ScenarioEvent& start = draft.add_event(EventType::unit_start, start_s);
     start.unit = units[draft.random.draw_index(units.size())];

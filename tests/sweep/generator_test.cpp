@@ -42,6 +42,33 @@ TEST(Generator, EveryProfileStaysWithinTheFaultBudgetAndSurvivesARoundTrip) {
   }
 }
 
+TEST(Generator, StressFailsOneServerOfEachRoleAndKeepsTheNetworkWithinTheBudget) {
+  const Scenario base = make_base_scenario({});
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const Scenario scenario = generate_scenario(Profile::stress, base, seed);
+    std::set<Role> faulty_roles;
+    for (const ScenarioEvent& event : scenario.events) {
+      ASSERT_LE(event.loss_percent, 5) << scenario.text;
+      ASSERT_LE(event.delay_ms + event.jitter_ms, 20) << scenario.text;
+      for (const NodeSelector& node : event.nodes) {
+        ASSERT_NE(node.kind, NodeSelector::Kind::all) << scenario.text;
+        ASSERT_TRUE(faulty_roles.insert(node.role).second) << scenario.text;
+      }
+    }
+  }
+}
+
+TEST(Generator, EveryProfileDrawsValidScenariosForASmallGrid) {
+  const Scenario base =
+      make_base_scenario({.grid_directory = ZOMARA_SOURCE_DIRECTORY "/examples/small-island"});
+  for (const std::string_view name : profile_names) {
+    for (std::uint64_t seed = 0; seed < 200; ++seed) {
+      const Scenario scenario = generate_scenario(parse_profile(name), base, seed);
+      ASSERT_LE(count_faulty_relays(scenario), base.grid->feeders.size() / 10) << scenario.text;
+    }
+  }
+}
+
 TEST(Generator, DrawsDependOnTheSeedAndNotOnTheOptions) {
   const Scenario base = make_base_scenario({});
   const Scenario other_base =
