@@ -63,7 +63,7 @@ The three changes of the second row were not timed apart. The fastest command, w
 relay, went from 0.8 to 0.5 ms; that is about the gain of stepping ahead.
 
 A third class, for the 100 relays inside the largest unit's cut, is in commit b04b604. It was faster in
-seven of eight pairs of trips, by a median of 0.16 ms, and left the tail unchanged. That did not justify
+six of eight pairs of trips, by a median of 0.16 ms, and left the tail unchanged. That did not justify
 another property in the relay's interface.
 
 ## Real relief against virtual

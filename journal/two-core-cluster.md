@@ -94,7 +94,7 @@ Urgent lag in the 400 ms after each loss of the storm scenario, six runs each:
 | Negative nice values | 7 to 11 | 25 to 118 |
 | Unprivileged nice values | 9 to 14 | 35 to 64 |
 
-The difference grows as the VM slows: the real-time median stayed near 10 ms where the others passed
+The difference grows as the VM slows: the real-time median usually stayed near 10 ms where the others passed
 100 ms. Concentrators have the relays' real-time priority, not a higher one, so that they queue behind
 the relays and read one sample's signals as a batch.
 
@@ -124,8 +124,8 @@ for urgent relays made their worst lag 140 and 181 ms, against 40 and 48 ms, in 
 
 A sync costs about 1 ms of CPU, mostly in the virtual disk's driver. A cut of 95 feeders caused 100 to
 970 of them in 2 s: a late acknowledgement made the next neighbour write, which made acknowledgements
-later. With the changes in [event-log.md](event-log.md), and lower weights for disk threads, it caused 95
-to 310. A whole run's syncs on an idle VM fell from about 1,000 to 350.
+later. With a first form of the changes in [event-log.md](event-log.md), and lower weights for disk threads, it caused 95
+to 312. A whole run's syncs on an idle VM fell from about 1,000 to 350.
 
 ### Each smaller change
 
@@ -133,7 +133,7 @@ to 310. A whole run's syncs on an idle VM fell from about 1,000 to 350.
 |---|---|
 | Batching reports and deferred samples, with nothing dropped | Relays 0.77-0.98 to 0.65-0.81 cores; storm held 6 of 6, against 4 of 6 |
 | Linking the relay at a fixed address | 15% of an urgent relay's time in an incident, and 10% when quiet. Half of the relays of each run had each build: 81, 63 and 74 us against 96, 74 and 87. Presumably the processes share branch history. It costs the randomization of the code's address. |
-| Mapping the program with huge pages (commit 7ec44a0) | None, by the same method: 75, 64 and 69 us against 71, 64 and 67. Removed. The guess came from TLB misses, and from the kernel's memory monitor, which held a core for 50 ms while it walked 460 page tables. |
+| Mapping the program with huge pages (commit 7ec44a0) | None, by the same method: 75, 64 and 69 us against 71, 64 and 67. Removed. The guess came from TLB misses, and from the kernel's memory monitor, which took 47 ms of CPU during one cut, walking page tables. |
 | Urgent relays read two samples a wake under overload | None: worst deferred lag 125-577 ms against 150-597 ms. Not kept. |
 | Polling a late relay every 100 ms instead of every sample | None: 15 of 18 against 14 of 18. Not kept. |
 | Creating a relay's database without a journal file | Fewer syncs at the first start; the effect on arming was within noise |
