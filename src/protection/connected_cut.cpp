@@ -13,6 +13,9 @@ constexpr double max_awaited_share = 0.08;
 /// A top-up is proposed by relays within this share of the load past its end, unless it is late.
 constexpr double proposer_load_share = 0.04;
 constexpr Duration stall_delay = 400ms;
+/// A local round seldom opens every silent relay, so it may use the band between the limit and
+/// 110%.
+constexpr double round_margin_share = 0.035;
 /// Tabled load can be this many times what a calibrated trace shows shed.
 constexpr double max_shed_error_ratio = 1.1;
 /// More than a cut-off relay takes, and within the limit even if the median is 50% too high.
@@ -36,9 +39,12 @@ double get_silent_mw(const wire::FleetLoad& load, const RankingRange& range) {
   if (range.end_mw <= range.begin_mw) {
     return 0;
   }
+  const wire::LoadProfile& unobserved = load.silent_unobserved();
   // An unobserved relay that had a lease is listed at 0, whatever its rank.
   return get_load_in_range_mw(load.silent_closed(), range) +
-         get_load_below_mw(load.silent_unobserved(), range.end_mw);
+         std::min(get_load_below_mw(unobserved, range.end_mw),
+                  get_load_below_mw(unobserved, unobserved.bin_width()) +
+                      get_load_in_range_mw(unobserved, range));
 }
 
 /// Limits the first cut for a small loss, until breaker positions have calibrated its estimate.
@@ -74,9 +80,10 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
                get_max_uncalibrated_mw(fleet, policy));
 
   // The limit binds at the lower bound of the deficit, so silent relays are predicted there too.
+  const RankingRange unconditional =
+      local_cut.unconditional.get_doubtful_range(policy, total.lower_mw, settled_time);
   const RankingRange doubtful =
-      join_ranges(local_cut.unconditional.get_doubtful_range(policy, total.lower_mw, settled_time),
-                  local_cut.rounds.get_doubtful_range(policy, settled_time));
+      join_ranges(unconditional, local_cut.rounds.get_doubtful_range(policy, settled_time));
   const double closed_mw = get_load_in_range_mw(load.silent_closed(), doubtful);
   // Only the trace shows whether unobserved breakers have opened.
   by_breakers_ = total.subtract_load(
@@ -84,9 +91,12 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
   const double first_ranks_mw = get_silent_mw(
       load, {doubtful.begin_mw,
              std::min(doubtful.end_mw, UnconditionalCut::certain_share * total.lower_mw)});
-  by_trace_ = missing.subtract_load(
-      unseen_mw, get_silent_mw(load, doubtful) -
-                     local_cut.unconditional.get_absent_mw(policy, first_ranks_mw, settled_time));
+  const double absent_mw =
+      unconditional.end_mw > unconditional.begin_mw
+          ? local_cut.unconditional.get_absent_mw(policy, first_ranks_mw, settled_time)
+          : round_margin_share * total.lower_mw;
+  by_trace_ =
+      missing.subtract_load(unseen_mw, std::max(0.0, get_silent_mw(load, doubtful) - absent_mw));
 }
 
 bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {

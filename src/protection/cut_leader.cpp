@@ -133,7 +133,7 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
           {policy, position, unconditional, fleet.is_disconnected(now), is_urgent})) {
     unconditional.record_round(rounds.get_reach_mw());
     if (position.get_threshold_mw() < rounds.get_reach_mw()) {
-      return make_tabled_cut(position);
+      return LeadDecision{LeadAction::open_silently, position.rank};
     }
   }
   // A relay that wakes just after the loss dates it too late, so its window would end too late.
@@ -154,13 +154,19 @@ std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
   }
   // A burst of sags can look like a loss and its cut, which breaker positions then disprove.
   const bool is_cut_disproved = is_connected && fleet.get_opened_mw() == 0;
-  if (!is_cut_disproved && !rounds.is_running() && is_late_opening_due(policy, position)) {
+  if (!is_cut_disproved && !rounds.is_running() &&
+      is_late_opening_due(policy, position, unconditional.get_earlier_shed_mw())) {
     return LeadDecision{LeadAction::open_silently, position.rank};
   }
   return std::nullopt;
 }
 
 std::optional<LeadDecision> CutLeader::run_slow_round(const LeadContext& context) {
+  // The phase jump of a line fault lowers the mean of one half second by up to 0.17 Hz.
+  const IncidentOnsets* onsets = estimator_.get_incident();
+  if ((onsets == nullptr || !onsets->is_loss_confirmed) && slow_round_.get_low_duration() < 1s) {
+    return std::nullopt;
+  }
   return add_step(context,
                   slow_round_.compute_trend_step_mw(control_.get_sample_time() - context.last_onset,
                                                     *context.position.header));

@@ -27,26 +27,31 @@ constexpr double min_completed_share = 0.88;
 
 }  // namespace
 
-bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position) {
+bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position,
+                         double earlier_shed_mw) {
   const DeficitEstimate& estimate = policy.get_estimate();
   const Duration loss_gap = estimate.last_onset - estimate.onset;
   const Duration delay = loss_gap + policy.get_elapsed_time() - first_slot_delay;
   const std::int64_t slot_index = delay / breaker_confirmation_time;
   const std::int64_t pass_count = slot_index / slot_count + 1;
   const double covered_share = policy.get_covered_share();
-  // The posterior of a sum of separate losses says little about the first.
-  if (loss_gap > max_joint_loss_gap || delay < 0s || pass_count > std::ssize(passes) ||
+  if (delay < 0s || pass_count > std::ssize(passes) ||
       slot_index % slot_count != position.rank % slot_count ||
       (covered_share < min_completed_share && pass_count < std::ssize(passes)) ||
       position.preceding_mw > max_unconditional_share * policy.get_deficit_mw()) {
     return false;
   }
   const double added_share = std::max(slot_share, position.load_mw / policy.get_deficit_mw());
-  const LossPosition loss_position{estimate.total_mw, 0, position.preceding_mw, position.load_mw};
-  return std::ranges::any_of(std::span(passes).first(pass_count), [&](const LatePass& pass) {
-    return covered_share + added_share < pass.max_covered_share &&
-           pass.odds.favour_opening(policy, loss_position);
-  });
+  // The promise is for the first loss. After a further one, only its cut shows how large it was.
+  const double later_loss_mw =
+      loss_gap > max_joint_loss_gap ? std::max(0.0, policy.get_deficit_mw() - earlier_shed_mw) : 0;
+  const LossPosition loss_position{estimate.total_mw, later_loss_mw, position.preceding_mw,
+                                   position.load_mw};
+  return std::ranges::any_of(std::span(passes).first(later_loss_mw > 0 ? 1 : pass_count),
+                             [&](const LatePass& pass) {
+                               return covered_share + added_share < pass.max_covered_share &&
+                                      pass.odds.favour_opening(policy, loss_position);
+                             });
 }
 
 }  // namespace zomara

@@ -24,7 +24,8 @@ constexpr double abandoned_share = 0.07;
 /// With no network, unconditional cuts shed more. Less shows a block of failed ranks, which
 /// connected relays are probably replacing.
 constexpr double min_unconditional_share = 0.3;
-constexpr double share_spread = 0.01;  ///< Between relays.
+constexpr double private_passed_share = 0.75;  ///< Running relays before it have opened by round 3.
+constexpr double share_spread = 0.01;          ///< Between relays.
 constexpr double max_stalled_progress = 0.03;
 
 // The private reach is the lower of two multiples of low quantiles of the deficit.
@@ -37,10 +38,10 @@ constexpr double usual_reach_ratio = 1.1;
 /// A further private round adds this share of what is missing.
 constexpr double repeated_step_gain = 0.8;
 
-bool may_be_standalone_loss(const ShedPolicy& policy) {
+bool may_be_standalone_loss(const ShedPolicy& policy, double earlier_shed_mw) {
   constexpr double min_probability = 1e-3;
-  return policy.get_estimate().total_mw.get_probability_below(policy.get_standalone_loss_mw()) <
-         1 - min_probability;
+  return policy.get_estimate().total_mw.get_probability_below(
+             earlier_shed_mw + policy.get_standalone_loss_mw()) < 1 - min_probability;
 }
 
 /// Whether a series can begin at `tick`, for a covered share within `margin` of `share`.
@@ -102,10 +103,12 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
   }
   const ShedPolicy& policy = input.policy;
   // A small loss is left to the governors. Connected relays can leave half of a feeder missing.
-  return !input.is_disconnected || (previous_tick >= 0 && input.unconditional.get_reach_mw() > 0 &&
-                                    may_be_standalone_loss(policy) &&
-                                    missing_share * policy.get_deficit_mw() >
-                                        policy.get_tolerance_mw(2 * input.position.load_mw));
+  return !input.is_disconnected ||
+         (previous_tick >= 0 && input.unconditional.get_reach_mw() > 0 &&
+          may_be_standalone_loss(policy,
+                                 reach_mw_ > 0 ? 0 : input.unconditional.get_earlier_shed_mw()) &&
+          missing_share * policy.get_deficit_mw() >
+              policy.get_tolerance_mw(2 * input.position.load_mw));
 }
 
 double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
@@ -157,8 +160,13 @@ RankingRange LocalRounds::get_doubtful_range(const ShedPolicy& policy,
   if (!may_overlap || deficit_mw < min_deficit_ratio * policy.get_standalone_loss_mw()) {
     return {};
   }
+  if (series_ && series_->has_common_reach()) {
+    return {private_passed_share * deficit_mw, estimate_spread_ratio * deficit_mw};
+  }
   // In a large loss, a running relay in the first half has opened unconditionally.
-  return {deficit_mw > estimate_spread_ratio * policy.get_standalone_loss_mw() ? deficit_mw / 2 : 0,
+  return {deficit_mw > estimate_spread_ratio * policy.get_standalone_loss_mw()
+              ? deficit_mw / 2
+              : min_unconditional_share * deficit_mw,
           estimate_spread_ratio * deficit_mw};
 }
 

@@ -27,6 +27,7 @@ constexpr double completed_share = 0.96;
 constexpr double target_share = 0.99;
 /// Higher, so that the common reach moves quickly through feeders that have already opened.
 constexpr double idle_target_share = 1.04;
+constexpr double max_reach_share = 1.5;
 
 /// Below 1, because the next feeders may include fewer failed relays than the earlier ones did.
 constexpr double idle_gain = 0.8;
@@ -63,7 +64,7 @@ std::optional<double> RoundSeries::run_round(const ShedPolicy& policy, double th
   }
   if (round_index < private_round_count) {
     even_progress_ = progress;
-    return private_reach_mw_;
+    return share < completed_share ? private_reach_mw_ : 0;
   }
   if (round_index > private_round_count) {
     return advance_common_reach(policy, progress, reach_mw);
@@ -78,7 +79,8 @@ std::optional<double> RoundSeries::run_round(const ShedPolicy& policy, double th
 std::optional<double> RoundSeries::advance_common_reach(const ShedPolicy& policy, double progress,
                                                         double reach_mw) {
   if (covered_share_ >= completed_share || covered_share_ < min_private_share ||
-      round_count_ > max_round_count) {
+      round_count_ > max_round_count ||
+      common_reach_mw_ > max_reach_share * policy.get_deficit_mw()) {
     return std::nullopt;
   }
   has_shed_ = has_shed_ || progress > min_progress;

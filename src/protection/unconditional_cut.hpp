@@ -39,6 +39,8 @@ class UnconditionalCut {
   /// The promised part of the ranking at the posterior median; 0 for a small loss.
   double get_reach_mw() const { return reach_mw_; }
 
+  double get_earlier_shed_mw() const { return earlier_shed_mw_; }
+
   /// At the end of a window, finds how far a feeder like that at `position` would have been
   /// covered.
   void record_own_reach(const ShedPolicy& policy, ArmedPosition position);

@@ -8,9 +8,10 @@ namespace zomara {
 namespace {
 
 std::optional<Duration> find_opening_time(GaussianLoss loss, std::uint32_t rank,
-                                          double shed_share = 0.97) {
+                                          double shed_share = 0.97, double earlier_shed_mw = 0) {
   for (Duration elapsed = 40ms; elapsed < 10s; elapsed += 100ms) {
-    if (is_late_opening_due(loss.make_policy(elapsed, shed_share), make_position(rank))) {
+    if (is_late_opening_due(loss.make_policy(elapsed, shed_share), make_position(rank),
+                            earlier_shed_mw)) {
       return elapsed;
     }
   }
@@ -35,10 +36,11 @@ TEST(LateOpening, AddsNothingToACutThatIsNearItsLimit) {
   EXPECT_FALSE(find_opening_time({100, 10}, 24, 1.06));
 }
 
-TEST(LateOpening, DoesNotApplyToASumOfLosses) {
+TEST(LateOpening, AppliesToTheFirstLossAndNotToASum) {
   GaussianLoss losses(48, 1);
   losses.estimate.last_onset += 500ms;
-  EXPECT_FALSE(find_opening_time(losses, 4));
+  EXPECT_FALSE(find_opening_time(losses, 4, 0.97, 28));
+  EXPECT_TRUE(find_opening_time(losses, 4, 0.97, 41));
 }
 
 }  // namespace
