@@ -71,7 +71,7 @@ Numbers in brackets refer to the findings.
    commands failed for the whole 8 s partition. It now resigns when telemetry stops; in three 12 s
    partitions commands resumed after 6.4 s. Requiring telemetry to lead was rejected, because an
    outage of the telemetry would stop the tables. Test: `Leadership.MovesToANodeThatReceivesTelemetry`.
-   A leader that only the operators cannot reach still blocks commands.
+   A leader that only the operators cannot reach still blocked commands; followers now forward them.
 3. **`/status` showed a version going backward (fixed),** from 6161 to 4185, while a restarted
    coordinator read the store from its oldest record. Test: `RestartedCoordinator`.
 4. **Shed load read 0 MW with 80 feeders open (fixed),** on any coordinator that started after the
