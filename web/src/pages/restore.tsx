@@ -29,7 +29,7 @@ const interlockTexts: Record<Interlock["name"], { title: string; action: string 
   },
   telemetry_fresh: { title: "Unit telemetry fresh", action: "Repair the telemetry." },
   headroom: { title: "Generation headroom", action: "Start a unit." },
-  tags_intact: { title: "Tags intact", action: "Enter the tags again, and acknowledge the alarm." },
+  tags_intact: { title: "Tags intact", action: "Enter the tags and acknowledge the alarm." },
 };
 
 const columns: Column<Schemas["OpenFeeder"]>[] = [
