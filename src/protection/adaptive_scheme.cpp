@@ -87,6 +87,10 @@ bool AdaptiveScheme::has_incident() const {
           slow_round_.is_frequency_low() || get_loss_probability() > 0.5);
 }
 
+bool AdaptiveScheme::is_sizing_loss() const {
+  return has_incident() && get_elapsed_time() < continuous_evaluation_duration;
+}
+
 double AdaptiveScheme::get_loss_probability() const {
   const DeficitEstimate* estimate = estimator_.get_estimate();
   return estimate != nullptr ? estimate->loss_probability : 0;

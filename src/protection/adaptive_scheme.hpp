@@ -24,6 +24,7 @@ class AdaptiveScheme {
   void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
 
   bool has_incident() const;
+  bool is_sizing_loss() const;
 
   /// Whether a loss can reach this relay's rank.
   bool is_in_scope(GridTime now) const;

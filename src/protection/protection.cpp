@@ -100,6 +100,8 @@ bool Protection::is_urgent(Now now) const {
 
 bool Protection::has_incident() const { return implementation_->adaptive.has_incident(); }
 
+bool Protection::is_sizing_loss() const { return implementation_->adaptive.is_sizing_loss(); }
+
 SensorHealth Protection::get_sensor_health() const {
   return implementation_->estimator.get_sensor_health();
 }

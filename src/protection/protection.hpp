@@ -29,6 +29,9 @@ class Protection {
   /// Whether a disturbance has just begun, a loss is being shed, or frequency is low after either.
   bool has_incident() const;
 
+  /// Whether an incident has just begun, so that any opening would count as part of its cut.
+  bool is_sizing_loss() const;
+
   /// False while a delay of a few samples cannot delay a trip.
   bool is_urgent(Now now) const;
 

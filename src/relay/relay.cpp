@@ -209,6 +209,7 @@ class Relay::Implementation {
         .breaker = breaker_,
         .steady_since = steady_monitor_.get_steady_since(now.grid),
         .has_incident = protection_.has_incident(),
+        .is_sizing_loss = protection_.is_sizing_loss(),
         .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid)};
     if (const auto command = make_switch_command(now.grid, order, conditions)) {
       issue_command(now, TripDecision{.command = *command}, output);

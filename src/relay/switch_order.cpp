@@ -18,7 +18,8 @@ std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::Swit
                           order.operation_count() == conditions.breaker.operation_count;
   const bool may_close =
       !conditions.has_incident && now - conditions.steady_since.value_or(now) >= min_steady_time;
-  if (!is_current || !(order.is_close() ? may_close : conditions.is_sheddable)) {
+  const bool may_open = conditions.is_sheddable && !conditions.is_sizing_loss;
+  if (!is_current || !(order.is_close() ? may_close : may_open)) {
     return std::nullopt;
   }
   return BreakerCommand{

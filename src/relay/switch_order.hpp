@@ -13,6 +13,7 @@ struct SwitchConditions {
   BreakerState breaker;
   std::optional<GridTime> steady_since;
   bool has_incident = false;
+  bool is_sizing_loss = false;
   bool is_sheddable = true;  ///< By configuration, and not blocked by an operator.
 };
 

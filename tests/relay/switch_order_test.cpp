@@ -63,6 +63,15 @@ TEST_F(SwitchOrderTest, RefusesCloseDuringIncident) {
   EXPECT_FALSE(make_switch_command(now.grid, order, conditions));
 }
 
+TEST_F(SwitchOrderTest, RefusesOpenOnlyWhileALossIsBeingSized) {
+  wire::SwitchOrder order;
+  ASSERT_TRUE(order.ParseFromString(make_order(false, 0).switch_order().order()));
+  SwitchConditions conditions{.sample_time = now.grid, .has_incident = true, .is_sheddable = true};
+  EXPECT_TRUE(make_switch_command(now.grid, order, conditions));
+  conditions.is_sizing_loss = true;
+  EXPECT_FALSE(make_switch_command(now.grid, order, conditions));
+}
+
 TEST_F(SwitchOrderTest, NeverOpensFeederThatIsNotSheddable) {
   config.is_sheddable = false;
   restart_relay();
