@@ -42,29 +42,40 @@ class SingleRelay {
     }
   }
 
-  void receive_notice(std::uint32_t rank, Duration age = 0s,
-                      wire::Participation participation = wire::PARTICIPATION_COUNTED,
-                      Duration lease_duration = 40ms) {
+  /// A current status that counts the relay, with no notice and no load.
+  wire::IncidentStatus make_status() const {
     wire::IncidentStatus status;
     status.set_sent_ns(to_nanoseconds(plant_.get_time()));
     status.set_as_of_ns(status.sent_ns());
-    status.set_lease_expiry_ns(to_nanoseconds(plant_.get_time() + lease_duration));
-    status.set_participation(participation);
-    status.mutable_notice()->set_order_id(1);
-    status.mutable_notice()->set_rank(rank);
-    status.mutable_notice()->set_issued_ns(to_nanoseconds(plant_.get_time() - age));
+    status.set_lease_expiry_ns(to_nanoseconds(plant_.get_time() + 40ms));
+    status.set_participation(wire::PARTICIPATION_COUNTED);
+    status.set_order_id(1);
+    return status;
+  }
+
+  void receive_status(const wire::IncidentStatus& status) {
     protection_.handle_status(get_now(), status, output_);
     record_output();
   }
 
+  void receive_notice(std::uint32_t rank, Duration age = 0s,
+                      wire::Participation participation = wire::PARTICIPATION_COUNTED,
+                      Duration lease_duration = 40ms, std::uint64_t order_id = 1) {
+    wire::IncidentStatus status = make_status();
+    status.set_lease_expiry_ns(to_nanoseconds(plant_.get_time() + lease_duration));
+    status.set_participation(participation);
+    status.mutable_notice()->set_order_id(order_id);
+    status.mutable_notice()->set_rank(rank);
+    status.mutable_notice()->set_issued_ns(to_nanoseconds(plant_.get_time() - age));
+    receive_status(status);
+  }
+
   void receive_order(std::uint64_t order_id, Duration onset) {
-    wire::IncidentStatus status;
-    status.set_sent_ns(to_nanoseconds(plant_.get_time()));
-    status.set_as_of_ns(status.sent_ns());
+    wire::IncidentStatus status = make_status();
     status.set_onset_ns(to_nanoseconds(start_time + onset));
     status.set_order_id(order_id);
     status.mutable_load();
-    protection_.handle_status(get_now(), status, output_);
+    receive_status(status);
   }
 
   std::vector<TripDecision> trips;
@@ -127,6 +138,48 @@ TEST(Protection, FollowsOnlyAFreshNoticeThatCoversAndCountsIt) {
   EXPECT_TRUE(relay.trips.empty());
   relay.receive_notice(80);
   EXPECT_EQ(relay.trips.size(), 1);
+}
+
+TEST(Protection, FollowsOnlyANoticeInItsOwnOrder) {
+  SingleRelay relay(75);
+  relay.schedule_event();
+  relay.run_until(loss_time + 100ms);
+  relay.receive_notice(80, 0s, wire::PARTICIPATION_COUNTED, 40ms, 2);
+  EXPECT_TRUE(relay.trips.empty());
+  relay.receive_notice(80);
+  EXPECT_EQ(relay.trips.size(), 1);
+}
+
+TEST(Protection, OpensOnTheFleetsLoadOnlyWhenItIsAcknowledged) {
+  SingleRelay relay(75);
+  relay.schedule_event();
+  relay.run_until(loss_time + 100ms);
+  wire::IncidentStatus status = relay.make_status();
+  status.set_census_ns(status.sent_ns());
+  status.mutable_load();
+  relay.receive_status(status);
+  EXPECT_TRUE(relay.trips.empty());
+  status.set_participation(wire::PARTICIPATION_ACKNOWLEDGED);
+  relay.receive_status(status);
+  EXPECT_EQ(relay.trips.size(), 1);
+}
+
+TEST(Protection, DoesNotLeadAfterACutThatItMissed) {
+  for (const bool has_missed_cut : {false, true}) {
+    SingleRelay relay(1);
+    relay.schedule_event();
+    relay.run_until(1400ms);
+    relay.run_until(1700ms, true);
+    relay.run_until(2s);
+    wire::IncidentStatus status = relay.make_status();
+    status.set_onset_ns(to_nanoseconds(start_time + 1500ms));
+    if (has_missed_cut) {
+      status.mutable_load()->add_opened()->set_last_opened_ns(to_nanoseconds(start_time + 1620ms));
+    }
+    relay.receive_status(status);
+    relay.run_until(loss_time + 200ms);
+    EXPECT_EQ(relay.trips.empty(), has_missed_cut);
+  }
 }
 
 TEST(Protection, IgnoresANoticeWhileItsOwnTraceIsQuiet) {

@@ -38,6 +38,26 @@ TEST_F(RelayTest, DiscardsSamplesQueuedDuringPause) {
   EXPECT_EQ(relay->get_counters().discarded_samples, 50);
 }
 
+TEST_F(RelayTest, IgnoresStatusesWhileItDrainsItsQueueAfterAPause) {
+  const auto replies_to_poll = [&] {
+    wire::Message message;
+    wire::IncidentStatus& status = *message.mutable_incident_status();
+    status.set_sent_ns(to_nanoseconds(now.grid));
+    status.set_as_of_ns(status.sent_ns());
+    status.set_onset_ns(status.sent_ns());
+    status.set_census_ns(status.sent_ns());
+    status.set_participation(wire::PARTICIPATION_AWAITED);
+    messages.clear();
+    deliver_message(message);
+    return !messages.empty();
+  };
+  advance_clock(2s);
+  run_for(sample_period);
+  EXPECT_FALSE(replies_to_poll());
+  run_for(3 * sample_period);
+  EXPECT_TRUE(replies_to_poll());
+}
+
 TEST_F(RelayTest, DatesLateSampleByItsOwnTime) {
   const Now sample_time{now.monotonic + sample_period, now.grid + sample_period};
   advance_clock(100ms);
