@@ -90,7 +90,7 @@ failed were still broken. These parts were not measured apart.
 | Attempt | Result |
 |---|---|
 | The window ended 60 ms after each relay's own confirmation | The fastest connected relay closed it at 120 ms while cut-off ones acted until 160 ms: 33.9 MW for 28.7. The end now depends on the rank. |
-| All silent load doubtful for the whole window | 3 of 150 `relief` trips stopped just under 90%, and took 287 to 306 ms |
+| All silent load uncertain for the whole window | 3 of 150 `relief` trips stopped just under 90%, and took 287 to 306 ms |
 | Silent load in the first 45% taken as dead at 140 ms | Those took 211 to 224 ms, but a cut-off block that confirmed one sample later shed 112 MW for 93. Now only 5% of the loss is, until 180 ms. |
 | Connected relays cover 62% of their median at a 2% risk | 38 MW for 26.5, when a starting unit gave some buses a median of 70 MW |
 | The bold rule only once the trace showed 10% shed | A loss confirmed at 60 to 80 ms shows none in time: 8 of 300 unit-less losses with cut-off ranks broke the promise, against 0 without that condition |

@@ -41,10 +41,13 @@ Rounds therefore have fixed times, and connected relays follow the same schedule
 
 | Failure | Cause | Fix |
 |---|---|---|
-| 48.43 Hz | Connected relays waited through one series after another for a dead block | In a large loss only ranks past 50% are doubtful; lower ones would have opened |
+| 48.43 Hz | Connected relays waited through one series after another for a dead block | In a large loss only ranks past 50% are uncertain; lower ones would have opened |
 | 35 MW for 17.6 | The two sides disagreed on whether a small loss had a first series | A small loss has no rounds |
 | 72.9 MW for 44.3 | Connected relays waited a second for a series in which nothing opened, and relays that lost their statuses meanwhile joined it | Such a series ends after two rounds, and nobody joins one |
 | Collapse after two trips | An urgent round opened the odd band in the even round, and the reach started a band too high | No urgent round among the first two; a round adds at most what the relay's own trace shows missing |
+| 60.7 MW for 52.2 | A relay that fell silent with a lease is listed at position 0, outside the uncertain range | That position always counts |
+| Order broke in 2 of 5,825 `protection` scenarios | A silent substation kept the fleet 8 to 14% short, its small top-ups kept the series running, and a cut-off relay opened above the cut | After the first two rounds only ranks past 75% are uncertain, and 3.5% of the loss is not counted |
+| 65.5 MW for 48 | The notice of a round opened 16 lower ranks that had been replaced | A round sends no notice |
 
 ## Without voltage steps
 

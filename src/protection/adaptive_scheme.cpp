@@ -268,7 +268,7 @@ void AdaptiveScheme::lead_cut(Now now, bool is_slow_round_due, ProtectionOutput&
   if (!decision) {
     return;
   }
-  if (decision->action != LeadAction::open_silently) {
+  if (decision->action != LeadAction::open_without_notice) {
     issue_notice(now.grid, position->order_id, *decision);
   }
   if (decision->action != LeadAction::propose &&

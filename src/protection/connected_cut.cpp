@@ -81,22 +81,22 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
 
   // The limit binds at the lower bound of the deficit, so silent relays are predicted there too.
   const RankingRange unconditional =
-      local_cut.unconditional.get_doubtful_range(policy, total.lower_mw, settled_time);
-  const RankingRange doubtful =
-      join_ranges(unconditional, local_cut.rounds.get_doubtful_range(policy, settled_time));
-  const double closed_mw = get_load_in_range_mw(load.silent_closed(), doubtful);
+      local_cut.unconditional.get_uncertain_range(policy, total.lower_mw, settled_time);
+  const RankingRange uncertain =
+      join_ranges(unconditional, local_cut.rounds.get_uncertain_range(policy, settled_time));
+  const double closed_mw = get_load_in_range_mw(load.silent_closed(), uncertain);
   // Only the trace shows whether unobserved breakers have opened.
   by_breakers_ = total.subtract_load(
       opened_mw + get_load_below_mw(load.silent_unobserved(), policy.get_deficit_mw()), closed_mw);
   const double first_ranks_mw = get_silent_mw(
-      load, {doubtful.begin_mw,
-             std::min(doubtful.end_mw, UnconditionalCut::certain_share * total.lower_mw)});
+      load, {uncertain.begin_mw,
+             std::min(uncertain.end_mw, UnconditionalCut::certain_share * total.lower_mw)});
   const double absent_mw =
       unconditional.end_mw > unconditional.begin_mw
           ? local_cut.unconditional.get_absent_mw(policy, first_ranks_mw, settled_time)
           : round_margin_share * total.lower_mw;
   by_trace_ =
-      missing.subtract_load(unseen_mw, std::max(0.0, get_silent_mw(load, doubtful) - absent_mw));
+      missing.subtract_load(unseen_mw, std::max(0.0, get_silent_mw(load, uncertain) - absent_mw));
 }
 
 bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
@@ -116,7 +116,7 @@ bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
                                                 missing_mw_ > policy_.get_discount_mw(feeder_mw));
 }
 
-bool ConnectedCut::includes_rank(std::uint32_t rank) const {
+bool ConnectedCut::includes_other_rank(std::uint32_t rank) const {
   const wire::LoadProfile& following = fleet_.get_load().following();
   return includes_rank(rank,
                        get_load_below_mw(following, rank) - get_load_below_mw(following, rank - 1));
@@ -132,7 +132,7 @@ bool ConnectedCut::needs_proposal_from(std::uint32_t own_rank) const {
 std::optional<std::uint32_t> ConnectedCut::find_last_rank(std::uint32_t known_rank,
                                                           std::uint32_t own_rank) const {
   const std::uint32_t last_rank = find_last_rank_if(
-      known_rank, own_rank, [&](std::uint32_t rank) { return includes_rank(rank); });
+      known_rank, own_rank, [&](std::uint32_t rank) { return includes_other_rank(rank); });
   const wire::LoadProfile& following = fleet_.get_load().following();
   return get_load_below_mw(following, last_rank) > get_load_below_mw(following, known_rank)
              ? std::optional(last_rank)

@@ -23,7 +23,8 @@ class ConnectedCut {
                                               std::uint32_t own_rank) const;
 
  private:
-  bool includes_rank(std::uint32_t rank) const;
+  /// Takes the load of that feeder from the status.
+  bool includes_other_rank(std::uint32_t rank) const;
 
   const FleetKnowledge& fleet_;
   const ShedPolicy& policy_;

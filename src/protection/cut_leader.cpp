@@ -18,7 +18,7 @@ constexpr Duration max_sample_gap = 3 * sample_period;
 /// An older status would not show that the cut has already passed the proposed rank.
 constexpr Duration max_proposal_load_age = 110ms;
 /// Once frequency has fallen this share of the way to its minimum, local rounds wait for nothing.
-constexpr double urgent_fall_share = 0.6;
+constexpr double critical_fall_share = 0.6;
 
 /// A cut through `position` that counts every lower rank.
 LeadDecision make_tabled_cut(const ArmedPosition& position) {
@@ -40,6 +40,19 @@ LeadDecision make_connected_step(const FleetKnowledge& fleet, std::uint32_t own_
   });
   return make_connected_cut(rank == own_rank ? LeadAction::open_on_lease : LeadAction::propose,
                             fleet, rank);
+}
+
+bool is_in_unconditional_cut(const LeadContext& context, const ShedPolicy& policy) {
+  const auto& [now, last_onset, position, fleet, local_cut] = context;
+  const bool has_load = fleet.has_current_load(now);
+  // After a further loss, its notice would also open lower ranks that have returned since the
+  // first. Only a status counts those, so a relay that expects one gives it time to arrive.
+  if (fleet.get_opened_mw() > 0 && policy.get_estimate().last_onset > policy.get_estimate().onset &&
+      !fleet.is_disconnected(now) && (has_load || policy.get_elapsed_time() < status_delay)) {
+    return false;
+  }
+  return local_cut.unconditional.covers_position(
+      policy, position, has_load && now - fleet.get_load_time() < status_delay);
 }
 
 }  // namespace
@@ -82,7 +95,7 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   if (std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
     return std::nullopt;
   }
-  if (auto decision = decide_alone(context, policy)) {
+  if (auto decision = decide_locally(context, policy)) {
     return decision;
   }
   if (!fleet.has_current_load(now)) {
@@ -119,46 +132,44 @@ std::optional<LeadDecision> CutLeader::propose_cut(const LeadContext& context,
   return make_connected_cut(LeadAction::propose, fleet, *rank);
 }
 
-std::optional<LeadDecision> CutLeader::decide_alone(const LeadContext& context,
-                                                    const ShedPolicy& policy) const {
+std::optional<LeadDecision> CutLeader::decide_locally(const LeadContext& context,
+                                                      const ShedPolicy& policy) const {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
-  auto& [unconditional, rounds] = local_cut;
-  unconditional.update_loss(policy);
-  if (fleet.is_disconnected(now)) {
-    unconditional.record_own_reach(policy, position);
-  }
-  const bool is_urgent =
-      frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, urgent_fall_share);
-  if (rounds.advance_schedule(
-          {policy, position, unconditional, fleet.is_disconnected(now), is_urgent})) {
-    unconditional.record_round(rounds.get_reach_mw());
-    if (position.get_threshold_mw() < rounds.get_reach_mw()) {
-      return LeadDecision{LeadAction::open_silently, position.rank};
-    }
+  local_cut.unconditional.update_loss(policy);
+  if (run_local_round(context, policy)) {
+    return LeadDecision{LeadAction::open_without_notice, position.rank};
   }
   // A relay that wakes just after the loss dates it too late, so its window would end too late.
   if (!position.is_latched || gap_end_ == last_onset ||
       control_.has_run_late_since(policy.get_estimate().onset)) {
     return std::nullopt;
   }
-  const bool is_connected = fleet.has_current_load(now);
-  // After a further loss, its notice would also open lower ranks that have returned since the
-  // first. Only a status counts those, so a relay that expects one gives it time to arrive.
-  const bool leaves_cut_to_status =
-      fleet.get_opened_mw() > 0 && policy.get_estimate().last_onset > policy.get_estimate().onset &&
-      !fleet.is_disconnected(now) && (is_connected || policy.get_elapsed_time() < status_delay);
-  if (!leaves_cut_to_status &&
-      unconditional.covers_position(policy, position,
-                                    is_connected && now - fleet.get_load_time() < status_delay)) {
+  if (is_in_unconditional_cut(context, policy)) {
     return make_tabled_cut(position);
   }
   // A burst of sags can look like a loss and its cut, which breaker positions then disprove.
-  const bool is_cut_disproved = is_connected && fleet.get_opened_mw() == 0;
-  if (!is_cut_disproved && !rounds.is_running() &&
-      is_late_opening_due(policy, position, unconditional.get_earlier_shed_mw())) {
-    return LeadDecision{LeadAction::open_silently, position.rank};
+  const bool is_cut_disproved = fleet.has_current_load(now) && fleet.get_opened_mw() == 0;
+  if (!is_cut_disproved && !local_cut.rounds.is_running() &&
+      is_late_opening_due(policy, position, local_cut.unconditional.get_earlier_shed_mw())) {
+    return LeadDecision{LeadAction::open_without_notice, position.rank};
   }
   return std::nullopt;
+}
+
+bool CutLeader::run_local_round(const LeadContext& context, const ShedPolicy& policy) const {
+  auto& [unconditional, rounds] = context.local_cut;
+  const bool is_disconnected = context.fleet.is_disconnected(context.now);
+  if (is_disconnected) {
+    unconditional.record_own_reach(policy, context.position);
+  }
+  const bool is_frequency_critical =
+      frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, critical_fall_share);
+  if (!rounds.advance_schedule(
+          {policy, context.position, unconditional, is_disconnected, is_frequency_critical})) {
+    return false;
+  }
+  unconditional.record_round(rounds.get_reach_mw());
+  return context.position.get_threshold_mw() < rounds.get_reach_mw();
 }
 
 std::optional<LeadDecision> CutLeader::run_slow_round(const LeadContext& context) {

@@ -18,8 +18,8 @@ struct LeadContext {
 };
 
 enum class LeadAction : std::uint8_t {
-  open_silently,  ///< Lower ranks that were replaced must not follow.
-  open,           ///< With a notice.
+  open_without_notice,  ///< Lower ranks that were replaced must not follow.
+  open,                 ///< With a notice.
   open_on_lease,  ///< The cut was sized on the fleet's load. With no lease, only the notice goes.
   propose,        ///< It becomes a notice once other buses support it.
 };
@@ -51,8 +51,11 @@ class CutLeader {
 
  private:
   /// Applies the rules that need no message.
-  std::optional<LeadDecision> decide_alone(const LeadContext& context,
-                                           const ShedPolicy& policy) const;
+  std::optional<LeadDecision> decide_locally(const LeadContext& context,
+                                             const ShedPolicy& policy) const;
+
+  /// Returns whether a round has just reached the relay.
+  bool run_local_round(const LeadContext& context, const ShedPolicy& policy) const;
 
   /// The relays at the end of the cut may have a wider posterior than this one, or none.
   std::optional<LeadDecision> propose_cut(const LeadContext& context, const ConnectedCut& cut);

@@ -50,7 +50,7 @@ bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position
   return std::ranges::any_of(std::span(passes).first(later_loss_mw > 0 ? 1 : pass_count),
                              [&](const LatePass& pass) {
                                return covered_share + added_share < pass.max_covered_share &&
-                                      pass.odds.favour_opening(policy, loss_position);
+                                      pass.odds.allows_opening(policy, loss_position);
                              });
 }
 

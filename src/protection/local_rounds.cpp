@@ -19,23 +19,23 @@ constexpr double estimate_spread_ratio = 1.25;
 constexpr double min_deficit_ratio = 0.5;
 
 // Shares of the deficit.
-constexpr double first_abandoned_share = 0.12;  ///< A connected fleet leaves less missing.
-constexpr double abandoned_share = 0.07;
+constexpr double first_min_missing_share = 0.12;  ///< A connected fleet leaves less missing.
+constexpr double min_missing_share = 0.07;
 /// With no network, unconditional cuts shed more. Less shows a block of failed ranks, which
 /// connected relays are probably replacing.
 constexpr double min_unconditional_share = 0.3;
-constexpr double private_passed_share = 0.75;  ///< Running relays before it have opened by round 3.
+constexpr double initial_passed_share = 0.75;  ///< Running relays before it have opened by round 3.
 constexpr double share_spread = 0.01;          ///< Between relays.
 constexpr double max_stalled_progress = 0.03;
 
-// The private reach is the lower of two multiples of low quantiles of the deficit.
-constexpr double private_reach_ratio = 1.04;
-constexpr double private_reach_quantile = 0.15;
-constexpr double private_limit_ratio = 1.1;
-constexpr double private_limit_quantile = 0.05;
+// The initial reach is the lower of two multiples of low quantiles of the deficit.
+constexpr double initial_reach_ratio = 1.04;
+constexpr double initial_reach_quantile = 0.15;
+constexpr double initial_limit_ratio = 1.1;
+constexpr double initial_limit_quantile = 0.05;
 /// Tabled MW passed for each MW shed, with the whole fault budget.
 constexpr double usual_reach_ratio = 1.1;
-/// A further private round adds this share of what is missing.
+/// A further round on the relay's own posterior adds this share of what is missing.
 constexpr double repeated_step_gain = 0.8;
 
 bool may_be_standalone_loss(const ShedPolicy& policy, double earlier_shed_mw) {
@@ -47,9 +47,9 @@ bool may_be_standalone_loss(const ShedPolicy& policy, double earlier_shed_mw) {
 /// Whether a series can begin at `tick`, for a covered share within `margin` of `share`.
 bool can_begin_series(std::int64_t tick, double share, double margin) {
   if (tick == first_series_tick) {
-    return share + margin > min_unconditional_share && share - margin < 1 - first_abandoned_share;
+    return share + margin > min_unconditional_share && share - margin < 1 - first_min_missing_share;
   }
-  return tick % series_tick_count == first_series_tick && share - margin < 1 - abandoned_share;
+  return tick % series_tick_count == first_series_tick && share - margin < 1 - min_missing_share;
 }
 
 }  // namespace
@@ -71,7 +71,7 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
   covered_shares_.back() = policy.get_covered_share();
   if (!series_ && is_series_due(input, previous_tick)) {
     is_in_series_ = input.is_disconnected;
-    series_.emplace(is_in_series_ ? compute_private_reach_mw(input) : 0);
+    series_.emplace(is_in_series_ ? compute_initial_reach_mw(input) : 0);
   }
   const double reach_mw = run_round(input);
   reach_mw_ = std::max(reach_mw_, std::min(reach_mw, policy.get_max_reach_mw()));
@@ -111,7 +111,7 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
               policy.get_tolerance_mw(2 * input.position.load_mw));
 }
 
-double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
+double LocalRounds::compute_initial_reach_mw(const RoundInput& input) const {
   const ShedPolicy& policy = input.policy;
   const double step_mw = usual_reach_ratio * policy.get_top_up_mw(input.position.load_mw);
   if (reach_mw_ > 0) {
@@ -119,8 +119,8 @@ double LocalRounds::compute_private_reach_mw(const RoundInput& input) const {
   }
   const Mixture& total = policy.get_estimate().total_mw;
   const double cut_mw =
-      std::min(private_reach_ratio * total.get_quantile_mw(private_reach_quantile),
-               private_limit_ratio * total.get_quantile_mw(private_limit_quantile) -
+      std::min(initial_reach_ratio * total.get_quantile_mw(initial_reach_quantile),
+               initial_limit_ratio * total.get_quantile_mw(initial_limit_quantile) -
                    input.position.load_mw / 2);
   // Connected relays may have shed part of the load, so the round adds only what is missing.
   return std::min(cut_mw / policy.get_drift_ratio() - policy.get_credit_mw(),
@@ -134,22 +134,23 @@ double LocalRounds::run_round(const RoundInput& input) {
   if (round_mw) {
     round_time_ = get_tick_time(tick_);
   }
-  if (!round_mw || (input.is_urgent && !input.is_disconnected)) {
+  if (!round_mw || (input.is_frequency_critical && !input.is_disconnected)) {
     series_.reset();
     is_in_series_ = false;
   }
   if (!input.is_disconnected) {
     return 0;
   }
-  const bool is_extra_round_due = input.is_urgent && tick_ >= first_series_tick && tick_ % 2 == 0 &&
-                                  covered_shares_.back() < 1 - first_abandoned_share &&
+  const bool is_extra_round_due = input.is_frequency_critical && tick_ >= first_series_tick &&
+                                  tick_ % 2 == 0 &&
+                                  covered_shares_.back() < 1 - first_min_missing_share &&
                                   !(is_in_series_ && series_ && !series_->has_common_reach());
   return std::max(is_in_series_ ? round_mw.value_or(0) : 0,
-                  is_extra_round_due ? compute_private_reach_mw(input) : 0);
+                  is_extra_round_due ? compute_initial_reach_mw(input) : 0);
 }
 
-RankingRange LocalRounds::get_doubtful_range(const ShedPolicy& policy,
-                                             GridTime settled_time) const {
+RankingRange LocalRounds::get_uncertain_range(const ShedPolicy& policy,
+                                              GridTime settled_time) const {
   const double deficit_mw = policy.get_deficit_mw();
   bool may_overlap = series_ || round_time_ > settled_time;
   for (std::int64_t tick =
@@ -161,7 +162,7 @@ RankingRange LocalRounds::get_doubtful_range(const ShedPolicy& policy,
     return {};
   }
   if (series_ && series_->has_common_reach()) {
-    return {private_passed_share * deficit_mw, estimate_spread_ratio * deficit_mw};
+    return {initial_passed_share * deficit_mw, estimate_spread_ratio * deficit_mw};
   }
   // In a large loss, a running relay in the first half has opened unconditionally.
   return {deficit_mw > estimate_spread_ratio * policy.get_standalone_loss_mw()

@@ -14,7 +14,7 @@ struct RoundInput {
   const ArmedPosition& position;
   const UnconditionalCut& unconditional;
   bool is_disconnected = false;
-  bool is_urgent = false;  ///< Frequency is too low to wait for the schedule.
+  bool is_frequency_critical = false;  ///< Frequency is too low to wait for the schedule.
 };
 
 /// Schedules the rounds that complete a cut with no message, at fixed times after the onset.
@@ -31,7 +31,7 @@ class LocalRounds {
 
   /// Where a silent relay may have opened after `settled_time`, or may open before its trace shows
   /// a cut that is commanded now.
-  RankingRange get_doubtful_range(const ShedPolicy& policy, GridTime settled_time) const;
+  RankingRange get_uncertain_range(const ShedPolicy& policy, GridTime settled_time) const;
 
   /// Extends the reach for a slow round, once for the sample at `time`, and returns it.
   double add_step(GridTime time, double unconditional_mw, double step_mw);
@@ -50,7 +50,7 @@ class LocalRounds {
     return onset_ + tick_offset + tick * tick_period;
   }
   bool is_series_due(const RoundInput& input, std::int64_t previous_tick) const;
-  double compute_private_reach_mw(const RoundInput& input) const;
+  double compute_initial_reach_mw(const RoundInput& input) const;
   /// Returns this relay's reach in the round at the newest tick, or 0.
   double run_round(const RoundInput& input);
 

@@ -4,7 +4,7 @@
 
 namespace zomara {
 
-bool PromiseOdds::favour_opening(const ShedPolicy& policy, const LossPosition& position) const {
+bool PromiseOdds::allows_opening(const ShedPolicy& policy, const LossPosition& position) const {
   const auto& [posterior, base_mw, preceding_mw, feeder_mw] = position;
   const double drift_ratio = policy.get_drift_ratio();
   const double min_promised_mw =

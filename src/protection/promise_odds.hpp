@@ -29,7 +29,7 @@ struct PromiseOdds {
   double max_beyond_odds = 0;  ///< Against lying inside the promised share.
   double min_loss_ratio = 1;   ///< The smallest loss that counts, relative to the standalone loss.
 
-  bool favour_opening(const ShedPolicy& policy, const LossPosition& position) const;
+  bool allows_opening(const ShedPolicy& policy, const LossPosition& position) const;
 };
 
 }  // namespace zomara

@@ -7,7 +7,7 @@
 namespace zomara {
 namespace {
 
-constexpr int private_round_count = 2;
+constexpr int initial_round_count = 2;
 constexpr int max_round_count = 13;
 
 // The ranking is divided into bands that begin at this share of the load times a power of
@@ -21,8 +21,8 @@ constexpr double max_band_begin_share = 1.25;
 // Shares of the deficit.
 constexpr double min_progress = 0.006;
 constexpr double max_settled_progress = 0.12;  ///< After more, slow breakers get another round.
-/// The private rounds shed less only past a block of failed ranks, which connected relays replace.
-constexpr double min_private_share = 0.62;
+/// The initial rounds shed less only past a block of failed ranks, which connected relays replace.
+constexpr double min_initial_share = 0.62;
 constexpr double completed_share = 0.96;
 constexpr double target_share = 0.99;
 /// Higher, so that the common reach moves quickly through feeders that have already opened.
@@ -60,13 +60,13 @@ std::optional<double> RoundSeries::run_round(const ShedPolicy& policy, double th
   const double progress = share - std::exchange(covered_share_, share);
   const int round_index = round_count_++;
   if (round_index == 0) {
-    return is_even_band(get_band_index(policy.get_header(), threshold_mw)) ? private_reach_mw_ : 0;
+    return is_even_band(get_band_index(policy.get_header(), threshold_mw)) ? initial_reach_mw_ : 0;
   }
-  if (round_index < private_round_count) {
+  if (round_index < initial_round_count) {
     even_progress_ = progress;
-    return share < completed_share ? private_reach_mw_ : 0;
+    return share < completed_share ? initial_reach_mw_ : 0;
   }
-  if (round_index > private_round_count) {
+  if (round_index > initial_round_count) {
     return advance_common_reach(policy, progress, reach_mw);
   }
   if (even_progress_ + progress < min_progress) {
@@ -78,7 +78,7 @@ std::optional<double> RoundSeries::run_round(const ShedPolicy& policy, double th
 
 std::optional<double> RoundSeries::advance_common_reach(const ShedPolicy& policy, double progress,
                                                         double reach_mw) {
-  if (covered_share_ >= completed_share || covered_share_ < min_private_share ||
+  if (covered_share_ >= completed_share || covered_share_ < min_initial_share ||
       round_count_ > max_round_count ||
       common_reach_mw_ > max_reach_share * policy.get_deficit_mw()) {
     return std::nullopt;
@@ -87,7 +87,7 @@ std::optional<double> RoundSeries::advance_common_reach(const ShedPolicy& policy
   // Whatever the common reach, a round adds no more than this relay's own trace shows missing.
   const double deficit_mw = policy.get_deficit_mw();
   const double passed_mw =
-      round_count_ == private_round_count + 1
+      round_count_ == initial_round_count + 1
           ? 0
           : std::min(common_reach_mw_, max_reach_ratio * covered_share_ * deficit_mw);
   const double max_mw =

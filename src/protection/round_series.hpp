@@ -13,8 +13,8 @@ namespace zomara {
 /// all relays, and keeps the order (journal/local-rounds.md). Every reach is in tabled MW.
 class RoundSeries {
  public:
-  /// The first two rounds pass `private_reach_mw`, which the relay's own posterior finds safe.
-  explicit RoundSeries(double private_reach_mw) : private_reach_mw_(private_reach_mw) {}
+  /// The first two rounds pass `initial_reach_mw`, which the relay's own posterior finds safe.
+  explicit RoundSeries(double initial_reach_mw) : initial_reach_mw_(initial_reach_mw) {}
 
   /// Returns the reach of this round for a feeder at `threshold_mw`, or nothing once the series has
   /// ended. Earlier rounds have passed `reach_mw`.
@@ -27,7 +27,7 @@ class RoundSeries {
   std::optional<double> advance_common_reach(const ShedPolicy& policy, double progress,
                                              double reach_mw);
 
-  double private_reach_mw_;
+  double initial_reach_mw_;
   double common_reach_mw_ = 0;
   int round_count_ = 0;
   double covered_share_ = 0;  ///< At the newest round.

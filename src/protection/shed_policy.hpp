@@ -17,10 +17,10 @@ struct CutSize {
 /// The part of the deficit that other openings do not cover.
 struct Shortfall {
   double median_mw = 0;
-  double lower_mw = 0;  ///< At the allowed risk, and if every doubtful feeder opens.
+  double lower_mw = 0;  ///< At the allowed risk, and if every uncertain feeder opens.
 
-  Shortfall subtract_load(double certain_mw, double doubtful_mw) const {
-    return {median_mw - certain_mw, lower_mw - certain_mw - doubtful_mw};
+  Shortfall subtract_load(double certain_mw, double uncertain_mw) const {
+    return {median_mw - certain_mw, lower_mw - certain_mw - uncertain_mw};
   }
 };
 

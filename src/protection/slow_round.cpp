@@ -20,7 +20,8 @@ constexpr double max_step_share = 0.01;
 
 /// Each half period of the governors' swing keeps at most this share of its amplitude.
 constexpr double swing_decay_ratio = 0.85;
-constexpr double swing_rad_per_s = 0.6;
+/// The swing has about 0.6 rad/s. The rest allows for a later trough and for failed relays.
+constexpr double swing_gain_per_s = 0.9;
 /// Above the usual 5%, because units at full output do not respond.
 constexpr double effective_droop_pu = 0.065;
 
@@ -91,7 +92,7 @@ double SlowRound::compute_swing_step_mw(const ShedPolicy& policy) const {
   const double trough_hz =
       std::min(centre_hz - swing_decay_ratio * (crest_hz_ - centre_hz), extrapolate_hz(1s));
   const double rocof_hz_per_s =
-      swing_rad_per_s * (steady_minimum_hz_ + recovery_margin_hz - trough_hz);
+      swing_gain_per_s * (steady_minimum_hz_ + recovery_margin_hz - trough_hz);
   return trough_hz < steady_minimum_hz_
              ? 2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s
              : 0;

@@ -79,16 +79,16 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
   const Duration elapsed = policy.get_elapsed_time();
   const Duration duration = get_window_duration(policy, position.preceding_mw);
   if (!is_connected && elapsed >= std::min(duration, max_last_odds_delay) && elapsed <= duration &&
-      last_odds.favour_opening(
+      last_odds.allows_opening(
           policy, {estimate.total_mw, earlier_shed_mw_, preceding_mw, position.load_mw})) {
     return true;
   }
-  return first_odds.favour_opening(policy,
+  return first_odds.allows_opening(policy,
                                    {estimate.missing_mw, 0, preceding_mw, position.load_mw});
 }
 
-RankingRange UnconditionalCut::get_doubtful_range(const ShedPolicy& policy, double deficit_mw,
-                                                  GridTime settled_time) const {
+RankingRange UnconditionalCut::get_uncertain_range(const ShedPolicy& policy, double deficit_mw,
+                                                   GridTime settled_time) const {
   const Duration settled = settled_time - onset_;
   const double end_mw = max_unconditional_share * deficit_mw;
   if (settled < window_duration || settled < other_confirmation_ratio * confirmation_delay_) {

@@ -20,14 +20,14 @@ class UnconditionalCut {
   /// Call it before the other members, whenever a loss is confirmed and `policy` is new.
   void update_loss(const ShedPolicy& policy);
 
-  /// Whether the relay opens now. If `is_connected`, it leaves a doubtful position to the fleet.
+  /// Whether the relay opens now. If `is_connected`, it leaves an uncertain position to the fleet.
   bool covers_position(const ShedPolicy& policy, const ArmedPosition& position,
                        bool is_connected) const;
 
   /// Where a silent relay may be opening unseen, if the deficit is `deficit_mw`. Breaker positions
   /// show every command given up to `settled_time`.
-  RankingRange get_doubtful_range(const ShedPolicy& policy, double deficit_mw,
-                                  GridTime settled_time) const;
+  RankingRange get_uncertain_range(const ShedPolicy& policy, double deficit_mw,
+                                   GridTime settled_time) const;
 
   /// Every running relay opens at once in this share of a large deficit.
   static constexpr double certain_share = 0.45;

@@ -23,7 +23,7 @@ TEST(LateOpening, GivesAdjacentRanksSeparateSlots) {
   EXPECT_EQ(find_opening_time({100, 10}, 25), 840ms);
 }
 
-TEST(LateOpening, OpensADoubtfulRankLastButWithinTwoSeconds) {
+TEST(LateOpening, OpensAnUncertainRankLastButWithinTwoSeconds) {
   EXPECT_EQ(find_opening_time({100, 8}, 35), 1440ms);
   EXPECT_EQ(find_opening_time({100, 5}, 35), 1840ms);
 }

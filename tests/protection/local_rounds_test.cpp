@@ -74,7 +74,7 @@ TEST(LocalRounds, DelayAConnectedRelayOnlyAroundASeriesThatShedsNothing) {
   LocalRelay relay{{100, 1}, make_position(90), true};
   for (Duration elapsed = 40ms; elapsed < 1100ms; elapsed += sample_period) {
     relay.handle_sample(elapsed, 0.6);
-    const RankingRange range = relay.cut.rounds.get_doubtful_range(
+    const RankingRange range = relay.cut.rounds.get_uncertain_range(
         relay.loss.make_policy(elapsed, 0.6), start_time + elapsed - breaker_confirmation_time);
     EXPECT_EQ(range.end_mw > 0, elapsed > 320ms && elapsed < 640ms) << elapsed / 1ms << " ms";
   }

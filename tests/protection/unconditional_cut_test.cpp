@@ -40,18 +40,18 @@ TEST_F(UnconditionalCutTest, CoversAPossibleLargerLossAtTheEndOfTheWindow) {
   EXPECT_FALSE(covers_rank(45, 120ms, 0.2, true));
 }
 
-TEST_F(UnconditionalCutTest, EveryCoveredRankIsDoubtfulUntilItsSampleHasSettled) {
+TEST_F(UnconditionalCutTest, EveryCoveredRankIsUncertainUntilItsSampleHasSettled) {
   for (const double deficit_mw : {40, 60, 110, 170}) {
     loss = GaussianLoss(deficit_mw, 0.1 * deficit_mw);
     for (std::uint32_t rank = 1; covers_rank(rank, 120ms, 0.3); ++rank) {
       const RankingRange range =
-          cut.get_doubtful_range(loss.make_policy(200ms), deficit_mw, start_time + 100ms);
+          cut.get_uncertain_range(loss.make_policy(200ms), deficit_mw, start_time + 100ms);
       EXPECT_GE(make_position(rank).preceding_mw, range.begin_mw);
       EXPECT_LT(make_position(rank).preceding_mw, range.end_mw);
     }
     EXPECT_TRUE(covers_rank(1, 120ms, 0.3));
     EXPECT_EQ(
-        cut.get_doubtful_range(loss.make_policy(340ms), deficit_mw, start_time + 240ms).end_mw, 0);
+        cut.get_uncertain_range(loss.make_policy(340ms), deficit_mw, start_time + 240ms).end_mw, 0);
   }
 }
 
