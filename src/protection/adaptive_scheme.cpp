@@ -164,19 +164,28 @@ void AdaptiveScheme::update_incident(Now now) {
   if (!incident_) {
     incident_ = std::make_unique<Incident>();
   }
-  // Until something is cut, a suspicion that lasts must not hold on to an old table.
-  if (incident_->expected_shed_mw == 0 && incident_->evidence.last_onset != evidence->last_onset) {
-    tables_.begin_incident(evidence->onset);
-    incident_->has_table = tables_.has_fresh_table(now.monotonic);
-  } else if (!incident_->has_table && tables_.has_fresh_table(now.monotonic)) {
-    // A table that arrives during the cut serves only to follow a notice.
-    tables_.begin_incident(evidence->onset);
-    incident_->has_table = true;
-    missed_cut_until_ = now.grid + missed_cut_duration;
-  }
+  latch_table(now, *evidence);
   incident_->evidence = *evidence;
   incident_->evidence.has_missed_cut = evidence->last_onset < missed_cut_until_;
   incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
+}
+
+void AdaptiveScheme::latch_table(Now now, const LocalEvidence& evidence) {
+  const bool has_table = tables_.has_fresh_table(now.monotonic);
+  const bool is_first_table = has_table && !incident_->has_table;
+  const bool is_new_onset = incident_->evidence.last_onset != evidence.last_onset;
+  // Until something is cut, a long unconfirmed disturbance must not keep an old table.
+  if (!is_first_table && !(is_new_onset && incident_->expected_shed_mw == 0)) {
+    return;
+  }
+  // A table that arrives after a loss may omit what was shed for it.
+  const LocalEvidence& previous = incident_->evidence;
+  if (is_first_table &&
+      (previous.is_loss_probable || !previous.is_independent || incident_->expected_shed_mw > 0)) {
+    missed_cut_until_ = now.grid + missed_cut_duration;
+  }
+  tables_.begin_incident(evidence.onset);
+  incident_->has_table = has_table;
 }
 
 GridTime AdaptiveScheme::find_missed_opening(const wire::IncidentStatus& status) const {

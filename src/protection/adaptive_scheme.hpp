@@ -45,6 +45,7 @@ class AdaptiveScheme {
   bool has_seen_fall() const;
   std::optional<LocalEvidence> find_evidence() const;
   void update_incident(Now now);
+  void latch_table(Now now, const LocalEvidence& evidence);
   /// The newest opening of a cut during which the relay started or woke, or `distant_past`.
   GridTime find_missed_opening(const wire::IncidentStatus& status) const;
   /// Returns nothing if the relay must not open on its own estimate now.
