@@ -2,7 +2,8 @@
 
 A passing test shows nothing unless it can fail. Each guard below was removed by one edit, its
 library's tests were rebuilt and run without the real-time suites, and the edit was reverted. Every
-suite passed before the first edit. The tables name one of the tests that failed.
+suite passed before the first edit. The tables name the first test that failed. All 51 removals now
+fail a test: 44 at commit `fde1d77`, and the other seven with the tests of `b1c49d4`.
 
 ## Log, table age and notices
 
@@ -10,13 +11,32 @@ suite passed before the first edit. The tables name one of the tests that failed
 |---|---|---|
 | The relay's fsync | `synchronous = OFF` in `runtime_relay/database.cpp` | `DiskThreadTest.ConfirmedWriteSurvivesAPowerLoss` |
 | A record is sent only after its sync | No `is_pending` check in `relay/breaker_log.cpp` | `EventLogTest.ReportsNothingUntilSlowWriteCompletes` |
-| So is the breaker's position | No `is_synced` check in `relay/event_log.cpp` | `CrashTest.LogsOpeningUnderOneKey` |
-| Table age limit | Expiry after 24 h in `relay/table_holder.cpp` | `TableTest.UsesOnlyFixedStageAfterExpiry` |
-| Age limit of the latched table | No `is_fresh` check in `protection/table_latch.cpp` | `TableLatchTest.ExpiresTheLatchedTable` |
-| Idempotent append | `LogWriter::is_committed` returns false | `ReplicatedLog.ListsAnOpeningOnceWhenTheLeaderFailsBeforeItAcknowledges` |
-| Idempotent apply | `EventLog::apply_record` always appends | `ReplicatedLog.UpgradesANeighboursRecordAndKeepsItsCommitTime` |
+| So is the breaker's position | No `is_synced` check in `relay/event_log.cpp` | `EventLogTest.ReportsNothingUntilSlowWriteCompletes` |
+| Table age limit | Expiry after 24 h in `relay/table_holder.cpp` | `TableTest.AgeCountsFromOldestInputNotFromDelivery` |
+| Age limit of the latched table | No `is_fresh` check in `protection/table_latch.cpp` | `Protection.UsesItsFixedStageOnceItsTableHasExpired` |
+| Idempotent append | `LogWriter` ignores `contains_record` | `ReplicatedLog.ListsAnOpeningOnceWhenTheLeaderFailsBeforeItAcknowledges` |
+| Idempotent apply | `EventLog::apply_record` always appends | `Capacity.RestartedNodeHasTheSameLogAfterRandomTrims` |
 | Sending notices | No `set_notice` call | `Protection.OpensInsideSixtyPercentWithNoMessageAndSendsANotice` |
 | Following notices | No `follow_notice` call | `Protection.FollowsOnlyAFreshNoticeThatCoversAndCountsIt` |
+
+## Leases and notices
+
+Each edit made one condition always hold.
+
+| Guard | Test that fails |
+|---|---|
+| A lease expires | `Protection.FollowsOnlyAFreshNoticeThatCoversAndCountsIt` |
+| An awaited or excluded relay has no lease | `FleetProtocol.NeitherOverShedsNorBreaksTheOrderUnderRandomFaults` |
+| A relay opens on the fleet's load only when acknowledged | `Protection.OpensOnTheFleetsLoadOnlyWhenItIsAcknowledged` |
+| A relay is replaced only after its last lease | `OverdueRelay.IsReplaceableOnlyAfterItsLastLeaseAndTheBreakerTime` |
+| An exclusion outlasts every load that omits the relay | `FleetProtocol.NeitherOverShedsNorBreaksTheOrderUnderRandomFaults` |
+| Both concentrators agree on an exclusion | `OverdueRelay.IsExcludedOnlyOnceARunningPeerAgrees` |
+| The fleet's estimates can reject a notice | `IncidentAggregator.LetsManyCurrentEstimatesOverruleTheSendersNeighbours` |
+| A notice needs a second relay with a probable loss | `FleetEvidence.SupportsACutOnlyIfAnotherRelayFindsALossProbable` |
+| A proposal needs five buses | `IncidentAggregator.AcceptsAProposalOnlyAsFarAsFiveBusesSupportIt` |
+| A notice names the follower's order | `Protection.FollowsOnlyANoticeInItsOwnOrder` |
+| A relay that missed a cut does not lead | `Protection.DoesNotLeadAfterACutThatItMissed` |
+| Statuses that queued during a pause are ignored | `RelayTest.IgnoresStatusesWhileItDrainsItsQueueAfterAPause` |
 
 ## Restore interlocks
 
@@ -31,10 +51,11 @@ Each edit made one condition always hold.
 | Every counted opening committed | `RestoreInterlock.NeedsEveryOpeningCommitted` |
 | Fresh unit telemetry | `RestoreInterlock.NeedsFreshTelemetry` |
 | Headroom | `RestoreInterlock.NeedsHeadroomForColdLoadAboveTheReserve` |
-| Spinning reserve | `Restore.StopsAtTheSpinningReserveDespiteLateTelemetry` |
+| Spinning reserve | `RestoreInterlock.NeedsHeadroomForColdLoadAboveTheReserve` |
 | No do-not-close tag | `Restore.NeverClosesATaggedFeeder` |
 | Opened by this system | `Restore.NeverClosesAFeederThatSomethingElseOpened` |
 | No excursion since the restore began | `Restore.ExcursionEndsOrdersBeforeACommitAndTheRestoreDoesNotResume` |
+| Accepted only once a breaker has closed | `Restore.IsAcceptedOnlyOnceABreakerHasClosed` |
 | At the relay: no incident | `SwitchOrderTest.RefusesCloseDuringIncident` |
 | At the relay: steady frequency | `SwitchOrderTest.RefusesCloseOutsideSteadyBand` |
 
@@ -42,7 +63,7 @@ Each edit made one condition always hold.
 
 | Guard | Edit | Test that fails |
 |---|---|---|
-| A silent relay counts until its table expires | Disarm it at once | `Tables.CountASilentRelayUntilItsTableHasExpired` |
+| A silent relay counts until its table expires | Disarm it at once | `Tables.LetAnExporterActWhileASilentRelayMayHoldATableThatArmsIt` |
 | The table is latched at the onset | Latch each new table | `TableLatchTest.IgnoresATablePlannedDuringTheIncident` |
 | Age counts from the oldest input | Ignore `oldest_input_lead_ms` | `TableTest.AgeCountsFromOldestInputNotFromDelivery` |
 | The echo is of this boot | Ignore `echo_boot_id` | `TableTest.IgnoresEchoOfEarlierBoot` |
@@ -51,13 +72,13 @@ Each edit made one condition always hold.
 | Trip commands expire | Expiry after 1 h | `TripControlTest.CommandExpiresWithinTheOrderAllowance` |
 | A new order activates after 30 s | Activate at once | `Settings.PriceActivatesAfterEveryTableWithoutItHasExpired` |
 | Fixed stages lie below the nadir | First stage at 49.0 Hz | `FixedStages.LieBelowTheAdaptiveLimitAndSkipUnsheddableFeeders` |
-| Neighbours corroborate a notice | `is_corroborated` returns true | `IncidentAggregator.DropsANoticeThatTheSendersNeighboursContradict` |
+| Neighbours corroborate a notice | Any neighbour supports any cut | `IncidentAggregator.DropsANoticeThatTheSendersNeighboursContradict` |
 | A follower needs its own evidence | Ignore `loss_probability` | `Protection.IgnoresANoticeWhileItsOwnTraceShowsALineFault` |
 | A table's values are finite | No `has_finite_values` check | `TableTest.RejectsInvalidTablesAndKeepsAcceptingValidOnes` |
 | A close names its operation count | Accept any count | `SwitchOrderTest.DelayedCloseDoesNotUndoLaterOpening` |
 | A cold start waits for every store member | Wait for none | `MembershipRules.MajorityWaitsForAbsentMemberUnlessDeclaredLost` |
 | The most complete log founds the store | Ignore the last term | `MembershipRules.LastTermOutranksLastIndex` |
-| Writes are fenced by compare-and-swap | No comparison | `Commands.ApplyOnceWhenRepeatedAfterAnUnknownOutcome` |
+| Writes are fenced by compare-and-swap | No comparison | `Capacity.RestartedNodeHasTheSameLogAfterRandomTrims` |
 
 Three guards have real-time tests but were not removed: rejoining etcd as a learner
 (`RecoveryRealTime.OldDiskDoesNotVoteWithLaggingMember`), short deadlines on a paused etcd leader
@@ -74,5 +95,8 @@ Three guards have real-time tests but were not removed: rejoining etcd as a lear
   rejects. It now also has a NaN threshold and an infinite unit output.
 - **Silent relays.** The first edit removed one of the two branches that keep a row silent, and the
   other gave the same rows. That was a wrong edit, not a missing test.
-- **Ignoring statuses for 40 ms after a pause** (`PauseDetector::is_draining`) still fails no relay
-  test. `TripControl` also refuses a loss that precedes the pause, so it is a second guard.
+- **Ignoring statuses for 40 ms after a pause.** `TripControl` also refuses a loss that precedes the
+  pause, so no trip showed the difference. The new test checks that a poll gets no reply.
+- **Six of the eleven guards added with leases:** acknowledgement, the wait for the last lease, the
+  peer's agreement, the probable loss, the notice's order and the missed cut. The random protocol
+  test detected none of them in the seeds that it runs. Each now has a test of its own.
