@@ -42,6 +42,19 @@ LeadDecision make_connected_step(const FleetKnowledge& fleet, std::uint32_t own_
                             fleet, rank);
 }
 
+std::optional<LeadDecision> make_step(const LeadContext& context, GridTime time, double step_mw) {
+  const auto& [now, last_onset, position, fleet, local_cut] = context;
+  if (fleet.has_current_load(now)) {
+    return make_connected_step(fleet, position.rank, step_mw);
+  }
+  if (fleet.is_disconnected(now) &&
+      position.get_threshold_mw() <
+          local_cut.rounds.add_step(time, local_cut.get_unconditional_mw(), step_mw)) {
+    return LeadDecision{LeadAction::open_without_notice, position.rank};
+  }
+  return std::nullopt;
+}
+
 bool is_in_unconditional_cut(const LeadContext& context, const ShedPolicy& policy) {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
   const bool has_load = fleet.has_current_load(now);
@@ -200,18 +213,7 @@ std::optional<LeadDecision> CutLeader::add_step(const LeadContext& context, doub
     step_mw = std::min(step_mw, missing_mw + policy.get_credit_mw() +
                                     policy.get_tolerance_mw(position.load_mw) - position.load_mw);
   }
-  if (step_mw <= 0) {
-    return std::nullopt;
-  }
-  if (fleet.is_disconnected(now)) {
-    const double reach_mw =
-        local_cut.rounds.add_step(time, local_cut.get_unconditional_mw(), step_mw);
-    return position.get_threshold_mw() < reach_mw ? std::optional(make_tabled_cut(position))
-                                                  : std::nullopt;
-  }
-  return fleet.has_current_load(now)
-             ? std::optional(make_connected_step(fleet, position.rank, step_mw))
-             : std::nullopt;
+  return step_mw > 0 ? make_step(context, time, step_mw) : std::nullopt;
 }
 
 }  // namespace zomara
