@@ -1,23 +1,22 @@
 #include "protection/adaptive_scheme.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 namespace zomara {
 namespace {
 
-/// A neighbour of its sender has already corroborated a notice, so weak evidence suffices.
-constexpr double min_follower_loss_probability = 0.01;
 /// Longer than the recovery, and shorter than the time to a separate incident.
 constexpr Duration missed_cut_duration = 9s;
-/// A top-up can come when frequency has long recovered.
-constexpr Duration fall_retention = 10s;
-constexpr double min_witness_loss_probability = 0.99;
+/// An opening this soon after a relay starts or wakes disturbs the baseline of its estimate.
+constexpr Duration baseline_duration = 1s;
+/// A relay outside the scope still signals the result of its own command.
+constexpr Duration scope_after_command = 1s;
+/// A first onset that moves by more than this belongs to another incident.
+constexpr Duration max_onset_revision = 1s;
+constexpr double min_incident_probability = 0.5;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
 constexpr double repeated_notice_share = 0.9;
-
-constexpr double unlimited_mw = std::numeric_limits<float>::max();
 
 }  // namespace
 
@@ -39,7 +38,7 @@ void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutp
   }
   const bool is_slow_round_due = slow_round_.handle_sample(sample);
   leader_.handle_sample(sample);
-  fall_detector_.handle_sample(sample, estimator_.get_noise_hz());
+  trace_.handle_sample(sample);
   // Relays outside the scope take turns, so that the fleet's busiest samples cost less.
   if (!is_in_scope(now.grid) && !is_slow_round_due &&
       (sample.time.time_since_epoch() + evaluation_phase_) % slow_evaluation_period != 0s) {
@@ -58,10 +57,8 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
       !is_valid_status(now.grid, status)) {
     return;
   }
-  fleet_onset_ = to_grid_time(status.onset_ns());
-  census_time_ = to_grid_time(status.census_ns());
+  trace_.handle_status(now.grid, status);
   fleet_order_id_ = status.has_load() ? status.order_id() : fleet_order_id_;
-  notice_time_ = status.has_notice() ? now.grid : notice_time_;
   if (!incident_ || !is_in_scope(now.grid)) {
     update_incident(now);
   }
@@ -84,16 +81,12 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
 bool AdaptiveScheme::has_incident() const {
   return incident_ &&
          (incident_->expected_shed_mw > 0 || get_elapsed_time() < breaker_confirmation_time ||
-          slow_round_.is_frequency_low() || get_loss_probability() > 0.5);
+          slow_round_.is_frequency_low() ||
+          trace_.get_loss_probability() > min_incident_probability);
 }
 
 bool AdaptiveScheme::is_sizing_loss() const {
   return has_incident() && get_elapsed_time() < continuous_evaluation_duration;
-}
-
-double AdaptiveScheme::get_loss_probability() const {
-  const DeficitEstimate* estimate = estimator_.get_estimate();
-  return estimate != nullptr ? estimate->loss_probability : 0;
 }
 
 bool AdaptiveScheme::is_in_scope(GridTime now) const {
@@ -101,60 +94,14 @@ bool AdaptiveScheme::is_in_scope(GridTime now) const {
       incident_ && incident_->evidence.last_onset > incident_->evidence.onset;
   // Outside the scope, only the unconditional cut is known, and the whole cut is under twice that.
   return tables_.is_in_scope(has_further_loss ? 2 * incident_->expected_shed_mw : 0) ||
-         has_recent_status(now) || now - control_.get_command_time() < 1s;
-}
-
-/// A drifting sensor still counts, because a slow real decline looks the same.
-bool AdaptiveScheme::has_failed_sensor() const {
-  const SensorHealth health = estimator_.get_sensor_health();
-  return health == SensorHealth::stuck || health == SensorHealth::wild;
-}
-
-bool AdaptiveScheme::has_seen_fall() const {
-  const GridTime time = control_.get_sample_time();
-  return fall_detector_.is_falling(time) ||
-         fall_detector_.has_fallen_since(std::max(fleet_onset_, time - fall_retention));
-}
-
-bool AdaptiveScheme::can_follow_without_estimate() const {
-  return control_.may_follow(distant_past) && !has_failed_sensor();
-}
-
-std::optional<LocalEvidence> AdaptiveScheme::find_evidence() const {
-  if (const IncidentOnsets* onsets = estimator_.get_incident()) {
-    // The posterior is costly, so an old ceiling serves once the relay needs no estimate itself.
-    const bool keeps_ceiling =
-        incident_ && incident_->evidence.last_onset == onsets->last_onset &&
-        (control_.get_command_time() >= onsets->onset || !is_evaluation_due());
-    return LocalEvidence{.onset = onsets->onset,
-                         .last_onset = onsets->last_onset,
-                         .ceiling_mw = keeps_ceiling ? incident_->evidence.ceiling_mw
-                                                     : get_ceiling_mw(*estimator_.get_estimate()),
-                         .is_loss_confirmed = onsets->is_loss_confirmed,
-                         .is_loss_probable = onsets->is_loss_confirmed ||
-                                             get_loss_probability() > min_witness_loss_probability};
-  }
-  // A relay whose estimator missed the onset still follows notices, to keep the order.
-  if (control_.get_sample_time() - std::max(census_time_, notice_time_) <
-          continuous_evaluation_duration &&
-      (has_seen_fall() || (incident_ && !incident_->evidence.is_independent)) &&
-      can_follow_without_estimate()) {
-    return LocalEvidence{fleet_onset_, census_time_, unlimited_mw, false};
-  }
-  // Lasting under-frequency prolongs an incident past its estimate, or begins one without any.
-  if (slow_round_.get_low_duration() < (incident_ ? 1ms : 1s) || has_failed_sensor()) {
-    return std::nullopt;
-  }
-  const GridTime time = control_.get_sample_time();
-  LocalEvidence evidence = incident_ ? incident_->evidence : LocalEvidence{time, time};
-  evidence.ceiling_mw = unlimited_mw;
-  evidence.is_independent = evidence.is_loss_probable = true;
-  return evidence;
+         has_recent_status(now) || now - control_.get_command_time() < scope_after_command;
 }
 
 void AdaptiveScheme::update_incident(Now now) {
-  const std::optional<LocalEvidence> evidence = find_evidence();
-  if (incident_ && (!evidence || evidence->onset > incident_->evidence.last_onset + 1s)) {
+  const std::optional<LocalEvidence> evidence = trace_.find_evidence(
+      incident_ ? &incident_->evidence : nullptr, incident_ && is_evaluation_due());
+  if (incident_ &&
+      (!evidence || evidence->onset > incident_->evidence.last_onset + max_onset_revision)) {
     tables_.end_incident(incident_->local_cut.rounds.get_consumed_mw());
     incident_.reset();
   }
@@ -193,7 +140,8 @@ GridTime AdaptiveScheme::find_missed_opening(const wire::IncidentStatus& status)
   GridTime missed = distant_past;
   for (const wire::OpenedLoad& group : status.load().opened()) {
     const GridTime opened = to_grid_time(group.last_opened_ns());
-    if (fleet_onset_ < start_time && opened >= fleet_onset_ && opened < start_time + 1s) {
+    if (trace_.get_fleet_onset() < start_time && opened >= trace_.get_fleet_onset() &&
+        opened < start_time + baseline_duration) {
       missed = opened;
     }
   }
@@ -216,7 +164,7 @@ std::optional<ArmedPosition> AdaptiveScheme::find_follower_position(Now now) con
   const std::optional<ArmedPosition> position = tables_.find_position(now.monotonic);
   // A relay that missed the first loss can hold a newer order than the one that the fleet latched.
   const bool may_have_missed_onset =
-      has_recent_status(now.grid) && control_.has_run_late_since(fleet_onset_);
+      has_recent_status(now.grid) && control_.has_run_late_since(trace_.get_fleet_onset());
   if (position && may_have_missed_onset &&
       fleet_order_id_.value_or(position->order_id) != position->order_id) {
     return std::nullopt;
@@ -253,8 +201,7 @@ void AdaptiveScheme::follow_notice(Now now, const wire::IncidentStatus& status,
       position->rank > notice.rank()) {
     return;
   }
-  if (has_seen_fall() || slow_round_.is_frequency_low() ||
-      get_loss_probability() > min_follower_loss_probability) {
+  if (trace_.supports_notice()) {
     command_trip(now.grid, *position, output);
   }
 }
@@ -320,7 +267,7 @@ wire::Readiness AdaptiveScheme::get_readiness(Now now) const {
   // A quiet trace may show the loss a few samples after the others do.
   const bool can_follow =
       incident_ ? find_follower_position(now).has_value()
-                : can_follow_without_estimate() && tables_.has_fresh_table(now.monotonic);
+                : trace_.can_follow_without_estimate() && tables_.has_fresh_table(now.monotonic);
   return can_follow || control_.is_open() ? wire::READINESS_FOLLOWING : wire::READINESS_UNABLE;
 }
 
@@ -331,11 +278,11 @@ void AdaptiveScheme::send_signal(Now now, ProtectionOutput& output) {
   const wire::Readiness readiness = get_readiness(now);
   const bool expects_statuses =
       incident_ && readiness == wire::READINESS_FOLLOWING && !control_.is_open();
-  const RelayRole role = {
-      .is_in_scope = is_in_scope(now.grid),
-      .readiness = readiness,
-      .is_deaf = expects_statuses && incident_->fleet.has_lost_statuses(control_.get_sample_time()),
-      .is_open = control_.is_open()};
+  const RelayRole role = {.is_in_scope = is_in_scope(now.grid),
+                          .readiness = readiness,
+                          .is_status_lost = expects_statuses && incident_->fleet.has_lost_statuses(
+                                                                    control_.get_sample_time()),
+                          .is_open = control_.is_open()};
   if (auto signal = signaller_.take_signal(incident_ ? &incident_->evidence : nullptr, role)) {
     output.signal = std::move(signal);
   }

@@ -4,10 +4,10 @@
 #include <optional>
 
 #include "protection/cut_leader.hpp"
-#include "protection/fall_detector.hpp"
 #include "protection/fleet_knowledge.hpp"
 #include "protection/incident_signaller.hpp"
 #include "protection/slow_round.hpp"
+#include "protection/trace_evidence.hpp"
 #include "protection/trip_control.hpp"
 
 namespace zomara {
@@ -39,11 +39,6 @@ class AdaptiveScheme {
   };
 
   bool has_recent_status(GridTime now) const { return now - status_time_ < 2 * status_period; }
-  bool has_failed_sensor() const;
-  double get_loss_probability() const;
-  bool can_follow_without_estimate() const;
-  bool has_seen_fall() const;
-  std::optional<LocalEvidence> find_evidence() const;
   void update_incident(Now now);
   void latch_table(Now now, const LocalEvidence& evidence);
   /// The newest opening of a cut during which the relay started or woke, or `distant_past`.
@@ -72,12 +67,9 @@ class AdaptiveScheme {
   SlowRound slow_round_;
   CutLeader leader_;
   IncidentSignaller signaller_;
-  FallDetector fall_detector_;
+  TraceEvidence trace_{estimator_, control_, slow_round_};
   GridTime status_time_ = distant_past;
   std::optional<std::uint64_t> fleet_order_id_;
-  GridTime fleet_onset_ = distant_past;
-  GridTime census_time_ = distant_past;
-  GridTime notice_time_ = distant_past;
   /// A relay that starts or wakes during an incident can mistake the recovery for a loss.
   GridTime missed_cut_until_ = distant_past;
   std::unique_ptr<Incident> incident_;

@@ -39,8 +39,6 @@ class FleetClock {
   /// False from a gap in its messages until the peers have renewed their exclusions.
   bool knows_exclusions(GridTime now) const { return now - gap_time_ >= 2 * sample_period; }
 
-  GridTime get_as_of() const { return as_of_; }
-
   GridTime get_complete(GridTime now) const;
 
   /// `FleetTimes::complete` for this concentrator's own relays alone.

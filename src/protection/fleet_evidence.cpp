@@ -42,6 +42,7 @@ bool FleetEvidence::count_onset(FeederId feeder) {
 std::optional<bool> FleetEvidence::count_votes(FeederId sender, const wire::IncidentSignal& signal,
                                                double cut_mw) const {
   constexpr int min_vote_count = 6;
+  constexpr double min_support_share = 0.25;
   const auto is_near = [](GridTime time, std::int64_t other_ns) {
     return std::chrono::abs(time - to_grid_time(other_ns)) <= onset_tolerance;
   };
@@ -58,14 +59,15 @@ std::optional<bool> FleetEvidence::count_votes(FeederId sender, const wire::Inci
               : 0;
     }
   }
-  const bool is_supported =
-      4 * support_count >= (informed_count >= min_vote_count ? informed_count : vote_count);
-  return (is_supported ? vote_count : informed_count) >= min_vote_count
-             ? std::optional(is_supported)
-             : std::nullopt;
+  const bool can_reject = informed_count >= min_vote_count;
+  if (vote_count >= min_vote_count &&
+      support_count >= min_support_share * (can_reject ? informed_count : vote_count)) {
+    return true;
+  }
+  return can_reject ? std::optional(false) : std::nullopt;
 }
 
-bool FleetEvidence::has_witness(FeederId sender, double cut_mw, GridTime since) const {
+bool FleetEvidence::has_corroboration(FeederId sender, double cut_mw, GridTime since) const {
   const auto has_signalled = [&](FeederId feeder) {
     return feeder != sender && ceilings_[to_index(feeder)].time >= since;
   };
@@ -75,17 +77,17 @@ bool FleetEvidence::has_witness(FeederId sender, double cut_mw, GridTime since) 
     return false;
   }
   const std::vector<FeederId>& neighbours = grid_[grid_[sender].substation].feeders;
-  const std::vector<FeederId>& witnesses =
+  const std::vector<FeederId>& corroborators =
       std::any_of(neighbours.begin(), neighbours.end(), has_signalled) ? neighbours
                                                                        : served_feeders_;
-  return std::any_of(witnesses.begin(), witnesses.end(), [&](FeederId feeder) {
+  return std::any_of(corroborators.begin(), corroborators.end(), [&](FeederId feeder) {
     return has_signalled(feeder) && ceilings_[to_index(feeder)].load_mw >= cut_mw;
   });
 }
 
 wire::ShedNotice FleetEvidence::match_proposal(FeederId sender, const wire::ShedNotice& proposal) {
   constexpr Duration proposal_lifetime = 60ms;
-  // With a smaller quorum, the few boldest posteriors set the cut (journal/fleet-protocol.md).
+  // With a smaller quorum, the few highest posteriors set the cut (journal/fleet-protocol.md).
   constexpr std::size_t buses_per_proposal = 8;
   constexpr std::size_t min_quorum = 2;
   constexpr std::size_t max_quorum = 5;

@@ -31,7 +31,7 @@ class FleetEvidence {
   /// Whether another relay's ceiling, signalled at `since` or later, supports a cut of `cut_mw`. It
   /// must be a neighbour of `sender`, which measures the same bus, unless none has signalled.
   /// Some other relay must also find a loss probable.
-  bool has_witness(FeederId sender, double cut_mw, GridTime since) const;
+  bool has_corroboration(FeederId sender, double cut_mw, GridTime since) const;
 
   /// Lowers `proposal` to the rank that a quorum of buses has lately proposed, or to 0.
   wire::ShedNotice match_proposal(FeederId sender, const wire::ShedNotice& proposal);

@@ -37,7 +37,7 @@ void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice
   for (const wire::TableRow& row : slice->rows()) {
     if (row.feeder() < entries_.size()) {
       const FeederObservation& observation = get_observation(FeederId{row.feeder()});
-      table_.add_row(slice, row, observation.is_open ? observation.read : distant_past);
+      table_.add_row(slice, row, observation.is_open ? observation.read_time : distant_past);
     }
   }
 }
@@ -81,20 +81,21 @@ void FleetLedger::record_signal(FeederId sender, const std::vector<FeederId>& su
       get_account(feeder).observation.merge_with(observation);
     }
   };
-  if (!signal.is_deaf()) {
-    merge_observation(sender, {.heard = time, .readiness = signal.readiness()});
+  if (!signal.is_status_lost()) {
+    merge_observation(sender, {.heard_time = time, .readiness = signal.readiness()});
   }
   for (const wire::BreakerOpening& opening : signal.openings()) {
     merge_observation(substation_feeders[opening.breaker_index()],
-                      {.opened = time - opening.age_ms() * 1ms});
+                      {.opened_time = time - opening.age_ms() * 1ms});
   }
   for (std::size_t index = 0; index < substation_feeders.size(); ++index) {
-    merge_observation(substation_feeders[index],
-                      {.read = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
+    merge_observation(
+        substation_feeders[index],
+        {.read_time = time, .is_open = ((signal.open_breakers() >> index) & 1U) != 0});
   }
 }
 
-void FleetLedger::record_deaf_relay(FeederId feeder, GridTime time, Duration lateness) {
+void FleetLedger::record_status_timeout(FeederId feeder, GridTime time, Duration lateness) {
   Entry& entry = entries_[to_index(feeder)];
   // Inside the scope its requests have been answered, so part of the timeout has passed.
   const Duration answered = std::exchange(entry.is_in_scope, true)
@@ -155,7 +156,7 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     has_changed = std::exchange(entry.load_class, load_class) != load_class || has_changed;
     const double load_mw = table_[*feeder].load_mw;
     if (load_class == LoadClass::following || load_class == LoadClass::awaited ||
-        entry.account.observation.opened >= census_time_) {
+        entry.account.observation.opened_time >= census_time_) {
       cut_mw_[rank] += load_mw;
     } else if (load_class == LoadClass::opened) {
       earlier_shed_mw_ += load_mw;
@@ -191,12 +192,12 @@ FleetLedger::LoadClass FleetLedger::classify_feeder(FeederId feeder, const Fleet
   Entry& entry = entries_[to_index(feeder)];
   RelayAccount& account = entry.account;
   const FeederObservation& observation = account.observation;
-  if (observation.is_open && observation.read >= onset_) {
-    return observation.opened >= onset_ ? LoadClass::opened : LoadClass::inactive;
+  if (observation.is_open && observation.read_time >= onset_) {
+    return observation.opened_time >= onset_ ? LoadClass::opened : LoadClass::inactive;
   }
-  const bool has_replied = observation.heard >= census_time_;
+  const bool has_replied = observation.heard_time >= census_time_;
   // A feeder that has just been restored acts before a table arms it.
-  const bool is_restored = has_replied && observation.opened != distant_past &&
+  const bool is_restored = has_replied && observation.opened_time != distant_past &&
                            observation.readiness != wire::READINESS_UNABLE &&
                            !table_[feeder].is_blocked;
   if (!table_[feeder].can_open(onset_) && !is_restored) {
@@ -214,8 +215,8 @@ FleetLedger::LoadClass FleetLedger::classify_feeder(FeederId feeder, const Fleet
 
 bool FleetLedger::is_row_usable(FeederId feeder) const {
   const TabledFeeder& row = table_[feeder];
-  const bool is_load_unknown =
-      row.armed_time == distant_past && onset_ - get_observation(feeder).opened < max_table_gap;
+  const bool is_load_unknown = row.armed_time == distant_past &&
+                               onset_ - get_observation(feeder).opened_time < max_table_gap;
   return row.first_planned <= onset_ && row.last_planned > onset_ - max_table_age &&
          !is_load_unknown;
 }

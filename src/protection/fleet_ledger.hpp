@@ -53,7 +53,7 @@ class FleetLedger {
                      const wire::IncidentSignal& signal);
 
   /// The relay said, at the sample `time`, that it hears no status.
-  void record_deaf_relay(FeederId feeder, GridTime time, Duration lateness);
+  void record_status_timeout(FeederId feeder, GridTime time, Duration lateness);
 
   const RelayAccount& get_account(FeederId feeder) const {
     return entries_[to_index(feeder)].account;

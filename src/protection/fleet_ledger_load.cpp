@@ -73,10 +73,10 @@ void FleetLedger::write_openings(const FleetTimes& times, wire::FleetLoad& load)
   std::map<GridTime, double> opened_mw;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
     const FeederObservation& observation = entries_[index].account.observation;
-    const Duration age = times.as_of - observation.opened;
+    const Duration age = times.as_of - observation.opened_time;
     if (observation.is_open && age < opening_retention) {
       const TabledFeeder& row = table_[FeederId{index}];
-      opened_mw[observation.opened] += row.load_mw;
+      opened_mw[observation.opened_time] += row.load_mw;
       if (age < breaker_confirmation_time) {
         load.set_newly_opened_rank(std::max(load.newly_opened_rank(), row.rank));
       }

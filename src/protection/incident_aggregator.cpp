@@ -47,8 +47,8 @@ class IncidentAggregator::Implementation {
     const GridTime time = to_grid_time(signal.sample_ns());
     clock_.record_signal(now, signal);
     ledger_.record_signal(sender, grid_[grid_[sender].substation].feeders, signal);
-    if (signal.is_deaf() && is_active_) {
-      ledger_.record_deaf_relay(sender, time, times_.lateness);
+    if (signal.is_status_lost() && is_active_) {
+      ledger_.record_status_timeout(sender, time, times_.lateness);
     }
     if (signal.is_unacknowledged()) {
       schedule_.record_request(sender, time);
@@ -127,7 +127,7 @@ class IncidentAggregator::Implementation {
       const FeederId feeder{share.feeders(index)};
       FeederObservation observation = read_observation(share, index);
       if (is_earlier_incident) {
-        observation.excluded = distant_past;
+        observation.excluded_time = distant_past;
       }
       ledger_.get_account(feeder).merge_share(sender_index, observation);
     }
@@ -154,7 +154,8 @@ class IncidentAggregator::Implementation {
       last_loss_time_ = std::max(last_loss_time_, last_onset);
     }
     // If a peer has acknowledged the onset, its next share starts the incident here.
-    const bool is_new = is_active_ ? !is_counted : signal.is_unacknowledged() || signal.is_deaf();
+    const bool is_new =
+        is_active_ ? !is_counted : signal.is_unacknowledged() || signal.is_status_lost();
     if (is_new && evidence_.count_onset(sender)) {
       begin_census(now, to_grid_time(signal.onset_ns()), time);
     }
@@ -200,9 +201,9 @@ class IncidentAggregator::Implementation {
       schedule_.record_complete_sample(now);
     }
     notices_.retry_held_notice(now);
-    const bool has_news = std::exchange(has_new_census_, false) || has_new_notice();
+    const bool has_change = std::exchange(has_new_census_, false) || has_new_notice();
     published_notice_ = notices_.get_notice();
-    if (ledger_.classify_feeders(times_, published_notice_.rank()) || has_news) {
+    if (ledger_.classify_feeders(times_, published_notice_.rank()) || has_change) {
       changed_time_ = now;
       schedule_.record_change(now);
     }

@@ -32,10 +32,10 @@ std::size_t append_observation(FeederId feeder, const FeederObservation& observa
     return count_bytes(age > opening_retention ? 0 : 1 + age / sample_period);
   };
   share.add_feeders(count_bytes(to_index(feeder)));
-  share.add_heard_ages(encode_age(observation.heard));
-  share.add_read_ages(encode_age(observation.read));
-  share.add_opened_ages(encode_age(observation.opened));
-  share.add_excluded_ages(encode_age(observation.excluded));
+  share.add_heard_ages(encode_age(observation.heard_time));
+  share.add_read_ages(encode_age(observation.read_time));
+  share.add_opened_ages(encode_age(observation.opened_time));
+  share.add_excluded_ages(encode_age(observation.excluded_time));
   share.add_leased_ages(encode_age(observation.lease_expiry - max_lease_duration));
   share.add_has_failed(observation.has_failed);
   share.add_readiness(observation.readiness);
@@ -45,7 +45,7 @@ std::size_t append_observation(FeederId feeder, const FeederObservation& observa
 
 /// A newer reading of the same position is no news.
 bool has_changed(FeederObservation sent, const FeederObservation& current) {
-  sent.read = current.read;
+  sent.read_time = current.read_time;
   return sent != current;
 }
 
@@ -82,7 +82,7 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
     const FeederId feeder = served_feeders_[index];
     const FeederObservation& observation = ledger.get_observation(feeder);
     if (!ledger.is_in_scope(feeder) && !observation.is_open &&
-        observation.heard < to_grid_time(header.census_ns())) {
+        observation.heard_time < to_grid_time(header.census_ns())) {
       continue;
     }
     SentFeeder& sent = sent_[index];
@@ -128,10 +128,10 @@ FeederObservation read_observation(const wire::IncidentShare& share, int index) 
   const auto decode_age = [origin = get_age_origin(share)](std::uint32_t age) {
     return age == 0 ? distant_past : origin - (age - 1) * sample_period;
   };
-  return {.heard = decode_age(share.heard_ages(index)),
-          .read = decode_age(share.read_ages(index)),
-          .opened = decode_age(share.opened_ages(index)),
-          .excluded = decode_age(share.excluded_ages(index)),
+  return {.heard_time = decode_age(share.heard_ages(index)),
+          .read_time = decode_age(share.read_ages(index)),
+          .opened_time = decode_age(share.opened_ages(index)),
+          .excluded_time = decode_age(share.excluded_ages(index)),
           .lease_expiry = decode_age(share.leased_ages(index)) + max_lease_duration,
           .readiness = share.readiness(index),
           .is_open = share.is_open(index),

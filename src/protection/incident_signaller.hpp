@@ -25,7 +25,7 @@ struct LocalEvidence {
 struct RelayRole {
   bool is_in_scope = false;  ///< If not, it signals only in reply.
   wire::Readiness readiness = wire::READINESS_FOLLOWING;
-  bool is_deaf = false;
+  bool is_status_lost = false;
   bool is_open = false;
 
   bool is_opening() const { return readiness == wire::READINESS_OPENING; }

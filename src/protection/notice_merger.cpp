@@ -45,7 +45,7 @@ bool NoticeMerger::is_corroborated(FeederId sender, const wire::IncidentSignal& 
     return *result;
   }
   const GridTime oldest = to_grid_time(signal.sample_ns()) - max_signal_age;
-  return evidence_.has_witness(sender, cut_mw, std::max(ledger_.get_census_time(), oldest));
+  return evidence_.has_corroboration(sender, cut_mw, std::max(ledger_.get_census_time(), oldest));
 }
 
 void NoticeMerger::check_notice(GridTime now, FeederId sender, const wire::IncidentSignal& signal,

@@ -27,21 +27,21 @@ constexpr Duration acknowledgement_lifetime = 30ms;
 }  // namespace
 
 void FeederObservation::merge_with(const FeederObservation& other) {
-  if (std::tie(other.heard, other.readiness) > std::tie(heard, readiness)) {
-    heard = other.heard;
+  if (std::tie(other.heard_time, other.readiness) > std::tie(heard_time, readiness)) {
+    heard_time = other.heard_time;
     readiness = other.readiness;
   }
-  opened = std::max(opened, other.opened);
-  if (other.read > read) {
+  opened_time = std::max(opened_time, other.opened_time);
+  if (other.read_time > read_time) {
     // A relay that has restarted knows that a breaker is open, but not since when. A recent
     // opening gets its latest possible time, because a trace may not show it yet.
-    if (other.is_open && !is_open && read != distant_past && opened <= read) {
-      opened = std::min(other.read, read + max_reading_age);
+    if (other.is_open && !is_open && read_time != distant_past && opened_time <= read_time) {
+      opened_time = std::min(other.read_time, read_time + max_reading_age);
     }
-    read = other.read;
+    read_time = other.read_time;
     is_open = other.is_open;
   }
-  excluded = std::max(excluded, other.excluded);
+  excluded_time = std::max(excluded_time, other.excluded_time);
   lease_expiry = std::max(lease_expiry, other.lease_expiry);
 }
 
@@ -49,7 +49,7 @@ void RelayAccount::reset_state(GridTime census_time, bool needs_reply) {
   const FeederObservation kept = observation;
   *this = RelayAccount(is_served_);
   observation = kept;
-  observation.excluded = distant_past;
+  observation.excluded_time = distant_past;
   observation.has_failed = false;
   reset_time_ = census_time;
   needs_reply_ = needs_reply;
@@ -76,7 +76,7 @@ bool RelayAccount::is_opening(const FleetTimes& times) const {
 }
 
 bool RelayAccount::is_excluded(GridTime time) const {
-  return time < observation.excluded + rejoin_delay;
+  return time < observation.excluded_time + rejoin_delay;
 }
 
 bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const {
@@ -89,10 +89,11 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
   // A relay's own concentrators exclude it. Any other does so only in case both have failed.
   extension += is_served_ ? 0s : 3 * reply_timeout;
   if (observation.readiness == wire::READINESS_OPENING) {
-    command_time_ = observation.heard;
+    command_time_ = observation.heard_time;
   }
-  if (!is_opening(times) && (is_covered || times.complete > observation.heard + signal_period)) {
-    const GridTime time = std::max(observation.heard + sample_period, times.complete);
+  if (!is_opening(times) &&
+      (is_covered || times.complete > observation.heard_time + signal_period)) {
+    const GridTime time = std::max(observation.heard_time + sample_period, times.complete);
     request_signal(
         time, times.as_of - time + times.lateness + (is_covered ? 0ms : routine_poll_extension));
   }
@@ -102,7 +103,7 @@ void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Durati
       observation.has_failed && (has_failed_at_peer_ || !find_current_peer(times));
   // A notice that covers an excluded relay may have replaced it.
   if (is_excluded(times.as_of) ? is_covered || has_failed(times, 0s) : is_agreed) {
-    observation.excluded = floor_to_sample(times.as_of);
+    observation.excluded_time = floor_to_sample(times.as_of);
   }
   if (!std::exchange(had_current_exclusion_, has_current_exclusion(times.as_of))) {
     exclusion_start_ = times.as_of;
@@ -131,7 +132,7 @@ wire::Participation RelayAccount::compute_participation(const FleetTimes& times)
   if (is_excluded(times.as_of)) {
     return wire::PARTICIPATION_EXCLUDED;
   }
-  if (needs_reply_ && observation.heard < reset_time_) {
+  if (needs_reply_ && observation.heard_time < reset_time_) {
     return wire::PARTICIPATION_AWAITED;
   }
   if (is_late()) {
@@ -139,13 +140,13 @@ wire::Participation RelayAccount::compute_participation(const FleetTimes& times)
                ? wire::PARTICIPATION_LATE
                : wire::PARTICIPATION_AWAITED;
   }
-  return times.as_of <= observation.heard + times.lateness + acknowledgement_lifetime
+  return times.as_of <= observation.heard_time + times.lateness + acknowledgement_lifetime
              ? wire::PARTICIPATION_ACKNOWLEDGED
              : wire::PARTICIPATION_COUNTED;
 }
 
 bool RelayAccount::has_current_exclusion(GridTime as_of) const {
-  return as_of < observation.excluded + exclusion_renewal_timeout;
+  return as_of < observation.excluded_time + exclusion_renewal_timeout;
 }
 
 GridTime RelayAccount::get_last_opening_time() const {
@@ -165,8 +166,8 @@ bool RelayAccount::is_observed(const FleetTimes& times) const {
   if (may_have_acted() && !is_unable()) {
     needed = std::max(needed, get_last_opening_time());
   }
-  return observation.read >= std::max(needed, reset_time_) &&
-         times.as_of - observation.read <= max_reading_age;
+  return observation.read_time >= std::max(needed, reset_time_) &&
+         times.as_of - observation.read_time <= max_reading_age;
 }
 
 }  // namespace zomara

@@ -11,13 +11,14 @@ inline constexpr Duration routine_poll_extension = 80ms;
 
 /// What the concentrators know of one feeder. Observations merge by time, in any order.
 struct FeederObservation {
-  GridTime heard = distant_past;         ///< The newest signal from its relay that was not deaf.
-  GridTime read = distant_past;          ///< The newest reading of its breaker by any relay.
-  GridTime opened = distant_past;        ///< The first sample that showed its newest opening.
-  GridTime excluded = distant_past;      ///< The newest sample at which a concentrator excluded it.
+  GridTime heard_time = distant_past;   ///< The newest signal from its relay while it got statuses.
+  GridTime read_time = distant_past;    ///< The newest reading of its breaker by any relay.
+  GridTime opened_time = distant_past;  ///< The first sample that showed its newest opening.
+  GridTime excluded_time =
+      distant_past;                      ///< The newest sample at which a concentrator excluded it.
   GridTime lease_expiry = distant_past;  ///< The sample in which its last usable lease ends.
-  wire::Readiness readiness = wire::READINESS_FOLLOWING;  ///< As of `heard`.
-  bool is_open = false;                                   ///< As of `read`.
+  wire::Readiness readiness = wire::READINESS_FOLLOWING;  ///< As of `heard_time`.
+  bool is_open = false;                                   ///< As of `read_time`.
   bool has_failed = false;  ///< In the view of one concentrator, so it is not merged.
 
   void merge_with(const FeederObservation& other);
@@ -65,7 +66,7 @@ class RelayAccount {
 
   /// Whether it has said that it cannot open, with or without a message.
   bool is_unable() const {
-    return observation.readiness == wire::READINESS_UNABLE && observation.heard >= reset_time_;
+    return observation.readiness == wire::READINESS_UNABLE && observation.heard_time >= reset_time_;
   }
 
   /// Whether another relay still reads its breaker.
@@ -75,7 +76,7 @@ class RelayAccount {
   bool may_have_acted() const { return was_notified_ || command_time_ >= reset_time_; }
 
  private:
-  bool is_late() const { return observation.heard < requested_; }
+  bool is_late() const { return observation.heard_time < requested_; }
   bool is_excluded(GridTime time) const;
   void record_lease(const FleetTimes& times, bool is_covered);
   wire::Participation compute_participation(const FleetTimes& times) const;

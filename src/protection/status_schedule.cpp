@@ -59,9 +59,8 @@ bool StatusSchedule::take_status(GridTime now, const FleetTimes& times, FeederId
   // Each of the two concentrators sends the routine statuses to half of their relays.
   const std::optional<std::uint32_t> peer = ledger_.get_account(feeder).find_current_peer(times);
   const bool is_primary = !peer || (to_index(feeder) % 2 == 0) != (*peer < concentrator_index_);
-  if (standing.participation < wire::PARTICIPATION_LATE ||
-      recipient.punctual_time == distant_past) {
-    recipient.punctual_time = now;
+  if (standing.participation < wire::PARTICIPATION_LATE || recipient.last_on_time == distant_past) {
+    recipient.last_on_time = now;
   }
   if (!is_due(now, is_primary, recipient, standing)) {
     return false;
@@ -84,7 +83,7 @@ bool StatusSchedule::is_due(GridTime now, bool is_primary, const Recipient& reci
   if (standing.participation >= wire::PARTICIPATION_LATE) {
     // The other concentrator joins in if the first poll gets no reply.
     return now - census_time_ >= poll_delay && age >= repeat_period &&
-           (is_primary || now - recipient.punctual_time >= poll_delay);
+           (is_primary || now - recipient.last_on_time >= poll_delay);
   }
   if (recipient.request_time >=
       std::max(recipient.sent_time, census_time_ + poll_delay) + delivery_time) {

@@ -35,7 +35,7 @@ class StatusSchedule {
   struct Recipient {
     GridTime sent_time = distant_past;
     GridTime request_time = distant_past;
-    GridTime punctual_time = distant_past;  ///< When it last owed no signal.
+    GridTime last_on_time = distant_past;  ///< When it last owed no signal.
     RelayStanding sent_standing;
   };
 

@@ -18,9 +18,9 @@ TEST(FleetEvidence, SupportsACutOnlyIfAnotherRelayFindsALossProbable) {
   evidence.record_ceiling(feeders[1], signal);
   signal.set_is_loss_probable(true);
   evidence.record_ceiling(feeders[0], signal);
-  EXPECT_FALSE(evidence.has_witness(feeders[0], 50, start_time));
+  EXPECT_FALSE(evidence.has_corroboration(feeders[0], 50, start_time));
   evidence.record_ceiling(feeders[1], signal);
-  EXPECT_TRUE(evidence.has_witness(feeders[0], 50, start_time));
+  EXPECT_TRUE(evidence.has_corroboration(feeders[0], 50, start_time));
 }
 
 }  // namespace

@@ -80,9 +80,10 @@ class ModelRelay {
         control_.command_trip(now, TripMode::adaptive, {}, output);
       }
     }
-    RelayRole role{.is_in_scope = is_in_scope_,
-                   .is_deaf = can_open() && fleet_.has_lost_statuses(control_.get_sample_time()),
-                   .is_open = control_.is_open()};
+    RelayRole role{
+        .is_in_scope = is_in_scope_,
+        .is_status_lost = can_open() && fleet_.has_lost_statuses(control_.get_sample_time()),
+        .is_open = control_.is_open()};
     if (control_.is_opening()) {
       role.readiness = wire::READINESS_OPENING;
     } else if (evidence_ && !can_open() && !role.is_open) {
