@@ -93,6 +93,10 @@ bool Hypothesis::is_recovery_visible(const Observation& observation, const StepL
 }
 
 bool Hypothesis::has_step_signature(const Observation& observation, const StepLaw& law) const {
+  // A real line fault has edges in consecutive samples, and its recovery resembles a dip's.
+  if ((edge_history & (edge_history >> 1U) & (edge_history >> 2U)) != 0) {
+    return false;
+  }
   // If noise hides the voltage's recovery, two more samples of the ramp replace it.
   const int required_count = is_recovery_visible(observation, law, routine_sample_count) ? 2 : 4;
   return law.is_trusted && loss && loss->has_step && routine_sample_count >= required_count &&
