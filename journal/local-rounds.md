@@ -28,11 +28,15 @@ relay closed below an opened one.
 
 A private choice of the starting power always splits the fleet for some losses, and correcting it upward over-shed by
 up to 38%. The parity removes the choice. Even bands of the ranking open at 440 ms and odd ones at 540 ms, every trace
-shows which round shed more, and bands of one parity are a factor of 4 apart.
+shows which round shed more, and bands of one parity are a factor of 4 apart. In 1 of 400 later trips a single relay beyond
+the cut decided the parity (82 MW for 71), so after less than 5% the reach starts a quarter lower.
 
 The price is speed: the first row is 290 ms faster. It was not kept, because its ragged edge also makes the size of a
 small cut random (47.6 MW for 42.2). The limit on the first rounds has the same reason (47.6 MW for 42). The version with
 powers is in the commit "Give cut-off relays and the connected fleet separate time windows".
+
+With the changes below, 400 further trips (`--seed 2000`) broke no promise. 2.5% had gaps, of 3 ranks at the median and 12 at
+most, and relief took 822 ms at the median. So the order improved and the speed did not.
 
 ## Sharing time with connected relays
 

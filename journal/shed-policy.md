@@ -102,8 +102,8 @@ the loss, and the estimator had to change. It stays as a margin, with no measure
 at 9 s. A first version acted on a predicted trough under 49.84 Hz. In 74 runs with the round turned off, at night or with two
 losses, it would have acted in 22, and none fell below 49.81 Hz. It now acts under 49.8 Hz. As a single command the step could be
 absorbed by stuck breakers, so it raises the target instead. One `blackout` trip (seed 1495: 170 MW at night, with three
-units off) has its trough at 13 s, too long after the step, and still reaches 49.79 Hz. Repeating the step at 9.24 s took 13 near variants
-from 9 broken to 7, and was not kept.
+units off) has its trough at 13 s, too long after the step, and still reaches 49.79 Hz. Repeating the step at 9.24 s took 12 near variants
+from 8 broken to 7, and was not kept.
 
 **Other grids.** The MW constants became shares of the load or of the last feeder. `protection` profile:
 

@@ -20,6 +20,9 @@ constexpr double max_band_begin_share = 1.25;
 
 // Shares of the deficit.
 constexpr double min_progress = 0.006;
+/// Less can come from a few relays beyond the end of the cut, so the common reach starts lower.
+constexpr double min_decisive_progress = 0.05;
+constexpr double indecisive_start_ratio = 0.75;
 constexpr double max_settled_progress = 0.12;  ///< After more, slow breakers get another round.
 /// The initial rounds shed less only past a block of failed ranks, which connected relays replace.
 constexpr double min_initial_share = 0.62;
@@ -73,6 +76,9 @@ std::optional<double> RoundSeries::run_round(const ShedPolicy& policy, double th
     return std::nullopt;
   }
   common_reach_mw_ = get_start_reach_mw(policy, even_progress_ > progress);
+  if (even_progress_ + progress < min_decisive_progress) {
+    common_reach_mw_ *= indecisive_start_ratio;
+  }
   return advance_common_reach(policy, 0, reach_mw);
 }
 
