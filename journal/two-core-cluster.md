@@ -106,7 +106,10 @@ The real-time class moved the failures elsewhere. On slow VMs:
 | A healthy feeder shown as unknown | Probably its opening, unsynced for 2 s | Disk threads 4 nice levels below deferred relays, not 9 |
 | Urgent relays sent every report throughout | They never lag, so they saw no overload | The lag is averaged over the host |
 
-These were made together. After them root held 83 of 83 runs.
+These were made together. After them root held 83 of 83 runs, but with views up to 1.4 s old. A
+sync sleeps several times, and probably waited for a whole round of deferred relays after each. So disk
+threads now outrank those relays. On six VMs in a storm, that alone cut the median time from an opening
+to its commit from 150-532 to 57-289 ms, and the oldest view from 1,093 to 737 ms.
 
 Without privileges only ratios of weights are available, within 19 nice levels. The storm with its trips
 300 ms apart, each row alternating with 0 / 3 / 7:

@@ -2,7 +2,7 @@
 
 namespace zomara {
 
-WorkerThread::WorkerThread() : thread_([this] { run_tasks(); }) {}
+WorkerThread::WorkerThread() : thread_([this] { serve_queue(); }) {}
 
 WorkerThread::~WorkerThread() {
   {
@@ -28,7 +28,23 @@ std::future<void> WorkerThread::submit_task(std::function<void()> task) {
   return future;
 }
 
-void WorkerThread::run_tasks() {
+// It waits on a condition variable, because ThreadSanitizer runs no signal handler in a thread that
+// waits on a future.
+void WorkerThread::run_task(std::function<void()> task) {
+  std::future<void> result = submit_task(std::move(task));
+  std::condition_variable completion;
+  bool is_complete = false;
+  post_task([&] {
+    const std::scoped_lock lock(mutex_);
+    is_complete = true;
+    completion.notify_one();
+  });
+  std::unique_lock lock(mutex_);
+  completion.wait(lock, [&] { return is_complete; });
+  result.get();
+}
+
+void WorkerThread::serve_queue() {
   while (true) {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });

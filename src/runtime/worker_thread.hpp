@@ -21,8 +21,11 @@ class WorkerThread {
   /// As `post_task`. The future reports the completion, or the exception that `task` threw.
   std::future<void> submit_task(std::function<void()> task);
 
+  /// Posts `task`, waits for it, and rethrows its exception.
+  void run_task(std::function<void()> task);
+
  private:
-  void run_tasks();
+  void serve_queue();
 
   std::mutex mutex_;
   std::condition_variable condition_;

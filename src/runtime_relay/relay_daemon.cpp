@@ -83,7 +83,7 @@ class RelayDaemon {
     set_thread_priority(ThreadPriority::fleet);
     while (!is_stop_requested()) {
       if (wake_class_ == WakeClass::deferred) {
-        deferred_thread.submit_task([this] { run_until_class_changes(); }).get();
+        deferred_thread.run_task([this] { run_until_class_changes(); });
       } else {
         run_until_class_changes();
       }

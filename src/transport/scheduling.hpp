@@ -14,8 +14,8 @@ enum class ThreadPriority {
   /// finishes in one pass.
   fleet,
   server,
+  background,  ///< Occasional work that nothing on the trip path waits for.
   deferred,    ///< A relay that no cut can reach.
-  background,  ///< Work that nothing on the trip path waits for.
 };
 
 /// Applies to the calling thread. The first three priorities use the real-time class if the process

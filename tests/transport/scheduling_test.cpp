@@ -34,8 +34,8 @@ TEST(Scheduling, TripPathPrecedesOtherWorkWithAnyPrivileges) {
   EXPECT_GT(measure_precedence(ThreadPriority::fleet),
             measure_precedence(ThreadPriority::deferred));
   EXPECT_GT(measure_precedence(ThreadPriority::urgent), measure_precedence(ThreadPriority::server));
-  EXPECT_GT(measure_precedence(ThreadPriority::deferred),
-            measure_precedence(ThreadPriority::background));
+  EXPECT_GT(measure_precedence(ThreadPriority::background),
+            measure_precedence(ThreadPriority::deferred));
 }
 
 TEST(Scheduling, NewThreadDoesNotInheritTheRealTimeClass) {
