@@ -13,8 +13,7 @@ constexpr double max_awaited_share = 0.08;
 /// A top-up is proposed by relays within this share of the load past its end, unless it is late.
 constexpr double proposer_load_share = 0.04;
 constexpr Duration stall_delay = 400ms;
-/// A local round seldom opens every silent relay, so it may use the band between the limit and
-/// 110%.
+/// A local round seldom opens every silent relay, so it may pass the limit, up to 110%.
 constexpr double round_margin_share = 0.035;
 /// Tabled load can be this many times what a calibrated trace shows shed.
 constexpr double max_shed_error_ratio = 1.1;
@@ -24,8 +23,8 @@ constexpr double uncalibrated_share = 0.72;
 constexpr double calibrating_share = 0.1;
 
 RankingRange join_ranges(const RankingRange& first, const RankingRange& second) {
-  if (first.end_mw <= first.begin_mw || second.end_mw <= second.begin_mw) {
-    return first.end_mw <= first.begin_mw ? second : first;
+  if (first.is_empty() || second.is_empty()) {
+    return first.is_empty() ? second : first;
   }
   return {std::min(first.begin_mw, second.begin_mw), std::max(first.end_mw, second.end_mw)};
 }
@@ -36,7 +35,7 @@ double get_load_in_range_mw(const wire::LoadProfile& profile, const RankingRange
 }
 
 double get_silent_mw(const wire::FleetLoad& load, const RankingRange& range) {
-  if (range.end_mw <= range.begin_mw) {
+  if (range.is_empty()) {
     return 0;
   }
   const wire::LoadProfile& unobserved = load.silent_unobserved();
@@ -64,11 +63,8 @@ double get_max_uncalibrated_mw(const FleetKnowledge& fleet, const ShedPolicy& po
 ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy,
                            const LocalCut& local_cut)
     : fleet_(fleet), policy_(policy) {
-  const wire::FleetLoad& load = fleet.get_load();
   const GridTime time = policy.get_estimate().last_onset + policy.get_elapsed_time();
-  const GridTime settled_time = fleet.get_settled_time();
   const double opened_mw = fleet.get_opened_mw();
-  const Shortfall total = policy.compute_total();
   const Shortfall missing = policy.compute_missing();
   missing_mw_ = missing.median_mw;
   // The edge of a sag can hide openings from the trace for a few samples.
@@ -78,25 +74,31 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
   max_pending_mw_ =
       std::min(missing_mw_ + 2 * policy.get_estimate().missing_mw.get_sigma_mw() - unseen_mw,
                get_max_uncalibrated_mw(fleet, policy));
+  subtract_silent_load(local_cut, missing.subtract_load(unseen_mw, 0));
+}
 
+void ConnectedCut::subtract_silent_load(const LocalCut& local_cut, const Shortfall& missing) {
+  const wire::FleetLoad& load = fleet_.get_load();
+  const GridTime settled_time = fleet_.get_settled_time();
+  const Shortfall total = policy_.compute_total();
   // The limit binds at the lower bound of the deficit, so silent relays are predicted there too.
   const RankingRange unconditional =
-      local_cut.unconditional.get_uncertain_range(policy, total.lower_mw, settled_time);
+      local_cut.unconditional.get_uncertain_range(policy_, total.lower_mw, settled_time);
   const RankingRange uncertain =
-      join_ranges(unconditional, local_cut.rounds.get_uncertain_range(policy, settled_time));
+      join_ranges(unconditional, local_cut.rounds.get_uncertain_range(policy_, settled_time));
   const double closed_mw = get_load_in_range_mw(load.silent_closed(), uncertain);
   // Only the trace shows whether unobserved breakers have opened.
-  by_breakers_ = total.subtract_load(
-      opened_mw + get_load_below_mw(load.silent_unobserved(), policy.get_deficit_mw()), closed_mw);
+  by_breakers_ =
+      total.subtract_load(fleet_.get_opened_mw() +
+                              get_load_below_mw(load.silent_unobserved(), policy_.get_deficit_mw()),
+                          closed_mw);
   const double first_ranks_mw = get_silent_mw(
       load, {uncertain.begin_mw,
              std::min(uncertain.end_mw, UnconditionalCut::certain_share * total.lower_mw)});
-  const double absent_mw =
-      unconditional.end_mw > unconditional.begin_mw
-          ? local_cut.unconditional.get_absent_mw(policy, first_ranks_mw, settled_time)
-          : round_margin_share * total.lower_mw;
-  by_trace_ =
-      missing.subtract_load(unseen_mw, std::max(0.0, get_silent_mw(load, uncertain) - absent_mw));
+  const double absent_mw = !unconditional.is_empty() ? local_cut.unconditional.get_absent_mw(
+                                                           policy_, first_ranks_mw, settled_time)
+                                                     : round_margin_share * total.lower_mw;
+  by_trace_ = missing.subtract_load(0, std::max(0.0, get_silent_mw(load, uncertain) - absent_mw));
 }
 
 bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {

@@ -23,6 +23,8 @@ class ConnectedCut {
                                               std::uint32_t own_rank) const;
 
  private:
+  /// Sets both shortfalls. `missing` is net of every opening that breaker positions show.
+  void subtract_silent_load(const LocalCut& local_cut, const Shortfall& missing);
   /// Takes the load of that feeder from the status.
   bool includes_other_rank(std::uint32_t rank) const;
 

@@ -9,10 +9,10 @@
 
 namespace zomara {
 
-/// Watches the recovery of frequency, for the last round of shedding. It needs no deficit estimate.
+/// Watches the recovery of frequency, for the last rounds of shedding.
 class SlowRound {
  public:
-  /// About a quarter of the governors' period before that trough, where a step raises it most.
+  /// About a quarter of the governors' period before the second trough, which a step raises.
   static constexpr Duration swing_round_delay = 9s;
 
   explicit SlowRound(const SystemOptions& options);
@@ -33,7 +33,7 @@ class SlowRound {
   /// inside the steady band in time. It is 0 if the trend suffices.
   double compute_trend_step_mw(Duration elapsed, const wire::TableHeader& header) const;
 
-  /// The load to shed at `swing_round_delay` after `onset`, so that the trough that follows the
+  /// The load to shed at `swing_round_delay` after the onset, so that the trough that follows the
   /// governors' overshoot stays inside the steady band.
   double compute_swing_step_mw(const ShedPolicy& policy) const;
 

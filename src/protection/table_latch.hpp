@@ -36,6 +36,8 @@ struct ArmedPosition {
 struct RankingRange {
   double begin_mw = 0;
   double end_mw = 0;
+
+  bool is_empty() const { return end_mw <= begin_mw; }
 };
 
 /// Holds a relay's newest table and the one in force at the onset. A version planned during an
