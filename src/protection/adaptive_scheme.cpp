@@ -8,6 +8,8 @@ namespace {
 
 /// Longer than the recovery, and shorter than the time to a separate incident.
 constexpr Duration missed_cut_duration = 9s;
+/// That time starts at most this long after the loss, so it ends with the incident.
+constexpr Duration missed_cut_delay = 800ms;
 /// An opening this soon after a relay starts or wakes disturbs the baseline of its estimate.
 constexpr Duration baseline_duration = 1s;
 /// A relay outside the scope still signals the result of its own command.
@@ -129,7 +131,8 @@ void AdaptiveScheme::latch_table(Now now, const LocalEvidence& evidence) {
   const LocalEvidence& previous = incident_->evidence;
   if (is_first_table &&
       (previous.is_loss_probable || !previous.is_independent || incident_->expected_shed_mw > 0)) {
-    missed_cut_until_ = now.grid + missed_cut_duration;
+    missed_cut_until_ =
+        std::min(now.grid, evidence.last_onset + missed_cut_delay) + missed_cut_duration;
   }
   tables_.begin_incident(evidence.onset);
   incident_->has_table = has_table;
