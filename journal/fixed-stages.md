@@ -28,3 +28,8 @@ is as accurate as any.
 | **49.2 Hz** | **142** | **48.72 to 51.00 Hz** | **0.84 s** |
 | 49.4 Hz | 105 | 48.87 to 51.36 Hz | 0.67 s |
 | 49.6 Hz | 28 | 49.02 to 51.58 Hz | 0.51 s |
+
+**A timer that reset too readily.** It reset at any sample above its threshold. While other stages open,
+their phase shifts raise the reading by about 0.05 Hz, so in 2 of 100 runs with long outages a relay stayed
+closed although true frequency was below its stage. The timer now pauses within 0.1 Hz above the threshold.
+Both runs then held, as did 72 further trips on fixed stages. The tables above predate this change.

@@ -10,6 +10,8 @@ namespace {
 
 /// A phase jump disturbs at most three samples; the delay requires a fourth.
 constexpr double stage_delay_s = 0.06;
+/// The phase shifts of other openings raise the reading, so within this margin a timer only pauses.
+constexpr double reset_margin_hz = 0.1;
 constexpr int stage_count = 25;
 constexpr double staged_load_share = 0.5;
 constexpr double stage_step_hz = 0.01;
@@ -62,8 +64,11 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
 }
 
 bool FixedStageTimer::handle_sample(const Sample& sample) {
-  if (!stage_ || !(sample.frequency_hz < stage_->threshold_hz)) {
+  if (!stage_ || !(sample.frequency_hz < stage_->threshold_hz + reset_margin_hz)) {
     below_count_ = 0;
+    return false;
+  }
+  if (sample.frequency_hz >= stage_->threshold_hz) {
     return false;
   }
   if (below_count_ * sample_period >= from_seconds(stage_->delay_s)) {

@@ -25,7 +25,8 @@ class FixedStageTimer {
  public:
   explicit FixedStageTimer(std::optional<FixedStage> stage) : stage_(stage) {}
 
-  /// Returns whether frequency has now been below the stage's threshold for its delay.
+  /// Returns whether frequency has now been below the stage's threshold for its delay, in total,
+  /// since it was last clearly above it.
   bool handle_sample(const Sample& sample);
 
  private:

@@ -43,5 +43,13 @@ TEST(FixedStageTimer, IgnoresAPhaseSpikeOfThreeSamples) {
   EXPECT_TRUE(timer.handle_sample({.frequency_hz = 48.6}));
 }
 
+TEST(FixedStageTimer, PausesWhileTheReadingIsJustAboveItsThreshold) {
+  FixedStageTimer timer(FixedStage{.threshold_hz = 48.7, .delay_s = 0.06});
+  for (const double frequency_hz : {48.68, 48.68, 48.68, 48.74, 48.74}) {
+    EXPECT_FALSE(timer.handle_sample({.frequency_hz = frequency_hz}));
+  }
+  EXPECT_TRUE(timer.handle_sample({.frequency_hz = 48.68}));
+}
+
 }  // namespace
 }  // namespace zomara
