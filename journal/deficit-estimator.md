@@ -1,5 +1,7 @@
 # Deficit estimator: a bank of Kalman filters
 
+This entry covers the first design. [estimator-calibration.md](estimator-calibration.md) covers its replacement.
+
 ## Problem
 
 Breakers take up to 80 ms, so a relief time of 180 ms needs a decision within 100 ms, from three to five

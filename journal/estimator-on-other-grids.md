@@ -3,6 +3,7 @@
 ## Problem
 
 The estimator leans on the simulated plant's voltage law. On any other trace it must become cautious, not wrong.
+All sections but the last describe the first design ([deficit-estimator.md](deficit-estimator.md)).
 
 ## ANDES, IEEE 39-bus
 
@@ -51,7 +52,7 @@ shed policy both changed between rows, so the rows do not isolate each change.
 | Shed load allowed in any period after 260 ms | 13 | Not solved. On 12 earlier failures this left 2, but new seeds fail as often. |
 
 Allowing that shed load for every loss left 5 of 60 closed-loop runs outside the band, against 0 when it applies only
-above 40 MW. The next thing to try is a floor on the missing MW's standard deviation while steps are unmeasured.
+above 40 MW. The solution was a redesign ([estimator-calibration.md](estimator-calibration.md)).
 
 ## Other couplings
 
@@ -64,3 +65,29 @@ so more MW. Keeping units at 3% of the density outside the range gave 0 of 200.
 Treating every such ramp as dispatch left a 1.6 Hz/s ramp at constant voltage to the fixed stage, 850 ms after
 its start. Once frequency leaves the steady band at the speed of a 10 MW deficit, the analysis now restarts
 without the voltage, and the relay opens after 330 ms. A sensor that drifts this fast can open its own breaker.
+
+## After the redesign
+
+On the 380 development traces, with constant-impedance and constant-power load:
+
+| | First design | Redesign |
+|---|---|---|
+| No cut in 1 s | 75 and 7 | 11 and 13 |
+| Median first cut over the loss | 0.29 and 0.45 | 0.14 and 0.29 |
+| Largest first cut | 0.63 and 0.74 | 0.52 and 0.66 |
+| Median time of the first cut | 270 and 250 ms | 230 ms |
+
+More traces get a cut, and sooner, but the cuts are smaller. That part is a regression.
+
+- **The fixed ramp depth of 60 mHz caused most missing cuts.** This grid has far more inertia for its load. Scaling the
+  depth by load over inertia reduced them from 100 to 18 in an intermediate version.
+- **A loose test for a verified step law gave cuts of up to 4 times the loss.** The test now needs four samples with no
+  step and a recovery of 20 times the noise.
+- With 10^-3 pu of noise, one hypothesis with a negative loss gave a later cut of 3.01. After that fix the largest was 0.78.
+- A 1.6 Hz/s ramp at constant voltage now opens the relay after about 130 ms.
+- **Scaled copies of the real sags opened the relay in 8 of 12,800 replays.** A real fault's gradual recovery was read as
+  a loss followed by shed load. Sag edges in three consecutive samples now exclude the step signature, which leaves 1.
+
+Two held-out cases were first evaluated when the redesign was complete. Of their 490 traces, 21 had no cut in 1 s, and the
+largest first cut was 0.72. A second run, after the change for real sags, gave 22 and 0.72.
+[docs/estimator.md](../docs/estimator.md#an-independent-simulator) has the table.

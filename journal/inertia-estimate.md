@@ -39,6 +39,24 @@ because it would overlap a second trip at 2 s.
 The remaining misses are small units, where load noise of about 0.4 MW is 2% of the signal.
 docs/inertia.md has the result on new seeds.
 
+## Small trips
+
+Only 487 of 500 trips of 20 to 60 MW were within 5%. Each row is 400 trips of 20 to 40 MW (seeds 1001 to 1400).
+Rows after the second each add one change to it.
+
+| Change | Root mean square error | Within 5% | Kept |
+|---|---|---|---|
+| None | 2.18% | 389 | |
+| The RoCoF of the last 7 samples before the trip constrains the initial imbalance | 1.95% | 397 | yes |
+| A window of 1.96 s | 1.98% | 395 | no |
+| More knots for the load noise | 1.93% | 397 | no |
+| A smaller trace error | 1.87%, one fit failed | 396 | no |
+| An error of 1.5% on the scale of shed load | 1.86% | 396 | no |
+| A plant with no load noise, for comparison | 1.57% | 399 | |
+
+The kept change gave 495 of 500 on the seeds of docs/inertia.md. No other setting of the fit gained more than 0.1%,
+and removing the load noise did, which suggests that the rest is missing information. No lower bound was computed.
+
 ## Combining trips
 
 Tables start with a sigma of 3%, because a wider one would cost every first trip a second round. A plain

@@ -12,15 +12,15 @@ namespace {
 constexpr double max_squared_distance = 14;
 constexpr double max_mean_score = 1.15;
 
-constexpr double min_suspected_weight = 0.01;
+constexpr double min_candidate_weight = 0.01;
 
 /// The ratio of adjacent classes of size, for a loss whose step was not measured.
 constexpr double size_class_ratio = 2.5;
 
-class Brancher {
+class BranchBuilder {
  public:
-  Brancher(const SampleContext& context, const Hypothesis& parent,
-           std::vector<Hypothesis>& children)
+  BranchBuilder(const SampleContext& context, const Hypothesis& parent,
+                std::vector<Hypothesis>& children)
       : context_(context), parent_(parent), children_(context, parent, children) {}
 
   void add_events() {
@@ -51,29 +51,29 @@ class Brancher {
     }
   }
 
-  void add_suspected_edges() {
+  void add_candidate_edges() {
     // Until its ramp has been measured several times, a loss absorbs a phase jump as a change of
     // size.
     constexpr Duration ramp_measuring_time = 200ms;
-    constexpr double suspicious_score = 2.2;
+    constexpr double min_candidate_score = 2.2;
     const bool is_ramp_unknown =
         parent_.loss && context_.observation.time - parent_.loss->onset <= ramp_measuring_time;
     const bool follows_edge = (parent_.edge_history & 0b110) != 0;
     if (!is_ramp_unknown && !follows_edge) {
       return;
     }
-    if (is_ramp_unknown && parent_.is_in_sag && parent_.weight > min_suspected_weight) {
+    if (is_ramp_unknown && parent_.is_in_sag && parent_.weight > min_candidate_weight) {
       add_sag_end();
     }
     const Innovation innovation = compute_innovation(context_, parent_.filter);
-    if (!is_sample_routine(context_, parent_)) {
+    if (!is_sample_event_free(context_, parent_)) {
       if (follows_edge) {
         add_edge();
       }
-    } else if (is_ramp_unknown && parent_.weight > min_suspected_weight &&
-               (parent_.routine_sample_count <= 1 ||
-                std::abs(innovation.get_scores()[0]) > suspicious_score)) {
-      ++add_edge().routine_sample_count;  // Its voltage has recovered as it should.
+    } else if (is_ramp_unknown && parent_.weight > min_candidate_weight &&
+               (parent_.event_free_count <= 1 ||
+                std::abs(innovation.get_scores()[0]) > min_candidate_score)) {
+      ++add_edge().event_free_count;  // Its voltage has recovered as it should.
     }
   }
 
@@ -166,7 +166,7 @@ class Brancher {
 
 }  // namespace
 
-bool is_sample_routine(const SampleContext& context, const Hypothesis& parent) {
+bool is_sample_event_free(const SampleContext& context, const Hypothesis& parent) {
   return compute_innovation(context, parent.filter).compute_squared_distance() <
              max_squared_distance &&
          parent.mean_scores.abs().maxCoeff() < max_mean_score;
@@ -174,17 +174,17 @@ bool is_sample_routine(const SampleContext& context, const Hypothesis& parent) {
 
 void add_events(const SampleContext& context, const Hypothesis& parent,
                 std::vector<Hypothesis>& children) {
-  Brancher(context, parent, children).add_events();
+  BranchBuilder(context, parent, children).add_events();
 }
 
-void add_suspected_edges(const SampleContext& context, const Hypothesis& parent,
+void add_candidate_edges(const SampleContext& context, const Hypothesis& parent,
                          std::vector<Hypothesis>& children) {
-  Brancher(context, parent, children).add_suspected_edges();
+  BranchBuilder(context, parent, children).add_candidate_edges();
 }
 
 void add_hidden_losses(const SampleContext& context, const Hypothesis& parent,
                        std::vector<Hypothesis>& children) {
-  Brancher(context, parent, children).add_hidden_losses();
+  BranchBuilder(context, parent, children).add_hidden_losses();
 }
 
 }  // namespace zomara

@@ -69,7 +69,7 @@ class DeficitEstimator::Implementation {
     if (is_in_incident || gap <= Disturbance::max_gap_with_loss) {
       return gap <= max_gap_in_incident;
     }
-    // A stall of a whole host in which nothing happened must not blind all its relays.
+    // An event-free stall of a whole host must not reset the estimators of all its relays.
     constexpr Duration max_quiet_gap = 1s;
     return gap <= max_quiet_gap && !disturbance_ && !detector_.has_voltage_step(observation) &&
            !detector_.has_frequency_departure(observation);

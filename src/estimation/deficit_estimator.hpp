@@ -44,7 +44,7 @@ class DeficitEstimator {
   /// load alone may fall in a gap of up to 9.
   void handle_sample(const Sample& sample);
 
-  /// Null while the trace is quiet. It is set from the first suspicious sample. An unconfirmed
+  /// Null while the trace is quiet. It is set from the first anomalous sample. An unconfirmed
   /// disturbance ends by itself, and a confirmed one 10 s after its last loss.
   /// Valid until the next call of a non-const member.
   const DeficitEstimate* get_estimate() const;

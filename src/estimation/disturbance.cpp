@@ -164,7 +164,7 @@ void Disturbance::update_onsets() {
 
 void Disturbance::update_confirmation(const SampleContext& context) {
   const double start_hz = initial_baseline_.frequency_hz;
-  // A return from above nominal is the governors' doing.
+  // A return from above nominal is caused by the governors.
   ramp_.add_sample(newest_.frequency_hz - std::min(start_hz, dynamics_.nominal_hz));
   const Hypothesis& best = bank_.get_best_hypothesis();
   estimate_.is_loss_confirmed =

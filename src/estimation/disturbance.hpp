@@ -5,7 +5,7 @@
 #include "estimation/posterior.hpp"
 #include "estimation/ramp_detector.hpp"
 #include "estimation/shed_knowledge.hpp"
-#include "estimation/step_tally.hpp"
+#include "estimation/step_sums.hpp"
 
 namespace zomara {
 
@@ -65,7 +65,7 @@ class Disturbance {
   Posterior posterior_;
   ShedKnowledge shed_;
   RampDetector ramp_;
-  StepTally steps_;
+  StepSums steps_;
 
   Baseline initial_baseline_;
   /// The first samples, which are analysed again if the voltage does not follow `StepLaw`.

@@ -11,8 +11,7 @@ double compute_error_hz(double deviation_hz) {
 }
 
 double compute_lag_gain(double time_constant_s) {
-  constexpr double period_s = to_seconds(sample_period);
-  return std::min(1.0, period_s / (time_constant_s + period_s / 2));
+  return std::min(1.0, sample_period_s / (time_constant_s + sample_period_s / 2));
 }
 
 }  // namespace

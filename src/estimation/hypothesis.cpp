@@ -5,8 +5,6 @@ namespace {
 
 using enum SwingFilter::State;
 
-constexpr double period_s = to_seconds(sample_period);
-
 /// Load wanders by about 0.05% in all, with a time constant of 2 s.
 constexpr double wander_ratio = 0.0006;
 
@@ -61,7 +59,7 @@ void add_process_noise(const SampleContext& context, Hypothesis& hypothesis) {
       square(wander_ratio * context.dynamics.load_mw) +
       square(governor_error_ratio * context.governors.get_response_mw()) +
       square(surplus_error_ratio * std::max(filter.get_mean(background_mw), 0.0));
-  filter.shift_state(background_mw, {0, wander_mw2 * period_s});
+  filter.shift_state(background_mw, {0, wander_mw2 * sample_period_s});
   filter.add_effect({{level_pu, 1}, {prefault_level_pu, 1}},
                     Gaussian{0, context.observation.get_level_wander_pu2()});
   filter.shift_state(period_mean_hz, Gaussian::from_sigma(0, hypothesis.settling_hz));
@@ -71,7 +69,8 @@ void add_process_noise(const SampleContext& context, Hypothesis& hypothesis) {
                            : swing_coherence_s;
   const double diffusion =
       context.dynamics.swing_diffusion_ratio * std::min(age_s / swing_coherence_s, 1.0);
-  const Gaussian swing_noise{0, hypothesis.get_swing_variance_mw2() * square(diffusion) * period_s};
+  const Gaussian swing_noise{
+      0, hypothesis.get_swing_variance_mw2() * square(diffusion) * sample_period_s};
   filter.shift_state(slow_rocof_mw, swing_noise);
   filter.shift_state(fast_rocof_mw, swing_noise);
 }
@@ -98,9 +97,9 @@ bool Hypothesis::has_step_signature(const Observation& observation, const StepLa
     return false;
   }
   // If noise hides the voltage's recovery, two more samples of the ramp replace it.
-  const int required_count = is_recovery_visible(observation, law, routine_sample_count) ? 2 : 4;
-  return law.is_trusted && loss && loss->has_step && routine_sample_count >= required_count &&
-         3 * routine_sample_count * sample_period >= 2 * (observation.time - loss->onset);
+  const int required_count = is_recovery_visible(observation, law, event_free_count) ? 2 : 4;
+  return law.is_trusted && loss && loss->has_step && event_free_count >= required_count &&
+         3 * event_free_count * sample_period >= 2 * (observation.time - loss->onset);
 }
 
 GridTime Hypothesis::get_last_onset(const TableSummary& table) const {
@@ -141,8 +140,9 @@ Hypothesis make_quiet_hypothesis(const SwingDynamics& dynamics, const Baseline& 
     filter.shift_state(state, Gaussian::from_sigma(mean, sigma));
   };
   // A sample lags the true frequency by one period.
-  add_prior(coi_hz, baseline.rocof_hz_per_s * period_s, frequency_error_ratio * frequency_noise_hz);
-  add_prior(period_mean_hz, baseline.rocof_hz_per_s * period_s / 2, frequency_noise_hz);
+  add_prior(coi_hz, baseline.rocof_hz_per_s * sample_period_s,
+            frequency_error_ratio * frequency_noise_hz);
+  add_prior(period_mean_hz, baseline.rocof_hz_per_s * sample_period_s / 2, frequency_noise_hz);
   add_prior(background_mw, baseline.rocof_hz_per_s / rocof, wander_ratio * dynamics.load_mw);
   add_prior(background_mw, 0, rocof_error_per_s * frequency_noise_hz / rocof);
   const double swing_mw = baseline.swing_hz * dynamics.modes[1].rad_per_s / rocof;

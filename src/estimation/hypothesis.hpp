@@ -44,7 +44,7 @@ struct Hypothesis {
   /// The same for the events that moved the voltage or the phase.
   std::uint32_t step_history = 0;
   std::uint32_t edge_history = 0;  ///< The same for the edges of sags.
-  int routine_sample_count = 0;    ///< Samples with no event since the newest loss.
+  int event_free_count = 0;        ///< Samples with no event since the newest loss.
 
   bool is_in_sag = false;
   double sag_spike_hz = 0;  ///< The phase jump that the end of the sag undoes.

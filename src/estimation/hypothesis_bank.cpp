@@ -13,7 +13,7 @@ namespace {
 using enum SwingFilter::State;
 
 constexpr double min_log_weight = -15;
-constexpr double min_routine_weight = 0.1;
+constexpr double min_event_free_weight = 0.1;
 constexpr double min_parent_weight = 1e-4;
 constexpr double min_revised_weight = 0.01;
 
@@ -108,11 +108,11 @@ bool HypothesisBank::process_sample(const SampleContext& context) {
     prefetch_object(hypothesis);
     predict_period(context, hypothesis);
   }
-  bool is_routine_sample = is_routine(context);
-  if (revise_previous_sample(context, is_routine_sample)) {
-    is_routine_sample = is_routine(context);
+  bool is_event_free = predicts_sample(context);
+  if (revise_previous_sample(context, is_event_free)) {
+    is_event_free = predicts_sample(context);
   }
-  branch_hypotheses(context, is_routine_sample);
+  branch_hypotheses(context, is_event_free);
 
   const double threshold = min_log_weight + std::max(fit_hypotheses(context, hypotheses_),
                                                      fit_hypotheses(context, children_));
@@ -132,7 +132,7 @@ bool HypothesisBank::process_sample(const SampleContext& context) {
   const double active_weight = sum_weights(hypotheses_, [](const Hypothesis& hypothesis) {
     return (hypothesis.event_history & 1) != 0 || hypothesis.fit.shed_probability > 0.5;
   });
-  activity_history_ = activity_history_ << 1 | (active_weight > min_routine_weight ? 1 : 0);
+  activity_history_ = activity_history_ << 1 | (active_weight > min_event_free_weight ? 1 : 0);
   return true;
 }
 
@@ -144,18 +144,18 @@ void HypothesisBank::skip_sample(const SampleContext& context) {
   parents_.clear();
 }
 
-bool HypothesisBank::is_routine(const SampleContext& context) const {
+bool HypothesisBank::predicts_sample(const SampleContext& context) const {
   return sum_weights(hypotheses_, [&](const Hypothesis& hypothesis) {
-           return is_sample_routine(context, hypothesis);
-         }) >= min_routine_weight;
+           return is_sample_event_free(context, hypothesis);
+         }) >= min_event_free_weight;
 }
 
 /// Losses hidden in an edge cost several filters, so they are added a sample late, and only if an
 /// edge was probable or the step that explained the sample has not visibly recovered.
-bool HypothesisBank::revise_previous_sample(const SampleContext& context, bool is_routine_sample) {
+bool HypothesisBank::revise_previous_sample(const SampleContext& context, bool is_event_free) {
   const auto may_hide_loss = [&](const Hypothesis& hypothesis) {
     const bool is_step_verified =
-        is_routine_sample &&
+        is_event_free &&
         (!hypothesis.loss ||
          hypothesis.is_recovery_visible(context.observation, context.dynamics.step_law, 1));
     return ((is_step_verified ? hypothesis.edge_history : hypothesis.step_history) & 0b10) != 0;
@@ -180,13 +180,13 @@ bool HypothesisBank::revise_previous_sample(const SampleContext& context, bool i
   return true;
 }
 
-void HypothesisBank::branch_hypotheses(const SampleContext& context, bool is_routine_sample) {
+void HypothesisBank::branch_hypotheses(const SampleContext& context, bool is_event_free) {
   parents_.clear();
   parents_evidence_ = context;
   for (const Hypothesis& hypothesis : hypotheses_) {
     // A loss is improbable while a sag hides it, but must survive the end of that sag.
-    if (is_routine_sample || (hypothesis.weight < min_parent_weight && !hypothesis.is_in_sag)) {
-      add_suspected_edges(context, hypothesis, children_);
+    if (is_event_free || (hypothesis.weight < min_parent_weight && !hypothesis.is_in_sag)) {
+      add_candidate_edges(context, hypothesis, children_);
       continue;
     }
     add_events(context, hypothesis, children_);

@@ -28,9 +28,9 @@ class HypothesisBank {
   std::uint32_t get_activity_history() const { return activity_history_; }
 
  private:
-  bool is_routine(const SampleContext& context) const;
-  bool revise_previous_sample(const SampleContext& context, bool is_routine_sample);
-  void branch_hypotheses(const SampleContext& context, bool is_routine_sample);
+  bool predicts_sample(const SampleContext& context) const;
+  bool revise_previous_sample(const SampleContext& context, bool is_event_free);
+  void branch_hypotheses(const SampleContext& context, bool is_event_free);
   void normalize_weights();
   void merge_similar();
 

@@ -10,7 +10,7 @@ bool has_fallen(const SampleContext& context, const Loss& loss) {
   const Observation& observation = context.observation;
   const Duration age = observation.time - loss.onset;
   if (age > 1s && observation.frequency_hz > context.dynamics.nominal_hz) {
-    return false;  // A late fall toward nominal is the governors' doing.
+    return false;  // A late fall toward nominal is caused by the governors.
   }
   const double trend_hz =
       loss.start_change_hz + loss.start_rocof_hz_per_s * std::min(to_seconds(age), max_trend_s);

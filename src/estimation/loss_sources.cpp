@@ -13,7 +13,7 @@ using enum SwingFilter::State;
 
 constexpr double unit_trip_probability = 0.75;
 constexpr double starting_trip_probability = 0.15;
-constexpr double suspected_start_probability = 0.5;
+constexpr double imbalance_start_probability = 0.5;
 constexpr double multiple_trip_probability = 0.01;
 
 /// A source that is this much less probable than the others moves no quantile that is used.
@@ -73,7 +73,7 @@ class SourceEnumerator {
     const double usual_ramp_duration_s = loss_.follows_imbalance ? 3 : 7;
     const wire::BusResponse& response = point_.get_response();
     for (const auto& [unit, max_mw] : point_.get_starting_units()) {
-      Source source{.probability = loss_.follows_imbalance ? suspected_start_probability
+      Source source{.probability = loss_.follows_imbalance ? imbalance_start_probability
                                                            : starting_trip_probability,
                     .response = {&response.any_location(), {}, slope_mw_ / min_ramp_duration_s},
                     .unit = unit,

@@ -7,8 +7,6 @@ namespace {
 
 using enum SwingFilter::State;
 
-constexpr double period_s = to_seconds(sample_period);
-
 // These priors span every source. `estimate_sources` divides them out again, so they affect the
 // filter's linearization and not the bounds.
 constexpr double size_relative_sigma = 0.35;
@@ -78,17 +76,17 @@ void set_shape_prior(const SampleContext& context, const Loss& loss, SwingFilter
 
 /// On average the loss happened half a period ago.
 void apply_onset_states(const SwingDynamics& dynamics, SwingFilter& filter) {
-  const double change_hz = dynamics.rocof_hz_per_mw_s * period_s;
+  const double change_hz = dynamics.rocof_hz_per_mw_s * sample_period_s;
   filter.add_effect({{lost_mw, 1}, {coi_hz, -change_hz / 2}, {period_mean_hz, -change_hz / 6}},
                     onset_mw);
   filter.add_effect({{relief_mw, 1}, {coi_hz, change_hz / 2}, {period_mean_hz, change_hz / 6}},
                     onset_relief_mw);
   filter.add_effect({{slow_rocof_mw, -1},
-                     {slow_frequency_mw, -dynamics.modes[0].rad_per_s * period_s / 2},
+                     {slow_frequency_mw, -dynamics.modes[0].rad_per_s * sample_period_s / 2},
                      {period_mean_hz, -change_hz / 6}},
                     onset_slow_mw);
   filter.add_effect({{fast_rocof_mw, -1},
-                     {fast_frequency_mw, -dynamics.modes[1].rad_per_s * period_s / 2},
+                     {fast_frequency_mw, -dynamics.modes[1].rad_per_s * sample_period_s / 2},
                      {period_mean_hz, -change_hz / 6}},
                     onset_fast_mw);
   filter.add_effect({{coi_hz, 1}, {period_mean_hz, 0.5}}, onset_jump_hz);
@@ -168,7 +166,7 @@ void apply_loss(const SampleContext& context, const LossStep& step, const Source
   const auto loss = std::make_shared<Loss>(describe_loss(context, step, hypothesis));
   hypothesis.swing_variance_mw2 = hypothesis.get_swing_variance_mw2();
   hypothesis.loss_swing_share = 1;
-  hypothesis.routine_sample_count = 0;
+  hypothesis.event_free_count = 0;
   SwingFilter& filter = hypothesis.filter;
   remove_inertia(filter);
   set_size_prior(step, loss->is_tied, hypothesis);

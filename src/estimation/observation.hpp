@@ -7,6 +7,8 @@
 
 namespace zomara {
 
+inline constexpr double sample_period_s = to_seconds(sample_period);
+
 /// One sample with the measured standard deviations of its noise.
 struct Observation {
   GridTime time;

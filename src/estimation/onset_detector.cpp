@@ -3,8 +3,6 @@
 namespace zomara {
 namespace {
 
-constexpr double period_s = to_seconds(sample_period);
-
 // An alpha-beta filter, near the Kalman gains for load wander under 1 mHz of noise.
 constexpr double frequency_gain = 0.12;
 constexpr double rocof_gain = frequency_gain * frequency_gain / (2 - frequency_gain);
@@ -33,7 +31,8 @@ Baseline OnsetDetector::compute_baseline(double frequency_noise_hz) const {
 }
 
 double OnsetDetector::compute_residual_hz(const Observation& observation) const {
-  return observation.frequency_hz - baseline_.frequency_hz - baseline_.rocof_hz_per_s * period_s;
+  return observation.frequency_hz - baseline_.frequency_hz -
+         baseline_.rocof_hz_per_s * sample_period_s;
 }
 
 bool OnsetDetector::has_voltage_step(const Observation& observation) const {
@@ -51,13 +50,15 @@ bool OnsetDetector::has_frequency_departure(const Observation& observation) cons
 void OnsetDetector::update_governor_lag(double frequency_hz) {
   constexpr double typical_turbine_time_s = 4;
   const double lagging_hz = lagging_hz_.value_or(frequency_hz);
-  lagging_hz_ = lagging_hz + (frequency_hz - lagging_hz) * (period_s / typical_turbine_time_s);
+  lagging_hz_ =
+      lagging_hz + (frequency_hz - lagging_hz) * (sample_period_s / typical_turbine_time_s);
 }
 
 void OnsetDetector::update_baseline(const Observation& observation) {
   const double residual_hz = compute_residual_hz(observation);
-  baseline_.frequency_hz += baseline_.rocof_hz_per_s * period_s + frequency_gain * residual_hz;
-  baseline_.rocof_hz_per_s += rocof_gain / period_s * residual_hz;
+  baseline_.frequency_hz +=
+      baseline_.rocof_hz_per_s * sample_period_s + frequency_gain * residual_hz;
+  baseline_.rocof_hz_per_s += rocof_gain / sample_period_s * residual_hz;
   mean_residual_hz_ += residual_gain * (residual_hz - mean_residual_hz_);
 
   residual_power_hz2_ += power_gain * (mean_residual_hz_ * mean_residual_hz_ - residual_power_hz2_);

@@ -136,7 +136,7 @@ void apply_sample(const SampleContext& context, Hypothesis& hypothesis) {
   hypothesis.shed_activity = hypothesis.fit.shed_probability > certain_probability
                                  ? 1
                                  : activity_decay * hypothesis.shed_activity;
-  hypothesis.routine_sample_count += (hypothesis.step_history & 1) == 0 ? 1 : 0;
+  hypothesis.event_free_count += (hypothesis.step_history & 1) == 0 ? 1 : 0;
 }
 
 }  // namespace zomara

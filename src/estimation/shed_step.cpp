@@ -5,8 +5,6 @@ namespace {
 
 using enum SwingFilter::State;
 
-constexpr double period_s = to_seconds(sample_period);
-
 /// The change of state for each apparent MW that is shed. On average the breakers opened half a
 /// period ago.
 std::array<SwingFilter::Gain, 8> compute_apparent_effect(const SampleContext& context,
@@ -17,15 +15,16 @@ std::array<SwingFilter::Gain, 8> compute_apparent_effect(const SampleContext& co
   const double relief_ratio =
       StepLaw::shed_voltage_ratio * dynamics.compute_relief_ratio(filter.get_mean(shed_mw)).mean +
       filter.get_mean(relief_mw) / dynamics.load_mw;
-  const double change_hz = dynamics.rocof_hz_per_mw_s * period_s;
-  return {{{shed_mw, 1},
-           {relief_mw, -relief_ratio},
-           {coi_hz, change_hz * (1 - relief_ratio) / 2},
-           {period_mean_hz, change_hz / 6},
-           {slow_rocof_mw, swing.slow_mean()},
-           {fast_rocof_mw, swing.fast_mean()},
-           {slow_frequency_mw, swing.slow_mean() * dynamics.modes[0].rad_per_s * period_s / 2},
-           {fast_frequency_mw, swing.fast_mean() * dynamics.modes[1].rad_per_s * period_s / 2}}};
+  const double change_hz = dynamics.rocof_hz_per_mw_s * sample_period_s;
+  return {
+      {{shed_mw, 1},
+       {relief_mw, -relief_ratio},
+       {coi_hz, change_hz * (1 - relief_ratio) / 2},
+       {period_mean_hz, change_hz / 6},
+       {slow_rocof_mw, swing.slow_mean()},
+       {fast_rocof_mw, swing.fast_mean()},
+       {slow_frequency_mw, swing.slow_mean() * dynamics.modes[0].rad_per_s * sample_period_s / 2},
+       {fast_frequency_mw, swing.fast_mean() * dynamics.modes[1].rad_per_s * sample_period_s / 2}}};
 }
 
 /// The part of a step that is certain enough to measure the apparent ratio by. A step that later
@@ -48,7 +47,8 @@ void add_response_errors(const SampleContext& context, double square_mw2, SwingF
                     Gaussian{0, square_mw2 * swing.covariance()});
   filter.shift_state(slow_rocof_mw, {0, square_mw2 * (swing.slow_variance() + extra_variance)});
   filter.shift_state(fast_rocof_mw, {0, square_mw2 * (swing.fast_variance() + extra_variance)});
-  filter.shift_state(coi_hz, {0, square_mw2 * square(dynamics.rocof_hz_per_mw_s * period_s) / 12});
+  filter.shift_state(coi_hz,
+                     {0, square_mw2 * square(dynamics.rocof_hz_per_mw_s * sample_period_s) / 12});
   // Twice one step's standard deviation, because the steps of a round share this error.
   filter.shift_state(relief_mw, {0, square_mw2 * dynamics.compute_relief_ratio(0).variance});
 }
@@ -62,7 +62,7 @@ StepSignature::StepSignature(const SampleContext& context, const SwingFilter& fi
   const double recovery =
       to_seconds(sample_period + context.observation.gap) / StepLaw::recovery_time_s;
   spike_hz = law.spike_hz_per_mw;
-  ramp_hz = apparent_ratio * context.dynamics.rocof_hz_per_mw_s * period_s / 6;
+  ramp_hz = apparent_ratio * context.dynamics.rocof_hz_per_mw_s * sample_period_s / 6;
   rise_pu = voltage_ratio * law.dip_pu_per_mw * filter.get_mean(level_pu) / (1 + recovery / 2);
   spike_variance_hz2 = square(law.get_tolerance() * spike_hz) + square(ramp_hz);
   rise_variance_pu2 = square(rise_pu) * (square(law.get_tolerance()) + square(recovery) / 12);

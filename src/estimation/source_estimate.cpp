@@ -58,7 +58,7 @@ Gaussian ShedShare::condition_on(const SourceEstimate& source) const {
 SourceList make_initial_sources(double inertia_relative_sigma) {
   constexpr double min_sigma = 0.015;
   constexpr double nameplate_sigma = 0.03;
-  // journal/deficit-estimator.md has what the tails cost and what they prevent.
+  // journal/estimator-calibration.md has what the tails cost and what they prevent.
   constexpr double tail_probability = 0.01;
   constexpr Gaussian tail_in_sigmas = Gaussian::from_sigma(5, 2);
   const auto make_source = [](double probability, double mean, double variance) {

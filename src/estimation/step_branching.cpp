@@ -11,9 +11,9 @@ namespace {
 constexpr double max_export_feeder_count = 3.3;
 constexpr double max_restored_feeder_count = 10;
 
-class StepBrancher {
+class StepBranchBuilder {
  public:
-  StepBrancher(const SampleContext& context, const Hypothesis& base, ChildFactory& children)
+  StepBranchBuilder(const SampleContext& context, const Hypothesis& base, ChildFactory& children)
       : context_(context),
         base_(base),
         children_(children),
@@ -127,7 +127,7 @@ class StepBrancher {
 }  // namespace
 
 void add_power_steps(const SampleContext& context, const Hypothesis& base, ChildFactory& children) {
-  StepBrancher(context, base, children).add_steps();
+  StepBranchBuilder(context, base, children).add_steps();
 }
 
 }  // namespace zomara

@@ -1,11 +1,12 @@
 #include "estimation/swing_filter.hpp"
 
+#include "estimation/observation.hpp"
+
 namespace zomara {
 namespace {
 
 using enum SwingFilter::State;
 
-constexpr double period_s = to_seconds(sample_period);
 constexpr int dynamic_state_count = level_pu;
 
 /// Load relief at a frequency exponent of 1.
@@ -35,7 +36,7 @@ void integrate_period(const SwingDynamics& dynamics, double dip_decay, double su
   const double swing_mw_s =
       rotate_mode(dynamics.modes[0], states[slow_rocof_mw], states[slow_frequency_mw]) +
       rotate_mode(dynamics.modes[1], states[fast_rocof_mw], states[fast_frequency_mw]);
-  const double change_hz = dynamics.rocof_hz_per_mw_s * period_s * surplus_mw;
+  const double change_hz = dynamics.rocof_hz_per_mw_s * sample_period_s * surplus_mw;
   states[previous_mean_hz] = states[period_mean_hz];
   states[period_mean_hz] =
       states[coi_hz] + 0.5 * change_hz + dynamics.rocof_hz_per_mw_s * swing_mw_s;
@@ -54,15 +55,15 @@ Eigen::Vector2d measure_states(const States& states) {
 }  // namespace
 
 SwingDynamics::SwingDynamics(const OperatingPoint& point)
-    : mode_decay(std::exp(-point.get_response().mode_decay_per_s() * period_s)),
+    : mode_decay(std::exp(-point.get_response().mode_decay_per_s() * sample_period_s)),
       swing_diffusion_ratio(compute_diffusion_ratio(point.get_response().any_location())),
       rocof_hz_per_mw_s(point.get_rocof_hz_per_mw_s()),
       load_mw(point.get_table().load_mw),
       nominal_hz(point.get_nominal_hz()),
       step_law(point.get_step_law()) {
   const auto make_mode = [&](double rad_per_s) {
-    return Mode{rad_per_s, mode_decay * std::cos(rad_per_s * period_s),
-                mode_decay * std::sin(rad_per_s * period_s)};
+    return Mode{rad_per_s, mode_decay * std::cos(rad_per_s * sample_period_s),
+                mode_decay * std::sin(rad_per_s * sample_period_s)};
   };
   modes = {make_mode(point.get_response().slow_mode_rad_per_s()),
            make_mode(point.get_response().fast_mode_rad_per_s())};

@@ -7,9 +7,9 @@
 namespace zomara {
 
 /// The steps of one disturbance as the voltage alone shows them, with no model of their causes.
-class StepTally {
+class StepSums {
  public:
-  explicit StepTally(const VoltageTrack& initial)
+  explicit StepSums(const VoltageTrack& initial)
       : level_pu_(initial.level_pu.mean), dip_pu_(initial.dip_pu.mean) {}
 
   void add_observation(const Observation& observation, const StepLaw& law) {
