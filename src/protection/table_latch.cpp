@@ -8,6 +8,8 @@
 namespace zomara {
 namespace {
 
+constexpr Duration max_superseded_age = 20s;
+
 /// Negative inside the scope of any order.
 double get_scope_distance_mw(const wire::TableHeader& header, const wire::TableRow& row) {
   // A concentrator may hold the next version, and must not wait for a relay that stays silent.
@@ -43,6 +45,9 @@ std::optional<int> find_order_index(const wire::TableHeader& header, std::uint64
 void TableLatch::set_table(std::shared_ptr<const wire::TableHeader> header,
                            const wire::TableRow& row, MonotonicTime expiry) {
   if (header->orders_size() > 0 && header->orders_size() == row.positions_size()) {
+    if (newest_.header && !find_order_index(*header, newest_.header->orders(0).order_id())) {
+      superseded_ = newest_;
+    }
     newest_.header = std::move(header);
     newest_.row = row;
     newest_.expiry = expiry;
@@ -73,6 +78,11 @@ void TableLatch::end_incident(double passed_mw) {
 void TableLatch::adopt_order(std::uint64_t order_id) {
   if (latched_.header && (find_order_index(*latched_.header, order_id) ||
                           find_order_index(*newest_.header, order_id))) {
+    order_id_ = order_id;
+  } else if (latched_.header && superseded_.is_fresh(newest_.expiry - max_superseded_age) &&
+             find_order_index(*superseded_.header, order_id)) {
+    // The incident began with a loss that this relay did not see, under an order that has ended.
+    latched_ = superseded_;
     order_id_ = order_id;
   }
 }

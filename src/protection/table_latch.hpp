@@ -88,6 +88,7 @@ class TableLatch {
 
   Table newest_;
   Table latched_;
+  Table superseded_;  ///< The last table with an order that newer ones omit.
   std::uint64_t order_id_ = 0;
   GridTime open_time_ = distant_past;
   GridTime cut_time_ = distant_past;

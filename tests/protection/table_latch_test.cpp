@@ -64,6 +64,17 @@ TEST_F(TableLatchTest, DoesNotSubtractTheCutOfAConnectedFleet) {
   EXPECT_EQ(get_position(15s).preceding_mw, 200);
 }
 
+TEST_F(TableLatchTest, AdoptsAnOrderThatTheNewestTableOmits) {
+  const auto header = make_header(9, 2s);
+  header->mutable_orders(0)->set_order_id(2);
+  latch.set_table(header, make_row(0, 5), MonotonicTime(30s));
+  latch.begin_incident(start_time + 3s);
+  EXPECT_EQ(get_position(3s).order_id, 2);
+  latch.adopt_order(1);
+  EXPECT_EQ(get_position(3s).order_id, 1);
+  EXPECT_EQ(get_position(3s).preceding_mw, 200);
+}
+
 TEST_F(TableLatchTest, KeepsTheOrderOfTheOnsetUnlessAConcentratorNamesAnother) {
   const auto header = make_header(5, 0s);
   wire::OrderHeader& pending = *header->add_orders();
