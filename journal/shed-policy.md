@@ -114,3 +114,15 @@ from 8 broken to 7, and was not kept.
 | `--relay-count 2000` | 0 of 30 | |
 
 Before the estimator's smallest loss scaled too, the small island broke about 9% of 1,500.
+
+## Two orders in one incident
+
+A new ranking became active between a 7 MW loss, which only some relays confirmed, and an 80 MW trip. The others latched a
+table without the incident's order and could not follow its notices: 72 MW was shed for 87, out of order. All 37 near variants broke.
+
+| Attempt | Broken of 37 |
+|---|---|
+| Concentrators converge on the earliest onset | A wrong guess, run on the original only: they already agreed |
+| Tables carry the ended order for 11.5 s instead of 1.5 s | 32, on the 35 s limit of `set_price`; the order held |
+| A relay keeps the table that it latched at the previous onset | 37 |
+| **A relay keeps the last table with the ended order, and adopts it when a status names that order** | **0** |
