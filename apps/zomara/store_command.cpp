@@ -29,7 +29,7 @@ void install_store_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<StoreArguments>();
   const auto add_command = [&](const std::string& name, const std::string& description) {
     CLI::App* command = store->add_subcommand(name, description);
-    command->add_option("--node", arguments->node_path, "The node.toml of a store member")
+    command->add_option("--node", arguments->node_path, "A store member's file, nodes/store-N.toml")
         ->required();
     return command;
   };

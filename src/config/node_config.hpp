@@ -35,7 +35,7 @@ inline constexpr std::uint16_t http_port_offset = 2;     ///< TCP, coordinators 
 inline constexpr std::uint16_t phasor_port_offset = 3;   ///< TCP, concentrators (IEEE C37.118.2).
 inline constexpr std::uint16_t bus_port_offset = 4;      ///< UDP, the plant.
 
-/// The file node.toml, with the node's secrets. It is the only argument of every daemon.
+/// The file nodes/ROLE-INDEX.toml, with the node's secrets. It is every daemon's only argument.
 struct NodeConfig {
   Peer self;
   KeyPair keys;

@@ -8,7 +8,7 @@
 
 namespace zomara {
 
-/// The `main` of every daemon. It loads the node.toml in `argv[1]`, checks that it is for `role`,
+/// The `main` of every daemon. It loads the node file in `argv[1]`, checks that it is for `role`,
 /// sends spdlog's default logger to stderr under the node's name, handles SIGTERM and SIGINT, sets
 /// the role's priority, and calls `serve`, which returns once `is_stop_requested()`. Returns the
 /// exit status: 0, 2 after an `InputError`, or 1 after another exception.

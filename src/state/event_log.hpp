@@ -23,8 +23,8 @@ inline OpeningKey get_opening_key(const wire::LogRecord& record) {
 struct LogEntry {
   wire::LogRecord record;
   GridTime committed_time;  ///< Of the first record with this key.
-  std::uint64_t batch_number =
-      0;  ///< Of the batch that stores it, counted by this copy of the log.
+  /// Of the batch that stores it, counted by this copy of the log.
+  std::uint64_t batch_number = 0;
 
   /// Returns the time of the opening or, if that was lost, of the commit, which is later.
   GridTime get_opening_time() const;

@@ -1,6 +1,5 @@
 #include "supervisor/fault_injector.hpp"
 
-#include <future>
 #include <utility>
 
 #include "transport/scheduling.hpp"
@@ -14,10 +13,7 @@ namespace fs = std::filesystem;
 constexpr Duration max_fault_lead = 1s;
 
 void wait_for_tasks(WorkerThread& thread) {
-  const auto completion = std::make_shared<std::promise<void>>();
-  const std::future<void> future = completion->get_future();
-  thread.post_task([completion] { completion->set_value(); });
-  future.wait();
+  thread.submit_task([] {}).wait();
 }
 
 }  // namespace

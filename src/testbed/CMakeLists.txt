@@ -1,2 +1,2 @@
 zomara_add_library(testbed PUBLIC zomara::config zomara::control
-                   PRIVATE zomara::deployment zomara::etcd zomara::runtime)
+                   PRIVATE zomara::bus zomara::deployment zomara::etcd zomara::transport)

@@ -40,8 +40,8 @@ void Gateway::forward_until_stopped(const std::stop_token& stop) {
   set_thread_priority(is_control ? ThreadPriority::urgent : ThreadPriority::server);
   while (!stop.stop_requested()) {
     if (forward_datagrams()) {
-      std::this_thread::yield();  // In the real-time class, a flood would keep the core from
-                                  // relays.
+      // In the real-time class, a flood would keep the core from relays.
+      std::this_thread::yield();
     } else {
       std::this_thread::sleep_for(is_control ? control_batching_delay : report_batching_delay);
       wait_until_readable({socket_.get_descriptor()},
