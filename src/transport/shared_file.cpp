@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -15,7 +16,9 @@ namespace zomara {
 std::shared_ptr<void> map_shared_bytes(const std::filesystem::path& path, std::size_t size,
                                        std::uint64_t version) {
   std::error_code ignored;  // `open` reports the failure.
-  std::filesystem::create_directories(path.parent_path(), ignored);
+  std::filesystem::create_directories(path.parent_path().parent_path(), ignored);
+  // A command on a stopped host creates the runtime directory, and `zomara up` requires this mode.
+  mkdir(path.parent_path().c_str(), S_IRWXU);
   const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   const auto file_size = static_cast<off_t>(size);
   if (file.get() < 0 ||

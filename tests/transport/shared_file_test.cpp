@@ -14,5 +14,11 @@ TEST(SharedFile, IsPrivateToItsUserAndRejectsAnotherVersion) {
   EXPECT_INPUT_ERROR(map_shared_bytes(directory / "file", 64, 2), "version is 1, expected 2");
 }
 
+TEST(SharedFile, CreatesAMissingDirectoryAsPrivate) {
+  const TemporaryDirectory directory;
+  map_shared_bytes(directory / "runtime/file", 64, 1);
+  EXPECT_EQ(status(directory / "runtime").permissions(), std::filesystem::perms::owner_all);
+}
+
 }  // namespace
 }  // namespace zomara
