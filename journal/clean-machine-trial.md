@@ -1,59 +1,68 @@
 # Trial on a clean machine
 
-A development machine has every package, so it cannot show that set-up is complete. The trial used
+A development machine has every package, so it cannot show that set-up is complete. Each trial used
 a `debootstrap --variant=minbase` root of Debian 12 with only `sudo`, `git` and `ca-certificates`
 added, a user who is not root, and `taskset` to 2 cores. Other work shared those cores, though less
 of it during real-time steps, so the times are upper bounds.
 
-## Times
+## The README's commands
 
 | Step | Commit | Time | Result |
 |---|---|---|---|
-| `./demo`: packages | 11da8ce | 108 s | |
-| `./demo`: build | 11da8ce | 625 s (1,167 CPU-seconds) | No warning |
-| `./demo`: run | 11da8ce | 25 s | Every promise held; relief in 259 ms |
-| `./test`: further packages, Chromium, npm tools | b836b8e | 61, 26 and 19 s | |
-| `./test -LE real_time` | b836b8e, 7f98c72 | 160 s, 245 s | None of 584 and of 604 failed |
-| Real-time tests | b836b8e | 120 s | 31 of 36 were run, and passed |
-| Real-time cluster tests | 7f98c72 | 54 s | The other 5 passed |
-| Console tests: real cluster, then the rest | 7f98c72 | 70 s, 75 s | 25 passed |
-| `scripts/package`, `dpkg -i` | 7f98c72 | 8 s | The installed `zomara study` held every promise |
-| `./demo`: run | 7f98c72 | 38 s, with a small rebuild | **Order broken**; relief in 334 ms |
-| `./demo`: run | 7f98c72 | 65 s | **Order broken**; relief in 663 ms |
-
-`./test` was run in these pieces, never as one command. Its build, and every rebuild, used 18
-cores, so the tests' build time on 2 cores was not measured. `PhasorTest.TsharkDecodesEveryStream`
-is skipped, because `./test` does not install `tshark`.
-
-## Two of three demos broke the order promise
-
-In the second, F339 (rank 100) opened at 5.137 s and F226 (rank 93) at 5.279 s. That is 142 ms against an
-allowance of 100 ms, and there were three more violations. The other promises held. Breaker travel
-was normal, so the delay preceded the trip command. The 32-core machine had a load average of 54,
-and `taskset` does not reserve cores. The likely cause is that a relay waited for a core, but
-this was not confirmed, and nothing was changed for it.
-
-The third had 22 violations: 5 feeders stayed closed, up to 14 ranks below an open one. It armed in
-34 s instead of 5 s, which also suggests a starved machine. No run at this commit had 2 idle cores,
-so a regression since 11da8ce is not excluded.
+| `./demo`: packages, build and run | fde1d77 | 620 s (1,047 CPU-seconds) | No compiler warning. Every promise held; relief in 212 ms |
 
 ## Commands in the documentation
 
-These worked as written: `init` with and without `--renew`, `validate`, `study`, `sweep` with 4 and
-6 scenarios, `cmake --install`, `up`, `fail`, `trip`, `heal`, `start`, every operator command,
-`store status`, `store backup`, `store restore`, the table benchmark and the inertia error
-distribution. `field-check` and `restore --feeders` were refused correctly, because the substation
-was reachable and the feeders were closed.
+At fde1d77, with the programs that `./demo` built. The root has no `curl`, so one was copied in.
 
-Three did not:
+| Commands | Result |
+|---|---|
+| `validate`, `init` with and without `--renew` | Worked |
+| `study` of the demo, the small island and the three naive designs | Worked. Each naive design broke a promise, and held all without its option |
+| `sweep` with 2 to 4 scenarios of four profiles, `--merge`, `--print-scenario` | Worked; none broken |
+| `sweep --count 40 --grid examples/small-island` | Seed 2 broke the frequency limit, at 50 and at 60 Hz: the third of its four units trips |
+| `replay`, `estimate` | No opening and no estimate for a recorded sag; estimates from 160 ms into a synthetic ramp |
+| `up`, `fail`, `trip`, `heal`, `start` and every operator command | Worked. `field-check` and `restore --feeders` were refused correctly: the substation was reachable and the feeders closed |
+| Restore with `curl`, through a follower | Accepted in 0.5 s; a repeat returned the same outcome |
+| `archive --keep-days 0`, 70 s after the trip | Saved 105 openings and kept 88, as many as were open. The log stayed complete |
+| `store status`, `store backup` | Worked |
+| `store restore`, then `up` | **Did not start** |
 
-- **Benchmarks** failed to configure, because only `scripts/lint` installed `libbenchmark-dev`.
+**The failed start.** With fault injection on, as on the stand-in, a store command maps the host's
+link conditions. On a stopped host that created the runtime directory with mode 755, which `zomara up`
+refuses. The store's own test missed it, because it starts its members without `zomara up`.
+`map_shared_bytes` now creates the directory with mode 700.
+
+After that fix, at b156ca3, with programs that were built outside the root:
+
+| Commands | Result |
+|---|---|
+| `store restore`, then `up` | Armed in 5 s, with the backup's settings. The log had all 105 openings again 16 s after the start; the backup had 95 |
+| `bench --profile relief --count 2` | Every promise held; relief in 153 and 230 ms. Opening to commit took up to 502 ms |
+
+The table and estimator benchmarks and 20 `FleetProtocol` runs, also built outside, ran in the root.
+
+The trial corrected three pages:
+
+- A tag added after the backup was lost with no alarm, because the relays had restarted too.
+- The two `archive` examples named the same file, so the second was refused.
+- `sweep --grid` uses 50 Hz for the 60 Hz example unless it gets `--set nominal_hz=60`.
+
+Not tried: the systemd unit and the disabling of Debian's etcd service, since the root has no init
+system; several machines; ANDES; the store, runtime and growth benchmarks; `tools/api/check`,
+`scripts/lint` and `scripts/fuzz`.
+
+## The earlier trial
+
+From 11da8ce to 7f98c72, `./test` passed in pieces, and the program that `scripts/package` packed held
+every promise in a study. These failed:
+
+- **Two of three demos broke the order promise**, with relief in 334 and 663 ms. The 32-core machine
+  had a load average of 54, and `taskset` does not reserve cores. The likely cause is that relays waited
+  for a core; [two-core-cluster.md](two-core-cluster.md) has the scheduling changes since.
+- **Benchmarks** did not configure, because only `scripts/lint` installed `libbenchmark-dev`.
   `./test` now installs it.
 - **The `curl` command** for a restore got `not_leader` from the first address that `zomara up`
-  prints. The example now says that a command must go to the leader.
+  prints. Followers now forward commands.
 - **`store start-without`** failed after 30 s with every member stopped. The page now says that the
-  other members must be running.
-
-Not tried: the systemd unit and the disabling of Debian's etcd service under systemd, since the
-root has no init system; a start after `store restore`; `zomara bench`, `replay` and `estimate`;
-runs of the store, runtime and growth benchmarks; `scripts/lint` and `scripts/fuzz`.
+  other members must be running. It was not tried again.
