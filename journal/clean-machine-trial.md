@@ -10,6 +10,7 @@ of it during real-time steps, so the times are upper bounds.
 | Step | Commit | Time | Result |
 |---|---|---|---|
 | `./demo`: packages, build and run | fde1d77 | 620 s (1,047 CPU-seconds) | No compiler warning. Every promise held; relief in 212 ms |
+| Building the tests after that | fde1d77 | 240 s (473 CPU-seconds) | 775 tests, not run in this step |
 
 ## Commands in the documentation
 
@@ -20,7 +21,7 @@ At fde1d77, with the programs that `./demo` built. The root has no `curl`, so on
 | `validate`, `init` with and without `--renew` | Worked |
 | `study` of the demo, the small island and the three naive designs | Worked. Each naive design broke a promise, and held all without its option |
 | `sweep` with 2 to 4 scenarios of four profiles, `--merge`, `--print-scenario` | Worked; none broken |
-| `sweep --count 40 --grid examples/small-island` | Seed 2 broke the frequency limit, at 50 and at 60 Hz: the third of its four units trips |
+| `sweep --count 40 --grid examples/small-island` | Seed 2 broke the frequency limit, at 50 and at 60 Hz: three of its four units trip |
 | `replay`, `estimate` | No opening and no estimate for a recorded sag; estimates from 160 ms into a synthetic ramp |
 | `up`, `fail`, `trip`, `heal`, `start` and every operator command | Worked. `field-check` and `restore --feeders` were refused correctly: the substation was reachable and the feeders closed |
 | Restore with `curl`, through a follower | Accepted in 0.5 s; a repeat returned the same outcome |
