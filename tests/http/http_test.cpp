@@ -103,7 +103,8 @@ TEST_F(Http, RefusesOversizedAndMalformedRequests) {
               StartsWith("HTTP/1.1 413"));
   EXPECT_THAT(exchange_bytes("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n9\r\n123456789"),
               StartsWith("HTTP/1.1 413"));
-  EXPECT_EQ(send_request({.target = '/' + std::string(5000, 'x')}).response.value().status, 431);
+  EXPECT_EQ(send_request({.target = std::string("/").append(5000, 'x')}).response.value().status,
+            431);
   EXPECT_THAT(exchange_bytes("not http\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }
 
