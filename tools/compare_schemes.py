@@ -55,6 +55,8 @@ def format_table_row(name: str, summary: dict[str, Any]) -> str:
         f"{nadir['p50']:.2f} / {nadir['min']:.2f} Hz",
         " / ".join("never" if value is None else f"{value:.0f} ms" for value in relief_ms),
     ]
+    if nadir["min"] == 0:
+        cells[4] = f"{nadir['p50']:.2f} Hz / collapse"
     if name == "fixed_stages":
         cells[3] = "no ranking"
     return f"| {' | '.join(cells)} |"
