@@ -66,3 +66,12 @@ reduced that. Medians of five alternating runs of `estimation_benchmark`, in us:
 
 The first three samples, which decide the first cut, cost 17 us instead of 28. Samples 4 to 50 are slower, so the total
 for a trip is nearly unchanged.
+
+## The quantile in the unit tests
+
+The estimator's tests read the 0.1% quantile, which is the lowest that the shed policy uses. They used
+to read the 0.01% quantile. A second reader checked that change. It makes every assertion that a bound
+is not too high stricter, and the assertions that a bound is high enough looser. With the wider tails,
+at least three of the latter fail at 0.01%: a bound of 66 MW for 170 at the third sample, and a cut that
+ends 11 to 12% short without step evidence or with 0.001 pu of voltage noise. A replay test's tolerance
+had also been widened; it passes at its first value, which is back.

@@ -50,16 +50,18 @@ bool Session::archive_records(const std::string& path, double retained_days) {
                         {"audit", client_.get_pages("/audit").at("items")}};
   write_durable_file(path, archive.dump() + '\n');
   Json outcome;
+  std::size_t command_count = 0;
   do {  // Each command deletes a limited number of records.
     outcome = send_command("/trim", {{"before_s", before_s}}, generate_request_id());
+    ++command_count;
   } while (outcome.at("accepted"));
   if (outcome.at("reason") == "nothing_to_trim") {
-    outcome.update(
-        {{"accepted", true},
-         {"reason", nullptr},
-         {"message",
-          fmt::format("Saved {} log entries and {} audit entries to {}, and trimmed the store.",
-                      archive["log"].size(), archive["audit"].size(), path)}});
+    outcome.update({{"accepted", true},
+                    {"reason", nullptr},
+                    {"message", fmt::format("Saved {} log entries and {} audit entries to {}. {}",
+                                            archive["log"].size(), archive["audit"].size(), path,
+                                            command_count > 1 ? "Trimmed the store."
+                                                              : "Nothing could be trimmed.")}});
   }
   print_response(outcome, format_outcome);
   return outcome.at("accepted");

@@ -63,7 +63,7 @@ TEST(RelayReplay, OpensOnRampWithoutVoltageStepBeforeFixedStage) {
   for (int index = 0; index < sample_count; ++index) {
     recording.push_back({0.02 * index, 50 - 1.6 * std::max(0.02 * index - event_s, 0.0), 1});
   }
-  EXPECT_NEAR(get_replay().find_opening_time_s(recording).value_or(0), event_s + 0.25, 0.15);
+  EXPECT_NEAR(get_replay().find_opening_time_s(recording).value_or(0), event_s + 0.3, 0.1);
 }
 
 TEST(RelayReplay, StaysClosedOnSags) {
