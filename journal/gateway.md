@@ -75,3 +75,20 @@ cache. `serve_shard` runs the real daemon on one core. On two 8-core machines:
 
 In a profile of the first row, about 40% was the kernel's side of `recvmmsg`, mostly cache misses on
 buffers that another core had filled: 1.3 us a report. Faster code of ours could not have closed the gap.
+
+Four other machines, on later commits, did take about 500,000 direct reports a second, with 81 to 99%
+of the core. With bundles they used 45 to 59%.
+
+## What it gained and cost at 10,000 relays
+
+From `3560f8a` to `b156ca3`, with many other changes between them and on other machines:
+
+| Measure | Before | After |
+|---|---|---|
+| Concentrators' cores, steady | 1.90 | 1.30 |
+| Bus nodes' cores, steady | 1.32 | 3.62 |
+| Sample to command, p50 and p99, ms | 12.3, 29.0 | 6.8, 16.9 |
+| Longest order inversion in 20 trips, ms | 123 | 67 |
+| Opening to committed log entry, p99, ms | 704 | 153 |
+
+The gateways were not measured by themselves on that many machines.

@@ -54,3 +54,37 @@ replayed it under a profiler.
 | Prefetch the ledger's entries in rank order | The ledger's passes fell from 28% to 19% of the profile. Wall time was too noisy to confirm it. |
 | Drain the socket, for up to 4 ms, before publishing | Not measured by itself |
 | Send summaries in paced batches of 128, not 375 at once | Not measured by itself |
+
+With these (`196b2a7`), 5,000 relays on 14 machines held in four trips. One trip with 10,000 on the
+same 14 still broke the order, by 3 ms.
+
+## A core for the tunnel
+
+A host's first commands mostly reached the plant within 0.2 ms of each other. The tunnel is an
+ordinary process, so it ran only after every real-time relay had finished. We left one of 8 cores
+free on one of two hosts, and swapped them after two trips. The first command arrived 3 to 6 ms after
+its sample with the free core, and 5 to 9 ms without. The final runs left one free on every machine.
+
+## The final runs, and the tail that remains
+
+`docs/scaling.md` has the figures for `b156ca3`. No promise broke, but relief did not improve: p50
+167 ms and worst 360, against 164 and 334 on other seeds before. Our trials had drawn no loss without
+a unit, and virtual time had predicted about 250 ms at worst. The two slowest trips, repeated in
+virtual time with the same 10,000 relays and faults:
+
+| Seed | Real | Virtual, 5 ms delay | And up to 12 ms of jitter |
+|---|---|---|---|
+| 17000000 | 358 ms; top-up from 190 | 231 ms; from 120 | 275 ms; from 160 |
+| 17000008 | 360 ms; top-up from 220 | 244 ms; from 130 | Not run |
+
+So many small feeders do not cause the tail, and jitter reproduces a third of it. A sample counts as
+complete when 99% of every concentrator's signals have arrived. The slowest machine therefore
+probably sets the time of the top-up, just as 1,500 breakers open and their relays signal and write
+their logs. We did not measure that lateness.
+
+Not tried: moving summaries, tables and log traffic off the control thread, and delaying log traffic
+until the top-up.
+
+Tried and not kept: letting the first cut pass its limit by up to 3% for unheard load in its last 30%
+of ranks. In 80 virtual trips with four substations lost, the median fell from 196 to 176 ms. It uses
+nearly all of the margin against an over-shed if those relays reconnect, and was not tested for that.
