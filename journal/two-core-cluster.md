@@ -146,3 +146,10 @@ to 312. A whole run's syncs on an idle VM fell from about 1,000 to 350.
 Two losses 300 ms apart in a storm still saturate a slow 2-core VM. Deferred relays then run up to
 800 ms late and lose samples, and concentrators send four times as many statuses to punctual relays, for
 a reason that was not found. The real-time class protects the cut from that; nice values do not.
+
+On the final build root held 54 of 54 runs of the main job and the storm, and an unprivileged user 49 of
+54. Before disk threads were moved ahead of deferred relays, that user held 50 of 51, on other VMs. The
+move may have cost some order without privileges; 12 alternating runs of each showed no difference (2 broken
+in each). In all five failures the kernel's memory monitor used 2.3 to 4.5 s of CPU, against about 1 s in
+most earlier runs. Nor is it shown that the unprivileged case gained at all: alternating on the storm,
+commit 3f49e2a held 18 of 18 and 558ffcc 17 of 18.
