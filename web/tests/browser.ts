@@ -51,12 +51,16 @@ export function selectPage(page: Page, name: string) {
   return page.getByRole("navigation").getByRole("link", { name }).click();
 }
 
-export function expectText(locator: Locator, expected: string | RegExp) {
-  return expect.poll(() => locator.innerText()).toMatch(expected);
+export function expectText(
+  locator: Locator,
+  expected: string | RegExp,
+  options?: { timeout: number },
+) {
+  return expect.poll(() => locator.innerText(), options).toMatch(expected);
 }
 
-export function expectNotice(page: Page, expected: string | RegExp) {
-  return expectText(page.getByRole("log", { includeHidden: true }), expected);
+export function expectNotice(page: Page, expected: string | RegExp, options?: { timeout: number }) {
+  return expectText(page.getByRole("log", { includeHidden: true }), expected, options);
 }
 
 export async function signIn(page: Page, url: string, token: string, operator = "Ana") {

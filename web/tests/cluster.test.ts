@@ -95,7 +95,7 @@ async function checkRestore(page: Page, standIn: StandIn) {
     .toBeGreaterThan(30);
   await saveScreenshot(page, "overview");
   await selectPage(page, "Restore");
-  await expect.poll(() => page.getByText("✓ Met").count()).toBe(4);
+  await expect.poll(() => page.getByText("✓ Met").count()).toBe(5);
   const openCount = await checkOpenCount(page, standIn);
   await confirmCommand(page, "Restore");
   await expectText(getGroup(page, "Progress"), /Restore running.*Switched [1-9]/s);

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { COMMAND_TIMEOUT_MS } from "../src/api/client";
 import {
   clickButton,
   confirmCommand,
@@ -41,7 +42,7 @@ test("retries a command with the same request_id after its responses are lost", 
   await selectPage(page, "Manual shed");
   await page.getByLabel("Amount in MW").fill("20");
   await confirmCommand(page, "Shed");
-  await expectNotice(page, "Outcome unknown");
+  await expectNotice(page, "Outcome unknown", { timeout: COMMAND_TIMEOUT_MS + 8_000 });
   cluster.shouldDropCommandResponses = false;
   await clickButton(page, "Retry");
   await expectNotice(page, "Accepted");

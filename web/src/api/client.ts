@@ -6,7 +6,8 @@ const STATUS_TIMEOUT_MS = 700;
 const READ_TIMEOUT_MS = 1_000;
 const TRANSFER_TIMEOUT_MS = 30_000;
 const COMMAND_ATTEMPT_TIMEOUT_MS = 4_000;
-const COMMAND_TIMEOUT_MS = 20_000;
+/** Longer than the 15 s that a restore can take to be refused. */
+export const COMMAND_TIMEOUT_MS = 20_000;
 const COMMAND_RETRY_DELAY_MS = 200;
 
 export type Query = Record<string, string | number>;
