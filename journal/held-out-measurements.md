@@ -1,12 +1,14 @@
 # Measurements on seeds that were not tuned on
 
+Two commits were frozen and measured. The second, `b156ca3`, is [at the end](#the-second-measurement).
+
 Tuning used seeds below 1,000,000. Commit `3560f8a` was then frozen and run on seeds from 5,000,000
-(virtual), 6,000,000 (real, one machine) and 7,000,000 (27 machines). `docs/performance.md` has the
-figures. The machine time ran out before every planned run, which is why some counts are not round:
+(virtual), 6,000,000 (real, one machine) and 7,000,000 (27 machines). It broke 59 of 20,000
+`protection` scenarios and 152 of 19,353 `faults` scenarios. The machine time ran out before every planned run, which is why some counts are not round:
 the plan was 10,000 virtual and 300 real trips for each relief profile, 20,000 `faults` scenarios
 and 24 `quiet` hours. Only an earlier build ran the whole 24 hours (1,152 line faults, no opening).
 
-## What is still wrong
+## What was wrong at `3560f8a`
 
 `zomara sweep --profile PROFILE --seed SEED --count 1` repeats each case.
 
@@ -34,7 +36,7 @@ and 24 `quiet` hours. Only an earlier build ran the whole 24 hours (1,152 line f
 
 ## A disagreement between the two checkers
 
-The separate acceptance checker failed 23 of the 200 real `faults` runs, and our verdict 6. In each
+A separately written checker failed 23 of the 200 real `faults` runs, and our verdict 6. In each
 of the other 17, the first complaint is a substation "shown as known" while some of its relays were
 isolated inbound only. Those relays still report, so the view is right. That checker does not read
 the `direction` column, which this project added. It agreed on all 1,022 runs of the relief profiles.
@@ -50,3 +52,36 @@ their breakers, so only the frequency trace shows what is missing.
 
 At 20,000 relays, 624 never armed. Each server machine then receives 167,000 datagrams a second, and
 its tunnel already took a whole core at 83,000, so the tunnel is the likely cause. It was not confirmed.
+
+## The second measurement
+
+The [fleet protocol](fleet-protocol.md), the [local rules](cut-off-relays.md) and the
+[estimator](estimator-calibration.md) were then redesigned at the same time. Each build below was swept
+on new seeds, and its failures were used for the next. The redesigns first made things worse.
+
+| Commit | `protection` | `stress` | `scripted` |
+|---|---|---|---|
+| `3f49e2a` | 15 of 3,747 | | |
+| `b209cc6`: leases | 3 of 1,250 | 11 of 1,418 | 30 of 840 |
+| `7ec44a0`: separate time windows | 13 of 2,501 | 39 of 2,648 | 14 of 1,462 |
+| `310c74a`: new estimator and local rounds | 20 of 2,512 | 55 of 2,341 | 11 of 985 |
+| `38af724` | 0 of 1,838 | 11 of 1,200 | 5 of 600 |
+| `683d00e` | 9 of 5,452 | 19 of 3,590 | 18 of 1,680 |
+| `c8c9f7d` | 6 of 7,141 | 24 of 1,846 | 6 of 1,201 |
+| `9a90a65` | 5 of 5,825 | 2 of 1,396 | 6 of 1,276 |
+| `fde1d77` | 4 of 5,602 | 0 of 1,464 | 4 of 1,320 |
+| `4991965` | 0 of 5,918 | 1 of 1,090 | 1 of 1,436 |
+| `39ca1ee` | 2 of 5,600 | 4 of 2,429 | 7 of 2,030 |
+
+Two clean sweeps were each followed by failures, so a few thousand scenarios cannot show this rate.
+
+`b156ca3` then ran on seeds from 20,000,000 (virtual) and 30,000,000 (real). `docs/performance.md` has
+the figures, and [remaining-failures.md](remaining-failures.md) the causes. `stress` 25000474 and
+`scripted` 25000346 came later and are not diagnosed. Sweeps were stopped by time, so counts are not round.
+
+- The separately written checker passed all 1,200 real relief records. It read 61 of the 64 real `faults`
+  records and failed 3, each for a substation that was isolated inbound only, as above.
+- Only 64 of 200 planned `faults` runs on one machine were made, and no `relief_storm` run. Machines
+  stood idle for four minutes at the start, which used up the time for them.
+- Fewer failures cost speed in places. The median of `relief` went from 148 to 154 ms, the largest
+  unit's trip from about 180 to 205 ms, and `study` from 15 to 20 times real time to 12 or 13.

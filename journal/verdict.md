@@ -11,7 +11,7 @@ Passing runs say little about strictness, so 90 generated scenarios (30 each of 
 `faults` and `blackout` profiles) were each judged as they ran and with 4, 8 and 12 random corruptions:
 moved openings, changed modes and MW, dropped tables, views and faults, added server faults, shifted
 frequency and inverted responses. On all 360 records, the number of violations of each promise equalled
-that of the acceptance checker, a separate Python program. The records produced 25 kinds of violation.
+that of a separately written checker in Python. The records produced 25 kinds of violation.
 `verdict_test` has a failing record for every kind.
 
 A later comparison used 358 uncorrupted records: 310 `scripted` and 48 from seven other profiles, of which nine
