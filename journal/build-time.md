@@ -22,7 +22,7 @@ for minutes. Lint and the release build now run beside the sanitizer builds and 
 Real-time tests still never run beside a build, and they are half of what remains.
 
 One run of the new script, beside a sweep at idle priority, spent 490 s on lint, builds and sanitized
-unit tests, about 400 s in `./test`, 53 s on the package and 193 s on sanitized real-time tests. That is
-19 minutes, against an aim of 15. It stopped at two console tests that still expected four interlocks and
+unit tests, about 350 s in `./test`, 53 s on the package and 193 s on sanitized real-time tests. That is
+18 minutes, against an aim of 15. It stopped at two console tests that still expected four interlocks and
 a 12 s retry, so the last two steps were timed separately. `./demo` on 2 cores of a busy machine still took
 10 minutes, packages included, for a larger program.
