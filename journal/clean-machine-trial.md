@@ -67,3 +67,8 @@ every promise in a study. These failed:
   prints. Followers now forward commands.
 - **`store start-without`** failed after 30 s with every member stopped. The page now says that the
   other members must be running. It was not tried again.
+
+## `./test` as one command
+
+At `d798655`, with its packages installed and its programs already built, `./test` took 549 s on 2 cores.
+All 794 CTest tests and 25 console tests passed, except that the test that needs `tshark` was skipped.
