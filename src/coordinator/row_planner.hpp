@@ -5,12 +5,10 @@
 
 #include "coordinator/fleet_state.hpp"
 #include "core/options.hpp"
+#include "protocol/table_limits.hpp"
 #include "state/committed_state.hpp"
 
 namespace zomara {
-
-/// A relay's table has certainly expired this long after the report that the table echoes.
-inline constexpr Duration table_max_age = 30s;
 
 /// Decides each feeder's state and load for the next table. All that must survive a change of
 /// leader is in the previous committed table.

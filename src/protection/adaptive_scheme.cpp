@@ -69,7 +69,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
       std::max(missed_cut_until_, find_missed_opening(status) + missed_cut_duration);
   signaller_.handle_status(status);
   if (incident_) {
-    if (status.has_load()) {
+    if (status.has_load() && incident_->evidence.onset <= to_grid_time(status.incident_end_ns())) {
       tables_.adopt_order(status.order_id());
     }
     incident_->fleet.handle_status(now.grid, status);

@@ -52,7 +52,8 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
   const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
   if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
-    load_census_time_ = to_grid_time(status.census_ns());
+    max_load_onset_ = std::min(to_grid_time(status.incident_end_ns()),
+                               to_grid_time(status.census_ns()) + max_census_lead);
     std::tie(load_time_, load_sent_time_) = times;
   }
   if (participation_ != wire::PARTICIPATION_ACKNOWLEDGED) {
@@ -83,7 +84,7 @@ void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, double unconditio
 
 bool FleetKnowledge::has_current_load(GridTime now) const {
   return participation_ < wire::PARTICIPATION_AWAITED && now <= load_time_ + load_lifetime &&
-         load_time_ >= last_onset_ && load_census_time_ >= onset_ - max_census_lead;
+         load_time_ >= last_onset_ && onset_ <= max_load_onset_;
 }
 
 bool FleetKnowledge::has_lost_statuses(GridTime now) const {

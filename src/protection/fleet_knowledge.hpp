@@ -58,7 +58,8 @@ class FleetKnowledge {
   GridTime last_onset_;
   wire::FleetLoad load_;
   GridTime load_time_ = distant_past;
-  GridTime load_census_time_ = distant_past;
+  GridTime max_load_onset_ =
+      distant_past;  ///< `load_` does not apply to an incident that begins later.
   GridTime load_sent_time_ = distant_past;
   GridTime lead_expiry_ = distant_past;
   GridTime request_time_ = distant_past;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protection/scope.hpp"
+#include "protocol/table_limits.hpp"
 
 namespace zomara {
 namespace {
@@ -16,8 +17,6 @@ constexpr Duration scope_extension_delay = 300ms;
 /// More failures than the fault budget are more probably an overloaded host.
 constexpr double max_plausible_failed_share = 0.11;
 constexpr Duration deadline_extension = 300ms;
-/// An order is in every table for this long before it becomes active.
-constexpr Duration max_table_age = 30s;
 
 }  // namespace
 
@@ -217,7 +216,7 @@ bool FleetLedger::is_row_usable(FeederId feeder) const {
   const TabledFeeder& row = table_[feeder];
   const bool is_load_unknown = row.armed_time == distant_past &&
                                onset_ - get_observation(feeder).opened_time < max_table_gap;
-  return row.first_planned <= onset_ && row.last_planned > onset_ - max_table_age &&
+  return row.first_planned <= onset_ && row.last_planned > onset_ - table_max_age &&
          !is_load_unknown;
 }
 

@@ -136,7 +136,8 @@ class IncidentAggregator::Implementation {
   void adopt_census(GridTime now, GridTime onset, GridTime time) {
     if (!is_active_ || time > ledger_.get_census_time() + onset_tolerance) {
       begin_census(now, onset, time);
-    } else if (onset < ledger_.get_onset() && ledger_.get_onset() - onset < signal_period) {
+    } else if (time >= ledger_.get_onset() - onset_tolerance && onset < ledger_.get_onset() &&
+               ledger_.get_onset() - onset < signal_period) {
       // Concentrators converge on the earliest onset, and so on one order.
       ledger_.latch_order(onset);
     }
@@ -161,15 +162,23 @@ class IncidentAggregator::Implementation {
     }
   }
 
+  /// The latest onset that belongs to a confirmed loss's incident, or to the newest census.
+  GridTime get_incident_end() const {
+    return std::max(last_loss_time_ + incident_gap, ledger_.get_census_time() + onset_tolerance);
+  }
+
   void begin_census(GridTime now, GridTime onset, GridTime time) {
     // A new incident discards exclusions, which a notice for an earlier loss still relies on.
     const wire::ShedNotice& notice = notices_.get_notice();
     const bool has_earlier_notice = notice.rank() != 0 && to_grid_time(notice.issued_ns()) < onset;
+    const bool is_first_loss = !is_active_ || (!has_earlier_notice && onset > get_incident_end());
     const bool is_new_incident =
-        !is_active_ || (!has_earlier_notice && onset > last_loss_time_ + incident_gap &&
-                        onset > ledger_.get_census_time() + signal_period);
-    if (is_new_incident) {
+        !is_active_ || (is_first_loss && onset > ledger_.get_census_time() + signal_period);
+    // A cut-off relay takes its order from the first loss, and not from a line fault before it.
+    if (is_first_loss) {
       ledger_.latch_order(onset);
+    }
+    if (is_new_incident) {
       ledger_.begin_incident(time);
     }
     if (!is_active_) {
@@ -244,9 +253,12 @@ class IncidentAggregator::Implementation {
     status.set_as_of_ns(to_nanoseconds(times_.as_of));
     status.set_census_ns(to_nanoseconds(ledger_.get_census_time()));
     status.set_onset_ns(to_nanoseconds(ledger_.get_onset()));
+    GridTime incident_end = get_incident_end();
     if (published_notice_.rank() != 0) {
       *status.mutable_notice() = published_notice_;
+      incident_end = std::max(incident_end, now);
     }
+    status.set_incident_end_ns(to_nanoseconds(incident_end));
     if (has_reliable_load()) {
       status.set_order_id(ledger_.get_order_id());
       ledger_.write_load(times_, *status.mutable_load());

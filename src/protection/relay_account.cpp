@@ -72,7 +72,8 @@ std::optional<std::uint32_t> RelayAccount::find_current_peer(const FleetTimes& t
 }
 
 bool RelayAccount::is_opening(const FleetTimes& times) const {
-  return times.complete <= command_time_ + breaker_confirmation_time + sample_period;
+  return has_pending_command() &&
+         times.complete <= observation.heard_time + breaker_confirmation_time + sample_period;
 }
 
 bool RelayAccount::is_excluded(GridTime time) const {
@@ -80,6 +81,10 @@ bool RelayAccount::is_excluded(GridTime time) const {
 }
 
 bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const {
+  if (has_pending_command() &&
+      times.complete > observation.heard_time + opening_timeout + extension) {
+    return true;
+  }
   return covered_duration_ >= max_covered_duration + extension ||
          (is_unable() && times.as_of >= reset_time_ + reply_timeout + extension) ||
          (is_late() && !is_opening(times) && times.complete >= deadline_ + extension);
@@ -132,7 +137,7 @@ wire::Participation RelayAccount::compute_participation(const FleetTimes& times)
   if (is_excluded(times.as_of)) {
     return wire::PARTICIPATION_EXCLUDED;
   }
-  if (needs_reply_ && observation.heard_time < reset_time_) {
+  if (has_pending_command() || (needs_reply_ && observation.heard_time < reset_time_)) {
     return wire::PARTICIPATION_AWAITED;
   }
   if (is_late()) {
@@ -150,7 +155,8 @@ bool RelayAccount::has_current_exclusion(GridTime as_of) const {
 }
 
 GridTime RelayAccount::get_last_opening_time() const {
-  return std::max(observation.lease_expiry, command_time_) + breaker_confirmation_time;
+  return std::max(observation.lease_expiry + breaker_confirmation_time,
+                  command_time_ + opening_timeout);
 }
 
 bool RelayAccount::is_replaceable(const FleetTimes& times) const {

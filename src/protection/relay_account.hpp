@@ -77,6 +77,11 @@ class RelayAccount {
 
  private:
   bool is_late() const { return observation.heard_time < requested_; }
+  /// Whether its newest signal reports a trip command. It commands only once, so it needs no lease.
+  bool has_pending_command() const {
+    return observation.readiness == wire::READINESS_OPENING &&
+           observation.heard_time >= reset_time_;
+  }
   bool is_excluded(GridTime time) const;
   void record_lease(const FleetTimes& times, bool is_covered);
   wire::Participation compute_participation(const FleetTimes& times) const;

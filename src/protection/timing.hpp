@@ -40,6 +40,11 @@ inline constexpr Duration load_lifetime = status_period + 80ms;
 inline constexpr Duration max_breaker_time = 82ms;
 inline constexpr Duration breaker_confirmation_time = 100ms;
 
+/// A pause can fall between deciding and sending, and other relays soon replace the load.
+inline constexpr Duration trip_command_lifetime = 80ms;
+/// A breaker that is still closed this long after its trip command is stuck.
+inline constexpr Duration opening_timeout = trip_command_lifetime + breaker_confirmation_time;
+
 /// A concentrator repeats a change to its peers for the first time, and everything in the second.
 inline constexpr Duration share_repeat_duration = 120ms;
 inline constexpr Duration share_refresh_period = 160ms;

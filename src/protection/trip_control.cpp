@@ -3,8 +3,6 @@
 namespace zomara {
 namespace {
 
-/// A pause can fall between deciding and sending, and other relays soon replace the load.
-constexpr Duration command_lifetime = 80ms;
 constexpr Duration fixed_stage_retry_period = 1s;
 /// Short enough for a breaker that was stuck to be counted again before a separate incident.
 constexpr Duration adaptive_retry_period = 7s;
@@ -58,14 +56,13 @@ TripDecision& TripControl::command_trip(GridTime now, TripMode mode, TableVersio
                                                       .mode = mode,
                                                       .table_version = version,
                                                       .operation_count = breaker_.operation_count,
-                                                      .expiry = now + command_lifetime}});
+                                                      .expiry = now + trip_command_lifetime}});
 }
 
 bool TripControl::has_current_sample(GridTime now) const { return now - sample_time_ <= max_stall; }
 
 bool TripControl::is_opening() const {
-  return !breaker_.is_open &&
-         sample_time_ - command_time_ < command_lifetime + breaker_confirmation_time;
+  return !breaker_.is_open && sample_time_ - command_time_ < opening_timeout;
 }
 
 }  // namespace zomara

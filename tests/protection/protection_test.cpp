@@ -50,6 +50,7 @@ class SingleRelay {
     status.set_lease_expiry_ns(to_nanoseconds(plant_.get_time() + 40ms));
     status.set_participation(wire::PARTICIPATION_COUNTED);
     status.set_order_id(1);
+    status.set_incident_end_ns(status.sent_ns());
     return status;
   }
 

@@ -23,12 +23,13 @@ class OverdueRelay : public testing::Test {
     while (times.as_of < start_time + elapsed) {
       times.as_of += sample_period;
       times.complete = times.as_of;
-      account.update_state(times, false, 0s);
+      account.update_state(times, is_covered, 0s);
     }
   }
 
   RelayAccount account{true};
   FleetTimes times;
+  bool is_covered = false;
 };
 
 TEST_F(OverdueRelay, IsExcludedOnlyOnceARunningPeerAgrees) {
@@ -48,6 +49,47 @@ TEST_F(OverdueRelay, IsReplaceableOnlyAfterItsLastLeaseAndTheBreakerTime) {
   EXPECT_FALSE(account.is_replaceable(times));
   run_until(lease_end + breaker_confirmation_time);
   EXPECT_TRUE(account.is_replaceable(times));
+}
+
+/// The relay reported a trip command at `command_time`, and a notice covers it.
+class CommandedRelay : public OverdueRelay {
+ protected:
+  static constexpr Duration command_time = 40ms;
+
+  CommandedRelay() {
+    is_covered = true;
+    run_until(command_time);
+    record_signal(wire::READINESS_OPENING);
+  }
+
+  void record_signal(wire::Readiness readiness) {
+    account.observation.merge_with({.heard_time = times.as_of, .readiness = readiness});
+  }
+};
+
+TEST_F(CommandedRelay, GetsNoLeaseAndIsReplaceableOnceItsCommandHasExpired) {
+  run_until(command_time + opening_timeout);
+  EXPECT_EQ(account.observation.lease_expiry, distant_past);
+  EXPECT_FALSE(account.is_replaceable(times));
+  run_until(command_time + opening_timeout + 2 * sample_period);
+  EXPECT_TRUE(account.is_replaceable(times));
+}
+
+TEST_F(CommandedRelay, IsReplaceableAsSoonAsItReportsAStuckBreaker) {
+  run_until(command_time + 160ms);
+  record_signal(wire::READINESS_OPENING);
+  run_until(command_time + 200ms);
+  EXPECT_FALSE(account.is_replaceable(times));
+  record_signal(wire::READINESS_UNABLE);
+  run_until(command_time + 220ms);
+  EXPECT_TRUE(account.is_replaceable(times));
+}
+
+TEST_F(CommandedRelay, IsNotExcludedForACommandInAnEarlierIncident) {
+  times.as_of = start_time + 60s;
+  account.reset_state(times.as_of, true);
+  run_until(60s + sample_period);
+  EXPECT_EQ(account.get_participation(), wire::PARTICIPATION_AWAITED);
 }
 
 }  // namespace
