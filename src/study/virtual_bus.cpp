@@ -47,8 +47,14 @@ void VirtualBus::publish_lagged_samples(GridTime earliest_time, Duration max_lag
 
 void VirtualBus::deliver_samples(const std::vector<Sample>& samples, std::size_t first_index,
                                  std::size_t stride) {
+  prefetch_lists_.resize(samples.size() + 2 * lag_group_count);
   for (std::size_t index = first_index; index < samples.size(); index += stride) {
-    relays_[index].receive_sample(samples[index]);
+    prefetch_object(prefetch_lists_[index + 2 * stride]);
+    prefetch_lists_[index + stride].prefetch_ranges();
+    prefetch_lists_[index].record_ranges([&] {
+      prefetch_object(relays_[index]);
+      relays_[index].receive_sample(samples[index]);
+    });
   }
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "core/prefetch.hpp"
 #include "study/virtual_relay.hpp"
 
 namespace zomara {
@@ -27,6 +28,8 @@ class VirtualBus {
   Environment& environment_;
   std::deque<VirtualRelay>& relays_;
   std::array<GridTime, lag_group_count> delivery_times_{};
+  /// By relay, then empty lists for `deliver_samples` to look ahead into.
+  std::vector<PrefetchList> prefetch_lists_;
 };
 
 }  // namespace zomara
