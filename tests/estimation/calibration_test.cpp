@@ -12,7 +12,7 @@ int expect_safe_trials(TrialKind kind, PlantSettings settings, const SystemOptio
   int under_shed_count = 0;
   for (settings.seed = 1; settings.seed <= trial_count; ++settings.seed) {
     SCOPED_TRACE(testing::Message() << trial_kind_names[to_index(kind)] << " " << settings.seed);
-    const TrialResult result = CalibrationTrial(kind, settings, options).run_trial();
+    const TrialResult result = CalibrationTrial({kind, settings}, options).run_trial();
     EXPECT_LE(result.excess_ratio, 1);
     EXPECT_FALSE(result.is_over_shed());
     under_shed_count += result.is_under_shed() ? 1 : 0;

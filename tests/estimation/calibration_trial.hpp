@@ -23,6 +23,7 @@ struct TrialResult {
   double decision_time_s = std::numeric_limits<double>::infinity();
 
   double get_band_mw() const { return std::max(0.1 * lost_mw, 3.0); }
+  bool is_harmful() const { return excess_ratio > 1; }
   bool is_over_shed() const { return shed_mw > lost_mw + get_band_mw(); }
   bool is_under_shed() const { return lost_mw >= 10 && shed_mw < lost_mw - get_band_mw(); }
 };
@@ -34,13 +35,14 @@ class CalibrationTrial {
   using Observer = std::function<void(double time_s, std::size_t estimator_index,
                                       const DeficitEstimate&, const TrialResult&)>;
 
-  CalibrationTrial(TrialKind kind, const PlantSettings& base, const SystemOptions& options)
-      : draw_(kind, base), fixture_(draw_.settings, options), options_(options) {
+  CalibrationTrial(TrialDraw draw, const SystemOptions& options)
+      : draw_(std::move(draw)), fixture_(draw_.settings, options), options_(options) {
     for (const auto& [time_s, event] : draw_.events) {
       fixture_.schedule_event(time_s, event);
     }
     BreakerStuck stuck;
-    for (std::size_t feeder = base.seed % 20; feeder < fixture_.grid.feeders.size(); feeder += 20) {
+    for (std::size_t feeder = draw_.settings.seed % 20; feeder < fixture_.grid.feeders.size();
+         feeder += 20) {
       stuck.feeders.push_back(to_id<FeederId>(feeder));
     }
     fixture_.schedule_event(0, stuck);

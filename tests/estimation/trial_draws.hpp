@@ -22,15 +22,19 @@ enum class TrialKind : std::uint8_t {
   sample_gap,   ///< Each relay misses up to 12 samples near one of two losses.
   late_start,   ///< Relays start between two losses.
   load_ramp,
-  restore,  ///< Feeders close before and after the loss.
-  no_loss,  ///< 5 MW of load is switched on, in half of the trials near a sag.
+  restore,      ///< Feeders close before and after the loss.
+  no_loss,      ///< 5 MW of load is switched on, in half of the trials near a sag.
+  idle_trip,    ///< A unit trips at under 5 MW, up to 3 s before the loss.
+  after_start,  ///< Another unit has synchronized up to 3 s before the loss.
+  manual_shed,  ///< Its last step is up to 0.3 s before the loss.
+  load_step,    ///< Up to 5 MW of load is switched off, up to 1 s before the loss.
 };
 
 /// Indexed by `TrialKind`.
-inline constexpr std::array<std::string_view, 14> trial_kind_names = {
-    "unit",       "no_unit",   "large",      "small",       "starting_unit",
-    "inside_sag", "sag_edge",  "phase_jump", "second_loss", "sample_gap",
-    "late_start", "load_ramp", "restore",    "no_loss"};
+inline constexpr std::array<std::string_view, 18> trial_kind_names = {
+    "unit",     "no_unit",    "large",       "small",       "starting_unit", "inside_sag",
+    "sag_edge", "phase_jump", "second_loss", "sample_gap",  "late_start",    "load_ramp",
+    "restore",  "no_loss",    "idle_trip",   "after_start", "manual_shed",   "load_step"};
 
 /// The plant and the events of one calibration trial.
 class TrialDraw {
@@ -43,10 +47,15 @@ class TrialDraw {
       settings.frequency_noise_hz = random_.draw_uniform(0.0005, 0.003);
       settings.load_voltage_exponent = random_.draw_uniform(0.5, 2);
     }
-    const bool has_lead_in = kind == TrialKind::starting_unit || kind == TrialKind::restore;
+    const bool has_lead_in = kind == TrialKind::starting_unit || kind == TrialKind::restore ||
+                             kind == TrialKind::idle_trip || kind == TrialKind::after_start ||
+                             kind == TrialKind::manual_shed;
     first_loss_s = last_loss_s = random_.draw_uniform(2, 3) + (has_lead_in ? 8 : 0);
     draw_events(kind);
   }
+
+  /// The caller adds the events and the times of the losses.
+  explicit TrialDraw(PlantSettings plant) : settings(std::move(plant)), random_(settings.seed) {}
 
   PlantSettings settings;
   std::vector<std::pair<double, PlantEvent>> events;
@@ -65,8 +74,7 @@ class TrialDraw {
       case TrialKind::large:
         return add_loss(0.2, 100);
       case TrialKind::small:
-        events.emplace_back(last_loss_s, GenerationLoss{draw_bus(), random_.draw_uniform(10, 15)});
-        return;
+        return add_small_loss();
       case TrialKind::starting_unit:
         return add_starting_unit();
       case TrialKind::inside_sag:
@@ -88,16 +96,35 @@ class TrialDraw {
       case TrialKind::restore:
         add_restore();
         break;
+      case TrialKind::idle_trip:
+        add_idle_trip();
+        break;
+      case TrialKind::after_start:
+        add_unit_start(draw_other_unit(0), random_.draw_uniform(0, 3));
+        break;
+      case TrialKind::manual_shed:
+        add_manual_shed();
+        return add_small_or_any_loss();
+      case TrialKind::load_step:
+        events.emplace_back(first_loss_s - square(random_.draw_uniform()),
+                            LoadStep{draw_bus(), random_.draw_uniform(-5, 0)});
+        return add_small_or_any_loss();
     }
     add_loss();
   }
 
-  std::size_t draw_unit(double minimum_mw) {
+  /// Never the same unit twice in a row.
+  std::size_t draw_other_unit(double minimum_mw) {
     std::size_t unit = 0;
     do {
       unit = random_.draw_index(grid_.units.size());
-    } while (grid_.units[unit].max_mw < minimum_mw || unit == tripped_unit_);
-    tripped_unit_ = unit;
+    } while (grid_.units[unit].max_mw < minimum_mw || unit == previous_unit_);
+    previous_unit_ = unit;
+    return unit;
+  }
+
+  std::size_t add_unit_trip(double minimum_mw) {
+    const std::size_t unit = draw_other_unit(minimum_mw);
     events.emplace_back(last_loss_s, UnitTrip{to_id<UnitId>(unit)});
     return unit;
   }
@@ -110,19 +137,49 @@ class TrialDraw {
                           GenerationLoss{draw_bus(), random_.draw_uniform(minimum_mw, 170)});
       return;
     }
-    const std::size_t unit = draw_unit(minimum_mw);
+    const std::size_t unit = add_unit_trip(minimum_mw);
     if (settings.output_mw[unit] < minimum_mw || random_.draw_bernoulli(0.5)) {
       settings.output_mw[unit] = random_.draw_uniform(minimum_mw, grid_.units[unit].max_mw);
     }
   }
 
-  void add_starting_unit() {
-    const std::size_t unit = draw_unit(0);
+  void add_small_loss() {
+    events.emplace_back(last_loss_s, GenerationLoss{draw_bus(), random_.draw_uniform(10, 15)});
+  }
+
+  void add_small_or_any_loss() { random_.draw_bernoulli(0.5) ? add_small_loss() : add_loss(); }
+
+  void add_unit_start(std::size_t unit, double lead_s) {
     settings.output_mw[unit] = 0;
-    const double start_s = first_loss_s - random_.draw_uniform(0.5, 9);
-    events.emplace_back(start_s, UnitStart{to_id<UnitId>(unit),
-                                           random_.draw_uniform(0.5, 1) * grid_.units[unit].max_mw,
-                                           random_.draw_uniform(2, 12)});
+    events.emplace_back(
+        first_loss_s - lead_s,
+        UnitStart{to_id<UnitId>(unit), random_.draw_uniform(0.5, 1) * grid_.units[unit].max_mw,
+                  random_.draw_uniform(2, 12)});
+  }
+
+  void add_starting_unit() {
+    const std::size_t unit = add_unit_trip(0);
+    add_unit_start(unit, random_.draw_uniform(0.5, 9));
+  }
+
+  void add_idle_trip() {
+    const std::size_t unit = add_unit_trip(60);
+    const double lead_s = random_.draw_uniform(0.5, 5);
+    settings.output_mw[unit] = 0;
+    events.emplace_back(
+        first_loss_s - lead_s,
+        UnitStart{to_id<UnitId>(unit), 0.1 + 4.9 * square(random_.draw_uniform()), lead_s});
+    last_loss_s += random_.draw_uniform(0.2, 3);
+  }
+
+  void add_manual_shed() {
+    const double last_step_s = first_loss_s - random_.draw_uniform(0.03, 0.3);
+    for (std::size_t index = 4 * (1 + random_.draw_index(3)); index-- > 0;) {
+      const std::size_t step = index / 4;
+      const auto feeder = to_id<FeederId>(random_.draw_index(grid_.feeders.size()));
+      events.emplace_back(last_step_s - 0.8 * step + random_.draw_uniform(0, 0.03),
+                          LocalSwitching{feeder, true});
+    }
   }
 
   void add_sag(TrialKind kind) {
@@ -181,7 +238,7 @@ class TrialDraw {
 
   const Grid& grid_ = get_builtin_grid();
   Random random_;
-  std::optional<std::size_t> tripped_unit_;
+  std::optional<std::size_t> previous_unit_;
 };
 
 }  // namespace zomara
