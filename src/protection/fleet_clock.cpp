@@ -12,6 +12,8 @@ constexpr double weight_decay_per_sample = 0.8;
 constexpr double slowest_quantile = 0.99;
 /// Few relays are both later than this and have one of the slowest breakers.
 constexpr double command_quantile = 0.8;
+/// A busy peer forwards a signal within this time.
+constexpr Duration share_delay = 4ms;
 constexpr Duration max_share_period = sample_period + 5ms;
 constexpr Duration peer_timeout = 100ms;
 /// Shares repeat each change for longer than this, so a shorter gap hides nothing.
@@ -96,13 +98,25 @@ bool FleetClock::is_peer_current(std::uint32_t peer_index) const {
 }
 
 GridTime FleetClock::get_complete(GridTime now) const {
-  GridTime complete = get_local_complete(now);
+  GridTime slowest = GridTime::max();
+  GridTime second_slowest = GridTime::max();
+  std::size_t current_count = 0;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     if (is_peer_current(index)) {
-      complete = std::min(complete, peers_[index].complete);
+      second_slowest = std::clamp(peers_[index].complete, slowest, second_slowest);
+      slowest = std::min(slowest, peers_[index].complete);
+      ++current_count;
     }
   }
-  return complete;
+  // Every signal goes to two concentrators, so any one of them can be down or late.
+  const bool has_every_peer = current_count + 1 == peers_.size();
+  return std::min(get_local_complete(now), has_every_peer ? second_slowest : slowest);
+}
+
+GridTime FleetClock::get_reported(GridTime now) const {
+  const Duration delay = get_lateness_quantile(command_quantile) + share_delay;
+  return std::max(get_complete(now),
+                  floor_to_sample(std::min(get_arrival_time(now) - delay, as_of_)));
 }
 
 FleetTimes FleetClock::get_times(GridTime now) const {
@@ -113,6 +127,7 @@ FleetTimes FleetClock::get_times(GridTime now) const {
   }
   return {.as_of = as_of_,
           .complete = complete,
+          .reported = get_reported(now),
           .settled = floor_to_sample(complete - max_breaker_time -
                                      get_lateness_quantile(command_quantile)),
           .lateness = lateness_,

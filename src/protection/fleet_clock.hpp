@@ -15,8 +15,11 @@ namespace zomara {
 struct FleetTimes {
   GridTime as_of = distant_past;     ///< The newest time that any signal or share has carried.
   GridTime complete = distant_past;  ///< The newest sample whose signals have all arrived.
-  GridTime settled = distant_past;   ///< Commands decided up to this sample show in `complete`.
-  Duration lateness{};               ///< From a sample to the arrival of its slowest signals.
+  /// The newest sample for which nearly all have. It serves only decisions that a missing opening
+  /// makes smaller.
+  GridTime reported = distant_past;
+  GridTime settled = distant_past;  ///< Commands decided up to this sample show in `complete`.
+  Duration lateness{};              ///< From a sample to the arrival of its slowest signals.
   bool has_gap = false;  ///< Messages were missed, and the peers have yet to repeat them all.
   std::vector<bool> is_peer_current;  ///< By concentrator.
 
@@ -40,6 +43,7 @@ class FleetClock {
   bool knows_exclusions(GridTime now) const { return now - gap_time_ >= 2 * sample_period; }
 
   GridTime get_complete(GridTime now) const;
+  GridTime get_reported(GridTime now) const;
 
   /// `FleetTimes::complete` for this concentrator's own relays alone.
   GridTime get_local_complete(GridTime now) const;

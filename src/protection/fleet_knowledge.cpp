@@ -27,10 +27,11 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
          is_recent(status.onset_ns(), now, max_onset_age) &&
          is_recent(status.census_ns(), now, max_onset_age) &&
          (!status.has_load() || (is_recent(load.complete_ns(), now, max_onset_age) &&
+                                 is_recent(load.reported_ns(), now, max_onset_age) &&
                                  is_recent(load.settled_ns(), now, max_onset_age))) &&
          std::isfinite(status.notice().cut_mw()) && is_valid_profile(load.following()) &&
-         is_valid_profile(load.awaited()) && is_valid_profile(load.silent_closed()) &&
-         is_valid_profile(load.silent_unobserved()) &&
+         is_valid_profile(load.awaited()) && is_valid_profile(load.overdue()) &&
+         is_valid_profile(load.silent_closed()) && is_valid_profile(load.silent_unobserved()) &&
          std::all_of(load.opened().begin(), load.opened().end(),
                      [](const wire::OpenedLoad& group) { return std::isfinite(group.load_mw()); });
 }
@@ -73,11 +74,11 @@ double FleetKnowledge::get_opened_after_mw(GridTime time) const {
 }
 
 void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const {
-  const GridTime complete = to_grid_time(load_.complete_ns());
-  const double load_mw = get_opened_mw() - get_opened_after_mw(complete);
+  const GridTime reported = get_reported_time();
+  const double load_mw = get_opened_mw() - get_opened_after_mw(reported);
   if (load_mw > min_confirmed_load_share * get_load_below_mw(load_.following(), max_feeder_count)) {
     estimator.set_confirmed_shed(
-        complete, load_mw,
+        reported, load_mw,
         get_load_below_mw(load_.silent_unobserved(), 2 * unconditional_mw + load_mw));
   }
 }

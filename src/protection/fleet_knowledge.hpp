@@ -31,6 +31,14 @@ class FleetKnowledge {
   /// Every command decided at a sample up to this one shows in `get_load`.
   GridTime get_settled_time() const { return to_grid_time(load_.settled_ns()); }
 
+  /// Nearly every opening up to this sample shows in `get_load`.
+  GridTime get_reported_time() const { return to_grid_time(load_.reported_ns()); }
+
+  /// Every command decided up to this sample shows in a trace at `get_reported_time`.
+  GridTime get_traced_time() const {
+    return get_settled_time() + (get_reported_time() - to_grid_time(load_.complete_ns()));
+  }
+
   /// The rank of the notice in the newest status, or 0.
   std::uint32_t get_notice_rank() const { return notice_rank_; }
 
@@ -39,7 +47,7 @@ class FleetKnowledge {
   /// The part of it that the sample at `time` does not show.
   double get_opened_after_mw(GridTime time) const;
 
-  /// Gives `estimator` the opened load at the newest sample for which every signal has arrived.
+  /// Gives `estimator` the opened load at `get_reported_time`.
   void confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const;
 
   /// The relay has sent a notice for its own rank, which a status must answer.

@@ -154,13 +154,15 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     const LoadClass load_class = classify_feeder(*feeder, times, rank <= cut_rank, extension);
     has_changed = std::exchange(entry.load_class, load_class) != load_class || has_changed;
     const double load_mw = table_[*feeder].load_mw;
-    if (load_class == LoadClass::following || load_class == LoadClass::awaited ||
+    if ((load_class >= LoadClass::following && load_class <= LoadClass::overdue) ||
         entry.account.observation.opened_time >= census_time_) {
       cut_mw_[rank] += load_mw;
     } else if (load_class == LoadClass::opened) {
       earlier_shed_mw_ += load_mw;
     } else if (load_class != LoadClass::inactive) {
       silent_mw += std::abs(load_mw);
+    }
+    if (load_class >= LoadClass::overdue) {
       silent_extent_mw_ = cut_mw_[rank] + earlier_shed_mw_ + silent_mw;
     }
     const wire::Participation participation = entry.account.get_participation();
@@ -208,6 +210,9 @@ FleetLedger::LoadClass FleetLedger::classify_feeder(FeederId feeder, const Fleet
   }
   if (account.is_replaceable(times)) {
     return account.is_observed(times) ? LoadClass::silent_closed : LoadClass::silent_unobserved;
+  }
+  if (account.is_overdue(times)) {
+    return LoadClass::overdue;
   }
   return has_replied ? LoadClass::following : LoadClass::awaited;
 }

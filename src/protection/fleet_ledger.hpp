@@ -86,6 +86,7 @@ class FleetLedger {
     opened,
     following,
     awaited,
+    overdue,
     silent_closed,
     silent_unobserved
   };
@@ -126,7 +127,8 @@ class FleetLedger {
   std::vector<Entry> entries_;
   std::vector<double> cut_mw_;  ///< By rank.
   double earlier_shed_mw_ = 0;
-  double silent_extent_mw_ = 0;         ///< The ranked load through the last replaceable feeder.
+  double silent_extent_mw_ =
+      0;  ///< The ranked load through the last overdue or replaceable feeder.
   std::uint32_t highest_cut_rank_ = 0;  ///< Of all notices of the incident.
   std::uint32_t last_scope_rank_ = 0;
   GridTime onset_ = distant_past;

@@ -30,6 +30,7 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
   LoadProfileBuilder awaited = make_rank_profile(awaited_bin_count, entries_.size());
   LoadProfileBuilder closed(silent_bin_count, silent_extent_mw_ / silent_bin_count);
   LoadProfileBuilder unobserved = closed;
+  LoadProfileBuilder overdue(awaited_bin_count, silent_extent_mw_ / awaited_bin_count);
   double preceding_mw = 0;
   for (std::uint32_t rank = 1; rank <= entries_.size(); ++rank) {
     const std::optional<FeederId> feeder = fetch_ranked_feeder(rank);
@@ -44,6 +45,9 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
         continue;
       case LoadClass::opened:
         break;
+      case LoadClass::overdue:
+        overdue.add_load(preceding_mw, use_silent_allowance_ ? row.load_mw : 0);
+        [[fallthrough]];
       case LoadClass::awaited:
         awaited.add_load(row.rank - 1, use_silent_allowance_ ? row.load_mw : 0);
         [[fallthrough]];
@@ -62,9 +66,11 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
   }
   following.write_profile(*load.mutable_following());
   awaited.write_profile(*load.mutable_awaited());
+  overdue.write_profile(*load.mutable_overdue());
   closed.write_profile(*load.mutable_silent_closed());
   unobserved.write_profile(*load.mutable_silent_unobserved());
   load.set_complete_ns(to_nanoseconds(times.complete));
+  load.set_reported_ns(to_nanoseconds(times.reported));
   load.set_settled_ns(to_nanoseconds(times.settled));
   write_openings(times, load);
 }

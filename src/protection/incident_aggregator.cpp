@@ -17,6 +17,10 @@ constexpr Duration idle_timeout = 500ms;
 
 /// The notices of one sample arrive in a burst, and are forwarded together.
 constexpr Duration min_publication_gap = 2ms;
+/// A publication passes over the whole ledger. In a large fleet, one that is not urgent waits this
+/// long for each feeder, and a notice is urgent only if it adds a share of the ranks.
+constexpr Duration routine_gap_per_feeder = 700ns;
+constexpr std::size_t feeders_per_urgent_rank = 2000;
 /// After this long with no change, the state is published only once a sample.
 constexpr Duration busy_duration = 300ms;
 
@@ -89,8 +93,7 @@ class IncidentAggregator::Implementation {
 
   void handle_timer(GridTime now, Outbox& outbox) {
     expire_state(now);
-    const bool is_quiet = now - changed_time_ >= busy_duration && !is_urgent(now);
-    if (is_active_ && now - published_time_ >= (is_quiet ? sample_period : min_publication_gap)) {
+    if (is_active_ && now - published_time_ >= get_publication_gap(now)) {
       publish_state(now, outbox);
     }
   }
@@ -199,15 +202,28 @@ class IncidentAggregator::Implementation {
   }
 
   bool is_urgent(GridTime now) const {
-    return has_new_census_ || has_new_notice() ||
+    const bool has_urgent_notice =
+        has_new_notice() && notices_.get_notice().rank() - published_notice_.rank() >=
+                                grid_.feeders.size() / feeders_per_urgent_rank;
+    return has_new_census_ || has_urgent_notice ||
            clock_.get_local_complete(now) > shared_complete_ ||
-           clock_.get_complete(now) > times_.complete;
+           clock_.get_complete(now) > times_.complete || clock_.get_reported(now) > times_.reported;
+  }
+
+  Duration get_publication_gap(GridTime now) const {
+    if (is_urgent(now)) {
+      return min_publication_gap;
+    }
+    return now - changed_time_ >= busy_duration
+               ? sample_period
+               : std::clamp<Duration>(routine_gap_per_feeder * grid_.feeders.size(),
+                                      min_publication_gap, sample_period);
   }
 
   void publish_state(GridTime now, Outbox& outbox) {
-    const GridTime previous_complete = std::exchange(times_, clock_.get_times(now)).complete;
-    if (times_.complete > previous_complete) {
-      schedule_.record_complete_sample(now);
+    const GridTime previous_reported = std::exchange(times_, clock_.get_times(now)).reported;
+    if (times_.reported > previous_reported) {
+      schedule_.record_reported_sample(now);
     }
     notices_.retry_held_notice(now);
     const bool has_change = std::exchange(has_new_census_, false) || has_new_notice();

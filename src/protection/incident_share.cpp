@@ -43,9 +43,12 @@ std::size_t append_observation(FeederId feeder, const FeederObservation& observa
   return size;
 }
 
-/// A newer reading of the same position is no news.
-bool has_changed(FeederObservation sent, const FeederObservation& current) {
-  sent.read_time = current.read_time;
+/// A newer reading of the same position is news only while the feeder's relay owes a signal.
+bool has_changed(FeederObservation sent, const FeederObservation& current,
+                 wire::Participation participation) {
+  if (participation < wire::PARTICIPATION_LATE) {
+    sent.read_time = current.read_time;
+  }
   return sent != current;
 }
 
@@ -86,12 +89,13 @@ std::vector<std::shared_ptr<wire::Message>> ShareWriter::make_shares(
       continue;
     }
     SentFeeder& sent = sent_[index];
-    if (has_changed(sent.observation, observation)) {
+    const wire::Participation participation = ledger.get_standing(feeder).participation;
+    if (has_changed(sent.observation, observation, participation)) {
       sent = {observation, now};
     }
     // A peer must know every exclusion before it grants a lease.
     const bool is_refreshed =
-        ledger.get_standing(feeder).participation == wire::PARTICIPATION_EXCLUDED ||
+        participation == wire::PARTICIPATION_EXCLUDED ||
         (index + repeat_count_) % (share_refresh_period / max_repeat_period) == 0;
     if (sent.change_time == now ||
         (is_repeat && (is_refreshed || now - sent.change_time <= share_repeat_duration))) {

@@ -167,6 +167,11 @@ bool RelayAccount::is_replaceable(const FleetTimes& times) const {
                          times.complete >= get_last_opening_time());
 }
 
+bool RelayAccount::is_overdue(const FleetTimes& times) const {
+  return is_late() && observation.read_time < requested_ && command_time_ < reset_time_ &&
+         times.complete >= deadline_ - reply_timeout + sample_period;
+}
+
 bool RelayAccount::is_observed(const FleetTimes& times) const {
   GridTime needed = times.complete >= deadline_ ? requested_ : distant_past;
   if (may_have_acted() && !is_unable()) {

@@ -72,6 +72,9 @@ class RelayAccount {
   /// Whether another relay still reads its breaker.
   bool is_observed(const FleetTimes& times) const;
 
+  /// Whether it has owed a signal for two samples, in which no other relay has read its breaker.
+  bool is_overdue(const FleetTimes& times) const;
+
   /// Whether it may have acted on a notice or a load in this incident.
   bool may_have_acted() const { return was_notified_ || command_time_ >= reset_time_; }
 

@@ -15,13 +15,14 @@ void record_signals(FleetClock& clock, Duration sample, Duration lateness, int c
   }
 }
 
-void record_share(FleetClock& clock, Duration sent, Duration complete) {
+void record_share(FleetClock& clock, Duration sent, Duration complete,
+                  std::uint32_t peer_index = 1) {
   wire::IncidentShare share;
   share.set_first_sent_ns(to_nanoseconds(start_time));
   share.set_sent_ns(to_nanoseconds(start_time + sent));
   share.set_as_of_ns(share.sent_ns());
   share.set_complete_ns(to_nanoseconds(start_time + complete));
-  clock.record_share(start_time + sent, 1, share);
+  clock.record_share(start_time + sent, peer_index, share);
 }
 
 TEST(FleetClock, WaitsForOneLateHostButNotForOneLateRelay) {
@@ -55,6 +56,26 @@ TEST(FleetClock, WaitsForAPeerUntilItFallsSilent) {
     EXPECT_EQ(clock.get_complete(start_time + sample + 10ms) - start_time,
               sample > 100ms ? sample : 0ms);
   }
+}
+
+TEST(FleetClock, WaitsForTwoLatePeersButNotForOne) {
+  FleetClock clock(4);
+  record_signals(clock, 60ms, 3ms, 100);
+  record_share(clock, 65ms, 0ms, 1);
+  record_share(clock, 65ms, 20ms, 2);
+  record_share(clock, 65ms, 60ms, 3);
+  EXPECT_EQ(clock.get_complete(start_time + 70ms) - start_time, 20ms);
+  record_share(clock, 70ms, 60ms, 2);
+  EXPECT_EQ(clock.get_complete(start_time + 70ms) - start_time, 60ms);
+}
+
+TEST(FleetClock, ReportsASampleBeforeItsSlowestSignalsArrive) {
+  FleetClock clock(3);
+  record_signals(clock, 140ms, 3ms, 500);
+  record_signals(clock, 60ms, 83ms, 25);
+  const FleetTimes times = clock.get_times(start_time + 150ms);
+  EXPECT_EQ(times.reported - start_time, 140ms);
+  EXPECT_EQ(times.complete - start_time, 60ms);
 }
 
 TEST(FleetClock, ReportsAGapInItsPeersShares) {

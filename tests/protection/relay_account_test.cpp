@@ -41,6 +41,14 @@ TEST_F(OverdueRelay, IsExcludedOnlyOnceARunningPeerAgrees) {
   EXPECT_EQ(account.get_participation(), wire::PARTICIPATION_EXCLUDED);
 }
 
+TEST_F(OverdueRelay, IsOverdueOnlyWhileNoNeighbourReadsItsBreaker) {
+  EXPECT_FALSE(account.is_overdue(times));
+  run_until(sample_period);
+  EXPECT_TRUE(account.is_overdue(times));
+  account.merge_share(peer_index, {.read_time = start_time});
+  EXPECT_FALSE(account.is_overdue(times));
+}
+
 TEST_F(OverdueRelay, IsReplaceableOnlyAfterItsLastLeaseAndTheBreakerTime) {
   constexpr Duration lease_end = 200ms;
   account.merge_share(peer_index, {.lease_expiry = start_time + lease_end, .has_failed = true});
