@@ -39,7 +39,8 @@ class HostMonitor:
         self.boot_id = uuid.uuid4().hex
         self.sequence = 0
         self.heartbeats: dict[int, Document] = {}
-        self.receive_times_s: dict[tuple[int, int], float] = {}  # By sender and receiver.
+        # By sender and receiver: the first and the last reception since that link's latest gap.
+        self.receive_times_s: dict[tuple[int, int], tuple[float, float]] = {}
 
     def exchange_heartbeats(self) -> None:
         while True:
@@ -52,9 +53,11 @@ class HostMonitor:
 
     def send_heartbeat(self) -> None:
         self.sequence += 1
+        now_s = time.monotonic()
         ages_s = [
-            (sender, round(time.monotonic() - self.receive_times_s[sender, self.host_index], 3))
-            for sender in self.heartbeats
+            (sender, round(now_s - first_s, 3), round(now_s - last_s, 3))
+            for (sender, receiver), (first_s, last_s) in self.receive_times_s.items()
+            if receiver == self.host_index
         ]
         payload = json.dumps({"boot_id": self.boot_id, "sequence": self.sequence, "ages_s": ages_s})
         for index, endpoint in enumerate(self.endpoints):
@@ -66,17 +69,21 @@ class HostMonitor:
         now_s = time.monotonic()
         gap_type = classify_gap(self.heartbeats.get(sender, heartbeat), heartbeat)
         self.heartbeats[sender] = heartbeat
-        self.update_link(sender, self.host_index, now_s, gap_type)
-        for peer, age_s in heartbeat["ages_s"]:
-            self.update_link(peer, sender, now_s - age_s, "isolate")
+        self.update_link((sender, self.host_index), now_s, now_s, gap_type)
+        for peer, first_age_s, last_age_s in heartbeat["ages_s"]:
+            self.update_link((peer, sender), now_s - first_age_s, now_s - last_age_s, "isolate")
 
-    def update_link(self, sender: int, receiver: int, time_s: float, gap_type: str) -> None:
-        previous_s = self.receive_times_s.get((sender, receiver), time_s)
-        self.receive_times_s[sender, receiver] = max(previous_s, time_s)
-        if time_s - previous_s > MIN_GAP_S:
+    def update_link(
+        self, link: tuple[int, int], first_s: float, last_s: float, gap_type: str
+    ) -> None:
+        """Record that `link` delivered heartbeats without a gap from `first_s` to `last_s`."""
+        start_s, previous_s = self.receive_times_s.get(link, (first_s, last_s))
+        if first_s - previous_s > MIN_GAP_S:
+            start_s = first_s
             print_log_entry(
-                sender=sender, receiver=receiver, start_s=previous_s, end_s=time_s, type=gap_type
+                sender=link[0], receiver=link[1], start_s=previous_s, end_s=first_s, type=gap_type
             )
+        self.receive_times_s[link] = (start_s, max(previous_s, last_s))
 
 
 def main() -> None:
