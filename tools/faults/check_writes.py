@@ -9,9 +9,8 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
+from api_client import MAX_READ_AGE_S
 from host_files import Document, read_log
-
-MAX_READ_AGE_S = 2.0
 
 
 def find_violations(writes: list[Document], reads: list[Document]) -> Iterator[str]:

@@ -33,12 +33,15 @@ def read_log(path: Path) -> list[Document]:
     return entries
 
 
-def read_node_hosts(plant_directory: Path) -> dict[str, int]:
-    """Return each node's host index. A relay is named by its feeder, as in faults.csv."""
+def read_peers(plant_directory: Path) -> dict[str, Document]:
+    """Return each node's address and host. A relay is named by its feeder, as in faults.csv."""
     feeders = read_csv(plant_directory / "grid/feeders.csv")
-    node_hosts = {}
+    peers = {}
     for peer in read_toml(plant_directory / "nodes/plant-0.toml")["peer"]:
         role, index = peer["id"].split(":")
-        name = feeders[int(index)]["feeder"] if role == "relay" else peer["id"]
-        node_hosts[name] = peer["host_index"]
-    return node_hosts
+        peers[feeders[int(index)]["feeder"] if role == "relay" else peer["id"]] = peer
+    return peers
+
+
+def read_node_hosts(plant_directory: Path) -> dict[str, int]:
+    return {node: peer["host_index"] for node, peer in read_peers(plant_directory).items()}

@@ -6,53 +6,20 @@ it leaves a do-not-close tag on --feeder and fills the audit trail.
 """
 
 import argparse
-import http.client
 import itertools
-import json
-import ssl
+import signal
 import threading
 import time
 import uuid
 from pathlib import Path
 
-from host_files import Document, print_log_entry, read_toml
+from api_client import CoordinatorClient, make_clients
+from host_files import print_log_entry
 
 REQUEST_TIMEOUT_S = 1.0
 WRITE_PERIOD_S = 0.15
 READ_PERIOD_S = 0.5
 AUDIT_OVERLAP_COUNT = 30  # Entries that each read repeats, to find one that has changed.
-
-
-class CoordinatorClient:
-    def __init__(self, config_path: Path, index: int) -> None:
-        config = read_toml(config_path)
-        self.index = index
-        self.headers = {"Authorization": f"Bearer {config['token']}"}
-        host = "{address}:{port}".format(**config["coordinator"][index])
-        self.connection = http.client.HTTPConnection(host, timeout=REQUEST_TIMEOUT_S)
-        if "tls_authority" in config:
-            authority_path = config_path.parent / config["tls_authority"]
-            context = ssl.create_default_context(cafile=authority_path)
-            self.connection = http.client.HTTPSConnection(
-                host, timeout=REQUEST_TIMEOUT_S, context=context
-            )
-
-    def send_request(self, path: str, body: Document | None = None) -> Document | None:
-        """Return the response's body, or None unless its status is 200."""
-        method, payload = ("GET", None) if body is None else ("POST", json.dumps(body))
-        try:
-            self.connection.request(method, f"/api/v1{path}", payload, self.headers)
-            response = self.connection.getresponse()
-            content = response.read()
-        except (OSError, http.client.HTTPException):
-            self.connection.close()
-            return None
-        return json.loads(content) if response.status == 200 else None
-
-
-def make_clients(config_path: Path) -> list[CoordinatorClient]:
-    coordinator_count = len(read_toml(config_path)["coordinator"])
-    return [CoordinatorClient(config_path, index) for index in range(coordinator_count)]
 
 
 def write_tags(clients: list[CoordinatorClient], feeder: str) -> None:
@@ -69,7 +36,7 @@ def write_tags(clients: list[CoordinatorClient], feeder: str) -> None:
             "is_tagged": True,
             "note": str(number),
         }
-        while client.send_request("/tags", body) is None:
+        while not (client.send_request("/tags", body) or {}).get("accepted"):
             client = next(failover_order)
             time.sleep(WRITE_PERIOD_S)
         print_log_entry(
@@ -106,10 +73,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("config_path", type=Path, help="the deployment's operator.toml")
     parser.add_argument("--feeder", required=True, help="an unsheddable feeder with no tag")
+    parser.add_argument("--read-only", action="store_true", help="to extend an earlier history")
     arguments = parser.parse_args()
-    for client in make_clients(arguments.config_path):
+    for client in make_clients(arguments.config_path, REQUEST_TIMEOUT_S):
         threading.Thread(target=record_reads, args=(client, arguments.feeder), daemon=True).start()
-    write_tags(make_clients(arguments.config_path), arguments.feeder)
+    if arguments.read_only:
+        signal.pause()
+    else:
+        write_tags(make_clients(arguments.config_path, REQUEST_TIMEOUT_S), arguments.feeder)
 
 
 if __name__ == "__main__":
