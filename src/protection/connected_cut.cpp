@@ -4,6 +4,8 @@
 #include <limits>
 
 #include "protection/load_profile.hpp"
+#include "protection/promise_odds.hpp"
+#include "protection/scope.hpp"
 
 namespace zomara {
 namespace {
@@ -13,6 +15,11 @@ constexpr double max_awaited_share = 0.08;
 /// A top-up is proposed by relays within this share of the load past its end, unless it is late.
 constexpr double proposer_load_share = 0.04;
 constexpr Duration stall_delay = 400ms;
+// If this share is still missing after this long, those relays may all have failed unnoticed.
+constexpr double slow_missing_share = 0.12;
+constexpr Duration slow_cut_delay = 180ms;
+/// Unconditional cuts reach this share of the deficit if most relays overestimate it.
+constexpr double overestimated_reach_share = 1.05;
 /// A local round seldom opens every silent relay, so it may pass the limit, up to 110%.
 constexpr double round_margin_share = 0.035;
 /// Tabled load can be this many times what a calibrated trace shows shed.
@@ -21,13 +28,6 @@ constexpr double max_shed_error_ratio = 1.1;
 constexpr double uncalibrated_share = 0.72;
 /// Openings of this share of a loss suffice to calibrate its estimate.
 constexpr double calibrating_share = 0.1;
-
-RankingRange join_ranges(const RankingRange& first, const RankingRange& second) {
-  if (first.is_empty() || second.is_empty()) {
-    return first.is_empty() ? second : first;
-  }
-  return {std::min(first.begin_mw, second.begin_mw), std::max(first.end_mw, second.end_mw)};
-}
 
 double get_load_in_range_mw(const wire::LoadProfile& profile, const RankingRange& range) {
   return std::max(
@@ -61,7 +61,7 @@ double get_max_uncalibrated_mw(const FleetKnowledge& fleet, const ShedPolicy& po
 }  // namespace
 
 ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy,
-                           const LocalCut& local_cut)
+                           const LocalCut& local_cut, double own_preceding_mw)
     : fleet_(fleet), policy_(policy) {
   const GridTime time = policy.get_estimate().last_onset + policy.get_elapsed_time();
   const double opened_mw = fleet.get_opened_mw();
@@ -74,30 +74,45 @@ ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy
   max_pending_mw_ =
       std::min(missing_mw_ + 2 * policy.get_estimate().missing_mw.get_sigma_mw() - unseen_mw,
                get_max_uncalibrated_mw(fleet, policy));
-  subtract_silent_load(local_cut, missing.subtract_load(unseen_mw, 0));
+  subtract_silent_load(local_cut, missing.subtract_load(unseen_mw, 0), own_preceding_mw);
 }
 
-void ConnectedCut::subtract_silent_load(const LocalCut& local_cut, const Shortfall& missing) {
+void ConnectedCut::subtract_silent_load(const LocalCut& local_cut, const Shortfall& missing,
+                                        double own_preceding_mw) {
   const wire::FleetLoad& load = fleet_.get_load();
   const GridTime settled_time = fleet_.get_settled_time();
   const Shortfall total = policy_.compute_total();
   // The limit binds at the lower bound of the deficit, so silent relays are predicted there too.
-  const RankingRange unconditional =
-      local_cut.unconditional.get_uncertain_range(policy_, total.lower_mw, settled_time);
+  // Until openings have raised that bound, it is far enough below their estimates.
+  const double usual_end_mw = max_unconditional_share * total.lower_mw;
+  const bool is_calibrated = fleet_.get_opened_mw() > calibrating_share * policy_.get_deficit_mw();
+  const RankingRange unconditional = local_cut.unconditional.get_uncertain_range(
+      policy_, total.lower_mw,
+      is_calibrated ? overestimated_reach_share * total.lower_mw : usual_end_mw, settled_time);
+  // To wait for a higher rank would break the order if that rank opened.
   const RankingRange uncertain =
-      join_ranges(unconditional, local_cut.rounds.get_uncertain_range(policy_, settled_time));
+      unconditional.join_with(local_cut.rounds.get_uncertain_range(policy_, settled_time))
+          .intersect_with({0, own_preceding_mw});
   const double closed_mw = get_load_in_range_mw(load.silent_closed(), uncertain);
   // Only the trace shows whether unobserved breakers have opened.
   by_breakers_ =
       total.subtract_load(fleet_.get_opened_mw() +
                               get_load_below_mw(load.silent_unobserved(), policy_.get_deficit_mw()),
                           closed_mw);
-  const double first_ranks_mw = get_silent_mw(
-      load, {uncertain.begin_mw,
-             std::min(uncertain.end_mw, UnconditionalCut::certain_share * total.lower_mw)});
-  const double absent_mw = !unconditional.is_empty() ? local_cut.unconditional.get_absent_mw(
-                                                           policy_, first_ranks_mw, settled_time)
-                                                     : round_margin_share * total.lower_mw;
+  const RankingRange first_ranks =
+      uncertain.intersect_with({0, UnconditionalCut::certain_share * total.lower_mw});
+  const wire::LoadProfile& unobserved = load.silent_unobserved();
+  const double first_ranks_mw =
+      get_load_in_range_mw(load.silent_closed(), first_ranks) +
+      get_load_in_range_mw(unobserved,
+                           first_ranks.intersect_with({unobserved.bin_width(), usual_end_mw}));
+  const double margin_mw = round_margin_share * total.lower_mw;
+  const double absent_mw =
+      unconditional.is_empty()
+          ? margin_mw
+          : local_cut.unconditional.get_absent_mw(policy_, first_ranks_mw, settled_time) +
+                std::min(margin_mw, get_load_in_range_mw(load.silent_closed(),
+                                                         {usual_end_mw, uncertain.end_mw}));
   by_trace_ = missing.subtract_load(0, std::max(0.0, get_silent_mw(load, uncertain) - absent_mw));
 }
 
@@ -110,7 +125,7 @@ bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
     return false;
   }
   // A relay that was cut off as it opened could send no notice, but its neighbours see its breaker.
-  if (rank < fleet_.get_load().newly_opened_rank() && cut.expected_mw < by_breakers_.median_mw &&
+  if (is_overtaken(rank) && cut.expected_mw < by_breakers_.median_mw &&
       cut.highest_mw < by_breakers_.lower_mw + tolerance_mw) {
     return true;
   }
@@ -125,10 +140,13 @@ bool ConnectedCut::includes_other_rank(std::uint32_t rank) const {
 }
 
 bool ConnectedCut::needs_proposal_from(std::uint32_t own_rank) const {
+  const bool is_slow = policy_.get_elapsed_time() >= slow_cut_delay &&
+                       missing_mw_ > slow_missing_share * policy_.get_deficit_mw();
+  const double load_share = proposer_load_share + (is_slow ? failed_load_share : 0);
   // The first cut must reach as far as the best-informed bus allows a cut-off relay to.
   return fleet_.get_opened_mw() == 0 || policy_.get_elapsed_time() > stall_delay ||
          get_load_below_mw(fleet_.get_load().following(), own_rank) <
-             missing_mw_ + proposer_load_share * policy_.get_header().load_mw();
+             missing_mw_ + load_share * policy_.get_header().load_mw();
 }
 
 std::optional<std::uint32_t> ConnectedCut::find_last_rank(std::uint32_t known_rank,

@@ -10,11 +10,18 @@ namespace zomara {
 /// Sizes a cut at one instant, on the fleet's load as the newest status gives it.
 class ConnectedCut {
  public:
-  /// `fleet` has a current load. It and `policy` must outlive the cut.
-  ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy, const LocalCut& local_cut);
+  /// `fleet` has a current load. It and `policy` must outlive the cut. No rank that it is
+  /// asked about lies beyond `own_preceding_mw`.
+  ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy, const LocalCut& local_cut,
+               double own_preceding_mw);
 
   /// Whether the cut extends through `rank`, whose feeder carries `feeder_mw`.
   bool includes_rank(std::uint32_t rank, double feeder_mw) const;
+
+  /// Whether the order requires `rank` to open, because a higher one has just opened.
+  bool is_overtaken(std::uint32_t rank) const {
+    return rank < fleet_.get_load().newly_opened_rank();
+  }
 
   bool needs_proposal_from(std::uint32_t own_rank) const;
 
@@ -24,7 +31,8 @@ class ConnectedCut {
 
  private:
   /// Sets both shortfalls. `missing` is net of every opening that breaker positions show.
-  void subtract_silent_load(const LocalCut& local_cut, const Shortfall& missing);
+  void subtract_silent_load(const LocalCut& local_cut, const Shortfall& missing,
+                            double own_preceding_mw);
   /// Takes the load of that feeder from the status.
   bool includes_other_rank(std::uint32_t rank) const;
 

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration evaluation_duration = 9500ms;
 constexpr std::array fixed_round_times = {120ms, 320ms, 560ms, 880ms, 1280ms, 1800ms, 2500ms};
 
-constexpr Duration max_sample_gap = 3 * sample_period;
+constexpr Duration max_sample_gap = 2 * sample_period;
 /// An older status would not show that the cut has already passed the proposed rank.
 constexpr Duration max_proposal_load_age = 110ms;
 /// Once frequency has fallen this share of the way to its minimum, local rounds wait for nothing.
@@ -64,8 +64,18 @@ bool is_in_unconditional_cut(const LeadContext& context, const ShedPolicy& polic
       !fleet.is_disconnected(now) && (has_load || policy.get_elapsed_time() < status_delay)) {
     return false;
   }
+  ArmedPosition counted = position;
+  const DeficitEstimate& estimate = policy.get_estimate();
+  // An older status still shows them, unless the earlier cut was in progress.
+  if (fleet.get_opened_mw() > 0 && estimate.last_onset > estimate.onset &&
+      fleet.get_load_time() > estimate.last_onset - status_timeout &&
+      fleet.get_notice_rank() == 0) {
+    counted.preceding_mw = std::max(
+        position.preceding_mw, local_cut.unconditional.get_offset_mw() +
+                                   get_pending_size(fleet.get_load(), position.rank, 0).highest_mw);
+  }
   return local_cut.unconditional.covers_position(
-      policy, position, has_load && now - fleet.get_load_time() < status_delay);
+      policy, counted, has_load && now - fleet.get_load_time() < status_delay);
 }
 
 }  // namespace
@@ -90,7 +100,8 @@ bool CutLeader::is_evaluation_due(GridTime last_onset, bool is_in_scope) const {
   }
   return elapsed < continuous_evaluation_duration || elapsed == SlowRound::swing_round_delay ||
          (elapsed < evaluation_duration &&
-          (elapsed % LocalRounds::tick_period == LocalRounds::tick_offset || !is_in_scope));
+          (elapsed % LocalRounds::tick_period == LocalRounds::tick_offset || !is_in_scope ||
+           time - series_time_ <= max_sample_gap));
 }
 
 std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
@@ -108,16 +119,16 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   if (std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
     return std::nullopt;
   }
-  if (auto decision = decide_locally(context, policy)) {
+  const std::optional<LeadDecision> decision = decide_locally(context, policy);
+  series_time_ = local_cut.rounds.is_running() ? control_.get_sample_time() : series_time_;
+  if (decision || !fleet.has_current_load(now)) {
     return decision;
   }
-  if (!fleet.has_current_load(now)) {
-    return std::nullopt;
-  }
-  const ConnectedCut cut(fleet, policy, local_cut);
+  const ConnectedCut cut(fleet, policy, local_cut, position.preceding_mw);
   if (cut.includes_rank(position.rank, position.load_mw)) {
     // After the first cut, one bus alone cannot add enough to pass the limit.
     const bool needs_support = policy.get_elapsed_time() > first_cut_delay &&
+                               !cut.is_overtaken(position.rank) &&
                                get_pending_size(fleet.get_load(), position.rank, 0).highest_mw >
                                    policy.get_tolerance_mw(position.load_mw) / 2;
     return make_connected_cut(needs_support ? LeadAction::propose : LeadAction::open_on_lease,
@@ -157,13 +168,16 @@ std::optional<LeadDecision> CutLeader::decide_locally(const LeadContext& context
       control_.has_run_late_since(policy.get_estimate().onset)) {
     return std::nullopt;
   }
-  if (is_in_unconditional_cut(context, policy)) {
+  // After a shorter pause, it confirms the loss when other relays are already replacing it.
+  const bool is_delayed =
+      gap_end_ > last_onset && policy.get_elapsed_time() > short_window_duration;
+  if (!is_delayed && is_in_unconditional_cut(context, policy)) {
     return make_tabled_cut(position);
   }
   // A burst of sags can look like a loss and its cut, which breaker positions then disprove.
   const bool is_cut_disproved = fleet.has_current_load(now) && fleet.get_opened_mw() == 0;
   if (!is_cut_disproved && !local_cut.rounds.is_running() &&
-      is_late_opening_due(policy, position, local_cut.unconditional.get_earlier_shed_mw())) {
+      is_late_opening_due(policy, position, local_cut.unconditional.get_first_loss_mw())) {
     return LeadDecision{LeadAction::open_without_notice, position.rank};
   }
   return std::nullopt;

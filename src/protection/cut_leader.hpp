@@ -69,7 +69,8 @@ class CutLeader {
   const SlowRound& slow_round_;
   double frequency_hz_ = 0;
   GridTime sample_time_ = distant_past;
-  GridTime gap_end_ = distant_past;  ///< The first sample after the newest gap.
+  GridTime gap_end_ = distant_past;      ///< The first sample after the newest gap.
+  GridTime series_time_ = distant_past;  ///< The newest sample in a series of local rounds.
   GridTime surplus_onset_ = distant_past;
   double surplus_mw_ = 0;  ///< What slow rounds have added to the target for that loss.
   GridTime proposal_load_time_ = distant_past;

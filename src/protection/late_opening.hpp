@@ -7,8 +7,8 @@ namespace zomara {
 
 /// Whether a relay that the cut has passed over, and that may lie in the promised 60%, opens now.
 /// It adds to a completed cut, so ranks have separate time slots and each checks the limit.
-/// `earlier_shed_mw` had been shed before the newest loss.
+/// The promise is for the first loss, whose posterior is `first_loss_mw`.
 bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position,
-                         double earlier_shed_mw);
+                         const Mixture& first_loss_mw);
 
 }  // namespace zomara

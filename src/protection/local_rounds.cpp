@@ -1,6 +1,8 @@
 #include "protection/local_rounds.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <utility>
 
 namespace zomara {
@@ -11,21 +13,16 @@ namespace {
 constexpr std::int64_t first_series_tick = 4;
 constexpr std::int64_t series_tick_count = 8;
 
-/// From a connected relay's decision until the trace shows most of its effect.
-constexpr Duration visibility_delay = 120ms;
-/// Another relay's estimate can be this many times this one's.
-constexpr double estimate_spread_ratio = 1.25;
 /// Relative to the standalone loss: no relay runs rounds if this one's median is lower.
 constexpr double min_deficit_ratio = 0.5;
 
 // Shares of the deficit.
-constexpr double first_min_missing_share = 0.12;  ///< A connected fleet leaves less missing.
+constexpr double first_min_missing_share = 0.1;  ///< A connected fleet leaves less missing.
 constexpr double min_missing_share = 0.07;
 /// With no network, unconditional cuts shed more. Less shows a block of failed ranks, which
 /// connected relays are probably replacing.
 constexpr double min_unconditional_share = 0.3;
-constexpr double initial_passed_share = 0.75;  ///< Running relays before it have opened by round 3.
-constexpr double share_spread = 0.01;          ///< Between relays.
+constexpr double share_spread = 0.01;  ///< Between relays.
 constexpr double max_stalled_progress = 0.03;
 
 // The initial reach is the lower of two multiples of low quantiles of the deficit.
@@ -37,6 +34,10 @@ constexpr double initial_limit_quantile = 0.05;
 constexpr double usual_reach_ratio = 1.1;
 /// A further round on the relay's own posterior adds this share of what is missing.
 constexpr double repeated_step_gain = 0.8;
+
+Duration get_tick_time(std::int64_t tick) {
+  return LocalRounds::tick_offset + tick * LocalRounds::tick_period;
+}
 
 bool may_be_standalone_loss(const ShedPolicy& policy, double earlier_shed_mw) {
   constexpr double min_probability = 1e-3;
@@ -60,24 +61,45 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
     onset_ = policy.get_estimate().last_onset;
     tick_ = -1;
     series_.reset();
-    round_time_ = distant_past;
   }
-  const std::int64_t tick = (policy.get_elapsed_time() - tick_offset) / tick_period;
+  const bool is_new_tick = advance_tick(input);
+  double reach_mw =
+      series_ ? series_->run_round(policy, input.position.get_threshold_mw(),
+                                   std::max(reach_mw_, input.unconditional.get_own_reach_mw()))
+              : 0;
+  if (!input.is_disconnected) {
+    if (input.is_frequency_critical) {
+      series_.reset();
+    }
+    return false;
+  }
+  // Inside a series, an extra round at any other sample would not show before the next round.
+  const bool is_round_time = is_running() && !series_->is_predicted()
+                                 ? reach_mw > 0 && !series_->is_probing()
+                                 : is_new_tick && tick_ >= first_series_tick && tick_ % 2 == 0;
+  if (is_round_time && input.is_frequency_critical &&
+      policy.get_covered_share() < 1 - first_min_missing_share) {
+    reach_mw = std::max(reach_mw, compute_own_reach_mw(input));
+  }
+  reach_mw_ = std::max(reach_mw_, std::min(reach_mw, policy.get_max_reach_mw()));
+  has_passed_gap_ =
+      has_passed_gap_ || (reach_mw > 0 && covered_shares_.back() < min_unconditional_share);
+  return reach_mw > 0;
+}
+
+bool LocalRounds::advance_tick(const RoundInput& input) {
+  const std::int64_t tick = (input.policy.get_elapsed_time() - tick_offset) / tick_period;
   if (tick <= tick_) {
     return false;
   }
   const std::int64_t previous_tick = std::exchange(tick_, tick);
   std::shift_left(covered_shares_.begin(), covered_shares_.end(), 1);
-  covered_shares_.back() = policy.get_covered_share();
-  if (!series_ && is_series_due(input, previous_tick)) {
-    is_in_series_ = input.is_disconnected;
-    series_.emplace(is_in_series_ ? compute_initial_reach_mw(input) : 0);
+  covered_shares_.back() = input.policy.get_covered_share();
+  if (!is_running() && is_series_due(input, previous_tick)) {
+    series_.emplace(input.policy, get_tick_time(tick),
+                    input.is_disconnected ? compute_own_reach_mw(input) : 0);
   }
-  const double reach_mw = run_round(input);
-  reach_mw_ = std::max(reach_mw_, std::min(reach_mw, policy.get_max_reach_mw()));
-  has_passed_gap_ =
-      has_passed_gap_ || (reach_mw > 0 && covered_shares_.back() < min_unconditional_share);
-  return reach_mw > 0;
+  return true;
 }
 
 double LocalRounds::add_step(GridTime time, double unconditional_mw, double step_mw) {
@@ -91,14 +113,11 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
   // A connected relay only predicts the others, so it errs toward a series.
   const double margin = input.is_disconnected ? 0 : share_spread;
   const double missing_share = 1 - covered_shares_.back();
-  // The unconditional cut for a smaller loss can end just before the previous tick.
-  const bool is_window_short =
-      input.is_disconnected &&
-      (tick_ > first_series_tick ||
-       input.policy.get_deficit_mw() > estimate_spread_ratio * input.policy.get_large_loss_mw());
+  // Before the first series, the unconditional cut ends only just before the previous tick.
+  const double earlier_share =
+      covered_shares_[input.is_disconnected && tick_ > first_series_tick ? 0 : 1];
   if (!can_begin_series(tick_, covered_shares_.back(), margin) ||
-      covered_shares_.back() - covered_shares_[is_window_short ? 0 : 1] >
-          max_stalled_progress + margin) {
+      covered_shares_.back() - earlier_share > max_stalled_progress + margin) {
     return false;
   }
   const ShedPolicy& policy = input.policy;
@@ -111,9 +130,12 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
               policy.get_tolerance_mw(2 * input.position.load_mw));
 }
 
-double LocalRounds::compute_initial_reach_mw(const RoundInput& input) const {
+double LocalRounds::compute_own_reach_mw(const RoundInput& input) const {
   const ShedPolicy& policy = input.policy;
-  const double step_mw = usual_reach_ratio * policy.get_top_up_mw(input.position.load_mw);
+  const double top_up_mw = policy.get_top_up_mw(input.position.load_mw);
+  // Relays start from different reaches, so the number of feeders that a step opens is random.
+  const double sigma_mw = std::sqrt(top_up_mw * std::max(0.0, input.position.load_mw));
+  const double step_mw = usual_reach_ratio * std::max(top_up_mw - sigma_mw, top_up_mw / 2);
   if (reach_mw_ > 0) {
     return std::max(reach_mw_, input.unconditional.get_reach_mw()) + repeated_step_gain * step_mw;
   }
@@ -127,48 +149,26 @@ double LocalRounds::compute_initial_reach_mw(const RoundInput& input) const {
                   input.unconditional.get_own_reach_mw() + input.position.load_mw / 2 + step_mw);
 }
 
-double LocalRounds::run_round(const RoundInput& input) {
-  const std::optional<double> round_mw =
-      series_ ? series_->run_round(input.policy, input.position.get_threshold_mw(), reach_mw_)
-              : std::nullopt;
-  if (round_mw) {
-    round_time_ = get_tick_time(tick_);
-  }
-  if (!round_mw || (input.is_frequency_critical && !input.is_disconnected)) {
-    series_.reset();
-    is_in_series_ = false;
-  }
-  if (!input.is_disconnected) {
-    return 0;
-  }
-  const bool is_extra_round_due = input.is_frequency_critical && tick_ >= first_series_tick &&
-                                  tick_ % 2 == 0 &&
-                                  covered_shares_.back() < 1 - first_min_missing_share &&
-                                  !(is_in_series_ && series_ && !series_->has_common_reach());
-  return std::max(is_in_series_ ? round_mw.value_or(0) : 0,
-                  is_extra_round_due ? compute_initial_reach_mw(input) : 0);
-}
-
 RankingRange LocalRounds::get_uncertain_range(const ShedPolicy& policy,
                                               GridTime settled_time) const {
   const double deficit_mw = policy.get_deficit_mw();
-  bool may_overlap = series_ || round_time_ > settled_time;
-  for (std::int64_t tick =
-           (policy.get_elapsed_time() + visibility_delay - tick_offset - 1ms) / tick_period;
-       !may_overlap && tick >= 0 && get_tick_time(tick) > settled_time; --tick) {
-    may_overlap = can_begin_series(tick, policy.get_covered_share(), share_spread);
-  }
-  if (!may_overlap || deficit_mw < min_deficit_ratio * policy.get_standalone_loss_mw()) {
+  if (deficit_mw < min_deficit_ratio * policy.get_standalone_loss_mw()) {
     return {};
   }
-  if (series_ && series_->has_common_reach()) {
-    return {initial_passed_share * deficit_mw, estimate_spread_ratio * deficit_mw};
+  const Duration settled = settled_time - onset_;
+  RankingRange range = series_ ? series_->get_uncertain_range(policy, settled) : RankingRange{};
+  const Duration horizon = policy.get_elapsed_time() + visibility_delay - 1ms;
+  for (std::int64_t tick = tick_ + 1; get_tick_time(tick) < horizon; ++tick) {
+    if (can_begin_series(tick, policy.get_covered_share(), share_spread)) {
+      const ProbeRound probe(policy, get_tick_time(tick));
+      range = range.join_with(probe.get_slot_range(settled, horizon)
+                                  .intersect_with({0, estimate_spread_ratio * deficit_mw}));
+    }
   }
   // In a large loss, a running relay in the first half has opened unconditionally.
-  return {deficit_mw > estimate_spread_ratio * policy.get_standalone_loss_mw()
-              ? deficit_mw / 2
-              : min_unconditional_share * deficit_mw,
-          estimate_spread_ratio * deficit_mw};
+  const bool is_large = deficit_mw > estimate_spread_ratio * policy.get_standalone_loss_mw();
+  return range.intersect_with({(is_large ? 0.5 : min_unconditional_share) * deficit_mw,
+                               std::numeric_limits<double>::infinity()});
 }
 
 }  // namespace zomara

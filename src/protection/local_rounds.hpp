@@ -26,7 +26,7 @@ class LocalRounds {
   static constexpr Duration tick_period = breaker_confirmation_time;
   static constexpr Duration tick_offset = 40ms;
 
-  /// Returns whether a round has just run.
+  /// Returns whether a round has just run. While `is_running`, it needs every sample.
   bool advance_schedule(const RoundInput& input);
 
   /// Where a silent relay may have opened after `settled_time`, or may open before its trace shows
@@ -43,24 +43,19 @@ class LocalRounds {
   /// a block of relays in it has stayed closed, since they may return.
   double get_consumed_mw() const { return has_passed_gap_ ? 0 : reach_mw_; }
 
-  bool is_running() const { return series_.has_value(); }
+  bool is_running() const { return series_ && series_->is_running(); }
 
  private:
-  GridTime get_tick_time(std::int64_t tick) const {
-    return onset_ + tick_offset + tick * tick_period;
-  }
+  /// Returns whether a tick has just begun.
+  bool advance_tick(const RoundInput& input);
   bool is_series_due(const RoundInput& input, std::int64_t previous_tick) const;
-  double compute_initial_reach_mw(const RoundInput& input) const;
-  /// Returns this relay's reach in the round at the newest tick, or 0.
-  double run_round(const RoundInput& input);
+  double compute_own_reach_mw(const RoundInput& input) const;
 
   GridTime onset_ = distant_past;
   std::int64_t tick_ = -1;
   std::array<double, 3> covered_shares_{};  ///< At the last three ticks, oldest first.
-  GridTime round_time_ = distant_past;
   GridTime step_time_ = distant_past;
   std::optional<RoundSeries> series_;
-  bool is_in_series_ = false;  ///< Otherwise the relay only predicts the series of others.
   double reach_mw_ = 0;
   bool has_passed_gap_ = false;
 };

@@ -1,38 +1,56 @@
 #pragma once
 
-#include <optional>
-
-#include "protection/shed_policy.hpp"
+#include "protection/probe_round.hpp"
 
 namespace zomara {
 
-/// One series of local rounds, 100 ms apart, that completes a cut with no message.
+/// From a connected relay's decision until the trace shows most of its effect.
+inline constexpr Duration visibility_delay = 120ms;
+
+/// Another relay's estimate can be this many times this one's.
+inline constexpr double estimate_spread_ratio = 1.25;
+
+/// One series of local rounds that completes a cut with no message.
 ///
 /// Relays disagree on the deficit by 10% or more, but agree on the share of it that has been shed.
-/// A reach that starts from a tabled figure and grows only with that share is therefore common to
-/// all relays, and keeps the order (journal/local-rounds.md). Every reach is in tabled MW.
+/// A reach that starts from the result of a `ProbeRound` and grows only with that share is
+/// therefore common to all relays, and keeps the order. Every reach is in tabled MW.
 class RoundSeries {
  public:
-  /// The first two rounds pass `initial_reach_mw`, which the relay's own posterior finds safe.
-  explicit RoundSeries(double initial_reach_mw) : initial_reach_mw_(initial_reach_mw) {}
+  /// The probe passes `probe_reach_mw`, which the relay's own posterior finds safe. With 0, the
+  /// relay only predicts the series of others.
+  RoundSeries(const ShedPolicy& policy, Duration start, double probe_reach_mw);
 
-  /// Returns the reach of this round for a feeder at `threshold_mw`, or nothing once the series has
-  /// ended. Earlier rounds have passed `reach_mw`.
-  std::optional<double> run_round(const ShedPolicy& policy, double threshold_mw, double reach_mw);
+  /// Call it for every sample. Returns the reach of a round that is due for a feeder at
+  /// `threshold_mw`, or 0. Earlier rounds have passed `reach_mw`.
+  double run_round(const ShedPolicy& policy, double threshold_mw, double reach_mw);
 
-  /// Until this is true, any other opening would falsify the start of the common reach.
-  bool has_common_reach() const { return common_reach_mw_ > 0; }
+  /// Where another relay may have opened after `settled`, or may within `visibility_delay`.
+  RankingRange get_uncertain_range(const ShedPolicy& policy, Duration settled) const;
+
+  bool is_running() const { return !has_ended_; }
+  /// While this is true, any other opening would falsify the start of the common reach.
+  bool is_probing() const { return !has_ended_ && round_count_ == 0; }
+  bool is_predicted() const { return probe_reach_mw_ <= 0; }
 
  private:
-  std::optional<double> advance_common_reach(const ShedPolicy& policy, double progress,
-                                             double reach_mw);
+  /// Among the relays that the series stands for.
+  double get_highest_deficit_mw(const ShedPolicy& policy) const;
+  /// Whether load was shed too early for the probe, so connected relays are completing the cut.
+  bool is_fleet_acting(const ShedPolicy& policy) const;
+  /// Returns false if the series ends instead.
+  bool advance_common_reach(const ShedPolicy& policy);
 
-  double initial_reach_mw_;
+  ProbeRound probe_;
+  double probe_reach_mw_;
   double common_reach_mw_ = 0;
-  int round_count_ = 0;
-  double covered_share_ = 0;  ///< At the newest round.
-  double even_progress_ = 0;  ///< The share of the deficit that the first round shed.
+  double idle_start_mw_ = 0;  ///< The common reach has shed nothing beyond it.
+  int round_count_ = 0;       ///< Rounds on the common reach.
+  int completed_count_ = 0;   ///< Those that found the cut complete.
+  Duration round_time_{};     ///< Of the newest, since the onset.
+  double covered_share_ = 0;  ///< At that round.
   bool has_shed_ = false;     ///< The common reach has met a closed feeder.
+  bool has_ended_ = false;
 };
 
 }  // namespace zomara

@@ -32,14 +32,6 @@ struct ArmedPosition {
   double get_threshold_mw() const { return preceding_mw + load_mw / 2; }
 };
 
-/// Part of the ranking, by the tabled MW that precede a feeder.
-struct RankingRange {
-  double begin_mw = 0;
-  double end_mw = 0;
-
-  bool is_empty() const { return end_mw <= begin_mw; }
-};
-
 /// Holds a relay's newest table and the one in force at the onset. A version planned during an
 /// incident omits the opened feeders, so its thresholds would shed the deficit twice.
 class TableLatch {

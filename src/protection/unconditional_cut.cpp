@@ -8,8 +8,15 @@
 namespace zomara {
 namespace {
 
-/// It ends as the first breakers open.
-constexpr Duration window_duration = 120ms;
+/// By then the first openings have calibrated the connected relays, which are completing the cut.
+constexpr Duration window_duration = 180ms;
+// If the first cut of a large loss sheds little, a block of ranks has failed. The window is then
+// short, so that connected relays can replace the block sooner. A relay ends
+// its own below the first share, and expects other relays to below the second.
+constexpr double own_failed_cut_share = 0.58;
+constexpr double other_failed_cut_share = 0.54;
+/// A loss that is this many times the smallest large loss is large to other relays too.
+constexpr double other_large_loss_ratio = 1.2;
 // A smaller loss is confirmed later, so the start of the ranking has a longer window. That part is
 // this share of the smallest large loss.
 constexpr Duration long_window_duration = 240ms;
@@ -20,6 +27,8 @@ constexpr double own_confirmation_ratio = 1.2;
 constexpr double other_confirmation_ratio = 1.6;
 /// Of this relay's median, so that the fleet stays inside `max_unconditional_share`.
 constexpr double max_median_share = 0.87;
+/// Connected relays pass this share of any relay's median before they are calibrated.
+constexpr double early_median_share = 0.66;
 
 // A relay that stayed closed in the first share of an earlier cut has been replaced, and does not
 // open for a further loss. Other relays, whose estimates differ, assume so of the second.
@@ -31,24 +40,17 @@ constexpr double early_absent_share = 0.05;
 
 /// Stricter than the connected relays' limit, so their first cut includes this relay's rank.
 constexpr PromiseOdds first_odds = {0.45, 3e-4, 0.6};
-/// At the last sample of the window, openings are calibrating the connected relays, which then
-/// complete the cut.
+/// For a position that is probably, but not certainly, beyond the promised share.
 constexpr PromiseOdds last_odds = {1e-3, 0.1, 0.9};
-/// In the long window those odds apply from this sample on.
-constexpr Duration max_last_odds_delay = 180ms;
-
-Duration get_window_duration(const ShedPolicy& policy, double preceding_mw) {
-  const double first_part_mw = long_window_share * policy.get_large_loss_mw();
-  return preceding_mw < first_part_mw &&
-                 UnconditionalCut::certain_share * policy.get_deficit_mw() < first_part_mw
-             ? long_window_duration
-             : window_duration;
-}
 
 }  // namespace
 
 void UnconditionalCut::update_loss(const ShedPolicy& policy) {
   const DeficitEstimate& estimate = policy.get_estimate();
+  if (estimate.last_onset == estimate.onset ||
+      (onset_ == distant_past && estimate.last_onset <= estimate.onset + max_joint_loss_gap)) {
+    first_loss_mw_ = estimate.total_mw;
+  }
   if (estimate.last_onset > onset_) {
     if (estimate.last_onset > std::max(estimate.onset, onset_) + max_joint_loss_gap) {
       earlier_shed_mw_ = estimate.shed_mw;
@@ -59,6 +61,9 @@ void UnconditionalCut::update_loss(const ShedPolicy& policy) {
     own_reach_mw_.reset();
   }
   const double loss_mw = policy.get_deficit_mw() - earlier_shed_mw_;
+  if (policy.get_elapsed_time() <= window_duration && loss_mw > 0) {
+    first_cut_share_ = 1 - (1 - policy.get_covered_share()) * policy.get_deficit_mw() / loss_mw;
+  }
   if (is_window_open(policy, 0) &&
       loss_mw > first_odds.min_loss_ratio * policy.get_standalone_loss_mw()) {
     reach_mw_ = offset_mw_ + promised_share * std::max(0.0, loss_mw - policy.get_credit_mw());
@@ -76,9 +81,9 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
       preceding_mw > max_median_share * loss_mw) {
     return false;
   }
-  const Duration elapsed = policy.get_elapsed_time();
-  const Duration duration = get_window_duration(policy, position.preceding_mw);
-  if (!is_connected && elapsed >= std::min(duration, max_last_odds_delay) && elapsed <= duration &&
+  if (!is_connected &&
+      policy.get_elapsed_time() <= get_window_duration(policy, position.preceding_mw) &&
+      preceding_mw + position.load_mw / 2 < get_max_doubtful_mw(policy) &&
       last_odds.allows_opening(
           policy, {estimate.total_mw, earlier_shed_mw_, preceding_mw, position.load_mw})) {
     return true;
@@ -88,10 +93,13 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
 }
 
 RankingRange UnconditionalCut::get_uncertain_range(const ShedPolicy& policy, double deficit_mw,
-                                                   GridTime settled_time) const {
+                                                   double end_mw, GridTime settled_time) const {
   const Duration settled = settled_time - onset_;
-  const double end_mw = max_unconditional_share * deficit_mw;
-  if (settled < window_duration || settled < other_confirmation_ratio * confirmation_delay_) {
+  const bool is_window_short = first_cut_share_ < other_failed_cut_share &&
+                               policy.get_deficit_mw() - earlier_shed_mw_ >
+                                   other_large_loss_ratio * policy.get_large_loss_mw();
+  if (settled < (is_window_short ? short_window_duration : window_duration) ||
+      settled < other_confirmation_ratio * confirmation_delay_) {
     return {other_replaced_share * earlier_shed_mw_, end_mw};
   }
   if (settled < long_window_duration) {
@@ -117,8 +125,9 @@ double UnconditionalCut::get_absent_mw(const ShedPolicy& policy, double first_ra
 
 void UnconditionalCut::record_own_reach(const ShedPolicy& policy, ArmedPosition position) {
   constexpr int bisection_count = 6;
-  if (policy.get_elapsed_time() != window_duration &&
-      policy.get_elapsed_time() != long_window_duration) {
+  const Duration elapsed = policy.get_elapsed_time();
+  if (elapsed != short_window_duration && elapsed != window_duration &&
+      elapsed != long_window_duration) {
     return;
   }
   double low_mw = own_reach_mw_.value_or(offset_mw_);
@@ -128,6 +137,32 @@ void UnconditionalCut::record_own_reach(const ShedPolicy& policy, ArmedPosition 
     (covers_position(policy, position, false) ? low_mw : high_mw) = position.preceding_mw;
   }
   own_reach_mw_ = low_mw;
+}
+
+Duration UnconditionalCut::get_window_duration(const ShedPolicy& policy,
+                                               double preceding_mw) const {
+  const double first_part_mw = long_window_share * policy.get_large_loss_mw();
+  if (preceding_mw < first_part_mw && certain_share * policy.get_deficit_mw() < first_part_mw) {
+    return long_window_duration;
+  }
+  const bool is_large = policy.get_deficit_mw() - earlier_shed_mw_ > policy.get_large_loss_mw();
+  return is_large && first_cut_share_ < own_failed_cut_share ? short_window_duration
+                                                             : window_duration;
+}
+
+double UnconditionalCut::get_max_doubtful_mw(const ShedPolicy& policy) const {
+  const double loss_mw = policy.get_deficit_mw() - earlier_shed_mw_;
+  if (policy.get_elapsed_time() >= window_duration) {
+    return loss_mw;
+  }
+  if (policy.get_elapsed_time() < short_window_duration ||
+      other_large_loss_ratio * loss_mw < policy.get_large_loss_mw()) {
+    return 0;
+  }
+  // It stays inside the connected relays' first cut, which passes a large loss's lower bound.
+  const double lower_mw =
+      loss_mw > policy.get_large_loss_mw() ? policy.compute_total().lower_mw - earlier_shed_mw_ : 0;
+  return std::max(early_median_share * loss_mw, lower_mw);
 }
 
 bool UnconditionalCut::is_window_open(const ShedPolicy& policy, double preceding_mw) const {

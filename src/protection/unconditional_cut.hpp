@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protection/ranking_range.hpp"
 #include "protection/shed_policy.hpp"
 #include "protection/table_latch.hpp"
 
@@ -9,6 +10,8 @@ namespace zomara {
 
 /// The third sample after a loss is the first that can confirm it.
 inline constexpr Duration first_cut_delay = 2 * sample_period;
+/// The shortest window ends as the first breakers open.
+inline constexpr Duration short_window_duration = 120ms;
 /// After a further loss, a relay that has been hearing statuses gives one this long to arrive.
 inline constexpr Duration status_delay = 80ms;
 
@@ -24,9 +27,9 @@ class UnconditionalCut {
   bool covers_position(const ShedPolicy& policy, const ArmedPosition& position,
                        bool is_connected) const;
 
-  /// Where a silent relay may be opening unseen, if the deficit is `deficit_mw`. Breaker positions
-  /// show every command given up to `settled_time`.
-  RankingRange get_uncertain_range(const ShedPolicy& policy, double deficit_mw,
+  /// Where a silent relay may be opening unseen, if the deficit is `deficit_mw`, up to `end_mw`.
+  /// Breaker positions show every command given up to `settled_time`.
+  RankingRange get_uncertain_range(const ShedPolicy& policy, double deficit_mw, double end_mw,
                                    GridTime settled_time) const;
 
   /// Every running relay opens at once in this share of a large deficit.
@@ -39,10 +42,14 @@ class UnconditionalCut {
   /// The promised part of the ranking at the posterior median; 0 for a small loss.
   double get_reach_mw() const { return reach_mw_; }
 
+  /// The last posterior of the incident's first loss alone, which is the one that the promise is
+  /// for.
+  const Mixture& get_first_loss_mw() const { return first_loss_mw_; }
+
+  double get_offset_mw() const { return offset_mw_; }
   double get_earlier_shed_mw() const { return earlier_shed_mw_; }
 
-  /// At the end of a window, finds how far a feeder like that at `position` would have been
-  /// covered.
+  /// Finds how far a feeder like that at `position` would have been covered.
   void record_own_reach(const ShedPolicy& policy, ArmedPosition position);
   double get_own_reach_mw() const { return own_reach_mw_.value_or(reach_mw_); }
 
@@ -50,15 +57,20 @@ class UnconditionalCut {
   void record_round(double reach_mw) { round_reach_mw_ = reach_mw; }
 
  private:
+  Duration get_window_duration(const ShedPolicy& policy, double preceding_mw) const;
+  /// How far a relay with no status may pass into the newest loss's part of the ranking.
+  double get_max_doubtful_mw(const ShedPolicy& policy) const;
   bool is_window_open(const ShedPolicy& policy, double preceding_mw) const;
 
-  GridTime onset_ = distant_past;  ///< Of the newest loss, as are the next three.
+  GridTime onset_ = distant_past;  ///< Of the newest loss, as are the next four.
   Duration confirmation_delay_{};
+  double first_cut_share_ = 0;  ///< What the trace showed shed by the end of the window.
   double earlier_shed_mw_ = 0;
   double offset_mw_ = 0;  ///< Where its part of the ranking begins.
   double reach_mw_ = 0;
   std::optional<double> own_reach_mw_;
   double round_reach_mw_ = 0;
+  Mixture first_loss_mw_;
 };
 
 }  // namespace zomara

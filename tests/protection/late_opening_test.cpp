@@ -8,10 +8,11 @@ namespace zomara {
 namespace {
 
 std::optional<Duration> find_opening_time(GaussianLoss loss, std::uint32_t rank,
-                                          double shed_share = 0.97, double earlier_shed_mw = 0) {
+                                          double shed_share = 0.97,
+                                          const Mixture* first_loss_mw = nullptr) {
   for (Duration elapsed = 40ms; elapsed < 10s; elapsed += 100ms) {
     if (is_late_opening_due(loss.make_policy(elapsed, shed_share), make_position(rank),
-                            earlier_shed_mw)) {
+                            first_loss_mw != nullptr ? *first_loss_mw : loss.estimate.total_mw)) {
       return elapsed;
     }
   }
@@ -39,8 +40,10 @@ TEST(LateOpening, AddsNothingToACutThatIsNearItsLimit) {
 TEST(LateOpening, AppliesToTheFirstLossAndNotToASum) {
   GaussianLoss losses(48, 1);
   losses.estimate.last_onset += 500ms;
-  EXPECT_FALSE(find_opening_time(losses, 4, 0.97, 28));
-  EXPECT_TRUE(find_opening_time(losses, 4, 0.97, 41));
+  const GaussianLoss small_loss(28, 1);
+  const GaussianLoss large_loss(41, 1);
+  EXPECT_FALSE(find_opening_time(losses, 4, 0.97, &small_loss.estimate.total_mw));
+  EXPECT_TRUE(find_opening_time(losses, 4, 0.97, &large_loss.estimate.total_mw));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "protection/local_rounds.hpp"
 
+#include <map>
 #include <vector>
 
 #include <gtest/gtest.h>
@@ -16,6 +17,7 @@ struct LocalRelay {
   bool handle_sample(Duration elapsed, double shed_share) {
     const ShedPolicy policy = loss.make_policy(elapsed, shed_share);
     cut.unconditional.update_loss(policy);
+    cut.unconditional.record_own_reach(policy, position);
     return (cut.rounds.advance_schedule({policy, position, cut.unconditional, !is_connected}) &&
             position.get_threshold_mw() < cut.rounds.get_reach_mw()) ||
            cut.unconditional.covers_position(policy, position, is_connected);
@@ -38,12 +40,14 @@ std::vector<LocalRelay> run_blackout(double deficit_mw) {
     }
   }
   double shed_mw = 0;
-  for (Duration elapsed = 40ms; elapsed < 3s; elapsed += LocalRounds::tick_period) {
+  std::map<Duration, double> opening_mw;
+  for (Duration elapsed = 40ms; elapsed < 3s; elapsed += sample_period) {
+    shed_mw += opening_mw[elapsed];
     const double shed_share = shed_mw / deficit_mw;
     for (LocalRelay& relay : relays) {
       if (!relay.is_open && relay.handle_sample(elapsed, shed_share)) {
         relay.is_open = true;
-        shed_mw += feeder_mw;
+        opening_mw[elapsed + (relay.position.rank % 3 == 0 ? 60ms : 80ms)] += feeder_mw;
       }
     }
   }
@@ -70,13 +74,34 @@ TEST(LocalRounds, DoNotBeginWhileAConnectedFleetIsShedding) {
   }
 }
 
-TEST(LocalRounds, DelayAConnectedRelayOnlyAroundASeriesThatShedsNothing) {
+TEST(LocalRounds, EndIfLoadIsShedBeforeTheProbeCanShedAny) {
+  for (const double later_share : {0.6, 0.7}) {
+    LocalRelay relay{{45, 1}, make_position(17)};
+    for (Duration elapsed = 40ms; elapsed < 1200ms; elapsed += sample_period) {
+      relay.is_open |= relay.handle_sample(elapsed, elapsed < 500ms ? 0.6 : later_share);
+    }
+    EXPECT_EQ(relay.is_open, later_share == 0.6);
+  }
+}
+
+TEST(LocalRounds, DelayAConnectedRelayOnlyAroundTheSlotOfASilentRelay) {
+  LocalRelay silent{{100, 1}, make_position(40)};
+  Duration slot = 40ms;
+  while (slot < 1s && !silent.handle_sample(slot, 0.6)) {
+    slot += sample_period;
+  }
   LocalRelay relay{{100, 1}, make_position(90), true};
   for (Duration elapsed = 40ms; elapsed < 1100ms; elapsed += sample_period) {
     relay.handle_sample(elapsed, 0.6);
     const RankingRange range = relay.cut.rounds.get_uncertain_range(
         relay.loss.make_policy(elapsed, 0.6), start_time + elapsed - breaker_confirmation_time);
-    EXPECT_EQ(range.end_mw > 0, elapsed > 320ms && elapsed < 640ms) << elapsed / 1ms << " ms";
+    const double position_mw = silent.position.preceding_mw;
+    const Duration distance = std::chrono::abs(elapsed - slot);
+    if (distance < breaker_confirmation_time || distance > 160ms) {
+      EXPECT_EQ(range.begin_mw < position_mw && position_mw < range.end_mw,
+                distance < breaker_confirmation_time)
+          << elapsed / 1ms << " ms";
+    }
   }
 }
 

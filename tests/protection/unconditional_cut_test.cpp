@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protection/posteriors.hpp"
+#include "protection/promise_odds.hpp"
 
 namespace zomara {
 namespace {
@@ -13,6 +14,7 @@ class UnconditionalCutTest : public testing::Test {
   bool covers_rank(std::uint32_t rank, Duration elapsed, double shed_share = 0,
                    bool is_connected = false) {
     cut.update_loss(loss.make_policy(first_cut_delay));
+    cut.update_loss(loss.make_policy(elapsed, shed_share));
     return cut.covers_position(loss.make_policy(elapsed, shed_share), make_position(rank),
                                is_connected);
   }
@@ -25,7 +27,7 @@ TEST_F(UnconditionalCutTest, CoversThePromisedShareOnlyInsideTheWindow) {
   EXPECT_TRUE(covers_rank(33, 40ms));
   EXPECT_FALSE(covers_rank(36, 40ms));
   EXPECT_TRUE(covers_rank(33, 120ms));
-  EXPECT_FALSE(covers_rank(33, 140ms));
+  EXPECT_FALSE(covers_rank(33, 200ms));
 }
 
 TEST_F(UnconditionalCutTest, CoversNothingInASmallLoss) {
@@ -40,18 +42,36 @@ TEST_F(UnconditionalCutTest, CoversAPossibleLargerLossAtTheEndOfTheWindow) {
   EXPECT_FALSE(covers_rank(45, 120ms, 0.2, true));
 }
 
-TEST_F(UnconditionalCutTest, EveryCoveredRankIsUncertainUntilItsSampleHasSettled) {
-  for (const double deficit_mw : {40, 60, 110, 170}) {
-    loss = GaussianLoss(deficit_mw, 0.1 * deficit_mw);
-    for (std::uint32_t rank = 1; covers_rank(rank, 120ms, 0.3); ++rank) {
-      const RankingRange range =
-          cut.get_uncertain_range(loss.make_policy(200ms), deficit_mw, start_time + 100ms);
-      EXPECT_GE(make_position(rank).preceding_mw, range.begin_mw);
-      EXPECT_LT(make_position(rank).preceding_mw, range.end_mw);
+TEST_F(UnconditionalCutTest, PassesItsLowerBoundOnlyOnceConnectedRelaysAreCalibrated) {
+  loss = GaussianLoss(110, 13);
+  EXPECT_TRUE(covers_rank(36, 120ms, 0.3));
+  EXPECT_FALSE(covers_rank(39, 120ms, 0.3));
+  EXPECT_FALSE(covers_rank(39, 160ms, 0.7));
+  EXPECT_TRUE(covers_rank(39, 180ms, 0.7));
+  EXPECT_FALSE(covers_rank(39, 180ms, 0.4));
+}
+
+TEST_F(UnconditionalCutTest, EveryRankThatOpensIsUncertainUntilItsSampleHasSettled) {
+  for (const double deficit_mw : {40, 60, 85, 110, 170}) {
+    for (const double shed_share : {0.2, 0.56, 0.7}) {
+      loss = GaussianLoss(deficit_mw, 0.1 * deficit_mw);
+      std::uint32_t rank = 1;
+      for (Duration elapsed = first_cut_delay; elapsed <= 260ms; elapsed += sample_period) {
+        const std::uint32_t first_rank = rank;
+        while (covers_rank(rank, elapsed, shed_share)) {
+          ++rank;
+        }
+        const RankingRange range = cut.get_uncertain_range(
+            loss.make_policy(elapsed + 80ms), deficit_mw, max_unconditional_share * deficit_mw,
+            start_time + elapsed - sample_period);
+        EXPECT_TRUE(rank == first_rank ||
+                    (make_position(first_rank).preceding_mw >= range.begin_mw &&
+                     make_position(rank - 1).preceding_mw < range.end_mw))
+            << deficit_mw << " MW at " << elapsed / 1ms << " ms";
+        EXPECT_TRUE(elapsed < 260ms || range.is_empty());
+      }
+      EXPECT_GT(make_position(rank + 1).preceding_mw, 0.6 * deficit_mw);
     }
-    EXPECT_TRUE(covers_rank(1, 120ms, 0.3));
-    EXPECT_EQ(
-        cut.get_uncertain_range(loss.make_policy(340ms), deficit_mw, start_time + 240ms).end_mw, 0);
   }
 }
 

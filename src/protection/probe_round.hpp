@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protection/ranking_range.hpp"
+#include "protection/shed_policy.hpp"
+#include "protection/timing.hpp"
+
+namespace zomara {
+
+/// A typical feeder at the start of the ranking, as a share of the load.
+inline constexpr double feeder_load_share = 0.0025;
+/// A smaller change of the covered share is not taken for an opening.
+inline constexpr double min_progress = 0.006;
+
+/// The first round of a series. It passes down the ranking at a fixed rate, so the time at which
+/// load is shed tells every relay the position of that load (journal/local-rounds.md).
+///
+/// Positions are in tabled MW, and times count from the newest onset.
+class ProbeRound {
+ public:
+  ProbeRound(const ShedPolicy& policy, Duration start);
+
+  /// Call it for every sample, until the round has ended.
+  void record_share(Duration elapsed, double covered_share);
+
+  /// The lowest position whose time slot has begun by `elapsed`; infinite before the start.
+  double get_front_mw(Duration elapsed) const;
+
+  /// The positions whose slots lie after `from` and not after `to`.
+  RankingRange get_slot_range(Duration from, Duration to) const;
+
+  /// The share of the deficit that has been shed since the start.
+  double get_progress() const { return covered_share_ - initial_share_; }
+  bool has_progress() const;
+
+  /// Whether the trace shows all that the round sheds for a deficit of about `deficit_mw`.
+  bool has_ended(Duration elapsed, double deficit_mw) const;
+
+  /// The mean position of the shed load. Requires `has_progress`, as does the next.
+  double compute_position_mw() const;
+
+  /// A lower bound for the position at which a cut in exact order would shed the covered share.
+  double compute_reach_mw() const;
+
+ private:
+  Duration get_mean_time() const;
+
+  double load_mw_;
+  double first_position_mw_;
+  Duration start_;
+  double initial_share_;
+  double covered_share_;
+  double weighted_time_s_ = 0;  ///< The sum of each step of the share times its time.
+  Duration step_time_{};        ///< Of the newest step.
+};
+
+}  // namespace zomara
