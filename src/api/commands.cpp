@@ -11,7 +11,8 @@ OperatorCommand finish_command(RequestBody& body, decltype(OperatorCommand::acti
   OperatorCommand command{
       .request_id = *body.take_text(body.require_key("request_id"), max_request_id_size),
       .operator_name = body.take_text("operator", max_operator_name_size).value_or("operator"),
-      .action = std::move(action)};
+      .action = std::move(action),
+      .issue_time = body.take_time("issued_s")};
   if (command.request_id.empty() || command.operator_name.empty()) {
     throw InputError("request_id and operator must not be empty");
   }
@@ -83,11 +84,7 @@ OperatorCommand parse_manual_shed(const ApiRequest& request) {
 
 OperatorCommand parse_trim(const ApiRequest& request) {
   RequestBody body(request);
-  const double before_s = *body.take_number(body.require_key("before_s"));
-  if (before_s < 0 || before_s > max_time_s) {
-    throw InputError("before_s must be from 0 to {}, got {}", max_time_s, before_s);
-  }
-  return finish_command(body, TrimCommand{GridTime(from_seconds(before_s))});
+  return finish_command(body, TrimCommand{*body.take_time(body.require_key("before_s"))});
 }
 
 OperatorCommand parse_abort(const ApiRequest& request) {

@@ -56,6 +56,14 @@ std::optional<double> RequestBody::take_number(const std::string& key) {
   return value ? std::optional(value->get<double>()) : std::nullopt;
 }
 
+std::optional<GridTime> RequestBody::take_time(const std::string& key) {
+  const std::optional<double> time_s = take_number(key);
+  if (time_s && (*time_s < 0 || *time_s > max_time_s)) {
+    throw InputError("{} must be from 0 to {}, got {}", key, max_time_s, *time_s);
+  }
+  return time_s ? std::optional(GridTime(from_seconds(*time_s))) : std::nullopt;
+}
+
 std::optional<bool> RequestBody::take_boolean(const std::string& key) {
   const std::optional<Json> value = take_value(key, "boolean");
   return value ? std::optional(value->get<bool>()) : std::nullopt;

@@ -15,6 +15,8 @@ class RequestBody {
   explicit RequestBody(const ApiRequest& request);
 
   std::optional<double> take_number(const std::string& key);
+  /// Parses seconds on the sample clock.
+  std::optional<GridTime> take_time(const std::string& key);
   std::optional<bool> take_boolean(const std::string& key);
   /// Refuses control characters, so the text is safe in a terminal and a log line.
   std::optional<std::string> take_text(const std::string& key, std::size_t max_size);

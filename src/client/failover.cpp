@@ -1,5 +1,7 @@
 #include "client/failover.hpp"
 
+#include <utility>
+
 namespace zomara {
 namespace {
 
@@ -9,8 +11,12 @@ constexpr Duration retry_delay = 200ms;
 }  // namespace
 
 void FailoverClient::handle_timer(GridTime now, ClientOutput& output) {
+  bool has_sequential_call = false;
   for (ActiveCall& active : calls_) {
     const FailoverCall& call = active.call;
+    if (call.is_sequential && !active.is_finished && std::exchange(has_sequential_call, true)) {
+      continue;
+    }
     if (active.request_id && now - active.send_time >= call.attempt_timeout) {
       end_attempt(now, active, nullptr);
     }

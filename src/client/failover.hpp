@@ -45,6 +45,7 @@ struct FailoverCall {
   std::uint32_t coordinator = 0;  ///< The next one to try.
   Duration attempt_timeout = default_attempt_timeout;
   GridTime deadline = GridTime::max();  ///< A failure after it ends the call.
+  bool is_sequential = false;           ///< It waits until every earlier sequential call has ended.
   /// Returns true to end the call. It may start other calls.
   std::function<bool(const CallAttempt&)> handle_attempt;
 };

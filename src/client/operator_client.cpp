@@ -175,6 +175,7 @@ class OperatorClient::Implementation {
     record_.commands.push_back({type, to_scenario_seconds(now), to_scenario_seconds(now)});
     body["request_id"] = fmt::format("scenario-{}-{}", to_nanoseconds(time_zero_), index);
     body["operator"] = "scenario";
+    body["issued_s"] = to_seconds(now.time_since_epoch());
     HttpRequest request = make_request(path);
     request.method = "POST";
     request.body = body.dump();
@@ -190,6 +191,8 @@ class OperatorClient::Implementation {
     failover_.start_call({.request = std::move(request),
                           .coordinator = leader_.value_or(view_coordinator_),
                           .deadline = now + command_deadline,
+                          // A change that a later one overtook would be refused.
+                          .is_sequential = path == "/settings",
                           .handle_attempt = record_outcome});
     failover_.handle_timer(now, output);
   }

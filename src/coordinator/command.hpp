@@ -45,6 +45,8 @@ struct OperatorCommand {
   std::string request_id;
   std::string operator_name;
   std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand, TrimCommand> action;
+  /// When the client first sent it. Without one, it counts as issued when it is executed.
+  std::optional<GridTime> issue_time;
 };
 
 enum class CommandStatus : std::uint8_t {

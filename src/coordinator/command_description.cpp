@@ -11,6 +11,7 @@ namespace {
 struct Description {
   std::string text;
   std::vector<FeederId> feeders;
+  stored::CommandKind kind = stored::COMMAND_OTHER;
 };
 
 struct DescriptionVisitor {
@@ -31,7 +32,8 @@ struct DescriptionVisitor {
     if (change.should_rotate) {
       fields.emplace_back("rotate");
     }
-    return {fmt::format("Change settings: {}", fmt::join(fields, ", ")), change.feeders};
+    return {fmt::format("Change settings: {}", fmt::join(fields, ", ")), change.feeders,
+            stored::COMMAND_SETTINGS};
   }
 
   Description operator()(const AlarmAcknowledgement& command) const {
@@ -48,21 +50,24 @@ struct DescriptionVisitor {
 
   Description operator()(const RestoreCommand& command) const {
     if (command.mw) {
-      return {fmt::format("Restore {} MW", *command.mw), command.feeders};
+      return {fmt::format("Restore {} MW", *command.mw), command.feeders, stored::COMMAND_RESTORE};
     }
-    return {command.feeders.empty() ? "Restore all" : "Restore", command.feeders};
+    return {command.feeders.empty() ? "Restore all" : "Restore", command.feeders,
+            stored::COMMAND_RESTORE};
   }
 
-  Description operator()(const AbortCommand& /*command*/) const { return {"Abort"}; }
+  Description operator()(const AbortCommand& /*command*/) const {
+    return {"Abort", {}, stored::COMMAND_ABORT};
+  }
 
   Description operator()(const ManualShedCommand& command) const {
-    return {fmt::format("Shed {} MW", command.mw)};
+    return {fmt::format("Shed {} MW", command.mw), {}, stored::COMMAND_MANUAL_SHED};
   }
 
   Description operator()(const TagCommand& command) const {
     return {fmt::format("{} do-not-close tag{}", command.is_tagged ? "Add" : "Remove",
                         format_note(command.note)),
-            command.feeders};
+            command.feeders, stored::COMMAND_TAG};
   }
 
   Description operator()(const FieldCheckCommand& command) const {
@@ -87,6 +92,8 @@ stored::AuditEntry describe_command(const Grid& grid, const OperatorCommand& com
   entry.set_request_id(command.request_id);
   entry.set_operator_name(command.operator_name);
   entry.set_time_ns(to_nanoseconds(now));
+  entry.set_issued_ns(to_nanoseconds(std::min(command.issue_time.value_or(now), now)));
+  entry.set_kind(description.kind);
   entry.set_description(description.text);
   for (const FeederId feeder : description.feeders) {
     if (to_index(feeder) < grid.feeders.size()) {

@@ -8,6 +8,7 @@
 #include "coordinator/alarm_conditions.hpp"
 #include "coordinator/capacity.hpp"
 #include "coordinator/command_description.hpp"
+#include "coordinator/command_order.hpp"
 #include "coordinator/settings.hpp"
 #include "switching/switching.hpp"
 
@@ -95,8 +96,9 @@ struct ActionVisitor {
 
   void operator()(const SwitchingCommand& command) const {
     wire::SwitchingState state = node.switching;
+    const CommandOrigin origin{operator_name, to_grid_time(effect.outcome.issued_ns())};
     SwitchingResult result =
-        apply_switching_command(command, operator_name, node.make_switching_context(now), state);
+        apply_switching_command(command, origin, node.make_switching_context(now), state);
     if (result.is_pending &&
         node.get_state().pending_requests.entries_size() >= max_pending_request_count) {
       return set_outcome(
@@ -121,7 +123,13 @@ bool ends_program(const OperatorCommand& command, const wire::SwitchingState& st
 CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,
                                 GridTime now, CommandEffect effect) {
   const CommittedState& state = node.get_state();
-  std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
+  if (const stored::AuditEntry* later = find_superseding_command(state, effect.outcome)) {
+    set_outcome(effect.outcome, "superseded",
+                fmt::format("This command was delayed, and would undo a later one by {}: {}.",
+                            later->operator_name(), later->description()));
+  } else {
+    std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
+  }
   if (state.audit_size_bytes >= max_audit_size_bytes && effect.trimmed_audit_count == 0 &&
       !ends_program(command, node.switching)) {
     return refuse_without_audit("audit_full", "The audit trail is full. Run `zomara archive`.");

@@ -4,6 +4,7 @@
 
 #include "coordinator/ranking.hpp"
 #include "core/error.hpp"
+#include "switching/attribution.hpp"
 #include "switching/switching.hpp"
 
 namespace zomara {
@@ -11,6 +12,9 @@ namespace {
 
 /// A relay that still lacks a table this long after its commit receives nothing.
 constexpr Duration max_delivery_time = 2s;
+
+/// From a trip command to the opening, for a working breaker.
+constexpr Duration max_opening_delay = 500ms;
 
 bool has_missed_table(const FeederStatus& status, const stored::TableRecord* table) {
   return table != nullptr && status.table_age > max_delivery_time &&
@@ -22,11 +26,14 @@ void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLo
                       SwitchingContext& context) {
   SwitchingFeeder& result = context.feeders[to_index(feeder)];
   result.is_logged = log.is_complete(feeder, status.breaker.operation_count);
-  std::optional time = status.inferred_opening_time;
+  result.opening_time = status.inferred_opening_time;
   if (const LogEntry* entry = log.find_entry(feeder, status.breaker.operation_count)) {
     result.cause = entry->record.cause();
-    if (entry->record.has_opened_ns()) {
-      time = entry->get_opening_time();
+    result.is_opening_timed = entry->record.has_opened_ns();
+    if (result.is_opening_timed) {
+      result.opening_time = entry->get_opening_time();
+    } else if (entry->record.has_command_ns()) {
+      result.opening_time = to_grid_time(entry->record.command_ns()) + max_opening_delay;
     }
     if (status.breaker.is_open && entry->record.has_load_mw()) {
       result.load_mw = entry->record.load_mw();
@@ -35,10 +42,7 @@ void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLo
   if (status.breaker.is_open && result.load_mw == 0) {
     result.load_mw = (*context.grid)[feeder].peak_mw;
   }
-  context.last_incident = std::max(context.last_incident, time);
-  if (result.cause != wire::CAUSE_OPERATOR && result.cause != wire::CAUSE_EXTERNAL) {
-    context.last_automatic_opening = std::max(context.last_automatic_opening, time);
-  }
+  context.last_incident = std::max(context.last_incident, std::optional(result.opening_time));
 }
 
 void add_feeders(const FleetState& fleet, const CommittedState& state, SwitchingContext& context) {
@@ -157,6 +161,7 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.last_incident = frequency.get_last_excursion();
   context.is_store_rolled_back = get_state().rollback.fleet_version() != 0;
   add_feeders(fleet, get_state(), context);
+  attribute_openings(switching, context);
   const UnitState& unit_state = units.get_state();
   context.telemetry_time = unit_state.measured_time;
   for (std::size_t unit = 0; unit < unit_state.output_mw.size(); ++unit) {

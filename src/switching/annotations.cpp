@@ -85,8 +85,7 @@ SwitchingResult apply_tags(const TagCommand& command, const std::string& operato
                   join_names(*context.grid, feeders), format_note(command.note)));
 }
 
-SwitchingResult record_field_check(const FieldCheckCommand& command,
-                                   const std::string& operator_name,
+SwitchingResult record_field_check(const FieldCheckCommand& command, const CommandOrigin& origin,
                                    const SwitchingContext& context, wire::SwitchingState& state) {
   const Substation& substation = (*context.grid)[command.substation];
   const std::set<FeederId> open_feeders(command.open_feeders.begin(), command.open_feeders.end());
@@ -100,8 +99,8 @@ SwitchingResult record_field_check(const FieldCheckCommand& command,
                   join_names(*context.grid, open_feeders), format_note(command.note)));
   wire::FieldCheck check;
   check.set_substation(to_index(command.substation));
-  check.set_checked_ns(to_nanoseconds(context.now));
-  check.set_operator_name(operator_name);
+  check.set_checked_ns(to_nanoseconds(origin.issue_time));
+  check.set_operator_name(origin.operator_name);
   for (const FeederId id : substation.feeders) {
     const SwitchingFeeder& feeder = context[id];
     const bool has_opened_unseen = open_feeders.contains(id) && !feeder.breaker.is_open;

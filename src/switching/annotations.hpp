@@ -14,8 +14,7 @@ const wire::DoNotCloseTag* find_tag(const wire::SwitchingState& state, FeederId 
 SwitchingResult apply_tags(const TagCommand& command, const std::string& operator_name,
                            const SwitchingContext& context, wire::SwitchingState& state);
 
-SwitchingResult record_field_check(const FieldCheckCommand& command,
-                                   const std::string& operator_name,
+SwitchingResult record_field_check(const FieldCheckCommand& command, const CommandOrigin& origin,
                                    const SwitchingContext& context, wire::SwitchingState& state);
 
 }  // namespace zomara

@@ -7,11 +7,17 @@
 #include <vector>
 
 #include "core/ids.hpp"
+#include "core/time.hpp"
 
 namespace zomara {
 
 inline constexpr std::size_t max_tag_count = 1'000;
 inline constexpr std::size_t max_note_size = 200;
+
+struct CommandOrigin {
+  std::string operator_name;
+  GridTime issue_time;  ///< Of the first attempt. A failover can delay a command for seconds.
+};
 
 /// With neither field set, restores every shed feeder.
 struct RestoreCommand {

@@ -24,7 +24,10 @@ struct SwitchingFeeder {
   bool is_logged = true;
   /// The cause in the committed record of opening `breaker.operation_count`.
   wire::OpeningCause cause = wire::CAUSE_UNKNOWN;
-  bool is_stuck = false;  ///< The relay reports that the breaker ignored a command.
+  GridTime opening_time;  ///< Of that opening; an estimate unless `is_opening_timed`.
+  bool is_opening_timed = false;
+  bool is_presumed_shed = false;  ///< The cause is unknown, and `attribute_openings` explains it.
+  bool is_stuck = false;          ///< The relay reports that the breaker ignored a command.
 };
 
 /// The inputs of every switching decision, at one instant.
@@ -42,7 +45,7 @@ struct SwitchingContext {
 
   double frequency_hz = 0;               ///< The newest mean frequency.
   std::optional<GridTime> steady_since;  ///< `SteadyMonitor::get_steady_since(now)`.
-  /// The newest opening, committed or only seen, that is not known to be an operator's or external.
+  /// The newest opening, committed or only seen, that may have been automatic.
   std::optional<GridTime> last_automatic_opening;
   /// The newest opening of any cause, or frequency excursion. Breakers must be read after it.
   std::optional<GridTime> last_incident;

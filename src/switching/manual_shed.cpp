@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "switching/attribution.hpp"
 #include "switching/program.hpp"
 
 namespace zomara {
@@ -11,9 +12,6 @@ namespace {
 /// request is split and each step waits for the governors.
 constexpr double max_step_share = 0.01;
 constexpr Duration step_interval = 500ms;
-
-/// Relays would count a step as part of their cut, so none follows an automatic opening this soon.
-constexpr Duration incident_hold_time = 3s;
 
 /// Returns the feeders that can be opened now, cheapest first.
 std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,

@@ -41,6 +41,9 @@ void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
                  std::string_view reason) {
   program.set_status(status);
   program.set_stop_reason(std::string(reason));
+  if (program.has_step()) {
+    program.mutable_step()->set_is_cancelled(true);
+  }
 }
 
 bool has_timed_out(const wire::SwitchingProgram& program, GridTime now) {
@@ -102,7 +105,7 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
     // A restore that has only failed so far tries other breakers first, and these again later.
     const bool is_searching = operation == BreakerOperation::close &&
                               program.switched_count() == 0 && !program.failed_feeders().empty();
-    if (is_running(program) && !is_searching && step.attempt_count() < max_attempt_count &&
+    if (!step.is_cancelled() && !is_searching && step.attempt_count() < max_attempt_count &&
         std::any_of(step.targets().begin(), step.targets().end(), may_obey)) {
       step.set_attempt_count(step.attempt_count() + 1);
       step.set_expiry_ns(to_nanoseconds(context.now + step_timeout));
@@ -113,7 +116,7 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
     const FeederId feeder{target.feeder()};
     if (is_done(target)) {
       count_operation(target, program);
-    } else if (is_running(program) && context[feeder].is_relay_reachable &&
+    } else if (!step.is_cancelled() && context[feeder].is_relay_reachable &&
                !has_failed(program, feeder)) {
       program.add_failed_feeders(target.feeder());
     }
@@ -127,7 +130,7 @@ void append_step_orders(const wire::SwitchingProgram& program, BreakerOperation 
                         const SwitchingContext& context, std::vector<wire::SwitchOrder>& orders) {
   const GridTime expiry =
       std::min(to_grid_time(program.step().expiry_ns()), context.now + order_lifetime);
-  if (!is_running(program) || expiry <= context.now) {
+  if (program.step().is_cancelled() || expiry <= context.now) {
     return;
   }
   for (const wire::SwitchTarget& target : program.step().targets()) {

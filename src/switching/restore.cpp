@@ -4,6 +4,13 @@
 #include "switching/program.hpp"
 
 namespace zomara {
+namespace {
+
+bool is_unexplained(const SwitchingFeeder& feeder) {
+  return feeder.cause == wire::CAUSE_UNKNOWN && !feeder.is_presumed_shed;
+}
+
+}  // namespace
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
                                 const wire::SwitchingState& state) {
@@ -17,8 +24,7 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
   if (!feeder.is_known || !feeder.is_relay_reachable) {
     return RestoreExclusion::relay_unreachable;
   }
-  return feeder.cause == wire::CAUSE_UNKNOWN ? RestoreExclusion::cause_unknown
-                                             : RestoreExclusion::none;
+  return is_unexplained(feeder) ? RestoreExclusion::cause_unknown : RestoreExclusion::none;
 }
 
 std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
@@ -49,12 +55,16 @@ OutstandingFeeders list_outstanding_feeders(const wire::SwitchingProgram& progra
                                             const wire::SwitchingState& state) {
   std::vector<bool> is_pending(context.feeders.size());
   for (const wire::SwitchTarget& target : program.pending()) {
-    is_pending[target.feeder()] = is_still_open(target, context);
+    // An opening's time is final only once it is logged.
+    const SwitchingFeeder& feeder = context.feeders[target.feeder()];
+    is_pending[target.feeder()] =
+        is_still_open(target, context) &&
+        (!feeder.is_logged || feeder.opening_time <= to_grid_time(program.issued_ns()));
   }
   OutstandingFeeders feeders;
   for (const auto& [id, exclusion] : list_open_feeders(context, state)) {
     const bool is_reachable = exclusion != RestoreExclusion::relay_unreachable;
-    const bool may_close = context[id].cause != wire::CAUSE_UNKNOWN || program.has_named_feeders();
+    const bool may_close = !is_unexplained(context[id]) || program.has_named_feeders();
     // The record with the cause may be in transit, or on the disk of an unreachable relay.
     const bool may_learn_cause = !is_reachable || !context[id].is_logged;
     if (!is_pending[to_index(id)] || is_closing_forbidden(exclusion) ||

@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "switching/annotations.hpp"
+#include "switching/attribution.hpp"
 #include "switching/program.hpp"
 #include "switching/restore.hpp"
 #include "switching/restore_steps.hpp"
@@ -16,21 +18,31 @@ namespace {
 constexpr Duration confirmation_timeout = 600ms;
 
 /// Fixes the openings that `command` may undo. An unreachable relay's opening is among them, in
-/// case the relay returns while the restore runs.
-wire::SwitchingProgram make_restore(const RestoreCommand& command, const std::string& operator_name,
+/// case the relay returns while the restore runs. So is an ordered opening whose report may be in
+/// transit.
+wire::SwitchingProgram make_restore(const RestoreCommand& command, const CommandOrigin& origin,
                                     const SwitchingContext& context,
                                     const wire::SwitchingState& state) {
-  wire::SwitchingProgram program = make_program(operator_name, context.now);
+  wire::SwitchingProgram program = make_program(origin.operator_name, context.now);
   if (command.mw) {
     program.set_requested_mw(*command.mw);
   }
   program.set_last_requested_ns(program.started_ns());
+  program.set_issued_ns(to_nanoseconds(origin.issue_time));
   program.set_has_named_feeders(!command.feeders.empty());
-  program.set_last_switched_ns(state.restore().last_switched_ns());
   const std::set<FeederId> named(command.feeders.begin(), command.feeders.end());
+  const auto is_requested = [&](FeederId feeder) {
+    return named.empty() || named.contains(feeder);
+  };
   for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
-    if ((named.empty() || named.contains(feeder)) && !is_closing_forbidden(exclusion)) {
+    if (is_requested(feeder) && !is_closing_forbidden(exclusion)) {
       *program.add_pending() = make_target(feeder, context);
+    }
+  }
+  for (const wire::SwitchTarget& target : list_unseen_openings(context, state)) {
+    const FeederId feeder{target.feeder()};
+    if (is_requested(feeder) && find_tag(state, feeder) == nullptr) {
+      *program.add_pending() = target;
     }
   }
   return program;
@@ -68,9 +80,10 @@ SwitchingResult refuse_empty_restore(const SwitchingContext& context,
     }
   }
   return make_refusal("nothing_to_restore",
-                      excluded.empty() ? "None of the requested feeders is open."
-                                       : "Each requested feeder is closed, tagged or "
-                                         "not known to have been opened by this system.",
+                      excluded.empty()
+                          ? "None of the requested feeders was open when the restore was issued."
+                          : "Each requested feeder is closed, tagged or "
+                            "not known to have been opened by this system.",
                       excluded);
 }
 
@@ -96,14 +109,25 @@ SwitchingResult join_restore(const wire::SwitchingProgram& program, const Switch
       current.has_named_feeders() == program.has_named_feeders() &&
       (!program.has_named_feeders() || list_outstanding_feeders(current, context, state).all ==
                                            list_outstanding_feeders(program, context, state).all);
-  if (!is_running(current) || current.requested_mw() != program.requested_mw() ||
-      !has_same_feeders) {
+  if (current.requested_mw() != program.requested_mw() || !has_same_feeders) {
     return make_refusal("restore_in_progress", "A different restore has not ended.");
   }
   record_closings(context, state);
   current.set_last_requested_ns(program.last_requested_ns());
+  current.set_issued_ns(std::max(current.issued_ns(), program.issued_ns()));
   *current.mutable_pending() = program.pending();
   return make_pending_result();
+}
+
+/// The previous restore's last step may still close breakers, so `program` waits for it.
+void replace_restore(wire::SwitchingProgram program, const SwitchingContext& context,
+                     wire::SwitchingState& state) {
+  if (state.restore().has_step()) {
+    record_closings(context, state);
+    *program.mutable_step() = state.restore().step();
+  }
+  program.set_last_switched_ns(state.restore().last_switched_ns());
+  *state.mutable_restore() = std::move(program);
 }
 
 SwitchingResult describe_start(const SwitchingContext& context, const wire::SwitchingState& state) {
@@ -145,9 +169,9 @@ SwitchingResult describe_end(const SwitchingContext& context, const wire::Switch
 
 }  // namespace
 
-SwitchingResult start_restore(const RestoreCommand& command, const std::string& operator_name,
+SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin& origin,
                               const SwitchingContext& context, wire::SwitchingState& state) {
-  wire::SwitchingProgram program = make_restore(command, operator_name, context, state);
+  wire::SwitchingProgram program = make_restore(command, origin, context, state);
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   const double next_load_mw =
       feeders.available.empty() ? 0 : context[feeders.available.front()].load_mw;
@@ -157,10 +181,10 @@ SwitchingResult start_restore(const RestoreCommand& command, const std::string& 
   if (auto refusal = check_named_feeders(command.feeders, context, state)) {
     return *refusal;
   }
-  if (is_running(state.restore()) || state.restore().has_step()) {
+  if (is_running(state.restore())) {
     return join_restore(program, context, state);
   }
-  if (feeders.all.empty()) {
+  if (feeders.all.empty() && list_unseen_openings(context, state).empty()) {
     return refuse_empty_restore(context, state);
   }
   if (command.mw && next_load_mw > *command.mw) {
@@ -173,7 +197,7 @@ SwitchingResult start_restore(const RestoreCommand& command, const std::string& 
     end_program(*state.mutable_manual_shed(), wire::PROGRAM_STOPPED, "restore");
   }
   record_log_confirmation(context, state);
-  *state.mutable_restore() = std::move(program);
+  replace_restore(std::move(program), context, state);
   return make_pending_result();
 }
 
@@ -196,7 +220,8 @@ std::optional<SwitchingResult> find_restore_outcome(GridTime request_time,
                         list_outstanding_feeders(program, context, state).all);
   }
   if (is_running(program) || program.has_step() ||
-      context.now < to_grid_time(program.last_step_ns()) + confirmation_timeout) {
+      context.now <
+          std::max(request_time, to_grid_time(program.last_step_ns())) + confirmation_timeout) {
     return std::nullopt;
   }
   return describe_end(context, state);

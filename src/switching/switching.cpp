@@ -5,6 +5,7 @@
 
 #include "core/error.hpp"
 #include "switching/annotations.hpp"
+#include "switching/attribution.hpp"
 #include "switching/interlocks.hpp"
 #include "switching/manual_shed.hpp"
 #include "switching/program.hpp"
@@ -50,7 +51,7 @@ void validate_note(const std::string& note) {
 
 /// Each call throws `InputError` for a malformed command, before it changes `state`.
 struct CommandVisitor {
-  const std::string& operator_name;
+  const CommandOrigin& origin;
   const SwitchingContext& context;
   wire::SwitchingState& state;
 
@@ -59,7 +60,7 @@ struct CommandVisitor {
       validate_mw(*command.mw);
     }
     validate_feeders(command.feeders, *context.grid);
-    return start_restore(command, operator_name, context, state);
+    return start_restore(command, origin, context, state);
   }
 
   SwitchingResult operator()(const AbortCommand& /*command*/) const {
@@ -76,7 +77,7 @@ struct CommandVisitor {
 
   SwitchingResult operator()(const ManualShedCommand& command) const {
     validate_mw(command.mw);
-    return start_manual_shed(command, operator_name, context, state);
+    return start_manual_shed(command, origin.operator_name, context, state);
   }
 
   SwitchingResult operator()(const TagCommand& command) const {
@@ -85,7 +86,7 @@ struct CommandVisitor {
     }
     validate_feeders(command.feeders, *context.grid);
     validate_note(command.note);
-    return apply_tags(command, operator_name, context, state);
+    return apply_tags(command, origin.operator_name, context, state);
   }
 
   SwitchingResult operator()(const FieldCheckCommand& command) const {
@@ -99,7 +100,7 @@ struct CommandVisitor {
                          grid[command.substation].name);
       }
     }
-    return record_field_check(command, operator_name, context, state);
+    return record_field_check(command, origin, context, state);
   }
 };
 
@@ -128,11 +129,11 @@ bool advance_program(wire::SwitchingProgram& program, BreakerOperation operation
 }  // namespace
 
 SwitchingResult apply_switching_command(const SwitchingCommand& command,
-                                        const std::string& operator_name,
+                                        const CommandOrigin& origin,
                                         const SwitchingContext& context,
                                         wire::SwitchingState& state) {
   try {
-    return std::visit(CommandVisitor{operator_name, context, state}, command);
+    return std::visit(CommandVisitor{origin, context, state}, command);
   } catch (const InputError& error) {
     return make_refusal("invalid_request", error.what());
   }
@@ -157,6 +158,9 @@ bool advance_switching(const SwitchingContext& context, wire::SwitchingState& st
                       state);
   const bool has_shed_changed = advance_program(
       *state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step, context, state);
+  if (has_shed_changed) {
+    record_ordered_openings(context, state);
+  }
   return has_closed || has_restore_changed || has_shed_changed;
 }
 
@@ -191,6 +195,7 @@ wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& g
     validate_feeders(program->failed_feeders(), grid);
   }
   validate_feeder_fields(state.tags(), grid);
+  validate_feeder_fields(state.ordered_openings(), grid);
   for (const wire::FieldCheck& check : state.field_checks()) {
     validate_index("substation", check.substation(), grid.substations.size());
     validate_feeders(check.open_feeders(), grid);

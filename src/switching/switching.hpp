@@ -25,7 +25,7 @@ struct SwitchingResult {
 
 /// Validates `command` and applies it to `state`. A refusal leaves `state` unchanged.
 SwitchingResult apply_switching_command(const SwitchingCommand& command,
-                                        const std::string& operator_name,
+                                        const CommandOrigin& origin,
                                         const SwitchingContext& context,
                                         wire::SwitchingState& state);
 

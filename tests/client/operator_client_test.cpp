@@ -89,6 +89,18 @@ TEST_F(OperatorClientTest, RepeatsOneRequestIdUntilTheLeaderAnswers) {
   EXPECT_EQ(command_bodies.size(), 1U);
 }
 
+TEST_F(OperatorClientTest, SendsAPriceChangeOnlyAfterThePreviousOneIsAnswered) {
+  paused = {0};
+  client.request_price(now, {FeederId{0}}, 1, output);
+  client.request_price(now, {FeederId{0}}, 2, output);
+  client.request_manual_shed(now, 5, output);
+  advance_time(4s);
+  EXPECT_EQ(command_bodies.size(), 2U);
+  EXPECT_EQ(record.commands.at(1).is_accepted, std::nullopt);
+  advance_time(4s);
+  EXPECT_EQ(command_bodies.size(), 3U);
+}
+
 TEST_F(OperatorClientTest, RecordsNoOutcomeWithoutALeader) {
   paused = {leader};
   client.request_manual_shed(now, 5, output);

@@ -45,9 +45,10 @@ struct SwitchingFixture {
     update_measurements();
   }
 
-  SwitchingResult apply_command(const SwitchingCommand& command) {
+  SwitchingResult apply_command(const SwitchingCommand& command, Duration delay = 0s) {
     const std::string before = serialize_switching_state(state);
-    SwitchingResult result = apply_switching_command(command, "ana", context, state);
+    SwitchingResult result =
+        apply_switching_command(command, {"ana", context.now - delay}, context, state);
     if (!result.is_accepted) {
       EXPECT_EQ(serialize_switching_state(state), before) << result.message;
     }
@@ -64,6 +65,15 @@ struct SwitchingFixture {
       }
       execute_orders();
     }
+  }
+
+  void log_opening(std::uint32_t index, GridTime time, wire::OpeningCause cause) {
+    SwitchingFeeder& feeder = context.feeders[index];
+    feeder.breaker.operation_count += feeder.breaker.is_open ? 0 : 1;
+    feeder.breaker.is_open = true;
+    feeder.cause = cause;
+    feeder.opening_time = time;
+    feeder.is_opening_timed = true;
   }
 
   void disconnect_substation(std::size_t index) {
@@ -105,10 +115,10 @@ struct SwitchingFixture {
           order.operation_count() != feeder.breaker.operation_count) {
         continue;
       }
-      feeder.breaker.is_open = !order.is_close();
-      if (feeder.breaker.is_open) {
-        ++feeder.breaker.operation_count;
-        feeder.cause = wire::CAUSE_OPERATOR;
+      if (order.is_close()) {
+        feeder.breaker.is_open = false;
+      } else {
+        log_opening(order.feeder(), context.now, wire::CAUSE_OPERATOR);
       }
       load_changes_.emplace_back(context.now, order.is_close() ? feeder.load_mw : -feeder.load_mw);
       step.push_back(order.feeder());

@@ -33,12 +33,14 @@ async function executeCommand(
   client: ApiClient,
   operator: string,
   { path, body, requestId }: IdentifiedCommand,
+  issuedS: number | undefined,
 ): Promise<Outcome> {
   try {
     const { accepted, message, feeders } = await client.sendCommand(path, {
       ...body,
       operator,
       request_id: requestId,
+      issued_s: issuedS,
     });
     return { state: accepted ? "Accepted" : "Refused", message, feeders };
   } catch (error) {
@@ -60,13 +62,14 @@ function CommandNotice({
 }) {
   const { client, operator } = useSession();
   const [outcome, setOutcome] = useState<Outcome>();
+  const [issuedS] = useState(() => client.getIssueTime());
   useEffect(() => {
-    if (!outcome) void executeCommand(client, operator, command).then(setOutcome);
+    if (!outcome) void executeCommand(client, operator, command, issuedS).then(setOutcome);
     if (outcome?.state !== "Accepted") return;
     command.onAccepted?.();
     const timer = setTimeout(() => onDismiss(command), ACCEPTED_NOTICE_DURATION_MS);
     return () => clearTimeout(timer);
-  }, [client, operator, command, outcome, onDismiss]);
+  }, [client, operator, command, issuedS, outcome, onDismiss]);
 
   if (!outcome) return <div class="notice">Sending: {command.title}</div>;
   return (

@@ -10,7 +10,11 @@ import {
 } from "./browser";
 import { openMockedConsole } from "./mock_cluster";
 
-const commonFields = { operator: "Ana", request_id: expect.any(String) };
+const commonFields = {
+  operator: "Ana",
+  request_id: expect.any(String),
+  issued_s: expect.any(Number),
+};
 
 test("lets a viewer preview settings but not apply them", async () => {
   const { page } = await openMockedConsole({ token: "viewer" });

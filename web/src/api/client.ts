@@ -43,6 +43,8 @@ export class ApiClient {
   private urls: string[] = [];
   private currentUrl: string;
   private leaderUrl?: string;
+  /** The sample clock minus `performance.now()`. It is low by the last response's delay. */
+  private clockOffsetS?: number;
 
   constructor(
     private readonly origin: string,
@@ -61,6 +63,7 @@ export class ApiClient {
         transferTimeoutMs: STATUS_TIMEOUT_MS,
         parseResponse: async (response, sentMs) => {
           const status = await parseJson<Status>(response);
+          this.clockOffsetS = status.time_s - performance.now() / 1000;
           this.urls = status.coordinator_urls;
           this.leaderUrl = status.leader === null ? undefined : this.urls[status.leader];
           if (status.as_of_s !== null || !fallback) fallback = { status, sentMs };
@@ -75,6 +78,13 @@ export class ApiClient {
       if (fallback) return fallback;
       throw error;
     }
+  }
+
+  /** Returns the `issued_s` of a command that is first sent now. */
+  getIssueTime() {
+    return this.clockOffsetS === undefined
+      ? undefined
+      : this.clockOffsetS + performance.now() / 1000;
   }
 
   readJson<Result>(path: string, query: Query = {}, body?: object) {
