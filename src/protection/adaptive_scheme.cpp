@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -33,6 +35,9 @@ AdaptiveScheme::AdaptiveScheme(const ProtectionSettings& settings, DeficitEstima
       leader_(settings.options, estimator, control, slow_round_) {}
 
 void AdaptiveScheme::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
+  if (incident_) {
+    prefetch_object(*incident_);
+  }
   estimator_.handle_sample(sample);
   signaller_.handle_sample(sample);
   if (control_.is_open()) {
@@ -73,7 +78,8 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
       tables_.adopt_order(status.order_id());
     }
     incident_->fleet.handle_status(now.grid, status);
-    incident_->fleet.confirm_shed(estimator_, incident_->local_cut.get_unconditional_mw());
+    incident_->fleet.reconcile_shed(estimator_, control_.get_sample_time(),
+                                    incident_->local_cut.get_unconditional_mw());
     follow_notice(now, status, output);
     lead_cut(now, false, output);
   }
@@ -121,21 +127,40 @@ void AdaptiveScheme::update_incident(Now now) {
 
 void AdaptiveScheme::latch_table(Now now, const LocalEvidence& evidence) {
   const bool has_table = tables_.has_fresh_table(now.monotonic);
-  const bool is_first_table = has_table && !incident_->has_table;
-  const bool is_new_onset = incident_->evidence.last_onset != evidence.last_onset;
-  // Until something is cut, a long unconfirmed disturbance must not keep an old table.
-  if (!is_first_table && !(is_new_onset && incident_->expected_shed_mw == 0)) {
+  if (has_table && incident_->table_state == TableState::absent) {
+    latch_first_table(now.grid, evidence);
+  } else if (incident_->evidence.last_onset == evidence.last_onset) {
+    return;
+  } else if (incident_->expected_shed_mw > 0 ||
+             incident_->table_state == TableState::follows_loss) {
+    tables_.begin_further_loss(std::max(incident_->expected_shed_mw, get_traced_shed_mw()));
+  } else {
+    // Until something is cut, a long unconfirmed disturbance must not keep an old table.
+    tables_.begin_incident(evidence.onset);
+    incident_->table_state = has_table ? TableState::latched : TableState::absent;
+  }
+}
+
+void AdaptiveScheme::latch_first_table(GridTime now, const LocalEvidence& evidence) {
+  // A table that arrives after a loss may omit what was shed for it. If the trace covers that whole
+  // cut, the table still serves a further loss.
+  const LocalEvidence& previous = incident_->evidence;
+  if (previous.is_loss_confirmed &&
+      control_.get_start_time() + missed_cut_duration < previous.onset) {
+    missed_cut_until_ = std::max(missed_cut_until_, now);
+    incident_->table_state = TableState::follows_loss;
     return;
   }
-  // A table that arrives after a loss may omit what was shed for it.
-  const LocalEvidence& previous = incident_->evidence;
-  if (is_first_table &&
-      (previous.is_loss_probable || !previous.is_independent || incident_->expected_shed_mw > 0)) {
-    missed_cut_until_ =
-        std::min(now.grid, evidence.last_onset + missed_cut_delay) + missed_cut_duration;
+  if (previous.is_loss_probable || !previous.is_independent || incident_->expected_shed_mw > 0) {
+    missed_cut_until_ = std::min(now, evidence.last_onset + missed_cut_delay) + missed_cut_duration;
   }
   tables_.begin_incident(evidence.onset);
-  incident_->has_table = has_table;
+  incident_->table_state = TableState::latched;
+}
+
+double AdaptiveScheme::get_traced_shed_mw() const {
+  const DeficitEstimate* estimate = estimator_.get_estimate();
+  return estimate != nullptr ? estimate->shed_mw : 0;
 }
 
 GridTime AdaptiveScheme::find_missed_opening(const wire::IncidentStatus& status) const {

@@ -30,17 +30,25 @@ class AdaptiveScheme {
   bool is_in_scope(GridTime now) const;
 
  private:
+  enum class TableState : std::uint8_t {
+    absent,
+    latched,
+    follows_loss,  ///< The first fresh table arrived after a confirmed loss.
+  };
+
   struct Incident {
     LocalEvidence evidence;
     LocalCut local_cut;
     FleetKnowledge fleet;
     double expected_shed_mw = 0;
-    bool has_table = false;
+    TableState table_state = TableState::absent;
   };
 
   bool has_recent_status(GridTime now) const { return now - status_time_ < 2 * status_period; }
   void update_incident(Now now);
   void latch_table(Now now, const LocalEvidence& evidence);
+  void latch_first_table(GridTime now, const LocalEvidence& evidence);
+  double get_traced_shed_mw() const;
   /// The newest opening of a cut during which the relay started or woke, or `distant_past`.
   GridTime find_missed_opening(const wire::IncidentStatus& status) const;
   /// Returns nothing if the relay must not open on its own estimate now.

@@ -51,7 +51,9 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
   status_time_ = now;
   notice_rank_ = status.notice().rank();
   const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
-  if (status.has_load() && times >= std::pair(load_time_, load_sent_time_)) {
+  // A cut that began with no server is completed by local rounds.
+  if (status.has_load() && to_grid_time(status.load().partial_until_ns()) <= last_onset_ &&
+      times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
     max_load_onset_ = std::min(to_grid_time(status.incident_end_ns()),
                                to_grid_time(status.census_ns()) + max_census_lead);
@@ -73,7 +75,16 @@ double FleetKnowledge::get_opened_after_mw(GridTime time) const {
   return opened_mw;
 }
 
-void FleetKnowledge::confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const {
+void FleetKnowledge::reconcile_shed(DeficitEstimator& estimator, GridTime sample_time,
+                                    double unconditional_mw) {
+  unlisted_mw_ = 0;
+  if (load_.partial_until_ns() != 0) {
+    if (const DeficitEstimate* estimate = estimator.get_estimate()) {
+      unlisted_mw_ =
+          std::max(0.0, estimate->shed_mw - get_opened_mw() + get_opened_after_mw(sample_time));
+    }
+    return;
+  }
   const GridTime reported = get_reported_time();
   const double load_mw = get_opened_mw() - get_opened_after_mw(reported);
   if (load_mw > min_confirmed_load_share * get_load_below_mw(load_.following(), max_feeder_count)) {

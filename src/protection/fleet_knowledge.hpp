@@ -42,13 +42,14 @@ class FleetKnowledge {
   /// The rank of the notice in the newest status, or 0.
   std::uint32_t get_notice_rank() const { return notice_rank_; }
 
-  /// The load that breaker positions show to have opened since the onset.
-  double get_opened_mw() const { return get_opened_after_mw(distant_past); }
+  /// The load that has opened since the onset.
+  double get_opened_mw() const { return get_opened_after_mw(distant_past) + unlisted_mw_; }
   /// The part of it that the sample at `time` does not show.
   double get_opened_after_mw(GridTime time) const;
 
   /// Gives `estimator` the opened load at `get_reported_time`.
-  void confirm_shed(DeficitEstimator& estimator, double unconditional_mw) const;
+  /// If the status omits openings, takes their load from the estimate at `sample_time` instead.
+  void reconcile_shed(DeficitEstimator& estimator, GridTime sample_time, double unconditional_mw);
 
   /// The relay has sent a notice for its own rank, which a status must answer.
   void expect_status(GridTime now) {
@@ -65,6 +66,7 @@ class FleetKnowledge {
   GridTime onset_;
   GridTime last_onset_;
   wire::FleetLoad load_;
+  double unlisted_mw_ = 0;  ///< Shed load that the trace shows and a partial `load_` omits.
   GridTime load_time_ = distant_past;
   GridTime max_load_onset_ =
       distant_past;  ///< `load_` does not apply to an incident that begins later.

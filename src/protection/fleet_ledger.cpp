@@ -140,15 +140,19 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
   double candidate_mw = candidate_load_share * table_.get_header().load_mw();
   bool has_changed = false;
   bool has_new_silence = false;
-  is_complete_ = true;
+  has_ranking_ = true;
+  partial_until_ = distant_past;
   earlier_shed_mw_ = silent_extent_mw_ = 0;
   double silent_mw = 0;
   for (std::uint32_t rank = 1; rank < cut_mw_.size(); ++rank) {
     const std::optional<FeederId> feeder = fetch_ranked_feeder(rank);
-    is_complete_ = is_complete_ && feeder && is_row_usable(*feeder);
+    has_ranking_ = has_ranking_ && feeder && table_[*feeder].last_planned > onset_ - table_max_age;
     cut_mw_[rank] = cut_mw_[rank - 1];
     if (!feeder) {
       continue;
+    }
+    if (!knows_load_at_onset(*feeder)) {
+      partial_until_ = std::max(partial_until_, table_[*feeder].first_planned);
     }
     Entry& entry = entries_[to_index(*feeder)];
     const LoadClass load_class = classify_feeder(*feeder, times, rank <= cut_rank, extension);
@@ -217,12 +221,11 @@ FleetLedger::LoadClass FleetLedger::classify_feeder(FeederId feeder, const Fleet
   return has_replied ? LoadClass::following : LoadClass::awaited;
 }
 
-bool FleetLedger::is_row_usable(FeederId feeder) const {
+bool FleetLedger::knows_load_at_onset(FeederId feeder) const {
   const TabledFeeder& row = table_[feeder];
   const bool is_load_unknown = row.armed_time == distant_past &&
                                onset_ - get_observation(feeder).opened_time < max_table_gap;
-  return row.first_planned <= onset_ && row.last_planned > onset_ - table_max_age &&
-         !is_load_unknown;
+  return row.first_planned <= onset_ && !is_load_unknown;
 }
 
 }  // namespace zomara

@@ -75,8 +75,10 @@ class FleetLedger {
   /// The load that opened in this incident before the census.
   double get_earlier_shed_mw() const { return earlier_shed_mw_; }
 
-  /// Whether every feeder's rank, and its load before the onset, are known.
-  bool is_complete() const { return is_complete_; }
+  /// Whether every feeder has a row that is recent enough to carry the order at the onset.
+  bool has_ranking() const { return has_ranking_; }
+  /// Whether every feeder's load before the onset is known as well.
+  bool is_complete() const { return has_ranking_ && partial_until_ == distant_past; }
 
   void write_load(const FleetTimes& times, wire::FleetLoad& load) const;
 
@@ -118,7 +120,7 @@ class FleetLedger {
     }
     return ranking[rank];
   }
-  bool is_row_usable(FeederId feeder) const;
+  bool knows_load_at_onset(FeederId feeder) const;
   void write_openings(const FleetTimes& times, wire::FleetLoad& load) const;
 
   bool use_silent_allowance_;
@@ -134,7 +136,8 @@ class FleetLedger {
   GridTime onset_ = distant_past;
   GridTime census_time_ = distant_past;
   GridTime poll_time_ = distant_past;
-  bool is_complete_ = false;
+  GridTime partial_until_ = distant_past;  ///< As in `wire::FleetLoad`.
+  bool has_ranking_ = false;
 };
 
 }  // namespace zomara

@@ -72,6 +72,9 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
   load.set_complete_ns(to_nanoseconds(times.complete));
   load.set_reported_ns(to_nanoseconds(times.reported));
   load.set_settled_ns(to_nanoseconds(times.settled));
+  if (partial_until_ != distant_past) {
+    load.set_partial_until_ns(to_nanoseconds(partial_until_));
+  }
   write_openings(times, load);
 }
 

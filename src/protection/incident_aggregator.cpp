@@ -242,6 +242,12 @@ class IncidentAggregator::Implementation {
 
   bool has_reliable_load() const { return ledger_.is_complete() && !times_.has_gap; }
 
+  /// After an outage of every server, no concentrator knows what the earlier openings carried.
+  bool needs_partial_load() const {
+    return ledger_.has_ranking() && !times_.has_gap &&
+           std::ranges::count(times_.is_peer_current, true) == 0;
+  }
+
   void send_shares(GridTime now, Outbox& outbox) {
     shared_complete_ = clock_.get_local_complete(now);
     wire::IncidentShare header;
@@ -275,7 +281,7 @@ class IncidentAggregator::Implementation {
       incident_end = std::max(incident_end, now);
     }
     status.set_incident_end_ns(to_nanoseconds(incident_end));
-    if (has_reliable_load()) {
+    if (has_reliable_load() || needs_partial_load()) {
       status.set_order_id(ledger_.get_order_id());
       ledger_.write_load(times_, *status.mutable_load());
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -20,6 +22,7 @@ void IncidentSignaller::handle_sample(const Sample& sample) {
   const bool is_continuous = sample.time - sample_time_ <= signal_period;
   sample_time_ = sample.time;
   breakers_.resize(sample.breakers.size());
+  prefetch_range(breakers_);
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
     Breaker& breaker = breakers_[index];
     if (breaker.state != sample.breakers[index]) {

@@ -20,6 +20,11 @@ void NoticeMerger::merge_notice(GridTime now, const wire::ShedNotice& notice) {
 }
 
 void NoticeMerger::retry_held_notice(GridTime now) {
+  // A notice that is accepted just before it expires reaches only some of the concentrators.
+  constexpr Duration max_held_age = notice_lifetime / 2;
+  if (!is_recent(held_signal_.notice().issued_ns(), now, max_held_age)) {
+    held_signal_.clear_notice();
+  }
   check_notice(now, held_sender_, held_signal_, held_signal_.notice());
 }
 

@@ -174,7 +174,7 @@ bool RelayAccount::is_overdue(const FleetTimes& times) const {
 
 bool RelayAccount::is_observed(const FleetTimes& times) const {
   GridTime needed = times.complete >= deadline_ ? requested_ : distant_past;
-  if (may_have_acted() && !is_unable()) {
+  if (!is_unable()) {
     needed = std::max(needed, get_last_opening_time());
   }
   return observation.read_time >= std::max(needed, reset_time_) &&

@@ -51,7 +51,7 @@ void TableLatch::set_table(std::shared_ptr<const wire::TableHeader> header,
     newest_.header = std::move(header);
     newest_.row = row;
     newest_.expiry = expiry;
-    newest_.consumed_mw = 0;
+    newest_.offset_mw = 0;
     scope_distance_mw_ = get_scope_distance_mw(*newest_.header, row);
   }
 }
@@ -61,6 +61,13 @@ void TableLatch::begin_incident(GridTime onset) {
   order_id_ = latched_.header ? get_active_order_id(*latched_.header, onset) : 0;
 }
 
+void TableLatch::begin_further_loss(double shed_mw) {
+  if (newest_.header != renewed_.header) {
+    renewed_ = newest_;
+    renewed_.offset_mw = shed_mw;
+  }
+}
+
 void TableLatch::record_cut(GridTime time, double cut_mw) {
   cut_time_ = time;
   cut_mw_ = cut_mw;
@@ -68,10 +75,11 @@ void TableLatch::record_cut(GridTime time, double cut_mw) {
 
 void TableLatch::end_incident(double passed_mw) {
   if (newest_.header == latched_.header) {
-    newest_.consumed_mw += passed_mw;
+    newest_.offset_mw -= passed_mw;
     scope_distance_mw_ -= cut_mw_;
   }
   latched_.header.reset();
+  renewed_.header.reset();
   record_cut(distant_past, 0);
 }
 
@@ -88,8 +96,9 @@ void TableLatch::adopt_order(std::uint64_t order_id) {
 }
 
 std::optional<ArmedPosition> TableLatch::find_position(MonotonicTime now) const {
-  if (latched_.is_fresh(now)) {
-    if (auto position = find_position_in(latched_, -latched_.consumed_mw)) {
+  for (const Table* table : {&latched_, &renewed_}) {
+    if (auto position =
+            table->is_fresh(now) ? find_position_in(*table, table->offset_mw) : std::nullopt) {
       return position;
     }
   }
@@ -121,7 +130,7 @@ std::optional<ArmedPosition> TableLatch::find_position_in(const Table& table,
                        .rank = position.rank(),
                        .preceding_mw = std::max(0.0, position.preceding_mw() + offset_mw),
                        .load_mw = table.row.load_mw(),
-                       .is_latched = &table == &latched_};
+                       .is_latched = &table != &newest_};
 }
 
 bool TableLatch::accounts_for_cut(const Table& table) const {

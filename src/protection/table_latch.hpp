@@ -26,7 +26,7 @@ struct ArmedPosition {
   /// the cut.
   double preceding_mw = 0;
   double load_mw = 0;
-  bool is_latched = false;  ///< The table predates the incident.
+  bool is_latched = false;  ///< The table predates the newest loss.
 
   /// With half of the feeder's own load, so that a cut rounds to the nearest feeder.
   double get_threshold_mw() const { return preceding_mw + load_mw / 2; }
@@ -46,6 +46,11 @@ class TableLatch {
   bool is_in_scope(double shed_mw) const { return shed_mw > scope_distance_mw_; }
 
   void begin_incident(GridTime onset);
+
+  /// Latches the newest table for a further loss, to serve once the first has expired. `shed_mw`,
+  /// all that the incident has shed so far, is added to its thresholds. The table omits at most
+  /// that.
+  void begin_further_loss(double shed_mw);
 
   /// The cut has passed `cut_mw` of the ranking, and was last extended at `time`.
   void record_cut(GridTime time, double cut_mw);
@@ -70,7 +75,8 @@ class TableLatch {
     std::shared_ptr<const wire::TableHeader> header;
     wire::TableRow row;
     MonotonicTime expiry;
-    double consumed_mw = 0;  ///< Ranked load that earlier incidents shed and the table still lists.
+    /// Added to its thresholds. Negative for load that earlier incidents shed and it still lists.
+    double offset_mw = 0;
 
     bool is_fresh(MonotonicTime now) const { return header && now < expiry; }
   };
@@ -80,6 +86,7 @@ class TableLatch {
 
   Table newest_;
   Table latched_;
+  Table renewed_;     ///< Latched at the newest further loss.
   Table superseded_;  ///< The last table with an order that newer ones omit.
   std::uint64_t order_id_ = 0;
   GridTime open_time_ = distant_past;

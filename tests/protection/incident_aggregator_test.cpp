@@ -233,9 +233,23 @@ TEST(IncidentAggregator, CountsAnOpeningThatOnlyANeighbourSignals) {
   EXPECT_EQ(pair.get_status().load().opened(0).load_mw(), feeder_mw);
 }
 
-TEST(IncidentAggregator, SendsNoLoadIfItsFirstTableFollowsTheOnset) {
+TEST(IncidentAggregator, SendsAPartialLoadOnlyWhileNoPeerSendsAWholeOne) {
   AggregatorPair pair(0, 20ms);
   pair.run_for(60ms);
+  EXPECT_EQ(pair.get_status().load().partial_until_ns(), to_nanoseconds(start_time + 20ms));
+
+  const std::int64_t now_ns = to_nanoseconds(start_time + pair.elapsed);
+  wire::IncidentShare share;
+  share.set_onset_ns(to_nanoseconds(start_time));
+  share.set_census_ns(share.onset_ns());
+  share.set_sent_ns(now_ns);
+  share.set_first_sent_ns(now_ns);
+  share.set_as_of_ns(now_ns);
+  share.set_disturbed_ns(now_ns);
+  share.set_complete_ns(now_ns);
+  pair.aggregators[0].handle_share(make_now(pair.elapsed), 1, share);
+  pair.send_notice(30);
+  pair.run_for(20ms);
   EXPECT_FALSE(pair.get_status().has_load());
 }
 

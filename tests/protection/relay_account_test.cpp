@@ -59,6 +59,16 @@ TEST_F(OverdueRelay, IsReplaceableOnlyAfterItsLastLeaseAndTheBreakerTime) {
   EXPECT_TRUE(account.is_replaceable(times));
 }
 
+TEST_F(OverdueRelay, IsObservedOnlyByAReadingAfterItsLastLeaseAndTheBreakerTime) {
+  constexpr Duration lease_end = 100ms;
+  account.observation.merge_with(
+      {.read_time = start_time + lease_end, .lease_expiry = start_time + lease_end});
+  run_until(lease_end + breaker_confirmation_time);
+  EXPECT_FALSE(account.is_observed(times));
+  account.observation.merge_with({.read_time = times.complete});
+  EXPECT_TRUE(account.is_observed(times));
+}
+
 /// The relay reported a trip command at `command_time`, and a notice covers it.
 class CommandedRelay : public OverdueRelay {
  protected:

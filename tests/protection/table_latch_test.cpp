@@ -48,6 +48,18 @@ TEST_F(TableLatchTest, MovesOnlyToATableThatAccountsForTheCut) {
   EXPECT_EQ(get_position(29s).preceding_mw, 200);
 }
 
+TEST_F(TableLatchTest, KeepsTheTableOfAFurtherLossOnceTheFirstHasExpired) {
+  latch.begin_incident(start_time + 25s);
+  latch.record_cut(start_time + 25100ms, 170);
+  set_later_table(27s);
+  latch.begin_further_loss(170);
+  latch.record_cut(start_time + 27900ms, 190);
+  EXPECT_EQ(get_position(27950ms).version, TableVersion{1});
+  EXPECT_EQ(get_position(28s).version, TableVersion{2});
+  EXPECT_EQ(get_position(28s).preceding_mw, 200);
+  EXPECT_TRUE(get_position(28s).is_latched);
+}
+
 TEST_F(TableLatchTest, SubtractsAnEarlierCutFromATableThatPredatesIt) {
   latch.begin_incident(start_time + 1s);
   latch.record_cut(start_time + 2s, 170);
