@@ -91,6 +91,12 @@ class BranchBuilder {
       Hypothesis& child = children_.add_loss(
           parent_, children_.get_loss_log_prior() + get_edge_log_prior(), {coupled_mw});
       apply_sag_edge(context_, whole, child);
+      // The end of a sag hides the phase shift of a loss, and shed load can cancel its dip.
+      if (parent_.is_in_sag && parent_.can_have_shed(context_.observation.time)) {
+        apply_sag_end(context_, children_.add_loss(
+                                    parent_, children_.get_loss_log_prior() + log_prior::sag_end,
+                                    {coupled_mw}));
+      }
     }
   }
 

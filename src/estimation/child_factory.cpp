@@ -1,5 +1,6 @@
 #include "estimation/child_factory.hpp"
 
+#include "estimation/initial_sources.hpp"
 #include "estimation/loss_sources.hpp"
 #include "estimation/priors.hpp"
 
@@ -29,7 +30,8 @@ double ChildFactory::get_loss_log_prior() const {
 
 void ChildFactory::collect_earlier_sources() {
   if (!parent_.loss) {
-    earlier_sources_ = make_initial_sources(context_.point.get_table().inertia_relative_sigma);
+    earlier_sources_ = make_initial_sources(context_.point, context_.observation.time,
+                                            parent_.has_imbalance(context_.dynamics));
     return;
   }
   estimate_sources(

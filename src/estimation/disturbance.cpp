@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "core/prefetch.hpp"
 #include "estimation/loss_confirmation.hpp"
 
 namespace zomara {
@@ -42,6 +43,7 @@ double Disturbance::get_coi_hz() const {
 }
 
 void Disturbance::process_sample(const Observation& observation) {
+  prefetch_object(*this);
   while (observation.time - newest_.time >= 2 * sample_period) {
     newest_ = {.time = newest_.time + sample_period};
     bank_.skip_sample(advance_context({newest_, 0, shed_.advance_sample()}));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/prefetch.hpp"
+
 namespace zomara {
 namespace {
 
@@ -40,6 +42,7 @@ GovernorModel::GovernorModel(const OperatingPoint& point, const Baseline& baseli
 
 void GovernorModel::advance_sample(double deviation_hz) {
   const double error_hz = compute_error_hz(deviation_hz) - initial_error_hz_;
+  prefetch_range(governors_);
   total_mw_ = 0;
   for (Governor& governor : governors_) {
     governor.servo_mw +=

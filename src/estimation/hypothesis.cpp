@@ -84,6 +84,11 @@ double SampleContext::compute_step_noise_mw() const {
                         : dynamics.load_mw;
 }
 
+bool SampleContext::is_step_above(Gaussian coupled_mw, double limit_mw) const {
+  return dynamics.step_law.is_trusted &&
+         coupled_mw.mean - 3 * coupled_mw.get_sigma() > StepLaw::max_coupling * limit_mw;
+}
+
 bool Hypothesis::is_recovery_visible(const Observation& observation, const StepLaw& law,
                                      int sample_count) const {
   constexpr double min_score = 3;
@@ -102,6 +107,14 @@ bool Hypothesis::has_step_signature(const Observation& observation, const StepLa
          3 * event_free_count * sample_period >= 2 * (observation.time - loss->onset);
 }
 
+bool Hypothesis::has_imbalance(const SwingDynamics& dynamics) const {
+  constexpr double min_imbalance_share = 0.003;
+  const double imbalance_mw =
+      std::abs(filter.get_mean(background_mw)) + std::sqrt(swing_variance_mw2) / 4;
+  return !loss &&
+         (event_history != step_history || imbalance_mw > min_imbalance_share * dynamics.load_mw);
+}
+
 GridTime Hypothesis::get_last_onset(const TableSummary& table) const {
   const Gaussian size_mw = filter.get_marginal(onset_mw);
   return size_mw.mean >
@@ -113,15 +126,24 @@ GridTime Hypothesis::get_last_onset(const TableSummary& table) const {
 ShedShare Hypothesis::compute_shed_share() const {
   constexpr double precise_sigma = 0.015;
   constexpr double max_linear_sigma = 0.1;
+  constexpr double max_score = 2.5;
   // The steps measure the coupled quotient, and the remaining RoCoF measures the apparent one.
   const Gaussian coupled = filter.compute_ratio(coupled_shed_mw, coupled_lost_mw);
   const Gaussian apparent = filter.compute_ratio(shed_mw, lost_mw);
-  if (coupled.variance < std::max(apparent.variance / 2, square(precise_sigma)) &&
+  const double unverified_variance = square(unverified_shed_mw / filter.get_mean(coupled_lost_mw));
+  // A loss that went unnoticed hides twice its size of shed load from the voltage.
+  const bool is_contradicted =
+      apparent.mean >
+      coupled.mean + max_score * std::sqrt(std::max(apparent.variance + coupled.variance,
+                                                    square(precise_sigma)));
+  if (!is_contradicted &&
+      coupled.variance < std::max(apparent.variance / 2, square(precise_sigma)) &&
       filter.get_relative_variance(coupled_lost_mw) < square(max_linear_sigma)) {
-    return {coupled};
+    return {{coupled.mean, std::max(coupled.variance, unverified_variance)}};
   }
   const Gaussian total_mw = filter.get_marginal(lost_mw);
-  return {apparent, total_mw,
+  return {{apparent.mean, std::max(apparent.variance, unverified_variance)},
+          total_mw,
           (filter.get_covariance()(shed_mw, lost_mw) / total_mw.variance - apparent.mean) /
               total_mw.mean};
 }
@@ -173,6 +195,7 @@ void predict_period(const SampleContext& context, Hypothesis& hypothesis) {
   hypothesis.event_history <<= 1;
   hypothesis.step_history <<= 1;
   hypothesis.edge_history <<= 1;
+  hypothesis.shed_history <<= 1;
   if (context.observation.gap > 0s) {
     allow_steps_in_gap(context, hypothesis);
   }

@@ -22,6 +22,9 @@ struct SampleContext : SampleEvidence {
 
   /// The standard deviation of a step that one sample measures, in coupled MW.
   double compute_step_noise_mw() const;
+
+  /// True if a step of `coupled_mw` is larger than `limit_mw` at any coupling.
+  bool is_step_above(Gaussian coupled_mw, double limit_mw) const;
 };
 
 /// How one hypothesis explains a sample, if any amount of load may have been shed in its period.
@@ -45,11 +48,17 @@ struct Hypothesis {
   std::uint32_t step_history = 0;
   std::uint32_t edge_history = 0;  ///< The same for the edges of sags.
   int event_free_count = 0;        ///< Samples with no event since the newest loss.
+  int step_free_count = 0;         ///< Those of them with no shed load either.
 
   bool is_in_sag = false;
   double sag_spike_hz = 0;  ///< The phase jump that the end of the sag undoes.
 
   SampleFit fit;  ///< Of the newest sample that has been fitted.
+
+  /// The standard deviation, in coupled MW, of shed load that an edge may have hidden although the
+  /// filter excludes it.
+  double unverified_shed_mw = 0;
+  std::uint32_t shed_history = 0;  ///< As `event_history`, for periods that may have had shed load.
 
   double shed_activity = 0;       ///< 1 when load was shed, and then decaying.
   double settling_hz = 0;         ///< The standard deviation of the next period's phase shift.
@@ -72,6 +81,9 @@ struct Hypothesis {
   /// True if voltage and phase have followed `StepLaw` since the newest loss, for long enough to
   /// exclude a sag with gradual edges.
   bool has_step_signature(const Observation& observation, const StepLaw& law) const;
+
+  /// True if there is no loss, and frequency has moved with no step, as when a unit starts.
+  bool has_imbalance(const SwingDynamics& dynamics) const;
 
   /// The onset of the newest loss that has measurably changed the balance. There must be a loss.
   GridTime get_last_onset(const TableSummary& table) const;

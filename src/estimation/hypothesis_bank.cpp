@@ -106,6 +106,9 @@ HypothesisBank::HypothesisBank(const Hypothesis& initial) {
 bool HypothesisBank::process_sample(const SampleContext& context) {
   for (Hypothesis& hypothesis : hypotheses_) {
     prefetch_object(hypothesis);
+    if (hypothesis.loss) {
+      prefetch_object(*hypothesis.loss);
+    }
     predict_period(context, hypothesis);
   }
   bool is_event_free = predicts_sample(context);

@@ -34,11 +34,9 @@ bool is_loss_certain(const SampleContext& context, const Hypothesis& best,
   const double min_loss_mw = context.point.get_table().get_min_loss_mw();
   const double probability = posterior.compute_loss_probability(min_loss_mw, counts_sum);
   // Load wander limits how well the ramp sizes a small loss. The step bounds it from below.
-  const Gaussian coupled_mw = best.filter.get_marginal(SwingFilter::onset_coupled_mw);
   const bool is_step_large =
-      context.dynamics.step_law.is_trusted &&
       context.observation.time - best.loss->onset >= ramp_time &&
-      coupled_mw.mean - 3 * coupled_mw.get_sigma() > StepLaw::max_coupling * min_loss_mw;
+      context.is_step_above(best.filter.get_marginal(SwingFilter::onset_coupled_mw), min_loss_mw);
   return probability > certain_probability ||
          (is_step_large && probability > corroborated_probability &&
           posterior.compute_loss_probability(min_loss_mw / 4, true) > ramp_probability);

@@ -19,8 +19,6 @@ constexpr double multiple_trip_probability = 0.01;
 /// A source that is this much less probable than the others moves no quantile that is used.
 constexpr double min_relative_weight = 1e-5;
 
-/// The loss of less inertia than this makes no difference to the trace.
-constexpr double min_inertia_share = 0.08;
 constexpr double min_kept_share = 0.05;
 
 /// A source's own density of sizes replaces the hypothesis's prior for its class of size.
@@ -32,6 +30,7 @@ struct Source {
   std::optional<UnitId> unit;
   std::optional<Gaussian> size_mw;  ///< Empty for any size, which is rarely above `max_mw`.
   double max_mw = 0;
+  bool is_untabled_unit = false;  ///< Its trip leaves the tabled inertia.
 };
 
 class SourceEnumerator {
@@ -77,12 +76,14 @@ class SourceEnumerator {
                                                            : starting_trip_probability,
                     .response = {&response.any_location(), {}, slope_mw_ / min_ramp_duration_s},
                     .unit = unit,
-                    .max_mw = max_mw};
+                    .max_mw = max_mw,
+                    .is_untabled_unit = !unit};
       if (unit) {
         source.response.swing = &response.units(to_index(*unit)).trip();
         source.response.inertia_share = get_inertia_share(to_index(*unit));
       } else {
-        source.max_mw *= std::min(get_table_age_s() / usual_ramp_duration_s, 1.0);
+        source.max_mw *=
+            std::min(point_.get_table().get_age_s(loss_.onset) / usual_ramp_duration_s, 1.0);
       }
       add_source(source);
     }
@@ -97,7 +98,7 @@ class SourceEnumerator {
     }
     // Units that trip together take inertia with them, about in proportion to their output.
     const double inertia_share = slope_mw_ / (slope_mw_ + dynamics_.load_mw);
-    if (inertia_share > min_inertia_share) {
+    if (inertia_share > OperatingPoint::min_inertia_share) {
       add_source({.probability = multiple_trip_probability,
                   .response = {&response.any_location(),
                                Gaussian::from_sigma(0.9 * inertia_share, 0.2 * inertia_share)},
@@ -106,10 +107,6 @@ class SourceEnumerator {
   }
 
  private:
-  double get_table_age_s() const {
-    return std::clamp(to_seconds(loss_.onset - point_.get_table().telemetry_time), 1.0, 30.0);
-  }
-
   Gaussian get_inertia_share(std::size_t unit) const {
     constexpr double unit_inertia_sigma = 0.06;
     const double share = point_.compute_inertia_share(to_unit_set(unit));
@@ -120,7 +117,7 @@ class SourceEnumerator {
     constexpr double telemetry_relative_sigma = 0.007;
     const TableSummary& table = point_.get_table();
     const wire::UnitResponse& response = point_.get_response().units(unit);
-    const double age_s = get_table_age_s();
+    const double age_s = table.get_age_s(loss_.onset);
     const double governor_mw = loss_.governor_mw[unit];
     const double output_mw = std::max(table.output_mw[unit] + governor_mw, 0.5);
     const double noise_mw = telemetry_relative_sigma * output_mw;
@@ -137,14 +134,15 @@ class SourceEnumerator {
     const Gaussian moved_mw = Gaussian::from_sigma(output_mw, sigma_mw + 0.2 * output_mw);
     const double kept_share =
         std::max(remaining_inertia_share_ - source.response.inertia_share.mean, min_kept_share);
-    if (!apparent_size_.can_explain_slope(source.response,
-                                          (moved_probability > 0.01 ? moved_mw : *source.size_mw)
-                                              .multiply_by({1 / kept_share, 0}))) {
+    // Without its tabled output, a small unit is no different from a loss with no unit.
+    const bool is_large = source.response.inertia_share.mean > OperatingPoint::min_inertia_share;
+    if (!apparent_size_.can_explain_slope(
+            source.response,
+            (is_large ? moved_mw : *source.size_mw).multiply_by({1 / kept_share, 0}))) {
       return;
     }
     const SizeLikelihood size = add_source(source);
-    // Without its tabled output, a small unit is no different from a loss with no unit.
-    if (source.response.inertia_share.mean > min_inertia_share) {
+    if (is_large) {
       source.probability = probability * moved_probability;
       source.size_mw = moved_mw;
       add_sized_source(source, size);
@@ -166,7 +164,9 @@ class SourceEnumerator {
         source.probability * size.evidence * bound_size_density(source, size);
     for (const SourceEstimate& earlier : loss_.earlier) {
       const double min_weight = std::max(min_weight_, min_relative_weight * total_weight_);
-      if ((earlier.tripped_units & units) != 0 || !(earlier.weight * max_likelihood > min_weight)) {
+      const bool is_excluded = (earlier.tripped_units & units) != 0 ||
+                               (earlier.has_untabled_unit && source.is_untabled_unit);
+      if (is_excluded || !(earlier.weight * max_likelihood > min_weight)) {
         continue;
       }
       JointSize joint(earlier, kept_share, source.size_mw.value_or(get_wide_size_mw()));
@@ -190,7 +190,7 @@ class SourceEnumerator {
         sources_.push_back({weight, joint.get_total_mw(), joint.get_inertia_ratio(),
                             joint.get_covariance_mw(), source.size_mw ? 0 : size.shape_error_share,
                             size_mw.mean, std::max(earlier.largest_mw, size_mw.mean),
-                            earlier.tripped_units | units});
+                            earlier.tripped_units | units, earlier.has_untabled_unit});
       }
     }
   }
@@ -240,11 +240,8 @@ void limit_evidence(const TrackedLoss& tracked, std::span<SourceEstimate> source
   constexpr double max_measured_sigma = 0.08;
   const double max_gain =
       tracked.filter.get_relative_variance(onset_coupled_mw) < square(max_measured_sigma) ? 30 : 3;
-  const double scale =
-      std::min(1.0, max_gain * sum_weights(tracked.loss.earlier) / sum_weights(sources));
-  for (SourceEstimate& source : sources) {
-    source.weight *= scale;
-  }
+  scale_weights(std::min(1.0, max_gain * sum_weights(tracked.loss.earlier) / sum_weights(sources)),
+                sources);
 }
 
 }  // namespace

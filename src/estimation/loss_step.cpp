@@ -125,34 +125,29 @@ void apply_voltage_and_phase(const SampleContext& context, const LossStep& step,
 
 Loss describe_loss(const SampleContext& context, const LossStep& step, const Hypothesis& parent) {
   constexpr double max_tied_relative_variance = 0.2 * 0.2;
-  constexpr double min_imbalance_share = 0.003;
   // On a real grid, damper windings also offset the ramp as if it had begun earlier.
   constexpr double late_onset_sigma_s = 0.12;
   const Observation& observation = context.observation;
   const SwingFilter& filter = parent.filter;
-  Loss loss{
-      .count = parent.get_loss_count() + 1,
-      .first_onset = parent.loss ? parent.loss->first_onset : observation.time,
-      .previous_onset =
-          parent.loss ? parent.get_last_onset(context.point.get_table()) : observation.time,
-      .onset = observation.time,
-      .extra_age_sigma_s = step.has_step && context.dynamics.step_law.is_trusted
-                               ? 0.7 * to_seconds(observation.gap)
-                               : late_onset_sigma_s,
-      .has_step = step.has_step,
-      .is_tied = parent.loss && context.dynamics.step_law.is_trusted &&
-                 filter.get_mean(lost_mw) > filter.get_mean(coupled_lost_mw) / 2 &&
-                 filter.get_relative_variance(coupled_lost_mw) < max_tied_relative_variance,
-      .follows_imbalance = !parent.loss && (parent.event_history != parent.step_history ||
-                                            std::abs(filter.get_mean(background_mw)) +
-                                                    std::sqrt(parent.swing_variance_mw2) / 4 >
-                                                min_imbalance_share * context.dynamics.load_mw),
-      .start_change_hz = filter.get_mean(coi_hz),
-      .start_rocof_hz_per_s =
-          context.dynamics.rocof_hz_per_mw_s *
-          filter.compute_surplus_mw(context.dynamics, context.governors.get_response_mw()),
-      .earlier_swing_mw = std::sqrt(parent.get_swing_variance_mw2()),
-      .relief_ratio = context.dynamics.compute_relief_ratio(filter.get_mean(shed_mw))};
+  Loss loss{.count = parent.get_loss_count() + 1,
+            .first_onset = parent.loss ? parent.loss->first_onset : observation.time,
+            .previous_onset =
+                parent.loss ? parent.get_last_onset(context.point.get_table()) : observation.time,
+            .onset = observation.time,
+            .extra_age_sigma_s = step.has_step && context.dynamics.step_law.is_trusted
+                                     ? 0.7 * to_seconds(observation.gap)
+                                     : late_onset_sigma_s,
+            .has_step = step.has_step,
+            .is_tied = parent.loss && context.dynamics.step_law.is_trusted &&
+                       filter.get_mean(lost_mw) > filter.get_mean(coupled_lost_mw) / 2 &&
+                       filter.get_relative_variance(coupled_lost_mw) < max_tied_relative_variance,
+            .follows_imbalance = parent.has_imbalance(context.dynamics),
+            .start_change_hz = filter.get_mean(coi_hz),
+            .start_rocof_hz_per_s =
+                context.dynamics.rocof_hz_per_mw_s *
+                filter.compute_surplus_mw(context.dynamics, context.governors.get_response_mw()),
+            .earlier_swing_mw = std::sqrt(parent.get_swing_variance_mw2()),
+            .relief_ratio = context.dynamics.compute_relief_ratio(filter.get_mean(shed_mw))};
   for (std::size_t unit = 0; unit < context.point.get_table().output_mw.size(); ++unit) {
     loss.governor_mw[unit] = static_cast<float>(context.governors.get_unit_response_mw(unit));
   }
@@ -166,7 +161,7 @@ void apply_loss(const SampleContext& context, const LossStep& step, const Source
   const auto loss = std::make_shared<Loss>(describe_loss(context, step, hypothesis));
   hypothesis.swing_variance_mw2 = hypothesis.get_swing_variance_mw2();
   hypothesis.loss_swing_share = 1;
-  hypothesis.event_free_count = 0;
+  hypothesis.event_free_count = hypothesis.step_free_count = 0;
   SwingFilter& filter = hypothesis.filter;
   remove_inertia(filter);
   set_size_prior(step, loss->is_tied, hypothesis);

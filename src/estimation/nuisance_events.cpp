@@ -77,17 +77,21 @@ void apply_switching(const SampleContext& context, double removed_mw, Hypothesis
   filter.add_effect({{period_mean_hz, signature.spike_hz}, {dip_pu, -signature.rise_pu}},
                     Gaussian::from_sigma(removed_mw, removed_mw / 2));
   signature.add_errors(square(removed_mw), context.dynamics.step_law, hypothesis);
-  // Dispatch follows a restored feeder at once, so added load that is not a loss moves no power.
-  const double surplus_mw = std::max(removed_mw, 0.0) * typical_apparent_ratio;
-  filter.shift_state(
-      background_mw,
-      Gaussian::from_sigma(surplus_mw, 0.4 * surplus_mw + std::min(2 * std::abs(removed_mw), 1.0)));
+  // Dispatch follows a restored feeder at once, so added load moves no power unless it is a loss.
+  // A step that is too small for a loss's hypothesis may be either.
+  constexpr double dispatch_error_ratio = 0.15;
+  const double apparent_mw = removed_mw * typical_apparent_ratio;
+  const double surplus_mw = std::max(apparent_mw, 0.0);
+  const bool may_be_loss = std::abs(removed_mw) < context.observation.min_loss_step_mw;
+  const double error_mw =
+      std::min((may_be_loss ? 2 : dispatch_error_ratio) * std::abs(removed_mw), 1.0);
+  filter.shift_state(background_mw, Gaussian::from_sigma(surplus_mw, 0.4 * surplus_mw + error_mw));
   const double relief_ratio =
       StepLaw::shed_voltage_ratio * context.dynamics.compute_relief_ratio(0).mean;
-  const double load_mw = relief_ratio * typical_apparent_ratio * removed_mw;
+  const double load_mw = relief_ratio * apparent_mw;
   filter.shift_state(relief_mw, Gaussian::from_sigma(-load_mw, load_mw));
   for (const SwingFilter::State state : {slow_rocof_mw, fast_rocof_mw}) {
-    filter.shift_state(state, {0, square(surplus_mw) *
+    filter.shift_state(state, {0, square(apparent_mw) *
                                       context.point.get_response().any_location().slow_variance()});
   }
   hypothesis.swing_variance_mw2 +=

@@ -14,6 +14,9 @@ namespace wire {
 class TableHeader;
 }
 
+/// Load switching and restore steps are at most 5 MW by their tabled loads.
+inline constexpr double max_switching_mw = 6;
+
 /// The part of the newest table that the estimator uses.
 struct TableSummary {
   GridTime telemetry_time;
@@ -28,9 +31,16 @@ struct TableSummary {
   void read_header(const wire::TableHeader& header);
   bool is_usable() const;
 
+  /// The age of the unit telemetry at `time`, limited to the life of a table.
+  double get_age_s(GridTime time) const {
+    return std::clamp(to_seconds(time - telemetry_time), 1.0, 30.0);
+  }
+
   /// The smallest loss that is confirmed: between the largest load switching, 5 MW, and the
   /// smallest loss that must be shed, 10 MW. It is less on a grid for which that much is severe.
-  double get_min_loss_mw() const { return load_mw > 0 ? std::min(6.0, 0.025 * load_mw) : 6.0; }
+  double get_min_loss_mw() const {
+    return load_mw > 0 ? std::min(max_switching_mw, 0.025 * load_mw) : max_switching_mw;
+  }
 
   /// Allows for an incident that the table does not yet reflect.
   void subtract_incident(double lost_mw, double lost_inertia_share);
@@ -41,6 +51,8 @@ class OperatingPoint {
  public:
   /// The error of swing amplitudes when units with this share of the inertia are not as modelled.
   static constexpr double swing_sigma_per_inertia_share = 0.35;
+  /// A change of less inertia than this makes no difference to the trace.
+  static constexpr double min_inertia_share = 0.08;
 
   /// `model` may be null, or be for another commitment.
   OperatingPoint(const SystemOptions& options, TableSummary table,

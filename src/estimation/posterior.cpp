@@ -25,16 +25,6 @@ double get_newest_share(const SourceEstimate& source) {
   return total_mw > 0 ? std::clamp(source.newest_mw / total_mw, 0.0, 1.0) : 1;
 }
 
-/// The load shed by the time of `confirmation`, as a share of all the source's losses.
-Gaussian compute_confirmed_share(const ShedConfirmation& confirmation, const SourceEstimate& source,
-                                 GridTime last_onset, Gaussian shed_share) {
-  const double scale = last_onset > confirmation.as_of ? 1 - get_newest_share(source) : 1;
-  const Gaussian recorded = confirmation.measured_share.multiply_by({scale, 0});
-  // Later samples may have revealed more shed load. Too small a share would inflate the total.
-  const Gaussian revised{shed_share.mean - confirmation.later_share, shed_share.variance};
-  return revised.mean > recorded.mean + revised.get_sigma() ? revised : recorded;
-}
-
 }  // namespace
 
 void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const OperatingPoint& point,
@@ -77,7 +67,9 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
       source.weight *= weight;
       loss_weight += source.weight;
     }
-    const bool has_signature = hypothesis.has_step_signature(observation, dynamics.step_law);
+    // Shed load hides the recovery that tells a further loss from a sag.
+    const bool has_signature = hypothesis.has_step_signature(observation, dynamics.step_law) &&
+                               (hypothesis.loss->count == 1 || hypothesis.step_free_count >= 2);
     groups_.push_back(
         {first_index, sources_.size() - first_index, shed_share, hypothesis.loss->count,
          hypothesis.loss->onset,
@@ -85,9 +77,7 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
   }
   const double scale = 1 / (loss_weight + no_loss_probability_);
   no_loss_probability_ *= scale;
-  for (SourceEstimate& source : sources_) {
-    source.weight *= scale;
-  }
+  scale_weights(scale, sources_);
 }
 
 double Posterior::compute_loss_probability(double min_mw, bool counts_sum) const {
@@ -106,6 +96,22 @@ const SourceEstimate* Posterior::find_best_source() const {
                           : &*std::ranges::max_element(sources_, {}, &SourceEstimate::weight);
 }
 
+/// The load shed by the time of `confirmation`, as a share of all the source's losses.
+Gaussian Posterior::Group::compute_confirmed_share(const ShedConfirmation& confirmation,
+                                                   const SourceEstimate& source) const {
+  const Gaussian revised{shed_share.value.mean - confirmation.later_share,
+                         shed_share.value.variance};
+  const bool has_later_loss = last_onset > confirmation.as_of;
+  // The recorded share is that of the hypotheses with `confirmation.loss_count` losses.
+  if (loss_count - (has_later_loss ? 1 : 0) != confirmation.loss_count) {
+    return revised;
+  }
+  const Gaussian recorded = confirmation.measured_share.multiply_by(
+      {has_later_loss ? 1 - get_newest_share(source) : 1, 0});
+  // Later samples may have revealed more shed load. Too small a share would inflate the total.
+  return revised.mean > recorded.mean + revised.get_sigma() ? revised : recorded;
+}
+
 /// A confirmation of a small part of what the trace shows is no measurement, and one from before
 /// two further losses cannot be related to the total.
 bool Posterior::can_use(const ShedConfirmation& confirmation) const {
@@ -113,9 +119,7 @@ bool Posterior::can_use(const ShedConfirmation& confirmation) const {
   for (const Group& group : groups_) {
     for (const SourceEstimate& source : get_sources(group)) {
       const double measured_mw =
-          source.total_mw.mean *
-          compute_confirmed_share(confirmation, source, group.last_onset, group.shed_share.value)
-              .mean;
+          source.total_mw.mean * group.compute_confirmed_share(confirmation, source).mean;
       const bool is_usable =
           group.loss_count <= confirmation.loss_count + 1 &&
           measured_mw + 3 * confirmation.get_sigma_mw() < max_coverage_ratio * confirmation.shed_mw;
@@ -134,8 +138,7 @@ void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmati
     shed_share.mean = std::max(shed_share.mean, min_shed_share);
     writer.set_unproven_share(group.is_newest_loss_proven ? 0 : get_newest_share(source));
     if (is_confirmed) {
-      const Gaussian share =
-          compute_confirmed_share(*confirmation, source, group.last_onset, group.shed_share.value);
+      const Gaussian share = group.compute_confirmed_share(*confirmation, source);
       writer.add_confirmed_source(source, shed_share, share, *confirmation);
     } else {
       writer.add_source(source, shed_share);

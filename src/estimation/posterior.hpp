@@ -36,6 +36,9 @@ class Posterior {
 
     /// False until the newest loss has had time to show a ramp after its phase spike.
     bool is_newest_loss_proven = false;
+
+    Gaussian compute_confirmed_share(const ShedConfirmation& confirmation,
+                                     const SourceEstimate& source) const;
   };
 
   std::span<const SourceEstimate> get_sources(const Group& group) const {

@@ -22,6 +22,8 @@ inline constexpr double export_opening = -1.2;  ///< If the table has a feeder t
 inline constexpr double masked_deficit = -6;
 inline constexpr double switching = -4.5;
 inline constexpr double unusual_switching = -9;
+/// Larger than a restore step at any coupling.
+inline constexpr double oversized_switching = -13;
 
 inline constexpr double background_change = -4;
 /// After a step, or if noise can hide one, it must not explain a small loss away.

@@ -5,18 +5,49 @@
 namespace zomara {
 namespace {
 
+/// Of an opening that has nothing to do with the loss.
+constexpr double coincidence_probability = 1e-4;
+
 /// A half-normal distribution of the apparent MW that open in one period.
 struct ShedClass {
   double probability = 0;
   double scale_mw = 0;
 };
 
+/// The probability that breakers open in this period, for each of the two usual classes of size.
+double compute_shed_probability(const SampleContext& context, const Hypothesis& hypothesis,
+                                double missing_share, bool is_hidden) {
+  constexpr double active_probability = 0.3;
+  constexpr double idle_probability = 0.005;
+  constexpr double unfinished_activity = 0.3;
+  constexpr double min_opening_share = 0.01;  // Of a typical feeder.
+  const GridTime time = context.observation.time;
+  const double feeder_mw = get_feeder_mw(context.dynamics);
+  // Every period without an opening counts against a hypothesis that expects one. That must not
+  // refute a small loss for which no cut has begun.
+  const bool may_have_cut =
+      context.expected_shed_mw > 0 || is_hidden ||
+      std::max(hypothesis.filter.get_mean(SwingFilter::coupled_shed_mw),
+               context.compute_step_noise_mw()) > min_opening_share * feeder_mw;
+  const bool is_too_small =
+      !may_have_cut && hypothesis.get_missing_mw() < context.point.get_table().get_min_loss_mw();
+  // Without steps to go by, relays need the longer ramp to confirm a loss.
+  const bool is_too_early = !context.dynamics.step_law.is_trusted && hypothesis.loss->has_step &&
+                            context.expected_shed_mw == 0 &&
+                            time - hypothesis.loss->first_onset < 200ms;
+  if (!hypothesis.can_have_shed(time) || is_too_early || is_too_small) {
+    return coincidence_probability;
+  }
+  const double activity =
+      std::max({hypothesis.shed_activity,
+                may_have_cut ? std::min(missing_share - 0.05, unfinished_activity) : 0,
+                context.expected_shed_mw / feeder_mw, is_hidden ? 1.0 : 0.0});
+  return std::lerp(idle_probability, active_probability, std::min(activity, 1.0));
+}
+
 /// One or two feeders, part of a round, or an operator's block of any size.
 std::array<ShedClass, 3> make_shed_prior(const SampleContext& context,
                                          const Hypothesis& hypothesis) {
-  constexpr double active_probability = 0.3;
-  constexpr double idle_probability = 0.005;
-  constexpr double coincidence_probability = 1e-4;
   const Observation& observation = context.observation;
   const double feeder_mw = get_feeder_mw(context.dynamics);
   const double total_mw = std::max(hypothesis.filter.get_mean(SwingFilter::lost_mw), feeder_mw);
@@ -28,18 +59,8 @@ std::array<ShedClass, 3> make_shed_prior(const SampleContext& context,
                0.0);
   // An edge or a gap hides shed load, which a narrow prior would then exclude for good.
   const bool is_hidden = (hypothesis.edge_history & 1) != 0 || observation.gap > 0s;
-  constexpr double unfinished_activity = 0.3;
-  const double activity = std::max({hypothesis.shed_activity,
-                                    std::min(missing_mw / total_mw - 0.05, unfinished_activity),
-                                    context.expected_shed_mw / feeder_mw, is_hidden ? 1.0 : 0.0});
-  // Without steps to go by, relays need the longer ramp to confirm a loss.
-  const bool is_too_early = !context.dynamics.step_law.is_trusted && hypothesis.loss->has_step &&
-                            context.expected_shed_mw == 0 &&
-                            observation.time - hypothesis.loss->first_onset < 200ms;
   const double probability =
-      hypothesis.can_have_shed(observation.time) && !is_too_early
-          ? std::lerp(idle_probability, active_probability, std::min(activity, 1.0))
-          : coincidence_probability;
+      compute_shed_probability(context, hypothesis, missing_mw / total_mw, is_hidden);
   const double round_mw = (is_hidden ? 1 : 0.5) * missing_mw + 0.03 * total_mw;
   return {{{probability, feeder_mw},
            {probability, round_mw + context.expected_shed_mw},
@@ -92,6 +113,29 @@ double compute_log_density(const Innovation& innovation) {
          (innovation.compute_squared_distance() + std::log(innovation.covariance.determinant()));
 }
 
+/// Only the recovery of the dip measures the load that was shed in an edge's period. One small
+/// opening taken for recovery understates that load by 35 times its own, so the measurement counts
+/// only after several consecutive periods without a step.
+void track_unverified_shed(const SampleContext& context, Hypothesis& hypothesis) {
+  constexpr double min_shed_probability = 0.1;
+  constexpr double share_of_missing = 0.3;
+  constexpr double max_feeder_count = 8;
+  constexpr double decay = 0.93;  // The ramp measures it too, though slowly.
+  constexpr std::uint32_t last_three_samples = 0b111;
+  hypothesis.unverified_shed_mw *= decay;
+  hypothesis.shed_history |= hypothesis.fit.shed_probability > min_shed_probability ? 1 : 0;
+  // The end of a sag restores a known level, so it hides nothing.
+  if ((hypothesis.edge_history & 1) != 0 && hypothesis.is_in_sag &&
+      hypothesis.can_have_shed(context.observation.time)) {
+    const double sigma_mw = std::min(share_of_missing * hypothesis.get_missing_mw(),
+                                     max_feeder_count * get_feeder_mw(context.dynamics));
+    hypothesis.unverified_shed_mw =
+        std::max(hypothesis.unverified_shed_mw, sigma_mw / get_apparent_ratio(hypothesis));
+  } else if (((hypothesis.shed_history | hypothesis.step_history) & last_three_samples) == 0) {
+    hypothesis.unverified_shed_mw = 0;
+  }
+}
+
 }  // namespace
 
 SampleFit fit_sample(const SampleContext& context, const Hypothesis& hypothesis) {
@@ -124,6 +168,7 @@ void apply_sample(const SampleContext& context, Hypothesis& hypothesis) {
   constexpr double score_gain = 0.2;
   constexpr double certain_probability = 0.9;
   constexpr double activity_decay = 0.95;  // Top-ups follow a round for about 0.4 s.
+  track_unverified_shed(context, hypothesis);
   const SwingFilter::Vector step_error =
       hypothesis.fit.shed_mw.mean > negligible_mw
           ? apply_shed(context, hypothesis.fit.shed_mw, hypothesis)
@@ -136,6 +181,8 @@ void apply_sample(const SampleContext& context, Hypothesis& hypothesis) {
   hypothesis.shed_activity = hypothesis.fit.shed_probability > certain_probability
                                  ? 1
                                  : activity_decay * hypothesis.shed_activity;
+  hypothesis.step_free_count +=
+      ((hypothesis.step_history | hypothesis.shed_history) & 1) == 0 ? 1 : 0;
   hypothesis.event_free_count += (hypothesis.step_history & 1) == 0 ? 1 : 0;
 }
 

@@ -55,34 +55,20 @@ Gaussian ShedShare::condition_on(const SourceEstimate& source) const {
               square(slope)};
 }
 
-SourceList make_initial_sources(double inertia_relative_sigma) {
-  constexpr double min_sigma = 0.015;
-  constexpr double nameplate_sigma = 0.03;
-  // journal/estimator-calibration.md has what the tails cost and what they prevent.
-  constexpr double tail_probability = 0.01;
-  constexpr Gaussian tail_in_sigmas = Gaussian::from_sigma(5, 2);
-  const auto make_source = [](double probability, double mean, double variance) {
-    return SourceEstimate{.weight = probability, .inertia_ratio = {mean, variance}};
-  };
-  const double sigma = std::max(inertia_relative_sigma, min_sigma);
-  const double tail_sigma = std::min(sigma, nameplate_sigma);
-  const double offset = tail_in_sigmas.mean * tail_sigma;
-  const double tail_variance = square(sigma) + (tail_in_sigmas.variance - 1) * square(tail_sigma);
-  return {make_source(1 - 2 * tail_probability, 1, square(sigma)),
-          make_source(tail_probability, 1 - offset, tail_variance),
-          make_source(tail_probability, 1 + offset, tail_variance)};
-}
-
 double sum_weights(std::span<const SourceEstimate> sources) {
   return std::transform_reduce(sources.begin(), sources.end(), 0.0, std::plus(),
                                std::mem_fn(&SourceEstimate::weight));
 }
 
+void scale_weights(double factor, std::span<SourceEstimate> sources) {
+  for (SourceEstimate& source : sources) {
+    source.weight *= factor;
+  }
+}
+
 double extract_evidence(SourceList& sources) {
   const double evidence = std::min(sum_weights(sources), 1.0);
-  for (SourceEstimate& source : sources) {
-    source.weight /= evidence;
-  }
+  scale_weights(1 / evidence, sources);
   return evidence;
 }
 

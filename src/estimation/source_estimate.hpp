@@ -20,6 +20,7 @@ struct SourceEstimate {
   double newest_mw = 0;
   double largest_mw = 0;  ///< The largest single loss.
   UnitSet tripped_units = 0;
+  bool has_untabled_unit = false;  ///< A unit that the table lists as offline is running.
 
   /// The probability that the total exceeds `share` times its mean. Both must be positive.
   double compute_probability_above(double share) const;
@@ -36,10 +37,8 @@ struct ShedShare {
 
 using SourceList = std::vector<SourceEstimate>;
 
-/// The state before any loss: the inertia is usually as tabled, but the nameplates can be wrong.
-SourceList make_initial_sources(double inertia_relative_sigma);
-
 double sum_weights(std::span<const SourceEstimate> sources);
+void scale_weights(double factor, std::span<SourceEstimate> sources);
 
 /// If the weights sum to less than 1, normalizes them and returns that sum. Otherwise returns 1.
 double extract_evidence(SourceList& sources);

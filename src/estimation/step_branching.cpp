@@ -9,7 +9,6 @@ namespace {
 
 // In one sample period, in units of `get_feeder_mw`.
 constexpr double max_export_feeder_count = 3.3;
-constexpr double max_restored_feeder_count = 10;
 
 class StepBranchBuilder {
  public:
@@ -111,11 +110,23 @@ class StepBranchBuilder {
               base_, (get_export_mw() > 0 ? log_prior::export_opening : log_prior::masked_deficit) -
                          square(feeder_count) / 2));
     }
-    // A restore stops at a loss.
-    const bool is_usual = !is_shedding_ && feeder_count < max_restored_feeder_count;
-    apply_switching(
-        context_, -coupled_mw.mean,
-        children_.add_child(base_, is_usual ? log_prior::switching : log_prior::unusual_switching));
+    apply_switching(context_, -coupled_mw.mean,
+                    children_.add_child(base_, get_restore_log_prior(coupled_mw)));
+  }
+
+  double get_restore_log_prior(Gaussian coupled_mw) const {
+    if (context_.is_step_above(coupled_mw, max_switching_mw)) {
+      return log_prior::oversized_switching;
+    }
+    const double min_loss_mw = context_.point.get_table().get_min_loss_mw();
+    if (is_shedding_ || coupled_mw.mean > 2 * min_loss_mw) {
+      return log_prior::unusual_switching;
+    }
+    // A restore stops at a loss, and only the few breakers in transit still close.
+    const double size_share = base_.get_missing_mw() > 2 * min_loss_mw
+                                  ? std::min(square(2 * coupled_mw.mean / min_loss_mw), 1.0)
+                                  : 0;
+    return std::lerp(log_prior::switching, log_prior::unusual_switching, size_share);
   }
 
   const SampleContext& context_;

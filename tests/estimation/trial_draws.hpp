@@ -28,13 +28,15 @@ enum class TrialKind : std::uint8_t {
   after_start,  ///< Another unit has synchronized up to 3 s before the loss.
   manual_shed,  ///< Its last step is up to 0.3 s before the loss.
   load_step,    ///< Up to 5 MW of load is switched off, up to 1 s before the loss.
+  sag_in_cut,   ///< A sag starts or ends while breakers open, in a quarter with a second loss.
 };
 
 /// Indexed by `TrialKind`.
-inline constexpr std::array<std::string_view, 18> trial_kind_names = {
-    "unit",     "no_unit",    "large",       "small",       "starting_unit", "inside_sag",
-    "sag_edge", "phase_jump", "second_loss", "sample_gap",  "late_start",    "load_ramp",
-    "restore",  "no_loss",    "idle_trip",   "after_start", "manual_shed",   "load_step"};
+inline constexpr std::array<std::string_view, 19> trial_kind_names = {
+    "unit",        "no_unit",     "large",      "small",       "starting_unit",
+    "inside_sag",  "sag_edge",    "phase_jump", "second_loss", "sample_gap",
+    "late_start",  "load_ramp",   "restore",    "no_loss",     "idle_trip",
+    "after_start", "manual_shed", "load_step",  "sag_in_cut"};
 
 /// The plant and the events of one calibration trial.
 class TrialDraw {
@@ -96,6 +98,8 @@ class TrialDraw {
       case TrialKind::restore:
         add_restore();
         break;
+      case TrialKind::sag_in_cut:
+        return add_sag_in_cut();
       case TrialKind::idle_trip:
         add_idle_trip();
         break;
@@ -182,16 +186,32 @@ class TrialDraw {
     }
   }
 
+  VoltageSag draw_sag(bool has_dip) {
+    return {draw_bus(), has_dip ? random_.draw_uniform(0.2, 0.95) : 1,
+            random_.draw_uniform(-30, 30), random_.draw_uniform(0.06, 0.4)};
+  }
+
+  void add_sag_edge(const VoltageSag& sag, double edge_s) {
+    events.emplace_back(edge_s - (random_.draw_bernoulli(0.5) ? sag.duration_s : 0), sag);
+  }
+
   void add_sag(TrialKind kind) {
-    const VoltageSag sag{draw_bus(),
-                         kind == TrialKind::phase_jump ? 1 : random_.draw_uniform(0.2, 0.95),
-                         random_.draw_uniform(-30, 30), random_.draw_uniform(0.06, 0.4)};
-    double start_s = first_loss_s - random_.draw_uniform(0, sag.duration_s);
-    if (kind != TrialKind::inside_sag) {
-      start_s = first_loss_s + random_.draw_uniform(-0.03, 0.16);
-      start_s -= random_.draw_bernoulli(0.5) ? sag.duration_s : 0;
+    const VoltageSag sag = draw_sag(kind != TrialKind::phase_jump);
+    if (kind == TrialKind::inside_sag) {
+      events.emplace_back(first_loss_s - random_.draw_uniform(0, sag.duration_s), sag);
+    } else {
+      add_sag_edge(sag, first_loss_s + random_.draw_uniform(-0.03, 0.16));
     }
-    events.emplace_back(start_s, sag);
+  }
+
+  void add_sag_in_cut() {
+    add_loss(0.5, 30);
+    const double edge_s = first_loss_s + random_.draw_uniform(0.08, 0.25);
+    add_sag_edge(draw_sag(true), edge_s);
+    if (random_.draw_bernoulli(0.25)) {
+      last_loss_s = edge_s + random_.draw_uniform(-0.02, 0.02);
+      add_loss();
+    }
   }
 
   void draw_second_loss_timing(TrialKind kind) {
