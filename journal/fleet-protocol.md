@@ -113,8 +113,68 @@ It failed to twice. It ended at half of the load in the newest table, which a fi
 and a second loss then took frequency to 51.27 Hz. And for a loss just over 10 s after the
 last, it still began with the earlier cut (70.5 MW shed for 60.3).
 
-## What is left
+## A stuck breaker whose relay falls silent
 
-The protocol test failed 1 of 16,000 seeds and then, after that fix, 1 of 12,000 others. That one
-(seed 2003071) sheds one feeder too many. A relay and its only reporting neighbours had probably
-gone silent together, so its breaker was still taken to be observed.
+In `stress` 222201029, the 46 cheapest relays commanded stuck breakers and crashed before they could
+say so. They were then treated like any relay that falls silent under a notice: polled, leased, timed
+out and leased out. Their load counted until after 670 ms, and frequency fell to 48.58 Hz.
+
+A relay commands only once in an incident, so a lease is of no use to it afterwards. It now gets none,
+and fails 200 ms after its last signal. Of 12 variants of that scenario, 12 broke before and 1 after
+(48.78 Hz, for 277 MW lost at night). The earlier plan, to wait for a neighbour's reading, was not
+built: it does nothing for a whole substation.
+
+The same reading of the code found a second delay. A poll at 140 ms made a stuck relay repeat that it was
+opening, which restarted the concentrator's timer, and its report of a stuck breaker did not stop
+that timer. It now does. The two were not measured apart. Median relief in 60 trips was 142 ms before and
+after in `relief`, and 290 ms in `relief_cheapest`.
+
+## An order that changes after a line fault
+
+A new order became active between a line fault and a loss. In 60 such scenarios, 4 broke the order, in two ways:
+
+| Cause | Fix |
+|---|---|
+| A status of the line fault's census arrived after the loss, and relays adopted its order | A status names the end of its incident |
+| With under 200 ms between the two, concentrators kept the old order, and cut-off relays took the new one | Concentrators latch the order again at each census until a loss is confirmed |
+
+With both, none of the 60 broke, and variants of `protection` 222201246 went from 3 of 12 to 0. A first
+trial had let the relay guess from a status with no notice and an old census. That covers only the
+first row. An activation between two onsets that are under 60 ms apart can still split the fleet.
+
+## Tables that expire or return in an incident
+
+After an outage of every server, a further loss was left to the fixed stages. A relay gave up its
+unconditional cut when its latched table expired, was barred for 9 s if its first table followed a
+loss, and got no load because no concentrator knew what had been shed.
+
+Adding all that has been shed to the thresholds of a newer table can only overstate them, whenever that
+table was planned. So a relay now latches its newest table in that way at each further loss, and
+concentrators send a partial load. These were measured together, on 30 scenarios a row with 46 relays
+crashed and two losses of 40 MW or more:
+
+| Servers return after a first loss that was shed | Fixed stages opened at the second, before / after | Total outside 10%, before / after | Promise broken, before / after |
+|---|---|---|---|
+| By local rounds, on a table that then expired | 12 / 2 | 4 / 0 | 10 / 0 |
+| By fixed stages | 21 / 2 | 27 / 4 | 22 / not counted |
+
+In the seven remaining cases that we traced, tables had returned under 0.5 s before the second loss, or not yet. The
+second row cannot pass the check whatever relays do. It judges the whole incident by the tables at its last
+loss, and so holds the first loss, which had only fixed stages, to 48.8 Hz.
+
+Not built: a table row that keeps the load of an open feeder. It would make a restarted concentrator
+complete, but a new leader does not know that load for a relay that has since died.
+
+## Notices that were held too long
+
+In `scripted` 310060332 (14.1 MW shed for 10), the cheapest relays reconnected during a slow cut. A trace of that
+scenario on a later build showed a held notice accepted 10 ms before it expired. A concentrator that sees such a notice
+renews the exclusions under it, and one that misses it does not. A notice is now held for 120 ms. The failure
+no longer occurred on that build, in 60 variants either, so this cause is inferred.
+
+## A breaker read too early
+
+The protocol test failed 1 of 16,000 seeds and then, after that fix, 1 of 12,000 others. Seed 19171 later
+shed one feeder too many, too. A relay led just as it was cut off, so no notice had covered it, and a neighbour's
+reading from before its breaker opened was taken as proof that it was closed. A reading now counts only after the relay's
+last lease and the breaker's travel time. Then none of 4,800 seeds failed.
