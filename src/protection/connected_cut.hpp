@@ -4,6 +4,7 @@
 
 #include "protection/fleet_knowledge.hpp"
 #include "protection/local_cut.hpp"
+#include "protection/shed_history.hpp"
 
 namespace zomara {
 
@@ -13,7 +14,7 @@ class ConnectedCut {
   /// `fleet` has a current load. It and `policy` must outlive the cut. No rank that it is
   /// asked about lies beyond `own_preceding_mw`.
   ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy, const LocalCut& local_cut,
-               double own_preceding_mw);
+               const ShedHistory& history, double own_preceding_mw);
 
   /// Whether the cut extends through `rank`, whose feeder carries `feeder_mw`.
   bool includes_rank(std::uint32_t rank, double feeder_mw) const;
@@ -22,6 +23,9 @@ class ConnectedCut {
   bool is_overtaken(std::uint32_t rank) const {
     return rank < fleet_.get_load().newly_opened_rank();
   }
+
+  /// Whether a top-up through `rank` is so large that one bus alone could pass the limit.
+  bool needs_support(std::uint32_t rank, double feeder_mw) const;
 
   bool needs_proposal_from(std::uint32_t own_rank) const;
 
@@ -57,6 +61,6 @@ std::uint32_t find_last_rank_if(std::uint32_t first_rank, std::uint32_t end_rank
 }
 
 /// The load that a cut through `rank` would add to what is confirmed open.
-CutSize get_pending_size(const wire::FleetLoad& load, std::uint32_t rank, double feeder_mw);
+CutSize get_pending_size(const FleetKnowledge& fleet, std::uint32_t rank, double feeder_mw);
 
 }  // namespace zomara

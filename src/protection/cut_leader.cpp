@@ -28,15 +28,14 @@ LeadDecision make_tabled_cut(const ArmedPosition& position) {
 /// A cut through `rank` that counts what has opened and what follows notices.
 LeadDecision make_connected_cut(LeadAction action, const FleetKnowledge& fleet,
                                 std::uint32_t rank) {
-  return {action, rank,
-          fleet.get_opened_mw() + get_pending_size(fleet.get_load(), rank + 1, 0).expected_mw};
+  return {action, rank, fleet.get_opened_mw() + get_pending_size(fleet, rank + 1, 0).expected_mw};
 }
 
 /// A cut that adds `step_mw`, rounded up to a whole feeder, but ends no later than `own_rank`.
 LeadDecision make_connected_step(const FleetKnowledge& fleet, std::uint32_t own_rank,
                                  double step_mw) {
   const std::uint32_t rank = find_last_rank_if(1, own_rank + 1, [&](std::uint32_t candidate) {
-    return get_pending_size(fleet.get_load(), candidate, 0).highest_mw < step_mw;
+    return get_pending_size(fleet, candidate, 0).highest_mw < step_mw;
   });
   return make_connected_cut(rank == own_rank ? LeadAction::open_on_lease : LeadAction::propose,
                             fleet, rank);
@@ -70,9 +69,9 @@ bool is_in_unconditional_cut(const LeadContext& context, const ShedPolicy& polic
   if (fleet.get_opened_mw() > 0 && estimate.last_onset > estimate.onset &&
       fleet.get_load_time() > estimate.last_onset - status_timeout &&
       fleet.get_notice_rank() == 0) {
-    counted.preceding_mw = std::max(
-        position.preceding_mw, local_cut.unconditional.get_offset_mw() +
-                                   get_pending_size(fleet.get_load(), position.rank, 0).highest_mw);
+    counted.preceding_mw =
+        std::max(position.preceding_mw, local_cut.unconditional.get_offset_mw() +
+                                            get_pending_size(fleet, position.rank, 0).highest_mw);
   }
   return local_cut.unconditional.covers_position(
       policy, counted, has_load && now - fleet.get_load_time() < status_delay);
@@ -110,6 +109,7 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   if (estimate == nullptr || !estimate->is_loss_confirmed) {
     return std::nullopt;
   }
+  shed_history_.record_estimate(control_.get_sample_time(), *estimate);
   const ShedPolicy policy(*estimate, *position.header, control_.get_sample_time(),
                           surplus_onset_ == last_onset ? surplus_mw_ : 0);
   if (policy.get_elapsed_time() == SlowRound::swing_round_delay) {
@@ -124,13 +124,11 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   if (decision || !fleet.has_current_load(now)) {
     return decision;
   }
-  const ConnectedCut cut(fleet, policy, local_cut, position.preceding_mw);
+  const ConnectedCut cut(fleet, policy, local_cut, shed_history_, position.preceding_mw);
   if (cut.includes_rank(position.rank, position.load_mw)) {
-    // After the first cut, one bus alone cannot add enough to pass the limit.
     const bool needs_support = policy.get_elapsed_time() > first_cut_delay &&
                                !cut.is_overtaken(position.rank) &&
-                               get_pending_size(fleet.get_load(), position.rank, 0).highest_mw >
-                                   policy.get_tolerance_mw(position.load_mw) / 2;
+                               cut.needs_support(position.rank, position.load_mw);
     return make_connected_cut(needs_support ? LeadAction::propose : LeadAction::open_on_lease,
                               fleet, position.rank);
   }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protection/connected_cut.hpp"
+#include "protection/shed_history.hpp"
 #include "protection/slow_round.hpp"
 #include "protection/trip_control.hpp"
 
@@ -67,6 +68,7 @@ class CutLeader {
   const DeficitEstimator& estimator_;
   const TripControl& control_;
   const SlowRound& slow_round_;
+  ShedHistory shed_history_;
   double frequency_hz_ = 0;
   GridTime sample_time_ = distant_past;
   GridTime gap_end_ = distant_past;      ///< The first sample after the newest gap.

@@ -26,6 +26,7 @@ FleetLedger::FleetLedger(std::size_t feeder_count, const std::vector<FeederId>& 
       use_breaker_positions_(options.use_breaker_positions),
       table_(feeder_count),
       entries_(feeder_count),
+      merged_reading_times_(feeder_count, distant_past),
       cut_mw_(feeder_count + 1) {
   for (const FeederId feeder : served_feeders) {
     entries_[to_index(feeder)].account = RelayAccount(true);
@@ -86,6 +87,11 @@ void FleetLedger::record_signal(FeederId sender, const std::vector<FeederId>& su
   for (const wire::BreakerOpening& opening : signal.openings()) {
     merge_observation(substation_feeders[opening.breaker_index()],
                       {.opened_time = time - opening.age_ms() * 1ms});
+  }
+  // Every relay of a substation reads the same positions at one sample.
+  GridTime& merged_time = merged_reading_times_[to_index(substation_feeders.front())];
+  if (use_breaker_positions_ && std::exchange(merged_time, time) == time) {
+    return;
   }
   for (std::size_t index = 0; index < substation_feeders.size(); ++index) {
     merge_observation(

@@ -127,7 +127,8 @@ class FleetLedger {
   bool use_breaker_positions_;
   FleetTable table_;
   std::vector<Entry> entries_;
-  std::vector<double> cut_mw_;  ///< By rank.
+  std::vector<GridTime> merged_reading_times_;  ///< By the first feeder of a substation.
+  std::vector<double> cut_mw_;                  ///< By rank.
   double earlier_shed_mw_ = 0;
   double silent_extent_mw_ =
       0;  ///< The ranked load through the last overdue or replaceable feeder.
