@@ -41,7 +41,7 @@ int run_benchmark(const BenchArguments& arguments) {
   return statistics.get_broken_count() == 0 ? exit_success : exit_failure;
 }
 
-void add_bench_command(CLI::App& app, int& exit_code) {
+void install_bench_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<BenchArguments>();
   CLI::App* command = app.add_subcommand(
       "bench", "Measure relief, latency and resources with real processes on random scenarios");
@@ -66,7 +66,7 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   command->callback([arguments, &exit_code] { exit_code = run_benchmark(*arguments); });
 }
 
-const CommandRegistration registration("bench", add_bench_command);
+const CommandRegistration registration("bench", install_bench_command);
 
 }  // namespace
 }  // namespace zomara

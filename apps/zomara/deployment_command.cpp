@@ -47,7 +47,7 @@ void start_host(const std::string& host_directory) {
   });
 }
 
-void add_deployment_commands(CLI::App& app, int& /*exit_code*/) {
+void install_deployment_commands(CLI::App& app, int& /*exit_code*/) {
   const auto arguments = std::make_shared<InitArguments>();
   CLI::App* init =
       app.add_subcommand("init", "Write each host's configuration and keys from a deployment file");
@@ -66,7 +66,7 @@ void add_deployment_commands(CLI::App& app, int& /*exit_code*/) {
   up->callback([host_directory] { start_host(*host_directory); });
 }
 
-const CommandRegistration registration("deployment", add_deployment_commands);
+const CommandRegistration registration("deployment", install_deployment_commands);
 
 }  // namespace
 }  // namespace zomara

@@ -60,7 +60,7 @@ int run_in_real_time(const RunArguments& arguments) {
   return verdict.is_passed() ? exit_success : exit_failure;
 }
 
-void add_run_command(CLI::App& app, int& exit_code) {
+void install_run_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<RunArguments>();
   CLI::App* command =
       app.add_subcommand("run", "Run a scenario with real processes, sockets, disks and time");
@@ -73,7 +73,7 @@ void add_run_command(CLI::App& app, int& exit_code) {
   command->callback([arguments, &exit_code] { exit_code = run_in_real_time(*arguments); });
 }
 
-const CommandRegistration registration("run", add_run_command);
+const CommandRegistration registration("run", install_run_command);
 
 }  // namespace
 }  // namespace zomara

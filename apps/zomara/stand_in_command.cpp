@@ -8,7 +8,6 @@ namespace zomara {
 namespace {
 
 struct StandInArguments {
-  std::string host_directory;
   std::string unit;
   double mw = 0;
   double duration_s = 30;
@@ -25,36 +24,40 @@ std::map<std::string, EventType> get_fault_types() {
   return types;
 }
 
-void add_stand_in_commands(CLI::App& app, int& /*exit_code*/) {
-  const auto arguments = std::make_shared<StandInArguments>();
-  // `perform_action` returns the names of what it acted on.
-  const auto add_command = [&](const std::string& name, const std::string& description,
-                               const std::string& result_label, auto perform_action) {
-    CLI::App* command = app.add_subcommand(name, "Stand-in only: " + description);
-    command->add_option("--config", arguments->host_directory,
-                        "The directory of the plant's host; default: the stand-in of `zomara up`");
-    const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
-    command->callback([=] {
-      const std::vector<std::string> names = perform_action(StandIn(arguments->host_directory));
-      if (json_flag->count() > 0) {
-        fmt::print("{}\n", nlohmann::json{{result_label, names}}.dump());
-      } else {
-        fmt::print("{}: {}\n", result_label, fmt::join(names, " "));
-      }
-    });
-    return command;
-  };
+/// `perform_action` returns the names of what it acted on.
+CLI::App* add_command(
+    CLI::App& app, const std::string& name, const std::string& description,
+    const std::string& result_label,
+    const std::function<std::vector<std::string>(const StandIn&)>& perform_action) {
+  const auto host_directory = std::make_shared<std::string>();
+  CLI::App* command = app.add_subcommand(name, "Stand-in only: " + description);
+  command->add_option("--config", *host_directory,
+                      "The directory of the plant's host; default: the stand-in of `zomara up`");
+  const CLI::Option* json_flag = command->add_flag("--json")->description("Print JSON");
+  command->callback([=] {
+    const std::vector<std::string> names = perform_action(StandIn(*host_directory));
+    if (json_flag->count() > 0) {
+      fmt::print("{}\n", nlohmann::json{{result_label, names}}.dump());
+    } else {
+      fmt::print("{}: {}\n", result_label, fmt::join(names, " "));
+    }
+  });
+  return command;
+}
 
-  CLI::App* trip = add_command("trip", "trip a unit", "tripped", [=](const StandIn& stand_in) {
+void install_stand_in_commands(CLI::App& app, int& /*exit_code*/) {
+  const auto arguments = std::make_shared<StandInArguments>();
+  CLI::App* trip = add_command(app, "trip", "trip a unit", "tripped", [=](const StandIn& stand_in) {
     stand_in.trip_unit(arguments->unit);
     return std::vector{arguments->unit};
   });
   trip->add_option("unit", arguments->unit, "An online unit, such as G01")->required();
 
-  CLI::App* start = add_command("start", "start a unit", "started", [=](const StandIn& stand_in) {
-    stand_in.start_unit(arguments->unit, arguments->mw, arguments->duration_s);
-    return std::vector{arguments->unit};
-  });
+  CLI::App* start =
+      add_command(app, "start", "start a unit", "started", [=](const StandIn& stand_in) {
+        stand_in.start_unit(arguments->unit, arguments->mw, arguments->duration_s);
+        return std::vector{arguments->unit};
+      });
   start->add_option("unit", arguments->unit, "An offline unit")->required();
   start->add_option("mw", arguments->mw, "The output that it ramps to")->required();
   start->add_option("--duration", arguments->duration_s, "The length of the ramp in seconds")
@@ -62,7 +65,7 @@ void add_stand_in_commands(CLI::App& app, int& /*exit_code*/) {
       ->capture_default_str();
 
   CLI::App* fail = add_command(
-      "fail", "fail relays until `zomara heal`", "failed", [=](const StandIn& stand_in) {
+      app, "fail", "fail relays until `zomara heal`", "failed", [=](const StandIn& stand_in) {
         return stand_in.fail_relays(arguments->relays, get_fault_types().at(arguments->fault));
       });
   fail->add_option("relays", arguments->relays,
@@ -72,13 +75,13 @@ void add_stand_in_commands(CLI::App& app, int& /*exit_code*/) {
       ->check(CLI::IsMember(get_fault_types()))
       ->capture_default_str();
 
-  add_command("heal", "end every injected fault", "healed", [](const StandIn& stand_in) {
+  add_command(app, "heal", "end every injected fault", "healed", [](const StandIn& stand_in) {
     stand_in.heal_faults();
     return std::vector<std::string>{"all"};
   });
 }
 
-const CommandRegistration registration("stand-in", add_stand_in_commands);
+const CommandRegistration registration("stand-in", install_stand_in_commands);
 
 }  // namespace
 }  // namespace zomara

@@ -35,7 +35,7 @@ int run_study_command(const StudyArguments& arguments) {
   return verdict.is_passed() ? exit_success : exit_failure;
 }
 
-void add_study_command(CLI::App& app, int& exit_code) {
+void install_study_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<StudyArguments>();
   CLI::App* command = app.add_subcommand(
       "study", "Run a scenario in virtual time, repeatably, and check every promise");
@@ -45,7 +45,7 @@ void add_study_command(CLI::App& app, int& exit_code) {
   command->callback([arguments, &exit_code] { exit_code = run_study_command(*arguments); });
 }
 
-const CommandRegistration registration("study", add_study_command);
+const CommandRegistration registration("study", install_study_command);
 
 }  // namespace
 }  // namespace zomara

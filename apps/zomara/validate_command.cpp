@@ -15,11 +15,13 @@ struct ValidateArguments {
   bool prints_json = false;
 };
 
-int validate_grid(const ValidateArguments& arguments) {
-  const Grid grid = load_grid(arguments.grid_directory);
-  const SystemOptions options = arguments.settings_path.empty()
-                                    ? SystemOptions()
-                                    : read_system_options(TomlTable::load(arguments.settings_path));
+/// The same facts as text and as JSON.
+struct GridReport {
+  std::string text;
+  nlohmann::ordered_json document;
+};
+
+GridReport summarize_grid(const Grid& grid) {
   double peak_mw = 0;
   double sheddable_mw = 0;
   std::int64_t customer_count = 0;
@@ -28,42 +30,56 @@ int validate_grid(const ValidateArguments& arguments) {
     sheddable_mw += feeder.is_sheddable ? std::max(0.0, feeder.peak_mw) : 0;
     customer_count += feeder.customer_count;
   }
-  nlohmann::ordered_json document = {
-      {"substation_count", grid.buses.size()}, {"line_count", grid.lines.size()},
-      {"unit_count", grid.units.size()},       {"feeder_count", grid.feeders.size()},
-      {"customer_count", customer_count},      {"peak_mw", peak_mw},
-      {"sheddable_mw", sheddable_mw}};
-  std::string text = fmt::format(
-      "{} substations, {} lines, {} units, {} feeders, {} customers\n"
-      "Peak load {:.1f} MW, of which {:.1f} MW is sheddable\n\n"
-      "dispatch   unit        loss MW   shed MW  feeders  customers  nadir Hz  covered\n",
-      grid.buses.size(), grid.lines.size(), grid.units.size(), grid.feeders.size(), customer_count,
-      peak_mw, sheddable_mw);
+  return {fmt::format("{} substations, {} lines, {} units, {} feeders, {} customers\n"
+                      "Peak load {:.1f} MW, of which {:.1f} MW is sheddable\n\n",
+                      grid.buses.size(), grid.lines.size(), grid.units.size(), grid.feeders.size(),
+                      customer_count, peak_mw, sheddable_mw),
+          {{"substation_count", grid.buses.size()},
+           {"line_count", grid.lines.size()},
+           {"unit_count", grid.units.size()},
+           {"feeder_count", grid.feeders.size()},
+           {"customer_count", customer_count},
+           {"peak_mw", peak_mw},
+           {"sheddable_mw", sheddable_mw}}};
+}
+
+void add_coverage_row(const std::string& dispatch_name, const std::string& unit_name,
+                      const UnitCoverage& row, GridReport& report) {
+  report.text += fmt::format("{:<10} {:<10} {:8.1f}  {:8.1f}  {:7}  {:9}  {:8.2f}  {}\n",
+                             dispatch_name, unit_name, row.output_mw, row.shed_mw, row.feeder_count,
+                             row.customer_count, row.nadir_hz, row.is_covered ? "yes" : "NO");
+  report.document["coverage"].push_back({{"dispatch", dispatch_name},
+                                         {"unit", unit_name},
+                                         {"output_mw", row.output_mw},
+                                         {"shed_mw", row.shed_mw},
+                                         {"feeder_count", row.feeder_count},
+                                         {"customer_count", row.customer_count},
+                                         {"nadir_hz", row.nadir_hz},
+                                         {"covered", row.is_covered}});
+}
+
+int validate_grid(const ValidateArguments& arguments) {
+  const Grid grid = load_grid(arguments.grid_directory);
+  const SystemOptions options = arguments.settings_path.empty()
+                                    ? SystemOptions()
+                                    : read_system_options(TomlTable::load(arguments.settings_path));
+  GridReport report = summarize_grid(grid);
+  report.text +=
+      "dispatch   unit        loss MW   shed MW  feeders  customers  nadir Hz  covered\n";
   std::size_t uncovered_count = 0;
   for (const Dispatch& dispatch : grid.dispatches) {
     for (const UnitCoverage& row : compute_coverage(grid, options, dispatch)) {
       uncovered_count += row.is_covered ? 0 : 1;
-      text +=
-          fmt::format("{:<10} {:<10} {:8.1f}  {:8.1f}  {:7}  {:9}  {:8.2f}  {}\n", dispatch.name,
-                      grid[row.unit].name, row.output_mw, row.shed_mw, row.feeder_count,
-                      row.customer_count, row.nadir_hz, row.is_covered ? "yes" : "NO");
-      document["coverage"].push_back({{"dispatch", dispatch.name},
-                                      {"unit", grid[row.unit].name},
-                                      {"output_mw", row.output_mw},
-                                      {"shed_mw", row.shed_mw},
-                                      {"feeder_count", row.feeder_count},
-                                      {"customer_count", row.customer_count},
-                                      {"nadir_hz", row.nadir_hz},
-                                      {"covered", row.is_covered}});
+      add_coverage_row(dispatch.name, grid[row.unit].name, row, report);
     }
   }
-  text +=
+  report.text +=
       fmt::format("\nThe files are valid. Unit trips that are not covered: {}", uncovered_count);
-  fmt::print("{}\n", arguments.prints_json ? document.dump(2) : text);
+  fmt::print("{}\n", arguments.prints_json ? report.document.dump(2) : report.text);
   return uncovered_count == 0 ? exit_success : exit_failure;
 }
 
-void add_validate_command(CLI::App& app, int& exit_code) {
+void install_validate_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<ValidateArguments>();
   CLI::App* command = app.add_subcommand(
       "validate", "Check a grid's CSV files and report what each unit's trip would shed");
@@ -76,7 +92,7 @@ void add_validate_command(CLI::App& app, int& exit_code) {
   command->callback([arguments, &exit_code] { exit_code = validate_grid(*arguments); });
 }
 
-const CommandRegistration registration("validate", add_validate_command);
+const CommandRegistration registration("validate", install_validate_command);
 
 }  // namespace
 }  // namespace zomara

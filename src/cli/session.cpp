@@ -4,12 +4,13 @@
 #include <random>
 
 #include "input/files.hpp"
+#include "protocol/log_limits.hpp"
 
 namespace zomara::cli {
 namespace {
 
-/// Just above the age below which coordinators refuse to trim.
-constexpr double min_retained_s = 61;
+/// The extra second allows for a status from a coordinator whose clock is ahead of the leader's.
+constexpr double min_retained_s = to_seconds(min_trim_age + 1s);
 
 std::string generate_request_id() {
   std::random_device source;

@@ -4,11 +4,10 @@
 
 #include <fmt/core.h>
 
+#include "protocol/log_limits.hpp"
+
 namespace zomara {
 namespace {
-
-/// A client may still repeat a younger request id, and restore's interlocks read younger openings.
-constexpr Duration min_trim_age = 60s;
 
 /// For each stream. It keeps the write short and below the size limit of a transaction.
 constexpr std::size_t max_record_count = 10'000;

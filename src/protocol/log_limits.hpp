@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "core/time.hpp"
 #include "protocol/outbox.hpp"
 
 namespace zomara {
@@ -15,5 +16,9 @@ inline constexpr std::size_t max_records_per_append =
     (max_message_size - 3) / (max_log_record_size + 2);
 inline constexpr std::size_t max_keys_per_acknowledgement =
     (max_message_size - 3) / (max_log_key_size + 2);
+
+/// A younger entry is never trimmed: a client may still repeat its request id, and restore's
+/// interlocks read its opening.
+inline constexpr Duration min_trim_age = 60s;
 
 }  // namespace zomara

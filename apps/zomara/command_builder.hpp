@@ -1,0 +1,101 @@
+#pragma once
+
+#include <memory>
+
+#include "cli/session.hpp"
+#include "command.hpp"
+
+namespace zomara::cli {
+
+enum class CommandKind : std::uint8_t { read, write };
+
+/// The values of every operator command's options. Each command binds those that it takes.
+struct Arguments {
+  SessionOptions session;
+  Json body = Json::object();  ///< Options that go to the API under their own keys.
+  std::size_t limit = 50;
+  std::string name;
+  std::string state;
+  double retained_days = 365;
+  bool is_csv = false;
+  bool is_preview = false;
+  bool should_restore_all = false;
+};
+
+/// Builds one operator command with the common options.
+class CommandBuilder {
+ public:
+  CommandBuilder(CLI::App& app, const std::string& name, const std::string& description,
+                 CommandKind kind = CommandKind::read)
+      : command(*app.add_subcommand(name, description)) {
+    SessionOptions& options = arguments->session;
+    const std::string group = "Common options";
+    command.group("Operator commands");
+    command.add_flag("--json", options.is_json, "Print the API's response as JSON")->group(group);
+    command
+        .add_option("--config", options.config_path,
+                    "operator.toml or viewer.toml (default: $ZOMARA_CONFIG, or else the stand-in "
+                    "that `zomara up` started)")
+        ->type_name("PATH")
+        ->group(group);
+    command.add_option("--timeout", options.timeout_s, "Seconds to keep trying the coordinators")
+        ->check(CLI::Range(0.1, 3600.0))
+        ->option_text("SECONDS [8]")
+        ->group(group);
+    if (kind == CommandKind::write) {
+      command.add_option("--operator", options.operator_name, "Your name in the audit trail")
+          ->envname("USER")
+          ->group(group);
+      command
+          .add_option("--request-id", options.request_id,
+                      "Repeat a command whose outcome is unknown; it takes effect at most once")
+          ->group(group);
+      command.footer("Exit status: 0 if accepted, 1 if refused, 2 for bad input or no answer.");
+    }
+  }
+
+  template <typename Value>
+  CLI::Option* add_field(const std::string& name, const std::string& key, const std::string& help) {
+    return command.add_option_function<Value>(
+        name, [&body = arguments->body, key](const Value& value) { body[key] = value; }, help);
+  }
+
+  CLI::Option* add_constant(const std::string& name, const std::string& key, const Json& value,
+                            const std::string& help) {
+    return command
+        .add_flag_callback(
+            name, [&body = arguments->body, key, value] { body[key] = value; }, help)
+        ->disable_flag_override();
+  }
+
+  CLI::Option* add_feeders(const std::string& name, const std::string& key,
+                           const std::string& help) {
+    return add_field<std::vector<std::string>>(name, key, help)
+        ->delimiter(',')
+        ->type_name("FEEDER");
+  }
+
+  void add_limit() {
+    command.add_option("--limit", arguments->limit, "The most rows to show; 0 shows all")
+        ->check(CLI::Range(0, 1'000'000'000))
+        ->option_text("COUNT [50]");
+  }
+
+  /// `action` returns nothing, or false for a refused command.
+  template <typename Action>
+  void set_action(int& exit_code, Action action) {
+    command.callback([&exit_code, values = arguments, action] {
+      Session session(values->session);
+      if constexpr (std::is_void_v<decltype(action(session, *values))>) {
+        action(session, *values);
+      } else {
+        exit_code = action(session, *values) ? exit_success : exit_failure;
+      }
+    });
+  }
+
+  CLI::App& command;
+  std::shared_ptr<Arguments> arguments = std::make_shared<Arguments>();
+};
+
+}  // namespace zomara::cli
