@@ -84,6 +84,10 @@ class FaultInference(unittest.TestCase):
     def test_does_not_excuse_relays_that_reach_a_healthy_concentrator(self):
         self.assert_faults(make_partition([RELAY_HOST], [2]), (1, 5, 2, "isolate", "both"))
 
+    def test_does_not_blame_two_servers_for_the_links_of_one_relay_host(self):
+        with self.assertRaisesRegex(ValueError, "lost links"):
+            infer_faults(make_partition([RELAY_HOST], [1, 2]), TOPOLOGY)
+
     def test_records_the_direction(self):
         gaps = make_gaps(SERVER_HOSTS, [RELAY_HOST])
         self.assert_faults(gaps, (1, 5, RELAY_HOST, "isolate", "inbound"))

@@ -74,7 +74,13 @@ class Topology:
             if all(hosts.intersection(link) for link in links)
             if all(self.find_direction(host, hosts, links) for host in hosts)
         )
-        return min(explanations, key=self.count_servers)
+        hosts = min(explanations, key=self.count_servers)
+        core_hosts = {self.plant_host, *(host for _, host in self.servers)}
+        affected_hosts = {host for link in links if core_hosts.issuperset(link) for host in link}
+        # Servers that lost only relay hosts must not put a run outside the fault budget.
+        if self.count_servers(hosts) > max(1, self.count_servers(hosts & affected_hosts)):
+            raise ValueError(f"no faults of whole hosts describe the lost links {sorted(links)}")
+        return hosts
 
 
 def list_stable_intervals(gaps: list[Gap]) -> Iterator[tuple[float, list[Gap]]]:

@@ -9,6 +9,7 @@ local monotonic clock.
 import argparse
 import contextlib
 import json
+import os
 import select
 import socket
 import time
@@ -19,6 +20,7 @@ from host_files import Document, print_log_entry, read_toml
 
 HEARTBEAT_PERIOD_S = 0.05
 MIN_GAP_S = 0.5
+REAL_TIME_PRIORITY = 10  # Above every node's.
 MAX_DATAGRAM_SIZE = 65_535
 
 
@@ -89,6 +91,9 @@ class HostMonitor:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("host_directory", type=Path)
+    # Without this privilege, an overloaded host can starve the monitor and be recorded as paused.
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(REAL_TIME_PRIORITY))
     HostMonitor(parser.parse_args().host_directory).exchange_heartbeats()
 
 
