@@ -132,11 +132,16 @@ Header find_header(std::string_view text, const std::string& file_name,
 
 }  // namespace
 
-const std::string& CsvRow::get_text(std::string_view column) const {
+bool CsvRow::has_value(std::string_view column) const {
   const std::size_t index = layout->column_indexes.at(std::string(column));
-  if (index >= cells.size() || cells[index].empty()) {
+  return index < cells.size() && !cells[index].empty();
+}
+
+const std::string& CsvRow::get_text(std::string_view column) const {
+  if (!has_value(column)) {
     throw_error(fmt::format("{} is empty", column));
   }
+  const std::size_t index = layout->column_indexes.at(std::string(column));
   const auto is_control = [](unsigned char character) { return character < ' '; };
   if (cells[index].size() > max_text_size || std::ranges::any_of(cells[index], is_control)) {
     throw_error(fmt::format("{} must be one line of at most {} bytes", column, max_text_size));

@@ -24,6 +24,7 @@ struct CsvRow {
   std::vector<std::string> cells;
   std::shared_ptr<const CsvLayout> layout;
 
+  bool has_value(std::string_view column) const;
   const std::string& get_text(std::string_view column) const;
   double get_number(std::string_view column, NumberRange range = {}) const;
   int get_integer(std::string_view column, NumberRange range) const;

@@ -14,11 +14,9 @@
 namespace zomara {
 namespace {
 
-constexpr std::string_view scenario_file_name = "scenario.toml";
 /// Files of a record that the runners write themselves.
 constexpr std::array<std::string_view, 3> runner_file_names = {"report.html", "run.json",
                                                                "nodes.log"};
-constexpr std::array<std::string_view, 3> state_names = {"disarmed", "armed", "silent"};
 
 std::string quote_cell(const std::string& text) {
   return text.find_first_of(",\"\r\n") == std::string::npos ? text : quote_csv_cell(text);
@@ -72,12 +70,17 @@ void append_sensor_faults(std::string& text, const RunRecord& record, const Grid
 }
 
 void append_feeders(std::string& text, const RunRecord& record, const Grid& grid) {
+  std::vector<std::size_t> initial_ranks(grid.feeders.size());
+  for (std::size_t index = 0; index < record.initial_ranking.size(); ++index) {
+    initial_ranks.at(to_index(record.initial_ranking[index])) = index + 1;
+  }
   for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
     const Feeder& feeder = grid.feeders[index];
     const FixedStageRow& stage = record.fixed_stages.at(index);
     append_row(text, quote_cell(feeder.name), quote_cell(grid[feeder.substation].name),
                feeder.is_sheddable, format_optional(stage.fallback_hz),
-               stage.fallback_hz ? fmt::to_string(stage.fallback_delay_s) : "");
+               stage.fallback_hz ? fmt::to_string(stage.fallback_delay_s) : "",
+               initial_ranks[index]);
   }
 }
 
@@ -91,7 +94,7 @@ void append_rankings(std::string& text, const RunRecord& record, const Grid& gri
   for (const auto& [version, rows] : record.rankings) {
     for (const RankingRow& row : rows) {
       append_row(text, to_index(version), row.rank, quote_cell(grid[row.feeder].name),
-                 state_names.at(to_index(row.state)), row.mw, row.continuity_price);
+                 ranking_state_names.at(to_index(row.state)), row.mw, row.continuity_price);
     }
   }
 }
@@ -155,7 +158,8 @@ constexpr std::array<RecordFile, 10> record_files = {{
      append_breakers},
     {"faults.csv", "start_s,end_s,node,type,direction\n", append_faults},
     {"sensor_faults.csv", "start_s,end_s,feeder\n", append_sensor_faults},
-    {"feeders.csv", "feeder,substation,sheddable,fallback_hz,fallback_delay_s\n", append_feeders},
+    {"feeders.csv", "feeder,substation,sheddable,fallback_hz,fallback_delay_s,initial_rank\n",
+     append_feeders},
     {"tables.csv", "version,measured_s,committed_s\n", append_tables},
     {"rankings.csv", "version,rank,feeder,state,mw,continuity_price\n", append_rankings},
     {"log.csv", "feeder,operation_count,committed_s,estimate_mw\n", append_log},
@@ -193,6 +197,16 @@ void reject_unrelated_files(const std::filesystem::path& directory,
 }
 
 }  // namespace
+
+std::vector<std::string_view> list_record_columns(std::string_view file_name) {
+  std::vector<std::string_view> columns;
+  std::string_view header = std::ranges::find(record_files, file_name, &RecordFile::name)->header;
+  while (!header.empty()) {
+    columns.push_back(header.substr(0, header.find_first_of(",\n")));
+    header.remove_prefix(columns.back().size() + 1);
+  }
+  return columns;
+}
 
 void prepare_record_directory(const std::filesystem::path& directory,
                               std::string_view scenario_text) {

@@ -2,11 +2,17 @@
 
 #include <filesystem>
 #include <string_view>
+#include <vector>
 
 #include "core/grid.hpp"
 #include "record/run_record.hpp"
 
 namespace zomara {
+
+inline constexpr std::string_view scenario_file_name = "scenario.toml";
+
+/// Returns the header of the record's CSV file `file_name`.
+std::vector<std::string_view> list_record_columns(std::string_view file_name);
 
 /// Creates `directory` with scenario.toml and empty record files, so a bad path fails early.
 /// Throws `InputError` if writing the record would replace a file that is not from an earlier

@@ -36,12 +36,14 @@ struct BreakerRow {
   TableVersion table_version{};
 };
 
-enum class FaultType : std::uint8_t { crash, pause, isolate, breaker_stuck };
+/// `disconnect` is an `isolate` that also cuts the process bus. Only an external fault causes it.
+enum class FaultType : std::uint8_t { crash, pause, isolate, breaker_stuck, disconnect };
 
-constexpr std::string_view to_string(FaultType type) {
-  constexpr std::array<std::string_view, 4> names = {"crash", "pause", "isolate", "breaker_stuck"};
-  return names.at(to_index(type));
-}
+/// Indexed by `FaultType`.
+inline constexpr std::array<std::string_view, 5> fault_type_names = {"crash", "pause", "isolate",
+                                                                     "breaker_stuck", "disconnect"};
+
+constexpr std::string_view to_string(FaultType type) { return fault_type_names.at(to_index(type)); }
 
 /// The traffic that an isolated node loses.
 enum class IsolationDirection : std::uint8_t { both, inbound, outbound };
@@ -75,6 +77,10 @@ struct TableCommitRow {
 };
 
 enum class RankingState : std::uint8_t { disarmed, armed, silent };
+
+/// Indexed by `RankingState`.
+inline constexpr std::array<std::string_view, 3> ranking_state_names = {"disarmed", "armed",
+                                                                        "silent"};
 
 struct RankingRow {
   std::uint32_t rank = 0;

@@ -1,11 +1,10 @@
-#include <sys/wait.h>
-
 #include <mutex>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "api/api_cluster.hpp"
+#include "cli/run_program.hpp"
 #include "config/client_config.hpp"
 #include "http/server.hpp"
 #include "input/files.hpp"
@@ -33,14 +32,9 @@ struct OperatorCommands : testing::Test {
   /// Returns standard output and standard error.
   std::string run_zomara(const std::string& arguments, int expected_exit_code = 0) {
     save_client_config(config, directory / "operator.toml");
-    const std::string command =
-        fmt::format("'{0}/zomara' {1} --config '{2}' > '{2}/output' 2>&1", ZOMARA_BINARY_DIRECTORY,
-                    arguments, directory.get_path().string());
     cluster_lock.unlock();
-    const int status = std::system(command.c_str());
+    std::string output = run_program(directory, arguments + " --config .", expected_exit_code);
     cluster_lock.lock();
-    std::string output = read_file(directory / "output");
-    EXPECT_EQ(WEXITSTATUS(status), expected_exit_code) << arguments << '\n' << output;
     return output;
   }
 
