@@ -19,22 +19,19 @@ constexpr double breaker_allowance_s = 0.2;
 /// Only the part of the gap that lies inside the fault budget counts.
 bool is_gap_too_long(const RecordIndex& run, double start_s, double end_s) {
   constexpr double step_s = 0.1;
-  int counted_step_count = 0;
-  for (int index = 0; index < static_cast<int>((end_s - start_s) / step_s); ++index) {
+  double counted_s = end_s - start_s;
+  for (int index = 0; start_s + step_s * index < end_s; ++index) {
     const double time_s = start_s + step_s * index;
-    if (!run.exceeds_server_budget(time_s, time_s) && !run.is_wide_area_down(time_s, time_s)) {
-      ++counted_step_count;
+    if (run.exceeds_server_budget(time_s, time_s) || run.is_wide_area_down(time_s, time_s)) {
+      counted_s -= std::min(step_s, end_s - time_s);
     }
   }
-  const auto is_near = [&](double time_s) {
-    return start_s - failover_gap_s <= time_s && time_s <= end_s;
-  };
   const bool has_failover = std::ranges::any_of(run.server_faults, [&](const FaultRow& fault) {
-    return is_near(fault.start_s) || is_near(fault.end_s);
+    const bool is_starting = start_s - failover_gap_s <= fault.start_s && fault.start_s <= end_s;
+    return start_s <= fault.end_s + rejoin_time_s && (is_starting || fault.end_s <= end_s);
   });
   const double limit_s = has_failover ? failover_gap_s : normal_gap_s;
-  return step_s * counted_step_count >
-         (run.exceeds_server_budget(start_s, end_s) ? outage_gap_s : limit_s);
+  return counted_s > (run.exceeds_server_budget(start_s, end_s) ? outage_gap_s : limit_s);
 }
 
 void check_commits(const RecordIndex& run, ViolationList& violations) {

@@ -35,18 +35,54 @@ void check_prices(const RecordIndex& run, const TableCommitRow& table, Violation
     violations.add_violation("price_order", "version {} does not rank each feeder once, by price",
                              to_index(table.version));
   }
-  const ScenarioEvent* latest = nullptr;
+}
+
+/// Returns a `set_price` from before `due_s` that `row` lacks, unless a later one explains `row`.
+const ScenarioEvent* find_ignored_price(const RecordIndex& run, const RankingRow& row,
+                                        double due_s) {
+  const ScenarioEvent* ignored = nullptr;
   for (const ScenarioEvent& event : run.scenario.events) {
-    if (event.type == EventType::set_price && event.at_s < table.committed_s &&
-        (latest == nullptr || event.at_s > latest->at_s)) {
-      latest = &event;
+    if (event.type == EventType::set_price && run.is_selected(event, row.feeder)) {
+      if (event.continuity_price == row.continuity_price) {
+        ignored = nullptr;
+      } else if (event.at_s < due_s) {
+        ignored = &event;
+      }
     }
   }
-  if (latest != nullptr && table.committed_s - latest->at_s > price_deadline_s &&
-      std::ranges::count(ranking, latest->continuity_price, &RankingRow::continuity_price) == 0) {
-    violations.add_violation("ignored_price", "version {} ignores the set_price at {} s",
-                             to_index(table.version), latest->at_s);
+  return ignored;
+}
+
+/// Returns the start of the last incident that used `table`, or its commit time if that is later.
+double get_last_use_s(const RecordIndex& run, const TableCommitRow& table) {
+  double time_s = table.committed_s;
+  for (const RecordedIncident& incident : run.incidents) {
+    if (std::ranges::count(incident.openings, table.version, &BreakerRow::table_version) > 0 &&
+        !run.exceeds_server_budget(incident.start_s - 2 * price_deadline_s, incident.start_s)) {
+      time_s = std::max(time_s, incident.start_s);
+    }
   }
+  return time_s;
+}
+
+void check_price_changes(const RecordIndex& run, const TableCommitRow& table,
+                         ViolationList& violations) {
+  const double due_s = get_last_use_s(run, table) - price_deadline_s;
+  for (const RankingRow& row : run.get_ranking(table.version)) {
+    if (const ScenarioEvent* event = find_ignored_price(run, row, due_s)) {
+      violations.add_violation("ignored_price", "version {} ignores the set_price at {} s for {}",
+                               to_index(table.version), event->at_s, run.get_name(row.feeder));
+      return;
+    }
+  }
+}
+
+/// The record lacks the true load of a closed feeder, but only a `load_ramp` can reverse it.
+bool may_export(const RecordIndex& run, FeederId feeder) {
+  return run.grid[feeder].peak_mw <= 0 ||
+         std::ranges::any_of(run.scenario.events, [&](const ScenarioEvent& event) {
+           return event.type == EventType::load_ramp && run.is_selected(event, feeder);
+         });
 }
 
 void check_arming(const RecordIndex& run, const TableCommitRow& table, ViolationList& violations) {
@@ -55,16 +91,12 @@ void check_arming(const RecordIndex& run, const TableCommitRow& table, Violation
   if (run.exceeds_server_budget(start_s, end_s)) {
     return;
   }
-  const bool has_failover = std::ranges::any_of(run.server_faults, [&](const FaultRow& fault) {
-    return start_s <= fault.start_s && fault.start_s <= end_s;
-  });
   for (const RankingRow& row : run.get_ranking(table.version)) {
-    if (row.state == RankingState::armed || (row.state == RankingState::silent && has_failover) ||
-        !run.grid[row.feeder].is_sheddable || row.mw <= 0) {
+    if (row.state == RankingState::armed || !run.grid[row.feeder].is_sheddable ||
+        (row.mw <= 0 && may_export(run, row.feeder))) {
       continue;
     }
-    const bool was_open =
-        run.is_open(row.feeder, end_s + 0.1) || run.is_open(row.feeder, start_s - rejoin_time_s);
+    const bool was_open = run.has_position(row.feeder, true, start_s - rejoin_time_s, end_s + 0.1);
     if (!was_open && !run.has_fault(row.feeder, start_s, end_s) &&
         !run.has_sensor_fault(row.feeder, start_s, end_s)) {
       violations.add_violation("not_armed", "version {} does not arm healthy feeder {}",
@@ -75,7 +107,7 @@ void check_arming(const RecordIndex& run, const TableCommitRow& table, Violation
 
 /// Checks the adaptive openings of one incident that name one version.
 void check_openings(const RecordIndex& run, const RecordedIncident& incident,
-                    const RankedOpenings& group, bool is_promised, ViolationList& violations) {
+                    const RankedOpenings& group, ViolationList& violations) {
   const auto is_skipped = [&](const RankingRow& row, double deadline_s) {
     return row.state == RankingState::armed && !run.is_open(row.feeder, deadline_s) &&
            !run.has_fault(row.feeder, incident.start_s, deadline_s) &&
@@ -93,7 +125,10 @@ void check_openings(const RecordIndex& run, const RecordedIncident& incident,
       violations.add_violation("missing_ranking", "the record lacks the rank of {} in version {}",
                                name, to_index(opening->table_version));
     }
-    if (!is_promised || run.has_sensor_fault(opening->feeder, incident.start_s, opening->time_s)) {
+    const double deadline_s = opening->time_s + get_allowance_s(run.scenario, opening->time_s);
+    const double cut_end_s = std::min(deadline_s, incident.get_last_loss_s() + 1);
+    if (run.is_wide_area_down(incident.start_s, cut_end_s) ||
+        run.has_sensor_fault(opening->feeder, incident.start_s, opening->time_s)) {
       continue;
     }
     const double earliest_deadline_s = opening->time_s + min_allowance_s;
@@ -101,7 +136,6 @@ void check_openings(const RecordIndex& run, const RecordedIncident& incident,
            !operates_after(*first, earliest_deadline_s)) {
       ++first;
     }
-    const double deadline_s = opening->time_s + get_allowance_s(run.scenario, opening->time_s);
     for (auto row = first; row != group.ranking.end() && row->rank < rank; ++row) {
       if (is_skipped(*row, deadline_s)) {
         violations.add_violation("inversion",
@@ -120,13 +154,12 @@ void check_order(const RecordIndex& run, ViolationList& violations) {
     const TableCommitRow* committed = run.find_table(item.first);
     const TableCommitRow table = committed != nullptr ? *committed : TableCommitRow{item.first};
     check_prices(run, table, violations);
+    check_price_changes(run, table, violations);
     check_arming(run, table, violations);
   }
   for (const RecordedIncident& incident : run.incidents) {
-    const bool is_promised =
-        !run.is_wide_area_down(incident.start_s, incident.get_last_loss_s() + 1);
     for (const RankedOpenings& group : run.group_adaptive_openings(incident)) {
-      check_openings(run, incident, group, is_promised, violations);
+      check_openings(run, incident, group, violations);
     }
   }
 }

@@ -59,14 +59,10 @@ void check_start(const RecordIndex& run, const CommandRow& request, const Breake
   const double deadline_s = request.sent_s + start_deadline_s;
   const bool has_run = request.is_accepted.value_or(false) ||
                        request.reason == "feeders_unavailable" || request.reason == "timeout";
-  const auto exceeds_budget = [&](const FaultRow& fault) {
-    const double time_s = std::clamp(fault.start_s, request.sent_s, deadline_s);
-    return run.exceeds_server_budget(time_s, time_s);
-  };
   if (has_run && deadline_s < run.scenario.duration_s &&
       !has_breaker_operation(run, request.sent_s, deadline_s) &&
       has_operable_feeder(run, request, openings, deadline_s) &&
-      std::ranges::none_of(run.record.faults, exceeds_budget)) {
+      !run.exceeds_server_budget(request.sent_s, deadline_s)) {
     violations.add_violation("not_started",
                              "restore at {:.2f} s closed no operable feeder within {} s",
                              request.sent_s, start_deadline_s);
@@ -92,27 +88,37 @@ void check_acceptance(const RecordIndex& run, const CommandRow& request,
     }
   }
   const double deadline_s = request.received_s + start_deadline_s;
+  const auto is_first_step = [&](const BreakerRow& row) {
+    return row.operation == BreakerOperation::close && request.sent_s < row.time_s &&
+           row.time_s < deadline_s;
+  };
   if (deadline_s < run.scenario.duration_s &&
-      !has_breaker_operation(run, request.sent_s, deadline_s)) {
+      std::ranges::none_of(run.record.breakers, is_first_step)) {
     violations.add_violation("not_started", "{} and closed nothing within {} s", label,
                              start_deadline_s);
   }
 }
 
 bool may_refuse(const RecordIndex& run, const Requests& requests, const CommandRow& request,
-                double last_opening_s) {
+                const BreakerRows& openings, bool is_impossible) {
   const auto is_unobservable = [&](const Substation& substation) {
     return !substation.feeders.empty() && std::ranges::all_of(substation.feeders, [&](FeederId id) {
       return run.has_fault(id, request.sent_s - refusal_margin_s, request.received_s);
     });
   };
-  const bool is_restoring = std::ranges::any_of(requests, [&](const CommandRow& other) {
-    return other.is_accepted.value_or(false) && last_opening_s < other.sent_s &&
+  const bool is_repeated = std::ranges::any_of(requests, [&](const CommandRow& other) {
+    return other.is_accepted.value_or(false) && openings.back()->time_s < other.sent_s &&
            other.sent_s < request.sent_s;
   });
-  return is_restoring || request.reason == "no_headroom" ||
-         std::ranges::any_of(run.grid.substations, is_unobservable) ||
-         run.count_server_faults(request.sent_s - failover_s, request.received_s) > 0 ||
+  // No system can start an impossible restore. It is reported only where nothing else could explain
+  // the refusal (journal/verdict.md).
+  const int server_fault_count =
+      run.count_server_faults(request.sent_s - failover_s, request.received_s);
+  if (is_impossible && (is_repeated || server_fault_count > 0)) {
+    return true;
+  }
+  return request.reason == "no_headroom" ||
+         std::ranges::any_of(run.grid.substations, is_unobservable) || server_fault_count > 1 ||
          !is_steady(run, request.sent_s - steady_hold_s - refusal_margin_s, request.received_s,
                     -band_margin_hz);
 }
@@ -130,10 +136,12 @@ void check_request(const RecordIndex& run, const Requests& requests, const Comma
   check_start(run, request, openings, violations);
   if (request.is_accepted.value_or(false)) {
     check_acceptance(run, request, openings, violations);
-  } else if (!may_refuse(run, requests, request, openings.back()->time_s)) {
-    const bool is_impossible =
-        request.reason == "feeders_unavailable" &&
-        !has_operable_feeder(run, request, openings, request.sent_s + start_deadline_s);
+    return;
+  }
+  const bool is_impossible =
+      request.reason == "feeders_unavailable" &&
+      !has_operable_feeder(run, request, openings, request.sent_s + start_deadline_s);
+  if (!may_refuse(run, requests, request, openings, is_impossible)) {
     violations.add_violation(is_impossible ? "no_operable_breaker" : "wrong_refusal",
                              "restore at {:.2f} s was refused ({}) although its conditions held",
                              request.sent_s, request.reason);

@@ -23,13 +23,16 @@ bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
 }
 
 void check_causes(const RecordIndex& run, ViolationList& violations) {
-  const bool has_manual_shed = run.has_event(EventType::manual_shed);
+  const std::vector<ScenarioEvent>& events = run.scenario.events;
+  const auto first_shed = std::ranges::find(events, EventType::manual_shed, &ScenarioEvent::type);
   for (const BreakerRow* opening : run.openings) {
     const std::string& name = run.get_name(opening->feeder);
     const bool is_automatic = opening->mode != TripMode::operator_command;
-    if (!is_automatic && !has_manual_shed && !run.is_local_switching(*opening)) {
+    const bool follows_manual_shed =
+        first_shed != events.end() && first_shed->at_s < opening->time_s;
+    if (!is_automatic && !follows_manual_shed && !run.is_local_switching(*opening)) {
       violations.add_violation("unrequested_opening",
-                               "{} opened in operator mode with no manual_shed event", name);
+                               "{} opened in operator mode with no earlier manual_shed", name);
     }
     if (is_automatic && !is_justified(run, *opening)) {
       violations.add_violation(false_opening_kind,

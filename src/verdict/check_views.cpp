@@ -52,8 +52,8 @@ void check_view(const RecordIndex& run, const ViewRow& view, ViolationList& viol
   for (std::size_t index = 0; index < positions.size(); ++index) {
     const auto feeder = to_id<FeederId>(index);
     const bool is_shown_open = positions[index] == Position::open;
-    if (positions[index] != Position::unknown && run.is_open(feeder, oldest_s) != is_shown_open &&
-        run.is_open(feeder, view.received_s) != is_shown_open) {
+    if (positions[index] != Position::unknown &&
+        !run.has_position(feeder, is_shown_open, view.as_of_s, view.received_s)) {
       violations.add_violation("wrong_position", "view at {:.2f} s shows the wrong position for {}",
                                view.received_s, run.get_name(feeder));
     }

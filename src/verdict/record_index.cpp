@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scenario/relay_selection.hpp"
+
 namespace zomara {
 namespace {
 
@@ -43,7 +45,9 @@ RecordIndex::RecordIndex(const Scenario& run_scenario, const RunRecord& run_reco
       record(run_record),
       grid(*scenario.grid),
       operations_(grid.feeders.size()),
-      relay_faults_(grid.feeders.size()) {
+      relay_faults_(grid.feeders.size()),
+      selections_(select_relays(scenario, record.initial_ranking)) {
+  std::ranges::for_each(selections_, std::ranges::sort);
   for (const BreakerRow& row : record.breakers) {
     operations_.at(to_index(row.feeder)).push_back(&row);
     if (row.operation == BreakerOperation::open) {
@@ -88,8 +92,8 @@ void RecordIndex::group_incidents() {
   }
 }
 
-bool RecordIndex::has_event(EventType type) const {
-  return std::ranges::count(scenario.events, type, &ScenarioEvent::type) > 0;
+bool RecordIndex::is_selected(const ScenarioEvent& event, FeederId feeder) const {
+  return std::ranges::binary_search(selections_.at(&event - scenario.events.data()), feeder);
 }
 
 const TableCommitRow* RecordIndex::find_table(TableVersion version) const {
@@ -165,10 +169,18 @@ bool RecordIndex::is_open(FeederId feeder, double time_s) const {
   return next != rows.begin() && (*std::prev(next))->operation == BreakerOperation::open;
 }
 
+bool RecordIndex::has_position(FeederId feeder, bool is_open_position, double start_s,
+                               double end_s) const {
+  return is_open(feeder, start_s) == is_open_position ||
+         std::ranges::any_of(get_operations(feeder), [&](const BreakerRow* row) {
+           return start_s < row->time_s && row->time_s <= end_s;
+         });
+}
+
 bool RecordIndex::is_local_switching(const BreakerRow& row) const {
   return row.mode == TripMode::operator_command &&
          std::ranges::any_of(scenario.events, [&](const ScenarioEvent& event) {
-           return event.type == EventType::local_switching &&
+           return event.type == EventType::local_switching && is_selected(event, row.feeder) &&
                   event.is_open == (row.operation == BreakerOperation::open) &&
                   std::abs(row.command_time_s - event.at_s) < 0.1;
          });
@@ -192,20 +204,34 @@ bool RecordIndex::has_sensor_fault(FeederId feeder, double start_s, double end_s
 }
 
 bool RecordIndex::is_unreachable(const Substation& substation, double start_s, double end_s) const {
-  const auto covers_interval = [&](const FaultRow& fault) {
-    // A relay that loses only inbound traffic still reports.
-    return blocks_traffic(fault) && fault.direction != IsolationDirection::inbound &&
-           fault.start_s <= start_s && end_s <= fault.end_s;
+  const auto is_relay_unreachable = [&](FeederId feeder) {
+    double outage_end_s = start_s;
+    for (const FaultRow& fault : relay_faults_[to_index(feeder)]) {
+      // A relay that loses only inbound traffic still reports.
+      if (blocks_traffic(fault) && fault.direction != IsolationDirection::inbound &&
+          fault.start_s <= outage_end_s) {
+        outage_end_s = std::max(outage_end_s, fault.end_s);
+      }
+    }
+    return outage_end_s >= end_s;
   };
-  return !substation.feeders.empty() && std::ranges::all_of(substation.feeders, [&](FeederId id) {
-    return std::ranges::any_of(relay_faults_[to_index(id)], covers_interval);
-  });
+  return !substation.feeders.empty() &&
+         std::ranges::all_of(substation.feeders, is_relay_unreachable);
 }
 
 int RecordIndex::count_faulty_servers(Role role, double start_s, double end_s) const {
-  return std::ranges::count_if(faults_by_server_, [&](const auto& item) {
-    return item.first.role == role && has_fault_in(item.second, start_s, end_s);
-  });
+  int max_count = 0;
+  // The count rises only at the start of a fault.
+  for (const FaultRow& fault : server_faults) {
+    if (fault.node.role == role && touches_interval(fault, start_s, end_s)) {
+      const double time_s = std::max(fault.start_s, start_s);
+      const int count = std::ranges::count_if(faults_by_server_, [&](const auto& item) {
+        return item.first.role == role && has_fault_in(item.second, time_s, time_s);
+      });
+      max_count = std::max(max_count, count);
+    }
+  }
+  return max_count;
 }
 
 int RecordIndex::count_server_faults(double start_s, double end_s) const {

@@ -62,7 +62,8 @@ class RecordIndex {
   RecordIndex(const Scenario& run_scenario, const RunRecord& run_record);
 
   const std::string& get_name(FeederId feeder) const { return grid[feeder].name; }
-  bool has_event(EventType type) const;
+  /// True if `relays` of the scenario's `event` includes `feeder`.
+  bool is_selected(const ScenarioEvent& event, FeederId feeder) const;
   const TableCommitRow* find_table(TableVersion version) const;
   std::span<const RankingRow> get_ranking(TableVersion version) const;
   std::vector<RankedOpenings> group_adaptive_openings(const RecordedIncident& incident) const;
@@ -76,6 +77,8 @@ class RecordIndex {
 
   const BreakerRows& get_operations(FeederId feeder) const { return operations_[to_index(feeder)]; }
   bool is_open(FeederId feeder, double time_s) const;
+  /// True if the breaker had that position at some instant of [start_s, end_s].
+  bool has_position(FeederId feeder, bool is_open_position, double start_s, double end_s) const;
   /// True if a `local_switching` event, and not a relay, caused `row`.
   bool is_local_switching(const BreakerRow& row) const;
 
@@ -87,7 +90,7 @@ class RecordIndex {
   /// True if each of the substation's relays is crashed, paused or cut off for the whole interval.
   bool is_unreachable(const Substation& substation, double start_s, double end_s) const;
 
-  /// The largest number of servers of one role that have a fault in the interval.
+  /// The largest number of servers of one role that are faulty at one instant of the interval.
   int count_server_faults(double start_s, double end_s) const;
   bool exceeds_server_budget(double start_s, double end_s) const {
     return count_server_faults(start_s, end_s) > 1;
@@ -115,6 +118,7 @@ class RecordIndex {
   std::vector<BreakerRows> operations_;              ///< By feeder.
   std::vector<std::vector<FaultRow>> relay_faults_;  ///< By feeder.
   std::map<NodeId, std::vector<FaultRow>> faults_by_server_;
+  std::vector<std::vector<FeederId>> selections_;  ///< By event; each is sorted.
 };
 
 }  // namespace zomara

@@ -32,12 +32,38 @@ TEST_F(VerdictTest, RequiresFreshAndFrequentViews) {
   EXPECT_EQ(list_violation_kinds(), (Kinds{"stale_view", "view_gap"}));
 }
 
-TEST_F(VerdictTest, AllowsViewToLagBreakerByTwoSeconds) {
+TEST_F(VerdictTest, AllowsViewToLagBreakerOnlyByItsStatedAge) {
   add_views();
   record.views[42].open.clear();
-  EXPECT_EQ(list_violation_kinds(), Kinds{});
-  record.views[43].open.pop_back();
   EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_position"});
+  record.views[42].as_of_s = 40.1;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.views[43].open.clear();
+  record.views[43].as_of_s = 40.1;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"stale_view"});
+}
+
+TEST_F(RestoreVerdictTest, AllowsViewOfBreakerThatWasClosedOnlyBriefly) {
+  add_restore(75, true);
+  add_closing(76.5);
+  scenario.events.push_back({.at_s = 76.6, .type = EventType::manual_shed});
+  add_opening(3, 76.95);
+  record.breakers.back().mode = TripMode::operator_command;
+  record.breakers.back().operation_count = record.log.back().operation_count = 2;
+  add_views();
+  record.views[77].open.pop_back();
+  EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_position"});
+  record.views[77].as_of_s = 76.9;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, TreatsConsecutiveFaultsAsOneOutage) {
+  add_views();
+  for (std::uint32_t index = 4; index < 8; ++index) {
+    add_fault({Role::relay, index}, FaultType::isolate, 60, 62);
+    add_fault({Role::relay, index}, FaultType::crash, 62, 64);
+  }
+  EXPECT_EQ(list_violation_kinds(), Kinds{"unreachable_known"});
 }
 
 TEST_F(VerdictTest, ChecksUnknownFeeders) {
@@ -101,6 +127,22 @@ TEST_F(RestoreVerdictTest, AllowsRefusalOnlyForCause) {
   EXPECT_EQ(list_violation_kinds(), Kinds{});
   record.commands.pop_back();
   EXPECT_EQ(list_violation_kinds(), Kinds{"missing_request"});
+}
+
+TEST_F(RestoreVerdictTest, AllowsRefusalOnlyOutsideTheServerBudget) {
+  add_restore(75, false);
+  add_fault({Role::coordinator, 0}, FaultType::crash, 74);
+  add_fault({Role::coordinator, 1}, FaultType::crash, 60, 71);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_refusal"});
+  record.faults.back().end_s = 73;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(RestoreVerdictTest, RequiresAcceptanceOfARepeatedRestore) {
+  add_restore(75, true);
+  add_closing(76);
+  add_restore(80, false);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_refusal"});
 }
 
 TEST_F(RestoreVerdictTest, DetectsCloseWithoutAcceptedRestore) {

@@ -144,10 +144,44 @@ TEST_F(VerdictTest, ChecksRanking) {
   EXPECT_EQ(list_violation_kinds(), Kinds{"not_armed"});
   isolate_relays(7, 7, 30);
   get_ranking()[6].continuity_price = 0;
-  scenario.events.push_back({.at_s = 1, .type = EventType::set_price, .continuity_price = 99});
-  EXPECT_EQ(list_violation_kinds(), (Kinds{"ignored_price", "price_order"}));
+  EXPECT_EQ(list_violation_kinds(), Kinds{"price_order"});
   record.rankings.clear();
   EXPECT_EQ(list_violation_kinds(), Kinds{"missing_ranking"});
+}
+
+TEST_F(VerdictTest, RequiresArmingDespiteAServerFaultOrAZeroLoadInTheTable) {
+  get_ranking()[7].state = RankingState::silent;
+  get_ranking()[7].mw = 0;
+  add_fault({Role::concentrator, 0}, FaultType::crash, 38.5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"not_armed"});
+}
+
+TEST_F(VerdictTest, RequiresEachPriceOnEachFeederWithin35Seconds) {
+  const auto add_price = [&](double time_s, const std::vector<FeederId>& feeders, double price) {
+    scenario.events.push_back({.at_s = time_s,
+                               .type = EventType::set_price,
+                               .relays = {.feeders = feeders},
+                               .continuity_price = price});
+  };
+  add_price(4.9, {FeederId{6}, FeederId{7}}, 7);
+  add_price(30, {FeederId{0}}, 99);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"ignored_price"});
+  add_price(31, {FeederId{6}}, 6);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, RequiresOrderBeforeTheWideAreaFails) {
+  record.breakers[1].feeder = record.log[1].feeder = FeederId{5};
+  add_fault({Role::concentrator, 0}, FaultType::crash, 40.5);
+  add_fault({Role::concentrator, 1}, FaultType::crash, 40.5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"inversion"});
+}
+
+TEST_F(VerdictTest, DoesNotRoundACommitGapDown) {
+  record.tables.erase(record.tables.begin() + 10);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.tables[10].committed_s += 0.05;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"commit_gap"});
 }
 
 TEST_F(VerdictTest, RequiresCutOffRelayToAct) {
