@@ -97,7 +97,7 @@ bool CutLeader::is_evaluation_due(GridTime last_onset, bool is_in_scope) const {
     return std::find(fixed_round_times.begin(), fixed_round_times.end(), elapsed) !=
            fixed_round_times.end();
   }
-  return elapsed < continuous_evaluation_duration || elapsed == SlowRound::swing_round_delay ||
+  return elapsed < continuous_evaluation_duration || SwingRound::is_due(elapsed) ||
          (elapsed < evaluation_duration &&
           (elapsed % LocalRounds::tick_period == LocalRounds::tick_offset || !is_in_scope ||
            time - series_time_ <= max_sample_gap));
@@ -112,8 +112,9 @@ std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   shed_history_.record_estimate(control_.get_sample_time(), *estimate);
   const ShedPolicy policy(*estimate, *position.header, control_.get_sample_time(),
                           surplus_onset_ == last_onset ? surplus_mw_ : 0);
-  if (policy.get_elapsed_time() == SlowRound::swing_round_delay) {
-    return add_step(context, slow_round_.compute_swing_step_mw(policy));
+  if (SwingRound::is_due(policy.get_elapsed_time())) {
+    return add_step(context,
+                    swing_round_.take_step_mw(policy, slow_round_, fleet.is_disconnected(now)));
   }
   // No estimate of the deficit justifies a cut above the steady band.
   if (std::min(frequency_hz_, slow_round_.get_mean_hz()) > options_.steady_maximum_hz) {
@@ -214,16 +215,18 @@ std::optional<LeadDecision> CutLeader::add_step(const LeadContext& context, doub
   if (const DeficitEstimate* estimate = step_mw > 0 ? estimator_.get_estimate() : nullptr) {
     const ShedPolicy policy(*estimate, *position.header, time);
     const double missing_mw = policy.compute_missing().median_mw;
+    const double limit_mw =
+        missing_mw + policy.get_credit_mw() +
+        ShedPolicy(*estimate, *position.header, time, step_mw).get_tolerance_mw(position.load_mw);
     if (estimate->is_loss_confirmed && !fleet.is_disconnected(now) &&
-        time - last_onset <= SlowRound::swing_round_delay) {
+        time - last_onset < evaluation_duration - status_period) {
       // The next evaluations shed it, and replace any relay that fails to.
-      surplus_mw_ = std::max(0.0, step_mw + position.load_mw / 2 +
+      surplus_mw_ = std::max(0.0, std::min(step_mw, limit_mw) + position.load_mw / 2 +
                                       policy.get_discount_mw(position.load_mw) - missing_mw);
       surplus_onset_ = last_onset;
       return std::nullopt;
     }
-    step_mw = std::min(step_mw, missing_mw + policy.get_credit_mw() +
-                                    policy.get_tolerance_mw(position.load_mw) - position.load_mw);
+    step_mw = std::min(step_mw, limit_mw - position.load_mw);
   }
   return step_mw > 0 ? make_step(context, time, step_mw) : std::nullopt;
 }

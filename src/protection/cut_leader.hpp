@@ -4,7 +4,7 @@
 
 #include "protection/connected_cut.hpp"
 #include "protection/shed_history.hpp"
-#include "protection/slow_round.hpp"
+#include "protection/swing_round.hpp"
 #include "protection/trip_control.hpp"
 
 namespace zomara {
@@ -69,6 +69,7 @@ class CutLeader {
   const TripControl& control_;
   const SlowRound& slow_round_;
   ShedHistory shed_history_;
+  SwingRound swing_round_;
   double frequency_hz_ = 0;
   GridTime sample_time_ = distant_past;
   GridTime gap_end_ = distant_past;      ///< The first sample after the newest gap.

@@ -8,8 +8,6 @@ namespace zomara {
 
 /// A typical feeder at the start of the ranking, as a share of the load.
 inline constexpr double feeder_load_share = 0.0025;
-/// A smaller change of the covered share is not taken for an opening.
-inline constexpr double min_progress = 0.006;
 
 /// The first round of a series. It passes down the ranking at a fixed rate, so the time at which
 /// load is shed tells every relay the position of that load (journal/local-rounds.md).

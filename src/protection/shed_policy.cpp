@@ -12,6 +12,8 @@ namespace {
 constexpr double promised_error_share = 0.1;
 constexpr double discount_share = 0.03;
 constexpr double tolerance_share = 0.065;
+/// No cut may miss by more than 3 MW. Frequency that needs more load shed may use most of that.
+constexpr double recovery_tolerance_mw = 2.3;
 /// The wander of load hides an imbalance of this share of the load.
 constexpr double resolution_share = 0.0015;
 /// The promise begins at 40 MW. A small grid cannot wait for a message even below that.
@@ -33,6 +35,7 @@ ShedPolicy::ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader&
       header_(header),
       deficit_mw_(std::max(0.0, estimate.total_mw.get_quantile_mw(0.5))),
       credit_mw_(header.reserve_credit() * header.dependable_reserve_mw() - surplus_mw),
+      has_surplus_(surplus_mw > 0),
       elapsed_(time - estimate.last_onset),
       risk_(std::min(final_risk,
                      initial_risk * std::pow(10, to_seconds(elapsed_) / risk_growth_period_s))) {}
@@ -74,8 +77,9 @@ double ShedPolicy::get_discount_mw(double last_feeder_mw) const {
 }
 
 double ShedPolicy::get_tolerance_mw(double last_feeder_mw) const {
-  return std::max(tolerance_share * compute_total().lower_mw,
-                  last_feeder_mw / 2 + resolution_share * header_.load_mw());
+  return std::max({tolerance_share * compute_total().lower_mw,
+                   last_feeder_mw / 2 + resolution_share * header_.load_mw(),
+                   has_surplus_ ? recovery_tolerance_mw : 0});
 }
 
 double ShedPolicy::get_drift_ratio() const {

@@ -7,6 +7,9 @@
 
 namespace zomara {
 
+/// A smaller change of the covered share is not taken for an opening.
+inline constexpr double min_progress = 0.006;
+
 /// The load that a cut would add, if it ended with one feeder.
 struct CutSize {
   double expected_mw = 0;  ///< With half of that feeder, so that the cut rounds to the nearest.
@@ -28,7 +31,8 @@ struct Shortfall {
 /// corrected and an over-shed cannot, so the limit follows a lower bound.
 class ShedPolicy {
  public:
-  /// `estimate` and `header` must outlive the policy. `surplus_mw` raises the target.
+  /// `estimate` and `header` must outlive the policy. `surplus_mw` raises the target, and the limit
+  /// of a small loss.
   ShedPolicy(const DeficitEstimate& estimate, const wire::TableHeader& header, GridTime time,
              double surplus_mw = 0);
 
@@ -78,6 +82,7 @@ class ShedPolicy {
   const wire::TableHeader& header_;
   double deficit_mw_;
   double credit_mw_;
+  bool has_surplus_;
   Duration elapsed_;
   double risk_;
   mutable std::optional<double> lower_mw_;  ///< A relay that opens unconditionally never needs it.

@@ -18,6 +18,7 @@ constexpr Duration last_incident_round_delay = 9800ms;
 constexpr Duration min_horizon = 3s;
 constexpr double max_step_share = 0.01;
 
+constexpr Duration crest_lifetime = 9s;
 /// Each half period of the governors' swing keeps at most this share of its amplitude.
 constexpr double swing_decay_ratio = 0.85;
 /// The swing has about 0.6 rad/s. The rest allows for a later trough and for failed relays.
@@ -42,7 +43,7 @@ bool SlowRound::handle_sample(const Sample& sample) {
   sample_count_ = 0;
   ++block_count_;
   const double mean_hz = get_mean_of_three_hz(2);
-  if (mean_hz > crest_hz_ || sample.time - crest_time_ > swing_round_delay) {
+  if (mean_hz > crest_hz_ || sample.time - crest_time_ > crest_lifetime) {
     crest_hz_ = mean_hz;
     crest_time_ = sample.time;
   }
@@ -78,9 +79,15 @@ double SlowRound::compute_trend_step_mw(Duration elapsed, const wire::TableHeade
                     max_step_share * std::abs(header.load_mw()));
 }
 
+bool SlowRound::is_passing_nominal() const {
+  // The newest block is centred half a second ago, on average.
+  return blocks_hz_[4] + 2 * (blocks_hz_[4] - blocks_hz_[3]) < nominal_hz_;
+}
+
 double SlowRound::compute_swing_step_mw(const ShedPolicy& policy) const {
   const wire::TableHeader& header = policy.get_header();
-  if (crest_time_ < policy.get_estimate().last_onset || crest_hz_ <= nominal_hz_) {
+  if (crest_time_ < policy.get_estimate().last_onset || crest_hz_ <= nominal_hz_ ||
+      blocks_hz_[4] >= blocks_hz_[3]) {
     return 0;
   }
   const double missing_mw =
@@ -93,8 +100,11 @@ double SlowRound::compute_swing_step_mw(const ShedPolicy& policy) const {
       std::min(centre_hz - swing_decay_ratio * (crest_hz_ - centre_hz), extrapolate_hz(1s));
   const double rocof_hz_per_s =
       swing_gain_per_s * (steady_minimum_hz_ + recovery_margin_hz - trough_hz);
+  // Tripped units take about their share of the inertia with them.
+  const double energy_mw_s =
+      header.kinetic_energy_mw_s() * (1 - policy.get_deficit_mw() / header.load_mw());
   return trough_hz < steady_minimum_hz_
-             ? 2 * header.kinetic_energy_mw_s() / nominal_hz_ * rocof_hz_per_s
+             ? std::max(0.0, 2 * energy_mw_s / nominal_hz_ * rocof_hz_per_s)
              : 0;
 }
 

@@ -12,9 +12,6 @@ namespace zomara {
 /// Watches the recovery of frequency, for the last rounds of shedding.
 class SlowRound {
  public:
-  /// About a quarter of the governors' period before the second trough, which a step raises.
-  static constexpr Duration swing_round_delay = 9s;
-
   explicit SlowRound(const SystemOptions& options);
 
   /// Returns whether a round is due. Rounds fall on the same samples for every relay.
@@ -33,9 +30,12 @@ class SlowRound {
   /// inside the steady band in time. It is 0 if the trend suffices.
   double compute_trend_step_mw(Duration elapsed, const wire::TableHeader& header) const;
 
-  /// The load to shed at `swing_round_delay` after the onset, so that the trough that follows the
-  /// governors' overshoot stays inside the steady band.
+  /// The load to shed so that the trough that follows the governors' overshoot stays inside the
+  /// steady band. It is 0 while frequency rises.
   double compute_swing_step_mw(const ShedPolicy& policy) const;
+
+  /// Whether frequency, on its newest slope, is below nominal by the next half second.
+  bool is_passing_nominal() const;
 
  private:
   double extrapolate_hz(Duration horizon) const;

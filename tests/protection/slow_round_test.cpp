@@ -12,7 +12,7 @@ namespace {
 /// Frequency swings about `centre_hz` for 9 s, first down and then up by `amplitude_hz`.
 SlowRound observe_swing(double centre_hz, double amplitude_hz) {
   SlowRound round({});
-  for (Duration elapsed = 0s; elapsed <= SlowRound::swing_round_delay; elapsed += sample_period) {
+  for (Duration elapsed = 0s; elapsed <= 9s; elapsed += sample_period) {
     round.handle_sample(
         {.time = start_time + elapsed,
          .frequency_hz = centre_hz - amplitude_hz * std::sin(0.65 * to_seconds(elapsed))});
@@ -22,7 +22,7 @@ SlowRound observe_swing(double centre_hz, double amplitude_hz) {
 
 TEST(SlowRound, ShedsForASwingWhoseTroughWouldLeaveTheSteadyBand) {
   GaussianLoss loss(150, 1);
-  const ShedPolicy policy = loss.make_policy(SlowRound::swing_round_delay, 0.98);
+  const ShedPolicy policy = loss.make_policy(9s, 0.98);
   EXPECT_GT(observe_swing(50, 0.25).compute_swing_step_mw(policy), feeder_mw);
   EXPECT_EQ(observe_swing(50, 0.1).compute_swing_step_mw(policy), 0);
 }
