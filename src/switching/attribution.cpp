@@ -117,6 +117,12 @@ std::vector<wire::SwitchTarget> list_unseen_openings(const SwitchingContext& con
   return openings;
 }
 
+GridTime find_order_deadline(const wire::SwitchingState& state, FeederId feeder) {
+  const auto order =
+      std::ranges::find(state.ordered_openings(), to_index(feeder), &wire::OrderedOpening::feeder);
+  return order == state.ordered_openings().end() ? GridTime() : get_deadline(*order);
+}
+
 void attribute_openings(const wire::SwitchingState& state, SwitchingContext& context) {
   OrderTimes order_times;
   for (const wire::OrderedOpening& order : state.ordered_openings()) {

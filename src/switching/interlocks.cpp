@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "switching/attribution.hpp"
+
 namespace zomara {
 namespace {
 
@@ -20,14 +22,14 @@ constexpr Duration telemetry_settling_time = 8s;
 /// election.
 constexpr Duration max_log_delay = 3s;
 
-/// Returns, by substation, whether it has a field check newer than `since`.
-std::vector<bool> find_checked_substations(const Grid& grid, const wire::SwitchingState& state,
-                                           GridTime since) {
-  std::vector<bool> is_checked(grid.substations.size());
+/// Returns, by substation, the time of its last field check or of the last complete log.
+std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state) {
+  std::vector<GridTime> times(grid.substations.size(), to_grid_time(state.log_confirmed_ns()));
   for (const wire::FieldCheck& check : state.field_checks()) {
-    is_checked[check.substation()] = to_grid_time(check.checked_ns()) > since;
+    times[check.substation()] =
+        to_grid_time(std::max(check.checked_ns(), state.log_confirmed_ns()));
   }
-  return is_checked;
+  return times;
 }
 
 }  // namespace
@@ -60,14 +62,17 @@ Interlock check_frequency_steady(const SwitchingContext& context) {
 Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state) {
   Interlock interlock{.name = "log_complete", .refusal_reason = "log_incomplete"};
   const GridTime since = context.last_incident.value_or(GridTime());
-  const std::vector<bool> is_checked = find_checked_substations(*context.grid, state, since);
+  const std::vector<GridTime> confirmation_times = list_confirmation_times(*context.grid, state);
   std::size_t unread_count = 0;
   std::size_t unlogged_count = 0;
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
     const SwitchingFeeder& feeder = context.feeders[index];
+    const GridTime read_time = std::max(
+        feeder.read_time, confirmation_times[to_index(context.grid->feeders[index].substation)]);
+    // A breaker can obey an order just after its substation has become unreachable.
     const bool is_read =
-        std::max(feeder.read_time, to_grid_time(state.log_confirmed_ns())) > since ||
-        is_checked[to_index(context.grid->feeders[index].substation)];
+        read_time > since &&
+        (feeder.is_known || read_time > find_order_deadline(state, to_id<FeederId>(index)));
     unread_count += is_read ? 0 : 1;
     unlogged_count += feeder.is_logged ? 0 : 1;
     if (!is_read || !feeder.is_logged) {

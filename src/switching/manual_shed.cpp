@@ -60,6 +60,14 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   return make_acceptance(fmt::format("Shedding {:g} MW in rank order.", command.mw));
 }
 
+bool is_manual_shed_suspended(const SwitchingContext& context) {
+  return context.last_automatic_opening > context.now - incident_hold_time;
+}
+
+bool cancel_suspended_step(const SwitchingContext& context, wire::SwitchingState& state) {
+  return is_manual_shed_suspended(context) && cancel_step(*state.mutable_manual_shed());
+}
+
 bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state) {
   wire::SwitchingProgram& program = *state.mutable_manual_shed();
   const std::vector<FeederId> candidates = list_candidates(program, context);
@@ -87,9 +95,8 @@ bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState
   }
   const double maximum_hz = (context.options.nominal_hz + context.options.steady_maximum_hz) / 2;
   const bool has_frequency = context.steady_since.has_value();
-  const bool has_incident = context.last_automatic_opening > context.now - incident_hold_time;
-  if (context.now < to_grid_time(program.last_step_ns()) + step_interval || has_incident ||
-      !has_frequency || context.frequency_hz > maximum_hz) {
+  if (context.now < to_grid_time(program.last_step_ns()) + step_interval ||
+      is_manual_shed_suspended(context) || !has_frequency || context.frequency_hz > maximum_hz) {
     return false;
   }
   start_step(program, step, context);

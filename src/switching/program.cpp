@@ -37,13 +37,19 @@ wire::SwitchingProgram make_program(const std::string& operator_name, GridTime n
   return program;
 }
 
+bool cancel_step(wire::SwitchingProgram& program) {
+  if (!program.has_step() || program.step().is_cancelled()) {
+    return false;
+  }
+  program.mutable_step()->set_is_cancelled(true);
+  return true;
+}
+
 void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
                  std::string_view reason) {
   program.set_status(status);
   program.set_stop_reason(std::string(reason));
-  if (program.has_step()) {
-    program.mutable_step()->set_is_cancelled(true);
-  }
+  cancel_step(program);
 }
 
 bool has_timed_out(const wire::SwitchingProgram& program, GridTime now) {
@@ -114,6 +120,11 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
   }
   for (const wire::SwitchTarget& target : step.targets()) {
     const FeederId feeder{target.feeder()};
+    const wire::OpeningCause cause = context[feeder].cause;
+    if (operation == BreakerOperation::open && is_done(target) &&
+        (cause == wire::CAUSE_ADAPTIVE || cause == wire::CAUSE_FALLBACK)) {
+      continue;  // Its load belongs to the automatic cut.
+    }
     if (is_done(target)) {
       count_operation(target, program);
     } else if (!step.is_cancelled() && context[feeder].is_relay_reachable &&

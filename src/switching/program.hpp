@@ -20,7 +20,11 @@ inline bool is_running(const wire::SwitchingProgram& program) {
 
 wire::SwitchingProgram make_program(const std::string& operator_name, GridTime now);
 
-/// A step in flight stays until `resolve_step` has counted it, but produces no more orders.
+/// A step in flight stays until `resolve_step` has counted it, but produces no more orders. Returns
+/// true if `program` changed.
+bool cancel_step(wire::SwitchingProgram& program);
+
+/// Also cancels its step.
 void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
                  std::string_view reason = {});
 

@@ -156,8 +156,10 @@ bool advance_switching(const SwitchingContext& context, wire::SwitchingState& st
       stop_idle_restore(context, state) ||
       advance_program(*state.mutable_restore(), BreakerOperation::close, plan_restore_step, context,
                       state);
-  const bool has_shed_changed = advance_program(
-      *state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step, context, state);
+  const bool has_shed_changed =
+      cancel_suspended_step(context, state) ||
+      advance_program(*state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step,
+                      context, state);
   if (has_shed_changed) {
     record_ordered_openings(context, state);
   }
@@ -171,7 +173,9 @@ std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& sta
   if (has_stayed_steady(state.restore(), context)) {
     append_step_orders(state.restore(), BreakerOperation::close, context, orders);
   }
-  append_step_orders(state.manual_shed(), BreakerOperation::open, context, orders);
+  if (!is_manual_shed_suspended(context)) {
+    append_step_orders(state.manual_shed(), BreakerOperation::open, context, orders);
+  }
   return orders;
 }
 

@@ -63,6 +63,33 @@ TEST_F(CommandRace, RestoreWaitsForTheLastStepOfAnAbortedOne) {
   EXPECT_THAT(switched_feeders, ElementsAre(1));
 }
 
+TEST_F(CommandRace, RestoreNeedsAReadingOfABreakerThatMayHaveObeyedAManualShed) {
+  stuck_feeders = {6};
+  apply_command(ManualShedCommand{1.5});
+  advance_time(100ms);
+  apply_command(AbortCommand{});
+  context.feeders[6].is_known = false;
+  advance_time(5s);
+  EXPECT_EQ(apply_command(RestoreCommand{}).feeders, to_feeders({6}));
+  context.feeders[6].is_known = true;
+  advance_time(100ms);
+  EXPECT_TRUE(apply_command(RestoreCommand{}).is_pending);
+}
+
+TEST_F(CommandRace, IncidentSuspendsAManualStepAndAddsNothingToTheManualShed) {
+  stuck_feeders = {6};
+  apply_command(ManualShedCommand{1.5});
+  advance_time(100ms);
+  context.last_automatic_opening = context.now;
+  EXPECT_TRUE(get_switch_orders(state, context).empty());
+  advance_time(3500ms);
+  EXPECT_TRUE(state.manual_shed().failed_feeders().empty());
+  ASSERT_EQ(get_switch_orders(state, context).at(0).feeder(), 6);
+  log_opening(6, context.now, wire::CAUSE_ADAPTIVE);
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(7));
+}
+
 TEST_F(CommandRace, DelayedFieldCheckDoesNotCoverALaterIncident) {
   disconnect_substation(2);
   context.last_incident = context.now - 4s;
