@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "transport/scheduling.hpp"
+
 namespace zomara {
 namespace {
 
@@ -14,7 +16,10 @@ PlantStateSaver::PlantStateSaver(std::filesystem::path path, const Grid& grid)
     : path_(std::move(path)),
       grid_(grid),
       saved_state_(load_plant_state(path_, grid)),
-      next_state_(saved_state_) {}
+      next_state_(saved_state_) {
+  // No relay can log an opening until this thread has saved its count.
+  worker_.post_task([] { set_thread_priority(ThreadPriority::server); });
+}
 
 const SavedPlantState& PlantStateSaver::get_saved_state() {
   if (write_.valid() && write_.wait_for(0s) == std::future_status::ready) {

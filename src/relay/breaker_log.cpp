@@ -122,6 +122,14 @@ bool BreakerLog::is_synced() const {
   return synced_count >= operation_count_;
 }
 
+bool BreakerLog::has_active_record() const {
+  return std::ranges::any_of(entries_, [](const auto& item) {
+    const Entry& entry = item.second;
+    return entry.stage == Stage::writing ||
+           (entry.stage == Stage::synced && entry.resend_interval < max_resend_interval);
+  });
+}
+
 std::string BreakerLog::get_record_prefix() const {
   return "opening/" + std::to_string(to_index(feeder_)) + '/';
 }

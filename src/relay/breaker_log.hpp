@@ -50,6 +50,9 @@ class BreakerLog {
   /// True if every counted opening is on this disk or committed, so the relay may report it.
   bool is_synced() const;
 
+  /// True while a record is being written, or is in its first few transmissions.
+  bool has_active_record() const;
+
   bool has_entries() const { return !entries_.empty(); }
 
  private:

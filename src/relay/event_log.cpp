@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "core/prefetch.hpp"
 #include "protocol/log_limits.hpp"
 #include "protocol/report.hpp"
 
@@ -37,6 +38,7 @@ RelayEventLog::RelayEventLog(const std::vector<FeederId>& substation_feeders,
 
 void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
                                      const CommandTracker& commands, double load_mw) {
+  prefetch_range(states_);
   const bool is_first_sample = states_.empty();
   const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
   read_time_ = sample.time;
@@ -113,6 +115,10 @@ void RelayEventLog::handle_acknowledgement(MonotonicTime now,
   }
 }
 
+bool RelayEventLog::has_active_record() const {
+  return has_entries_ && std::ranges::any_of(logs_, &BreakerLog::has_active_record);
+}
+
 std::optional<BreakerState> RelayEventLog::get_synced_state(std::size_t breaker_index) const {
   if (states_.empty() || (has_entries_ && !logs_[breaker_index].is_synced())) {
     return std::nullopt;
@@ -121,13 +127,12 @@ std::optional<BreakerState> RelayEventLog::get_synced_state(std::size_t breaker_
 }
 
 std::optional<std::uint16_t> RelayEventLog::count_synced_movements() const {
+  if (states_.empty() || (has_entries_ && !std::ranges::all_of(logs_, &BreakerLog::is_synced))) {
+    return std::nullopt;
+  }
   std::uint16_t movement_count = 0;
-  for (std::size_t index = 0; index < logs_.size(); ++index) {
-    const std::optional<BreakerState> state = get_synced_state(index);
-    if (!state) {
-      return std::nullopt;
-    }
-    movement_count += count_movements(*state);
+  for (const BreakerState& state : states_) {
+    movement_count += count_movements(state);
   }
   return movement_count;
 }

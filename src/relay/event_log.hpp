@@ -29,6 +29,9 @@ class RelayEventLog {
   void handle_acknowledgement(MonotonicTime now, const wire::LogAcknowledgement& acknowledgement,
                               DiskWriter& writer);
 
+  /// `BreakerLog::has_active_record` for any breaker.
+  bool has_active_record() const;
+
   /// Returns nothing before the first sample, or while the breaker has an unsynced opening.
   std::optional<BreakerState> get_synced_state(std::size_t breaker_index) const;
   /// Returns `Report::movement_count`.

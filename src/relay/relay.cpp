@@ -122,6 +122,10 @@ class Relay::Implementation {
 
   bool is_urgent(Now now) const { return protection_.is_urgent(now); }
 
+  bool is_logging(Now now) const {
+    return event_log_.has_active_record() && !disk_writer_.has_alarm(now.monotonic);
+  }
+
   const RelayCounters& get_counters() const { return counters_; }
 
  private:
@@ -345,6 +349,8 @@ void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& outpu
 bool Relay::has_fresh_table(Now now) const { return implementation_->has_fresh_table(now); }
 
 bool Relay::is_urgent(Now now) const { return implementation_->is_urgent(now); }
+
+bool Relay::is_logging(Now now) const { return implementation_->is_logging(now); }
 
 const RelayCounters& Relay::get_counters() const { return implementation_->get_counters(); }
 

@@ -65,6 +65,9 @@ class Relay {
   /// False while a delay of a few samples cannot delay a trip.
   bool is_urgent(Now now) const;
 
+  /// True while the commit of an opening waits for this relay, unless its disk or the store fails.
+  bool is_logging(Now now) const;
+
   const RelayCounters& get_counters() const;
 
  private:

@@ -118,7 +118,7 @@ class RelayDaemon {
     if (is_urgent && relay_.has_fresh_table(now)) {
       urgent_until_ = now.grid + urgency_hold_time;
       wake_class_ = WakeClass::urgent;
-    } else if (now.grid >= urgent_until_) {
+    } else if (now.grid >= urgent_until_ && !relay_.is_logging(now)) {
       wake_class_ = WakeClass::deferred;
     }
   }

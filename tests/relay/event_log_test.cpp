@@ -78,6 +78,20 @@ TEST_F(EventLogTest, ReportsNothingUntilSlowWriteCompletes) {
   EXPECT_FALSE(has_alarm(wire::RELAY_ALARM_DISK));
 }
 
+TEST_F(EventLogTest, IsLoggingOnlyBrieflyIfTheDiskOrTheStoreFails) {
+  EXPECT_FALSE(relay->is_logging(now));
+  disk_mode = DiskMode::stalled;
+  open_breaker(own_index);
+  run_for(1s);
+  EXPECT_TRUE(relay->is_logging(now));
+  run_for(2s);
+  EXPECT_FALSE(relay->is_logging(now));
+  complete_write(true);
+  EXPECT_TRUE(relay->is_logging(now));
+  run_for(1s);
+  EXPECT_FALSE(relay->is_logging(now));
+}
+
 TEST_F(EventLogTest, RetriesOnFullDiskAndReportsNothingMeanwhile) {
   disk_mode = DiskMode::full;
   open_breaker(own_index);
