@@ -26,13 +26,8 @@ constexpr Duration max_log_delay = 3s;
 std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state) {
   std::vector<GridTime> times(grid.substations.size(), to_grid_time(state.log_confirmed_ns()));
   for (const wire::FieldCheck& check : state.field_checks()) {
-<<<<<<< Updated upstream
     times[check.substation()] =
         to_grid_time(std::max(check.checked_ns(), state.log_confirmed_ns()));
-=======
-    times[check.substation()] =
-        to_grid_time(std::max(check.checked_ns(), state.log_confirmed_ns()));
->>>>>>> Stashed changes
   }
   return times;
 }
@@ -72,21 +67,12 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
   std::size_t unlogged_count = 0;
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
     const SwitchingFeeder& feeder = context.feeders[index];
-<<<<<<< Updated upstream
     const GridTime read_time = std::max(
         feeder.read_time, confirmation_times[to_index(context.grid->feeders[index].substation)]);
     // A breaker can obey an order just after its substation has become unreachable.
     const bool is_read =
         read_time > since &&
         (feeder.is_known || read_time > find_order_deadline(state, to_id<FeederId>(index)));
-=======
-    const GridTime read_time = std::max(
-        feeder.read_time, confirmation_times[to_index(context.grid->feeders[index].substation)]);
-    // A breaker can obey an order just after its substation has become unreachable.
-    const bool is_read =
-        read_time > since &&
-        (feeder.is_known || read_time > find_order_deadline(state, to_id<FeederId>(index)));
->>>>>>> Stashed changes
     unread_count += is_read ? 0 : 1;
     unlogged_count += feeder.is_logged ? 0 : 1;
     if (!is_read || !feeder.is_logged) {

@@ -95,13 +95,8 @@ bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState
   }
   const double maximum_hz = (context.options.nominal_hz + context.options.steady_maximum_hz) / 2;
   const bool has_frequency = context.steady_since.has_value();
-<<<<<<< Updated upstream
   if (context.now < to_grid_time(program.last_step_ns()) + step_interval ||
       is_manual_shed_suspended(context) || !has_frequency || context.frequency_hz > maximum_hz) {
-=======
-  if (context.now < to_grid_time(program.last_step_ns()) + step_interval ||
-      is_manual_shed_suspended(context) || !has_frequency || context.frequency_hz > maximum_hz) {
->>>>>>> Stashed changes
     return false;
   }
   start_step(program, step, context);

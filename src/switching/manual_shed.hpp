@@ -14,13 +14,8 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
 /// True within `incident_hold_time` of an automatic opening. A manual shed then orders nothing.
 bool is_manual_shed_suspended(const SwitchingContext& context);
 
-<<<<<<< Updated upstream
 /// Cancels the shed's step during an incident. Its feeders are planned again afterward. Returns
 /// true if `state` changed.
-=======
-/// Cancels the shed's step during an incident. Its feeders are planned again afterward. Returns
-/// true if `state` changed.
->>>>>>> Stashed changes
 bool cancel_suspended_step(const SwitchingContext& context, wire::SwitchingState& state);
 
 /// Starts the running shed's next step, or ends the shed. Returns true if `state` changed.

@@ -156,17 +156,10 @@ bool advance_switching(const SwitchingContext& context, wire::SwitchingState& st
       stop_idle_restore(context, state) ||
       advance_program(*state.mutable_restore(), BreakerOperation::close, plan_restore_step, context,
                       state);
-<<<<<<< Updated upstream
   const bool has_shed_changed =
       cancel_suspended_step(context, state) ||
       advance_program(*state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step,
                       context, state);
-=======
-  const bool has_shed_changed =
-      cancel_suspended_step(context, state) ||
-      advance_program(*state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step,
-                      context, state);
->>>>>>> Stashed changes
   if (has_shed_changed) {
     record_ordered_openings(context, state);
   }
@@ -181,13 +174,8 @@ std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& sta
     append_step_orders(state.restore(), BreakerOperation::close, context, orders);
   }
   if (!is_manual_shed_suspended(context)) {
-<<<<<<< Updated upstream
     append_step_orders(state.manual_shed(), BreakerOperation::open, context, orders);
   }
-=======
-    append_step_orders(state.manual_shed(), BreakerOperation::open, context, orders);
-  }
->>>>>>> Stashed changes
   return orders;
 }
 
