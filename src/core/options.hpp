@@ -28,9 +28,10 @@ struct SystemOptions {
   double step_reference_mw = 170;
 
   // Turning one of these off only measures what it gains (journal/relief-time.md).
-  bool use_line_data = true;          ///< Response models use lines.csv.
-  bool use_notices = true;            ///< Relays exchange signals and statuses during an incident.
-  bool use_step_evidence = true;      ///< The phase spike and the voltage dip are evidence.
+  bool use_line_data = true;      ///< Response models use lines.csv.
+  bool use_notices = true;        ///< Relays exchange signals and statuses during an incident.
+  bool use_step_evidence = true;  ///< The phase spike and the voltage dip are evidence.
+  bool use_fleet_step = true;     ///< The largest voltage step among the buses sizes the first cut.
   bool use_silent_allowance = true;   ///< The first cut allows for relays that miss the census.
   bool use_breaker_positions = true;  ///< Neighbours' readings show whether a silent relay opened.
 
@@ -58,6 +59,7 @@ void visit_options(Options& options, Visitor&& visit) {
   visit("use_line_data", options.use_line_data);
   visit("use_notices", options.use_notices);
   visit("use_step_evidence", options.use_step_evidence);
+  visit("use_fleet_step", options.use_fleet_step);
   visit("use_silent_allowance", options.use_silent_allowance);
   visit("use_breaker_positions", options.use_breaker_positions);
   visit("use_fixed_rounds", options.use_fixed_rounds);

@@ -16,6 +16,9 @@ struct IncidentOnsets {
   /// The frequency ramp, not only a phase spike, has shown a loss. Never open without it. It stays
   /// true until the incident ends.
   bool is_loss_confirmed = false;
+
+  /// The voltage step at `onset` in coupled MW, for `StepPool`. 0 if it was not measured precisely.
+  double step_mw = 0;
 };
 
 /// The same, with how large the losses were.

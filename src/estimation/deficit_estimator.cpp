@@ -160,6 +160,12 @@ void DeficitEstimator::set_expected_shed(double expected_mw) {
   }
 }
 
+void DeficitEstimator::set_fleet_step(const wire::FleetStep& step) {
+  if (implementation_->disturbance_ && implementation_->options_.use_fleet_step) {
+    implementation_->disturbance_->set_fleet_step(step);
+  }
+}
+
 void DeficitEstimator::handle_sample(const Sample& sample) {
   prefetch_object(*implementation_);
   implementation_->handle_sample(sample);

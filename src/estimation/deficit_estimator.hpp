@@ -12,8 +12,9 @@
 namespace zomara {
 
 namespace wire {
+class FleetStep;
 class TableHeader;
-}
+}  // namespace wire
 
 /// Infers losses from one relay's samples. It does no I/O and is deterministic.
 class DeficitEstimator {
@@ -38,9 +39,11 @@ class DeficitEstimator {
   /// tells the estimator when to expect shed load; the trace decides how much there was.
   void set_expected_shed(double expected_mw);
 
+  /// Optional. A step with another onset than this relay's is ignored.
+  void set_fleet_step(const wire::FleetStep& step);
+
   /// Sample times must increase. If anything happened in a gap of more than 3 samples, the history
-  /// is
-  /// discarded: a relay that wakes in an incident has no estimate. In a confirmed incident, shed
+  /// is discarded: a relay that wakes in an incident has no estimate. In a confirmed incident, shed
   /// load alone may fall in a gap of up to 9.
   void handle_sample(const Sample& sample);
 

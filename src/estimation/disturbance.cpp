@@ -73,6 +73,8 @@ void Disturbance::process_sample(const Observation& observation) {
     is_posterior_current_ = is_estimate_current_ = false;
   }
   update_onsets();
+  first_step_.record_sample(observation.time, bank_.get_best_hypothesis(), dynamics_.step_law);
+  estimate_.step_mw = first_step_.get_own_mw();
   if (!estimate_.is_loss_confirmed) {
     update_confirmation({evidence, point_, dynamics_, governors_});
     band_exit_.add_sample(observation.frequency_hz, !dynamics_.step_law.is_trusted ||
@@ -180,6 +182,12 @@ void Disturbance::set_confirmed_shed(GridTime as_of, double shed_mw, double unse
   }
 }
 
+void Disturbance::set_fleet_step(const wire::FleetStep& step) {
+  if (first_step_.add_fleet_step(step) && first_step_.compute_mw_per_coupled_mw()) {
+    is_estimate_current_ = false;
+  }
+}
+
 const DeficitEstimate& Disturbance::get_estimate() {
   if (!std::exchange(is_estimate_current_, true)) {
     estimate_.loss_probability =
@@ -187,9 +195,9 @@ const DeficitEstimate& Disturbance::get_estimate() {
             ? 1
             : get_posterior().compute_loss_probability(point_.get_table().get_min_loss_mw(),
                                                        counts_sum_of_steps());
-    get_posterior().write_estimate(shed_.get_confirmation(),
-                                   estimate_.is_fit_consistent ? 0 : misfit_relative_sigma,
-                                   estimate_);
+    get_posterior().write_estimate(
+        {shed_.get_confirmation(), first_step_.compute_mw_per_coupled_mw()},
+        estimate_.is_fit_consistent ? 0 : misfit_relative_sigma, estimate_);
     estimate_.shed_share = steps_.align_shed_share(estimate_.shed_share);
   }
   return estimate_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/band_exit_detector.hpp"
+#include "estimation/first_step.hpp"
 #include "estimation/hypothesis_bank.hpp"
 #include "estimation/posterior.hpp"
 #include "estimation/ramp_detector.hpp"
@@ -24,6 +25,7 @@ class Disturbance {
 
   void set_expected_shed(double expected_mw) { shed_.set_expected_shed(expected_mw); }
   void set_confirmed_shed(GridTime as_of, double shed_mw, double unseen_mw);
+  void set_fleet_step(const wire::FleetStep& step);
 
   /// Computes the posteriors if they are out of date.
   const DeficitEstimate& get_estimate();
@@ -66,6 +68,7 @@ class Disturbance {
   ShedKnowledge shed_;
   RampDetector ramp_;
   StepSums steps_;
+  FirstStep first_step_;
 
   Baseline initial_baseline_;
   /// The first samples, which are analysed again if the voltage does not follow `StepLaw`.

@@ -125,8 +125,9 @@ class SourceEnumerator {
         std::max(std::abs(table.ramp_mw_per_s[unit]) - 2.5 * noise_mw, 0.0);
     const double sigma_mw = 0.2 + noise_mw + 0.25 * std::abs(governor_mw) +
                             std::min(ramp_mw_per_s * age_s, 0.3 * response.max_mw());
-    // Dispatch may have started to move the unit since its output was measured.
-    const double moved_probability = std::min(0.001 * age_s * age_s, 0.3);
+    // Dispatch may have started to move the unit since its output was measured, or a smaller unit
+    // may have tripped with it.
+    const double moved_probability = std::clamp(0.001 * age_s * age_s, 0.02, 0.3);
     Source source{.probability = probability * (1 - moved_probability),
                   .response = {&response.trip(), get_inertia_share(unit), ramp_mw_per_s},
                   .unit = to_id<UnitId>(unit),

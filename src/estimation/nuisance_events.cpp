@@ -96,6 +96,10 @@ void apply_switching(const SampleContext& context, double removed_mw, Hypothesis
   }
   hypothesis.swing_variance_mw2 +=
       square(surplus_mw) + 2 * surplus_mw * std::sqrt(hypothesis.swing_variance_mw2);
+  // A manual shed opens several feeders in each step, and its steps go on through a loss.
+  constexpr double manual_activity = 0.03;
+  hypothesis.shed_activity =
+      std::max(hypothesis.shed_activity, removed_mw > 0 ? manual_activity : 0);
   hypothesis.step_history |= 1;
 }
 

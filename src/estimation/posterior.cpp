@@ -25,6 +25,17 @@ double get_newest_share(const SourceEstimate& source) {
   return total_mw > 0 ? std::clamp(source.newest_mw / total_mw, 0.0, 1.0) : 1;
 }
 
+/// The source if the fleet's step has measured the total as `measured_mw`. The source itself
+/// remains for the case that `step_reference_mw` is wrong, and the weight is relative to that.
+SourceEstimate condition_on_fleet_step(SourceEstimate source, Gaussian measured_mw) {
+  constexpr double scale_odds =
+      (1 - StepLaw::wrong_scale_probability) / StepLaw::wrong_scale_probability;
+  static const double log_scale_range = 2 * std::log(StepLaw::max_scale_error_ratio);
+  source.weight *= scale_odds * log_scale_range * measured_mw.mean;
+  source.condition_on_total(measured_mw);
+  return source;
+}
+
 }  // namespace
 
 void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const OperatingPoint& point,
@@ -71,7 +82,8 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
     const bool has_signature = hypothesis.has_step_signature(observation, dynamics.step_law) &&
                                (hypothesis.loss->count == 1 || hypothesis.step_free_count >= 2);
     groups_.push_back(
-        {first_index, sources_.size() - first_index, shed_share, hypothesis.loss->count,
+        {first_index, sources_.size() - first_index, shed_share,
+         hypothesis.filter.get_marginal(SwingFilter::coupled_lost_mw), hypothesis.loss->count,
          hypothesis.loss->onset,
          has_signature || observation.time - hypothesis.loss->onset >= ramp_proof_time});
   }
@@ -129,8 +141,9 @@ bool Posterior::can_use(const ShedConfirmation& confirmation) const {
   return usable_probability > 0.5;
 }
 
-void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmation,
-                               double extra_relative_sigma, DeficitEstimate& estimate) const {
+void Posterior::write_estimate(const FleetMeasurements& fleet, double extra_relative_sigma,
+                               DeficitEstimate& estimate) const {
+  const std::optional<ShedConfirmation>& confirmation = fleet.confirmation;
   const bool is_confirmed = confirmation && can_use(*confirmation);
   EstimateWriter writer(estimate, extra_relative_sigma);
   const auto add_source = [&](const SourceEstimate& source, const Group& group) {
@@ -145,6 +158,15 @@ void Posterior::write_estimate(const std::optional<ShedConfirmation>& confirmati
     }
   };
 
+  // These come first, so that the writer can omit what is improbable beside them.
+  for (const Group& group : groups_) {
+    for (const SourceEstimate& source :
+         fleet.mw_per_coupled_mw ? get_sources(group) : std::span<const SourceEstimate>()) {
+      add_source(
+          condition_on_fleet_step(source, group.coupled_mw.multiply_by(*fleet.mw_per_coupled_mw)),
+          group);
+    }
+  }
   for (const Group& group : groups_) {
     for (const SourceEstimate& source : get_sources(group)) {
       if (source.weight > min_source_weight) {

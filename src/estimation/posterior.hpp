@@ -8,6 +8,12 @@
 
 namespace zomara {
 
+/// What statuses add to the trace.
+struct FleetMeasurements {
+  std::optional<ShedConfirmation> confirmation;
+  std::optional<Gaussian> mw_per_coupled_mw;  ///< See `FirstStep`.
+};
+
 /// The distribution of the true MW at one sample, over every hypothesis and every source.
 class Posterior {
  public:
@@ -20,10 +26,10 @@ class Posterior {
   /// Null if no hypothesis has a loss.
   const SourceEstimate* find_best_source() const;
 
-  /// Writes the distributions of `estimate`, conditioned on `confirmation`. Successive
+  /// Writes the distributions of `estimate`, conditioned on `fleet`. Successive
   /// confirmations share their errors, so they never enter the filters themselves.
-  void write_estimate(const std::optional<ShedConfirmation>& confirmation,
-                      double extra_relative_sigma, DeficitEstimate& estimate) const;
+  void write_estimate(const FleetMeasurements& fleet, double extra_relative_sigma,
+                      DeficitEstimate& estimate) const;
 
  private:
   /// One hypothesis with a loss.
@@ -31,6 +37,7 @@ class Posterior {
     std::size_t first_source_index = 0;
     std::size_t source_count = 0;
     ShedShare shed_share;
+    Gaussian coupled_mw;  ///< Of all its losses.
     int loss_count = 0;
     GridTime last_onset;
 

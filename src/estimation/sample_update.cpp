@@ -20,6 +20,7 @@ double compute_shed_probability(const SampleContext& context, const Hypothesis& 
   constexpr double active_probability = 0.3;
   constexpr double idle_probability = 0.005;
   constexpr double unfinished_activity = 0.3;
+  constexpr double min_activity = 0.001;      // About 1.3 s after a manual opening.
   constexpr double min_opening_share = 0.01;  // Of a typical feeder.
   const GridTime time = context.observation.time;
   const double feeder_mw = get_feeder_mw(context.dynamics);
@@ -35,7 +36,9 @@ double compute_shed_probability(const SampleContext& context, const Hypothesis& 
   const bool is_too_early = !context.dynamics.step_law.is_trusted && hypothesis.loss->has_step &&
                             context.expected_shed_mw == 0 &&
                             time - hypothesis.loss->first_onset < 200ms;
-  if (!hypothesis.can_have_shed(time) || is_too_early || is_too_small) {
+  const bool is_possible =
+      hypothesis.can_have_shed(time) || hypothesis.shed_activity > min_activity;
+  if (!is_possible || is_too_early || is_too_small) {
     return coincidence_probability;
   }
   const double activity =

@@ -23,8 +23,8 @@ inline double compute_size_density(Gaussian size_mw, double max_mw) {
 inline double compute_coupling_density(Gaussian coupled_mw, Gaussian size_mw, const StepLaw& law) {
   // `step_reference_mw` may be wrong. Ruling out the true unit would then leave only sources that
   // lose less inertia, and so more MW.
-  constexpr double wide_probability = 0.06;
-  constexpr double wide_ratio = 2;
+  constexpr double wide_probability = StepLaw::wrong_scale_probability;
+  constexpr double wide_ratio = StepLaw::max_scale_error_ratio;
   constexpr double other_probability = 1e-4;
   if (!law.is_trusted) {
     return compute_log_uniform_density(coupled_mw);

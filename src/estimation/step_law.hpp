@@ -13,6 +13,9 @@ struct StepLaw {
   static constexpr double min_coupling = 0.3;
   static constexpr double max_coupling = 1.0;
   static constexpr double mean_coupling = (min_coupling + max_coupling) / 2;
+  /// `step_reference_mw` may be wrong, by up to this ratio in either direction.
+  static constexpr double wrong_scale_probability = 0.06;
+  static constexpr double max_scale_error_ratio = 2;
   static constexpr double shed_voltage_ratio = 0.5;  ///< Against a loss of the same size.
   static constexpr double recovery_time_s = 0.7;
 

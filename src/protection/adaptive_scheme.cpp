@@ -65,6 +65,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
     return;
   }
   trace_.handle_status(now.grid, status);
+  estimator_.set_fleet_step(status.step());
   fleet_order_id_ = status.has_load() ? status.order_id() : fleet_order_id_;
   if (!incident_ || !is_in_scope(now.grid)) {
     update_incident(now);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "estimation/step_pool.hpp"
 #include "protection/incident_share.hpp"
 #include "protection/notice_merger.hpp"
 #include "protection/status_schedule.hpp"
@@ -60,6 +61,7 @@ class IncidentAggregator::Implementation {
 
     if (signal.onset_ns() != 0) {
       evidence_.record_ceiling(sender, signal);
+      steps_.add_step(sender, grid_[sender].bus, to_grid_time(signal.onset_ns()), signal.step_mw());
       record_onset(now, sender, signal);
       if (is_active_) {
         notices_.handle_signal(now, sender, signal);
@@ -281,6 +283,7 @@ class IncidentAggregator::Implementation {
       incident_end = std::max(incident_end, now);
     }
     status.set_incident_end_ns(to_nanoseconds(incident_end));
+    steps_.write_step(now, status);
     if (has_reliable_load() || needs_partial_load()) {
       status.set_order_id(ledger_.get_order_id());
       ledger_.write_load(times_, *status.mutable_load());
@@ -295,6 +298,7 @@ class IncidentAggregator::Implementation {
   ShareWriter shares_;
   StatusSchedule schedule_;
   FleetEvidence evidence_;
+  StepPool steps_;
   NoticeMerger notices_{ledger_, evidence_};
   FeederId last_disturbed_feeder_{max_feeder_count};
   wire::ShedNotice published_notice_;

@@ -108,6 +108,7 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
     signal.set_onset_ns(to_nanoseconds(evidence->onset));
     signal.set_last_onset_ns(to_nanoseconds(evidence->last_onset));
     signal.set_ceiling_mw(static_cast<float>(evidence->ceiling_mw));
+    signal.set_step_mw(static_cast<float>(evidence->step_mw));
     signal.set_is_loss_probable(evidence->is_loss_probable);
     signal.set_is_ceiling_current(evidence->is_loss_confirmed && !role.is_open &&
                                   role.readiness == wire::READINESS_FOLLOWING);

@@ -19,6 +19,7 @@ struct LocalEvidence {
   bool is_loss_confirmed = false;
   bool is_loss_probable = false;
   bool has_missed_cut = false;  ///< Its onsets may be the recovery, and are not signalled either.
+  double step_mw = 0;
 };
 
 /// A relay's part in the cut.

@@ -64,7 +64,8 @@ std::optional<LocalEvidence> TraceEvidence::find_evidence(const LocalEvidence* p
             keeps_ceiling ? previous->ceiling_mw : get_ceiling_mw(*estimator_.get_estimate()),
         .is_loss_confirmed = onsets->is_loss_confirmed,
         .is_loss_probable = onsets->is_loss_confirmed ||
-                            get_loss_probability() > min_corroborating_loss_probability};
+                            get_loss_probability() > min_corroborating_loss_probability,
+        .step_mw = onsets->step_mw};
   }
   // A relay whose estimator missed the onset still follows notices, to keep the order.
   if (control_.get_sample_time() - std::max(census_time_, notice_time_) <

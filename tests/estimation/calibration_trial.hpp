@@ -29,7 +29,8 @@ struct TrialResult {
 };
 
 /// A closed loop of the plant and 20 estimators, in which the boldest one sets the cut and 5% of
-/// the breakers are stuck. With an odd seed, every other estimator is told what has opened.
+/// the breakers are stuck. With an odd seed, every other estimator is told what has opened,
+/// and the fleet's step.
 class CalibrationTrial {
  public:
   using Observer = std::function<void(double time_s, std::size_t estimator_index,
@@ -55,7 +56,7 @@ class CalibrationTrial {
     while (get_time_s() < draw_.last_loss_s + 1.5) {
       fixture_.run_until(get_time_s() + 0.01);
       publish_telemetry();
-      confirm_openings();
+      send_statuses();
       judge_estimates(observe);
     }
     return result_;
@@ -93,11 +94,13 @@ class CalibrationTrial {
     return shed_mw;
   }
 
-  void confirm_openings() {
+  void send_statuses() {
     const GridTime as_of = fixture_.plant.get_time() - 2 * sample_period;
+    const wire::FleetStep step = fixture_.pool_steps();
     for (std::size_t index = 1; draw_.settings.seed % 2 == 1 && index < fixture_.estimators.size();
          index += 2) {
       if (const IncidentOnsets* incident = fixture_.estimators[index].get_incident()) {
+        fixture_.estimators[index].set_fleet_step(step);
         fixture_.estimators[index].set_confirmed_shed(as_of, sum_shed_mw(incident->onset, as_of),
                                                       0);
       }

@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "estimation/deficit_estimator.hpp"
+#include "estimation/step_pool.hpp"
 #include "grid/plant.hpp"
 #include "input/grid_files.hpp"
+#include "protocol/incident.pb.h"
 #include "replay/steady_table.hpp"
 
 namespace zomara {
@@ -84,6 +86,22 @@ class EstimatorFixture {
     for (DeficitEstimator& estimator : estimators) {
       estimator.set_expected_shed(commanded_mw);
     }
+  }
+
+  /// What a concentrator that hears every estimator would send.
+  wire::FleetStep pool_steps() const {
+    StepPool pool;
+    for (std::size_t index = 0; index < estimators.size(); ++index) {
+      const IncidentOnsets* incident = estimators[index].get_incident();
+      // Each estimator stands for two relays of its bus.
+      for (std::size_t relay = 2 * index; incident != nullptr && relay < 2 * index + 2; ++relay) {
+        pool.add_step(to_id<FeederId>(relay), grid.feeders[index * feeder_stride].bus,
+                      incident->onset, incident->step_mw);
+      }
+    }
+    wire::IncidentStatus status;
+    pool.write_step(plant.get_time(), status);
+    return status.step();
   }
 
   std::size_t count_confirmed() const { return std::ranges::count_if(estimators, is_confirmed); }
