@@ -37,13 +37,31 @@ bool is_log_complete(const RunRecord& record, const BreakerRows& openings, doubl
   });
 }
 
-/// True if a feeder that was open at the request had no fault until `end_s`.
+/// True if a feeder that was open from the request to its response had no fault until `end_s`.
 bool has_operable_feeder(const RecordIndex& run, const CommandRow& request,
                          const BreakerRows& openings, double end_s) {
   return std::ranges::any_of(openings, [&](const BreakerRow* opening) {
-    return run.is_open(opening->feeder, request.sent_s) &&
+    return !run.has_position(opening->feeder, false, request.sent_s, request.received_s) &&
            !run.has_fault(opening->feeder, request.sent_s, end_s);
   });
+}
+
+/// True if a manual shed that may have been accepted was in progress together with `request`.
+bool is_countermanded(const RunRecord& record, const CommandRow& request) {
+  return std::ranges::any_of(record.commands, [&](const CommandRow& other) {
+    return other.type == "manual_shed" && other.is_accepted.value_or(true) &&
+           other.sent_s < request.received_s && request.sent_s < other.received_s;
+  });
+}
+
+/// True if the reason of a refusal is that nothing could close, and the record confirms that.
+bool is_restore_impossible(const RecordIndex& run, const CommandRow& request,
+                           const BreakerRows& openings) {
+  if (request.reason == "superseded") {
+    return is_countermanded(run.record, request);
+  }
+  return (request.reason == "feeders_unavailable" || request.reason == "nothing_to_restore") &&
+         !has_operable_feeder(run, request, openings, request.sent_s + start_deadline_s);
 }
 
 bool has_breaker_operation(const RecordIndex& run, double start_s, double end_s) {
@@ -89,8 +107,8 @@ void check_acceptance(const RecordIndex& run, const CommandRow& request,
   }
   const double deadline_s = request.received_s + start_deadline_s;
   const auto is_first_step = [&](const BreakerRow& row) {
-    return row.operation == BreakerOperation::close && request.sent_s < row.time_s &&
-           row.time_s < deadline_s;
+    return (row.operation == BreakerOperation::close || is_countermanded(run.record, request)) &&
+           request.sent_s < row.time_s && row.time_s < deadline_s;
   };
   if (deadline_s < run.scenario.duration_s &&
       std::ranges::none_of(run.record.breakers, is_first_step)) {
@@ -138,9 +156,7 @@ void check_request(const RecordIndex& run, const Requests& requests, const Comma
     check_acceptance(run, request, openings, violations);
     return;
   }
-  const bool is_impossible =
-      request.reason == "feeders_unavailable" &&
-      !has_operable_feeder(run, request, openings, request.sent_s + start_deadline_s);
+  const bool is_impossible = is_restore_impossible(run, request, openings);
   if (!may_refuse(run, requests, request, openings, is_impossible)) {
     violations.add_violation(is_impossible ? "no_operable_breaker" : "wrong_refusal",
                              "restore at {:.2f} s was refused ({}) although its conditions held",

@@ -145,6 +145,16 @@ TEST_F(RestoreVerdictTest, RequiresAcceptanceOfARepeatedRestore) {
   EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_refusal"});
 }
 
+TEST_F(RestoreVerdictTest, AllowsOnlyAConcurrentManualShedToCancelARestore) {
+  add_fault({Role::coordinator, 0}, FaultType::crash, 74);
+  add_restore(75, false);
+  record.commands.back().reason = "superseded";
+  record.commands.push_back({"manual_shed", 74, 74.9, true});
+  EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_refusal"});
+  record.commands.back().received_s = 75.05;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
 TEST_F(RestoreVerdictTest, DetectsCloseWithoutAcceptedRestore) {
   add_restore(60, false);
   add_closing(76);
