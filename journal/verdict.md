@@ -16,15 +16,56 @@ that of a separately written checker in Python. The records produced 25 kinds of
 
 A later comparison used 358 uncorrupted records: 310 `scripted` and 48 from seven other profiles, of which nine
 broke a promise. The counts were equal on 356. The other two had a substation that lost only inbound traffic,
-which is the third difference below.
+which the tables below explain. Both comparisons predate the audit.
 
-## Deliberate differences
+## Audit against the promises
 
-Three concern events that only this project's scenario format has:
+Agreement with that checker had become the goal, so the verdict had copied its excuses too. Each check was
+then read against the text of its promise.
 
-- A relay with an injected sensor fault may open its own breaker, and counts as faulty for order.
-- A `local_switching` event justifies its own opening or closing.
-- A relay that loses only inbound traffic is reachable. Sweeps first reported such substations as wrongly
-  shown known, but their reports do arrive and the positions were right. Positions are still checked.
+### Where the checker excuses more than the promise
 
-Frequency limits come from the scenario's settings and are not fixed at those of a 50 Hz grid.
+The verdict now follows the promise.
+
+| Promise | The checker | The verdict |
+|---|---|---|
+| Restore is accepted once its conditions hold | Excuses any refusal within 7 s of a server fault, or after an accepted restore | Excuses a server fault only outside the budget, apart from the exception below |
+| An accepted restore starts | Any breaker operation counts, even an opening | A closing, unless a concurrent manual shed cancelled the restore |
+| One server of each role may fail | Two faults in one interval exceed the budget | Only if they overlap, counting 2 s to rejoin |
+| A table every 2 s, or 5 s across a failure | Rounds a gap down to 0.1 s; allows 5 s until 5 s after a fault has ended | Exact; until 2 s after |
+| Every healthy feeder is armed | Excuses `silent` at a failover, and any row whose own load is 0 | Excuses a zero load only if a `load_ramp` selected that feeder |
+| A price takes effect in 35 s | Looks for the latest price on any feeder, at the table's commit | Every price on every selected feeder, at the incident |
+| Order | Skips a whole incident if the wide area fails up to 1 s after its last loss | Checks the openings before that failure |
+| An unreachable substation is unknown | One fault must cover the view's 2 s | Consecutive faults are one outage |
+| A view agrees with the breakers | A position may be 2 s old whatever the view's `as_of_s` | No older than `as_of_s` |
+| Operator openings need a request | Any `manual_shed`, even a later one | An earlier one |
+
+The guess was that this would expose many failures. It exposed one in 300 `faults` scenarios (a repeated
+restore refused with `restore_in_progress`), none in 275 `scripted`, and none in 198 records from separate
+machines.
+
+### Where the checker demands more than the promise
+
+| Case | Why the verdict passes it |
+|---|---|
+| A breaker closes and opens again within 2 s, and a view shows it closed | It was closed at `as_of_s` or later. The checker compares only the two ends of the 2 s |
+| Two `set_price` events have the same time | They apply in file order. The checker expects the first to win |
+| A substation that loses only inbound traffic is shown as known | Its reports arrive. Positions are still checked |
+| A relay with an injected sensor fault opens its own breaker | It counts as faulty for order |
+| A `local_switching` event moves a breaker | It justifies the operations of its own feeders |
+
+The last three concern events that only this project's scenario format has. Frequency limits also come from
+the scenario's settings and are not fixed at those of a 50 Hz grid.
+
+### What both still excuse
+
+- **A restore that can close nothing**, because each open feeder had a fault or had been reclosed, or a
+  concurrent manual shed cancelled it. [No system can start most of these](restore.md). The refusal is reported as
+  `no_operable_breaker` only if no server had failed and no earlier restore was accepted. Reporting all of them
+  would flag about 0.6% of `faults` scenarios (125 of 19,353) and hide every other failure.
+- **Measurement margins.** The steady band has 0.01 Hz either way. A restore may be accepted 0.2 s early and
+  refused until 3 s late. A reclosed feeder has 3 s to be armed, and a node 2 s to rejoin.
+- **What the record lacks.** It has no unit outputs, so `no_headroom` and the amount restored are not judged;
+  `tests/restore` checks both. It cannot show a sync before a report; `CrashTest` does.
+- **A cut-off relay's duty to open** is checked for an incident's first loss only, and only if the relay was cut
+  off under 24 s before it and at least 10 s after any earlier breaker operation.
