@@ -52,6 +52,9 @@ class IncidentAggregator::Implementation {
     const GridTime time = to_grid_time(signal.sample_ns());
     clock_.record_signal(now, signal);
     ledger_.record_signal(sender, grid_[grid_[sender].substation].feeders, signal);
+    has_unshared_opening_ =
+        has_unshared_opening_ ||
+        std::ranges::count(signal.openings(), 0U, &wire::BreakerOpening::age_ms) > 0;
     if (signal.is_status_lost() && is_active_) {
       ledger_.record_status_timeout(sender, time, times_.lateness);
     }
@@ -91,6 +94,7 @@ class IncidentAggregator::Implementation {
     if (is_active_ && now - published_time_ >= min_publication_gap && is_urgent(now)) {
       publish_state(now, outbox);
     }
+    forward_signals(now, outbox);
   }
 
   void handle_timer(GridTime now, Outbox& outbox) {
@@ -98,6 +102,7 @@ class IncidentAggregator::Implementation {
     if (is_active_ && now - published_time_ >= get_publication_gap(now)) {
       publish_state(now, outbox);
     }
+    forward_signals(now, outbox);
   }
 
   bool is_active() const { return is_active_; }
@@ -208,7 +213,7 @@ class IncidentAggregator::Implementation {
         has_new_notice() && notices_.get_notice().rank() - published_notice_.rank() >=
                                 grid_.feeders.size() / feeders_per_urgent_rank;
     return has_new_census_ || has_urgent_notice ||
-           clock_.get_local_complete(now) > shared_complete_ ||
+
            clock_.get_complete(now) > times_.complete || clock_.get_reported(now) > times_.reported;
   }
 
@@ -223,9 +228,9 @@ class IncidentAggregator::Implementation {
   }
 
   void publish_state(GridTime now, Outbox& outbox) {
-    const GridTime previous_reported = std::exchange(times_, clock_.get_times(now)).reported;
-    if (times_.reported > previous_reported) {
-      schedule_.record_reported_sample(now);
+    const FleetTimes previous = std::exchange(times_, clock_.get_times(now));
+    if (times_.reported > previous.reported || times_.complete > previous.complete) {
+      schedule_.record_sample_progress(now);
     }
     notices_.retry_held_notice(now);
     const bool has_change = std::exchange(has_new_census_, false) || has_new_notice();
@@ -234,7 +239,7 @@ class IncidentAggregator::Implementation {
       changed_time_ = now;
       schedule_.record_change(now);
     }
-    send_shares(now, outbox);
+    send_shares(now, times_, outbox);
     if (clock_.knows_exclusions(now)) {
       schedule_.send_statuses(
           now, times_, [&] { return make_status(now); }, outbox);
@@ -242,7 +247,17 @@ class IncidentAggregator::Implementation {
     published_time_ = now;
   }
 
-  bool has_reliable_load() const { return ledger_.is_complete() && !times_.has_gap; }
+  /// Sends the peers what a top-up waits for, without the cost of a publication.
+  void forward_signals(GridTime now, Outbox& outbox) {
+    const bool is_opening_due = has_unshared_opening_ && now - shared_time_ >= min_publication_gap;
+    if (is_active_ && (is_opening_due || clock_.get_local_complete(now) > shared_complete_)) {
+      send_shares(now, clock_.get_times(now), outbox);
+    }
+  }
+
+  bool has_reliable_load(const FleetTimes& times) const {
+    return ledger_.is_complete() && !times.has_gap;
+  }
 
   /// After an outage of every server, no concentrator knows what the earlier openings carried.
   bool needs_partial_load() const {
@@ -250,13 +265,15 @@ class IncidentAggregator::Implementation {
            std::ranges::count(times_.is_peer_current, true) == 0;
   }
 
-  void send_shares(GridTime now, Outbox& outbox) {
+  void send_shares(GridTime now, const FleetTimes& times, Outbox& outbox) {
+    shared_time_ = now;
+    has_unshared_opening_ = false;
     shared_complete_ = clock_.get_local_complete(now);
     wire::IncidentShare header;
     header.set_sent_ns(to_nanoseconds(now));
     header.set_first_sent_ns(to_nanoseconds(activation_time_));
-    header.set_as_of_ns(to_nanoseconds(times_.as_of));
-    header.set_complete_ns(has_reliable_load() ? to_nanoseconds(shared_complete_) : 0);
+    header.set_as_of_ns(to_nanoseconds(times.as_of));
+    header.set_complete_ns(has_reliable_load(times) ? to_nanoseconds(shared_complete_) : 0);
     header.set_onset_ns(to_nanoseconds(ledger_.get_onset()));
     header.set_census_ns(to_nanoseconds(ledger_.get_census_time()));
     header.set_disturbed_ns(to_nanoseconds(disturbed_time_));
@@ -284,7 +301,7 @@ class IncidentAggregator::Implementation {
     }
     status.set_incident_end_ns(to_nanoseconds(incident_end));
     steps_.write_step(now, status);
-    if (has_reliable_load() || needs_partial_load()) {
+    if (has_reliable_load(times_) || needs_partial_load()) {
       status.set_order_id(ledger_.get_order_id());
       ledger_.write_load(times_, *status.mutable_load());
     }
@@ -304,12 +321,14 @@ class IncidentAggregator::Implementation {
   wire::ShedNotice published_notice_;
   bool is_active_ = false;
   bool has_new_census_ = false;
+  bool has_unshared_opening_ = false;
   GridTime activation_time_ = distant_past;
   GridTime last_loss_time_ = distant_past;  ///< The newest onset that a relay has confirmed.
   FleetTimes times_;                        ///< Of the last publication.
   GridTime disturbed_time_ = distant_past;
   GridTime changed_time_ = distant_past;
   GridTime shared_complete_ = distant_past;
+  GridTime shared_time_ = distant_past;
   GridTime published_time_ = distant_past;
   std::uint64_t rejected_count_ = 0;
 };

@@ -23,8 +23,8 @@ class StatusSchedule {
   }
 
   void record_census(GridTime now) { census_time_ = change_time_ = now; }
-  /// Nearly all of another sample's signals have arrived.
-  void record_reported_sample(GridTime now) { update_time_ = now; }
+  /// Another sample has become reported or complete.
+  void record_sample_progress(GridTime now) { update_time_ = now; }
   void record_change(GridTime now) { change_time_ = now; }
 
   /// Sends the statuses that are due, the most urgent first. Calls `make_status` at most once.

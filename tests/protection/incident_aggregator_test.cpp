@@ -128,6 +128,25 @@ TEST(IncidentAggregator, MergesNoticesByMaximumAndExpiresThem) {
   EXPECT_EQ(pair.get_status(55).notice().rank(), 0);
 }
 
+TEST(IncidentAggregator, SharesAnOpeningBeforeTheNextPublication) {
+  AggregatorPair pair(10'000);
+  pair.run_for(100ms);
+  pair.send_signal(1, pair.make_signal());
+  Outbox outbox;
+  pair.aggregators[0].handle_timer(make_now(108ms), outbox);
+  outbox.clear();
+
+  wire::IncidentSignal signal = pair.make_signal();
+  signal.set_open_breakers(1);
+  signal.add_openings();
+  pair.aggregators[0].handle_signal(make_now(110ms), FeederId{0}, signal);
+  pair.aggregators[0].finish_batch(make_now(110ms), outbox);
+  ASSERT_EQ(outbox.size(), 1);
+  const wire::IncidentShare& share = outbox[0].message->incident_share();
+  EXPECT_EQ(share.feeders(0), 0);
+  EXPECT_TRUE(share.is_open(0));
+}
+
 TEST(IncidentAggregator, DropsANoticeThatTheSendersNeighboursContradict) {
   AggregatorPair pair;
   pair.run_for(40ms);
