@@ -88,3 +88,79 @@ until the top-up.
 Tried and not kept: letting the first cut pass its limit by up to 3% for unheard load in its last 30%
 of ranks. In 80 virtual trips with four substations lost, the median fell from 196 to 176 ms. It uses
 nearly all of the margin against an over-shed if those relays reconnect, and was not tested for that.
+
+## Measuring the top-up
+
+We traced every relay wake and every concentrator loop in four real trips at 10,000 relays (seeds
+17000000 to 17000003). The guess above was wrong: relay machines were not the slow part.
+
+| Stage | Measured |
+|---|---|
+| A machine's 140 to 340 urgent relays handle one sample | 2 to 5 ms, at 50 to 115 us each |
+| A signal reaches its concentrator, from the sample | Median 11 to 20 ms |
+| The slowest 1% at the worst concentrator | Up to 161 ms. In three of four trips, one of the six was far later than the rest. |
+| A sample is complete, from the sample | 35 ms at best, and up to 170 ms |
+| A concentrator's control thread, in the first 220 ms | Busy for 97 to 177 ms; a publication took 0.5 to 1.8 ms |
+| The plant publishes a sample | 5 to 8 ms late, when about 1,000 commands or openings fall in one step |
+
+Those delays then met a cliff in the policy. A relay subtracted the load that its *newest* sample
+showed as shed, and also all that the status, one sample older, listed as about to open. While the first
+cut's breakers travelled, that counted up to half of the loss twice. So with more than 18 ms from a sample to
+its status, no top-up began until the whole first cut had opened. Virtual time with a 5 ms delay was just
+short of the cliff, which is why it had predicted 250 ms.
+
+## What each change gained
+
+Virtual time reproduces the real tail with 8 ms of delay and 6 ms of jitter. Each row has the same 60
+`relief` losses at 1,500 relays, with two twentieths of the substations crashed. The real runner needs
+10 to 15 ms to kill 500 processes, so some relays answer the census first; "spread" reproduces that.
+
+| Crash | Change, each added to the last | p50 / mean / worst, ms | Over 250 ms |
+|---|---|---|---|
+| At once | None | 175 / 202 / 319 | 20 |
+| At once | Use the trace at the status's sample | 175 / 194 / 284 | 8 |
+| Spread over 14 ms | The same | 174 / 205 / 408 | 13 |
+| Spread | Allow for overdue load, also after breakers open; do not wait for the slowest concentrator | 174 / 196 / 285 | 10 |
+| Spread | Unheard substations beyond the promised share may pass the limit | 170 / 187 / 277 | 6 |
+| Spread | Calibrate when 80% of a sample's signals are due | 170 / 186 / 276 | 5 |
+| Spread | One bus may extend a notice by 3%, below 94% of the loss | 168 / 184 / 276 | 3 |
+
+Virtual jitter has no long tail, so it hides most of what the two changes to waiting gain. Five real trips
+with all of these, on other machines than before:
+
+| Seed | Loss | Lost share of the cut | `b156ca3`, ms | First row's change and an early form of the second, ms | All, ms |
+|---|---|---|---|---|---|
+| 17000000 | No unit | 14% | 358 | 354 | 256 |
+| 17000001 | G01 | 8% | 141 | 136 | 142 |
+| 17000002 | No unit | 14% | 305 | 285 | 263 |
+| 17000003 | No unit | 8% | 277 | 316 | 260 |
+| 17000004 | G02 | 14% | 291 | Not run | 165 |
+
+The last column also has fewer routine publications, and its plant had 8 cores instead of 4. Control threads
+were then busy for 71 to 156 ms of the first 220.
+
+Those traces showed that a peer's openings arrived just after the status that needed them, which was about 10%
+short. Concentrators now share an opening at once. In four virtual trips at 10,000 relays, that added 3 to 4% of
+the loss to the first top-up, and took 0 to 3 ms off relief.
+
+The largest gain came from the estimator. With the pooled voltage step, most losses need no top-up: at
+7 ms of delay and 5 ms of jitter, the 60 trips took 141 / 155 / 253 ms, against 134 / 142 / 219 ms with 460
+relays, random faults and no delay.
+
+### The margin for unheard substations
+
+This is the idea that we had rejected above, made narrower. It needs whole substations to be silent for two
+samples, and a single large loss. It counts only their load beyond the first 62%, where a cut-off relay has not
+promised to open. Its cost appears if they return at once. With them cut off for 40 to 190 ms, the largest total
+in 626 trips was 107% of the loss; the four largest were 104% without these changes. No promise broke in 240
+`protection` and `relief` scenarios in which whole substations crashed, paused or were cut off around the loss.
+
+### Not kept
+
+| Option | Result |
+|---|---|
+| Update only the ledger entries that have changed | The replayed output was identical, and the time was too: 150 to 192 ms against 174 to 179. The branches that skip an entry are unpredictable, and probably cost as much as the update. |
+| Only one relay in seven proposes or signals its first estimate | In one real trip, the third sample's signals fell from about 3,350 to 1,160. Their median arrival stayed at 12 to 13 ms. |
+| Send a status as soon as load becomes replaceable | 0.4 ms off the mean |
+| Take 3.5% of the loss as absent one sample sooner | 1.3 ms off the mean, for more risk of an over-shed |
+| A gateway reports that its relays' processes have exited | Not built. A machine that loses power reports nothing. |
