@@ -109,11 +109,8 @@ class EtcdClient::Implementation {
   void handle_timer() {
     const auto now = Clock::now();
     expire_queued_requests(now);
-    // A request that stays unanswered for a whole period suggests that the leader has changed.
-    const bool is_stalled = had_outstanding_request_ && !has_recent_response_;
-    had_outstanding_request_ = outstanding_count_ > 0;
-    has_recent_response_ = false;
-    if (!confirm_leader(now) || is_stalled || now >= next_probe_time_) {
+    // A slow request causes no probe until it fails, because probes slow an overloaded store.
+    if (!confirm_leader(now) || now >= next_probe_time_) {
       next_probe_time_ = now + idle_probe_period;
       for (std::size_t index = 0; index < probes_.size(); ++index) {
         probe_member(index);
@@ -173,7 +170,6 @@ class EtcdClient::Implementation {
                        std::optional<etcd::TxnResponse> response) {
     --outstanding_count_;
     if (response) {
-      has_recent_response_ = true;
       request.callback(decode_transaction(request.id, std::move(*response)));
     } else {
       set_status(index, std::nullopt);
@@ -206,8 +202,6 @@ class EtcdClient::Implementation {
   // Used only on the thread of `rpc_`.
   std::vector<ProbeState> probes_;
   MonotonicTime next_probe_time_;
-  bool had_outstanding_request_ = false;
-  bool has_recent_response_ = false;
 };
 
 EtcdClient::EtcdClient(const NodeConfig& config)

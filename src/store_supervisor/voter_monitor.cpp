@@ -16,7 +16,9 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration serving_poll_period = 500ms;
-constexpr Duration waiting_poll_period = 25ms;
+constexpr Duration starting_poll_period = 25ms;
+/// Overload can cause an election, and each poll makes several calls that would prolong it.
+constexpr Duration election_poll_period = 250ms;
 /// Longer than an election, which takes at most twice etcd's election timeout.
 constexpr Duration cold_start_delay = 1200ms;
 constexpr Duration rejoin_delay = 10s;
@@ -65,7 +67,11 @@ class VoterMonitor {
     if (rejoin_timer_.observe_condition(has_serving_member(view))) {
       throw MemberRestart("other members serve and this one does not");
     }
-    return is_serving ? serving_poll_period : waiting_poll_period;
+    if (is_serving) {
+      has_served_ = true;
+      return serving_poll_period;
+    }
+    return has_served_ && has_voter_majority_ ? election_poll_period : starting_poll_period;
   }
 
   /// Returns early if another member exits.
@@ -139,6 +145,7 @@ class VoterMonitor {
 
   LocalMember& member_;
   bool has_voter_majority_ = false;
+  bool has_served_ = false;
   ConditionTimer cold_start_timer_{cold_start_delay};
   ConditionTimer rejoin_timer_{rejoin_delay};
   ConditionTimer fragmentation_timer_;

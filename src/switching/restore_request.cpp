@@ -87,13 +87,17 @@ SwitchingResult refuse_empty_restore(const SwitchingContext& context,
                       excluded);
 }
 
+SwitchingResult make_interlock_refusal(const Interlock& interlock) {
+  return make_refusal(interlock.refusal_reason, interlock.message, interlock.feeders);
+}
+
 /// A transient failure refuses nothing, because each step checks the interlocks again.
 std::optional<SwitchingResult> check_interlocks(double next_load_mw,
                                                 const SwitchingContext& context,
                                                 const wire::SwitchingState& state) {
   for (const Interlock& interlock : check_restore_interlocks(context, state, next_load_mw)) {
     if (!interlock.is_satisfied && !interlock.is_transient) {
-      return make_refusal(interlock.refusal_reason, interlock.message, interlock.feeders);
+      return make_interlock_refusal(interlock);
     }
   }
   return std::nullopt;
@@ -141,18 +145,29 @@ SwitchingResult describe_start(const SwitchingContext& context, const wire::Swit
       get_headroom_mw(context, state)));
 }
 
+/// The request may have passed the log's interlock only because messages were in transit.
+std::optional<SwitchingResult> describe_countermand(const SwitchingContext& context,
+                                                    const wire::SwitchingState& state) {
+  const Interlock log = check_log_complete(context, state);
+  if (log.is_satisfied) {
+    return make_acceptance("A later command ended the restore before it closed a breaker.");
+  }
+  return log.is_transient ? std::nullopt : std::optional(make_interlock_refusal(log));
+}
+
 /// Describes a restore that has ended with no closing since the request.
-SwitchingResult describe_end(const SwitchingContext& context, const wire::SwitchingState& state) {
+std::optional<SwitchingResult> describe_end(const SwitchingContext& context,
+                                            const wire::SwitchingState& state) {
   const wire::SwitchingProgram& program = state.restore();
   if (program.status() == wire::PROGRAM_ABORTED || program.stop_reason() == "manual_shed") {
-    return make_acceptance("A later command ended the restore before it closed a breaker.");
+    return describe_countermand(context, state);
   }
   if (program.status() == wire::PROGRAM_COMPLETED) {
     return refuse_empty_restore(context, state);
   }
   for (const Interlock& interlock : check_restore_interlocks(context, state, 0)) {
     if (!interlock.is_satisfied && interlock.refusal_reason == program.stop_reason()) {
-      return make_refusal(interlock.refusal_reason, interlock.message, interlock.feeders);
+      return make_interlock_refusal(interlock);
     }
   }
   const std::vector<FeederId> feeders = list_outstanding_feeders(program, context, state).all;
@@ -208,16 +223,10 @@ std::optional<SwitchingResult> find_restore_outcome(GridTime request_time,
   const auto is_closed = [&](const wire::SwitchTarget& target) {
     return has_obeyed(target, BreakerOperation::close, context);
   };
-  // A closing that is seen after a request joined a running restore may still precede the request.
   const bool has_joined = to_grid_time(program.started_ns()) < request_time;
-  if (has_joined ? to_grid_time(program.last_ordered_ns()) >= request_time
-                 : to_grid_time(program.last_switched_ns()) > request_time ||
-                       std::ranges::any_of(program.pending(), is_closed)) {
+  if (has_closed_since(program, request_time) ||
+      (!has_joined && std::ranges::any_of(program.pending(), is_closed))) {
     return describe_start(context, state);
-  }
-  if (has_joined && is_running(program) && context.now - request_time >= restore_start_timeout) {
-    return make_refusal("restore_in_progress", "This restore is running, and is waiting.",
-                        list_outstanding_feeders(program, context, state).all);
   }
   if (is_running(program) || program.has_step() ||
       context.now <

@@ -156,7 +156,7 @@ std::string_view find_stop_reason(const SwitchingContext& context,
     return {};
   }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
-  if (program.last_switched_ns() > program.started_ns()) {
+  if (has_closed_since(program, to_grid_time(program.last_requested_ns()))) {
     const bool has_retried =
         context.now - to_grid_time(program.last_switched_ns()) >= retry_duration;
     return has_retried && feeders.available.empty() ? "feeders_unavailable" : "";
@@ -196,6 +196,13 @@ bool record_closings(const SwitchingContext& context, wire::SwitchingState& stat
   program.set_last_switched_ns(to_nanoseconds(context.now));
   record_pickup(pickup_mw, context, state);
   return true;
+}
+
+bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_time) {
+  // A closing that is seen after a request joined a running restore may still precede the request.
+  return to_grid_time(program.started_ns()) < request_time
+             ? to_grid_time(program.last_ordered_ns()) >= request_time
+             : to_grid_time(program.last_switched_ns()) > request_time;
 }
 
 bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state) {

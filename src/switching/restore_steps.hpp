@@ -8,6 +8,9 @@ namespace zomara {
 /// includes a breaker that obeyed after its step had ended. Returns true if `state` changed.
 bool record_closings(const SwitchingContext& context, wire::SwitchingState& state);
 
+/// True if `record_closings` has seen a closing that answers the request at `request_time`.
+bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_time);
+
 /// Stops a restore that has closed nothing for too long. Returns true if it did.
 bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state);
 
