@@ -31,9 +31,21 @@ SourceEstimate condition_on_fleet_step(SourceEstimate source, Gaussian measured_
   constexpr double scale_odds =
       (1 - StepLaw::wrong_scale_probability) / StepLaw::wrong_scale_probability;
   static const double log_scale_range = 2 * std::log(StepLaw::max_scale_error_ratio);
-  source.weight *= scale_odds * log_scale_range * measured_mw.mean;
-  source.condition_on_total(measured_mw);
+  const double density_per_mw = source.condition_on_total(measured_mw);
+  source.weight *= scale_odds * log_scale_range * measured_mw.mean * density_per_mw;
   return source;
+}
+
+/// The earlier losses keep the sizes that they had at the newest one's onset. If little was known
+/// of them then, the ramp since then measures the total far better.
+void refine_total(Gaussian apparent_mw, SourceEstimate& source) {
+  constexpr double swing_relative_sigma = 0.08;
+  constexpr double min_variance_ratio = 3;
+  const Gaussian measured_mw = apparent_mw.multiply_by(source.inertia_ratio)
+                                   .multiply_by(Gaussian::from_sigma(1, swing_relative_sigma));
+  if (source.total_mw.variance > min_variance_ratio * measured_mw.variance) {
+    source.condition_on_total(measured_mw);
+  }
 }
 
 }  // namespace
@@ -75,6 +87,9 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
         hypothesis.weight *
         std::max(1 - shed_share.value.get_probability_below(min_shed_share), min_hypothesis_weight);
     for (SourceEstimate& source : std::span(sources_).subspan(first_index)) {
+      if (hypothesis.loss->count > 1) {
+        refine_total(hypothesis.filter.get_marginal(SwingFilter::lost_mw), source);
+      }
       source.weight *= weight;
       loss_weight += source.weight;
     }

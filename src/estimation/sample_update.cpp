@@ -20,18 +20,20 @@ double compute_shed_probability(const SampleContext& context, const Hypothesis& 
   constexpr double active_probability = 0.3;
   constexpr double idle_probability = 0.005;
   constexpr double unfinished_activity = 0.3;
+  constexpr double clear_loss_ratio = 5;
   constexpr double min_activity = 0.001;      // About 1.3 s after a manual opening.
   constexpr double min_opening_share = 0.01;  // Of a typical feeder.
   const GridTime time = context.observation.time;
   const double feeder_mw = get_feeder_mw(context.dynamics);
   // Every period without an opening counts against a hypothesis that expects one. That must not
   // refute a small loss for which no cut has begun.
+  const double min_loss_mw = context.point.get_table().get_min_loss_mw();
   const bool may_have_cut =
       context.expected_shed_mw > 0 || is_hidden ||
+      hypothesis.get_missing_mw() > clear_loss_ratio * min_loss_mw ||
       std::max(hypothesis.filter.get_mean(SwingFilter::coupled_shed_mw),
                context.compute_step_noise_mw()) > min_opening_share * feeder_mw;
-  const bool is_too_small =
-      !may_have_cut && hypothesis.get_missing_mw() < context.point.get_table().get_min_loss_mw();
+  const bool is_too_small = !may_have_cut && hypothesis.get_missing_mw() < min_loss_mw;
   // Without steps to go by, relays need the longer ramp to confirm a loss.
   const bool is_too_early = !context.dynamics.step_law.is_trusted && hypothesis.loss->has_step &&
                             context.expected_shed_mw == 0 &&
@@ -60,8 +62,15 @@ std::array<ShedClass, 3> make_shed_prior(const SampleContext& context,
       std::max(hypothesis.get_missing_mw() -
                    (is_loss_new ? hypothesis.filter.get_mean(SwingFilter::onset_mw) : 0),
                0.0);
-  // An edge or a gap hides shed load, which a narrow prior would then exclude for good.
-  const bool is_hidden = (hypothesis.edge_history & 1) != 0 || observation.gap > 0s;
+  // An edge, a gap or a further loss hides shed load, which a narrow prior would exclude for good.
+  constexpr double unfinished_share = 0.15;
+  const bool is_loss_in_cut =
+      hypothesis.loss->count > 1 && hypothesis.loss->onset == observation.time &&
+      missing_mw >
+          unfinished_share * (total_mw - hypothesis.filter.get_mean(SwingFilter::onset_mw)) +
+              2 * feeder_mw;
+  const bool is_hidden =
+      (hypothesis.edge_history & 1) != 0 || observation.gap > 0s || is_loss_in_cut;
   const double probability =
       compute_shed_probability(context, hypothesis, missing_mw / total_mw, is_hidden);
   const double round_mw = (is_hidden ? 1 : 0.5) * missing_mw + 0.03 * total_mw;

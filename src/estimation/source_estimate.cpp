@@ -40,13 +40,12 @@ double SourceEstimate::compute_probability_above(double share) const {
   return get_normal_probability((1 - share) * total_mw.mean / std::sqrt(variance));
 }
 
-void SourceEstimate::condition_on_total(Gaussian measured_mw) {
+double SourceEstimate::condition_on_total(Gaussian measured_mw) {
   const Gaussian residual_mw{measured_mw.mean - total_mw.mean,
                              measured_mw.variance + total_mw.variance};
   const double gain = total_mw.variance / residual_mw.variance;
   const double inertia_gain_per_mw = covariance_mw / residual_mw.variance;
   const double scale = total_mw.mean > 0 ? 1 + gain * residual_mw.mean / total_mw.mean : 1;
-  weight *= residual_mw.get_density(0);
   total_mw = {total_mw.mean + gain * residual_mw.mean, (1 - gain) * total_mw.variance};
   inertia_ratio = {inertia_ratio.mean + inertia_gain_per_mw * residual_mw.mean,
                    inertia_ratio.variance - inertia_gain_per_mw * covariance_mw};
@@ -54,6 +53,7 @@ void SourceEstimate::condition_on_total(Gaussian measured_mw) {
   factor_error_share *= 1 - gain;
   newest_mw *= scale;
   largest_mw *= scale;
+  return residual_mw.get_density(0);
 }
 
 Gaussian ShedShare::condition_on(const SourceEstimate& source) const {

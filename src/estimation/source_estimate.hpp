@@ -25,8 +25,8 @@ struct SourceEstimate {
   /// The probability that the total exceeds `share` times its mean. Both must be positive.
   double compute_probability_above(double share) const;
 
-  /// Also multiplies the weight by the density of the measurement.
-  void condition_on_total(Gaussian measured_mw);
+  /// Returns the density of the measurement, and leaves the weight unchanged.
+  double condition_on_total(Gaussian measured_mw);
 };
 
 /// The shed load as a share of the incident's losses, before their sources are considered.

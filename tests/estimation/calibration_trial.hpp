@@ -47,6 +47,7 @@ class CalibrationTrial {
       stuck.feeders.push_back(to_id<FeederId>(feeder));
     }
     fixture_.schedule_event(0, stuck);
+    fixture_.uninformed_count = draw_.uninformed_count;
     fixture_.is_paused = [this](std::size_t index, GridTime) {
       return get_time_s() >= draw_.gaps_s[index].first && get_time_s() < draw_.gaps_s[index].second;
     };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "estimation/deficit_estimator.hpp"
@@ -83,7 +84,7 @@ class EstimatorFixture {
       commanded_mw += load_mw;
       plant.command_breaker(plant.get_time(), {.feeder = feeder, .expiry = GridTime::max()});
     }
-    for (DeficitEstimator& estimator : estimators) {
+    for (DeficitEstimator& estimator : std::span(estimators).subspan(uninformed_count)) {
       estimator.set_expected_shed(commanded_mw);
     }
   }
@@ -115,6 +116,8 @@ class EstimatorFixture {
   std::vector<DeficitEstimator> estimators;
   std::function<bool(std::size_t estimator_index, GridTime time)> is_paused;
   double commanded_mw = 0;
+  /// The first so many estimators are not told of the cut, like relays outside the scope.
+  std::size_t uninformed_count = 0;
 
  private:
   static bool is_confirmed(const DeficitEstimator& estimator) {

@@ -29,14 +29,15 @@ enum class TrialKind : std::uint8_t {
   manual_shed,  ///< Its last step is up to 0.3 s before the loss.
   load_step,    ///< Up to 5 MW of load is switched off, up to 1 s before the loss.
   sag_in_cut,   ///< A sag starts or ends while breakers open, in a quarter with a second loss.
+  loss_in_cut,  ///< A second loss while breakers open. Half of the relays expect no cut.
 };
 
 /// Indexed by `TrialKind`.
-inline constexpr std::array<std::string_view, 19> trial_kind_names = {
+inline constexpr std::array<std::string_view, 20> trial_kind_names = {
     "unit",        "no_unit",     "large",      "small",       "starting_unit",
     "inside_sag",  "sag_edge",    "phase_jump", "second_loss", "sample_gap",
     "late_start",  "load_ramp",   "restore",    "no_loss",     "idle_trip",
-    "after_start", "manual_shed", "load_step",  "sag_in_cut"};
+    "after_start", "manual_shed", "load_step",  "sag_in_cut",  "loss_in_cut"};
 
 /// The plant and the events of one calibration trial.
 class TrialDraw {
@@ -65,6 +66,7 @@ class TrialDraw {
   std::array<std::pair<double, double>, 20> gaps_s{};
   double first_loss_s = 0;
   double last_loss_s = 0;
+  std::size_t uninformed_count = 0;  ///< As in `EstimatorFixture`.
 
  private:
   void draw_events(TrialKind kind) {
@@ -100,6 +102,11 @@ class TrialDraw {
         break;
       case TrialKind::sag_in_cut:
         return add_sag_in_cut();
+      case TrialKind::loss_in_cut:
+        add_loss(0.25, 60);
+        last_loss_s += random_.draw_uniform(0.09, 0.16);
+        uninformed_count = gaps_s.size() / 2;
+        break;
       case TrialKind::idle_trip:
         add_idle_trip();
         break;
