@@ -21,6 +21,10 @@ namespace {
 /// Under a sustained load, the daemon stops receiving after this long and sends its output.
 constexpr Duration max_receive_duration = 4ms;
 
+/// While a scenario delays datagrams, the loop runs at this period, which adds to their delay. A
+/// wake for each arrival and release would saturate a small host (journal/log-latency.md).
+using ImpairmentTick = std::chrono::duration<std::int64_t, std::ratio<1, 400>>;
+
 class ConcentratorDaemon {
  public:
   ConcentratorDaemon(const NodeConfig& config, const Grid& grid, const HostClock& clock)
@@ -48,6 +52,9 @@ class ConcentratorDaemon {
       }
       if (has_more) {
         std::this_thread::yield();  // Relays on this host have the same real-time priority.
+      } else if (control_.get_next_release_time() != MonotonicTime::max()) {
+        std::this_thread::sleep_until(
+            std::chrono::ceil<ImpairmentTick>(clock_.get_now().monotonic));
       } else {
         wait_until_readable({control_.get_descriptor()},
                             std::min({timer_.get_deadline(), control_.get_next_release_time(),
