@@ -20,7 +20,8 @@ namespace {
 
 /// A sample is computed this long before its instant, so the simulation adds no latency. A command
 /// that arrives in between cannot affect that sample, because a breaker travels for longer.
-constexpr Duration step_lead = 8ms;
+/// With 10,000 relays, a step during a cut takes up to 16 ms.
+constexpr Duration step_lead = 17ms;
 
 /// Rows that no `TakePlantRows` request reads are dropped after 10 minutes.
 constexpr std::size_t max_record_row_count = 30'000;
