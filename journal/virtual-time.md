@@ -75,3 +75,28 @@ together, in shuffled order, on a busy 32-core machine. One binary varied by up 
 
 The plant's noise draws, the scheduler and table building were the first suspects. None reached 1% of the
 profile. The hypothesis bank took 42%, two thirds of that in the nine quiet seconds after each cut.
+
+## A third attempt: prefetching the next relay
+
+Speed had fallen from 15 to 20 times real time to 12 or 13. No function took over 5.2% of the profile, and in
+most of the largest, over half of the samples were on one to three loads. A hypothesis is now 5 kB, and a relay
+reaches it through a chain of five pointers, each of which misses the cache.
+
+`PrefetchList` records the memory that a relay prefetches for one sample. The study then loads that list while the
+relay before it runs. Records are identical.
+
+| Change | CPU s for `sweep --count 3 --jobs 1 --seed 100`, three runs |
+|---|---|
+| None | 14.49, 14.50, 14.50 |
+| The list, five more objects in it, and a simpler `count_synced_movements` | 11.84, 11.86, 11.88 |
+| Also `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.top_pad=67108864` | 10.80, 10.81, 10.83 |
+
+The parts of the second row were not timed separately; `count_synced_movements` had 2.4% of the profile. The last
+row needs one process for each core, because threads would contend for the one arena, so it is not a default.
+
+The first version gained nothing: g++ deleted the function, since a prefetch has no visible effect. The next seemed
+to gain 14% in one comparison and to lose 8% in another. **Running all nine processes at once on one core** gave
+the table above, repeatable to 0.3% on a busy machine, because every variant then has the same neighbours. It also
+evicts more of the cache than a dedicated core does. The same noise may have hidden the gain of huge pages earlier.
+
+The prefetch loop is now the largest entry, at 13%, so the next gain needs a smaller hypothesis.
