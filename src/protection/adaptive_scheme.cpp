@@ -21,6 +21,8 @@ constexpr Duration max_onset_revision = 1s;
 constexpr double min_incident_probability = 0.5;
 /// A notice below this share of the local reach is sent once, since higher ones supersede it.
 constexpr double repeated_notice_share = 0.9;
+/// The whole cut passes at most this multiple of the unconditional one, at any relay's estimate.
+constexpr double max_cut_ratio = 2.4;
 
 }  // namespace
 
@@ -87,6 +89,11 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
   send_signal(now, output);
 }
 
+void AdaptiveScheme::handle_operator_opening(Now now, ProtectionOutput& output) {
+  control_.record_operator_opening(now.grid);
+  send_signal(now, output);
+}
+
 bool AdaptiveScheme::has_incident() const {
   return incident_ &&
          (incident_->expected_shed_mw > 0 || get_elapsed_time() < breaker_confirmation_time ||
@@ -95,7 +102,9 @@ bool AdaptiveScheme::has_incident() const {
 }
 
 bool AdaptiveScheme::is_sizing_loss() const {
-  return has_incident() && get_elapsed_time() < continuous_evaluation_duration;
+  // A relay that has just started or woken may have missed the onset.
+  return (has_incident() && get_elapsed_time() < continuous_evaluation_duration) ||
+         control_.has_run_late_since(control_.get_sample_time() - continuous_evaluation_duration);
 }
 
 bool AdaptiveScheme::is_in_scope(GridTime now) const {
@@ -103,7 +112,8 @@ bool AdaptiveScheme::is_in_scope(GridTime now) const {
       incident_ && incident_->evidence.last_onset > incident_->evidence.onset;
   // Outside the scope, only the unconditional cut is known, and the whole cut is under twice that.
   return tables_.is_in_scope(has_further_loss ? 2 * incident_->expected_shed_mw : 0) ||
-         has_recent_status(now) || now - control_.get_command_time() < scope_after_command;
+         (incident_ && incident_->is_near_cut) || has_recent_status(now) ||
+         now - control_.get_command_time() < scope_after_command;
 }
 
 void AdaptiveScheme::update_incident(Now now) {
@@ -246,6 +256,8 @@ void AdaptiveScheme::lead_cut(Now now, bool is_slow_round_due, ProtectionOutput&
   if (is_evaluation_due()) {
     decision = leader_.extend_cut(context);
     record_expected_shed(now.grid, incident_->local_cut.get_reach_mw());
+    incident_->is_near_cut =
+        position->preceding_mw < max_cut_ratio * incident_->local_cut.get_unconditional_mw();
   }
   if (is_slow_round_due && !decision) {
     decision = leader_.run_slow_round(context);
@@ -290,6 +302,9 @@ void AdaptiveScheme::command_trip(GridTime now, const ArmedPosition& position,
 }
 
 wire::Readiness AdaptiveScheme::get_readiness(Now now) const {
+  if (control_.is_switched()) {
+    return wire::READINESS_SWITCHED;
+  }
   if (control_.is_opening()) {
     return wire::READINESS_OPENING;
   }

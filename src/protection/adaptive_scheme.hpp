@@ -22,6 +22,7 @@ class AdaptiveScheme {
 
   void handle_sample(Now now, const Sample& sample, ProtectionOutput& output);
   void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
+  void handle_operator_opening(Now now, ProtectionOutput& output);
 
   bool has_incident() const;
   bool is_sizing_loss() const;
@@ -41,6 +42,7 @@ class AdaptiveScheme {
     LocalCut local_cut;
     FleetKnowledge fleet;
     double expected_shed_mw = 0;
+    bool is_near_cut = false;  ///< A loss with no unit can reach past the scope.
     TableState table_state = TableState::absent;
   };
 

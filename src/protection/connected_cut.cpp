@@ -102,10 +102,11 @@ double get_unreported_mw(const FleetKnowledge& fleet, const ShedPolicy& policy,
 ConnectedCut::ConnectedCut(const FleetKnowledge& fleet, const ShedPolicy& policy,
                            const LocalCut& local_cut, const ShedHistory& history,
                            double own_preceding_mw)
-    : fleet_(fleet), policy_(policy) {
+    : fleet_(fleet), policy_(policy), cut_mw_(fleet.get_opened_mw() - fleet.get_switched_mw()) {
   const GridTime time = policy.get_estimate().last_onset + policy.get_elapsed_time();
   const double opened_mw = fleet.get_opened_mw();
-  const Shortfall missing = policy.compute_missing();
+  // An operator sheds load for another reason, so the cut still has to cover the whole loss.
+  const Shortfall missing = policy.compute_missing().subtract_load(-fleet.get_switched_mw(), 0);
   missing_mw_ = missing.median_mw;
   // The edge of a sag can hide openings from the trace for a few samples.
   const double unseen_mw =
@@ -139,10 +140,9 @@ void ConnectedCut::subtract_silent_load(const LocalCut& local_cut, const Shortfa
   const double closed_mw = get_load_in_range_mw(load.silent_closed(), uncertain);
   const double lost_margin_mw = get_lost_substation_margin_mw(load, policy_, unobserved);
   // Only the trace shows whether unobserved breakers have opened.
-  by_breakers_ =
-      total.subtract_load(fleet_.get_opened_mw() +
-                              get_load_below_mw(load.silent_unobserved(), policy_.get_deficit_mw()),
-                          closed_mw - lost_margin_mw);
+  by_breakers_ = total.subtract_load(
+      cut_mw_ + get_load_below_mw(load.silent_unobserved(), policy_.get_deficit_mw()),
+      closed_mw - lost_margin_mw);
   const double first_ranks_mw = get_unleased_mw(
       load, uncertain.intersect_with({0, UnconditionalCut::certain_share * total.lower_mw}));
   const double margin_mw = round_margin_share * total.lower_mw;
@@ -162,7 +162,7 @@ bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {
   const CutSize cut = get_pending_size(fleet_, rank, feeder_mw);
   const double tolerance_mw = policy_.get_tolerance_mw(feeder_mw);
   // Each account is a check on the other, in case a status or the trace is wrong.
-  if (fleet_.get_opened_mw() + cut.expected_mw > policy_.get_deficit_mw() + tolerance_mw ||
+  if (cut_mw_ + cut.expected_mw > policy_.get_deficit_mw() + tolerance_mw ||
       cut.expected_mw > max_pending_mw_) {
     return false;
   }

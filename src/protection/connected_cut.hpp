@@ -42,6 +42,7 @@ class ConnectedCut {
 
   const FleetKnowledge& fleet_;
   const ShedPolicy& policy_;
+  double cut_mw_;          ///< What breaker positions show to have opened automatically.
   Shortfall by_breakers_;  ///< The deficit less what breaker positions show open.
   Shortfall by_trace_;
   double missing_mw_ = 0;

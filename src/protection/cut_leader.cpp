@@ -5,8 +5,6 @@
 #include <cmath>
 #include <utility>
 
-#include "protection/late_opening.hpp"
-
 namespace zomara {
 namespace {
 
@@ -19,6 +17,8 @@ constexpr Duration max_sample_gap = 2 * sample_period;
 constexpr Duration max_proposal_load_age = 110ms;
 /// Once frequency has fallen this share of the way to its minimum, local rounds wait for nothing.
 constexpr double critical_fall_share = 0.6;
+/// The estimate of a less probable loss does not limit a slow round.
+constexpr double min_limiting_probability = 0.5;
 
 /// A cut through `position` that counts every lower rank.
 LeadDecision make_tabled_cut(const ArmedPosition& position) {
@@ -159,39 +159,37 @@ std::optional<LeadDecision> CutLeader::decide_locally(const LeadContext& context
                                                       const ShedPolicy& policy) const {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
   local_cut.unconditional.update_loss(policy);
+  local_cut.late_opening.update_loss(policy);
   if (run_local_round(context, policy)) {
     return LeadDecision{LeadAction::open_without_notice, position.rank};
   }
-  // A relay that wakes just after the loss dates it too late, so its window would end too late.
-  if (!position.is_latched || gap_end_ == last_onset ||
+  // After a pause, a relay confirms the loss when other relays are already replacing it.
+  if (!position.is_latched || gap_end_ >= policy.get_estimate().onset ||
       control_.has_run_late_since(policy.get_estimate().onset)) {
     return std::nullopt;
   }
-  // After a shorter pause, it confirms the loss when other relays are already replacing it.
-  const bool is_delayed =
-      gap_end_ > last_onset && policy.get_elapsed_time() > short_window_duration;
-  if (!is_delayed && is_in_unconditional_cut(context, policy)) {
+  if (is_in_unconditional_cut(context, policy)) {
     return make_tabled_cut(position);
   }
   // A burst of sags can look like a loss and its cut, which breaker positions then disprove.
   const bool is_cut_disproved = fleet.has_current_load(now) && fleet.get_opened_mw() == 0;
   if (!is_cut_disproved && !local_cut.rounds.is_running() &&
-      is_late_opening_due(policy, position, local_cut.unconditional.get_first_loss_mw())) {
+      local_cut.late_opening.is_due(policy, position)) {
     return LeadDecision{LeadAction::open_without_notice, position.rank};
   }
   return std::nullopt;
 }
 
 bool CutLeader::run_local_round(const LeadContext& context, const ShedPolicy& policy) const {
-  auto& [unconditional, rounds] = context.local_cut;
+  auto& [unconditional, rounds, late_opening] = context.local_cut;
   const bool is_disconnected = context.fleet.is_disconnected(context.now);
   if (is_disconnected) {
     unconditional.record_own_reach(policy, context.position);
   }
   const bool is_frequency_critical =
       frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, critical_fall_share);
-  if (!rounds.advance_schedule(
-          {policy, context.position, unconditional, is_disconnected, is_frequency_critical})) {
+  if (!rounds.advance_schedule({policy, context.position, unconditional, is_disconnected,
+                                is_frequency_critical, gap_end_ >= policy.get_estimate().onset})) {
     return false;
   }
   unconditional.record_round(rounds.get_reach_mw());
@@ -201,18 +199,22 @@ bool CutLeader::run_local_round(const LeadContext& context, const ShedPolicy& po
 std::optional<LeadDecision> CutLeader::run_slow_round(const LeadContext& context) {
   // The phase jump of a line fault lowers the mean of one half second by up to 0.17 Hz.
   const IncidentOnsets* onsets = estimator_.get_incident();
-  if ((onsets == nullptr || !onsets->is_loss_confirmed) && slow_round_.get_low_duration() < 1s) {
-    return std::nullopt;
+  Duration elapsed = control_.get_sample_time() - context.last_onset;
+  if (onsets == nullptr || !onsets->is_loss_confirmed) {
+    if (slow_round_.get_low_duration() < 1s) {
+      return std::nullopt;
+    }
+    // A slow decline has no onset, and the estimator finds a new one again and again.
+    elapsed = std::max(elapsed, SlowRound::first_round_delay + slow_round_.get_low_duration());
   }
-  return add_step(context,
-                  slow_round_.compute_trend_step_mw(control_.get_sample_time() - context.last_onset,
-                                                    *context.position.header));
+  return add_step(context, slow_round_.compute_trend_step_mw(elapsed, *context.position.header));
 }
 
 std::optional<LeadDecision> CutLeader::add_step(const LeadContext& context, double step_mw) {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
   const GridTime time = control_.get_sample_time();
-  if (const DeficitEstimate* estimate = step_mw > 0 ? estimator_.get_estimate() : nullptr) {
+  const DeficitEstimate* estimate = step_mw > 0 ? estimator_.get_estimate() : nullptr;
+  if (estimate != nullptr && estimate->loss_probability > min_limiting_probability) {
     const ShedPolicy policy(*estimate, *position.header, time);
     const double missing_mw = policy.compute_missing().median_mw;
     const double limit_mw =

@@ -4,9 +4,13 @@
 #include <cmath>
 #include <numeric>
 #include <tuple>
+#include <utility>
 
 namespace zomara {
 namespace {
+
+/// No grid falls faster. The phase jumps of a burst of line faults can appear to.
+constexpr double max_rocof_hz_per_s = 8;
 
 /// A phase jump disturbs at most three samples; the delay requires a fourth.
 constexpr double stage_delay_s = 0.06;
@@ -64,6 +68,15 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
 }
 
 bool FixedStageTimer::handle_sample(const Sample& sample) {
+  if (std::isfinite(sample.frequency_hz)) {
+    const double max_step_hz =
+        max_rocof_hz_per_s *
+        to_seconds(std::max<Duration>(sample_period,
+                                      sample.time - std::exchange(sample_time_, sample.time)));
+    const double previous_hz = plausible_hz_.value_or(sample.frequency_hz);
+    plausible_hz_ =
+        std::clamp(sample.frequency_hz, previous_hz - max_step_hz, previous_hz + max_step_hz);
+  }
   if (!stage_ || !(sample.frequency_hz < stage_->threshold_hz + reset_margin_hz)) {
     below_count_ = 0;
     return false;
@@ -72,7 +85,7 @@ bool FixedStageTimer::handle_sample(const Sample& sample) {
     return false;
   }
   if (below_count_ * sample_period >= from_seconds(stage_->delay_s)) {
-    return true;
+    return plausible_hz_ < stage_->threshold_hz;
   }
   ++below_count_;
   return false;

@@ -32,6 +32,8 @@ class FixedStageTimer {
  private:
   std::optional<FixedStage> stage_;
   int below_count_ = 0;
+  std::optional<double> plausible_hz_;  ///< The reading, limited in its rate of change.
+  GridTime sample_time_;
 };
 
 }  // namespace zomara

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <tuple>
 
 #include "protection/load_profile.hpp"
@@ -16,6 +17,21 @@ constexpr Duration max_census_lead = 1s;
 constexpr Duration disconnection_timeout = 700ms;
 /// One small feeder is too little to calibrate an estimate by.
 constexpr double min_confirmed_load_share = 0.003;
+
+using OpenedGroups = google::protobuf::RepeatedPtrField<wire::OpenedLoad>;
+
+bool is_finite_load(const OpenedGroups& groups) {
+  return std::all_of(groups.begin(), groups.end(),
+                     [](const wire::OpenedLoad& group) { return std::isfinite(group.load_mw()); });
+}
+
+double sum_load_after_mw(const OpenedGroups& groups, GridTime time) {
+  double load_mw = 0;
+  for (const wire::OpenedLoad& group : groups) {
+    load_mw += to_grid_time(group.last_opened_ns()) > time ? group.load_mw() : 0;
+  }
+  return load_mw;
+}
 
 }  // namespace
 
@@ -32,8 +48,7 @@ bool is_valid_status(GridTime now, const wire::IncidentStatus& status) {
          std::isfinite(status.notice().cut_mw()) && is_valid_profile(load.following()) &&
          is_valid_profile(load.awaited()) && is_valid_profile(load.overdue()) &&
          is_valid_profile(load.silent_closed()) && is_valid_profile(load.silent_unobserved()) &&
-         std::all_of(load.opened().begin(), load.opened().end(),
-                     [](const wire::OpenedLoad& group) { return std::isfinite(group.load_mw()); });
+         is_finite_load(load.opened()) && is_finite_load(load.switched());
 }
 
 bool is_lease(GridTime now, const wire::IncidentStatus& status) {
@@ -67,12 +82,15 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
 }
 
 double FleetKnowledge::get_opened_after_mw(GridTime time) const {
-  double opened_mw = 0;
-  for (const wire::OpenedLoad& group : load_.opened()) {
-    const GridTime opened = to_grid_time(group.last_opened_ns());
-    opened_mw += opened >= onset_ && opened > time ? group.load_mw() : 0;
-  }
-  return opened_mw;
+  return sum_load_after_mw(load_.opened(), std::max(time, onset_ - 1ns)) +
+         sum_load_after_mw(load_.switched(), std::max(time, onset_));
+}
+
+double FleetKnowledge::get_switched_mw() const {
+  // An opening at the sample of the onset does not show as shed load. Its voltage step, which is
+  // half that of a loss, makes the loss appear smaller instead.
+  return std::midpoint(sum_load_after_mw(load_.switched(), onset_),
+                       sum_load_after_mw(load_.switched(), onset_ - 1ns));
 }
 
 void FleetKnowledge::reconcile_shed(DeficitEstimator& estimator, GridTime sample_time,

@@ -46,6 +46,8 @@ class FleetKnowledge {
   double get_opened_mw() const { return get_opened_after_mw(distant_past) + unlisted_mw_; }
   /// The part of it that the sample at `time` does not show.
   double get_opened_after_mw(GridTime time) const;
+  /// How much of the deficit an operator's openings have hidden or relieved.
+  double get_switched_mw() const;
 
   /// Gives `estimator` the opened load at `get_reported_time`.
   /// If the status omits openings, takes their load from the estimate at `sample_time` instead.

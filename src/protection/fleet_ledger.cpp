@@ -163,7 +163,9 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     Entry& entry = entries_[to_index(*feeder)];
     const LoadClass load_class = classify_feeder(*feeder, times, rank <= cut_rank, extension);
     has_changed = std::exchange(entry.load_class, load_class) != load_class || has_changed;
-    const double load_mw = table_[*feeder].load_mw;
+    const bool is_switched =
+        load_class == LoadClass::opened && entry.account.observation.is_switched();
+    const double load_mw = is_switched ? 0 : table_[*feeder].load_mw;
     if ((load_class >= LoadClass::following && load_class <= LoadClass::overdue) ||
         entry.account.observation.opened_time >= census_time_) {
       cut_mw_[rank] += load_mw;

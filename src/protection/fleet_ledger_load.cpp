@@ -23,6 +23,30 @@ LoadProfileBuilder make_rank_profile(std::size_t bin_count, std::size_t rank_cou
   return {bin_count, std::ceil(static_cast<double>(rank_count) / static_cast<double>(bin_count))};
 }
 
+void add_opening(GridTime time, double load_mw, wire::OpenedLoad& group) {
+  group.set_last_opened_ns(to_nanoseconds(time));
+  group.set_load_mw(group.load_mw() + static_cast<float>(load_mw));
+}
+
+/// Lists by sample only the openings that a relay's own onset can fall between.
+void write_switched_load(const std::map<GridTime, double>& switched_mw, GridTime onset,
+                         GridTime census_time, wire::FleetLoad& load) {
+  GridTime previous = distant_past;
+  for (const auto& [time, load_mw] : switched_mw) {
+    if (time < onset - onset_tolerance) {
+      continue;
+    }
+    const bool is_near_onset =
+        previous <= onset + onset_tolerance ||
+        (previous <= census_time + onset_tolerance && time >= census_time - onset_tolerance);
+    if (is_near_onset && load.switched_size() < max_merged_group_count) {
+      load.add_switched();
+    }
+    add_opening(time, load_mw, *load.mutable_switched()->rbegin());
+    previous = time;
+  }
+}
+
 }  // namespace
 
 void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) const {
@@ -80,17 +104,23 @@ void FleetLedger::write_load(const FleetTimes& times, wire::FleetLoad& load) con
 
 void FleetLedger::write_openings(const FleetTimes& times, wire::FleetLoad& load) const {
   std::map<GridTime, double> opened_mw;
+  std::map<GridTime, double> switched_mw;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
     const FeederObservation& observation = entries_[index].account.observation;
     const Duration age = times.as_of - observation.opened_time;
     if (observation.is_open && age < opening_retention) {
       const TabledFeeder& row = table_[FeederId{index}];
+      if (observation.is_switched()) {
+        switched_mw[observation.opened_time] += row.load_mw;
+        continue;
+      }
       opened_mw[observation.opened_time] += row.load_mw;
       if (age < breaker_confirmation_time) {
         load.set_newly_opened_rank(std::max(load.newly_opened_rank(), row.rank));
       }
     }
   }
+  write_switched_load(switched_mw, onset_, census_time_, load);
   wire::OpenedLoad* group = nullptr;
   GridTime previous = distant_past;
   std::size_t remaining_count = opened_mw.size();
@@ -104,8 +134,7 @@ void FleetLedger::write_openings(const FleetTimes& times, wire::FleetLoad& load)
         remaining_count <= unmerged_group_count) {
       group = load.add_opened();
     }
-    group->set_last_opened_ns(to_nanoseconds(time));
-    group->set_load_mw(group->load_mw() + static_cast<float>(load_mw));
+    add_opening(time, load_mw, *group);
     previous = time;
     --remaining_count;
   }

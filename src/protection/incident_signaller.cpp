@@ -93,7 +93,8 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   const bool has_change = evidence != nullptr && role.is_in_scope && is_signal_due(*evidence, role);
   const bool has_notice = notice_.rank() != 0 && sample_time_ < notice_until_;
   const bool is_due = has_notice || is_reply_due_ || has_change;
-  const bool is_command_new = role.is_opening() && !signalled_role_.is_opening();
+  const bool is_command_new =
+      role.readiness >= wire::READINESS_OPENING && role.readiness != signalled_role_.readiness;
   if (!is_command_new && !has_unsent_cut_ && (!is_due || sent_time_ == sample_time_)) {
     return nullptr;
   }
@@ -102,7 +103,8 @@ std::shared_ptr<const wire::Message> IncidentSignaller::take_signal(const LocalE
   signal.set_sample_ns(to_nanoseconds(sample_time_));
   signal.set_readiness(role.readiness);
   signal.set_is_status_lost(role.is_status_lost);
-  signal.set_is_untimed(status_time_ == sample_time_ || role.is_open);
+  signal.set_is_untimed(status_time_ == sample_time_ || role.is_open ||
+                        role.readiness == wire::READINESS_SWITCHED);
   signal.set_is_unacknowledged(unacknowledged_since_ != distant_past || is_status_overdue());
   if (evidence != nullptr && evidence->is_independent && !evidence->has_missed_cut) {
     signal.set_onset_ns(to_nanoseconds(evidence->onset));

@@ -19,6 +19,8 @@ struct LatePass {
 constexpr std::array<LatePass, 4> passes = {
     {{0, {0.4, 1}, 1.09}, {1, {0.03, 1}, 1.08}, {2, {3e-3, 0.5}, 1.065}, {2, {1e-4, 0.5}, 1.035}}};
 constexpr Duration first_slot_delay = 700ms;
+/// The cut for a further loss can be in transit for this long.
+constexpr Duration further_cut_duration = 500ms;
 constexpr std::int64_t slot_count = 4;
 
 // Shares of the deficit.
@@ -28,22 +30,44 @@ constexpr double min_completed_share = 0.88;
 
 }  // namespace
 
-bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position,
-                         const Mixture& first_loss_mw) {
+void LateOpening::update_loss(const ShedPolicy& policy) {
+  const DeficitEstimate& estimate = policy.get_estimate();
+  const GridTime time = estimate.last_onset + policy.get_elapsed_time();
+  // Close losses can be confirmed together, and then only their sum is known.
+  const Duration max_gap = posteriors_[1].time == distant_past ? max_joint_loss_gap : 0s;
+  if (estimate.last_onset - estimate.onset <= max_gap &&
+      time - posteriors_[1].time >= slow_evaluation_period) {
+    std::swap(posteriors_[0], posteriors_[1]);
+    posteriors_[1].time = time;
+    posteriors_[1].total_mw = estimate.total_mw;
+  }
+}
+
+const Mixture& LateOpening::get_first_loss_mw(const DeficitEstimate& estimate) const {
+  if (estimate.last_onset == estimate.onset) {
+    return estimate.total_mw;
+  }
+  const bool uses_older =
+      posteriors_[1].time >= estimate.last_onset && posteriors_[0].time != distant_past;
+  return posteriors_[uses_older ? 0 : 1].total_mw;
+}
+
+bool LateOpening::is_due(const ShedPolicy& policy, const ArmedPosition& position) const {
   const DeficitEstimate& estimate = policy.get_estimate();
   const Duration loss_gap = estimate.last_onset - estimate.onset;
   const Duration delay = loss_gap + policy.get_elapsed_time() - first_slot_delay;
   const std::int64_t slot_index = delay / breaker_confirmation_time;
   const std::int64_t pass_index = slot_index / slot_count;
   const double covered_share = policy.get_covered_share();
-  if (delay < 0s || pass_index > passes.back().index ||
-      slot_index % slot_count != position.rank % slot_count ||
+  if (delay < 0s || policy.get_elapsed_time() < further_cut_duration ||
+      pass_index > passes.back().index || slot_index % slot_count != position.rank % slot_count ||
       (covered_share < min_completed_share && pass_index < passes.back().index) ||
       position.preceding_mw > max_unconditional_share * policy.get_deficit_mw()) {
     return false;
   }
   const double added_share = std::max(slot_share, position.load_mw / policy.get_deficit_mw());
-  const LossPosition loss_position{first_loss_mw, 0, position.preceding_mw, position.load_mw};
+  const LossPosition loss_position{get_first_loss_mw(estimate), 0, position.preceding_mw,
+                                   position.load_mw};
   // After a further loss the covered share is less exact, so only a probable promise counts.
   return std::ranges::any_of(passes, [&](const LatePass& pass) {
     return pass.index <= (loss_gap > 0s ? 0 : pass_index) &&

@@ -1,14 +1,32 @@
 #pragma once
 
+#include <array>
+
 #include "protection/shed_policy.hpp"
 #include "protection/table_latch.hpp"
 
 namespace zomara {
 
-/// Whether a relay that the cut has passed over, and that may lie in the promised 60%, opens now.
-/// It adds to a completed cut, so ranks have separate time slots and each checks the limit.
-/// The promise is for the first loss, whose posterior is `first_loss_mw`.
-bool is_late_opening_due(const ShedPolicy& policy, const ArmedPosition& position,
-                         const Mixture& first_loss_mw);
+/// Opens a relay that the cut has passed over, and that may lie in the promised 60% of the
+/// incident's first loss. It adds to a completed cut, so ranks have separate time slots and each
+/// checks the limit.
+class LateOpening {
+ public:
+  /// Call it whenever a loss is confirmed and `policy` is new.
+  void update_loss(const ShedPolicy& policy);
+
+  bool is_due(const ShedPolicy& policy, const ArmedPosition& position) const;
+
+ private:
+  struct Posterior {
+    GridTime time = distant_past;
+    Mixture total_mw;
+  };
+
+  const Mixture& get_first_loss_mw(const DeficitEstimate& estimate) const;
+
+  /// The last two before a further loss, oldest first. The newer may already include it.
+  std::array<Posterior, 2> posteriors_;
+};
 
 }  // namespace zomara

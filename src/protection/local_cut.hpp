@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protection/late_opening.hpp"
 #include "protection/local_rounds.hpp"
 #include "protection/unconditional_cut.hpp"
 
@@ -11,6 +12,7 @@ namespace zomara {
 struct LocalCut {
   UnconditionalCut unconditional;
   LocalRounds rounds;
+  LateOpening late_opening;
 
   double get_unconditional_mw() const { return unconditional.get_reach_mw(); }
 

@@ -123,7 +123,8 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
   const ShedPolicy& policy = input.policy;
   // A small loss is left to the governors. Connected relays can leave half of a feeder missing.
   return !input.is_disconnected ||
-         (previous_tick >= 0 && input.unconditional.get_reach_mw() > 0 &&
+         (previous_tick >= 0 && !(input.has_missed_samples && tick_ == first_series_tick) &&
+          input.unconditional.get_reach_mw() > 0 &&
           may_be_standalone_loss(policy,
                                  reach_mw_ > 0 ? 0 : input.unconditional.get_earlier_shed_mw()) &&
           missing_share * policy.get_deficit_mw() >

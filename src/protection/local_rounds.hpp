@@ -15,6 +15,7 @@ struct RoundInput {
   const UnconditionalCut& unconditional;
   bool is_disconnected = false;
   bool is_frequency_critical = false;  ///< Frequency is too low to wait for the schedule.
+  bool has_missed_samples = false;     ///< Since the onset, so others may be replacing the relay.
 };
 
 /// Schedules the rounds that complete a cut with no message, at fixed times after the onset.

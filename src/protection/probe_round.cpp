@@ -38,7 +38,8 @@ double compute_decay(Duration time) {
 
 ProbeRound::ProbeRound(const ShedPolicy& policy, Duration start)
     : load_mw_(policy.get_header().load_mw()),
-      first_position_mw_(first_position_share * get_scope_mw(policy.get_header()) *
+      first_position_mw_(std::max(first_position_share * get_scope_mw(policy.get_header()),
+                                  2 * policy.get_large_loss_mw()) *
                          std::min(policy.get_estimate().loss_count, 2)),
       start_(start),
       initial_share_(policy.get_covered_share()),

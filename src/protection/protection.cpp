@@ -98,6 +98,10 @@ bool Protection::is_urgent(Now now) const {
           !state.tables.has_fresh_table(now.monotonic));
 }
 
+void Protection::handle_operator_opening(Now now, ProtectionOutput& output) {
+  implementation_->adaptive.handle_operator_opening(now, output);
+}
+
 bool Protection::has_incident() const { return implementation_->adaptive.has_incident(); }
 
 bool Protection::is_sizing_loss() const { return implementation_->adaptive.is_sizing_loss(); }

@@ -26,10 +26,14 @@ class Protection {
   /// `status` comes from a concentrator. It can cause a trip between samples.
   void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
 
+  /// The relay is about to command its breaker on an operator's order. That load is no part of any
+  /// cut.
+  void handle_operator_opening(Now now, ProtectionOutput& output);
+
   /// Whether a disturbance has just begun, a loss is being shed, or frequency is low after either.
   bool has_incident() const;
 
-  /// Whether an incident has just begun, so that any opening would count as part of its cut.
+  /// Whether an incident has just begun, or may have, so that an opening would disturb its cut.
   bool is_sizing_loss() const;
 
   /// False while a delay of a few samples cannot delay a trip.

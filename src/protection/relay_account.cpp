@@ -29,7 +29,8 @@ constexpr Duration acknowledgement_lifetime = 30ms;
 void FeederObservation::merge_with(const FeederObservation& other) {
   if (std::tie(other.heard_time, other.readiness) > std::tie(heard_time, readiness)) {
     heard_time = other.heard_time;
-    readiness = other.readiness;
+    // A relay that has restarted does not know why its breaker is open.
+    readiness = is_open && is_switched() ? readiness : other.readiness;
   }
   opened_time = std::max(opened_time, other.opened_time);
   if (other.read_time > read_time) {
@@ -37,6 +38,9 @@ void FeederObservation::merge_with(const FeederObservation& other) {
     // opening gets its latest possible time, because a trace may not show it yet.
     if (other.is_open && !is_open && read_time != distant_past && opened_time <= read_time) {
       opened_time = std::min(other.read_time, read_time + max_reading_age);
+    }
+    if (is_open && !other.is_open && is_switched()) {
+      readiness = wire::READINESS_FOLLOWING;
     }
     read_time = other.read_time;
     is_open = other.is_open;

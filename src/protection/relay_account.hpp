@@ -21,6 +21,11 @@ struct FeederObservation {
   bool is_open = false;                                   ///< As of `read_time`.
   bool has_failed = false;  ///< In the view of one concentrator, so it is not merged.
 
+  /// Whether an operator's order caused its newest opening.
+  bool is_switched() const {
+    return readiness == wire::READINESS_SWITCHED && opened_time <= heard_time + opening_timeout;
+  }
+
   void merge_with(const FeederObservation& other);
   bool operator==(const FeederObservation&) const = default;
 };

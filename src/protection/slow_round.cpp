@@ -12,7 +12,6 @@ constexpr double recovery_margin_hz = 0.04;
 /// After the incident, only a frequency this close to the band's edge justifies an opening.
 constexpr double late_margin_hz = 0.015;
 
-constexpr Duration first_round_delay = 3s;
 constexpr Duration recovery_deadline = 9s;
 constexpr Duration last_incident_round_delay = 9800ms;
 constexpr Duration min_horizon = 3s;

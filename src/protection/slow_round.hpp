@@ -12,6 +12,8 @@ namespace zomara {
 /// Watches the recovery of frequency, for the last rounds of shedding.
 class SlowRound {
  public:
+  static constexpr Duration first_round_delay = 3s;
+
   explicit SlowRound(const SystemOptions& options);
 
   /// Returns whether a round is due. Rounds fall on the same samples for every relay.

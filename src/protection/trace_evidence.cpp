@@ -48,7 +48,10 @@ bool TraceEvidence::has_seen_fall() const {
 }
 
 bool TraceEvidence::can_follow_without_estimate() const {
-  return control_.may_follow(distant_past) && !has_failed_sensor();
+  // A relay that was not running as frequency fell may never see a fall, and would stall the cut.
+  const bool has_missed_fall = fleet_onset_ != distant_past &&
+                               control_.has_run_late_since(fleet_onset_) && !supports_notice();
+  return control_.may_follow(distant_past) && !has_failed_sensor() && !has_missed_fall;
 }
 
 std::optional<LocalEvidence> TraceEvidence::find_evidence(const LocalEvidence* previous,

@@ -30,6 +30,16 @@ void TripControl::handle_sample(GridTime now, const Sample& sample) {
   }
   sample_time_ = sample.time;
   breaker_ = sample.breakers[breaker_index_];
+  if (!breaker_.is_open && sample_time_ - switch_time_ >= opening_timeout) {
+    switch_time_ = distant_past;
+  }
+}
+
+void TripControl::record_operator_opening(GridTime now) {
+  // The breaker obeys the earlier command.
+  if (!is_opening()) {
+    switch_time_ = now;
+  }
 }
 
 bool TripControl::may_trip_adaptively(GridTime onset, GridTime last_onset) const {

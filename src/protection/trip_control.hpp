@@ -48,6 +48,8 @@ class TripControl {
   TripDecision& command_trip(GridTime now, TripMode mode, TableVersion version,
                              ProtectionOutput& output);
 
+  void record_operator_opening(GridTime now);
+
   GridTime get_sample_time() const { return sample_time_; }
   GridTime get_command_time() const { return command_time_; }
   /// When the relay last started or woke.
@@ -59,6 +61,8 @@ class TripControl {
   bool is_open() const { return breaker_.is_open; }
   /// Whether the breaker has been commanded and can still be expected to open.
   bool is_opening() const;
+  /// Whether an operator's order has opened the breaker, or can still be expected to.
+  bool is_switched() const { return switch_time_ != distant_past; }
 
  private:
   FeederId feeder_;
@@ -70,6 +74,7 @@ class TripControl {
   GridTime start_time_ = distant_past;
   GridTime late_time_ = distant_past;
   GridTime command_time_ = distant_past;
+  GridTime switch_time_ = distant_past;
 };
 
 }  // namespace zomara

@@ -31,12 +31,16 @@ constexpr double max_median_share = 0.87;
 constexpr double early_median_share = 0.66;
 
 // A relay that stayed closed in the first share of an earlier cut has been replaced, and does not
-// open for a further loss. Other relays, whose estimates differ, assume so of the second.
-constexpr double own_replaced_share = 1.0 / 2;
-constexpr double other_replaced_share = 1.0 / 3;
+// open for a further loss. Its table can predate an earlier incident, so other relays assume so
+// only up to the second, a share of the load, before that position.
+constexpr double replaced_share = 0.5;
+constexpr double position_error_share = 0.04;
 /// Most relays confirm a large loss at once. If this share of it opens after all, the cut stays
 /// within the promised band.
 constexpr double early_absent_share = 0.05;
+
+/// The total includes a further loss a few samples before the onsets do. The shed share then falls.
+constexpr double min_share_ratio = 0.85;
 
 /// Stricter than the connected relays' limit, so their first cut includes this relay's rank.
 constexpr PromiseOdds first_odds = {0.45, 3e-4, 0.6};
@@ -47,10 +51,6 @@ constexpr PromiseOdds last_odds = {1e-3, 0.1, 0.9};
 
 void UnconditionalCut::update_loss(const ShedPolicy& policy) {
   const DeficitEstimate& estimate = policy.get_estimate();
-  if (estimate.last_onset == estimate.onset ||
-      (onset_ == distant_past && estimate.last_onset <= estimate.onset + max_joint_loss_gap)) {
-    first_loss_mw_ = estimate.total_mw;
-  }
   if (estimate.last_onset > onset_) {
     if (estimate.last_onset > std::max(estimate.onset, onset_) + max_joint_loss_gap) {
       earlier_shed_mw_ = estimate.shed_mw;
@@ -59,7 +59,11 @@ void UnconditionalCut::update_loss(const ShedPolicy& policy) {
     onset_ = estimate.last_onset;
     confirmation_delay_ = policy.get_elapsed_time();
     own_reach_mw_.reset();
+    growth_time_ = distant_past;
+  } else if (estimate.shed_share < min_share_ratio * shed_share_ - min_progress) {
+    growth_time_ = estimate.last_onset + policy.get_elapsed_time();
   }
+  shed_share_ = estimate.shed_share;
   const double loss_mw = policy.get_deficit_mw() - earlier_shed_mw_;
   if (policy.get_elapsed_time() <= window_duration && loss_mw > 0) {
     first_cut_share_ = 1 - (1 - policy.get_covered_share()) * policy.get_deficit_mw() / loss_mw;
@@ -77,7 +81,7 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
   const double preceding_mw = std::max(0.0, position.preceding_mw - offset_mw_);
 
   if (!is_window_open(policy, position.preceding_mw) ||
-      position.preceding_mw + position.load_mw < own_replaced_share * earlier_shed_mw_ ||
+      position.preceding_mw + position.load_mw < replaced_share * earlier_shed_mw_ ||
       preceding_mw > max_median_share * loss_mw) {
     return false;
   }
@@ -98,9 +102,12 @@ RankingRange UnconditionalCut::get_uncertain_range(const ShedPolicy& policy, dou
   const bool is_window_short = first_cut_share_ < other_failed_cut_share &&
                                policy.get_deficit_mw() - earlier_shed_mw_ >
                                    other_large_loss_ratio * policy.get_large_loss_mw();
-  if (settled < (is_window_short ? short_window_duration : window_duration) ||
+  if (settled_time < growth_time_ + short_window_duration ||
+      settled < (is_window_short ? short_window_duration : window_duration) ||
       settled < other_confirmation_ratio * confirmation_delay_) {
-    return {other_replaced_share * earlier_shed_mw_, end_mw};
+    return {std::max(0.0, replaced_share * earlier_shed_mw_ -
+                              position_error_share * policy.get_header().load_mw()),
+            end_mw};
   }
   if (settled < long_window_duration) {
     // A loss that is large enough to be confirmed at once has opened the whole first part.
@@ -115,7 +122,8 @@ double UnconditionalCut::get_absent_mw(const ShedPolicy& policy, double first_ra
   const double loss_mw = policy.compute_total().lower_mw - earlier_shed_mw_;
   const Duration settled =
       settled_time - onset_ - (earlier_shed_mw_ > 0 ? status_delay - first_cut_delay : 0s);
-  if (loss_mw < policy.get_large_loss_mw() || settled < confirmation_delay_) {
+  if (loss_mw < policy.get_large_loss_mw() || settled < confirmation_delay_ ||
+      settled_time < growth_time_ + short_window_duration) {
     return 0;
   }
   return settled >= 2 * confirmation_delay_

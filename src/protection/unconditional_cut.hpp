@@ -42,10 +42,6 @@ class UnconditionalCut {
   /// The promised part of the ranking at the posterior median; 0 for a small loss.
   double get_reach_mw() const { return reach_mw_; }
 
-  /// The last posterior of the incident's first loss alone, which is the one that the promise is
-  /// for.
-  const Mixture& get_first_loss_mw() const { return first_loss_mw_; }
-
   double get_offset_mw() const { return offset_mw_; }
   double get_earlier_shed_mw() const { return earlier_shed_mw_; }
 
@@ -67,10 +63,11 @@ class UnconditionalCut {
   double first_cut_share_ = 0;  ///< What the trace showed shed by the end of the window.
   double earlier_shed_mw_ = 0;
   double offset_mw_ = 0;  ///< Where its part of the ranking begins.
+  double shed_share_ = 0;
+  GridTime growth_time_ = distant_past;  ///< When the total last grew with no new onset.
   double reach_mw_ = 0;
   std::optional<double> own_reach_mw_;
   double round_reach_mw_ = 0;
-  Mixture first_loss_mw_;
 };
 
 }  // namespace zomara

@@ -216,7 +216,11 @@ class Relay::Implementation {
         .is_sizing_loss = protection_.is_sizing_loss(),
         .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid)};
     if (const auto command = make_switch_command(now.grid, order, conditions)) {
-      issue_command(now, TripDecision{.command = *command}, output);
+      ProtectionOutput decision{.trip = TripDecision{.command = *command}};
+      if (!order.is_close()) {
+        protection_.handle_operator_opening(now, decision);
+      }
+      apply_decision(now, decision, output);
     } else {
       ++counters_.refused_switch_orders;
     }

@@ -43,6 +43,15 @@ TEST(FixedStageTimer, IgnoresAPhaseSpikeOfThreeSamples) {
   EXPECT_TRUE(timer.handle_sample({.frequency_hz = 48.6}));
 }
 
+TEST(FixedStageTimer, IgnoresAFallThatIsFasterThanAnyGridCanFall) {
+  FixedStageTimer timer(FixedStage{.threshold_hz = 48.7, .delay_s = 0.06});
+  timer.handle_sample({.frequency_hz = 50});
+  for (int count = 0; count < 8; ++count) {
+    EXPECT_FALSE(timer.handle_sample({.frequency_hz = 48}));
+  }
+  EXPECT_TRUE(timer.handle_sample({.frequency_hz = 48}));
+}
+
 TEST(FixedStageTimer, PausesWhileTheReadingIsJustAboveItsThreshold) {
   FixedStageTimer timer(FixedStage{.threshold_hz = 48.7, .delay_s = 0.06});
   for (const double frequency_hz : {48.68, 48.68, 48.68, 48.74, 48.74}) {

@@ -8,11 +8,11 @@ namespace zomara {
 namespace {
 
 std::optional<Duration> find_opening_time(GaussianLoss loss, std::uint32_t rank,
-                                          double shed_share = 0.97,
-                                          const Mixture* first_loss_mw = nullptr) {
+                                          double shed_share = 0.97, LateOpening opening = {}) {
   for (Duration elapsed = 40ms; elapsed < 10s; elapsed += 100ms) {
-    if (is_late_opening_due(loss.make_policy(elapsed, shed_share), make_position(rank),
-                            first_loss_mw != nullptr ? *first_loss_mw : loss.estimate.total_mw)) {
+    const ShedPolicy policy = loss.make_policy(elapsed, shed_share);
+    opening.update_loss(policy);
+    if (opening.is_due(policy, make_position(rank))) {
       return elapsed;
     }
   }
@@ -38,12 +38,16 @@ TEST(LateOpening, AddsNothingToACutThatIsNearItsLimit) {
 }
 
 TEST(LateOpening, AppliesToTheFirstLossAndNotToASum) {
-  GaussianLoss losses(48, 1);
-  losses.estimate.last_onset += 500ms;
-  const GaussianLoss small_loss(28, 1);
-  const GaussianLoss large_loss(41, 1);
-  EXPECT_FALSE(find_opening_time(losses, 4, 0.97, &small_loss.estimate.total_mw));
-  EXPECT_TRUE(find_opening_time(losses, 4, 0.97, &large_loss.estimate.total_mw));
+  for (const double first_loss_mw : {28, 41}) {
+    LateOpening opening;
+    opening.update_loss(GaussianLoss(first_loss_mw, 1).make_policy(440ms));
+    // The total grows before the estimate has the further onset.
+    GaussianLoss losses(48, 1);
+    opening.update_loss(losses.make_policy(540ms));
+    losses.estimate.last_onset += 500ms;
+    EXPECT_EQ(find_opening_time(losses, 4, 0.97, opening),
+              first_loss_mw > 40 ? std::optional<Duration>(640ms) : std::nullopt);
+  }
 }
 
 }  // namespace
