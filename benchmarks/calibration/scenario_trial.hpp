@@ -28,7 +28,9 @@ inline TrialDraw make_scenario_trial(const Scenario& scenario) {
       }
       draw.last_loss_s = time_s;
     }
-    if (!std::holds_alternative<BreakerStuck>(event)) {
+    // The trial's cut would not disarm the feeders that export.
+    const auto* ramp = std::get_if<LoadRamp>(&event);
+    if (!std::holds_alternative<BreakerStuck>(event) && (ramp == nullptr || ramp->factor > 0)) {
       draw.events.emplace_back(time_s, event);
     }
   }

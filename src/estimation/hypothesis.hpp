@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <memory>
 
 #include "estimation/governor_model.hpp"
@@ -68,6 +69,12 @@ struct Hypothesis {
   Eigen::Array2d mean_scores = Eigen::Array2d::Zero();
 
   int get_loss_count() const { return loss ? loss->count : 0; }
+
+  /// The newest event of `step_history`, whose newest period ends at `time`.
+  GridTime get_last_step_time(GridTime time) const {
+    return step_history != 0 ? time - std::countr_zero(step_history) * sample_period
+                             : GridTime::min();
+  }
 
   /// A relay needs three samples to decide, and a breaker at least 50 ms to open.
   bool can_have_shed(GridTime time) const {

@@ -99,7 +99,7 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
     groups_.push_back(
         {first_index, sources_.size() - first_index, shed_share,
          hypothesis.filter.get_marginal(SwingFilter::coupled_lost_mw), hypothesis.loss->count,
-         hypothesis.loss->onset,
+         hypothesis.loss->onset, hypothesis.get_last_step_time(observation.time),
          has_signature || observation.time - hypothesis.loss->onset >= ramp_proof_time});
   }
   const double scale = 1 / (loss_weight + no_loss_probability_);
@@ -135,6 +135,10 @@ Gaussian Posterior::Group::compute_confirmed_share(const ShedConfirmation& confi
   }
   const Gaussian recorded = confirmation.measured_share.multiply_by(
       {has_later_loss ? 1 - get_newest_share(source) : 1, 0});
+  // `later_share` omits any shed load that a later event of this hypothesis has hidden.
+  if (last_step_time > confirmation.as_of) {
+    return recorded;
+  }
   // Later samples may have revealed more shed load. Too small a share would inflate the total.
   return revised.mean > recorded.mean + revised.get_sigma() ? revised : recorded;
 }

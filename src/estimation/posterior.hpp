@@ -40,6 +40,7 @@ class Posterior {
     Gaussian coupled_mw;  ///< Of all its losses.
     int loss_count = 0;
     GridTime last_onset;
+    GridTime last_step_time;  ///< Of any event that moved the voltage or the phase.
 
     /// False until the newest loss has had time to show a ramp after its phase spike.
     bool is_newest_loss_proven = false;
