@@ -75,6 +75,18 @@ TEST_F(RestoreScenario, UndoesAManualShedEarlyInAScenario) {
   EXPECT_THAT(open_feeders, testing::IsEmpty());
 }
 
+TEST_F(RestoreScenario, UndoesAManualShedThatOnlyNeighboursLogged) {
+  run_scenario("unheard-manual-shed");
+  EXPECT_GT(opened_mw, 3);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
+TEST_F(RestoreScenario, DelayedRequestUndoesOnlyEarlierOpenings) {
+  run_scenario("delayed-restore");
+  EXPECT_NEAR(closed_mw, 2, 1);
+  EXPECT_NEAR(opened_mw, 6, 2);
+}
+
 TEST_F(RestoreScenario, ManualShedReachesItsAmountWithLittleOvershoot) {
   run_scenario("large-manual-shed");
   EXPECT_NEAR(opened_mw, 50, 1.5);

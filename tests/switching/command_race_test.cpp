@@ -90,6 +90,30 @@ TEST_F(CommandRace, IncidentSuspendsAManualStepAndAddsNothingToTheManualShed) {
   EXPECT_THAT(switched_feeders, ElementsAre(7));
 }
 
+TEST_F(CommandRace, NothingClosesAfterARepeatedRequestIsRefused) {
+  stuck_feeders = {0};
+  apply_command(RestoreCommand{});
+  advance_time(4s);
+  const GridTime request_time = context.now;
+  apply_command(RestoreCommand{});
+  advance_time(16s);
+  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason,
+            "feeders_unavailable");
+  stuck_feeders.clear();
+  advance_time(10s);
+  EXPECT_TRUE(context.feeders[0].breaker.is_open);
+}
+
+TEST_F(CommandRace, CountermandedRestoreIsAcceptedOnlyWithACompleteLog) {
+  context.last_incident = context.now;
+  const GridTime request_time = context.now;
+  ASSERT_TRUE(apply_command(RestoreCommand{}).is_pending);
+  apply_command(AbortCommand{});
+  disconnect_substation(2);
+  advance_time(2s);
+  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason, "log_incomplete");
+}
+
 TEST_F(CommandRace, DelayedFieldCheckDoesNotCoverALaterIncident) {
   disconnect_substation(2);
   context.last_incident = context.now - 4s;
