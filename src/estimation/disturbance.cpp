@@ -121,7 +121,9 @@ void Disturbance::check_step_law() {
   const int max_step_count = is_law_verified_ ? 12 : 6;
   const bool is_switching = best.edge_history == 0 && best.filter.get_mean(SwingFilter::lost_mw) <
                                                           point_.get_table().get_min_loss_mw();
-  if (is_switching || std::popcount(best.step_history) <= max_step_count) {
+  // A large swing can read as a series of phase jumps, which says nothing against the law.
+  if (is_switching || !steps_.has_voltage_moved(newest_.time) ||
+      std::popcount(best.step_history) <= max_step_count) {
     return;
   }
   dynamics_.step_law.is_trusted = false;

@@ -166,6 +166,9 @@ void Posterior::write_estimate(const FleetMeasurements& fleet, double extra_rela
   const bool is_confirmed = confirmation && can_use(*confirmation);
   EstimateWriter writer(estimate, extra_relative_sigma);
   const auto add_source = [&](const SourceEstimate& source, const Group& group) {
+    if (!(source.weight > min_source_weight)) {
+      return;
+    }
     Gaussian shed_share = group.shed_share.condition_on(source);
     shed_share.mean = std::max(shed_share.mean, min_shed_share);
     writer.set_unproven_share(group.is_newest_loss_proven ? 0 : get_newest_share(source));
@@ -177,20 +180,16 @@ void Posterior::write_estimate(const FleetMeasurements& fleet, double extra_rela
     }
   };
 
-  // These come first, so that the writer can omit what is improbable beside them.
   for (const Group& group : groups_) {
-    for (const SourceEstimate& source :
-         fleet.mw_per_coupled_mw ? get_sources(group) : std::span<const SourceEstimate>()) {
-      add_source(
-          condition_on_fleet_step(source, group.coupled_mw.multiply_by(*fleet.mw_per_coupled_mw)),
-          group);
-    }
-  }
-  for (const Group& group : groups_) {
-    for (const SourceEstimate& source : get_sources(group)) {
-      if (source.weight > min_source_weight) {
-        add_source(source, group);
+    // These come first, so that the writer can omit what is improbable beside them.
+    if (fleet.mw_per_coupled_mw) {
+      const Gaussian measured_mw = group.coupled_mw.multiply_by(*fleet.mw_per_coupled_mw);
+      for (const SourceEstimate& source : get_sources(group)) {
+        add_source(condition_on_fleet_step(source, measured_mw), group);
       }
+    }
+    for (const SourceEstimate& source : get_sources(group)) {
+      add_source(source, group);
     }
   }
   add_source({.weight = no_loss_probability_}, {.is_newest_loss_proven = true});

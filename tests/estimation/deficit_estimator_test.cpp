@@ -96,6 +96,30 @@ TEST(DeficitEstimator, DoesNotOverstateTripOfStartingUnit) {
   expect_correct_cut(fixture, 8);
 }
 
+TEST(DeficitEstimator, AllowsForUnitThatStartedAfterTelemetry) {
+  PlantSettings settings{.seed = 1, .output_mw = get_builtin_grid().dispatches.back().output_mw};
+  settings.output_mw[0] = 0;
+  EstimatorFixture fixture(settings);
+  fixture.schedule_event(loss_s - 1, UnitStart{largest_unit, 100, 2});
+  fixture.schedule_event(loss_s, GenerationLoss{BusId{19}, 140});
+  fixture.run_until(4.4);
+  const auto covering_count =
+      std::ranges::count_if(fixture.estimators, [](const DeficitEstimator& estimator) {
+        return estimator.get_estimate()->total_mw.get_quantile_mw(1 - risk) > 140;
+      });
+  EXPECT_GE(covering_count, 15);
+}
+
+TEST(DeficitEstimator, CountsEarlierLossThatWasTooSmallToShed) {
+  EstimatorFixture fixture;
+  fixture.schedule_event(1.507, GenerationLoss{BusId{4}, 3.5});
+  fixture.schedule_event(loss_s, GenerationLoss{BusId{19}, 20});
+  fixture.run_until(4.4);
+  fixture.run_until(4.5,
+                    [](const DeficitEstimate& estimate) { ASSERT_EQ(estimate.loss_count, 2); });
+  EXPECT_EQ(fixture.count_confirmed(), fixture.estimators.size());
+}
+
 TEST(DeficitEstimator, DoesNotCountRecoveryFromOverFrequency) {
   EstimatorFixture fixture;
   fixture.schedule_event(1, LoadStep{BusId{3}, -14});

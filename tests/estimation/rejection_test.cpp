@@ -63,6 +63,17 @@ TEST(Rejection, IgnoresSwitchingWhenTableOverstatesInertia) {
   expect_no_loss_until(fixture, 8);
 }
 
+TEST(Rejection, IgnoresSwingOfSuddenUnitStart) {
+  for (const double duration_s : {0.02, 0.1, 0.5}) {
+    SCOPED_TRACE(duration_s);
+    PlantSettings settings = make_peak_settings();
+    settings.output_mw[0] = 0;
+    EstimatorFixture fixture(settings);
+    fixture.schedule_event(3, UnitStart{UnitId{0}, 120, duration_s});
+    expect_no_loss_until(fixture, 9);
+  }
+}
+
 TEST(Rejection, IgnoresRestoredFeeders) {
   constexpr int feeder_count = 90;
 
