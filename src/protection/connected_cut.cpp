@@ -26,8 +26,6 @@ constexpr double round_margin_share = 0.035;
 constexpr double max_shed_error_ratio = 1.1;
 /// More than a cut-off relay takes, and within the limit even if the median is 50% too high.
 constexpr double uncalibrated_share = 0.72;
-/// Openings of this share of a loss suffice to calibrate its estimate.
-constexpr double calibrating_share = 0.1;
 /// Up to this share of its deficit, one bus may extend a notice whose breakers have yet to open.
 constexpr double unsupported_share = 0.94;
 
@@ -129,8 +127,8 @@ void ConnectedCut::subtract_silent_load(const LocalCut& local_cut, const Shortfa
   const double usual_end_mw = max_unconditional_share * total.lower_mw;
   const bool is_calibrated = fleet_.get_opened_mw() > calibrating_share * policy_.get_deficit_mw();
   const RankingRange unconditional = local_cut.unconditional.get_uncertain_range(
-      policy_, total.lower_mw,
-      is_calibrated ? overestimated_reach_share * total.lower_mw : usual_end_mw, settled_time);
+      policy_, is_calibrated ? overestimated_reach_share * total.lower_mw : usual_end_mw,
+      settled_time);
   const RankingRange rounds = local_cut.rounds.get_uncertain_range(policy_, settled_time);
   // To wait for a higher rank would break the order if that rank opened.
   const RankingRange uncertain =

@@ -17,6 +17,7 @@ constexpr Duration max_sample_gap = 2 * sample_period;
 constexpr Duration max_proposal_load_age = 110ms;
 /// Once frequency has fallen this share of the way to its minimum, local rounds wait for nothing.
 constexpr double critical_fall_share = 0.6;
+constexpr Duration max_spike_duration = 3 * sample_period;  ///< Of a phase jump.
 /// The estimate of a less probable loss does not limit a slow round.
 constexpr double min_limiting_probability = 0.5;
 
@@ -85,9 +86,16 @@ CutLeader::CutLeader(const SystemOptions& options, const DeficitEstimator& estim
 
 void CutLeader::handle_sample(const Sample& sample) {
   frequency_hz_ = sample.frequency_hz;
+  if (!(get_fall_share() > critical_fall_share / 2)) {
+    shallow_time_ = sample.time;
+  }
   if (sample.time - std::exchange(sample_time_, sample.time) > max_sample_gap) {
     gap_end_ = sample.time;
   }
+}
+
+double CutLeader::get_fall_share() const {
+  return (options_.nominal_hz - frequency_hz_) / (options_.nominal_hz - options_.minimum_hz);
 }
 
 bool CutLeader::is_evaluation_due(GridTime last_onset, bool is_in_scope) const {
@@ -183,11 +191,11 @@ std::optional<LeadDecision> CutLeader::decide_locally(const LeadContext& context
 bool CutLeader::run_local_round(const LeadContext& context, const ShedPolicy& policy) const {
   auto& [unconditional, rounds, late_opening] = context.local_cut;
   const bool is_disconnected = context.fleet.is_disconnected(context.now);
-  if (is_disconnected) {
+  if (!context.fleet.has_current_load(context.now)) {
     unconditional.record_own_reach(policy, context.position);
   }
   const bool is_frequency_critical =
-      frequency_hz_ < std::lerp(options_.nominal_hz, options_.minimum_hz, critical_fall_share);
+      get_fall_share() > critical_fall_share && sample_time_ - shallow_time_ > max_spike_duration;
   if (!rounds.advance_schedule({policy, context.position, unconditional, is_disconnected,
                                 is_frequency_critical, gap_end_ >= policy.get_estimate().onset})) {
     return false;
@@ -217,18 +225,20 @@ std::optional<LeadDecision> CutLeader::add_step(const LeadContext& context, doub
   if (estimate != nullptr && estimate->loss_probability > min_limiting_probability) {
     const ShedPolicy policy(*estimate, *position.header, time);
     const double missing_mw = policy.compute_missing().median_mw;
-    const double limit_mw =
-        missing_mw + policy.get_credit_mw() +
-        ShedPolicy(*estimate, *position.header, time, step_mw).get_tolerance_mw(position.load_mw);
+    const double uncovered_mw = missing_mw + policy.get_credit_mw();
     if (estimate->is_loss_confirmed && !fleet.is_disconnected(now) &&
         time - last_onset < evaluation_duration - status_period) {
+      const ShedPolicy raised(*estimate, *position.header, time, step_mw);
+      const double limit_mw = uncovered_mw + raised.get_tolerance_mw(position.load_mw);
       // The next evaluations shed it, and replace any relay that fails to.
       surplus_mw_ = std::max(0.0, std::min(step_mw, limit_mw) + position.load_mw / 2 +
                                       policy.get_discount_mw(position.load_mw) - missing_mw);
       surplus_onset_ = last_onset;
       return std::nullopt;
     }
-    step_mw = std::min(step_mw, limit_mw - position.load_mw);
+    const double tolerance_mw = std::max(policy.get_tolerance_mw(position.load_mw),
+                                         max_excess_share * policy.get_deficit_mw());
+    step_mw = std::min(step_mw, uncovered_mw + tolerance_mw - position.load_mw);
   }
   return step_mw > 0 ? make_step(context, time, step_mw) : std::nullopt;
 }

@@ -51,6 +51,9 @@ class CutLeader {
   std::optional<LeadDecision> run_slow_round(const LeadContext& context);
 
  private:
+  /// How far frequency has fallen from nominal toward its minimum.
+  double get_fall_share() const;
+
   /// Applies the rules that need no message.
   std::optional<LeadDecision> decide_locally(const LeadContext& context,
                                              const ShedPolicy& policy) const;
@@ -72,8 +75,9 @@ class CutLeader {
   SwingRound swing_round_;
   double frequency_hz_ = 0;
   GridTime sample_time_ = distant_past;
-  GridTime gap_end_ = distant_past;      ///< The first sample after the newest gap.
-  GridTime series_time_ = distant_past;  ///< The newest sample in a series of local rounds.
+  GridTime shallow_time_ = distant_past;  ///< The newest sample with under half the critical fall.
+  GridTime gap_end_ = distant_past;       ///< The first sample after the newest gap.
+  GridTime series_time_ = distant_past;   ///< The newest sample in a series of local rounds.
   GridTime surplus_onset_ = distant_past;
   double surplus_mw_ = 0;  ///< What slow rounds have added to the target for that loss.
   GridTime proposal_load_time_ = distant_past;

@@ -16,8 +16,9 @@ constexpr double max_rocof_hz_per_s = 8;
 constexpr double stage_delay_s = 0.06;
 /// The phase shifts of other openings raise the reading, so within this margin a timer only pauses.
 constexpr double reset_margin_hz = 0.1;
-constexpr int stage_count = 25;
-constexpr double staged_load_share = 0.5;
+/// One loss reaches at most the first 25. The others prevent a collapse after several.
+constexpr int stage_count = 38;
+constexpr double staged_load_share = 0.76;
 constexpr double stage_step_hz = 0.01;
 /// Only a fast fall reaches the last stages, and it overshoots by more, so they are farther apart.
 constexpr double stage_step_growth_hz = 0.0005;

@@ -14,10 +14,19 @@ struct LatePass {
   double max_covered_share = 0;
 };
 
+constexpr PromiseOdds make_odds(double min_promised_probability, double max_beyond_odds) {
+  // Connected relays stop short of the deficit.
+  return {.min_promised_probability = min_promised_probability,
+          .max_beyond_odds = max_beyond_odds,
+          .cut_share = 0.95};
+}
+
 // Each pass gives every rank one slot, and the last slot opens its breakers within 2 s.
 // The less probable the promise, the further the cut must be from its limit.
-constexpr std::array<LatePass, 4> passes = {
-    {{0, {0.4, 1}, 1.09}, {1, {0.03, 1}, 1.08}, {2, {3e-3, 0.5}, 1.065}, {2, {1e-4, 0.5}, 1.035}}};
+constexpr std::array<LatePass, 4> passes = {{{0, make_odds(0.4, 1), 1.09},
+                                             {1, make_odds(0.03, 1), 1.08},
+                                             {2, make_odds(3e-3, 0.5), 1.065},
+                                             {2, make_odds(1e-4, 0.5), 1.035}}};
 constexpr Duration first_slot_delay = 700ms;
 /// The cut for a further loss can be in transit for this long.
 constexpr Duration further_cut_duration = 500ms;

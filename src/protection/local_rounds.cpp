@@ -93,6 +93,12 @@ bool LocalRounds::advance_tick(const RoundInput& input) {
     return false;
   }
   const std::int64_t previous_tick = std::exchange(tick_, tick);
+  // A connected relay that had no estimate when a series could begin assumes that it did.
+  const std::int64_t series_tick =
+      tick - (tick + series_tick_count - first_series_tick) % series_tick_count;
+  if (!input.is_disconnected && !is_running() && previous_tick < series_tick - 1) {
+    series_.emplace(input.policy, get_tick_time(series_tick), 0);
+  }
   std::shift_left(covered_shares_.begin(), covered_shares_.end(), 1);
   covered_shares_.back() = input.policy.get_covered_share();
   if (!is_running() && is_series_due(input, previous_tick)) {

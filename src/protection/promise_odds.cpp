@@ -14,7 +14,7 @@ bool PromiseOdds::allows_opening(const ShedPolicy& policy, const LossPosition& p
   const double promised_probability =
       1 - posterior.get_probability_below(base_mw + min_promised_mw);
   return promised_probability > min_promised_probability &&
-         posterior.get_probability_below(base_mw + threshold_mw) <
+         posterior.get_probability_below(base_mw + threshold_mw / cut_share) <
              max_beyond_odds * promised_probability;
 }
 

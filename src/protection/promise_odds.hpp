@@ -28,6 +28,7 @@ struct PromiseOdds {
   double min_promised_probability = 0;
   double max_beyond_odds = 0;  ///< Against lying inside the promised share.
   double min_loss_ratio = 1;   ///< The smallest loss that counts, relative to the standalone loss.
+  double cut_share = 1;        ///< Where the cut ends, as a share of the loss.
 
   bool allows_opening(const ShedPolicy& policy, const LossPosition& position) const;
 };

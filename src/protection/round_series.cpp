@@ -33,8 +33,10 @@ RoundSeries::RoundSeries(const ShedPolicy& policy, Duration start, double probe_
 
 double RoundSeries::run_round(const ShedPolicy& policy, double threshold_mw, double reach_mw) {
   const Duration elapsed = policy.get_elapsed_time();
+  const double share = policy.get_covered_share();
+  retracted_share_ += std::max(0.0, std::exchange(sample_share_, share) - share);
   if (is_probing()) {
-    covered_share_ = policy.get_covered_share();
+    covered_share_ = share;
     probe_.record_share(elapsed, covered_share_);
     has_ended_ = is_fleet_acting(policy);
     if (!has_ended_ && !probe_.has_ended(elapsed, policy.get_deficit_mw())) {
@@ -43,7 +45,8 @@ double RoundSeries::run_round(const ShedPolicy& policy, double threshold_mw, dou
     }
     has_ended_ = has_ended_ || !probe_.has_progress();
   }
-  if (has_ended_ || elapsed < round_time_ + breaker_confirmation_time) {
+  if (has_ended_ ||
+      elapsed < round_time_ + (is_share_exact() ? 1 : 3) * breaker_confirmation_time) {
     return 0;
   }
   has_ended_ = !advance_common_reach(policy);
@@ -78,7 +81,7 @@ bool RoundSeries::advance_common_reach(const ShedPolicy& policy) {
   if (share < std::clamp(1 - feeder_share, min_completed_share, completed_share)) {
     const double idle_share = std::max(target_share, idle_target_share - feeder_share);
     common_reach_mw_ *= 1 + (has_shed_ ? target_share : idle_share) - share;
-  } else if (!has_shed_ || share + feeder_share > idle_target_share ||
+  } else if (!has_shed_ || !is_share_exact() || share + feeder_share > idle_target_share ||
              ++completed_count_ > max_completed_count) {
     return false;
   }

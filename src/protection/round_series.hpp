@@ -34,6 +34,8 @@ class RoundSeries {
   bool is_predicted() const { return probe_reach_mw_ <= 0; }
 
  private:
+  /// A share that voltage steps measure never falls. Any other is noisy, and shows openings late.
+  bool is_share_exact() const { return is_predicted() || retracted_share_ < 3 * min_progress; }
   /// Among the relays that the series stands for.
   double get_highest_deficit_mw(const ShedPolicy& policy) const;
   /// Whether load was shed too early for the probe, so connected relays are completing the cut.
@@ -44,12 +46,14 @@ class RoundSeries {
   ProbeRound probe_;
   double probe_reach_mw_;
   double common_reach_mw_ = 0;
-  double idle_start_mw_ = 0;  ///< The common reach has shed nothing beyond it.
-  int round_count_ = 0;       ///< Rounds on the common reach.
-  int completed_count_ = 0;   ///< Those that found the cut complete.
-  Duration round_time_{};     ///< Of the newest, since the onset.
-  double covered_share_ = 0;  ///< At that round.
-  bool has_shed_ = false;     ///< The common reach has met a closed feeder.
+  double idle_start_mw_ = 0;    ///< The common reach has shed nothing beyond it.
+  int round_count_ = 0;         ///< Rounds on the common reach.
+  int completed_count_ = 0;     ///< Those that found the cut complete.
+  Duration round_time_{};       ///< Of the newest, since the onset.
+  double covered_share_ = 0;    ///< At that round.
+  bool has_shed_ = false;       ///< The common reach has met a closed feeder.
+  double sample_share_ = 0;     ///< At the newest sample.
+  double retracted_share_ = 0;  ///< The sum of its decreases.
   bool has_ended_ = false;
 };
 

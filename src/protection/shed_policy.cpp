@@ -84,8 +84,7 @@ double ShedPolicy::get_tolerance_mw(double last_feeder_mw) const {
 
 double ShedPolicy::get_drift_ratio() const {
   constexpr double load_drift_per_s = 0.004;
-  const Duration table_age = estimate_.onset - to_grid_time(header_.planned_ns());
-  return 1 + load_drift_per_s * std::clamp(to_seconds(table_age), 0.0, 30.0);
+  return 1 + load_drift_per_s * std::clamp(to_seconds(get_table_age()), 0.0, 30.0);
 }
 
 double ShedPolicy::get_standalone_loss_mw() const {

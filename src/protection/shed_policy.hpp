@@ -65,6 +65,8 @@ class ShedPolicy {
   /// How far the limit is above the deficit.
   double get_tolerance_mw(double last_feeder_mw) const;
 
+  /// At the onset.
+  Duration get_table_age() const { return estimate_.onset - to_grid_time(header_.planned_ns()); }
   /// By what factor loads can have changed between the table and the onset.
   double get_drift_ratio() const;
 

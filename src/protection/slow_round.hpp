@@ -22,6 +22,11 @@ class SlowRound {
   /// The mean of the last half second.
   double get_mean_hz() const { return blocks_hz_.back(); }
 
+  /// Its distance below nominal, relative to that of the edge of the steady band.
+  double get_fall_ratio() const {
+    return (nominal_hz_ - get_mean_hz()) / (nominal_hz_ - steady_minimum_hz_);
+  }
+
   /// Whether frequency is below the steady band or near its edge.
   bool is_frequency_low() const;
 

@@ -5,6 +5,9 @@
 
 namespace zomara {
 
+/// A step may take the covered share, which is exact even if the deficit is not, this far past 1.
+inline constexpr double max_excess_share = 0.06;
+
 /// Damps the governors' swing after a loss with one step of shed load. A step does that best as
 /// frequency falls through nominal, and adds to the swing while it rises (journal/shed-policy.md).
 class SwingRound {

@@ -87,7 +87,7 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
   }
   if (!is_connected &&
       policy.get_elapsed_time() <= get_window_duration(policy, position.preceding_mw) &&
-      preceding_mw + position.load_mw / 2 < get_max_doubtful_mw(policy) &&
+      preceding_mw + position.load_mw / 2 < get_max_doubtful_mw(policy, position.preceding_mw) &&
       last_odds.allows_opening(
           policy, {estimate.total_mw, earlier_shed_mw_, preceding_mw, position.load_mw})) {
     return true;
@@ -96,12 +96,12 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
                                    {estimate.missing_mw, 0, preceding_mw, position.load_mw});
 }
 
-RankingRange UnconditionalCut::get_uncertain_range(const ShedPolicy& policy, double deficit_mw,
-                                                   double end_mw, GridTime settled_time) const {
+RankingRange UnconditionalCut::get_uncertain_range(const ShedPolicy& policy, double end_mw,
+                                                   GridTime settled_time) const {
   const Duration settled = settled_time - onset_;
+  const double large_loss_mw = other_large_loss_ratio * policy.get_large_loss_mw();
   const bool is_window_short = first_cut_share_ < other_failed_cut_share &&
-                               policy.get_deficit_mw() - earlier_shed_mw_ >
-                                   other_large_loss_ratio * policy.get_large_loss_mw();
+                               policy.get_deficit_mw() - earlier_shed_mw_ > large_loss_mw;
   if (settled_time < growth_time_ + short_window_duration ||
       settled < (is_window_short ? short_window_duration : window_duration) ||
       settled < other_confirmation_ratio * confirmation_delay_) {
@@ -109,10 +109,9 @@ RankingRange UnconditionalCut::get_uncertain_range(const ShedPolicy& policy, dou
                               position_error_share * policy.get_header().load_mw()),
             end_mw};
   }
-  if (settled < long_window_duration) {
-    // A loss that is large enough to be confirmed at once has opened the whole first part.
-    const double first_part_mw = long_window_share * policy.get_large_loss_mw();
-    return {std::max(0.0, deficit_mw - first_part_mw), std::min(first_part_mw, end_mw)};
+  // A loss that is large enough to be confirmed at once has opened the whole first part.
+  if (settled < long_window_duration && policy.get_deficit_mw() < large_loss_mw) {
+    return {0, std::min(long_window_share * policy.get_large_loss_mw(), end_mw)};
   }
   return {};
 }
@@ -158,9 +157,12 @@ Duration UnconditionalCut::get_window_duration(const ShedPolicy& policy,
                                                              : window_duration;
 }
 
-double UnconditionalCut::get_max_doubtful_mw(const ShedPolicy& policy) const {
+double UnconditionalCut::get_max_doubtful_mw(const ShedPolicy& policy, double preceding_mw) const {
   const double loss_mw = policy.get_deficit_mw() - earlier_shed_mw_;
-  if (policy.get_elapsed_time() >= window_duration) {
+  const Duration delay = first_cut_share_ > calibrating_share
+                             ? window_duration
+                             : std::max(window_duration, get_window_duration(policy, preceding_mw));
+  if (policy.get_elapsed_time() >= delay) {
     return loss_mw;
   }
   if (policy.get_elapsed_time() < short_window_duration ||

@@ -14,6 +14,8 @@ inline constexpr Duration first_cut_delay = 2 * sample_period;
 inline constexpr Duration short_window_duration = 120ms;
 /// After a further loss, a relay that has been hearing statuses gives one this long to arrive.
 inline constexpr Duration status_delay = 80ms;
+/// Openings of this share of a loss suffice to calibrate its estimate.
+inline constexpr double calibrating_share = 0.1;
 
 /// The promise that a relay opens, with no message, if it lies in the first 60% of a large loss.
 /// It acts in a short window after each onset, so that connected relays know when a silent relay
@@ -27,9 +29,9 @@ class UnconditionalCut {
   bool covers_position(const ShedPolicy& policy, const ArmedPosition& position,
                        bool is_connected) const;
 
-  /// Where a silent relay may be opening unseen, if the deficit is `deficit_mw`, up to `end_mw`.
+  /// Where a silent relay may be opening unseen, up to `end_mw`.
   /// Breaker positions show every command given up to `settled_time`.
-  RankingRange get_uncertain_range(const ShedPolicy& policy, double deficit_mw, double end_mw,
+  RankingRange get_uncertain_range(const ShedPolicy& policy, double end_mw,
                                    GridTime settled_time) const;
 
   /// Every running relay opens at once in this share of a large deficit.
@@ -55,7 +57,7 @@ class UnconditionalCut {
  private:
   Duration get_window_duration(const ShedPolicy& policy, double preceding_mw) const;
   /// How far a relay with no status may pass into the newest loss's part of the ranking.
-  double get_max_doubtful_mw(const ShedPolicy& policy) const;
+  double get_max_doubtful_mw(const ShedPolicy& policy, double preceding_mw) const;
   bool is_window_open(const ShedPolicy& policy, double preceding_mw) const;
 
   GridTime onset_ = distant_past;  ///< Of the newest loss, as are the next four.

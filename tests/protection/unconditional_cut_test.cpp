@@ -61,9 +61,9 @@ TEST_F(UnconditionalCutTest, EveryRankThatOpensIsUncertainUntilItsSampleHasSettl
         while (covers_rank(rank, elapsed, shed_share)) {
           ++rank;
         }
-        const RankingRange range = cut.get_uncertain_range(
-            loss.make_policy(elapsed + 80ms), deficit_mw, max_unconditional_share * deficit_mw,
-            start_time + elapsed - sample_period);
+        const RankingRange range = cut.get_uncertain_range(loss.make_policy(elapsed + 80ms),
+                                                           max_unconditional_share * deficit_mw,
+                                                           start_time + elapsed - sample_period);
         EXPECT_TRUE(rank == first_rank ||
                     (make_position(first_rank).preceding_mw >= range.begin_mw &&
                      make_position(rank - 1).preceding_mw < range.end_mw))
