@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Exchange heartbeats between a deployment's hosts, and print each gap as a line of JSON.
 
-Run it on every host, so that it is killed and paused together with `zomara up`. Heartbeats carry
-what their sender hears, so the output on the plant's host covers every link. Times are those of the
-local monotonic clock.
+Run it on every host in place of `zomara up`, which it starts with its output on standard error.
+Heartbeats carry what their sender hears, so the output on the plant's host covers every link. Times
+are those of the local monotonic clock.
 """
 
 import argparse
@@ -12,6 +12,8 @@ import json
 import os
 import select
 import socket
+import subprocess
+import sys
 import time
 import uuid
 from pathlib import Path
@@ -45,13 +47,13 @@ class HostMonitor:
         self.receive_times_s: dict[tuple[int, int], tuple[float, float]] = {}
 
     def exchange_heartbeats(self) -> None:
-        while True:
-            self.send_heartbeat()
-            deadline_s = time.monotonic() + HEARTBEAT_PERIOD_S
-            while select.select([self.socket], [], [], max(0, deadline_s - time.monotonic()))[0]:
-                payload, source = self.socket.recvfrom(MAX_DATAGRAM_SIZE)
-                if source in self.endpoints:
-                    self.handle_heartbeat(self.endpoints.index(source), json.loads(payload))
+        """Send one heartbeat, and receive those of the other hosts for one period."""
+        self.send_heartbeat()
+        deadline_s = time.monotonic() + HEARTBEAT_PERIOD_S
+        while select.select([self.socket], [], [], max(0, deadline_s - time.monotonic()))[0]:
+            payload, source = self.socket.recvfrom(MAX_DATAGRAM_SIZE)
+            if source in self.endpoints:
+                self.handle_heartbeat(self.endpoints.index(source), json.loads(payload))
 
     def send_heartbeat(self) -> None:
         self.sequence += 1
@@ -91,10 +93,16 @@ class HostMonitor:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("host_directory", type=Path)
+    host_directory = parser.parse_args().host_directory
     # Without this privilege, an overloaded host can starve the monitor and be recorded as paused.
     with contextlib.suppress(PermissionError):
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(REAL_TIME_PRIORITY))
-    HostMonitor(parser.parse_args().host_directory).exchange_heartbeats()
+        policy = os.SCHED_FIFO | os.SCHED_RESET_ON_FORK
+        os.sched_setscheduler(0, policy, os.sched_param(REAL_TIME_PRIORITY))
+    monitor = HostMonitor(host_directory)
+    monitor.send_heartbeat()  # A recorded crash must end before any node of this host runs.
+    with subprocess.Popen(["zomara", "up", "--config", host_directory], stdout=sys.stderr) as nodes:
+        while nodes.poll() is None:
+            monitor.exchange_heartbeats()
 
 
 if __name__ == "__main__":
