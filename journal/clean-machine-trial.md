@@ -72,3 +72,24 @@ every promise in a study. These failed:
 
 At `d798655`, with its packages installed and its programs already built, `./test` took 549 s on 2 cores.
 All 794 CTest tests and 25 console tests passed, except that the test that needs `tshark` was skipped.
+
+## The package under systemd
+
+The unit had never run, because the trial's root file system had no init. Commit e5cdac8 was packaged and
+installed in a Debian 12 image from `debootstrap`, booted by QEMU with no network. Two instances ran
+`examples/small-island`: the nine servers in one, and the plant with 48 relays in the other.
+
+| Step | Result |
+|---|---|
+| Copy the host directories as root, and enable the units | 48 relays armed |
+| Trip the 20 MW unit | 20.7 MW shed, and 14 openings logged |
+| SIGKILL to the relays' supervisor; `systemctl restart` of the servers; reboot | Armed again each time, with the same log |
+| `zomara store backup` as the user `zomara`, outside the unit's private `/tmp` | Saved |
+| `apt-get remove` | No process or shared memory left; the data and the units' enabling links stay |
+
+On an earlier build `ps` also showed the real-time and negative nice priorities, under the user `zomara`. That
+install left Debian's own `etcd.service` running, so the manual now masks it first.
+
+The guest did not boot with KVM, and under plain emulation on a busy host it made almost no progress.
+`-icount shift=0,sleep=off` ties the guest's clock to its instructions, and worked. So this trial says nothing
+about speed.
