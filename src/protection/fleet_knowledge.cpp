@@ -66,8 +66,7 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
   status_time_ = now;
   notice_rank_ = status.notice().rank();
   const auto times = std::pair(to_grid_time(status.as_of_ns()), to_grid_time(status.sent_ns()));
-  // A cut that began with no server is completed by local rounds.
-  if (status.has_load() && to_grid_time(status.load().partial_until_ns()) <= last_onset_ &&
+  if (status.has_load() && can_use_load(now, status.load()) &&
       times >= std::pair(load_time_, load_sent_time_)) {
     load_ = status.load();
     max_load_onset_ = std::min(to_grid_time(status.incident_end_ns()),
@@ -79,6 +78,16 @@ void FleetKnowledge::handle_status(GridTime now, const wire::IncidentStatus& sta
   } else {
     lead_expiry_ = to_grid_time(status.lease_expiry_ns());
   }
+}
+
+bool FleetKnowledge::can_use_load(GridTime now, const wire::FleetLoad& load) const {
+  if (load.partial_until_ns() == 0) {
+    return true;
+  }
+  const bool has_whole_load = load_.partial_until_ns() == 0 && has_current_load(now);
+  // A cut that began with no server is completed by local rounds.
+  return !has_whole_load &&
+         (to_grid_time(load.partial_until_ns()) <= last_onset_ || !is_disconnected(now));
 }
 
 double FleetKnowledge::get_opened_after_mw(GridTime time) const {

@@ -65,6 +65,8 @@ class FleetKnowledge {
   bool is_disconnected(GridTime now) const;
 
  private:
+  bool can_use_load(GridTime now, const wire::FleetLoad& load) const;
+
   GridTime onset_;
   GridTime last_onset_;
   wire::FleetLoad load_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protection/scope.hpp"
+#include "protection/table_latch.hpp"
 #include "protocol/table_limits.hpp"
 
 namespace zomara {
@@ -40,11 +41,25 @@ void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice
       table_.add_row(slice, row, observation.is_open ? observation.read_time : distant_past);
     }
   }
+  // A concentrator that restarts in an incident joins it before its first table arrives.
+  if (!has_order_ && onset_ != distant_past) {
+    latch_order(onset_);
+  }
+}
+
+void FleetLedger::adopt_order(std::uint64_t order_id) {
+  if (!is_complete() && order_id != table_.get_order_id()) {
+    table_.latch_order(order_id);
+    has_order_ = true;
+  }
 }
 
 void FleetLedger::latch_order(GridTime onset) {
   onset_ = onset;
-  table_.latch_order(onset);
+  has_order_ = !table_.get_header().orders().empty();
+  if (has_order_) {
+    table_.latch_order(get_active_order_id(table_.get_header(), onset));
+  }
 }
 
 void FleetLedger::begin_incident(GridTime census_time) {

@@ -35,6 +35,8 @@ class FleetLedger {
   void add_slice(const std::shared_ptr<const wire::TableSlice>& slice);
 
   void latch_order(GridTime onset);
+  /// Takes a peer's order, unless this ledger is complete. Tables omit an order that has ended.
+  void adopt_order(std::uint64_t order_id);
   std::uint64_t get_order_id() const { return table_.get_order_id(); }
 
   /// Discards the scope and the exclusions. Call `latch_order` before, and `begin_census` after.
@@ -138,6 +140,7 @@ class FleetLedger {
   GridTime census_time_ = distant_past;
   GridTime poll_time_ = distant_past;
   GridTime partial_until_ = distant_past;  ///< As in `wire::FleetLoad`.
+  bool has_order_ = false;
   bool has_ranking_ = false;
 };
 

@@ -40,9 +40,9 @@ void FleetTable::add_row(const std::shared_ptr<const wire::TableSlice>& slice,
   }
 }
 
-void FleetTable::latch_order(GridTime onset) {
+void FleetTable::latch_order(std::uint64_t order_id) {
   std::fill(ranking_.begin(), ranking_.end(), std::nullopt);
-  order_id_ = get_header().orders().empty() ? 0 : get_active_order_id(get_header(), onset);
+  order_id_ = order_id;
   for (std::uint32_t index = 0; index < feeders_.size(); ++index) {
     assign_rank(index);
   }

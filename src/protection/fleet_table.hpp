@@ -37,8 +37,8 @@ class FleetTable {
   void add_row(const std::shared_ptr<const wire::TableSlice>& slice, const wire::TableRow& row,
                GridTime open_time);
 
-  /// Fixes the ranks to those of the order in force at `onset`. Loads still follow new tables.
-  void latch_order(GridTime onset);
+  /// Fixes the ranks to those of `order_id`. Loads still follow new tables.
+  void latch_order(std::uint64_t order_id);
   std::uint64_t get_order_id() const { return order_id_; }
 
   /// The newest header, or an empty one.

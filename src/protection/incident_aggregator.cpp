@@ -133,6 +133,9 @@ class IncidentAggregator::Implementation {
   void merge_observations(std::uint32_t sender_index, const wire::IncidentShare& share) {
     const bool is_earlier_incident =
         to_grid_time(share.census_ns()) < ledger_.get_onset() - onset_tolerance;
+    if (!is_earlier_incident && share.complete_ns() != 0) {
+      ledger_.adopt_order(share.order_id());
+    }
     for (int index = 0; index < share.feeders_size(); ++index) {
       const FeederId feeder{share.feeders(index)};
       FeederObservation observation = read_observation(share, index);
@@ -259,10 +262,11 @@ class IncidentAggregator::Implementation {
     return ledger_.is_complete() && !times.has_gap;
   }
 
-  /// After an outage of every server, no concentrator knows what the earlier openings carried.
+  /// Whether another concentrator is down or lacks the load too, so that some relays would get
+  /// none.
   bool needs_partial_load() const {
     return ledger_.has_ranking() && !times_.has_gap &&
-           std::ranges::count(times_.is_peer_current, true) == 0;
+           std::ranges::count(times_.is_peer_current, true) + 1 < settings_.concentrator_count;
   }
 
   void send_shares(GridTime now, const FleetTimes& times, Outbox& outbox) {
@@ -274,6 +278,7 @@ class IncidentAggregator::Implementation {
     header.set_first_sent_ns(to_nanoseconds(activation_time_));
     header.set_as_of_ns(to_nanoseconds(times.as_of));
     header.set_complete_ns(has_reliable_load(times) ? to_nanoseconds(shared_complete_) : 0);
+    header.set_order_id(ledger_.get_order_id());
     header.set_onset_ns(to_nanoseconds(ledger_.get_onset()));
     header.set_census_ns(to_nanoseconds(ledger_.get_census_time()));
     header.set_disturbed_ns(to_nanoseconds(disturbed_time_));

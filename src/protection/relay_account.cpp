@@ -97,7 +97,8 @@ bool RelayAccount::has_failed(const FleetTimes& times, Duration extension) const
 void RelayAccount::update_state(const FleetTimes& times, bool is_covered, Duration extension) {
   // A relay's own concentrators exclude it. Any other does so only in case both have failed.
   extension += is_served_ ? 0s : 3 * reply_timeout;
-  if (observation.readiness == wire::READINESS_OPENING) {
+  if (observation.readiness == wire::READINESS_OPENING &&
+      observation.heard_time > command_time_ + opening_timeout) {
     command_time_ = observation.heard_time;
   }
   if (!is_opening(times) &&
@@ -167,8 +168,12 @@ bool RelayAccount::is_replaceable(const FleetTimes& times) const {
   if (!had_current_exclusion_ || is_opening(times)) {
     return false;
   }
-  return is_unable() || (times.as_of >= exclusion_start_ + exclusion_spread &&
-                         times.complete >= get_last_opening_time());
+  if (is_unable()) {
+    // It may have restarted while its breaker was travelling.
+    return times.complete > command_time_ + breaker_confirmation_time + sample_period;
+  }
+  return times.as_of >= exclusion_start_ + exclusion_spread &&
+         times.complete >= get_last_opening_time();
 }
 
 bool RelayAccount::is_overdue(const FleetTimes& times) const {

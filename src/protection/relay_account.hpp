@@ -98,7 +98,7 @@ class RelayAccount {
   bool has_current_exclusion(GridTime as_of) const;
 
   GridTime reset_time_ = distant_past;
-  GridTime command_time_ = distant_past;
+  GridTime command_time_ = distant_past;     ///< The first signal of its newest trip command.
   GridTime requested_ = distant_past;        ///< A signal for this sample or a later one is due...
   GridTime deadline_ = distant_past;         ///< ...by this sample.
   GridTime exclusion_start_ = distant_past;  ///< Of its unbroken sequence of renewals.

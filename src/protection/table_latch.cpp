@@ -4,11 +4,14 @@
 #include <utility>
 
 #include "protection/scope.hpp"
+#include "protocol/table_limits.hpp"
 
 namespace zomara {
 namespace {
 
 constexpr Duration max_superseded_age = 20s;
+/// A relay with a shorter gap between two tables has not been disarmed for its silence.
+constexpr Duration min_disarming_gap = table_max_age - 2s;
 
 /// Negative inside the scope of any order.
 double get_scope_distance_mw(const wire::TableHeader& header, const wire::TableRow& row) {
@@ -44,7 +47,11 @@ std::optional<int> find_order_index(const wire::TableHeader& header, std::uint64
 
 void TableLatch::set_table(std::shared_ptr<const wire::TableHeader> header,
                            const wire::TableRow& row, MonotonicTime expiry) {
-  if (header->orders_size() > 0 && header->orders_size() == row.positions_size()) {
+  // The first table that counts a returning relay again does not arm it. Other relays can still
+  // hold the previous one, whose thresholds omit its load.
+  const bool is_returning = row.state() == wire::FEEDER_SILENT && row.load_mw() > 0 &&
+                            !newest_.is_fresh(expiry - min_disarming_gap);
+  if (!is_returning && header->orders_size() > 0 && header->orders_size() == row.positions_size()) {
     if (newest_.header && !find_order_index(*header, newest_.header->orders(0).order_id())) {
       superseded_ = newest_;
     }

@@ -261,6 +261,7 @@ TEST(IncidentAggregator, SendsAPartialLoadOnlyWhileNoPeerSendsAWholeOne) {
   wire::IncidentShare share;
   share.set_onset_ns(to_nanoseconds(start_time));
   share.set_census_ns(share.onset_ns());
+  share.set_order_id(1);
   share.set_sent_ns(now_ns);
   share.set_first_sent_ns(now_ns);
   share.set_as_of_ns(now_ns);

@@ -81,9 +81,22 @@ class ModelFleet {
         }
       }
       concentrators_[index] = std::make_unique<IncidentAggregator>(grid_, settings);
-      concentrators_[index]->handle_slice(make_now(get_time()), slice_);
+      send_table(index);
     }
     return *concentrators_[index];
+  }
+
+  /// After half of the restarts, the table comes later and was planned after the onset.
+  void send_table(std::uint32_t index) {
+    if (get_time() < 0s || random_.draw_bernoulli(0.5)) {
+      concentrators_[index]->handle_slice(make_now(get_time()), slice_);
+      return;
+    }
+    run_on_node({Role::concentrator, index}, draw_duration(300ms), [this, index] {
+      const auto slice = std::make_shared<wire::TableSlice>(*slice_);
+      *slice->mutable_header() = *make_header(2, get_time());
+      concentrators_[index]->handle_slice(make_now(get_time()), slice);
+    });
   }
 
   /// Drops `task` if `node` has crashed by then, and defers it while `node` is paused.

@@ -103,6 +103,14 @@ TEST_F(CommandedRelay, IsReplaceableAsSoonAsItReportsAStuckBreaker) {
   EXPECT_TRUE(account.is_replaceable(times));
 }
 
+TEST_F(CommandedRelay, IsNotReplaceableIfItRestartsWhileItsBreakerTravels) {
+  run_until(command_time + 40ms);
+  record_signal(wire::READINESS_UNABLE);
+  run_until(command_time + breaker_confirmation_time);
+  EXPECT_EQ(account.get_participation(), wire::PARTICIPATION_EXCLUDED);
+  EXPECT_FALSE(account.is_replaceable(times));
+}
+
 TEST_F(CommandedRelay, IsNotExcludedForACommandInAnEarlierIncident) {
   times.as_of = start_time + 60s;
   account.reset_state(times.as_of, true);

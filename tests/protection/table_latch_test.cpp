@@ -60,6 +60,17 @@ TEST_F(TableLatchTest, KeepsTheTableOfAFurtherLossOnceTheFirstHasExpired) {
   EXPECT_TRUE(get_position(28s).is_latched);
 }
 
+TEST_F(TableLatchTest, ResumesAfterAnExpiryOnlyOnATableThatArmsIt) {
+  wire::TableRow row = make_row(0, 101);
+  row.set_state(wire::FEEDER_SILENT);
+  latch.set_table(make_header(2, 1s), row, MonotonicTime(29s));
+  EXPECT_TRUE(latch.has_fresh_table(MonotonicTime(28500ms)));
+  latch.set_table(make_header(3, 35s), row, MonotonicTime(63s));
+  EXPECT_FALSE(latch.has_fresh_table(MonotonicTime(35s)));
+  set_later_table(36s);
+  EXPECT_TRUE(latch.has_fresh_table(MonotonicTime(36s)));
+}
+
 TEST_F(TableLatchTest, SubtractsAnEarlierCutFromATableThatPredatesIt) {
   latch.begin_incident(start_time + 1s);
   latch.record_cut(start_time + 2s, 170);
