@@ -7,82 +7,10 @@
 
 #include "sweep/fault_draws.hpp"
 #include "sweep/plant_draws.hpp"
+#include "sweep/round_events.hpp"
 
 namespace zomara {
 namespace {
-
-/// Trips a unit at its dispatched output, or loses a round number of MW. Returns the MW.
-double add_round_loss(ScenarioDraft& draft, double at_s, double minimum_mw = 0) {
-  const auto get_output_mw = [&](UnitId unit) {
-    return draft.scenario.plant.output_mw[to_index(unit)];
-  };
-  draft.end_after_loss(at_s);
-  std::vector<UnitId> units = get_remaining_units(draft.scenario);
-  std::erase_if(units, [&](UnitId unit) { return get_output_mw(unit) < minimum_mw; });
-  if (units.size() > 1 && draft.draw_bernoulli(0.7)) {
-    const UnitId unit = draft.draw_bernoulli(0.3) ? std::ranges::max(units, {}, get_output_mw)
-                                                  : units[draft.random.draw_index(units.size())];
-    draft.add_event(EventType::unit_trip, at_s).unit = unit;
-    return get_output_mw(unit);
-  }
-  ScenarioEvent& loss = draft.add_event(EventType::generation_loss, at_s);
-  const double reference_mw =
-      draft.draw_choice({5, 8, 10, 12, 15, 20, 25, 30, 40, 50, 60, 80, 100, 120, 150, 170});
-  loss.substation = draft.draw_bus();
-  const double loss_mw = std::max(minimum_mw, scale_mw(draft.get_grid(), reference_mw));
-  loss.mw = ScenarioDraft::round_value(std::min(loss_mw, get_generation_mw(draft.scenario) / 2));
-  return loss.mw;
-}
-
-/// When a fault starts, relative to its loss.
-double draw_fault_offset_s(ScenarioDraft& draft) {
-  return draft.draw_choice(
-      {-5.0, -2.0, -1.0, -0.5, -0.1, -0.02, 0.0, 0.0, 0.0, 0.0, 0.02, 0.05, 0.1, 0.2});
-}
-
-ScenarioEvent& add_round_fault(ScenarioDraft& draft, Role role, double at_s, double loss_s) {
-  ScenarioEvent& event = add_node_fault(draft, role, at_s);
-  if (draft.draw_bernoulli(0.6)) {
-    const double delay_s =
-        draft.draw_choice({-2.0, -1.0, -0.1, 0.0, 0.1, 0.2, 0.3, 0.5, 1.0, 2.0, 3.0, 5.0, 8.0});
-    event.duration_s = ScenarioDraft::round_value(std::max(0.1, loss_s + delay_s - event.at_s));
-  }
-  return event;
-}
-
-/// Adds relay faults from `fault_s` and, in half of the draws, the rest of the fault budget.
-void add_faults(ScenarioDraft& draft, double loss_s, double loss_mw, double fault_s) {
-  const RelayGroupDistribution distribution{
-      .random_probability = 0.3, .cheapest_probability = 0.35, .boundary_probability = 0.2};
-  for (const std::string& group : draw_relay_groups(draft, loss_mw, distribution)) {
-    add_round_fault(draft, Role::relay, fault_s, loss_s).relays.text = group;
-  }
-  if (draft.draw_bernoulli(0.5)) {
-    const double server_fault_s = loss_s + draw_fault_offset_s(draft);
-    for (const Role role : server_roles) {
-      add_round_fault(draft, role, server_fault_s, loss_s);
-    }
-    const double network_s = draft.draw_choice({0.0, loss_s - 1, loss_s});
-    add_worst_network(draft, network_s);
-    add_report_storm(draft, network_s);
-  }
-}
-
-void add_loss_with_faults(ScenarioDraft& draft, double loss_s, double fault_s) {
-  add_faults(draft, loss_s, add_round_loss(draft, loss_s), fault_s);
-}
-
-void add_loss_with_faults(ScenarioDraft& draft, double loss_s) {
-  add_loss_with_faults(draft, loss_s, loss_s + draw_fault_offset_s(draft));
-}
-
-void add_round_line_fault(ScenarioDraft& draft, double at_s) {
-  ScenarioEvent& sag = draft.add_event(EventType::voltage_sag, at_s);
-  sag.substation = draft.draw_bus();
-  sag.voltage_pu = draft.draw_choice({0.0, 0.2, 0.5, 0.7, 0.9});
-  sag.phase_deg = draft.draw_choice({-30, -20, -10, -5, 0, 10, 20, 30});
-  sag.duration_s = draft.draw_choice({0.08, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0});
-}
 
 // Each of these adds one sequence of events from `start_s`.
 
@@ -111,6 +39,22 @@ void add_cascade(ScenarioDraft& draft, double start_s) {
   draft.end_after_loss(start_s + (loss_count - 1) * interval_s);
 }
 
+/// Little inertia is left, so the governors overshoot and frequency swings for tens of seconds.
+void add_trips_of_largest_units(ScenarioDraft& draft, double start_s) {
+  std::vector<UnitId> units = get_remaining_units(draft.scenario);
+  const std::vector<double>& output_mw = draft.scenario.plant.output_mw;
+  std::ranges::stable_sort(units, std::greater(),
+                           [&](UnitId unit) { return output_mw[to_index(unit)]; });
+  const double interval_s = draft.draw_choice({0.5, 1.0, 2.0});
+  const std::size_t trip_count = std::min(draft.draw_count(2, 3), (units.size() + 2) / 3);
+  for (std::size_t index = 0; index < trip_count; ++index) {
+    const double trip_s = start_s + static_cast<double>(index) * interval_s;
+    draft.add_event(EventType::unit_trip, trip_s).unit = units[index];
+    draft.end_after_loss(trip_s);
+  }
+  add_faults(draft, start_s, get_largest_unit_mw(draft.get_grid()), start_s);
+}
+
 /// The outage is around the 25 to 30 s at which tables expire.
 double draw_outage_s(ScenarioDraft& draft) {
   return draft.draw_choice({10, 20, 24, 26, 27, 28, 29, 30, 31, 35});
@@ -130,6 +74,18 @@ void add_loss_after_rolling_faults(ScenarioDraft& draft, double start_s) {
   }
   const double fault_s = start_s + outage_s + draft.draw_choice({0.5, 1.0, 2.0, 3.0});
   add_loss_with_faults(draft, fault_s + draft.draw_choice({0.0, 0.1, 1.0}), fault_s);
+}
+
+/// The first concentrator misses the onset, and later serves some relays alone.
+void add_loss_between_concentrator_faults(ScenarioDraft& draft, double start_s) {
+  const double loss_s = start_s + 2;
+  add_node_fault(draft, Role::concentrator, start_s).duration_s =
+      draft.draw_choice({1.9, 2.0, 2.1, 3.0});
+  add_node_fault(draft, Role::concentrator, loss_s + draft.draw_choice({4, 6}));
+  add_round_loss(draft, loss_s);
+  if (draft.draw_bernoulli(0.3)) {
+    add_round_loss(draft, loss_s + draft.draw_choice({4, 6, 7}));
+  }
 }
 
 /// The promises combine a wide-area outage only with random relay crashes and a large loss.
@@ -162,9 +118,14 @@ void add_loss_after_price_change(ScenarioDraft& draft, double start_s) {
 }
 
 void add_loss_after_manual_shed(ScenarioDraft& draft, double start_s) {
-  draft.add_event(EventType::manual_shed, start_s).mw =
-      ScenarioDraft::round_value(scale_mw(draft.get_grid(), draft.draw_choice({5, 10, 20, 40})));
+  add_round_manual_shed(draft, start_s);
   add_loss_with_faults(draft, start_s + draft.draw_choice({0.0, 0.5, 1.0, 2.0, 5.0, 10.0, 20.0}));
+}
+
+void add_manual_shed_between_losses(ScenarioDraft& draft, double start_s) {
+  add_loss_with_faults(draft, start_s);
+  add_round_manual_shed(draft, start_s + draft.draw_choice({0.5, 1.0, 3.0, 4.0}));
+  add_round_loss(draft, start_s + draft.draw_choice({5, 7, 9}));
 }
 
 void add_loss_during_restore(ScenarioDraft& draft, double start_s) {
@@ -261,8 +222,11 @@ void draw_scripted(ScenarioDraft& draft) {
        add_loss_after_relay_outage, add_loss_in_blackout, add_loss_after_price_change,
        add_loss_after_manual_shed, add_loss_during_restore, add_loss_after_load_ramp,
        add_loss_after_unit_start, add_loss_near_line_fault, add_loss_after_rolling_faults,
-       add_disturbances_without_loss, add_loss_at_threshold});
+       add_disturbances_without_loss, add_loss_at_threshold, add_trips_of_largest_units,
+       add_loss_between_concentrator_faults, add_manual_shed_between_losses});
   add_sequence(draft, draft.draw_choice({0, 1, 2, 3, 5}));
+  // A late swing of frequency can leave the band, or cause an opening, after the incident.
+  draft.scenario.duration_s += draft.draw_choice({0, 0, 15});
   make_isolation_two_way(draft.scenario);
 }
 
