@@ -29,6 +29,7 @@ class SteadyMonitor {
     }
     if (!last_sample_ || time - *last_sample_ > max_sample_gap) {
       observed_since_ = time;
+      is_low_ = is_high_ = Window();  // An excursion before the gap must not be dated after it.
     }
     last_sample_ = time;
     (is_low_ <<= 1)[0] = !(min_hz >= minimum_hz_);

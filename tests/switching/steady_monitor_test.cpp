@@ -63,6 +63,14 @@ TEST_F(SteadyMonitorTest, RestartsAfterAGapUnlessAWitnessCoversIt) {
   EXPECT_EQ(get_steady_duration(), 38s);
 }
 
+TEST_F(SteadyMonitorTest, GapDoesNotProlongAnExcursion) {
+  add_samples(50, 49.7);
+  const GridTime excursion_time = now;
+  now += 10s;
+  add_samples(50, 50);
+  EXPECT_EQ(monitor.get_last_excursion(), excursion_time);
+}
+
 TEST_F(SteadyMonitorTest, WitnessDoesNotOverrideAnObservedExcursion) {
   add_samples(50, 49.7);
   add_samples(50, 50);
