@@ -129,7 +129,8 @@ announces the command. While breakers are opening and one that closed in the las
 closed, a view waits up to 0.35 s. A log record also counts as a reading, up to 0.1 s before the next
 summary. In 40 new runs, 16 of them with a lossy network and a dead concentrator, views failed in 15
 before and in none after; the two changes were not measured apart. A relay that is cut off within 2 s of
-reclosing announces nothing, so its view can still fail that check, although it is under 2 s old.
+reclosing announces nothing, so its view can still fail that check, although it is under 2 s old
+([views.md](views.md)).
 
 One of the 40 broke the order: a trip came 0.27 s after the table that first armed a reclosed feeder,
 and other relays acted on that table while its own relay did not. Such a feeder is now silent for one table.
