@@ -212,7 +212,8 @@ GridTime Disturbance::get_end_time() const {
   }
   // Errors of the model accumulate, and without measured steps they become a series of losses.
   constexpr Duration confirmation_time = 2s;
-  const Duration duration = dynamics_.step_law.is_trusted ? incident_gap : incident_gap / 2;
+  const Duration duration =
+      dynamics_.step_law.is_trusted ? incident_gap - sample_period : incident_gap / 2;
   return std::clamp(estimate_.last_onset + confirmation_time, start_time_ + duration,
                     start_time_ + duration + confirmation_time);
 }

@@ -32,7 +32,10 @@ SourceEstimate condition_on_fleet_step(SourceEstimate source, Gaussian measured_
       (1 - StepLaw::wrong_scale_probability) / StepLaw::wrong_scale_probability;
   static const double log_scale_range = 2 * std::log(StepLaw::max_scale_error_ratio);
   const double density_per_mw = source.condition_on_total(measured_mw);
-  source.weight *= scale_odds * log_scale_range * measured_mw.mean * density_per_mw;
+  // A wrong scale misleads every relay alike, so the trace must keep a say in the lower bound.
+  constexpr double max_gain = 50;
+  source.weight *=
+      std::min(scale_odds * log_scale_range * measured_mw.mean * density_per_mw, max_gain);
   return source;
 }
 

@@ -50,7 +50,7 @@ TEST_F(InertiaEstimatorTest, CorrectsNameplateErrorAfterOneTrip) {
 TEST_F(InertiaEstimatorTest, DISABLED_PrintsErrorDistribution) {
   for (const auto& [min_mw, max_mw] : {std::pair(20, 60), std::pair(60, 200)}) {
     std::vector<double> errors;
-    for (std::uint64_t seed = 5001; seed <= 5500; ++seed) {
+    for (std::uint64_t seed = 90'000'001; seed <= 90'000'500; ++seed) {
       errors.push_back(measure_error(seed, min_mw, max_mw));
     }
     std::ranges::sort(errors);
