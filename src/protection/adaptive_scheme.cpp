@@ -8,12 +8,6 @@
 namespace zomara {
 namespace {
 
-/// Longer than the recovery, and shorter than the time to a separate incident.
-constexpr Duration missed_cut_duration = 9s;
-/// That time starts at most this long after the loss, so it ends with the incident.
-constexpr Duration missed_cut_delay = 800ms;
-/// An opening this soon after a relay starts or wakes disturbs the baseline of its estimate.
-constexpr Duration baseline_duration = 1s;
 /// A relay outside the scope still signals the result of its own command.
 constexpr Duration scope_after_command = 1s;
 /// A first onset that moves by more than this belongs to another incident.
@@ -73,8 +67,7 @@ void AdaptiveScheme::handle_status(Now now, const wire::IncidentStatus& status,
     update_incident(now);
   }
   status_time_ = now.grid;
-  missed_cut_until_ =
-      std::max(missed_cut_until_, find_missed_opening(status) + missed_cut_duration);
+  latch_control_.handle_status(status);
   signaller_.handle_status(status);
   if (incident_) {
     if (status.has_load() && incident_->evidence.onset <= to_grid_time(status.incident_end_ns())) {
@@ -121,7 +114,7 @@ void AdaptiveScheme::update_incident(Now now) {
       incident_ ? &incident_->evidence : nullptr, incident_ && is_evaluation_due());
   if (incident_ &&
       (!evidence || evidence->onset > incident_->evidence.last_onset + max_onset_revision)) {
-    tables_.end_incident(incident_->local_cut.rounds.get_consumed_mw());
+    latch_control_.end_incident(incident_->local_cut.rounds.get_consumed_mw());
     incident_.reset();
   }
   if (!evidence) {
@@ -130,66 +123,15 @@ void AdaptiveScheme::update_incident(Now now) {
   if (!incident_) {
     incident_ = std::make_unique<Incident>();
   }
-  latch_table(now, *evidence);
+  latch_control_.update_incident(now, incident_->evidence, *evidence, incident_->expected_shed_mw);
   incident_->evidence = *evidence;
-  incident_->evidence.has_missed_cut = evidence->last_onset < missed_cut_until_;
+  incident_->evidence.has_missed_cut = latch_control_.has_missed_cut(evidence->last_onset);
   incident_->fleet.set_onsets(evidence->onset, evidence->last_onset);
-}
-
-void AdaptiveScheme::latch_table(Now now, const LocalEvidence& evidence) {
-  const bool has_table = tables_.has_fresh_table(now.monotonic);
-  if (has_table && incident_->table_state == TableState::absent) {
-    latch_first_table(now.grid, evidence);
-  } else if (incident_->evidence.last_onset == evidence.last_onset) {
-    return;
-  } else if (incident_->expected_shed_mw > 0 ||
-             incident_->table_state == TableState::follows_loss) {
-    tables_.begin_further_loss(std::max(incident_->expected_shed_mw, get_traced_shed_mw()));
-  } else {
-    // Until something is cut, a long unconfirmed disturbance must not keep an old table.
-    tables_.begin_incident(evidence.onset);
-    incident_->table_state = has_table ? TableState::latched : TableState::absent;
-  }
-}
-
-void AdaptiveScheme::latch_first_table(GridTime now, const LocalEvidence& evidence) {
-  // A table that arrives after a loss may omit what was shed for it. If the trace covers that whole
-  // cut, the table still serves a further loss.
-  const LocalEvidence& previous = incident_->evidence;
-  if (previous.is_loss_confirmed &&
-      control_.get_start_time() + missed_cut_duration < previous.onset) {
-    missed_cut_until_ = std::max(missed_cut_until_, now);
-    incident_->table_state = TableState::follows_loss;
-    return;
-  }
-  if (previous.is_loss_probable || !previous.is_independent || incident_->expected_shed_mw > 0) {
-    missed_cut_until_ = std::min(now, evidence.last_onset + missed_cut_delay) + missed_cut_duration;
-  }
-  tables_.begin_incident(evidence.onset);
-  incident_->table_state = TableState::latched;
-}
-
-double AdaptiveScheme::get_traced_shed_mw() const {
-  const DeficitEstimate* estimate = estimator_.get_estimate();
-  return estimate != nullptr ? estimate->shed_mw : 0;
-}
-
-GridTime AdaptiveScheme::find_missed_opening(const wire::IncidentStatus& status) const {
-  const GridTime start_time = control_.get_start_time();
-  GridTime missed = distant_past;
-  for (const wire::OpenedLoad& group : status.load().opened()) {
-    const GridTime opened = to_grid_time(group.last_opened_ns());
-    if (trace_.get_fleet_onset() < start_time && opened >= trace_.get_fleet_onset() &&
-        opened < start_time + baseline_duration) {
-      missed = opened;
-    }
-  }
-  return missed;
 }
 
 std::optional<ArmedPosition> AdaptiveScheme::find_actionable_position(Now now) const {
   if (!control_.may_trip_adaptively(incident_->evidence.onset, incident_->evidence.last_onset) ||
-      incident_->evidence.last_onset < missed_cut_until_) {
+      latch_control_.has_missed_cut(incident_->evidence.last_onset)) {
     return std::nullopt;
   }
   return find_follower_position(now);

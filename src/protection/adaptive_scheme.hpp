@@ -6,6 +6,7 @@
 #include "protection/cut_leader.hpp"
 #include "protection/fleet_knowledge.hpp"
 #include "protection/incident_signaller.hpp"
+#include "protection/latch_control.hpp"
 #include "protection/slow_round.hpp"
 #include "protection/trace_evidence.hpp"
 #include "protection/trip_control.hpp"
@@ -31,28 +32,16 @@ class AdaptiveScheme {
   bool is_in_scope(GridTime now) const;
 
  private:
-  enum class TableState : std::uint8_t {
-    absent,
-    latched,
-    follows_loss,  ///< The first fresh table arrived after a confirmed loss.
-  };
-
   struct Incident {
     LocalEvidence evidence;
     LocalCut local_cut;
     FleetKnowledge fleet;
     double expected_shed_mw = 0;
     bool is_near_cut = false;  ///< A loss with no unit can reach past the scope.
-    TableState table_state = TableState::absent;
   };
 
   bool has_recent_status(GridTime now) const { return now - status_time_ < 2 * status_period; }
   void update_incident(Now now);
-  void latch_table(Now now, const LocalEvidence& evidence);
-  void latch_first_table(GridTime now, const LocalEvidence& evidence);
-  double get_traced_shed_mw() const;
-  /// The newest opening of a cut during which the relay started or woke, or `distant_past`.
-  GridTime find_missed_opening(const wire::IncidentStatus& status) const;
   /// Returns nothing if the relay must not open on its own estimate now.
   std::optional<ArmedPosition> find_actionable_position(Now now) const;
   /// Returns nothing if it must not open even with a lease.
@@ -78,10 +67,9 @@ class AdaptiveScheme {
   CutLeader leader_;
   IncidentSignaller signaller_;
   TraceEvidence trace_{estimator_, control_, slow_round_};
+  LatchControl latch_control_{estimator_, control_, tables_};
   GridTime status_time_ = distant_past;
   std::optional<std::uint64_t> fleet_order_id_;
-  /// A relay that starts or wakes during an incident can mistake the recovery for a loss.
-  GridTime missed_cut_until_ = distant_past;
   std::unique_ptr<Incident> incident_;
 };
 

@@ -48,9 +48,9 @@ void FleetLedger::add_slice(const std::shared_ptr<const wire::TableSlice>& slice
 }
 
 void FleetLedger::adopt_order(std::uint64_t order_id) {
+  has_order_ = true;
   if (!is_complete() && order_id != table_.get_order_id()) {
     table_.latch_order(order_id);
-    has_order_ = true;
   }
 }
 
@@ -158,13 +158,12 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     last_scope_rank_ = find_last_scope_rank(highest_cut_rank_ + 1);
   }
   const Duration extension = get_deadline_extension(times);
-  double candidate_mw = candidate_load_share * table_.get_header().load_mw();
+  RankPass pass{.cut_rank = cut_rank,
+                .candidate_mw = candidate_load_share * table_.get_header().load_mw()};
   bool has_changed = false;
-  bool has_new_silence = false;
   has_ranking_ = true;
   partial_until_ = distant_past;
   earlier_shed_mw_ = silent_extent_mw_ = 0;
-  double silent_mw = 0;
   for (std::uint32_t rank = 1; rank < cut_mw_.size(); ++rank) {
     const std::optional<FeederId> feeder = fetch_ranked_feeder(rank);
     has_ranking_ = has_ranking_ && feeder && table_[*feeder].last_planned > onset_ - table_max_age;
@@ -178,41 +177,54 @@ bool FleetLedger::classify_feeders(const FleetTimes& times, std::uint32_t cut_ra
     Entry& entry = entries_[to_index(*feeder)];
     const LoadClass load_class = classify_feeder(*feeder, times, rank <= cut_rank, extension);
     has_changed = std::exchange(entry.load_class, load_class) != load_class || has_changed;
-    const bool is_switched =
-        load_class == LoadClass::opened && entry.account.observation.is_switched();
-    const double load_mw = is_switched ? 0 : table_[*feeder].load_mw;
-    if ((load_class >= LoadClass::following && load_class <= LoadClass::overdue) ||
-        entry.account.observation.opened_time >= census_time_) {
-      cut_mw_[rank] += load_mw;
-    } else if (load_class == LoadClass::opened) {
-      earlier_shed_mw_ += load_mw;
-    } else if (load_class != LoadClass::inactive) {
-      silent_mw += std::abs(load_mw);
-    }
-    if (load_class >= LoadClass::overdue) {
-      silent_extent_mw_ = cut_mw_[rank] + earlier_shed_mw_ + silent_mw;
-    }
-    const wire::Participation participation = entry.account.get_participation();
-    has_new_silence = has_new_silence || (participation == wire::PARTICIPATION_AWAITED &&
-                                          entry.standing == RelayStanding{wire::PARTICIPATION_LATE,
-                                                                          Relevance::covered});
-    entry.standing = {participation};
-    if (load_class < LoadClass::following || !entry.is_in_scope ||
-        entry.account.is_opening(times)) {
-      continue;
-    }
-    const Relevance past_cut = candidate_mw >= 0 ? Relevance::candidate : Relevance::reserve;
-    entry.standing.relevance = rank <= cut_rank ? Relevance::covered : past_cut;
-    if (candidate_mw >= 0 && (load_class != LoadClass::following || rank > highest_cut_rank_)) {
-      candidate_mw += load_class == LoadClass::following ? -load_mw : load_mw;
-    }
+    add_to_sums(rank, entry, table_[*feeder].load_mw, pass);
+    update_standing(rank, entry, table_[*feeder].load_mw, times, pass);
   }
   // Relays fail in groups, and the heartbeat would find the rest of the group much later.
-  if (has_new_silence && times.complete - poll_time_ >= signal_period) {
+  if (pass.has_new_silence && times.complete - poll_time_ >= signal_period) {
     poll_time_ = times.complete;
     poll_relays(poll_time_, times.as_of - poll_time_ + times.lateness);
   }
   return has_changed;
+}
+
+void FleetLedger::add_to_sums(std::uint32_t rank, const Entry& entry, double load_mw,
+                              RankPass& pass) {
+  const LoadClass load_class = entry.load_class;
+  if (load_class == LoadClass::opened && entry.account.observation.is_switched()) {
+    return;
+  }
+  if ((load_class >= LoadClass::following && load_class <= LoadClass::overdue) ||
+      entry.account.observation.opened_time >= census_time_) {
+    cut_mw_[rank] += load_mw;
+  } else if (load_class == LoadClass::opened) {
+    earlier_shed_mw_ += load_mw;
+  } else if (load_class != LoadClass::inactive) {
+    pass.silent_mw += std::abs(load_mw);
+  }
+  if (load_class >= LoadClass::overdue) {
+    silent_extent_mw_ = cut_mw_[rank] + earlier_shed_mw_ + pass.silent_mw;
+  }
+}
+
+void FleetLedger::update_standing(std::uint32_t rank, Entry& entry, double load_mw,
+                                  const FleetTimes& times, RankPass& pass) const {
+  const wire::Participation participation = entry.account.get_participation();
+  if (participation == wire::PARTICIPATION_AWAITED &&
+      entry.standing == RelayStanding{wire::PARTICIPATION_LATE, Relevance::covered}) {
+    pass.has_new_silence = true;
+  }
+  entry.standing = {participation};
+  if (entry.load_class < LoadClass::following || !entry.is_in_scope ||
+      entry.account.is_opening(times)) {
+    return;
+  }
+  const Relevance past_cut = pass.candidate_mw >= 0 ? Relevance::candidate : Relevance::reserve;
+  entry.standing.relevance = rank <= pass.cut_rank ? Relevance::covered : past_cut;
+  const bool is_following = entry.load_class == LoadClass::following;
+  if (pass.candidate_mw >= 0 && (!is_following || rank > highest_cut_rank_)) {
+    pass.candidate_mw += is_following ? -load_mw : load_mw;
+  }
 }
 
 FleetLedger::LoadClass FleetLedger::classify_feeder(FeederId feeder, const FleetTimes& times,

@@ -102,6 +102,14 @@ class FleetLedger {
     bool is_in_scope = false;
   };
 
+  /// The running state of one pass over the ranks, from the lowest.
+  struct RankPass {
+    std::uint32_t cut_rank = 0;
+    double candidate_mw = 0;  ///< How much more following load is `Relevance::candidate`.
+    double silent_mw = 0;
+    bool has_new_silence = false;  ///< A relay under the notice has just lost its lease.
+  };
+
   /// Calls `RelayAccount::request_signal` for every closed feeder in the scope.
   void poll_relays(GridTime time, Duration delay);
   /// The rank at which the scope of a loss that is shed from `first_rank` on ends.
@@ -110,6 +118,9 @@ class FleetLedger {
   Duration get_deadline_extension(const FleetTimes& times) const;
   LoadClass classify_feeder(FeederId feeder, const FleetTimes& times, bool is_covered,
                             Duration extension);
+  void add_to_sums(std::uint32_t rank, const Entry& entry, double load_mw, RankPass& pass);
+  void update_standing(std::uint32_t rank, Entry& entry, double load_mw, const FleetTimes& times,
+                       RankPass& pass) const;
   /// Returns the feeder at `rank`, for a pass in rank order. That order is random in memory, so it
   /// also prefetches the state of a later rank.
   std::optional<FeederId> fetch_ranked_feeder(std::uint32_t rank) const {
@@ -132,8 +143,8 @@ class FleetLedger {
   std::vector<GridTime> merged_reading_times_;  ///< By the first feeder of a substation.
   std::vector<double> cut_mw_;                  ///< By rank.
   double earlier_shed_mw_ = 0;
-  double silent_extent_mw_ =
-      0;  ///< The ranked load through the last overdue or replaceable feeder.
+  /// The ranked load through the last overdue or replaceable feeder.
+  double silent_extent_mw_ = 0;
   std::uint32_t highest_cut_rank_ = 0;  ///< Of all notices of the incident.
   std::uint32_t last_scope_rank_ = 0;
   GridTime onset_ = distant_past;

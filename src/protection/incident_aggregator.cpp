@@ -5,16 +5,13 @@
 #include <utility>
 
 #include "estimation/step_pool.hpp"
+#include "protection/incident_census.hpp"
 #include "protection/incident_share.hpp"
 #include "protection/notice_merger.hpp"
 #include "protection/status_schedule.hpp"
 
 namespace zomara {
 namespace {
-
-/// An onset this long after the last loss that was shed begins a separate incident.
-constexpr Duration incident_gap = 9900ms;
-constexpr Duration idle_timeout = 500ms;
 
 /// The notices of one sample arrive in a burst, and are forwarded together.
 constexpr Duration min_publication_gap = 2ms;
@@ -55,7 +52,7 @@ class IncidentAggregator::Implementation {
     has_unshared_opening_ =
         has_unshared_opening_ ||
         std::ranges::count(signal.openings(), 0U, &wire::BreakerOpening::age_ms) > 0;
-    if (signal.is_status_lost() && is_active_) {
+    if (signal.is_status_lost() && census_.is_active()) {
       ledger_.record_status_timeout(sender, time, times_.lateness);
     }
     if (signal.is_unacknowledged()) {
@@ -65,8 +62,10 @@ class IncidentAggregator::Implementation {
     if (signal.onset_ns() != 0) {
       evidence_.record_ceiling(sender, signal);
       steps_.add_step(sender, grid_[sender].bus, to_grid_time(signal.onset_ns()), signal.step_mw());
-      record_onset(now, sender, signal);
-      if (is_active_) {
+      if (census_.handle_signal(now, sender, signal)) {
+        announce_census(now);
+      }
+      if (census_.is_active()) {
         notices_.handle_signal(now, sender, signal);
       }
     }
@@ -79,19 +78,20 @@ class IncidentAggregator::Implementation {
       return;
     }
     if (!is_recent(share.as_of_ns(), now, max_signal_age) ||
-        !is_recent(share.disturbed_ns(), now, idle_timeout)) {
+        !is_recent(share.disturbed_ns(), now, IncidentCensus::idle_timeout)) {
       return;
     }
     expire_state(now);
     clock_.record_share(now, sender_index, share);
-    disturbed_time_ = std::max(disturbed_time_, to_grid_time(share.disturbed_ns()));
-    adopt_census(now, to_grid_time(share.onset_ns()), to_grid_time(share.census_ns()));
+    if (census_.handle_share(now, share)) {
+      announce_census(now);
+    }
     merge_observations(sender_index, share);
     notices_.merge_notice(now, share.notice());
   }
 
   void finish_batch(GridTime now, Outbox& outbox) {
-    if (is_active_ && now - published_time_ >= min_publication_gap && is_urgent(now)) {
+    if (census_.is_active() && now - published_time_ >= min_publication_gap && is_urgent(now)) {
       publish_state(now, outbox);
     }
     forward_signals(now, outbox);
@@ -99,13 +99,13 @@ class IncidentAggregator::Implementation {
 
   void handle_timer(GridTime now, Outbox& outbox) {
     expire_state(now);
-    if (is_active_ && now - published_time_ >= get_publication_gap(now)) {
+    if (census_.is_active() && now - published_time_ >= get_publication_gap(now)) {
       publish_state(now, outbox);
     }
     forward_signals(now, outbox);
   }
 
-  bool is_active() const { return is_active_; }
+  bool is_active() const { return census_.is_active(); }
   std::uint64_t get_rejected_count() const { return rejected_count_; }
 
  private:
@@ -123,10 +123,7 @@ class IncidentAggregator::Implementation {
   }
 
   void expire_state(GridTime now) {
-    if (now - disturbed_time_ > idle_timeout) {
-      is_active_ = false;
-      clock_.end_incident();
-    }
+    census_.expire_incident(now);
     notices_.expire_notice(now);
   }
 
@@ -146,63 +143,9 @@ class IncidentAggregator::Implementation {
     }
   }
 
-  void adopt_census(GridTime now, GridTime onset, GridTime time) {
-    if (!is_active_ || time > ledger_.get_census_time() + onset_tolerance) {
-      begin_census(now, onset, time);
-    } else if (time >= ledger_.get_onset() - onset_tolerance && onset < ledger_.get_onset() &&
-               ledger_.get_onset() - onset < signal_period) {
-      // Concentrators converge on the earliest onset, and so on one order.
-      ledger_.latch_order(onset);
-    }
-  }
-
-  void record_onset(GridTime now, FeederId sender, const wire::IncidentSignal& signal) {
-    const GridTime time = to_grid_time(signal.sample_ns());
-    // One relay alone cannot prolong an incident.
-    if (std::exchange(last_disturbed_feeder_, sender) != sender) {
-      disturbed_time_ = std::max(disturbed_time_, time);
-    }
-    const GridTime last_onset = to_grid_time(signal.last_onset_ns());
-    const bool is_counted = last_onset <= ledger_.get_census_time() + onset_tolerance;
-    if (is_counted && signal.is_ceiling_current()) {
-      last_loss_time_ = std::max(last_loss_time_, last_onset);
-    }
-    // If a peer has acknowledged the onset, its next share starts the incident here.
-    const bool is_new =
-        is_active_ ? !is_counted : signal.is_unacknowledged() || signal.is_status_lost();
-    if (is_new && evidence_.count_onset(sender)) {
-      begin_census(now, to_grid_time(signal.onset_ns()), time);
-    }
-  }
-
-  /// The latest onset that belongs to a confirmed loss's incident, or to the newest census.
-  GridTime get_incident_end() const {
-    return std::max(last_loss_time_ + incident_gap, ledger_.get_census_time() + onset_tolerance);
-  }
-
-  void begin_census(GridTime now, GridTime onset, GridTime time) {
-    // A new incident discards exclusions, which a notice for an earlier loss still relies on.
-    const wire::ShedNotice& notice = notices_.get_notice();
-    const bool has_earlier_notice = notice.rank() != 0 && to_grid_time(notice.issued_ns()) < onset;
-    const bool is_first_loss = !is_active_ || (!has_earlier_notice && onset > get_incident_end());
-    const bool is_new_incident =
-        !is_active_ || (is_first_loss && onset > ledger_.get_census_time() + signal_period);
-    // A cut-off relay takes its order from the first loss, and not from a line fault before it.
-    if (is_first_loss) {
-      ledger_.latch_order(onset);
-    }
-    if (is_new_incident) {
-      ledger_.begin_incident(time);
-    }
-    if (!is_active_) {
-      activation_time_ = now;
-      clock_.begin_incident();
-    }
-    // Relief depends on the first census only, because a later one already knows most failures.
-    const Duration round_trip = 2 * std::min<Duration>(floor_to_sample(now) - time, sample_period);
-    ledger_.begin_census(time, round_trip + (is_new_incident ? 0ms : routine_poll_extension));
+  void announce_census(GridTime now) {
     schedule_.record_census(now);
-    is_active_ = has_new_census_ = true;
+    has_new_census_ = true;
   }
 
   bool has_new_notice() const {
@@ -215,9 +158,8 @@ class IncidentAggregator::Implementation {
     const bool has_urgent_notice =
         has_new_notice() && notices_.get_notice().rank() - published_notice_.rank() >=
                                 grid_.feeders.size() / feeders_per_urgent_rank;
-    return has_new_census_ || has_urgent_notice ||
-
-           clock_.get_complete(now) > times_.complete || clock_.get_reported(now) > times_.reported;
+    return has_new_census_ || has_urgent_notice || clock_.get_complete(now) > times_.complete ||
+           clock_.get_reported(now) > times_.reported;
   }
 
   Duration get_publication_gap(GridTime now) const {
@@ -253,7 +195,8 @@ class IncidentAggregator::Implementation {
   /// Sends the peers what a top-up waits for, without the cost of a publication.
   void forward_signals(GridTime now, Outbox& outbox) {
     const bool is_opening_due = has_unshared_opening_ && now - shared_time_ >= min_publication_gap;
-    if (is_active_ && (is_opening_due || clock_.get_local_complete(now) > shared_complete_)) {
+    if (census_.is_active() &&
+        (is_opening_due || clock_.get_local_complete(now) > shared_complete_)) {
       send_shares(now, clock_.get_times(now), outbox);
     }
   }
@@ -262,8 +205,7 @@ class IncidentAggregator::Implementation {
     return ledger_.is_complete() && !times.has_gap;
   }
 
-  /// Whether another concentrator is down or lacks the load too, so that some relays would get
-  /// none.
+  /// Whether another concentrator is down or lacks the load too, which leaves relays with none.
   bool needs_partial_load() const {
     return ledger_.has_ranking() && !times_.has_gap &&
            std::ranges::count(times_.is_peer_current, true) + 1 < settings_.concentrator_count;
@@ -275,13 +217,13 @@ class IncidentAggregator::Implementation {
     shared_complete_ = clock_.get_local_complete(now);
     wire::IncidentShare header;
     header.set_sent_ns(to_nanoseconds(now));
-    header.set_first_sent_ns(to_nanoseconds(activation_time_));
+    header.set_first_sent_ns(to_nanoseconds(census_.get_activation_time()));
     header.set_as_of_ns(to_nanoseconds(times.as_of));
     header.set_complete_ns(has_reliable_load(times) ? to_nanoseconds(shared_complete_) : 0);
     header.set_order_id(ledger_.get_order_id());
     header.set_onset_ns(to_nanoseconds(ledger_.get_onset()));
     header.set_census_ns(to_nanoseconds(ledger_.get_census_time()));
-    header.set_disturbed_ns(to_nanoseconds(disturbed_time_));
+    header.set_disturbed_ns(to_nanoseconds(census_.get_disturbed_time()));
     *header.mutable_notice() = published_notice_;
     for (const auto& message : shares_.make_shares(header, ledger_)) {
       for (std::uint32_t index = 0; index < settings_.concentrator_count; ++index) {
@@ -299,7 +241,7 @@ class IncidentAggregator::Implementation {
     status.set_as_of_ns(to_nanoseconds(times_.as_of));
     status.set_census_ns(to_nanoseconds(ledger_.get_census_time()));
     status.set_onset_ns(to_nanoseconds(ledger_.get_onset()));
-    GridTime incident_end = get_incident_end();
+    GridTime incident_end = census_.get_incident_end();
     if (published_notice_.rank() != 0) {
       *status.mutable_notice() = published_notice_;
       incident_end = std::max(incident_end, now);
@@ -322,15 +264,11 @@ class IncidentAggregator::Implementation {
   FleetEvidence evidence_;
   StepPool steps_;
   NoticeMerger notices_{ledger_, evidence_};
-  FeederId last_disturbed_feeder_{max_feeder_count};
+  IncidentCensus census_{ledger_, clock_, evidence_, notices_};
   wire::ShedNotice published_notice_;
-  bool is_active_ = false;
   bool has_new_census_ = false;
   bool has_unshared_opening_ = false;
-  GridTime activation_time_ = distant_past;
-  GridTime last_loss_time_ = distant_past;  ///< The newest onset that a relay has confirmed.
-  FleetTimes times_;                        ///< Of the last publication.
-  GridTime disturbed_time_ = distant_past;
+  FleetTimes times_;  ///< Of the last publication.
   GridTime changed_time_ = distant_past;
   GridTime shared_complete_ = distant_past;
   GridTime shared_time_ = distant_past;

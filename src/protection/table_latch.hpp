@@ -36,7 +36,8 @@ struct ArmedPosition {
 /// incident omits the opened feeders, so its thresholds would shed the deficit twice.
 class TableLatch {
  public:
-  /// Ignores a table without an order, or whose row lacks a position for one.
+  /// Ignores a table without an order, or whose row lacks a position for one. With no fresh table,
+  /// also ignores a row that lists the relay as silent.
   void set_table(std::shared_ptr<const wire::TableHeader> header, const wire::TableRow& row,
                  MonotonicTime expiry);
 
