@@ -53,10 +53,44 @@ void refine_total(Gaussian apparent_mw, SourceEstimate& source) {
 
 }  // namespace
 
+double Posterior::add_group(const Hypothesis& hypothesis, const TrackedLoss& tracked,
+                            double total_weight) {
+  constexpr Duration ramp_proof_time = 120ms;
+  const Observation& observation = tracked.observation;
+  const Loss& loss = tracked.loss;
+  const std::size_t first_index = sources_.size();
+  // Before its third sample, a first loss shows nothing of its source.
+  const bool has_ramp = loss.count > 1 || observation.time - loss.onset >= 2 * sample_period;
+  if (has_ramp && hypothesis.weight > min_enumerated_weight * std::min(total_weight, 1.0)) {
+    estimate_sources(tracked, min_source_weight * total_weight / hypothesis.weight, sources_);
+  } else {
+    sources_.push_back(make_unknown_source(hypothesis.filter, loss, typical_evidence));
+  }
+  // A filter does not know that shed load cannot be negative.
+  const ShedShare shed_share = hypothesis.compute_shed_share();
+  const double weight =
+      hypothesis.weight *
+      std::max(1 - shed_share.value.get_probability_below(min_shed_share), min_hypothesis_weight);
+  for (SourceEstimate& source : std::span(sources_).subspan(first_index)) {
+    if (loss.count > 1) {
+      refine_total(hypothesis.filter.get_marginal(SwingFilter::lost_mw), source);
+    }
+    source.weight *= weight;
+  }
+  // Shed load hides the recovery that tells a further loss from a sag.
+  const bool has_signature =
+      hypothesis.has_step_signature(observation, tracked.dynamics.step_law) &&
+      (loss.count == 1 || hypothesis.step_free_count >= 2);
+  groups_.push_back({first_index, sources_.size() - first_index, shed_share,
+                     hypothesis.filter.get_marginal(SwingFilter::coupled_lost_mw), loss.count,
+                     loss.onset, hypothesis.get_last_step_time(observation.time),
+                     has_signature || observation.time - loss.onset >= ramp_proof_time});
+  return sum_weights(get_sources(groups_.back()));
+}
+
 void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const OperatingPoint& point,
                                 const SwingDynamics& dynamics, const Observation& observation) {
   constexpr std::size_t usual_source_count = 64;
-  constexpr Duration ramp_proof_time = 120ms;
   groups_.clear();
   sources_.clear();
   sources_.reserve(usual_source_count);
@@ -73,37 +107,9 @@ void Posterior::collect_sources(std::span<const Hypothesis> hypotheses, const Op
         hypothesis.weight < min_hypothesis_weight * std::min(total_weight, 1.0)) {
       continue;
     }
-    const std::size_t first_index = sources_.size();
-    // Before its third sample, a first loss shows nothing of its source.
-    const bool has_ramp = hypothesis.loss->count > 1 ||
-                          observation.time - hypothesis.loss->onset >= 2 * sample_period;
-    if (has_ramp && hypothesis.weight > min_enumerated_weight * std::min(total_weight, 1.0)) {
-      estimate_sources({point, dynamics, observation, hypothesis.filter, *hypothesis.loss},
-                       min_source_weight * total_weight / hypothesis.weight, sources_);
-    } else {
-      sources_.push_back(
-          make_unknown_source(hypothesis.filter, *hypothesis.loss, typical_evidence));
-    }
-    // A filter does not know that shed load cannot be negative.
-    const ShedShare shed_share = hypothesis.compute_shed_share();
-    const double weight =
-        hypothesis.weight *
-        std::max(1 - shed_share.value.get_probability_below(min_shed_share), min_hypothesis_weight);
-    for (SourceEstimate& source : std::span(sources_).subspan(first_index)) {
-      if (hypothesis.loss->count > 1) {
-        refine_total(hypothesis.filter.get_marginal(SwingFilter::lost_mw), source);
-      }
-      source.weight *= weight;
-      loss_weight += source.weight;
-    }
-    // Shed load hides the recovery that tells a further loss from a sag.
-    const bool has_signature = hypothesis.has_step_signature(observation, dynamics.step_law) &&
-                               (hypothesis.loss->count == 1 || hypothesis.step_free_count >= 2);
-    groups_.push_back(
-        {first_index, sources_.size() - first_index, shed_share,
-         hypothesis.filter.get_marginal(SwingFilter::coupled_lost_mw), hypothesis.loss->count,
-         hypothesis.loss->onset, hypothesis.get_last_step_time(observation.time),
-         has_signature || observation.time - hypothesis.loss->onset >= ramp_proof_time});
+    loss_weight +=
+        add_group(hypothesis, {point, dynamics, observation, hypothesis.filter, *hypothesis.loss},
+                  total_weight);
   }
   const double scale = 1 / (loss_weight + no_loss_probability_);
   no_loss_probability_ *= scale;

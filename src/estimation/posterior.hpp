@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "estimation/apparent_size.hpp"
 #include "estimation/deficit_estimate.hpp"
 #include "estimation/hypothesis.hpp"
 #include "estimation/shed_knowledge.hpp"
@@ -52,6 +53,9 @@ class Posterior {
   std::span<const SourceEstimate> get_sources(const Group& group) const {
     return std::span(sources_).subspan(group.first_source_index, group.source_count);
   }
+
+  /// Returns the weight of its sources. `total_weight` is that of the more probable hypotheses.
+  double add_group(const Hypothesis& hypothesis, const TrackedLoss& tracked, double total_weight);
 
   bool can_use(const ShedConfirmation& confirmation) const;
 

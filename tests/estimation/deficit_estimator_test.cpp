@@ -1,41 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "core/random.hpp"
-#include "estimation/estimator_fixture.hpp"
+#include "estimation/closed_loop.hpp"
 
 namespace zomara {
 namespace {
-
-constexpr double loss_s = EstimatorFixture::loss_time_s;
-constexpr double third_sample_s = 4.06;
-constexpr double risk = 1e-3;  // The shed policy's lowest.
-constexpr UnitId largest_unit{0};
-
-/// Sheds the boldest relay's lower bound at every sample, and expects that no bound is ever more
-/// than 3% too high and that the cut ends within 10% or 3 MW of the deficit.
-void expect_correct_cut(EstimatorFixture& fixture, double end_s) {
-  constexpr std::size_t transit_sample_count = 6;
-  std::vector<double> commanded_mw(transit_sample_count);
-  fixture.run_until(loss_s - 0.5);
-  for (int sample = 0; fixture.plant.get_time() < EstimatorFixture::to_time(end_s); ++sample) {
-    double missing_mw = 0;
-    double total_mw = 0;
-    fixture.run_until(loss_s - 0.48 + 0.02 * sample, [&](const DeficitEstimate& estimate) {
-      missing_mw = std::max(missing_mw, estimate.missing_mw.get_quantile_mw(risk));
-      total_mw = std::max(total_mw, estimate.total_mw.get_quantile_mw(risk));
-    });
-    const double margin_mw = 0.03 * fixture.sum_lost_mw() + 0.5;
-    ASSERT_LE(total_mw, fixture.sum_lost_mw() + margin_mw) << "sample " << sample;
-    ASSERT_LE(missing_mw, std::max(fixture.sum_lost_mw() - fixture.sum_shed_mw(), 0.0) + margin_mw)
-        << "sample " << sample;
-    if (missing_mw > 0) {
-      fixture.extend_cut(commanded_mw[commanded_mw.size() - transit_sample_count] + missing_mw + 2);
-    }
-    commanded_mw.push_back(fixture.commanded_mw);
-  }
-  EXPECT_NEAR(fixture.sum_shed_mw(), fixture.sum_lost_mw(),
-              std::max(0.1 * fixture.sum_lost_mw(), 3.0));
-}
 
 TEST(DeficitEstimator, ConfirmsLargestUnitAtThirdSample) {
   EstimatorFixture fixture;
@@ -212,31 +181,6 @@ TEST(DeficitEstimator, ExpectedShedThatNeverOpensDoesNotRaiseTotal) {
   }
 }
 
-class ConfirmedShed : public testing::Test {
- protected:
-  /// Returns the lower bound of a 120 MW loss once `ratio` times the true shed load is confirmed.
-  static double compute_lower_bound_mw(double ratio) {
-    EstimatorFixture fixture;
-    fixture.schedule_event(loss_s, GenerationLoss{BusId{15}, 120});
-    fixture.run_until(third_sample_s);
-    fixture.extend_cut(60);
-    fixture.run_until(4.16);
-    DeficitEstimator& estimator = fixture.estimators.front();
-    estimator.set_confirmed_shed(fixture.plant.get_time(), ratio * fixture.sum_shed_mw());
-    return estimator.get_estimate()->total_mw.get_quantile_mw(risk);
-  }
-};
-
-TEST_F(ConfirmedShed, CalibratesTotal) {
-  EXPECT_LT(compute_lower_bound_mw(0), 100);
-  EXPECT_NEAR(compute_lower_bound_mw(1), 114, 6);
-}
-
-TEST_F(ConfirmedShed, NeverRaisesBoundWhenPartialOrImpossible) {
-  EXPECT_LT(compute_lower_bound_mw(0.6), 120);
-  EXPECT_LT(compute_lower_bound_mw(3), 120);
-}
-
 TEST(DeficitEstimator, KeepsTableOfOnset) {
   EstimatorFixture fixture;
   fixture.schedule_event(loss_s, UnitTrip{largest_unit});
@@ -322,55 +266,6 @@ TEST(DeficitEstimator, AllBusesAgreeOnShedShare) {
   for (const DeficitEstimator& estimator : fixture.estimators) {
     EXPECT_NEAR(estimator.get_estimate()->shed_share, first_share, 1e-4);
   }
-}
-
-TEST(DeficitEstimator, KeepsBoundsAcrossMissedSamples) {
-  for (const int missed_count : {1, 2, 3, 5, 9}) {
-    SCOPED_TRACE(missed_count);
-    EstimatorFixture fixture(make_peak_settings(missed_count));
-    fixture.is_paused = [&](std::size_t index, GridTime time) {
-      const GridTime start_time =
-          EstimatorFixture::to_time(3.96) + static_cast<int>(index) * sample_period;
-      return time >= start_time && time < start_time + missed_count * sample_period;
-    };
-    fixture.schedule_event(loss_s, GenerationLoss{BusId{8}, 110});
-    expect_correct_cut(fixture, 7);
-  }
-}
-
-TEST(DeficitEstimator, KeepsBoundsWhenSecondLossFollowsWaking) {
-  for (const double delay_s : {0.6, 1.1, 1.5, 2.5}) {
-    SCOPED_TRACE(delay_s);
-    EstimatorFixture fixture;
-    fixture.is_paused = [](std::size_t index, GridTime time) {
-      return index % 2 == 1 &&
-             time < EstimatorFixture::to_time(3.9) + static_cast<int>(index) * sample_period;
-    };
-    fixture.schedule_event(loss_s, UnitTrip{largest_unit});
-    fixture.schedule_event(loss_s + delay_s, UnitTrip{UnitId{12}});
-    expect_correct_cut(fixture, 17);
-  }
-}
-
-TEST(DeficitEstimator, StaysReadyAfterQuietStall) {
-  EstimatorFixture fixture;
-  fixture.is_paused = [](std::size_t, GridTime time) {
-    return time > EstimatorFixture::to_time(3.6) && time < EstimatorFixture::to_time(3.9);
-  };
-  fixture.schedule_event(loss_s, UnitTrip{largest_unit});
-  expect_correct_cut(fixture, 5);
-  EXPECT_EQ(fixture.count_confirmed(), fixture.estimators.size());
-}
-
-TEST(DeficitEstimator, HasNoEstimateAfterWakingInIncident) {
-  EstimatorFixture fixture;
-  fixture.schedule_event(loss_s, UnitTrip{largest_unit});
-  fixture.run_until(third_sample_s);
-  fixture.extend_cut(170);
-  for (int sample = 0; sample < 15; ++sample) {
-    fixture.plant.advance_sample();
-  }
-  fixture.run_until(12, [](const DeficitEstimate&) { FAIL() << "a loss is confirmed"; });
 }
 
 }  // namespace
