@@ -135,6 +135,15 @@ reclosing announces nothing, so its view can still fail that check, although it 
 One of the 40 broke the order: a trip came 0.27 s after the table that first armed a reclosed feeder,
 and other relays acted on that table while its own relay did not. Such a feeder is now silent for one table.
 
+## Relays cut off during a restore
+
+A cut-off relay keeps the threshold of its last table, which omits all load restored since. At the next loss
+it therefore opens too early: 6 of 36 scenarios with 46 relays cut off 1 to 3 s into a restore, and a loss 10
+to 20 s later, broke the order. The relay cannot learn of the closings, so the restore now waits until such
+tables have expired, and none of the 36 breaks. The cost is up to 30 s more without supply whenever a relay
+fails for long during a restore, or just before it, because a crashed relay looks the same. The step that
+answers a request cannot wait, and a failure takes 1 s to notice, so a threshold can still be a step or two low.
+
 ## Manual shed
 
 Dispatch does not follow an opening, so a shed raises frequency until governors and secondary control

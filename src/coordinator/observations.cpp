@@ -4,6 +4,7 @@
 
 #include "coordinator/ranking.hpp"
 #include "core/error.hpp"
+#include "protocol/table_limits.hpp"
 #include "switching/attribution.hpp"
 #include "switching/switching.hpp"
 
@@ -63,6 +64,10 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
   }
   for (const RankedFeeder& entry : state.tables.get_current_ranking(context.now)) {
     context.ranking.push_back(entry.feeder);
+    SwitchingFeeder& feeder = context.feeders[to_index(entry.feeder)];
+    feeder.may_hold_old_table = !feeder.is_relay_reachable &&
+                                entry.state != wire::FEEDER_DISARMED &&
+                                fleet[entry.feeder].table_age < table_max_age;
   }
   for (const std::uint32_t feeder : list_blocked_feeders(state.settings, context.now)) {
     context.feeders[feeder].is_blocked = true;

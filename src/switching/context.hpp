@@ -16,6 +16,7 @@ namespace zomara {
 struct SwitchingFeeder {
   bool is_known = false;            ///< A reachable relay reads the breaker.
   bool is_relay_reachable = false;  ///< The feeder's own relay reports and receives tables.
+  bool may_hold_old_table = false;  ///< Its relay gets no tables, and may still act on its last.
   bool is_blocked = false;          ///< Protected or inhibited.
   BreakerState breaker;             ///< The newest reading.
   GridTime read_time;

@@ -5,6 +5,7 @@
 #include <limits>
 #include <optional>
 
+#include "protocol/table_limits.hpp"
 #include "switching/program.hpp"
 #include "switching/restore.hpp"
 
@@ -122,6 +123,17 @@ bool has_reread_breakers(const wire::SwitchingProgram& program, const SwitchingC
   });
 }
 
+/// A cut-off relay's threshold omits the load restored since its table, so it would open out of
+/// order at the next loss. The step that answers a request does not wait, and no step waits for
+/// longer than one table lasts.
+bool must_await_old_tables(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  return has_closed_since(program, to_grid_time(program.last_requested_ns())) &&
+         context.now < to_grid_time(program.last_switched_ns()) + table_max_age &&
+         std::ranges::any_of(context.feeders, [](const SwitchingFeeder& feeder) {
+           return feeder.may_hold_old_table && !feeder.breaker.is_open;
+         });
+}
+
 void record_pickup(double pickup_mw, const SwitchingContext& context, wire::SwitchingState& state) {
   auto& pickups = *state.mutable_recent_pickups();
   while (!pickups.empty() && is_in_telemetry(pickups[0], context)) {
@@ -164,8 +176,8 @@ std::string_view find_stop_reason(const SwitchingContext& context,
   if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
     return failed->refusal_reason;
   }
-  return feeders.available.empty() || !program.failed_feeders().empty() ? "feeders_unavailable"
-                                                                        : "timeout";
+  const bool were_unavailable = program.retry_count() > 0 || !program.failed_feeders().empty();
+  return feeders.available.empty() || were_unavailable ? "feeders_unavailable" : "timeout";
 }
 
 }  // namespace
@@ -218,7 +230,7 @@ bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& st
   wire::SwitchingProgram& program = *state.mutable_restore();
   // Missing measurements only delay a step: a new leader may still be catching up.
   if (!has_settled(program, context) || !has_reread_breakers(program, context) ||
-      find_failed_interlock(context, state, {})) {
+      must_await_old_tables(program, context) || find_failed_interlock(context, state, {})) {
     return false;
   }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);

@@ -74,6 +74,16 @@ TEST_F(Restore, RepeatedCommandChangesNothing) {
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2));
 }
 
+TEST_F(Restore, WaitsAfterItsFirstStepUntilACutOffRelaysTableHasExpired) {
+  context.feeders[8].may_hold_old_table = true;
+  run_restore({}, 29s);
+  EXPECT_EQ(steps.size(), 1);
+  advance_time(5s);
+  EXPECT_EQ(steps.size(), 2);
+  run_restore({}, 2s);
+  EXPECT_EQ(steps.size(), 3);
+}
+
 TEST_F(Restore, NeverClosesATaggedFeeder) {
   ASSERT_TRUE(apply_command(TagCommand{to_feeders({4})}).is_accepted);
   EXPECT_EQ(apply_command(RestoreCommand{.feeders = to_feeders({3, 4})}).reason, "tagged");
