@@ -22,6 +22,10 @@ constexpr Duration slow_cut_delay = 180ms;
 constexpr double overestimated_reach_share = 1.05;
 /// A local round seldom opens every silent relay, so it may pass the limit, up to 110%.
 constexpr double round_margin_share = 0.035;
+// With more than the first share of the deficit in doubt, relief must wait anyway. The cut then
+// leaves the second share for late openings.
+constexpr double blocking_share = 0.14;
+constexpr double late_opening_share = 0.04;
 /// Tabled load can be this many times what a calibrated trace shows shed.
 constexpr double max_shed_error_ratio = 1.1;
 /// More than a cut-off relay takes, and within the limit even if the median is 50% too high.
@@ -152,8 +156,12 @@ void ConnectedCut::subtract_silent_load(const LocalCut& local_cut, const Shortfa
                 std::min(margin_mw, get_load_in_range_mw(load.silent_closed(),
                                                          {usual_end_mw, uncertain.end_mw}));
   const double silent_mw = closed_mw + get_unobserved_mw(load, unobserved);
-  by_trace_ = missing.subtract_load(
-      0, silent_mw - std::max(lost_margin_mw, std::min(absent_mw, silent_mw)));
+  const double doubtful_mw = silent_mw - std::max(lost_margin_mw, std::min(absent_mw, silent_mw));
+  const double reserved_mw = is_calibrated && doubtful_mw > blocking_share * total.lower_mw
+                                 ? late_opening_share * total.lower_mw
+                                 : 0;
+  by_breakers_ = by_breakers_.subtract_load(0, reserved_mw);
+  by_trace_ = missing.subtract_load(0, doubtful_mw + reserved_mw);
 }
 
 bool ConnectedCut::includes_rank(std::uint32_t rank, double feeder_mw) const {

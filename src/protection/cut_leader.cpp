@@ -49,7 +49,7 @@ std::optional<LeadDecision> make_step(const LeadContext& context, GridTime time,
   }
   if (fleet.is_disconnected(now) &&
       position.get_threshold_mw() <
-          local_cut.rounds.add_step(time, local_cut.get_unconditional_mw(), step_mw)) {
+          local_cut.rounds.add_step(time, local_cut.unconditional.get_own_reach_mw(), step_mw)) {
     return LeadDecision{LeadAction::open_without_notice, position.rank};
   }
   return std::nullopt;
@@ -114,6 +114,9 @@ bool CutLeader::is_evaluation_due(GridTime last_onset, bool is_in_scope) const {
 std::optional<LeadDecision> CutLeader::extend_cut(const LeadContext& context) {
   const auto& [now, last_onset, position, fleet, local_cut] = context;
   const DeficitEstimate* estimate = estimator_.get_estimate();
+  if (estimate != nullptr) {
+    local_cut.unconditional.record_estimate(control_.get_sample_time(), *estimate);
+  }
   if (estimate == nullptr || !estimate->is_loss_confirmed) {
     return std::nullopt;
   }
@@ -177,7 +180,10 @@ std::optional<LeadDecision> CutLeader::decide_locally(const LeadContext& context
     return std::nullopt;
   }
   if (is_in_unconditional_cut(context, policy)) {
-    return make_tabled_cut(position);
+    // A relay that hears nothing may still be heard, and cannot count ranks that have returned.
+    return local_cut.unconditional.get_offset_mw() > 0 && fleet.is_disconnected(now)
+               ? LeadDecision{LeadAction::open_without_notice, position.rank}
+               : make_tabled_cut(position);
   }
   // A burst of sags can look like a loss and its cut, which breaker positions then disprove.
   const bool is_cut_disproved = fleet.has_current_load(now) && fleet.get_opened_mw() == 0;

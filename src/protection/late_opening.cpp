@@ -12,6 +12,7 @@ struct LatePass {
   std::int64_t index = 0;
   PromiseOdds odds;
   double max_covered_share = 0;
+  double slot_share = 0.04;  ///< Of the deficit: what adjacent cut-off ranks can open in one slot.
 };
 
 constexpr PromiseOdds make_odds(double min_promised_probability, double max_beyond_odds) {
@@ -23,8 +24,9 @@ constexpr PromiseOdds make_odds(double min_promised_probability, double max_beyo
 
 // Each pass gives every rank one slot, and the last slot opens its breakers within 2 s.
 // The less probable the promise, the further the cut must be from its limit.
-constexpr std::array<LatePass, 4> passes = {{{0, make_odds(0.4, 1), 1.09},
+constexpr std::array<LatePass, 5> passes = {{{0, make_odds(0.4, 1), 1.09},
                                              {1, make_odds(0.03, 1), 1.08},
+                                             {2, make_odds(0.03, 1), 1.09, 0.02},
                                              {2, make_odds(3e-3, 0.5), 1.065},
                                              {2, make_odds(1e-4, 0.5), 1.035}}};
 constexpr Duration first_slot_delay = 700ms;
@@ -32,8 +34,6 @@ constexpr Duration first_slot_delay = 700ms;
 constexpr Duration further_cut_duration = 500ms;
 constexpr std::int64_t slot_count = 4;
 
-// Shares of the deficit.
-constexpr double slot_share = 0.04;  ///< What adjacent cut-off ranks can open in one slot.
 /// Until the last pass, a relay waits for connected relays to complete the cut this far.
 constexpr double min_completed_share = 0.88;
 
@@ -41,24 +41,12 @@ constexpr double min_completed_share = 0.88;
 
 void LateOpening::update_loss(const ShedPolicy& policy) {
   const DeficitEstimate& estimate = policy.get_estimate();
-  const GridTime time = estimate.last_onset + policy.get_elapsed_time();
   // Close losses can be confirmed together, and then only their sum is known.
-  const Duration max_gap = posteriors_[1].time == distant_past ? max_joint_loss_gap : 0s;
-  if (estimate.last_onset - estimate.onset <= max_gap &&
-      time - posteriors_[1].time >= slow_evaluation_period) {
-    std::swap(posteriors_[0], posteriors_[1]);
-    posteriors_[1].time = time;
-    posteriors_[1].total_mw = estimate.total_mw;
+  const Duration loss_gap = estimate.last_onset - estimate.onset;
+  first_gap_ = first_loss_.is_empty() && loss_gap <= max_joint_loss_gap ? loss_gap : first_gap_;
+  if (loss_gap <= first_gap_) {
+    first_loss_.record_estimate(estimate.last_onset + policy.get_elapsed_time(), estimate);
   }
-}
-
-const Mixture& LateOpening::get_first_loss_mw(const DeficitEstimate& estimate) const {
-  if (estimate.last_onset == estimate.onset) {
-    return estimate.total_mw;
-  }
-  const bool uses_older =
-      posteriors_[1].time >= estimate.last_onset && posteriors_[0].time != distant_past;
-  return posteriors_[uses_older ? 0 : 1].total_mw;
 }
 
 bool LateOpening::is_due(const ShedPolicy& policy, const ArmedPosition& position) const {
@@ -74,13 +62,14 @@ bool LateOpening::is_due(const ShedPolicy& policy, const ArmedPosition& position
       position.preceding_mw > max_unconditional_share * policy.get_deficit_mw()) {
     return false;
   }
-  const double added_share = std::max(slot_share, position.load_mw / policy.get_deficit_mw());
-  const LossPosition loss_position{get_first_loss_mw(estimate), 0, position.preceding_mw,
-                                   position.load_mw};
+  const double own_share = position.load_mw / policy.get_deficit_mw();
+  const LossPosition loss_position{
+      loss_gap > 0s ? first_loss_.get_total_before_mw(estimate.last_onset) : estimate.total_mw, 0,
+      position.preceding_mw, position.load_mw};
   // After a further loss the covered share is less exact, so only a probable promise counts.
   return std::ranges::any_of(passes, [&](const LatePass& pass) {
-    return pass.index <= (loss_gap > 0s ? 0 : pass_index) &&
-           covered_share + added_share < pass.max_covered_share &&
+    return pass.index <= (loss_gap > first_gap_ ? 0 : pass_index) &&
+           covered_share + std::max(pass.slot_share, own_share) < pass.max_covered_share &&
            pass.odds.allows_opening(policy, loss_position);
   });
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <array>
-
+#include "protection/earlier_losses.hpp"
 #include "protection/shed_policy.hpp"
 #include "protection/table_latch.hpp"
 
@@ -18,15 +17,8 @@ class LateOpening {
   bool is_due(const ShedPolicy& policy, const ArmedPosition& position) const;
 
  private:
-  struct Posterior {
-    GridTime time = distant_past;
-    Mixture total_mw;
-  };
-
-  const Mixture& get_first_loss_mw(const DeficitEstimate& estimate) const;
-
-  /// The last two before a further loss, oldest first. The newer may already include it.
-  std::array<Posterior, 2> posteriors_;
+  EarlierLosses first_loss_;
+  Duration first_gap_{};  ///< Between the onsets that were confirmed together.
 };
 
 }  // namespace zomara

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 namespace zomara {
@@ -39,10 +40,12 @@ Duration get_tick_time(std::int64_t tick) {
   return LocalRounds::tick_offset + tick * LocalRounds::tick_period;
 }
 
-bool may_be_standalone_loss(const ShedPolicy& policy, double earlier_shed_mw) {
+bool may_be_standalone_loss(const ShedPolicy& policy) {
+  constexpr double min_median_ratio = 0.6;
   constexpr double min_probability = 1e-3;
-  return policy.get_estimate().total_mw.get_probability_below(
-             earlier_shed_mw + policy.get_standalone_loss_mw()) < 1 - min_probability;
+  const double standalone_mw = policy.get_standalone_loss_mw();
+  return policy.get_deficit_mw() > min_median_ratio * standalone_mw &&
+         policy.get_estimate().total_mw.get_probability_below(standalone_mw) < 1 - min_probability;
 }
 
 /// Whether a series can begin at `tick`, for a covered share within `margin` of `share`.
@@ -130,9 +133,7 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
   // A small loss is left to the governors. Connected relays can leave half of a feeder missing.
   return !input.is_disconnected ||
          (previous_tick >= 0 && !(input.has_missed_samples && tick_ == first_series_tick) &&
-          input.unconditional.get_reach_mw() > 0 &&
-          may_be_standalone_loss(policy,
-                                 reach_mw_ > 0 ? 0 : input.unconditional.get_earlier_shed_mw()) &&
+          may_be_standalone_loss(policy) &&
           missing_share * policy.get_deficit_mw() >
               policy.get_tolerance_mw(2 * input.position.load_mw));
 }
@@ -143,10 +144,17 @@ double LocalRounds::compute_own_reach_mw(const RoundInput& input) const {
   // Relays start from different reaches, so the number of feeders that a step opens is random.
   const double sigma_mw = std::sqrt(top_up_mw * std::max(0.0, input.position.load_mw));
   const double step_mw = usual_reach_ratio * std::max(top_up_mw - sigma_mw, top_up_mw / 2);
-  if (reach_mw_ > 0) {
-    return std::max(reach_mw_, input.unconditional.get_reach_mw()) + repeated_step_gain * step_mw;
-  }
   const Mixture& total = policy.get_estimate().total_mw;
+  if (reach_mw_ > 0) {
+    // Notices can have taken the cut further before the network failed.
+    const bool was_idle = series_ && !series_->has_probe_progress();
+    const double shed_mw = was_idle ? std::midpoint(1.0, usual_reach_ratio) *
+                                          policy.get_estimate().shed_share *
+                                          total.get_quantile_mw(initial_reach_quantile)
+                                    : 0;
+    return std::max({reach_mw_, input.unconditional.get_own_reach_mw(), shed_mw}) +
+           repeated_step_gain * step_mw;
+  }
   const double cut_mw =
       std::min(initial_reach_ratio * total.get_quantile_mw(initial_reach_quantile),
                initial_limit_ratio * total.get_quantile_mw(initial_limit_quantile) -

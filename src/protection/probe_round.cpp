@@ -21,7 +21,7 @@ constexpr Duration max_step_gap = 2 * sample_period;
 /// After a small step, the openings of other relays can follow this much later.
 constexpr Duration max_outlier_lead = 140ms;
 
-/// Running relays before this share of the deficit are already open.
+/// Running relays before this share of the deficit are usually open, so they share the last slot.
 constexpr double lowest_position_share = 0.45;
 
 /// Of what was missing. Less can come from a few relays beyond the end of the cut.
@@ -61,15 +61,23 @@ RankingRange ProbeRound::get_slot_range(Duration from, Duration to) const {
   return {get_front_mw(to) * compute_decay(sample_period), get_front_mw(from - sample_period)};
 }
 
+bool ProbeRound::is_due(Duration elapsed, double threshold_mw, double reach_mw) const {
+  return get_front_mw(elapsed) <=
+         std::min(std::max(threshold_mw, lowest_position_share * reach_mw), reach_mw);
+}
+
 bool ProbeRound::has_progress() const { return get_progress() > min_progress; }
 
 bool ProbeRound::has_ended(Duration elapsed, double deficit_mw) const {
-  if (!has_progress()) {
-    return get_front_mw(elapsed - breaker_confirmation_time) < lowest_position_share * deficit_mw;
+  const auto has_passed = [&](Duration delay) {
+    return get_front_mw(elapsed - delay) < lowest_position_share * deficit_mw;
+  };
+  if (!has_progress() || has_passed(2 * breaker_confirmation_time)) {
+    return has_passed(breaker_confirmation_time);
   }
   const bool is_decisive = get_progress() > min_decisive_share * (1 - initial_share_);
-  return (is_decisive && elapsed - step_time_ >= max_step_gap) ||
-         elapsed - get_mean_time() >= max_outlier_lead;
+  return elapsed - step_time_ >= max_step_gap &&
+         (is_decisive || elapsed - get_mean_time() >= max_outlier_lead);
 }
 
 Duration ProbeRound::get_mean_time() const {
@@ -83,10 +91,13 @@ double ProbeRound::compute_position_mw() const {
 }
 
 double ProbeRound::compute_reach_mw() const {
-  const double mw_per_share = compute_position_mw() / std::midpoint(initial_share_, covered_share_);
-  const double feeder_count = get_progress() * mw_per_share / (feeder_load_share * load_mw_);
-  return covered_share_ * mw_per_share *
-         std::exp(-max_feeder_error / std::sqrt(std::max(1.0, feeder_count)));
+  return compute_position_mw() * covered_share_ / std::midpoint(initial_share_, covered_share_);
+}
+
+double ProbeRound::compute_margin_ratio(double reach_mw) const {
+  const double shed_mw = reach_mw * get_progress() / covered_share_;
+  const double feeder_count = std::max(1.0, shed_mw / (feeder_load_share * load_mw_));
+  return std::exp(-max_feeder_error / std::sqrt(feeder_count));
 }
 
 }  // namespace zomara

@@ -20,8 +20,8 @@ class ProbeRound {
   /// Call it for every sample, until the round has ended.
   void record_share(Duration elapsed, double covered_share);
 
-  /// The lowest position whose time slot has begun by `elapsed`; infinite before the start.
-  double get_front_mw(Duration elapsed) const;
+  /// Whether the slot of a feeder at `threshold_mw` has begun, in a probe that passes `reach_mw`.
+  bool is_due(Duration elapsed, double threshold_mw, double reach_mw) const;
 
   /// The positions whose slots lie after `from` and not after `to`.
   RankingRange get_slot_range(Duration from, Duration to) const;
@@ -36,10 +36,14 @@ class ProbeRound {
   /// The mean position of the shed load. Requires `has_progress`, as does the next.
   double compute_position_mw() const;
 
-  /// A lower bound for the position at which a cut in exact order would shed the covered share.
+  /// The position at which a cut in exact order would shed the covered share.
   double compute_reach_mw() const;
+  /// The ratio of a lower bound for `reach_mw`, which that function gave, to its value.
+  double compute_margin_ratio(double reach_mw) const;
 
  private:
+  /// The lowest position whose time slot has begun by `elapsed`; infinite before the start.
+  double get_front_mw(Duration elapsed) const;
   Duration get_mean_time() const;
 
   double load_mw_;

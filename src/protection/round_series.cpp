@@ -12,7 +12,8 @@ constexpr int max_completed_count = 3;
 
 // Shares of the deficit.
 constexpr double min_fleet_progress = 0.03;
-constexpr double max_probe_share = 1.5;  ///< No probe sheds load at a higher mean position.
+constexpr double max_probe_progress = 0.5;  ///< After more, the last slot has hidden the positions.
+constexpr double max_probe_share = 1.5;     ///< No probe sheds load at a higher mean position.
 /// The probe leaves less shed only past a block of failed ranks, which connected relays replace.
 constexpr double min_probed_share = 0.62;
 constexpr double passed_share = 0.75;  ///< Running relays before it open by the first common round.
@@ -24,7 +25,7 @@ constexpr double max_reach_share = 1.5;
 constexpr double min_completed_share = 0.93;  ///< Connected relays can leave a feeder missing.
 
 /// The probe understates the reach by less, so a reach that grows more and sheds nothing is false.
-constexpr double max_idle_ratio = 1.45;
+constexpr double max_idle_ratio = 1.4;
 
 }  // namespace
 
@@ -40,10 +41,10 @@ double RoundSeries::run_round(const ShedPolicy& policy, double threshold_mw, dou
     probe_.record_share(elapsed, covered_share_);
     has_ended_ = is_fleet_acting(policy);
     if (!has_ended_ && !probe_.has_ended(elapsed, policy.get_deficit_mw())) {
-      const bool is_due = probe_.get_front_mw(elapsed) <= std::min(threshold_mw, probe_reach_mw_);
+      const bool is_due = probe_.is_due(elapsed, threshold_mw, probe_reach_mw_);
       return is_due && covered_share_ < min_completed_share ? probe_reach_mw_ : 0;
     }
-    has_ended_ = has_ended_ || !probe_.has_progress();
+    has_ended_ = has_ended_ || !probe_.has_progress() || probe_.get_progress() > max_probe_progress;
   }
   if (has_ended_ ||
       elapsed < round_time_ + (is_share_exact() ? 1 : 3) * breaker_confirmation_time) {
@@ -71,8 +72,12 @@ bool RoundSeries::advance_common_reach(const ShedPolicy& policy) {
   if (share < min_probed_share || round_count_ == max_round_count) {
     return false;
   }
-  common_reach_mw_ = round_count_ == 0 ? probe_.compute_reach_mw() : common_reach_mw_;
-  idle_start_mw_ = round_count_ == 0 || has_progress ? common_reach_mw_ : idle_start_mw_;
+  if (round_count_ == 0) {
+    idle_start_mw_ = probe_.compute_reach_mw();
+    common_reach_mw_ = probe_.compute_margin_ratio(idle_start_mw_) * idle_start_mw_;
+  } else if (has_progress) {
+    idle_start_mw_ = std::max(idle_start_mw_, common_reach_mw_);
+  }
   if (common_reach_mw_ >
       std::min(max_idle_ratio * idle_start_mw_, max_reach_share * get_highest_deficit_mw(policy))) {
     return false;

@@ -31,6 +31,7 @@ class RoundSeries {
   bool is_running() const { return !has_ended_; }
   /// While this is true, any other opening would falsify the start of the common reach.
   bool is_probing() const { return !has_ended_ && round_count_ == 0; }
+  bool has_probe_progress() const { return probe_.has_progress(); }
   bool is_predicted() const { return probe_reach_mw_ <= 0; }
 
  private:

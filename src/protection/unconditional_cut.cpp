@@ -29,6 +29,9 @@ constexpr double other_confirmation_ratio = 1.6;
 constexpr double max_median_share = 0.87;
 /// Connected relays pass this share of any relay's median before they are calibrated.
 constexpr double early_median_share = 0.66;
+/// A relay that is not open before this share is soon taken to be dead.
+constexpr double first_median_share = 0.5;
+static_assert(first_median_share > UnconditionalCut::certain_share);
 
 // A relay that stayed closed in the first share of an earlier cut has been replaced, and does not
 // open for a further loss. Its table can predate an earlier incident, so other relays assume so
@@ -38,6 +41,13 @@ constexpr double position_error_share = 0.04;
 /// Most relays confirm a large loss at once. If this share of it opens after all, the cut stays
 /// within the promised band.
 constexpr double early_absent_share = 0.05;
+
+/// Relative to the standalone loss. A smaller step can be load switching, and gets no cut.
+constexpr double min_cut_ratio = 0.2;
+constexpr Duration max_cut_duration = 1200ms;
+constexpr double incomplete_cut_share = 0.6;
+/// After this, only late openings add to the cut, because they take turns.
+constexpr double completed_cut_share = 0.93;
 
 /// The total includes a further loss a few samples before the onsets do. The shed share then falls.
 constexpr double min_share_ratio = 0.85;
@@ -49,11 +59,25 @@ constexpr PromiseOdds last_odds = {1e-3, 0.1, 0.9};
 
 }  // namespace
 
+void UnconditionalCut::record_estimate(GridTime time, const DeficitEstimate& estimate) {
+  if (estimate.last_onset <= std::max(estimate.onset, onset_)) {
+    earlier_losses_.record_estimate(time, estimate);
+  }
+}
+
 void UnconditionalCut::update_loss(const ShedPolicy& policy) {
   const DeficitEstimate& estimate = policy.get_estimate();
   if (estimate.last_onset > onset_) {
     if (estimate.last_onset > std::max(estimate.onset, onset_) + max_joint_loss_gap) {
-      earlier_shed_mw_ = estimate.shed_mw;
+      // Connected relays may have commanded the rest of the earlier cut.
+      const double earlier_mw =
+          earlier_losses_.get_total_before_mw(estimate.last_onset).get_quantile_mw(0.5) -
+          policy.get_credit_mw();
+      const bool is_cut_pending =
+          earlier_mw > min_cut_ratio * policy.get_standalone_loss_mw() &&
+          estimate.shed_mw < incomplete_cut_share * earlier_mw &&
+          estimate.last_onset < std::max(estimate.onset, onset_) + max_cut_duration;
+      earlier_shed_mw_ = is_cut_pending ? earlier_mw : estimate.shed_mw;
       offset_mw_ = std::max(promised_share * earlier_shed_mw_, round_reach_mw_);
     }
     onset_ = estimate.last_onset;
@@ -80,7 +104,14 @@ bool UnconditionalCut::covers_position(const ShedPolicy& policy, const ArmedPosi
   const double loss_mw = policy.get_deficit_mw() - earlier_shed_mw_;
   const double preceding_mw = std::max(0.0, position.preceding_mw - offset_mw_);
 
+  // Connected relays may be replacing this one, so only a loss that cannot wait for them counts.
+  const bool is_fleet_ahead = policy.get_elapsed_time() > long_window_duration ||
+                              earlier_shed_mw_ > min_cut_ratio * policy.get_standalone_loss_mw();
+  if (is_fleet_ahead && loss_mw < policy.get_standalone_loss_mw()) {
+    return false;
+  }
   if (!is_window_open(policy, position.preceding_mw) ||
+      policy.get_covered_share() > completed_cut_share ||
       position.preceding_mw + position.load_mw < replaced_share * earlier_shed_mw_ ||
       preceding_mw > max_median_share * loss_mw) {
     return false;
@@ -130,6 +161,12 @@ double UnconditionalCut::get_absent_mw(const ShedPolicy& policy, double first_ra
              : std::min(first_ranks_mw, early_absent_share * loss_mw);
 }
 
+double UnconditionalCut::get_own_reach_mw() const {
+  constexpr double usual_share = 0.75;
+  return own_reach_mw_.value_or(offset_mw_ > 0 ? offset_mw_
+                                               : usual_share / promised_share * reach_mw_);
+}
+
 void UnconditionalCut::record_own_reach(const ShedPolicy& policy, ArmedPosition position) {
   constexpr int bisection_count = 6;
   const Duration elapsed = policy.get_elapsed_time();
@@ -165,14 +202,17 @@ double UnconditionalCut::get_max_doubtful_mw(const ShedPolicy& policy, double pr
   if (policy.get_elapsed_time() >= delay) {
     return loss_mw;
   }
-  if (policy.get_elapsed_time() < short_window_duration ||
+  if (policy.get_elapsed_time() <= first_cut_delay ||
       other_large_loss_ratio * loss_mw < policy.get_large_loss_mw()) {
     return 0;
   }
-  // It stays inside the connected relays' first cut, which passes a large loss's lower bound.
-  const double lower_mw =
-      loss_mw > policy.get_large_loss_mw() ? policy.compute_total().lower_mw - earlier_shed_mw_ : 0;
-  return std::max(early_median_share * loss_mw, lower_mw);
+  if (policy.get_elapsed_time() < short_window_duration) {
+    return loss_mw > policy.get_large_loss_mw() ? first_median_share * loss_mw : 0;
+  }
+  // The connected relays' first cut passes the lower bound too, if they also find the loss large.
+  const double early_mw = early_median_share * loss_mw;
+  return std::max(early_mw, std::min(policy.compute_total().lower_mw - earlier_shed_mw_,
+                                     early_mw + loss_mw - policy.get_large_loss_mw()));
 }
 
 bool UnconditionalCut::is_window_open(const ShedPolicy& policy, double preceding_mw) const {

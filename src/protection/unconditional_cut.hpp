@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protection/earlier_losses.hpp"
 #include "protection/ranking_range.hpp"
 #include "protection/shed_policy.hpp"
 #include "protection/table_latch.hpp"
@@ -22,6 +23,9 @@ inline constexpr double calibrating_share = 0.1;
 /// can be replaced (journal/cut-off-relays.md).
 class UnconditionalCut {
  public:
+  /// Call it for every estimate, confirmed or not.
+  void record_estimate(GridTime time, const DeficitEstimate& estimate);
+
   /// Call it before the other members, whenever a loss is confirmed and `policy` is new.
   void update_loss(const ShedPolicy& policy);
 
@@ -44,12 +48,12 @@ class UnconditionalCut {
   /// The promised part of the ranking at the posterior median; 0 for a small loss.
   double get_reach_mw() const { return reach_mw_; }
 
+  /// Where the newest loss's part of the ranking begins.
   double get_offset_mw() const { return offset_mw_; }
-  double get_earlier_shed_mw() const { return earlier_shed_mw_; }
 
   /// Finds how far a feeder like that at `position` would have been covered.
   void record_own_reach(const ShedPolicy& policy, ArmedPosition position);
-  double get_own_reach_mw() const { return own_reach_mw_.value_or(reach_mw_); }
+  double get_own_reach_mw() const;
 
   /// Local rounds have passed `reach_mw`, so the cut for a further loss begins there.
   void record_round(double reach_mw) { round_reach_mw_ = reach_mw; }
@@ -60,16 +64,17 @@ class UnconditionalCut {
   double get_max_doubtful_mw(const ShedPolicy& policy, double preceding_mw) const;
   bool is_window_open(const ShedPolicy& policy, double preceding_mw) const;
 
-  GridTime onset_ = distant_past;  ///< Of the newest loss, as are the next four.
+  GridTime onset_ = distant_past;  ///< Of the newest loss, as are the next eight.
   Duration confirmation_delay_{};
   double first_cut_share_ = 0;  ///< What the trace showed shed by the end of the window.
-  double earlier_shed_mw_ = 0;
-  double offset_mw_ = 0;  ///< Where its part of the ranking begins.
+  double earlier_shed_mw_ = 0;  ///< For earlier losses, or about to be.
+  double offset_mw_ = 0;
   double shed_share_ = 0;
   GridTime growth_time_ = distant_past;  ///< When the total last grew with no new onset.
   double reach_mw_ = 0;
   std::optional<double> own_reach_mw_;
   double round_reach_mw_ = 0;
+  EarlierLosses earlier_losses_;
 };
 
 }  // namespace zomara

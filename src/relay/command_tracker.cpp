@@ -1,9 +1,13 @@
 #include "relay/command_tracker.hpp"
 
+#include <algorithm>
+
 namespace zomara {
 namespace {
 
 constexpr Duration max_command_lifetime = 1s;
+/// Two samples. A breaker that a later repeat opened could already have been replaced.
+constexpr Duration repeat_duration = 50ms;
 
 wire::OpeningCause to_cause(TripMode mode) {
   if (mode == TripMode::operator_command) {
@@ -42,7 +46,8 @@ wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count) c
 
 std::optional<BreakerCommand> CommandTracker::get_unexpired_trip(GridTime now) const {
   if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
-      now >= outstanding_->decision.command.expiry) {
+      now >= std::min(outstanding_->decision.command.expiry,
+                      outstanding_->command_time + repeat_duration)) {
     return std::nullopt;
   }
   return outstanding_->decision.command;

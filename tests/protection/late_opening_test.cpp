@@ -33,8 +33,9 @@ TEST(LateOpening, NeverOpensARankThatIsMoreProbablyBeyondTheCut) {
   EXPECT_FALSE(find_opening_time({100, 10}, 42));
 }
 
-TEST(LateOpening, AddsNothingToACutThatIsNearItsLimit) {
-  EXPECT_FALSE(find_opening_time({100, 10}, 24, 1.06));
+TEST(LateOpening, AddsToACutNearItsLimitOnlyLastAndNeverPassesTheLimit) {
+  EXPECT_EQ(find_opening_time({100, 10}, 24, 1.06), 1540ms);
+  EXPECT_FALSE(find_opening_time({100, 10}, 24, 1.075));
 }
 
 TEST(LateOpening, AppliesToTheFirstLossAndNotToASum) {
