@@ -8,6 +8,7 @@
 #include "config/fields.hpp"
 #include "config/node_config.hpp"
 #include "core/error.hpp"
+#include "input/fleet.hpp"
 #include "input/grid_files.hpp"
 #include "input/system_options.hpp"
 
@@ -15,7 +16,6 @@ namespace zomara {
 namespace {
 
 constexpr std::size_t max_host_count = 1000;
-constexpr std::uint32_t min_server_count = 3;
 constexpr std::uint32_t max_server_count = 32;
 
 /// Returns the dotted IPv4 address of `name`, or an empty string.

@@ -5,6 +5,7 @@
 
 #include "core/error.hpp"
 #include "input/files.hpp"
+#include "input/fleet.hpp"
 #include "input/grid_files.hpp"
 #include "input/system_options.hpp"
 #include "scenario/event_parser.hpp"
@@ -12,8 +13,6 @@
 
 namespace zomara {
 namespace {
-
-constexpr std::int64_t min_server_count = 3;
 
 void read_grid(const TomlTable& root, const std::filesystem::path& path, Scenario& scenario) {
   if (root.contains("grid")) {

@@ -133,7 +133,11 @@ void add_loss_during_restore(ScenarioDraft& draft, double start_s) {
   add_round_loss(draft, start_s);
   draft.add_event(EventType::restore, start_s + draft.draw_choice({0, 5, 30}));
   draft.add_event(EventType::restore, restore_s);
-  add_loss_with_faults(draft, restore_s + draft.draw_choice({0, 1, 2, 3, 5, 10, 20}));
+  const double loss_s = restore_s + draft.draw_choice({0, 1, 2, 3, 5, 10, 20});
+  // Relays that fail early in the restore keep a table that omits the reclosed feeders.
+  add_loss_with_faults(
+      draft, loss_s,
+      draft.draw_bernoulli(0.3) ? restore_s + 1 : loss_s + draw_fault_offset_s(draft));
 }
 
 /// The cheapest feeders change by up to 35%, within half of the headroom.
