@@ -14,8 +14,8 @@ Gaussian compute_slope_mw(const SwingFilter& filter) {
   return {std::max(slope_mw.mean, slope_mw.get_sigma()), slope_mw.variance};
 }
 
-/// Each relay has its own noise, so the boldest of hundreds has an unusual draw. The variance of a
-/// least-squares slope therefore counts twice.
+/// Each relay has its own noise, so the highest of hundreds of bounds is an outlier. The variance
+/// of a least-squares slope therefore counts twice.
 double compute_noise_margin_mw2(const TrackedLoss& tracked) {
   const double count =
       std::max((tracked.observation.time - tracked.loss.onset) / sample_period + 1.0, 3.0);

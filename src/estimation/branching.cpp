@@ -25,7 +25,14 @@ class BranchBuilder {
 
   void add_events() {
     add_edge();
-    add_power_steps(context_, parent_, children_);
+    if (may_have_shed_in_gap()) {
+      // The step may be what remains of a larger loss and of the load that was shed meanwhile.
+      Hypothesis base = parent_;
+      allow_shed_in_gap(base);
+      add_power_steps(context_, base, children_);
+    } else {
+      add_power_steps(context_, parent_, children_);
+    }
     if (parent_.is_in_sag) {
       // A copy, because adding children moves them.
       add_power_steps(context_, Hypothesis(add_sag_end()), children_);
@@ -38,12 +45,10 @@ class BranchBuilder {
       apply_level_correction(context_,
                              children_.add_child(parent_, log_prior::wrong_voltage_level));
     }
-    if (context_.observation.gap > 0s && parent_.can_have_shed(context_.observation.time)) {
-      allow_unseen_shed(
-          parent_.get_missing_mw() / 2,
-          children_.add_child(parent_,
-                              log_prior::steps_hidden_in_gap +
-                                  2 * std::log(context_.observation.gap / sample_period + 1.0)));
+    if (may_have_shed_in_gap()) {
+      allow_shed_in_gap(children_.add_child(
+          parent_, log_prior::steps_hidden_in_gap +
+                       2 * std::log(context_.observation.gap / sample_period + 1.0)));
     }
     if (!has_voltage_moved) {
       add_frequency_events(scores[0] < -max_noise_score ||
@@ -101,6 +106,14 @@ class BranchBuilder {
   }
 
  private:
+  bool may_have_shed_in_gap() const {
+    return context_.observation.gap > 0s && parent_.can_have_shed(context_.observation.time);
+  }
+
+  static void allow_shed_in_gap(Hypothesis& hypothesis) {
+    allow_unseen_shed(hypothesis.get_missing_mw() / 2, hypothesis);
+  }
+
   double get_edge_log_prior() const {
     if ((parent_.edge_history & 0b110) != 0) {
       return log_prior::further_edge;

@@ -26,6 +26,14 @@ TEST(Calibration, ShedsCorrectlyInEveryKindOfTrial) {
   }
 }
 
+TEST(Calibration, AllowsForLossAndShedLoadInOneGap) {
+  for (const std::uint64_t seed : {1361, 1890, 1924}) {
+    EXPECT_FALSE(
+        CalibrationTrial({TrialKind::sample_gap, {.seed = seed}}, {}).run_trial().is_harmful())
+        << seed;
+  }
+}
+
 TEST(Calibration, StaysSafeAtAnyVoltageNoise) {
   for (const double noise_pu : {1e-5, 1e-4, 1e-3, 1e-2}) {
     SCOPED_TRACE(noise_pu);

@@ -28,7 +28,7 @@ struct TrialResult {
   bool is_under_shed() const { return lost_mw >= 10 && shed_mw < lost_mw - get_band_mw(); }
 };
 
-/// A closed loop of the plant and 20 estimators, in which the boldest one sets the cut and 5% of
+/// A closed loop of the plant and 20 estimators, in which the highest bound sets the cut and 5% of
 /// the breakers are stuck. With an odd seed, every other estimator is told what has opened,
 /// and the fleet's step.
 class CalibrationTrial {

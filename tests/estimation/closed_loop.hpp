@@ -11,7 +11,7 @@ inline constexpr double third_sample_s = 4.06;
 inline constexpr double risk = 1e-3;  // The shed policy's lowest.
 inline constexpr UnitId largest_unit{0};
 
-/// Sheds the boldest relay's lower bound at every sample, and expects that no bound is ever more
+/// Sheds the highest lower bound at every sample, and expects that no bound is ever more
 /// than 3% too high and that the cut ends within 10% or 3 MW of the deficit.
 inline void expect_correct_cut(EstimatorFixture& fixture, double end_s) {
   constexpr std::size_t transit_sample_count = 6;
