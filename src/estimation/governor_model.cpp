@@ -3,14 +3,10 @@
 #include <algorithm>
 
 #include "core/prefetch.hpp"
+#include "dynamics/governor.hpp"
 
 namespace zomara {
 namespace {
-
-double compute_error_hz(double deviation_hz) {
-  constexpr double deadband_hz = 0.015;
-  return std::clamp(deviation_hz, -deadband_hz, deadband_hz) - deviation_hz;
-}
 
 double compute_lag_gain(double time_constant_s) {
   return std::min(1.0, sample_period_s / (time_constant_s + sample_period_s / 2));
@@ -20,10 +16,10 @@ double compute_lag_gain(double time_constant_s) {
 
 GovernorModel::GovernorModel(const OperatingPoint& point, const Baseline& baseline)
     : governors_(point.get_table().output_mw.size()),
-      initial_error_hz_(compute_error_hz(baseline.frequency_hz + baseline.governor_lag_hz -
-                                         point.get_nominal_hz())) {
+      initial_error_hz_(compute_governor_error_hz(baseline.frequency_hz + baseline.governor_lag_hz -
+                                                  point.get_nominal_hz())) {
   const double error_hz =
-      compute_error_hz(baseline.frequency_hz - point.get_nominal_hz()) - initial_error_hz_;
+      compute_governor_error_hz(baseline.frequency_hz - point.get_nominal_hz()) - initial_error_hz_;
   const TableSummary& table = point.get_table();
   for (std::size_t index = 0; index < governors_.size(); ++index) {
     if (!contains_unit(table.online_units, index)) {
@@ -41,7 +37,7 @@ GovernorModel::GovernorModel(const OperatingPoint& point, const Baseline& baseli
 }
 
 void GovernorModel::advance_sample(double deviation_hz) {
-  const double error_hz = compute_error_hz(deviation_hz) - initial_error_hz_;
+  const double error_hz = compute_governor_error_hz(deviation_hz) - initial_error_hz_;
   prefetch_range(governors_);
   total_mw_ = 0;
   for (Governor& governor : governors_) {

@@ -4,6 +4,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "dynamics/governor.hpp"
 #include "dynamics/network.hpp"
 
 namespace zomara {
@@ -145,12 +146,10 @@ TripModel::Values TripModel::decode_parameters(const Eigen::VectorXd& parameters
 }
 
 ArrayXd TripModel::compute_governor_demand_mw(const ArrayXd& speed_hz) const {
-  constexpr double deadband_hz = 0.015;
   ArrayXd demand_mw = ArrayXd::Zero(speed_hz.size());
   for (Eigen::Index index = 0; index < speed_hz.size(); ++index) {
     const Unit& unit = grid_.units[index];
-    const double error_hz =
-        std::clamp(speed_hz[index], -deadband_hz, deadband_hz) - speed_hz[index];
+    const double error_hz = compute_governor_error_hz(speed_hz[index]);
     const double headroom_mw = std::max(0.0, unit.max_mw - trip_.output_mw[index]);
     demand_mw[index] =
         std::clamp(error_hz * unit.max_mw / (unit.droop_pu * nominal_hz_),
