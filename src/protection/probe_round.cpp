@@ -17,6 +17,7 @@ constexpr double first_position_share = 0.6;
 constexpr Duration halving_time = 100ms;
 /// From the middle of a slot to the first sample that shows its opening, on average.
 constexpr Duration mean_opening_delay = 85ms;
+constexpr Duration min_opening_delay = 60ms;
 constexpr Duration max_step_gap = 2 * sample_period;
 /// After a small step, the openings of other relays can follow this much later.
 constexpr Duration max_outlier_lead = 140ms;
@@ -47,6 +48,11 @@ ProbeRound::ProbeRound(const ShedPolicy& policy, Duration start)
 
 void ProbeRound::record_share(Duration elapsed, double covered_share) {
   const double step = covered_share - std::exchange(covered_share_, covered_share);
+  if (elapsed < start_ + min_opening_delay) {
+    initial_share_ = covered_share;
+    early_progress_ += step;
+    return;
+  }
   weighted_time_s_ += step * to_seconds(elapsed);
   step_time_ = step > min_progress ? elapsed : step_time_;
 }

@@ -26,7 +26,9 @@ class ProbeRound {
   /// The positions whose slots lie after `from` and not after `to`.
   RankingRange get_slot_range(Duration from, Duration to) const;
 
-  /// The share of the deficit that has been shed since the start.
+  /// The share of the deficit that was shed after the start, but too soon for any slot.
+  double get_early_progress() const { return early_progress_; }
+  /// The share that has been shed since then.
   double get_progress() const { return covered_share_ - initial_share_; }
   bool has_progress() const;
 
@@ -51,6 +53,7 @@ class ProbeRound {
   Duration start_;
   double initial_share_;
   double covered_share_;
+  double early_progress_ = 0;
   double weighted_time_s_ = 0;  ///< The sum of each step of the share times its time.
   Duration step_time_{};        ///< Of the newest step.
 };

@@ -61,8 +61,10 @@ double RoundSeries::get_highest_deficit_mw(const ShedPolicy& policy) const {
 }
 
 bool RoundSeries::is_fleet_acting(const ShedPolicy& policy) const {
-  return probe_.get_progress() > min_fleet_progress + (is_predicted() ? min_progress : 0) &&
-         probe_.compute_position_mw() > max_probe_share * get_highest_deficit_mw(policy);
+  const double min_share = min_fleet_progress + (is_predicted() ? min_progress : 0);
+  return probe_.get_early_progress() > min_share ||
+         (probe_.get_progress() > min_share &&
+          probe_.compute_position_mw() > max_probe_share * get_highest_deficit_mw(policy));
 }
 
 bool RoundSeries::advance_common_reach(const ShedPolicy& policy) {

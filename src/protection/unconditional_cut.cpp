@@ -11,8 +11,8 @@ namespace {
 /// By then the first openings have calibrated the connected relays, which are completing the cut.
 constexpr Duration window_duration = 180ms;
 // If the first cut of a large loss sheds little, a block of ranks has failed. The window is then
-// short, so that connected relays can replace the block sooner. A relay ends
-// its own below the first share, and expects other relays to below the second.
+// short, so that connected relays can replace the block sooner. A relay ends its own below the
+// first share, and expects other relays to below the second.
 constexpr double own_failed_cut_share = 0.58;
 constexpr double other_failed_cut_share = 0.54;
 /// A loss that is this many times the smallest large loss is large to other relays too.
