@@ -98,3 +98,54 @@ failed were still broken. These parts were not measured apart.
 | The bold rule only without a status | A relay cut off just after the census held one for 280 ms. It must now be under 80 ms old. |
 | Late openings judged on the sum of two losses | 53.9 MW for 19.3 + 22.5 |
 | The unconditional cut at a second loss, in a connected relay | Its notice opened 15 lower ranks that had returned: 45 MW for 35. It now gives a status 80 ms. |
+
+## Third design
+
+The bold rule at 120 ms then caused most order failures. It assumed that openings were calibrating the connected relays by
+then. With 20 ms of delay their top-up comes at about 250 ms.
+
+**Invariant.** At each sample, a cut-off relay opens only as far as connected relays will have commanded within the order
+allowance. Before calibration that is 66% of its median or its lower bound; afterward it is nearly the whole deficit.
+
+Even with isolated relays placed at 45 to 140% of the deficit, none of 1,000 scenarios broke the order. So 1,493 whole-fleet
+trips of 15 to 170 MW, 41% of them with 10 to 20 ms of delay, ran with one extra relay in each substation that heard nothing and
+operated nothing. Rules were scored on its quantiles, at every position, against the real times of the fleet's commands.
+The table is for the 1,354 trips with no line fault; "ahead" and "short" are mean MW, as above.
+
+| The bold rule at | Ahead, from 75 MW | Short | Ahead, under 75 MW | Short |
+|---|---|---|---|---|
+| 100 ms | 0.0023 | 0.138 | 0.0112 | 0.239 |
+| 120 ms | 0.0009 | 0.093 | 0.0058 | 0.076 |
+| 140 ms | 0.0001 | 0.071 | 0.0016 | 0.029 |
+| **180 ms** | **0.0000** | **0.053** | **0.0000** | **0.014** |
+| 120 ms, to 66% of the median | 0.0000 | 1.203 | 0.0003 | 0.152 |
+| 120 ms, to the 0.1% quantile | 0.0000 | 0.357 | 0.0038 | 0.331 |
+
+Waiting serves both promises. Its only cost is that a dead block is replaced 60 ms later, which would take `relief_cheapest`
+past 350 ms. But every trace shows such a block, as a first cut that sheds little. Only then does the window end at 120 ms, with
+the last two rows as its bold rule. Over all 1,493 trips, "ahead" fell from 0.0024 to 0.0002 MW and "short" rose from 0.046 to
+0.053 MW. The p99 of `relief_cheapest` went from 331 to 330 ms in 200 trips, and that of `relief` from 232 to 234 ms in 400.
+
+The pooled voltage step came later and made the connected first cut larger. On 1,200 new trips the same scoring then gave
+0.0008 MW for the old rule and 0.0005 MW for the new one. The three largest of the four remaining trips had 20 ms of delay and a
+loss of 52 to 64 MW, which a cut-off relay overestimated by 17 to 55%. The lower bound now applies gradually above 78 MW, which
+was not scored again.
+
+Wrong guess: that the share shed at 120 ms would show when the bold rule is safe. A late fleet also sheds little by then, and
+that is the dangerous case. Conditions on it left 0.0030 to 0.0046 of 0.0048 MW.
+
+### Other failures of that round
+
+| Failure | Cause | Fix |
+|---|---|---|
+| 108.5 MW for 90.7; 125.9 for 104.8 | After a pause of 47 to 79 ms, a block confirmed the loss late and opened as it was being replaced | A relay that missed two samples since the onset takes no unconditional cut, late opening or first series. Barring it only after 120 ms was not enough. |
+| A relay in the first 60% stayed closed, twice | Less probable late openings, or a cut at its limit, had used the margin | The margin that a late opening needs grows as its probability falls. With over 14% in doubt, connected relays leave 4%. |
+| 56.4 MW for 51.0 | Late openings for the sum of two small losses | They use the posterior from before the further loss |
+| 45.5 MW for 37.9 | At a further loss, a block saw nothing shed yet and cut for the sum | For 1.2 s it takes the earlier loss as cut. A further loss under 39 MW is left to the fleet or the rounds. |
+| 109.0 MW for 91.5 | The total included a further loss two samples before the onsets did, so silent load was not in doubt | A fall of the shed share reopens the window |
+| 83.4 MW for 71.7; 55.5 for 46.1 | The notice of an unconditional cut opened ranks that had returned | The last status counts them; with none, no notice is sent |
+| 75.0 MW for 68.0 | A block that overestimated opened to 97% | Once calibrated, connected relays doubt silent load to 105% |
+| 91.0 MW for 81.6 | A repeated command opened freed breakers that had been taken as dead | Two repeats instead of up to four |
+
+Leaving a small further loss to the rounds has a cost with no network. For two losses of 10 to 45 MW, median relief went from
+0.5 s (40 trips) to 1.0 s (200 trips), and trips with a gap in the order from 18% to 60%. None broke a promise.

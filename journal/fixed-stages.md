@@ -33,3 +33,10 @@ is as accurate as any.
 their phase shifts raise the reading by about 0.05 Hz, so in 2 of 100 runs with long outages a relay stayed
 closed although true frequency was below its stage. The timer now pauses within 0.1 Hz above the threshold.
 Both runs then held, as did 72 further trips on fixed stages. The tables above predate this change.
+
+**Stages for a further loss.** An adaptive cut opens the feeders of the upper stages. When the tables then expired and a second loss
+took the sum to 270 of about 450 MW, the rest of the 50% was too little, and the grid collapsed. With 13 more stages of the same series, to 76%,
+its nadir is 48.04 Hz. The first 25 are unchanged.
+
+**A burst of line faults.** Phase jumps in consecutive samples kept one reading low for the four samples of the delay, and 16 feeders opened
+with no loss. A stage now also needs a copy of the reading, limited to 8 Hz/s, to be below its threshold. That delays no real fall.

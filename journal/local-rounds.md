@@ -57,3 +57,35 @@ Rounds therefore have fixed times, and connected relays follow the same schedule
 
 With `--set use_step_evidence=false` the share is not common. 8 of 80 trips broke a promise and 43% had gaps, against 4 of
 40 and 38% before these changes.
+
+## A probe instead of the parity
+
+The parity rounds had two faults. They began at 440 ms for every loss, and the window of a small loss settles at 340 ms, so
+connected relays had no time between the two: cut-off relays completed the cut (48.5 MW for 43.8), or met a top-up (50.8 MW
+for 45.0). And the common reach began up to a factor of 2 too low, which cost idle rounds.
+
+The first round now passes down the ranking, 100 ms for each halving of the position. The mean time of the shed load gives every
+relay the mean position of that load, and with the shed share, the tabled MW for each unit of share, failed relays included. The
+slots are exact common knowledge, so connected relays doubt only the positions whose slots are near. A 45 MW loss has its slots at
+about 650 ms, after they have finished. The probe also adds one standard deviation of feeders less than is missing.
+
+| `blackout`, 400 trips from seed 2000 | Broken | Trips with a gap | Relief p50, ms |
+|---|---|---|---|
+| Parity, on the build above | 0 | 2.5% | 822 |
+| Probe | 0 | 3 trips | 725 |
+
+On one build, with 300 and 600 trips of 40 to 170 MW, half of them with no unit, p50 went from 807 to 721 ms, p99 from 1,307 to 911 ms,
+and gaps from 5.7% to 2.8%. With a line fault in each trip and late relays in a third, gaps stayed near 20%.
+
+| What failed on the way | Fix |
+|---|---|
+| 48.4 MW for 44.4: a round aimed at 104%, and one feeder is 6% | The target is lower by one feeder |
+| The test for a stalled cut looked back to 240 ms, saw the openings of the 180 ms sample, and delayed the series by 800 ms | The first series looks back 100 ms |
+| Connected relays shed 1% just before each series, took it for the probe, and waited 1 to 2 s | Load that opens too soon for any slot is not the probe's, and an idle reach stops at 1.4 times the probe's result |
+| 49.5 MW for 43.5: a phase spike counted as a critical frequency, so connected relays stopped predicting the series | The three samples before it must be low too |
+| 11 of 150 pairs of small losses over-shed: a probe from position 0 took so long that the rounds began inside it, or it assumed an unconditional cut that had not run | The lowest positions share one slot, and a probe starts from the relay's real reach |
+| 89.4 MW for 100, when the network failed just after a first cut that notices had extended | After an idle probe, the next starts at the load that the trace shows shed |
+| 6 of 80 trips with voltage noise or no step evidence over-shed, because that share shows openings late | A share that ever falls triples the period of the rounds. 1 of those 80, and 2 of 40 on a later build, end just under 90% instead; the parity rounds broke none of the 80. |
+
+Rejected on paper: a reference block of known MW that opens at its own time, because 10% of failed relays in 15 feeders is an error
+of 8%; and a later start for small losses, because relays disagree on which losses are small.

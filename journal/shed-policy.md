@@ -126,3 +126,53 @@ table without the incident's order and could not follow its notices: 72 MW was s
 | Tables carry the ended order for 11.5 s instead of 1.5 s | 32, on the 35 s limit of `set_price`; the order held |
 | A relay keeps the table that it latched at the previous onset | 37 |
 | **A relay keeps the last table with the ended order, and adopts it when a status names that order** | **0** |
+
+## The phase of the swing
+
+A step at a fixed 9 s adds to a swing whose crest is later, or whose period is short. After three trips, tabled inertia made it
+24 MW, and frequency reached 51.2 Hz. Connected and cut-off relays could also both take it (173 MW for 156).
+
+Rules were first compared on a single-bus model of the governors, with random commitments and losses. Each cell counts the trips
+that fall below 49.8 Hz between 10 and 22 s.
+
+| Rule | Night, of 3,217 | Small island, of 2,739 |
+|---|---|---|
+| None | 17 | 61 |
+| At 9 s | 1 | 35 |
+| **As frequency falls through nominal, or at the end of the incident** | **1** | **2** |
+| Only at 49.815 Hz, after the incident | 5 | 36 |
+| At 1 s, after a deep fall | 7 | 66 |
+| At 4 s, after a deep fall | 23 | 73 |
+
+On the real plant the gain was smaller, because one feeder of the small island is most of the limit: missed recoveries fell from 19 to 13
+of 1,500. A connected step may now pass the deficit by 2.3 MW. With that and later changes, broken `protection`
+scenarios there went from 13 to 3 of 600 (`--seed 5000`), and `blackout` seed 1495 has its trough at 49.85 Hz.
+
+A crest after 9 s remains. With 130 to 170 MW lost at night, no network and up to three fast units off, 6 of 60 trips fell to between 49.71
+and 49.78 Hz (5 with the fixed step). The effective moment is then near 12 s, when no opening is allowed at 50 Hz.
+
+The step at 1 s is used only when the table can expire before the swing. A target of 104.5% lifted one such trough from 49.768 to 49.793 Hz,
+and with 106% none of 42 such trips broke a promise.
+
+## A manual shed during a loss
+
+The trace cannot tell an operator's opening from the cut, so the cut was short by that load. 32 of 150 scenarios with a manual shed up
+to 2 s before a loss broke the promise, some with no fault: a breaker that is already moving cannot be stopped.
+
+| Change | Broken |
+|---|---|
+| A relay signals the cause, and the cut adds that load. A relay that has just started or woken refuses the order. | 8 of 150, 5 of them over-sheds |
+| Statuses list that load separately, so it is never merged with the cut across an onset. An opening at the sample of the onset counts half, and does not calibrate. The signal precedes the command, and outlasts a restart. | 5 of 200, none an over-shed |
+
+The estimator and the coordinator changed between the rows too. Of the five, one was a paused block that never saw frequency fall, ignored
+each notice for 400 ms, and so stalled the cut; such a relay now says that it cannot follow. Three are losses of 10 to 16 MW that are never confirmed.
+
+## Slow decline
+
+With load 32 MW past capacity and no loss, frequency sank to the fixed stages with no slow round, because the estimator found a new onset
+every 0.7 s and the round waits 3 s after one. It now counts from the start of the under-frequency, and the nadir is 49.15 Hz.
+
+## Not done: a larger first cut
+
+`largest-unit-trip.toml` needs a top-up, and so 200 ms, because 14% of the load in its first cut has failed. Letting awaited load pass the
+limit would avoid that, but awaited relays are often only late or cut off, and then open. It was not tried.

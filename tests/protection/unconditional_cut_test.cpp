@@ -51,6 +51,33 @@ TEST_F(UnconditionalCutTest, PassesItsLowerBoundOnlyOnceConnectedRelaysAreCalibr
   EXPECT_FALSE(covers_rank(39, 180ms, 0.4));
 }
 
+TEST_F(UnconditionalCutTest, AddsNothingToACompletedCut) {
+  EXPECT_TRUE(covers_rank(33, 180ms, 0.9));
+  EXPECT_FALSE(covers_rank(33, 180ms, 0.95));
+}
+
+TEST_F(UnconditionalCutTest, LeavesAnEarlierLossToTheFleetWhileItsCutCanBeInTransit) {
+  for (const Duration gap : {400ms, 2000ms}) {
+    cut = {};
+    loss = GaussianLoss(20, 1);
+    cut.record_estimate(start_time + 200ms, loss.estimate);
+    loss = GaussianLoss(42, 1);
+    loss.estimate.last_onset += gap;
+    EXPECT_EQ(covers_rank(8, 40ms), gap > 1s);
+  }
+}
+
+TEST_F(UnconditionalCutTest, SilentRanksAreUncertainAgainWhenTheTotalGrowsBeforeItsOnset) {
+  const auto is_uncertain = [&](Duration elapsed, double shed_share) {
+    const ShedPolicy policy = loss.make_policy(elapsed, shed_share);
+    cut.update_loss(policy);
+    return !cut.get_uncertain_range(policy, 100, start_time + elapsed - 100ms).is_empty();
+  };
+  EXPECT_TRUE(is_uncertain(40ms, 0));
+  EXPECT_FALSE(is_uncertain(500ms, 0.9));
+  EXPECT_TRUE(is_uncertain(520ms, 0.4));
+}
+
 TEST_F(UnconditionalCutTest, EveryRankThatOpensIsUncertainUntilItsSampleHasSettled) {
   for (const double deficit_mw : {40, 60, 85, 110, 170}) {
     for (const double shed_share : {0.2, 0.56, 0.7}) {
