@@ -63,10 +63,11 @@ The first two changes, which were not measured apart, removed all 12 failures. 4
 one restore failure: a restore that a manual shed ended was accepted although a substation had become
 unreachable. After that fix and a stricter verdict, 600 further scenarios broke no promise on restore,
 prices, tables, the log or views, under both our verdict and an independent checker. Five of them shed too
-little automatically, each with a manual step that opened within 70 ms of the loss.
+little automatically, each with a manual step that opened within 70 ms of the loss. A last 240, at
+commit `1ca9a3d`, broke nothing.
 
 ## Limits
 
 - An opening is dated by the next sample. One up to 20 ms before a request can count as later, and stays open.
 - Of two price changes at one instant, the later in the file wins. The independent checker expects the
-  first, so the generator's last 600 scenarios keep price changes 20 ms apart.
+  first, so the generator's last 840 scenarios keep price changes 20 ms apart.

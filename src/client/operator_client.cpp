@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "core/feeder_names.hpp"
+#include "client/response_decoder.hpp"
 
 namespace zomara {
 namespace {
@@ -22,17 +22,6 @@ constexpr Duration command_deadline = 30s;
 constexpr Duration log_completion_timeout = 30s;
 constexpr Duration export_timeout = log_completion_timeout + 10s;
 
-GridTime decode_time(const Json& seconds) {
-  return GridTime(1us * std::llround(seconds.is_null() ? 0 : seconds.get<double>() * 1e6));
-}
-
-RankingState decode_state(const Json& name) {
-  if (name == "armed") {
-    return RankingState::armed;
-  }
-  return name == "silent" ? RankingState::silent : RankingState::disarmed;
-}
-
 }  // namespace
 
 class OperatorClient::Implementation {
@@ -40,7 +29,7 @@ class OperatorClient::Implementation {
   Implementation(const Grid& grid, std::uint32_t coordinator_count, std::string token,
                  RunRecord& record)
       : grid_(grid),
-        feeder_names_(grid),
+        decoder_{FeederNames(grid)},
         token_(std::move(token)),
         record_(record),
         failover_(coordinator_count) {}
@@ -80,7 +69,7 @@ class OperatorClient::Implementation {
     } else if (phase_ == Phase::awaiting_log) {
       poll_json("/log?limit=0", [this](const Json& log) {
         if (phase_ == Phase::awaiting_log && log.at("is_complete") &&
-            decode_time(log.at("oldest_reading_s")) >= export_time_) {
+            ResponseDecoder::decode_time(log.at("oldest_reading_s")) >= export_time_) {
           export_record();
         }
       });
@@ -114,21 +103,6 @@ class OperatorClient::Implementation {
     });
   }
 
-  double to_scenario_seconds(GridTime time) const { return to_seconds(time - time_zero_); }
-  double decode_seconds(const Json& time) const { return to_scenario_seconds(decode_time(time)); }
-
-  FeederId decode_feeder(const Json& name) const {
-    return feeder_names_.get_feeder(name.get_ref<const std::string&>());
-  }
-
-  std::vector<FeederId> decode_feeders(const Json& names) const {
-    std::vector<FeederId> feeders;
-    for (const Json& name : names) {
-      feeders.push_back(decode_feeder(name));
-    }
-    return feeders;
-  }
-
   void update_leader(const Json& body) {
     const Json& leader = body.at("leader");
     leader_ = leader.is_null() ? std::nullopt : std::optional(leader.get<std::uint32_t>());
@@ -147,20 +121,18 @@ class OperatorClient::Implementation {
     read_json(fmt::format("/tables/{}/ranking", version), [this](const Json& ranking) {
       ranking_.emplace();
       for (const Json& row : ranking.at("items")) {
-        ranking_->push_back(decode_feeder(row.at("feeder")));
+        ranking_->push_back(decoder_.decode_feeder(row.at("feeder")));
       }
     });
   }
 
   bool record_view(const CallAttempt& attempt) {
-    ViewRow row{.sent_s = to_scenario_seconds(attempt.sent_time),
-                .received_s = to_scenario_seconds(attempt.end_time),
+    ViewRow row{.sent_s = decoder_.to_scenario_seconds(attempt.sent_time),
+                .received_s = decoder_.to_scenario_seconds(attempt.end_time),
                 .is_ok = attempt.has_status(200)};
     if (row.is_ok) {
       const Json view = Json::parse(attempt.response->body);
-      row.as_of_s = decode_seconds(view.at("as_of_s"));
-      row.open = decode_feeders(view.at("open"));
-      row.unknown = decode_feeders(view.at("unknown"));
+      decoder_.decode_view(view, row);
       update_leader(view);
       view_coordinator_ = attempt.coordinator;
     }
@@ -172,8 +144,9 @@ class OperatorClient::Implementation {
   void send_command(GridTime now, const std::string& type, const std::string& path, Json body,
                     ClientOutput& output) {
     const std::size_t index = record_.commands.size();
-    record_.commands.push_back({type, to_scenario_seconds(now), to_scenario_seconds(now)});
-    body["request_id"] = fmt::format("scenario-{}-{}", to_nanoseconds(time_zero_), index);
+    record_.commands.push_back(
+        {type, decoder_.to_scenario_seconds(now), decoder_.to_scenario_seconds(now)});
+    body["request_id"] = fmt::format("scenario-{}-{}", to_nanoseconds(decoder_.time_zero), index);
     body["operator"] = "scenario";
     body["issued_s"] = to_seconds(now.time_since_epoch());
     HttpRequest request = make_request(path);
@@ -181,7 +154,7 @@ class OperatorClient::Implementation {
     request.body = body.dump();
     const auto record_outcome = [this, index](const CallAttempt& attempt) {
       CommandRow& row = record_.commands[index];
-      row.received_s = to_scenario_seconds(attempt.end_time);
+      row.received_s = decoder_.to_scenario_seconds(attempt.end_time);
       if (attempt.is_conclusive()) {
         row.is_accepted = attempt.has_status(200);
         row.reason = *row.is_accepted ? "" : Json::parse(attempt.response->body).at("reason");
@@ -205,10 +178,8 @@ class OperatorClient::Implementation {
     const auto record_page = [this, deadline](const Json& page) {
       const TableVersion recorded_version = get_last_version();  // Two reads can overlap.
       for (const Json& row : page.at("items")) {
-        const TableVersion version = row.at("version");
-        if (version > recorded_version) {
-          record_.tables.push_back({version, decode_seconds(row.at("measured_s")),
-                                    decode_seconds(row.at("committed_s"))});
+        if (const auto table = decoder_.decode_table(row); table.version > recorded_version) {
+          record_.tables.push_back(table);
         }
       }
       if (page.at("has_more")) {
@@ -221,15 +192,7 @@ class OperatorClient::Implementation {
   void read_ranking(TableVersion version) {
     read_json(fmt::format("/tables/{}/ranking", to_index(version)),
               [this, version](const Json& body) {
-                std::vector<RankingRow> rows;
-                for (const Json& row : body.at("items")) {
-                  rows.push_back({.rank = row.at("rank"),
-                                  .feeder = decode_feeder(row.at("feeder")),
-                                  .state = decode_state(row.at("state")),
-                                  .mw = row.at("load_mw"),
-                                  .continuity_price = row.at("continuity_price")});
-                }
-                record_.rankings[version] = std::move(rows);
+                record_.rankings[version] = decoder_.decode_ranking(body);
               });
   }
 
@@ -237,11 +200,7 @@ class OperatorClient::Implementation {
     read_json(fmt::format("/log?limit=1000&offset={}", record_.log.size()),
               [this](const Json& page) {
                 for (const Json& row : page.at("items")) {
-                  const Json estimate = row.value("estimate_mw", Json());
-                  record_.log.push_back(
-                      {decode_feeder(row.at("feeder")), row.at("operation_count"),
-                       decode_seconds(row.at("committed_s")),
-                       estimate.is_null() ? std::nullopt : std::optional(estimate.get<double>())});
+                  record_.log.push_back(decoder_.decode_log_entry(row));
                 }
                 if (record_.log.size() < page.at("total_count")) {
                   read_log();
@@ -261,13 +220,12 @@ class OperatorClient::Implementation {
   }
 
   const Grid& grid_;
-  FeederNames feeder_names_;
+  ResponseDecoder decoder_;
   std::string token_;
   RunRecord& record_;
   FailoverClient failover_;
 
   Phase phase_ = Phase::arming;
-  GridTime time_zero_;
   GridTime export_time_;
   GridTime next_poll_time_;
   GridTime next_table_poll_time_;
@@ -309,7 +267,7 @@ std::optional<std::uint32_t> OperatorClient::get_leader() const { return impleme
 
 void OperatorClient::start_recording(GridTime time_zero) {
   implementation_->phase_ = Implementation::Phase::recording;
-  implementation_->time_zero_ = time_zero;
+  implementation_->decoder_.time_zero = time_zero;
   // A status request to a coordinator that fails at time 0 must not delay the first view.
   implementation_->failover_.cancel_calls();
   implementation_->is_polling_ = false;

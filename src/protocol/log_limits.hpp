@@ -21,4 +21,7 @@ inline constexpr std::size_t max_keys_per_acknowledgement =
 /// interlocks read its opening.
 inline constexpr Duration min_trim_age = 60s;
 
+/// An opening is attributed to a command until this long after the command's expiry.
+inline constexpr Duration max_travel_time = 300ms;
+
 }  // namespace zomara

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/log_limits.hpp"
+
 namespace zomara {
 namespace {
 

@@ -12,9 +12,6 @@ namespace zomara {
 /// cause, and detects a stuck breaker.
 class CommandTracker {
  public:
-  /// A working breaker moves within this time after its command's expiry.
-  static constexpr Duration max_travel_time = 300ms;
-
   /// A repeat of the outstanding command keeps the first one's time and details.
   void add_command(GridTime now, const TripDecision& decision);
 

@@ -104,6 +104,15 @@ void correct_commit_time(const stored::TableRecord& next, stored::TableRecord& r
                               : std::min(record.committed_ns(), next.committed_ns()));
 }
 
+bool append_table_record(const std::string& bytes, std::size_t feeder_count,
+                         std::deque<stored::TableRecord>& records) {
+  const bool is_parsed = parse_record(bytes, feeder_count, records);
+  if (is_parsed && records.size() > 1) {
+    correct_commit_time(records.back(), records.end()[-2]);
+  }
+  return is_parsed;
+}
+
 }  // namespace
 
 bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
@@ -113,15 +122,8 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return parse_into(settings);
     case Stream::order:
       return parse_into(tables.orders);
-    case Stream::table_record: {
-      if (!parse_into(tables.records)) {
-        return false;
-      }
-      if (tables.records.size() > 1) {
-        correct_commit_time(tables.records.back(), tables.records.end()[-2]);
-      }
-      return true;
-    }
+    case Stream::table_record:
+      return append_table_record(bytes, feeder_count, tables.records);
     case Stream::table_rows:
       return parse_into(tables.rows);
     case Stream::pinned_table:

@@ -4,13 +4,11 @@
 #include <map>
 #include <set>
 
+#include "protocol/log_limits.hpp"
 #include "switching/program.hpp"
 
 namespace zomara {
 namespace {
-
-/// From the expiry of an order to the sample that shows its opening.
-constexpr Duration max_travel_time = 300ms;
 
 /// The estimated time of an opening can be this much too late.
 constexpr Duration max_estimate_error = 1500ms;
