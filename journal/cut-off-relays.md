@@ -108,7 +108,7 @@ then. With 20 ms of delay their top-up comes at about 250 ms.
 allowance. Before calibration that is 66% of its median or its lower bound; afterward it is nearly the whole deficit.
 
 Even with isolated relays placed at 45 to 140% of the deficit, none of 1,000 scenarios broke the order. So 1,493 whole-fleet
-trips of 15 to 170 MW, 41% of them with 10 to 20 ms of delay, ran with one extra relay in each substation that heard nothing and
+trips of 15 to 170 MW, about 40% of them with 10 to 20 ms of delay, ran with one extra relay in each substation that heard nothing and
 operated nothing. Rules were scored on its quantiles, at every position, against the real times of the fleet's commands.
 The table is for the 1,354 trips with no line fault; "ahead" and "short" are mean MW, as above.
 
