@@ -89,3 +89,13 @@ and gaps from 5.7% to 2.8%. With a line fault in each trip and late relays in a 
 
 Rejected on paper: a reference block of known MW that opens at its own time, because 10% of failed relays in 15 feeders is an error
 of 8%; and a later start for small losses, because relays disagree on which losses are small.
+
+## A search past stuck breakers
+
+If every server failed while the connected cut was inside a block of stuck breakers, each probe passed one more feeder, every 800 ms,
+and the incident ended first (38.6 MW for 45.0). An idle probe gives no common reach. So from 4.44 s, when connected relays have passed
+any such block, a relay whose statuses stopped searches from a fixed position. Its step is the missing load rounded down to a power of 2,
+which is nearly always common, because openings had calibrated those relays.
+
+With 23 or 46 stuck breakers at the end of a cut of 40 to 75 MW, and servers that fail 0.5 to 1.6 s after the loss, 12 of 30 scenarios
+under-shed before, and none of 160 after. Four of those had a gap in the order, all where it is not promised.

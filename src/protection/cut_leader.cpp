@@ -203,7 +203,8 @@ bool CutLeader::run_local_round(const LeadContext& context, const ShedPolicy& po
   const bool is_frequency_critical =
       get_fall_share() > critical_fall_share && sample_time_ - shallow_time_ > max_spike_duration;
   if (!rounds.advance_schedule({policy, context.position, unconditional, is_disconnected,
-                                is_frequency_critical, gap_end_ >= policy.get_estimate().onset})) {
+                                is_frequency_critical, gap_end_ >= policy.get_estimate().onset,
+                                context.fleet.get_opened_mw() > 0})) {
     return false;
   }
   unconditional.record_round(rounds.get_reach_mw());

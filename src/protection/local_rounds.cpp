@@ -63,6 +63,7 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
   if (policy.get_estimate().last_onset > onset_) {
     onset_ = policy.get_estimate().last_onset;
     tick_ = -1;
+    search_.reset();
     series_.reset();
   }
   const bool is_new_tick = advance_tick(input);
@@ -74,8 +75,10 @@ bool LocalRounds::advance_schedule(const RoundInput& input) {
     if (input.is_frequency_critical) {
       series_.reset();
     }
+    search_.reset();
     return false;
   }
+  reach_mw = std::max(reach_mw, is_new_tick ? run_search(input) : 0);
   // Inside a series, an extra round at any other sample would not show before the next round.
   const bool is_round_time = is_running() && !series_->is_predicted()
                                  ? reach_mw > 0 && !series_->is_probing()
@@ -104,11 +107,24 @@ bool LocalRounds::advance_tick(const RoundInput& input) {
   }
   std::shift_left(covered_shares_.begin(), covered_shares_.end(), 1);
   covered_shares_.back() = input.policy.get_covered_share();
-  if (!is_running() && is_series_due(input, previous_tick)) {
+  if (!is_running() && !search_ && tick == series_tick && input.is_disconnected &&
+      input.was_connected && SearchSeries::is_due(input.policy)) {
+    search_.emplace(input.policy);
+  }
+  if (!is_running() && !search_ && is_series_due(input, previous_tick)) {
     series_.emplace(input.policy, get_tick_time(tick),
                     input.is_disconnected ? compute_own_reach_mw(input) : 0);
   }
   return true;
+}
+
+double LocalRounds::run_search(const RoundInput& input) {
+  const double reach_mw = search_ ? search_->run_round(input.policy) : 0;
+  if (reach_mw == 0) {
+    search_.reset();
+  }
+  has_passed_gap_ = has_passed_gap_ || reach_mw > 0;
+  return reach_mw;
 }
 
 double LocalRounds::add_step(GridTime time, double unconditional_mw, double step_mw) {

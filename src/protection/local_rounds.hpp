@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protection/round_series.hpp"
+#include "protection/search_series.hpp"
 #include "protection/unconditional_cut.hpp"
 
 namespace zomara {
@@ -16,6 +17,7 @@ struct RoundInput {
   bool is_disconnected = false;
   bool is_frequency_critical = false;  ///< Frequency is too low to wait for the schedule.
   bool has_missed_samples = false;     ///< Since the onset, so others may be replacing the relay.
+  bool was_connected = false;          ///< Statuses have calibrated its estimate of this incident.
 };
 
 /// Schedules the rounds that complete a cut with no message, at fixed times after the onset.
@@ -49,6 +51,8 @@ class LocalRounds {
  private:
   /// Returns whether a tick has just begun.
   bool advance_tick(const RoundInput& input);
+  /// Returns the reach of the search at the newest tick, or 0 if none is running.
+  double run_search(const RoundInput& input);
   bool is_series_due(const RoundInput& input, std::int64_t previous_tick) const;
   double compute_own_reach_mw(const RoundInput& input) const;
 
@@ -57,6 +61,7 @@ class LocalRounds {
   std::array<double, 3> covered_shares_{};  ///< At the last three ticks, oldest first.
   GridTime step_time_ = distant_past;
   std::optional<RoundSeries> series_;
+  std::optional<SearchSeries> search_;
   double reach_mw_ = 0;
   bool has_passed_gap_ = false;
 };
