@@ -129,6 +129,10 @@ opening, which restarted the concentrator's timer, and its report of a stuck bre
 that timer. It now does. The two were not measured apart. Median relief in 60 trips was 142 ms before and
 after in `relief`, and 290 ms in `relief_cheapest`.
 
+That change had a fault of its own, which the protocol test found (seed 111198). A relay that restarts also says
+that it cannot open, while its breaker may still be travelling. Its load now counts for 120 ms after the first
+signal of its command, whatever it says.
+
 ## An order that changes after a line fault
 
 A new order became active between a line fault and a loss. In 60 such scenarios, 4 broke the order, in two ways:
@@ -164,6 +168,33 @@ loss, and so holds the first loss, which had only fixed stages, to 48.8 Hz.
 
 Not built: a table row that keeps the load of an open feeder. It would make a restarted concentrator
 complete, but a new leader does not know that load for a relay that has since died.
+
+## A concentrator that restarts in an incident
+
+One concentrator restarted after a loss, and another failed seconds later. Relays that both serve then missed
+notices. We guessed that the first withheld only the load. A trace showed that it had no ranks at all: it had
+joined the incident before its first table, latched no order, and never latched again. It now does, and also sends
+a partial load while a peer is down. Both saved scenarios hold, and so do 150 generated ones. The protocol test
+had hidden this by giving a restarted concentrator its table at once.
+
+If every server restarts, no table arrives until the store has. A loss 2.1 to 3.0 s after the restart broke the order
+in 20 of 50 scenarios, and still does. Forwarding notices with no table would not suffice, because local rounds, which
+send none, also opened out of order in the three that we traced. Not built: relays return their signed slices to a
+concentrator that has none.
+
+## Relays that return after they were disarmed
+
+In `scripted` 331460131, 46 relays returned after 35 s, and the table that armed them arrived with a loss. Relays on
+the previous version cut through rank 80 for 37 MW, and their notice opened the 46 as well: 83.2 MW for 60.
+
+| Option | Result |
+|---|---|
+| A concentrator lowers a notice to the load that its sender claims | Not built. Both groups still take their own 62%. |
+| A relay ignores a table that arrived just before the onset | Not built. The whole fleet would, at its start. |
+| The first table counts their load, and only the next arms them | Chosen. Over-sheds fell from 5 to 0 in 60 scenarios. |
+
+It costs those relays one more second without a table. A relay that is cut off before their return still holds
+thresholds that omit them.
 
 ## Notices that were held too long
 
