@@ -1,45 +1,68 @@
-# Causes of the remaining failures
+# Rare failures: their causes, their fixes and what remains
 
-22 scenarios that break a promise at commit `b156ca3`: 8 from held-out sweeps (seeds of 8 digits) and 14 from the
-last tuning sweep. `zomara sweep --profile PROFILE --seed SEED --count 1` repeats one. Times in ms count from the onset.
+22 scenarios broke a promise at commit `b156ca3`: 8 from held-out sweeps (seeds of 8 digits) and 14 from the
+last tuning sweep. At that commit, `zomara sweep --profile PROFILE --seed SEED --print-scenario` prints one;
+`scripted` has drawn differently since. Times in ms count from the onset.
 
-**No fix below is applied.** Each tried fix ran alone on its scenario, and most also on five variants with `seed` 1
-to 5 in the file; "2 to 0" is the number of broken variants without and with it. None ran on a sweep or the test suite,
-so its cost elsewhere is unknown. Most of these failures are races that any change of timing can hide, so "0 to 0"
-is weak evidence. The held-out seeds here have now been examined, and cannot measure a fix.
+At `51ce9e3` all 22 files pass our verdict, and 21 pass an independent checker. Most were races that any change of
+timing can hide, so each also ran as five variants, with a new seed and faults moved by up to 60 ms. By that checker,
+46 of the 110 broke before the fixes and 6 after. All 6 have a flagged view, and one of them also over-sheds.
+These seeds guided the fixes, so they do not measure a rate. [docs/performance.md](../docs/performance.md) does.
 
 ## Held-out seeds
 
-| Profile and seed | What breaks | Cause | Fix |
+| Profile and seed | What broke | Cause at `b156ca3` | At `51ce9e3` |
 |---|---|---|---|
-| `faults` 21280170 | A restore is refused as `frequency_not_steady` | 20 s earlier, a manual shed opened a feeder whose relay was isolated outbound. Only a neighbour can log that opening, with no cause, and `add_last_opening` counts an unknown cause as automatic. It holds without that isolation, and breaks with no other fault. | Not tried: store the feeder and operation count of each ordered opening, and attribute a matching record inside the order's lifetime to the operator. |
-| `faults` 21310438 | A breaker closes with no restore sent after its opening | A failover delayed a manual shed (sent at 32.4 s) and a restore (33.8 s). The shed opened F010 at about 35 s. `make_restore` takes the feeders that are open when it runs, not when the request was sent, so it included F010. | Not tried: carry the time of the request's first attempt, and omit later openings. |
-| `faults` 21450145 | 50.8 MW shed for 45.0 | 23 stuck breakers kept the cut short, so the common reach of inbound-isolated relays grew to 141% of the deficit and opened 7.1 MW at 740 ms, during a top-up. Rounds may reach 150%, but `LocalRounds::get_uncertain_range` ends at 125%. | Ended that range at 150%: holds, 47.4 MW. Variants 1 to 1, so it is incomplete. |
-| `protection` 20430446 | Order: rank 47 before 45 | Two outbound-isolated relays at 84% of the deficit opened at 120 ms, which the unconditional cut allows up to 87%. Connected relays stop at 72% until openings calibrate them, and with 20 ms of delay followed about 140 ms later. | Raised `uncalibrated_share` to 87% from 120 ms: holds. Variants 0 to 0. It weakens the protection against a high median. |
-| `faults` 21480440 | Order: rank 42 before 40 | The same pattern, at 87% of the deficit, with 5% loss and one concentrator isolated. Rank 40 followed 131 ms later. | The same change: still breaks, variants 1 to 1. A guess: silent load counted against the limit also stops the cut. Not tried: skip `last_odds` in a relay that receives statuses. |
-| `protection` 20000419 | 73.8 MW shed for 65.6 | G01 tripped at 0.8 MW, too little to confirm. Relays then sized a 64.7 MW loss 1.2 s later at 81 MW, with lower bounds up to 75. It holds without that trip. A guess: their model still had G01's inertia. | Not tried: keep a hypothesis that a unit with almost no output has tripped undetected. |
-| `scripted` 25000110 | Nothing shed for exactly 10 MW | The loss came about 100 ms after a step of a 20 MW manual shed. The three relays traced saw the onset and sized it at 0. It holds without the manual shed. Frequency stayed above 49.97 Hz. A guess: the two voltage steps were taken for one transient. | None proposed: the manual shed already exceeded the loss. |
-| `stress` 21440001 | Order: rank 109 before 100 | Isolated relays sized a 130 MW loss with no unit at 143 to 153 MW, and opened up to 108 MW at 120 ms. Connected relays had lower bounds of at most 97 MW, and with a concentrator isolated at 64 ms, followed 129 ms later. | Not tried: stricter `last_odds`. That trades order against the promise for the first 60%. |
+| `faults` 21280170 | A restore is refused as `frequency_not_steady` | 20 s earlier, a manual shed opened a feeder whose relay was isolated outbound. Only a neighbour can log that opening, with no cause, and `add_last_opening` counts an unknown cause as automatic. It holds without that isolation, and breaks with no other fault. | Holds: an ordered opening with no logged cause is presumed manual ([command-races](command-races.md)). |
+| `faults` 21310438 | A breaker closes with no restore sent after its opening | A failover delayed a manual shed (sent at 32.4 s) and a restore (33.8 s). The shed opened F010 at about 35 s. `make_restore` takes the feeders that are open when it runs, not when the request was sent, so it included F010. | Holds: a command carries its time of issue ([command-races](command-races.md)). |
+| `faults` 21450145 | 50.8 MW shed for 45.0 | 23 stuck breakers kept the cut short, so the common reach of inbound-isolated relays grew to 141% of the deficit and opened 7.1 MW at 740 ms, during a top-up. Rounds may reach 150%, but `LocalRounds::get_uncertain_range` ends at 125%. | Holds: a probe with known time slots replaced the first rounds ([local-rounds](local-rounds.md)). Only widening the range had left 1 of 5 variants broken. |
+| `protection` 20430446 | Order: rank 47 before 45 | Two outbound-isolated relays at 84% of the deficit opened at 120 ms, which the unconditional cut allows up to 87%. Connected relays stop at 72% until openings calibrate them, and with 20 ms of delay followed about 140 ms later. | Holds: a cut-off relay now takes its last step at 180 ms ([cut-off-relays](cut-off-relays.md)), and the connected first cut is larger ([fleet-step](fleet-step.md)). A connected cut to 87% also held, but weakened the protection against a high median. |
+| `faults` 21480440 | Order: rank 42 before 40 | The same pattern, at 87% of the deficit, with 5% loss and one concentrator isolated. Rank 40 followed 131 ms later. | Holds, by the same changes. The cut to 87% had not fixed it. |
+| `protection` 20000419 | 73.8 MW shed for 65.6 | G01 tripped at 0.8 MW, too little to confirm. Relays then sized a 64.7 MW loss 1.2 s later at 81 MW, with lower bounds up to 75. It holds without that trip. A guess: their model still had G01's inertia. | Holds: the guess was right, and each idle unit now has a prior component ([estimator-rare-failures](estimator-rare-failures.md)). |
+| `scripted` 25000110 | Nothing shed for exactly 10 MW | The loss came about 100 ms after a step of a 20 MW manual shed. The three relays traced saw the onset and sized it at 0. It holds without the manual shed. Frequency stayed above 49.97 Hz. A guess: the two voltage steps were taken for one transient. | Holds: the step had been taken for a restored feeder. The kind is rarer, but **remains** ([estimator-rare-failures](estimator-rare-failures.md)). |
+| `stress` 21440001 | Order: rank 109 before 100 | Isolated relays sized a 130 MW loss with no unit at 143 to 153 MW, and opened up to 108 MW at 120 ms. Connected relays had lower bounds of at most 97 MW, and with a concentrator isolated at 64 ms, followed 129 ms later. | Holds, as 20430446. |
 
 ## Tuning seeds
 
-| Profile and seed | What breaks | Cause | Fix |
+| Profile and seed | What broke | Cause at `b156ca3` | At `51ce9e3` |
 |---|---|---|---|
-| `faults` 220840044 | 48.5 MW shed for 43.8 | Ranks 1 to 46 were isolated. The round at 440 ms adds what is missing to each relay's own unconditional reach. Those reaches differed, so it opened 10.6 MW with 6 missing. | Scaled that step by 0.8: holds, 47.2 MW. Variants 0 to 0. It may slow relief with no network. |
-| `protection` 222201246 | Order: three feeders open under the previous order | A new order became active between a line fault and the loss 260 ms later. Relays latched it, and then adopted the old one from a status of the line fault's census. | Adopted no order from a status with no notice or opening whose census is over 200 ms before the onset: holds. Variants 2 to 0. |
-| `protection` 220860203 | Order: rank 17 stays closed under 18 | An isolated relay could not exclude 39 MW for a 26.5 MW loss, and opened in a round at 840 ms. That completed the cut. | Let lower ranks follow a neighbour's reading up to the tolerance: one more feeder opens, but order still breaks. |
-| `scripted` 220000025, 220000035, 220020080 | 16.0, 12.0 and 17.9 MW shed for 24, 16 and 26 | A manual shed began with the loss. Relays count its openings, for totals of 24.3, 17.0 and 26.2 MW. The promise counts automatic openings only. | None proposed: meeting it would shed load that frequency does not need. |
-| `scripted` 220840026, 220841104 | A view shows a wrong position | A restore closed the breaker and a loss opened it under 2 s later. The view is right for its `as_of_s`. The check compares only the two ends of its 2 s window, and the breaker is open at both. | Not tried: show a breaker as closed only 2 s after its closing. |
-| `scripted` 220000094 | 88.6 MW shed for 79.5 | At a second loss, a reconnected relay had no current load after `status_delay` and took the unconditional cut. Its notice opened 21 lower ranks that had returned since the first loss. | Waited 120 ms instead of 80: holds, 77.1 MW. Variants 0 to 0. |
-| `scripted` 220861089 | Three cut-off relays in the first 60% stay closed | The two traced sized a 50 MW loss with no unit at 32 to 36 MW. A guess: their model lacked G01, which started 1 s earlier and was ramping at 85 MW/s. | Not tried: widen the posterior of a loss that follows a rise of frequency. |
-| `stress` 222240109 | Order: rank 45 before 44 | As `protection` 20430446, at 78% of the deficit. | The same change: holds. Variants 1 to 0. |
-| `stress` 222221010 | Order: rank 23 before 15 | The cut stalled at 58% until an inbound-isolated relay's round at 440 ms. Rank 15 proposed, and no notice followed. A guess: too few buses could propose, because ranks 19 to 64 were isolated or had missed the onset. | Raised `proposer_load_share` from 4% to 14%: holds. Variants 0 to 0. It adds signals. |
-| `stress` 220841136 | 108.5 MW shed for 90.7 | 15 isolated relays paused for 79 ms, just under both thresholds that detect a pause. They confirmed at 180 ms, which extended their window, and opened 31 MW that was being replaced. | No unconditional cut after 120 ms if two consecutive samples were missed: holds, 91.8 MW. Variants 2 to 0. |
-| `stress` 222201029 | Nadir 48.58 Hz | 230 MW was lost at night, and 47 MW more at 0.6 s. Ranks 1 to 46 commanded stuck breakers and crashed before they could report it. Their load counted as following, or leased, until after 620 ms, so the cut waited at 175 MW. It holds with the crash alone. | Not tried: make a feeder replaceable once a neighbour reads it closed 180 ms after its command and its relay is silent. |
+| `faults` 220840044 | 48.5 MW shed for 43.8 | Ranks 1 to 46 were isolated. The round at 440 ms adds what is missing to each relay's own unconditional reach. Those reaches differed, so it opened 10.6 MW with 6 missing. | Holds, as 21450145. |
+| `protection` 222201246 | Order: three feeders open under the previous order | A new order became active between a line fault and the loss 260 ms later. Relays latched it, and then adopted the old one from a status of the line fault's census. | Holds: a status names the end of its incident ([fleet-protocol](fleet-protocol.md)). |
+| `protection` 220860203 | Order: rank 17 stays closed under 18 | An isolated relay could not exclude 39 MW for a 26.5 MW loss, and opened in a round at 840 ms. That completed the cut. | Holds, probably because the rounds were redesigned ([local-rounds](local-rounds.md)); the change was not isolated. Following a neighbour's reading had not fixed it. |
+| `scripted` 220000025, 220000035, 220020080 | 16.0, 12.0 and 17.9 MW shed for 24, 16 and 26 | A manual shed began with the loss. Relays count its openings, for totals of 24.3, 17.0 and 26.2 MW. The promise counts automatic openings only. | Holds: relays signal an operator's opening, and the cut adds that load ([shed-policy](shed-policy.md)). |
+| `scripted` 220840026, 220841104 | A view shows a wrong position | A restore closed the breaker and a loss opened it under 2 s later. The view is right for its `as_of_s`. The check compares only the two ends of its 2 s window, and the breaker is open at both. | **The system is unchanged.** Our verdict now accepts any instant since `as_of_s`. The independent checker still flags 220841104, and 220840026 passes it only by timing ([views](views.md)). |
+| `scripted` 220000094 | 88.6 MW shed for 79.5 | At a second loss, a reconnected relay had no current load after `status_delay` and took the unconditional cut. Its notice opened 21 lower ranks that had returned since the first loss. | Holds: the last status counts the ranks that have returned ([cut-off-relays](cut-off-relays.md)). |
+| `scripted` 220861089 | Three cut-off relays in the first 60% stay closed | The two traced sized a 50 MW loss with no unit at 32 to 36 MW. A guess: their model lacked G01, which started 1 s earlier and was ramping at 85 MW/s. | Holds: each offline unit has a prior component. The kind **remains** ([estimator-rare-failures](estimator-rare-failures.md)). |
+| `stress` 222240109 | Order: rank 45 before 44 | As `protection` 20430446, at 78% of the deficit. | Holds, as 20430446. |
+| `stress` 222221010 | Order: rank 23 before 15 | The cut stalled at 58% until an inbound-isolated relay's round at 440 ms. Rank 15 proposed, and no notice followed. A guess: too few buses could propose, because ranks 19 to 64 were isolated or had missed the onset. | Holds: if over 12% is missing at 180 ms, a further 14% of the load may propose (`ConnectedCut::needs_proposal_from`). |
+| `stress` 220841136 | 108.5 MW shed for 90.7 | 15 isolated relays paused for 79 ms, just under both thresholds that detect a pause. They confirmed at 180 ms, which extended their window, and opened 31 MW that was being replaced. | Holds: a relay that missed two samples takes no unconditional cut ([cut-off-relays](cut-off-relays.md)). |
+| `stress` 222201029 | Nadir 48.58 Hz | 230 MW was lost at night, and 47 MW more at 0.6 s. Ranks 1 to 46 commanded stuck breakers and crashed before they could report it. Their load counted as following, or leased, until after 620 ms, so the cut waited at 175 MW. It holds with the crash alone. | Holds: a relay gets no lease after its command. 1 of 12 variants still reached 48.78 Hz ([fleet-protocol](fleet-protocol.md)). |
 
-## What to do first
+## Families that written scenarios found
 
-1. The two restore failures. Neither needs a race of milliseconds, and one closes a breaker.
-2. The old order (222201246) and the short pause (220841136). Their fixes have the best evidence, and need only a sweep.
-3. The gap between what a cut-off relay takes at 120 ms and what connected relays have cut by then. It causes four
-   of the seven order failures, including all three held-out ones.
+[scenario-generation.md](scenario-generation.md) describes that search. Each rate is within a family that aims at the failure.
+
+| Fixed | Broken before | Fix |
+|---|---|---|
+| A manual shed between two losses left the second cut short | 16 of 24 | [shed-policy](shed-policy.md) |
+| After three large trips at night, the swing round took frequency past 51 Hz | 4 files | [shed-policy](shed-policy.md) |
+| A table expired before the swing round, 20 to 24 s into a blackout | 3 files | [shed-policy](shed-policy.md) |
+| Load beyond capacity started no slow round | 1 file | [shed-policy](shed-policy.md) |
+| A concentrator that restarted at a loss had no ranks for the whole incident, which broke the order when its peer failed later | 3 files | It no longer latches an order before its first table |
+| Relays that were cut off during a restore kept thresholds without the reclosed load | 6 of 36 | The restore waits until their tables expire |
+
+## What still fails
+
+| Case | What breaks | Evidence |
+|---|---|---|
+| A loss 2 to 3 s after every server restarts | Order. The store needs up to 2.9 s to start, and the openings show only local rounds until then. The check allows a node 2 s to recover | 20 of 50; of 20 rerun at `51ce9e3`, 7. Also after a crash of only the store and the concentrators |
+| A unit synchronizes while relays are cut off, and then a loss with no unit | A relay in the first 60% stays closed, because its table lacks that inertia | 2 of 36; 25 of 40 with the cheapest 46 cut off and the loss within 2 s ([estimator-rare-failures](estimator-rare-failures.md)) |
+| Loads rise by 30 to 35% in 10 to 20 s while their relays are cut off, and then a loss | Up to 200 MW shed for 170, or order. No table has those loads | 4 of 36; none with ramps of 30 s or more |
+| A loss of 10 to 16 MW within 40 ms of a manual step | Nothing is shed | 4 of 48 ([estimator-rare-failures](estimator-rare-failures.md)) |
+| A cut-off relay opens a breaker that a restore closed under 2 s earlier | The independent checker flags a view that is true for its `as_of_s` | 5 of 36 with a blackout and a loss during a restore |
+| A variant of `scripted` 220840026: a loss about 80 ms after a restore's command, as the cheapest 46 relays fail | 34.9 MW shed for 31.2. The last 1.9 MW is a cut-off relay at 1.7 s; not diagnosed further | 1 of 5 |
+| Three trips within 0.1 s at night, of 55 to 64% of the load | Order, or a nadir of 48.54 Hz. An earlier build collapsed with 300 MW at one instant | 2 files |
+| A loss while load is beyond the units' capacity | No recovery to 49.8 Hz in 10 s, from about 49.3 Hz before the loss | 2 of 2 rerun |
+
+The first two matter most: each needs only ordinary events, and no race of milliseconds.
+[shed-policy](shed-policy.md), [fleet-protocol](fleet-protocol.md) and [local-rounds](local-rounds.md) list further limits of their own mechanisms.

@@ -66,6 +66,21 @@ Even there, a threshold and an extreme setting rarely met. Files that crossed th
 runs at 10 MW, and in 8 of 18 at 40 MW with the cheapest relays isolated, while `protection` broke in fewer than
 2 of 1,000. A low rate over a distribution says little about its corners, so `scripted` now draws these directly.
 
+## Written families
+
+When `protection` broke in 1 of 7,000, a temporary script wrote about 3,900 files in 110 families, each a short
+sequence of events with round numbers. They included 13 altered grids and fleets of up to 2,000 relays. Each ran through our
+verdict and an independent checker. [remaining-failures.md](remaining-failures.md) lists what broke.
+
+The expectation was that other grids and fleet sizes would fail first. No family that changed only those broke a promise.
+Near misses were no help either: only 7 of the first 1,850 runs ended in the outer fifth of the shed tolerance, and 6 of
+them belonged to a family that already failed. What worked was **an earlier event that leaves a node with old state**:
+a concentrator that restarts and is needed 6 s later, a relay that is cut off while a restore goes on, or a manual shed
+between two losses. `scripted` now draws those three, and trips of the largest units in turn.
+
+The two checkers agreed on those first 1,850 runs. Our verdict then changed ([verdict.md](verdict.md)). After that, it alone
+flagged one order failure and one refused restore, and it alone accepted the views of [views.md](views.md).
+
 ## A case that no system can pass
 
 After a small cut, every open feeder may be among the faulty 10%. Restore must be accepted, since both
