@@ -48,3 +48,7 @@ to 2, before the changes for gaps and for a sudden start.
 - At a weakly coupled bus with noisy sensors, a second loss of up to about 35 MW in the same period as many openings
   can go unnoticed. Seed 501 of `sample_gap` also remains harmful.
 - A loss of 10 to 16 MW within about 40 ms of a manual step can stay unconfirmed: 4 of 48 scenarios that aim at it.
+- With 0.001 pu of voltage noise, which the plant does not have by default, 4 of 300 `relief` trips from seed 3000
+  are over-shed at `51ce9e3`, by up to 16%, against 1 at `865ae03`. With `use_fleet_step=false` it is 4. In the one
+  trip traced, relays undercounted the shed load, so confirmed openings raised their total. Whether a change to the
+  estimator or to the shed policy added failures is not known.

@@ -62,4 +62,10 @@ confirmed openings to the filters themselves.
 ## Cost
 
 The estimator's profile at an onset is flat: no function has more than 8% of the benchmark's time, and it was
-not made faster.
+not made faster. With the [fixes for rare failures](estimator-rare-failures.md), the lowest of five alternating
+runs of `estimation_benchmark`, which gives the estimator no status, were in us:
+
+| Sample after the loss | 1 | 2 | 3 | 4 to 5 | 6 to 7 | 8 to 50 | 51 to 500 |
+|---|---|---|---|---|---|---|---|
+| Before (`865ae03`) | 5.7 | 3.1 | 9.1 | 6.7 | 10.5 | 2.7 | 1.0 |
+| After | 6.2 | 2.9 | 8.9 | 7.5 | 11.1 | 3.0 | 1.3 |
