@@ -196,6 +196,13 @@ the previous version cut through rank 80 for 37 MW, and their notice opened the 
 It costs those relays one more second without a table. A relay that is cut off before their return still holds
 thresholds that omit them.
 
+## A relay that becomes able during the census
+
+In `faults` 381540100, 46 relays restarted 1 s before a loss and said that they could not open. They still got leases
+until the census ended, and were then replaceable at once. Some became able just then, and followed a notice that was
+in transit: 114 MW was shed for 96. A relay now gets no lease while it says that it cannot open. Of that scenario
+and 40 variants, 29 broke before and none after.
+
 ## Notices that were held too long
 
 In `scripted` 310060332 (14.1 MW shed for 10), the cheapest relays reconnected during a slow cut. A trace of that

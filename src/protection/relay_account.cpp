@@ -142,7 +142,9 @@ wire::Participation RelayAccount::compute_participation(const FleetTimes& times)
   if (is_excluded(times.as_of)) {
     return wire::PARTICIPATION_EXCLUDED;
   }
-  if (has_pending_command() || (needs_reply_ && observation.heard_time < reset_time_)) {
+  // An unable relay is replaced without waiting for a lease, and can become able at any time.
+  if (has_pending_command() || is_unable() ||
+      (needs_reply_ && observation.heard_time < reset_time_)) {
     return wire::PARTICIPATION_AWAITED;
   }
   if (is_late()) {

@@ -69,6 +69,13 @@ TEST_F(OverdueRelay, IsObservedOnlyByAReadingAfterItsLastLeaseAndTheBreakerTime)
   EXPECT_TRUE(account.is_observed(times));
 }
 
+TEST_F(OverdueRelay, GetsNoLeaseWhileItReportsThatItCannotOpen) {
+  account.observation.merge_with({.heard_time = start_time, .readiness = wire::READINESS_UNABLE});
+  is_covered = true;
+  run_until(sample_period);
+  EXPECT_EQ(account.get_participation(), wire::PARTICIPATION_AWAITED);
+}
+
 /// The relay reported a trip command at `command_time`, and a notice covers it.
 class CommandedRelay : public OverdueRelay {
  protected:
