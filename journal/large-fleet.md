@@ -65,9 +65,9 @@ ordinary process, so it ran only after every real-time relay had finished. We le
 free on one of two hosts, and swapped them after two trips. The first command arrived 3 to 6 ms after
 its sample with the free core, and 5 to 9 ms without. The final runs left one free on every machine.
 
-## The final runs, and the tail that remains
+## The tail at `b156ca3`
 
-`docs/scaling.md` has the figures for `b156ca3`. No promise broke, but relief did not improve: p50
+In 20 trips, no promise broke, but relief did not improve: p50
 167 ms and worst 360, against 164 and 334 on other seeds before. Our trials had drawn no loss without
 a unit, and virtual time had predicted about 250 ms at worst. The two slowest trips, repeated in
 virtual time with the same 10,000 relays and faults:
@@ -164,3 +164,14 @@ in 626 trips was 107% of the loss; the four largest were 104% without these chan
 | Send a status as soon as load becomes replaceable | 0.4 ms off the mean |
 | Take 3.5% of the loss as absent one sample sooner | 1.3 ms off the mean, for more risk of an over-shed |
 | A gateway reports that its relays' processes have exited | Not built. A machine that loses power reports nothing. |
+
+## The runs at `51ce9e3`
+
+`docs/scaling.md` has the figures. We planned 20 trips and a power loss. The machines stood idle for about
+eight minutes before the first trip, and the budget for them ended during the twelfth. The run was stopped
+before anyone had read its relief times.
+
+All 11 took one round, so they do not measure the top-up. Virtual time expects one in about a fifth of trips,
+so that was partly luck. Sharing openings at once, and computing the plant's samples 17 ms ahead instead of 8,
+came after the last traced runs, and their gain on real machines is unmeasured. The longest order inversion
+was 82 ms, against 67 ms at `b156ca3`; we did not trace why.
