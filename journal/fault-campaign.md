@@ -69,7 +69,7 @@ them a higher priority for the runner's client, so the gateway's own share is no
 
 ## Errors of the check itself
 
-Both were corrected before the final round, and every count here is with the corrections.
+Both were corrected before the third round, and every count here is with the corrections.
 
 - A relay host that was cut off from the plant too was recorded as `isolate`, so the checker expected
   its relays to trip without samples (18001502). That is now `disconnect`. A second reader checked this.
@@ -80,7 +80,7 @@ The campaign also found that the runner waited 30 s for a poll of a host that ha
 timeout for every request was wrong too: a partition could then drop the end of an earlier fault. Only
 polls have it now.
 
-## Final round: 2 of 206 flagged
+## Third round: 2 of 206 flagged
 
 Commit b156ca3, on eight testbeds with 6 cores for the plant's host. Testbed 5 had five store members,
 on two more machines. A run's seed is 18000000 + 100 x slot + testbed. Runs lasted 19 s unless the table
@@ -102,24 +102,84 @@ says otherwise, with `--earliest-loss-s 2 --latest-loss-s 8`. None was repeated.
 Two of the 208 runs did not start, because a power loss came while they were arming (18004104 and
 18004505). Testbeds 0 and 2 fell behind the schedule, since the runner waits for an unreachable host at
 the start and the end of a run. Their runs then met other slots' faults, and their last five met none.
-[docs/verification.md](../docs/verification.md) has the totals. No node ended by itself.
+None of 29,700 confirmed writes was lost. No node ended by itself.
 
 Each flagged run has one view that shows two substations as known inside their recorded partition. A
-partition heals link by link, but `merge_faults.py` ends a fault with one of its links.
+partition heals link by link, but `merge_faults.py` ended a fault with one of its links.
 
 | Seed | First path healed, s | View, s | Recorded end, s |
 |---|---|---|---|
 | 18005907 | 12.14 to 12.18: the one server that still heard those relays rejoined the others | 12.21 | 12.28 |
 | 18006006 | 43.03: from the relay host to server 2 | 43.07 | 43.15 |
 
-So the views were right and the records late. Neither the records nor the tool were changed afterward.
+So the views were right and the records late.
 
 In 18005901 the partition split the hosts two against two, and the tool blamed the two healthy servers,
 which would excuse too much. With the true side entered, that record passes too.
 
+## Recording partitions from every link
+
+A fault row both excuses a node and obliges the views to show it as unknown, so padding it is wrong in either
+direction. `fault_inference.py` now looks at all links together.
+
+| Rule | Error that it removes |
+|---|---|
+| A partition ends when its first link heals, and each gap runs from its first to its last missing heartbeat | The two late ends, which become 12.07 and 42.98 s |
+| The faulty hosts are those with the fewest servers that explain every lost link | The even split |
+| A heartbeat says since when its sender has heard each peer | A link looked lost whenever its receiver could not report |
+| The direction is recorded | A host that only receives nothing would have had to be unknown |
+
+Merged again, all 88 records of the third round's partition slots pass the independent checker. A second reader
+found two ways in which the new tool could still excuse too much. A relay host that lost two of three servers
+became two server faults; that is now an error. A monitor starved by the product's own load would be recorded as
+a pause; it now runs in the real-time class.
+
+A trial of 22 runs at f4939dd then had five flagged, all at the restart of a relay host. Its relays reported up
+to 0.5 s before the monitor's first heartbeat, because both were started together. The monitor now starts the nodes
+after that heartbeat. The trial found nothing else.
+
+## Fourth round: none of 207 broken
+
+Commit 51ce9e3, on eight testbeds. A run's seed is 94000000 + 100 x slot + testbed. Runs lasted 19 s unless the
+table says otherwise. None was repeated, and each was judged by `zomara judge` and by the independent checker.
+[docs/verification.md](../docs/verification.md) has the totals.
+
+| Slots | External faults |
+|---|---|
+| 1, 20, 22 | A server loses power; in 20 it is cut off first; in 22 it returns empty and the small relay host's clock steps an hour |
+| 2, 10, 17 | A server pauses; in 10 the small relay host too |
+| 3, 4, 7, 8, 13, 18 | A server is cut off: fully, with the small relay host, outbound, inbound, from one server, or from the field |
+| 5, 9, 11, 12 | The small relay host is cut off: outbound and then without power, from every host, from the servers, or inbound |
+| 6, 21, 23 | It loses power; in 6 and 23 a server too; in 6 both return empty |
+| 19 | 3% loss and 8 ms on all that two servers send, with duplication and reordering |
+| 14, 15, 16 (58 s, with restores) | Three server faults, the last with an old disk; a server is cut off; the small relay host is down for 23 s and then a server is cut off |
+| 25 (50 s) | The small relay host is cut off from the servers for 40 s |
+| 24 (22 s), 26 (52 s) | Every server loses power; or is cut off from the field for 43 s, with a lowest nadir of 48.47 Hz |
+
+The independent checker flagged all eight runs of slot 12, and only for views that show the inbound-only host's
+substations as known. It ignores a fault's direction ([verdict.md](verdict.md)).
+
+In slot 20 testbed 0's runner waited 30 s for a request to the failed server. Its later runs met the next
+slot's faults, and its last (94002600) was unfinished when the machines were released, so it has no verdict.
+
+## The operator's manual
+
+`check_operations.py` replaces the first round's unpublished script. It ran on five machines, with 460 relays at
+their normal report rate and, until the power loss, the second client's writes.
+
+| Commit | Checks that held | Writes, none lost | Power loss on every machine |
+|---|---|---|---|
+| 865ae03 | 258 of 258 | 2,090 | Once with no trip, and once after a trip with every server cut off. All 23 openings reached the log with their cause |
+| 51ce9e3 | 230 of 230 | 1,650 | Just after a trip, before the plant had saved any opening |
+
+Each time eight server faults hit the `switching` step. Then every server's disk was emptied in turn, so the
+load history that was compared had been copied at least once.
+
 ## Not checked
 
-- Field checks, abort, inhibits, rotation and forged datagrams ran on separate machines only at ed86382.
-- The plant's host never failed, no disk was full, and no fleet was larger than 460 relays.
+- The fourth round had no slow disk and no five-member store; the third had both.
+- In the random runs the plant's host never failed, no disk was full, and no fleet was larger than 460 relays.
+- The operator's checks had no report storm. They replay datagrams only to a relay that has restarted, and send
+  none to the gateways' ports.
 - Scenarios used the default sensor noise and the three built-in dispatches.
 - A write from the last 2 s of a run need not appear in any read.
