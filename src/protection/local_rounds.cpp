@@ -48,6 +48,13 @@ bool may_be_standalone_loss(const ShedPolicy& policy) {
          policy.get_estimate().total_mw.get_probability_below(standalone_mw) < 1 - min_probability;
 }
 
+/// In a small loss, the trace can explain a complete cut almost as well as one that is short.
+bool may_be_completed_small_loss(const ShedPolicy& policy) {
+  constexpr double min_probability = 0.02;
+  return policy.get_deficit_mw() < policy.get_standalone_loss_mw() &&
+         policy.get_estimate().missing_mw.get_probability_below(0) > min_probability;
+}
+
 /// Whether a series can begin at `tick`, for a covered share within `margin` of `share`.
 bool can_begin_series(std::int64_t tick, double share, double margin) {
   if (tick == first_series_tick) {
@@ -149,7 +156,7 @@ bool LocalRounds::is_series_due(const RoundInput& input, std::int64_t previous_t
   // A small loss is left to the governors. Connected relays can leave half of a feeder missing.
   return !input.is_disconnected ||
          (previous_tick >= 0 && !(input.has_missed_samples && tick_ == first_series_tick) &&
-          may_be_standalone_loss(policy) &&
+          may_be_standalone_loss(policy) && !may_be_completed_small_loss(policy) &&
           missing_share * policy.get_deficit_mw() >
               policy.get_tolerance_mw(2 * input.position.load_mw));
 }
