@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "bus/wake_queue.hpp"
 #include "bus/wake_tree.hpp"
 #include "config/node_config.hpp"
 #include "core/process_bus.hpp"
@@ -25,8 +26,15 @@ class BusSubscriber {
 
   void send_command(const BreakerCommand& command, bool is_sample_decision = false);
 
+  /// Does not wake the source, which polls once a sample. A repeat is rarely needed.
+  void repeat_command(const BreakerCommand& command);
+
   /// Returns the futex on which the relay waits from now on. Its count changes with each sample.
-  Futex& join_wake_class(WakeClass wake_class);
+  /// `has_real_time_class` selects a `WakeTree` instead of the `WakeQueue`.
+  Futex& join_wake_class(WakeClass wake_class, bool has_real_time_class);
+
+  /// Call it once for each wake-up of that futex, after the relay's work.
+  void finish_wake();
 
   /// Returns the futex mask with which the relay sleeps through the samples before `due_time`.
   std::uint32_t defer_samples(GridTime due_time);
@@ -44,11 +52,14 @@ class BusSubscriber {
   std::optional<Sample> read_sample_at(GridTime time);
 
   std::shared_ptr<BusLayout> layout_;
-  WakeTree* wake_tree_;
+  WakeClass wake_class_ = WakeClass::urgent;
+  WakeTree* wake_tree_ = nullptr;  ///< Null while the relay uses the queue.
   FeederId feeder_;
   std::vector<FeederId> substation_feeders_;
   std::vector<BreakerState> breakers_;
   GridTime last_read_time_;
+  GridTime
+      announced_time_;  ///< At the last read. Later than `last_read_time_` if readings were lost.
   GridTime due_time_;
 };
 
