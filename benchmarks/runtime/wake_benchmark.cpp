@@ -11,7 +11,6 @@
 
 #include <benchmark/benchmark.h>
 
-#include "bus/wake_source.hpp"
 #include "bus/wake_tree.hpp"
 #include "support/temporary_directory.hpp"
 #include "transport/scheduling.hpp"
@@ -30,10 +29,8 @@ struct SharedState {
   };
 
   std::atomic<std::uint64_t> version;
-  std::atomic<GridTime> sample_time;
   Futex futex;
   WakeTree tree;
-  WakeQueue queue;
   std::array<Receiver, 2000> receivers;
 };
 
@@ -45,7 +42,7 @@ struct FutexBus {
   SharedState& shared;
 };
 
-/// What the process bus uses with the real-time class.
+/// What the process bus uses.
 struct TreeBus {
   void open_receiver(std::size_t index) { member = index; }
   void wait_for_sample() {
@@ -57,23 +54,6 @@ struct TreeBus {
 
   SharedState& shared;
   std::size_t member = 0;
-};
-
-/// What it uses otherwise.
-struct QueueBus {
-  void open_receiver(std::size_t /*index*/) {}
-  void wait_for_sample() {
-    const Futex& futex = shared.queue.get_futex(WakeClass::urgent);
-    futex.wait_for_change(futex.get_count(), std::nullopt, ~get_wake_bit(shared.sample_time));
-    shared.queue.propagate_wake(WakeClass::urgent);
-  }
-  void publish_sample(std::size_t /*receiver_count*/) {
-    shared.sample_time = shared.sample_time.load() + sample_period;
-    source.wake_relays(shared.sample_time);
-  }
-
-  SharedState& shared;
-  WakeSource source{shared.queue};
 };
 
 /// Shared memory, with one edge-triggered eventfd in every receiver's epoll set.
@@ -208,7 +188,6 @@ void configure_runs(benchmark::internal::Benchmark* runs) {
 }
 
 BENCHMARK_TEMPLATE(wake_relays, TreeBus)->Apply(configure_runs);
-BENCHMARK_TEMPLATE(wake_relays, QueueBus)->Apply(configure_runs);
 BENCHMARK_TEMPLATE(wake_relays, FutexBus)->Apply(configure_runs);
 BENCHMARK_TEMPLATE(wake_relays, EpollBus)->Apply(configure_runs);
 BENCHMARK_TEMPLATE(wake_relays, SocketBus)->Apply(configure_runs);

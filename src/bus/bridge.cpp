@@ -20,7 +20,6 @@ constexpr Duration command_batching_delay = 200us;
 
 BusBridge::BusBridge(const NodeConfig& config)
     : layout_(map_bus_layout(config.runtime_directory)),
-      wake_source_(layout_->wake_queue),
       clock_(config.runtime_directory),
       clock_filter_(generate_boot_id()),
       clock_channel_(config, Channel::clock, {}),
@@ -83,7 +82,6 @@ void BusBridge::receive_frames() {
   }
   if (std::exchange(is_announcement_due_, false)) {
     layout_->announce_sample(announced_time_);
-    wake_source_.wake_relays(announced_time_);
   }
 }
 

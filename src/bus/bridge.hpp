@@ -7,7 +7,6 @@
 #include "bus/clock.hpp"
 #include "bus/clock_filter.hpp"
 #include "bus/frame.hpp"
-#include "bus/wake_source.hpp"
 #include "transport/secure_channel.hpp"
 
 namespace zomara {
@@ -32,7 +31,6 @@ class BusBridge {
   void send_commands(const std::vector<PackedCommand>& commands);
 
   std::shared_ptr<BusLayout> layout_;
-  WakeSource wake_source_;
   HostClock clock_;
   ClockFilter clock_filter_;
   SecureChannel clock_channel_;

@@ -8,18 +8,17 @@
 
 namespace zomara {
 
-bool Futex::wait_for_change(std::uint32_t count, std::optional<Duration> timeout,
+void Futex::wait_for_change(std::uint32_t count, std::optional<Duration> timeout,
                             std::uint32_t mask) const {
   const timespec deadline =
       timeout ? to_timespec(std::chrono::steady_clock::now().time_since_epoch() + *timeout)
               : timespec{};
-  return syscall(SYS_futex, &count_, FUTEX_WAIT_BITSET, count, timeout ? &deadline : nullptr,
-                 nullptr, mask) == 0;
+  syscall(SYS_futex, &count_, FUTEX_WAIT_BITSET, count, timeout ? &deadline : nullptr, nullptr,
+          mask);
 }
 
-int Futex::wake_sleepers(int max_count, std::uint32_t mask) {
-  return static_cast<int>(
-      syscall(SYS_futex, &count_, FUTEX_WAKE_BITSET, max_count, nullptr, nullptr, mask));
+void Futex::wake_sleepers(int max_count, std::uint32_t mask) {
+  syscall(SYS_futex, &count_, FUTEX_WAKE_BITSET, max_count, nullptr, nullptr, mask);
 }
 
 }  // namespace zomara

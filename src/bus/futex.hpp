@@ -21,16 +21,15 @@ class Futex {
 
   std::uint32_t get_count() const { return count_; }
 
-  /// Returns at once if the count differs from `count`. It may also return for no reason. The
-  /// result is true if a wake-up was spent on this waiter.
-  bool wait_for_change(std::uint32_t count, std::optional<Duration> timeout = std::nullopt,
+  /// Returns at once if the count differs from `count`. It may also return for no reason.
+  void wait_for_change(std::uint32_t count, std::optional<Duration> timeout = std::nullopt,
                        std::uint32_t mask = full_mask) const;
 
   /// Ends waits that are starting or that a signal interrupted, but wakes no sleeping waiter.
   void increment_count() { ++count_; }
 
-  /// Does not change the count. Returns the number of waiters that it woke.
-  int wake_sleepers(int max_count = all_sleepers, std::uint32_t mask = full_mask);
+  /// Does not change the count.
+  void wake_sleepers(int max_count = all_sleepers, std::uint32_t mask = full_mask);
 
   void wake_waiters() {
     increment_count();

@@ -59,6 +59,7 @@ void BusLayout::post_command(const PackedCommand& command) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   commands.at(command.feeder).write_value(to_nanoseconds(now), command);
   posted_command_bits[command.feeder / bits_per_word] |= 1ULL << (command.feeder % bits_per_word);
+  command_futex.wake_waiters();
 }
 
 std::vector<PackedCommand> BusLayout::take_commands(Duration timeout) {

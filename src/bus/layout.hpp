@@ -9,7 +9,6 @@
 #include "bus/frame.hpp"
 #include "bus/futex.hpp"
 #include "bus/shared_slot.hpp"
-#include "bus/wake_queue.hpp"
 #include "bus/wake_tree.hpp"
 #include "core/grid.hpp"
 
@@ -18,19 +17,17 @@ namespace zomara {
 /// A host's process bus in shared memory. The source (the plant or the bridge) writes the clock and
 /// readings, and each relay its own command slot. Every operation is wait-free.
 struct BusLayout {
-  static constexpr std::uint64_t current_version = 3;
+  static constexpr std::uint64_t current_version = 2;
   static constexpr std::size_t ring_size = 16;
   static constexpr std::size_t bits_per_word = 64;
 
   void write_reading(FeederId feeder, GridTime time, const Reading& reading);
   std::optional<Reading> read_reading(FeederId feeder, GridTime time) const;
 
-  /// Wakes `wake_trees`, after the readings of `time` are written. The source then starts a round
-  /// of `wake_queue`.
+  /// Wakes the relays, after the readings of `time` are written.
   void announce_sample(GridTime time);
 
-  /// Replaces the feeder's previous command if the source has not taken it. The caller may then
-  /// wake `command_futex`.
+  /// Replaces the feeder's previous command if the source has not taken it.
   void post_command(const PackedCommand& command);
 
   /// Takes the posted commands. If there are none, it first waits up to `timeout` for one.
@@ -40,9 +37,7 @@ struct BusLayout {
   std::atomic<std::int64_t> clock_offset_ns;  ///< Sample clock less monotonic clock; 0 if unset.
   std::atomic<std::int64_t> newest_sample_ns;
   std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
-  /// For relays that may use the real-time class, which the kernel queues well. By `WakeClass`.
-  std::array<WakeTree, 2> wake_trees;
-  WakeQueue wake_queue;  ///< For all other relays.
+  std::array<WakeTree, 2> wake_trees;         ///< By `WakeClass`.
   /// How long recent samples waited for their relays. A lost update is harmless.
   alignas(cache_line_size) std::atomic<std::int64_t> mean_lag_ns;
   alignas(cache_line_size) Futex command_futex;
@@ -50,6 +45,11 @@ struct BusLayout {
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;
   std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
 };
+
+/// Samples take turns over the bits of the futex mask, so a relay can choose which ones wake it.
+constexpr std::uint32_t get_wake_bit(GridTime sample_time) {
+  return 1U << (sample_time.time_since_epoch() / sample_period % 32);
+}
 
 std::shared_ptr<BusLayout> map_bus_layout(const std::filesystem::path& runtime_directory);
 

@@ -8,7 +8,6 @@
 #include "bus/clock.hpp"
 #include "bus/layout.hpp"
 #include "bus/remote_hosts.hpp"
-#include "bus/wake_source.hpp"
 #include "transport/scheduling.hpp"
 
 namespace zomara {
@@ -60,7 +59,6 @@ class BusPublisher::Implementation {
       }
     }
     layout_->announce_sample(time);
-    wake_source_.wake_relays(time);
   }
 
   std::vector<ReceivedCommand> take_commands() {
@@ -127,7 +125,6 @@ class BusPublisher::Implementation {
   }
 
   std::shared_ptr<BusLayout> layout_;
-  WakeSource wake_source_{layout_->wake_queue};
   HostClock clock_;
   std::vector<std::uint32_t> breaker_indexes_;  ///< By feeder.
   std::vector<Reading> readings_;               ///< By feeder.

@@ -10,17 +10,15 @@ static_assert(BusSubscriber::max_backlog_count < BusLayout::ring_size);
 
 BusSubscriber::BusSubscriber(const NodeConfig& config)
     : layout_(map_bus_layout(config.runtime_directory)),
+      wake_tree_(&layout_->wake_trees.front()),
       feeder_(to_id<FeederId>(config.self.id.index)),
       substation_feeders_(config.substation_feeders),
       breakers_(substation_feeders_.size()) {}
 
 std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
-  if (wake_tree_ != nullptr) {
-    wake_tree_->propagate_wake(to_index(feeder_));
-  }
+  wake_tree_->propagate_wake(to_index(feeder_));
   constexpr Duration max_backlog = max_backlog_count * sample_period;
   const GridTime newest_time = to_grid_time(layout_->newest_sample_ns);
-  announced_time_ = newest_time;
   if (newest_time - last_read_time_ > max_backlog) {
     // The newest sample is old too if its source has stopped.
     last_read_time_ = now - newest_time > max_backlog ? newest_time : newest_time - sample_period;
@@ -57,31 +55,17 @@ void BusSubscriber::send_command(const BreakerCommand& command, bool is_sample_d
   PackedCommand packed = pack_command(command, last_read_time_);
   packed.is_sample_decision = is_sample_decision ? 1 : 0;
   layout_->post_command(packed);
-  layout_->command_futex.wake_waiters();
 }
 
-void BusSubscriber::repeat_command(const BreakerCommand& command) {
-  layout_->post_command(pack_command(command, last_read_time_));
-}
-
-Futex& BusSubscriber::join_wake_class(WakeClass wake_class, bool has_real_time_class) {
-  wake_class_ = wake_class;
-  wake_tree_ = has_real_time_class ? &layout_->wake_trees.at(to_index(wake_class)) : nullptr;
-  return wake_tree_ != nullptr ? wake_tree_->get_futex(to_index(feeder_))
-                               : layout_->wake_queue.get_futex(wake_class);
-}
-
-void BusSubscriber::finish_wake() {
-  if (wake_tree_ == nullptr) {
-    layout_->wake_queue.propagate_wake(wake_class_);
-  }
+Futex& BusSubscriber::join_wake_class(WakeClass wake_class) {
+  wake_tree_ = &layout_->wake_trees.at(to_index(wake_class));
+  return wake_tree_->get_futex(to_index(feeder_));
 }
 
 std::uint32_t BusSubscriber::defer_samples(GridTime due_time) {
   due_time_ = due_time;
-  std::uint32_t mask = ~get_wake_bit(announced_time_);
-  for (GridTime time = last_read_time_ - WakeQueue::max_deferred_wait; time < due_time;
-       time += sample_period) {
+  std::uint32_t mask = Futex::full_mask;
+  for (GridTime time = last_read_time_; time < due_time; time += sample_period) {
     mask &= ~get_wake_bit(time);
   }
   return mask;

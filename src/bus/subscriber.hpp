@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "bus/wake_queue.hpp"
 #include "bus/wake_tree.hpp"
 #include "config/node_config.hpp"
 #include "core/process_bus.hpp"
@@ -26,15 +25,8 @@ class BusSubscriber {
 
   void send_command(const BreakerCommand& command, bool is_sample_decision = false);
 
-  /// Does not wake the source, which polls once a sample. A repeat is rarely needed.
-  void repeat_command(const BreakerCommand& command);
-
   /// Returns the futex on which the relay waits from now on. Its count changes with each sample.
-  /// `has_real_time_class` selects a `WakeTree` instead of the `WakeQueue`.
-  Futex& join_wake_class(WakeClass wake_class, bool has_real_time_class);
-
-  /// Call it once for each wake-up of that futex, after the relay's work.
-  void finish_wake();
+  Futex& join_wake_class(WakeClass wake_class);
 
   /// Returns the futex mask with which the relay sleeps through the samples before `due_time`.
   std::uint32_t defer_samples(GridTime due_time);
@@ -52,14 +44,11 @@ class BusSubscriber {
   std::optional<Sample> read_sample_at(GridTime time);
 
   std::shared_ptr<BusLayout> layout_;
-  WakeClass wake_class_ = WakeClass::urgent;
-  WakeTree* wake_tree_ = nullptr;  ///< Null while the relay uses the queue.
+  WakeTree* wake_tree_;
   FeederId feeder_;
   std::vector<FeederId> substation_feeders_;
   std::vector<BreakerState> breakers_;
   GridTime last_read_time_;
-  GridTime
-      announced_time_;  ///< At the last read. Later than `last_read_time_` if readings were lost.
   GridTime due_time_;
 };
 

@@ -54,10 +54,9 @@ InputWaiter::~InputWaiter() {
   waited_futex = nullptr;
 }
 
-bool InputWaiter::wait_for_input(std::uint32_t sample_mask) {
-  const bool was_woken = sample_futex_.wait_for_change(observed_count_, wait_timeout, sample_mask);
+void InputWaiter::wait_for_input(std::uint32_t sample_mask) {
+  sample_futex_.wait_for_change(observed_count_, wait_timeout, sample_mask);
   observed_count_ = sample_futex_.get_count();
-  return was_woken;
 }
 
 bool InputWaiter::consume_socket_signal() { return has_signal.exchange(false); }

@@ -18,9 +18,8 @@ class InputWaiter {
   InputWaiter& operator=(const InputWaiter&) = delete;
   ~InputWaiter();
 
-  /// Returns at once if anything happened since the previous call returned. The result is true if
-  /// a wake-up of the futex ended the wait.
-  bool wait_for_input(std::uint32_t sample_mask = Futex::full_mask);
+  /// Returns at once if anything happened since the previous call returned.
+  void wait_for_input(std::uint32_t sample_mask = Futex::full_mask);
 
   /// True if a datagram may have arrived since the previous call.
   static bool consume_socket_signal();

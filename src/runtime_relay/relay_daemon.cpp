@@ -1,7 +1,5 @@
 #include "runtime_relay/relay_daemon.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 
 #include <spdlog/spdlog.h>
@@ -19,7 +17,6 @@
 #include "runtime_relay/overload_control.hpp"
 #include "runtime_relay/report_sender.hpp"
 #include "runtime_relay/resident_memory.hpp"
-#include "runtime_relay/signal_coalescing.hpp"
 #include "transport/control_channel.hpp"
 #include "transport/scheduling.hpp"
 
@@ -84,7 +81,6 @@ class RelayDaemon {
     WorkerThread deferred_thread;
     deferred_thread.post_task([] { set_thread_priority(ThreadPriority::deferred); });
     set_thread_priority(ThreadPriority::fleet);
-    has_real_time_class_ = (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO;
     while (!is_stop_requested()) {
       if (wake_class_ == WakeClass::deferred) {
         deferred_thread.run_task([this] { run_until_class_changes(); });
@@ -97,15 +93,10 @@ class RelayDaemon {
  private:
   void run_until_class_changes() {
     const WakeClass wake_class = wake_class_;
-    InputWaiter waiter(bus_.join_wake_class(wake_class, has_real_time_class_),
-                       control_.get_descriptor());
-    bool was_woken_by_bus = false;
+    InputWaiter waiter(bus_.join_wake_class(wake_class), control_.get_descriptor());
     while (!is_stop_requested()) {
       const Now wake_time = clock_.get_now();
       handle_inputs(wake_time);
-      if (std::exchange(was_woken_by_bus, false)) {
-        bus_.finish_wake();
-      }
       const bool is_urgent = relay_.is_urgent(wake_time);
       update_wake_class(wake_time, is_urgent);
       if (wake_class_ != wake_class) {
@@ -116,9 +107,8 @@ class RelayDaemon {
         continue;
       }
       const GridTime next_time = bus_.get_last_read_time() + sample_period;
-      const bool may_batch =
-          !is_urgent && (wake_class == WakeClass::deferred || has_started_log_write_);
-      was_woken_by_bus = waiter.wait_for_input(
+      const bool may_batch = !is_urgent && wake_class == WakeClass::deferred;
+      waiter.wait_for_input(
           bus_.defer_samples(may_batch ? overload_.get_batch_end(next_time) : next_time));
     }
   }
@@ -145,9 +135,8 @@ class RelayDaemon {
     if (const std::optional<bool> is_durable = disk_.take_completion()) {
       const Now now = clock_.get_now();
       relay_.handle_write_completion(now, *is_durable, output_);
-      perform_output();
+      perform_output(now);
     }
-    send_messages();
     const std::optional<GridTime> report_time = reports_.get_oldest_time();
     if (report_time && overload_.get_batch_end(*report_time) <= bus_.get_last_read_time()) {
       reports_.flush_reports(clock_.get_now());
@@ -161,7 +150,7 @@ class RelayDaemon {
           clock_.get_now(), [this](NodeId sender, const wire::Message& message) {
             const Now now = clock_.get_now();
             relay_.handle_message(now, sender, message, output_);
-            perform_output();
+            perform_output(now);
           });
     }
   }
@@ -176,35 +165,25 @@ class RelayDaemon {
     if (drop_report_timer_.consume_expiry(now)) {
       report_drops();
     }
-    perform_output(/*is_sample_decision=*/true);
+    perform_output(now, output_.command && output_.command->expiry != command_expiry_);
     return true;
   }
 
-  /// Messages accumulate until the end of the wake, unless they must precede a new command.
-  void perform_output(bool is_sample_decision = false) {
-    if (output_.command && output_.command->expiry == command_expiry_) {
-      bus_.repeat_command(*output_.command);
-    } else if (output_.command) {
-      send_messages();
+  void perform_output(Now now, bool is_sample_decision = false) {
+    if (!output_.messages.empty()) {
+      control_.send_messages(now, output_.messages);
+    }
+    if (output_.command) {
       bus_.send_command(*output_.command, is_sample_decision);
       command_expiry_ = output_.command->expiry;
-      has_started_log_write_ = false;
     }
     if (output_.report && overload_.should_report(output_.report->report.sample_time)) {
       reports_.queue_report(*output_.report);
     }
     if (output_.write) {
       disk_.start_write(std::move(*output_.write));
-      has_started_log_write_ = relay_.is_logging(clock_.get_now());
     }
-    output_ = {.messages = std::move(output_.messages)};
-  }
-
-  void send_messages() {
-    if (!output_.messages.empty()) {
-      coalesce_signals(output_.messages);
-      control_.send_messages(clock_.get_now(), output_.messages);
-    }
+    output_.clear();
   }
 
   void report_drops() {
@@ -232,8 +211,6 @@ class RelayDaemon {
   GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
   WakeClass wake_class_ = WakeClass::deferred;
   GridTime urgent_until_;
-  bool has_real_time_class_ = false;
-  bool has_started_log_write_ = false;  ///< For the opening that the previous command caused.
   bool is_socket_readable_ = false;
 };
 

@@ -1,18 +1,24 @@
 #include "sweep/sweep.hpp"
 
+#include <sched.h>
+
 #include <atomic>
 #include <future>
 #include <mutex>
 
 #include <fmt/core.h>
 
-#include "core/core_count.hpp"
 #include "input/files.hpp"
 #include "study/model_set_cache.hpp"
 #include "study/study.hpp"
 
 namespace zomara {
 namespace {
+
+std::size_t get_available_core_count() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
 
 ScenarioResult study_scenario(Profile profile, const Scenario& scenario, ModelSetCache& models) {
   try {

@@ -32,8 +32,8 @@ constexpr std::array<SchedulingRule, 6> rules = {{
     {.real_time_priority = 1, .privileged_nice = -15},
     {.real_time_priority = 1, .policy = SCHED_BATCH, .privileged_nice = -8, .nice_increment = 7},
     {.privileged_nice = -15, .nice_increment = 7},
-    {.policy = SCHED_BATCH, .privileged_nice = -4, .nice_increment = 12},
-    {.policy = SCHED_BATCH, .privileged_nice = 1, .nice_increment = 13},
+    {.policy = SCHED_BATCH, .privileged_nice = -4, .nice_increment = 14},
+    {.policy = SCHED_BATCH, .privileged_nice = 1, .nice_increment = 18},
 }};
 
 /// The kernel's `sched_attr`, which glibc declares only from version 2.41.

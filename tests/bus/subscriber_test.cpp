@@ -53,18 +53,6 @@ TEST_F(Subscriber, DeferredSamplesNeitherWakeNorCountAsLagAndAreStillRead) {
   EXPECT_THAT(read_sample_times(subscriber), SizeIs(3));
 }
 
-TEST_F(Subscriber, SampleWithLostReadingsWakesTheRelayOnlyOnce) {
-  BusSubscriber subscriber = make_subscriber(0);
-  publish_samples();
-  read_sample_times(subscriber);
-  const GridTime lost_time = sample_time + sample_period;
-  map_bus_layout(nodes.make_config(plant_id).runtime_directory)->announce_sample(lost_time);
-  EXPECT_THAT(read_sample_times(subscriber), SizeIs(0));
-  const std::uint32_t mask = subscriber.defer_samples(lost_time);
-  EXPECT_EQ(mask & get_wake_bit(lost_time), 0U);
-  EXPECT_NE(mask & get_wake_bit(lost_time + sample_period), 0U);
-}
-
 TEST_F(Subscriber, HostLagFollowsManyLateWakesButNotOnePause) {
   BusSubscriber subscriber = make_subscriber(0);
   publish_samples();
@@ -110,7 +98,6 @@ TEST_F(SubscriberRealTime, CommandArrivesWholeWithTheReceiversTime) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   for (std::uint32_t count = 0;; ++count) {
     layout.post_command({.feeder = 1, .operation_count = count, .table_version = count});
-    layout.command_futex.wake_waiters();
   }
 }
 
