@@ -80,10 +80,18 @@ Each edit made one condition always hold.
 | The most complete log founds the store | Ignore the last term | `MembershipRules.LastTermOutranksLastIndex` |
 | Writes are fenced by compare-and-swap | No comparison | `Capacity.RestartedNodeHasTheSameLogAfterRandomTrims` |
 
-Three guards have real-time tests but were not removed: rejoining etcd as a learner
-(`RecoveryRealTime.OldDiskDoesNotVoteWithLaggingMember`), short deadlines on a paused etcd leader
-(`ClientRealTime.FailsOverFromPausedOrIsolatedLeader`) and the shared-memory fan-out
-(`WakeTreeRealTime.WakesEveryMemberThoughMostNeverPropagate`).
+## Real-time guards
+
+Three more guards were removed at commit `cf82611`. Only the named test was run, once, on a busy machine.
+
+| Guard | Edit | Test | Result |
+|---|---|---|---|
+| The source wakes a group whose relay has failed | No second pass in `bus/wake_tree.hpp` | `WakeTreeRealTime.WakesEveryMemberThoughMostNeverPropagate` | Fails |
+| A store member rejoins as a learner | `become_voter` restarts etcd on any existing log | `RecoveryRealTime.OldDiskDoesNotVoteWithLaggingMember` | **Still passes** |
+| Short deadlines on a paused etcd leader | One more hour for a transaction in `etcd/client.cpp` | `ClientRealTime.FailsOverFromPausedOrIsolatedLeader` | **Still passes** |
+
+The last two tests are therefore not shown to detect the loss of their guards. The client's test sets no
+bound on the failover time, so a keepalive timeout may end the call instead. Why the other passes is unknown.
 
 ## Removals that no test detected at first
 
