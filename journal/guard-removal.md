@@ -82,16 +82,13 @@ Each edit made one condition always hold.
 
 ## Real-time guards
 
-Three more guards were removed at commit `cf82611`. Only the named test was run, once, on a busy machine.
+Three more guards were removed, and only the named test was run.
 
-| Guard | Edit | Test | Result |
-|---|---|---|---|
-| The source wakes a group whose relay has failed | No second pass in `bus/wake_tree.hpp` | `WakeTreeRealTime.WakesEveryMemberThoughMostNeverPropagate` | Fails |
-| A store member rejoins as a learner | `become_voter` restarts etcd on any existing log | `RecoveryRealTime.OldDiskDoesNotVoteWithLaggingMember` | **Still passes** |
-| Short deadlines on a paused etcd leader | One more hour for a transaction in `etcd/client.cpp` | `ClientRealTime.FailsOverFromPausedOrIsolatedLeader` | **Still passes** |
-
-The last two tests are therefore not shown to detect the loss of their guards. The client's test sets no
-bound on the failover time, so a keepalive timeout may end the call instead. Why the other passes is unknown.
+| Guard | Edit | Test that fails |
+|---|---|---|
+| The source wakes a group whose relay has failed | No second pass in `bus/wake_tree.hpp` | `WakeTreeRealTime.WakesEveryMemberThoughMostNeverPropagate` |
+| A store member rejoins as a learner | `become_voter` restarts etcd on any existing log | `RecoveryRealTime.OldDiskDoesNotVoteWithLaggingMember` |
+| Short deadlines on a paused etcd leader | One more hour for a transaction in `etcd/client.cpp` | `ClientRealTime.RequestToPausedMembersEndsAtItsOwnTimeoutAndKeepsTheConnection` |
 
 ## Removals that no test detected at first
 
@@ -108,3 +105,8 @@ bound on the failover time, so a keepalive timeout may end the call instead. Why
 - **Six of the eleven guards added with leases:** acknowledgement, the wait for the last lease, the
   peer's agreement, the probable loss, the notice's order and the missed cut. The random protocol
   test detected none of them in the seeds that it runs. Each now has a test of its own.
+- **The old disk.** The test saved it just after the third member's promotion, and the two restarted
+  members then answered nothing even without the guard, probably because their disks did not yet list
+  both as voters. With 10 writes first, the unguarded store answers with 10 of 110 confirmed keys.
+- **Short deadlines.** The failover test has no time limit, and gRPC's keepalive ends the call after
+  about 3 s. The new test checks that a short request ends while a longer one is still pending.

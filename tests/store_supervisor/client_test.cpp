@@ -1,4 +1,5 @@
 #include <atomic>
+#include <future>
 
 #include <gtest/gtest.h>
 
@@ -100,6 +101,32 @@ TEST_F(ClientRealTime, FailsOverFromPausedOrIsolatedLeader) {
     EXPECT_NE(cluster.wait_for_leader(), isolated_index);
     cluster.set_isolation({Role::store, isolated_index}, {});
   }
+}
+
+TEST_F(ClientRealTime, RequestToPausedMembersEndsAtItsOwnTimeoutAndKeepsTheConnection) {
+  const auto signal_members = [&](int signal_number) {
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      cluster.get_process(index).signal_group(signal_number);
+    }
+  };
+  cluster.commit_request(put_request);
+  signal_members(SIGSTOP);
+
+  StoreRequest request = put_request;
+  request.timeout = max_store_timeout;
+  const auto long_status = std::make_shared<std::promise<StoreStatus>>();
+  std::future<StoreStatus> long_result = long_status->get_future();
+  cluster.get_client().send_request(request, [long_status](const StoreResponse& response) {
+    long_status->set_value(response.status);
+  });
+  request.timeout = 200ms;
+  // SIGSTOP is asynchronous, so a first request can still succeed.
+  while (send_and_wait(cluster.get_client(), request).status == StoreStatus::succeeded) {
+  }
+  signal_members(SIGCONT);
+
+  // A keepalive timeout would have ended both requests.
+  EXPECT_EQ(long_result.get(), StoreStatus::succeeded);
 }
 
 TEST_F(ClientRealTime, IsolatedClientLosesRequestsOrResponses) {

@@ -64,6 +64,8 @@ class RecoveryRealTime : public testing::Test {
 
 TEST_F(RecoveryRealTime, OldDiskDoesNotVoteWithLaggingMember) {
   start_cluster();
+  // Until further writes sync the commit index, a disk does not list all three members as voters.
+  write_keys(10);
   cluster.save_disk(follower);
   write_without_lagging_member();
   cluster.kill_all_members();
