@@ -2,8 +2,8 @@
 
 A passing test shows nothing unless it can fail. Each guard below was removed by one edit, its
 library's tests were rebuilt and run without the real-time suites, and the edit was reverted. Every
-suite passed before the first edit. The tables name the first test that failed. All 51 removals now
-fail a test: 44 at commit `fde1d77`, and the other seven with the tests of `b1c49d4`.
+suite passed before the first edit. The tables name the first test that failed. All 54 removals now
+fail a test: 44 at commit `fde1d77`, seven with the tests of `b1c49d4`, and three with real-time tests.
 
 ## Log, table age and notices
 

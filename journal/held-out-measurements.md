@@ -85,3 +85,33 @@ the figures, and [remaining-failures.md](remaining-failures.md) the causes. `str
   stood idle for four minutes at the start, which used up the time for them.
 - Fewer failures cost speed in places. The median of `relief` went from 148 to 154 ms, the largest
   unit's trip from about 180 to 205 ms, and `study` from 15 to 20 times real time to 12 or 13.
+
+## The third measurement
+
+The 22 diagnosed failures were fixed, with these sweeps on new seeds in between:
+
+| Commit | `protection` | `faults` | `stress` | `scripted` |
+|---|---|---|---|---|
+| `865ae03`, before | | | 16 of 9,060 | 9 of 3,916 |
+| `63c1858` | 0 of 3,407 | 0 of 1,274 | 13 of 6,465 | 6 of 1,603 |
+| `5e355cf`: the [verdict](verdict.md) changed | 0 of 3,711 | 1 of 1,267 | 5 of 6,705 | 4 of 1,646 |
+| `1202518` | 0 of 3,956 | 2 of 1,314 | 7 of 7,013 | 2 of 1,757 |
+| `c70df97` | 1 of 2,863 | 8 of 3,991 | 2 of 4,930 | 1 of 1,831 |
+| `5760700` | 0 of 3,820 | 2 of 4,590 | 0 of 5,315 | 2 of 1,966 |
+| `a597a44` | 0 of 4,101 | 1 of 3,361 | 0 of 4,700 | 0 of 1,117 |
+| `3dac961` | 0 of 1,522 | 1 of 7,411 | | |
+| `51ce9e3` | 0 of 3,611 | 0 of 5,533 | | |
+
+One `protection` failure in 27,000 suggested that its target was near. That was wrong: held-out seeds then
+broke 3 of 10,505 and, after one more fix, 4 of 20,558. **That rate is no better than at `b156ca3`.**
+`stress` was the amplifier, and its rate did fall, so the fixes removed the races that it draws. The
+[failures that remain](remaining-failures.md) mostly have faults from long before the loss, and need their own
+amplifier.
+
+- Seeds: virtual relief from 40,000,000 and 71,000,000, real runs from 50,000,000, `protection`, `faults` and
+  `blackout` from 60,000,000, and `quiet` from 70,000,000.
+- The separately written checker passed all 1,400 real adaptive relief records, and 187 of the 200 real `faults`
+  records. The other 13 have inbound-only isolation and the same complaint as above.
+- The one `faults` failure, seed 60781352, is impossible to avoid: the relays of all 32 open feeders were dead or
+  cut off from before the restore until over 15 s after it.
+- The `stress` and `scripted` profiles were not swept on held-out seeds.

@@ -66,3 +66,22 @@ These seeds guided the fixes, so they do not measure a rate. [docs/performance.m
 
 The first two matter most: each needs only ordinary events, and no race of milliseconds.
 [shed-policy](shed-policy.md), [fleet-protocol](fleet-protocol.md) and [local-rounds](local-rounds.md) list further limits of their own mechanisms.
+
+## Held-out `protection` seeds after these fixes
+
+The first three are from 10,505 scenarios at `de63c98`, and the others from 20,558 at `f5c160c`. Causes are read
+from one trace each; only the first was confirmed by a fix. 60777321, 60783842, 62751532 and 62796036 break at
+`b156ca3` too, and 62750288 does not.
+
+| Seed | What breaks | Cause | Fix |
+|---|---|---|---|
+| 60777362 | 34.2 MW shed for 30.8 | The cut was complete, but two cut-off relays' remainders spanned -4 to 5 MW. They began local rounds 2 s after the loss. | Holds: below the standalone loss, no series begins while a complete cut is over 2% probable. None of 40 variants broke even before. 985 `blackout` scenarios hold with it, at the same relief time. |
+| 60777321 | Six cut-off relays stay closed | Ranks 1 to 23 died 32 s before the loss, and 24 to 46 were cut off 11 s later. The fleet's table had just disarmed the first block, which put rank 41 inside the first 60%. By its own table it lay at 77%. The cut itself was right. | None. A relay could subtract load that was silent in its table once that must have expired, but would then over-shed if those relays had returned. Keeping the block silent for longer would only change the table that the check reads. |
+| 60783842 | One cut-off relay stays closed | The loss began inside a sag. The ranks around it opened by 190 ms. Its own estimate was not traced. | Not tried. |
+| 62751532 | 178.3 MW shed for 158.6 | Outbound-isolated ranks 1 to 23 opened 27 MW at 94 ms after a second loss. A top-up at 188 ms added 46 MW with 30 missing, so it probably omitted their openings in transit. An earlier 8 MW loss had got them excluded. | Not tried: count excluded ranks as uncertain again when the earlier loss was too small for them to act. |
+| 62796036 | 28.8 MW shed for 25.0 | Ranks 12 and 13 reconnected 1 s after the loss with a deficit of 27.7 MW, against the fleet's 24.8, and extended a complete cut. | Not tried: a relay that missed the cut needs support for any extension. |
+| 62750288 | Order: rank 110 before 109 | Ranks 1 to 46 woke 160 ms before a second loss. Rank 110 led a top-up at 420 ms, and the fleet then completed the cut from the returned ranks. | Not tried. |
+| 62801624 | Order: rank 4 before 2 | Ranks 1 to 46 returned with no table 155 ms after a 4 MW loss, as a new order became active. A 23 MW loss followed after 9.5 s. They probably held two orders. | Not tried. |
+
+All seven have a block of failed ranks at the cheap end of the ranking, and in five it had been absent for
+over 18 s.

@@ -55,6 +55,14 @@ class RecoveryRealTime : public testing::Test {
     expect_all_keys();
   }
 
+  void expect_recovery_from_rollback_to_current_disk() {
+    cluster.save_disk(follower);
+    write_without_lagging_member();
+    cluster.kill_all_members();
+    cluster.roll_back_disk(follower);
+    expect_recovery_only_with_leader();
+  }
+
   StoreCluster cluster;
   std::uint32_t leader = 0;
   std::uint32_t follower = 0;
@@ -66,11 +74,12 @@ TEST_F(RecoveryRealTime, OldDiskDoesNotVoteWithLaggingMember) {
   start_cluster();
   // Until further writes sync the commit index, a disk does not list all three members as voters.
   write_keys(10);
-  cluster.save_disk(follower);
-  write_without_lagging_member();
-  cluster.kill_all_members();
-  cluster.roll_back_disk(follower);
-  expect_recovery_only_with_leader();
+  expect_recovery_from_rollback_to_current_disk();
+}
+
+TEST_F(RecoveryRealTime, RecoversWithADiskFromJustAfterAPromotion) {
+  start_cluster();
+  expect_recovery_from_rollback_to_current_disk();
 }
 
 TEST_F(RecoveryRealTime, DisksFromBeforeFirstStartDoNotBootstrapAgain) {
