@@ -29,7 +29,7 @@ int run_judge_command(const JudgeArguments& arguments) {
   return verdict.is_passed() ? exit_success : exit_failure;
 }
 
-void add_judge_command(CLI::App& app, int& exit_code) {
+void install_judge_command(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<JudgeArguments>();
   CLI::App* command = app.add_subcommand("judge", "Check every promise against a run record");
   command->add_option("record", arguments->record_directory, "The output of `run` or `study`")
@@ -40,7 +40,7 @@ void add_judge_command(CLI::App& app, int& exit_code) {
   command->callback([arguments, &exit_code] { exit_code = run_judge_command(*arguments); });
 }
 
-const CommandRegistration registration("judge", add_judge_command);
+const CommandRegistration registration("judge", install_judge_command);
 
 }  // namespace
 }  // namespace zomara

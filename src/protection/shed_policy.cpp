@@ -5,6 +5,8 @@
 
 #include "protection/scope.hpp"
 
+#include "protocol/table_limits.hpp"
+
 namespace zomara {
 namespace {
 
@@ -84,7 +86,8 @@ double ShedPolicy::get_tolerance_mw(double last_feeder_mw) const {
 
 double ShedPolicy::get_drift_ratio() const {
   constexpr double load_drift_per_s = 0.004;
-  return 1 + load_drift_per_s * std::clamp(to_seconds(get_table_age()), 0.0, 30.0);
+  return 1 +
+         load_drift_per_s * std::clamp(to_seconds(get_table_age()), 0.0, to_seconds(table_max_age));
 }
 
 double ShedPolicy::get_standalone_loss_mw() const {

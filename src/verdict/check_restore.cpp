@@ -106,8 +106,9 @@ void check_acceptance(const RecordIndex& run, const CommandRow& request,
     }
   }
   const double deadline_s = request.received_s + start_deadline_s;
+  const bool accepts_opening = is_countermanded(run.record, request);
   const auto is_first_step = [&](const BreakerRow& row) {
-    return (row.operation == BreakerOperation::close || is_countermanded(run.record, request)) &&
+    return (row.operation == BreakerOperation::close || accepts_opening) &&
            request.sent_s < row.time_s && row.time_s < deadline_s;
   };
   if (deadline_s < run.scenario.duration_s &&
