@@ -8,7 +8,7 @@ target_compile_options(zomara_options INTERFACE -Wall -Wextra -Wno-missing-field
                        -ffp-contract=off $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 
 function(zomara_add_subdirectories parent)
-  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt ${parent}/*/*/CMakeLists.txt)
   foreach(list_file ${list_files})
     cmake_path(GET list_file PARENT_PATH directory)
     add_subdirectory(${directory})

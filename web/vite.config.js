@@ -2,7 +2,7 @@ export default {
   logLevel: "warn",
   build: {
     modulePreload: false,
-    // src/console embeds these files by name.
+    // src/coordinator/console embeds these files by name.
     rollupOptions: { output: { entryFileNames: "console.js", assetFileNames: "console[extname]" } },
   },
   test: {

@@ -1,8 +1,8 @@
-#include "bus/bridge.hpp"
-#include "runtime/daemon.hpp"
-#include "runtime/drop_reports.hpp"
-#include "transport/control_channel.hpp"
-#include "transport/gateway.hpp"
+#include "common/bus/bridge.hpp"
+#include "common/runtime/daemon.hpp"
+#include "common/runtime/drop_reports.hpp"
+#include "common/transport/control_channel.hpp"
+#include "common/transport/gateway.hpp"
 
 namespace zomara {
 namespace {

@@ -1,1 +1,1 @@
-zomara_add_program(zomara-concentrator zomara::runtime_concentrator)
+zomara_add_program(zomara-concentrator zomara::concentrator_daemon)

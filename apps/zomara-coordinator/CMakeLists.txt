@@ -1,1 +1,1 @@
-zomara_add_program(zomara-coordinator zomara::runtime_coordinator)
+zomara_add_program(zomara-coordinator zomara::coordinator_daemon)

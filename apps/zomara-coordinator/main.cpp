@@ -1,5 +1,5 @@
-#include "runtime/daemon.hpp"
-#include "runtime_coordinator/coordinator_daemon.hpp"
+#include "common/runtime/daemon.hpp"
+#include "coordinator/daemon/coordinator_daemon.hpp"
 
 int main(int argc, char** argv) {
   return zomara::run_daemon(argc, argv, zomara::Role::coordinator, zomara::serve_coordinator);

@@ -1,5 +1,5 @@
-#include "plant_daemon/plant_daemon.hpp"
-#include "runtime/daemon.hpp"
+#include "common/runtime/daemon.hpp"
+#include "sim/plant_daemon/plant_daemon.hpp"
 
 int main(int argc, char** argv) {
   return zomara::run_daemon(argc, argv, zomara::Role::plant, zomara::serve_plant);

@@ -1,5 +1,5 @@
-#include "runtime/daemon.hpp"
-#include "runtime_relay/relay_daemon.hpp"
+#include "common/runtime/daemon.hpp"
+#include "relay/daemon/relay_daemon.hpp"
 
 int main(int argc, char** argv) {
   return zomara::run_daemon(argc, argv, zomara::Role::relay, zomara::serve_relay);

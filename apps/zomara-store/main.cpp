@@ -1,5 +1,5 @@
-#include "runtime/daemon.hpp"
-#include "store_supervisor/supervisor.hpp"
+#include "common/runtime/daemon.hpp"
+#include "store/supervisor/supervisor.hpp"
 
 int main(int argc, char** argv) {
   return zomara::run_daemon(argc, argv, zomara::Role::store, zomara::supervise_store_member);

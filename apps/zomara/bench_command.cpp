@@ -1,11 +1,11 @@
 #include <random>
 
-#include "bench/bench.hpp"
 #include "command.hpp"
-#include "core/error.hpp"
+#include "common/core/error.hpp"
+#include "common/input/files.hpp"
 #include "draw_options.hpp"
-#include "input/files.hpp"
-#include "sweep/statistics.hpp"
+#include "sim/bench/bench.hpp"
+#include "sim/sweep/statistics.hpp"
 
 namespace zomara {
 namespace {

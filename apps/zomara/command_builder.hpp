@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "cli/session.hpp"
 #include "command.hpp"
+#include "ops/cli/session.hpp"
 
 namespace zomara::cli {
 

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
 #include "command.hpp"
-#include "deployment/deployment_writer.hpp"
-#include "supervisor/supervisor.hpp"
-#include "testbed/stand_in.hpp"
+#include "ops/deployment/deployment_writer.hpp"
+#include "ops/supervisor/supervisor.hpp"
+#include "sim/testbed/stand_in.hpp"
 
 namespace zomara {
 namespace {

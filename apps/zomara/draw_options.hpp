@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
-#include "sweep/sweep.hpp"
+#include "sim/sweep/sweep.hpp"
 
 namespace zomara {
 

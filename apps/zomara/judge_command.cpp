@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include "command.hpp"
-#include "record/record_reader.hpp"
-#include "record/record_writer.hpp"
-#include "verdict/verdict.hpp"
+#include "sim/record/record_reader.hpp"
+#include "sim/record/record_writer.hpp"
+#include "sim/verdict/verdict.hpp"
 
 namespace zomara {
 namespace {

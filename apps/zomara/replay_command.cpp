@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "command.hpp"
-#include "input/grid_files.hpp"
-#include "replay/relay_replay.hpp"
-#include "replay/trace_estimate.hpp"
+#include "common/input/grid_files.hpp"
+#include "ops/replay/relay_replay.hpp"
+#include "ops/replay/trace_estimate.hpp"
 
 namespace zomara {
 namespace {

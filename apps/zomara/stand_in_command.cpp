@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "command.hpp"
-#include "testbed/stand_in.hpp"
+#include "sim/testbed/stand_in.hpp"
 
 namespace zomara {
 namespace {

@@ -1,8 +1,8 @@
 #include <memory>
 
 #include "command.hpp"
-#include "core/error.hpp"
-#include "store_supervisor/maintenance.hpp"
+#include "common/core/error.hpp"
+#include "store/supervisor/maintenance.hpp"
 
 namespace zomara {
 namespace {

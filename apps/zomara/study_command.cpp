@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 
 #include "command.hpp"
-#include "record/record_writer.hpp"
-#include "run_report/run_report.hpp"
-#include "study/study.hpp"
-#include "verdict/verdict.hpp"
+#include "sim/record/record_writer.hpp"
+#include "sim/run_report/run_report.hpp"
+#include "sim/study/study.hpp"
+#include "sim/verdict/verdict.hpp"
 
 namespace zomara {
 namespace {

@@ -6,10 +6,10 @@
 #include <fmt/format.h>
 
 #include "command.hpp"
-#include "core/error.hpp"
+#include "common/core/error.hpp"
 #include "draw_options.hpp"
-#include "sweep/statistics.hpp"
-#include "sweep/sweep.hpp"
+#include "sim/sweep/statistics.hpp"
+#include "sim/sweep/sweep.hpp"
 
 namespace zomara {
 namespace {

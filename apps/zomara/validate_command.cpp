@@ -2,9 +2,9 @@
 #include <nlohmann/json.hpp>
 
 #include "command.hpp"
-#include "coordinator/coverage.hpp"
-#include "input/grid_files.hpp"
-#include "input/system_options.hpp"
+#include "common/input/grid_files.hpp"
+#include "common/input/system_options.hpp"
+#include "coordinator/node/coverage.hpp"
 
 namespace zomara {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <benchmark/benchmark.h>
 
-#include "api/api_cluster.hpp"
+#include "coordinator/api/api_cluster.hpp"
 
 namespace zomara {
 namespace {

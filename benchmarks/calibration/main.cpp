@@ -6,9 +6,9 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "estimation/calibration_trial.hpp"
+#include "relay/estimation/calibration_trial.hpp"
 #include "scenario_trial.hpp"
-#include "sweep/generator.hpp"
+#include "sim/sweep/generator.hpp"
 
 namespace zomara {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "estimation/trial_draws.hpp"
-#include "scenario/plant_schedule.hpp"
-#include "scenario/relay_selection.hpp"
+#include "relay/estimation/trial_draws.hpp"
+#include "sim/scenario/plant_schedule.hpp"
+#include "sim/scenario/relay_selection.hpp"
 
 namespace zomara {
 

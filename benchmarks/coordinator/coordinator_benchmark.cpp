@@ -3,11 +3,11 @@
 #include <benchmark/benchmark.h>
 #include <fmt/core.h>
 
-#include "coordinator/capacity.hpp"
-#include "coordinator/row_planner.hpp"
-#include "coordinator/table_slices.hpp"
-#include "coordinator/test_cluster.hpp"
-#include "input/grid_files.hpp"
+#include "common/input/grid_files.hpp"
+#include "coordinator/node/capacity.hpp"
+#include "coordinator/node/table_slices.hpp"
+#include "coordinator/node/test_cluster.hpp"
+#include "coordinator/tables/row_planner.hpp"
 
 namespace zomara {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <benchmark/benchmark.h>
 
-#include "estimation/estimator_fixture.hpp"
+#include "relay/estimation/estimator_fixture.hpp"
 
 namespace zomara {
 namespace {

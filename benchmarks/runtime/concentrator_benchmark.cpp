@@ -6,11 +6,11 @@
 
 #include <benchmark/benchmark.h>
 
-#include "concentrator/concentrator.hpp"
-#include "input/grid_files.hpp"
-#include "protocol/packing.hpp"
-#include "runtime_concentrator/report_receiver.hpp"
-#include "transport/control_channel.hpp"
+#include "common/input/grid_files.hpp"
+#include "common/protocol/packing.hpp"
+#include "common/transport/control_channel.hpp"
+#include "concentrator/daemon/report_receiver.hpp"
+#include "concentrator/reports/concentrator.hpp"
 
 namespace zomara {
 namespace {

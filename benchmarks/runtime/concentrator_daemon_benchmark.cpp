@@ -11,15 +11,15 @@
 
 #include <benchmark/benchmark.h>
 
-#include "bus/clock.hpp"
-#include "bus/layout.hpp"
-#include "input/grid_files.hpp"
-#include "protocol/packing.hpp"
-#include "protocol/report.hpp"
-#include "runtime_concentrator/concentrator_daemon.hpp"
+#include "common/bus/clock.hpp"
+#include "common/bus/layout.hpp"
+#include "common/input/grid_files.hpp"
+#include "common/protocol/packing.hpp"
+#include "common/protocol/report.hpp"
+#include "common/transport/control_channel.hpp"
+#include "common/transport/wait.hpp"
+#include "concentrator/daemon/concentrator_daemon.hpp"
 #include "support/test_nodes.hpp"
-#include "transport/control_channel.hpp"
-#include "transport/wait.hpp"
 
 namespace zomara {
 namespace {

@@ -11,12 +11,12 @@
 
 #include <benchmark/benchmark.h>
 
-#include "bus/wake_tree.hpp"
+#include "common/bus/wake_tree.hpp"
+#include "common/transport/scheduling.hpp"
+#include "common/transport/shared_file.hpp"
+#include "common/transport/udp_socket.hpp"
+#include "common/transport/wait.hpp"
 #include "support/temporary_directory.hpp"
-#include "transport/scheduling.hpp"
-#include "transport/shared_file.hpp"
-#include "transport/udp_socket.hpp"
-#include "transport/wait.hpp"
 
 namespace zomara {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <benchmark/benchmark.h>
 
-#include "etcd/member_disk.hpp"
-#include "process/resource_usage.hpp"
-#include "store_supervisor/store_cluster.hpp"
+#include "common/process/resource_usage.hpp"
+#include "store/etcd/member_disk.hpp"
+#include "store/supervisor/store_cluster.hpp"
 
 namespace zomara {
 namespace {

@@ -1,4 +1,4 @@
-set(fuzzed_libraries zomara::api zomara::bus zomara::concentrator zomara::coordinator zomara::grid
+set(fuzzed_libraries zomara::api zomara::bus zomara::concentrator zomara::coordinator zomara::plant
                      zomara::input zomara::relay zomara::scenario zomara::store)
 zomara_add_test(fuzz ${fuzzed_libraries})
 

@@ -4,11 +4,11 @@
 
 #include <fmt/core.h>
 
-#include "api/service.hpp"
-#include "estimation/response_model.hpp"
+#include "common/protocol/packing.hpp"
+#include "coordinator/api/service.hpp"
 #include "fuzz/recording.hpp"
 #include "fuzz/targets.hpp"
-#include "protocol/packing.hpp"
+#include "relay/estimation/response_model.hpp"
 
 namespace zomara {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "estimation/response_model.hpp"
+#include "common/input/grid_files.hpp"
 #include "fuzz/targets.hpp"
-#include "grid/plant.hpp"
-#include "input/grid_files.hpp"
+#include "relay/estimation/response_model.hpp"
+#include "sim/plant/plant.hpp"
 
 namespace zomara {
 namespace {

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "concentrator/concentrator.hpp"
-#include "coordinator/coordinator.hpp"
-#include "relay/relay.hpp"
-#include "store/memory_store.hpp"
+#include "concentrator/reports/concentrator.hpp"
+#include "coordinator/node/coordinator.hpp"
+#include "relay/node/relay.hpp"
+#include "store/interface/memory_store.hpp"
 
 namespace zomara {
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/random.hpp"
+#include "common/core/random.hpp"
 
 namespace zomara {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/error.hpp"
+#include "common/core/error.hpp"
 
 /// Expects `statement` to throw an `InputError` whose message contains `text`.
 #define EXPECT_INPUT_ERROR(statement, text) \

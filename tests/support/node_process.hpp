@@ -5,8 +5,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "config/node_config.hpp"
-#include "process/child_process.hpp"
+#include "common/config/node_config.hpp"
+#include "common/process/child_process.hpp"
 
 namespace zomara {
 

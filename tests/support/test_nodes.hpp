@@ -6,9 +6,9 @@
 
 #include <fmt/core.h>
 
-#include "config/node_config.hpp"
-#include "core/grid.hpp"
-#include "core/process_bus.hpp"
+#include "common/config/node_config.hpp"
+#include "common/core/grid.hpp"
+#include "common/core/process_bus.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace zomara {

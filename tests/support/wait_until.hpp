@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "core/time.hpp"
+#include "common/core/time.hpp"
 
 namespace zomara {
 

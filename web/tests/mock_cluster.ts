@@ -40,7 +40,7 @@ export class MockCluster {
     const path = url.pathname.replace("/api/v1", "");
     if (path === url.pathname)
       return route.fulfill({
-        path: `${buildDirectory}/src/console/web/dist${path === "/" ? "/index.html" : path}`,
+        path: `${buildDirectory}/src/coordinator/console/web/dist${path === "/" ? "/index.html" : path}`,
       });
 
     const sendError = (status: number, reason: string) =>

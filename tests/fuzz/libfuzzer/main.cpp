@@ -3,8 +3,8 @@
 
 #include <fmt/core.h>
 
+#include "common/input/files.hpp"
 #include "fuzz/targets.hpp"
-#include "input/files.hpp"
 
 namespace {
 

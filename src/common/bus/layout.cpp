@@ -1,0 +1,79 @@
+#include "common/bus/layout.hpp"
+
+#include <bit>
+
+#include "common/transport/shared_file.hpp"
+
+namespace zomara {
+namespace {
+
+// Each block of feeders has its own ring, so a substation's readings of one sample share cache
+// lines, and its whole ring shares pages.
+std::size_t get_reading_index(FeederId feeder, GridTime time) {
+  constexpr std::size_t block_size = 16;
+  static_assert(max_feeder_count % block_size == 0);
+  const auto sample_index = static_cast<std::size_t>(time.time_since_epoch() / sample_period);
+  const std::size_t ring_start = to_index(feeder) / block_size * BusLayout::ring_size;
+  return (ring_start + sample_index % BusLayout::ring_size) * block_size +
+         to_index(feeder) % block_size;
+}
+
+std::vector<PackedCommand> collect_commands(BusLayout& layout) {
+  std::vector<PackedCommand> commands;
+  for (std::size_t word_index = 0; word_index < layout.posted_command_bits.size(); ++word_index) {
+    auto& word = layout.posted_command_bits[word_index];
+    for (std::uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
+      const std::size_t feeder = word_index * BusLayout::bits_per_word + std::countr_zero(bits);
+      if (feeder >= max_feeder_count) {
+        break;
+      }
+      const auto& slot = layout.commands[feeder];
+      const auto command = slot.read_value(slot.get_stamp());
+      if (command && command->feeder == feeder) {
+        commands.push_back(*command);
+      }
+    }
+  }
+  return commands;
+}
+
+}  // namespace
+
+void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading) {
+  readings.at(get_reading_index(feeder, time)).write_value(to_nanoseconds(time), reading);
+}
+
+std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) const {
+  return readings.at(get_reading_index(feeder, time)).read_value(to_nanoseconds(time));
+}
+
+void BusLayout::announce_sample(GridTime time) {
+  announcement_ns = to_nanoseconds(std::chrono::steady_clock::now());
+  newest_sample_ns = to_nanoseconds(time);
+  for (WakeTree& tree : wake_trees) {
+    tree.wake_members(get_wake_bit(time));
+  }
+}
+
+void BusLayout::post_command(const PackedCommand& command) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  commands.at(command.feeder).write_value(to_nanoseconds(now), command);
+  posted_command_bits[command.feeder / bits_per_word] |= 1ULL << (command.feeder % bits_per_word);
+  command_futex.wake_waiters();
+}
+
+std::vector<PackedCommand> BusLayout::take_commands(Duration timeout) {
+  const std::uint32_t count = command_futex.get_count();
+  std::vector<PackedCommand> posted = collect_commands(*this);
+  if (!posted.empty()) {
+    return posted;
+  }
+  command_futex.wait_for_change(count, timeout);
+  return collect_commands(*this);
+}
+
+std::shared_ptr<BusLayout> map_bus_layout(const std::filesystem::path& runtime_directory) {
+  return map_shared_file<BusLayout>(runtime_directory / "process-bus");
+}
+
+}  // namespace zomara

@@ -1,0 +1,165 @@
+#include "common/bus/publisher.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "common/bus/clock.hpp"
+#include "common/bus/layout.hpp"
+#include "common/bus/remote_hosts.hpp"
+#include "common/transport/scheduling.hpp"
+
+namespace zomara {
+
+class BusPublisher::Implementation {
+ public:
+  Implementation(const NodeConfig& config, const Grid& grid, GridTime minimum_time)
+      : layout_(map_bus_layout(config.runtime_directory)),
+        clock_(config.runtime_directory),
+        readings_(grid.feeders.size()) {
+    for (const Feeder& feeder : grid.feeders) {
+      breaker_indexes_.push_back(feeder.breaker_index);
+    }
+    has_local_relay_ = std::ranges::any_of(config.peers, [&](const Peer& peer) {
+      return peer.id.role == Role::relay && peer.host_index == config.self.host_index;
+    });
+    if (RemoteHosts::has_bridge(config)) {
+      remote_hosts_.emplace(config, grid, clock_);
+    }
+    start_clock(minimum_time);
+    local_thread_ = std::jthread(std::bind_front(&Implementation::receive_local_commands, this));
+    if (remote_hosts_) {
+      remote_hosts_->start_receiving();
+      remote_thread_ = std::jthread(std::bind_front(&Implementation::serve_bridges, this));
+    }
+  }
+
+  Now get_now() const { return clock_.get_now(); }
+
+  void publish_samples(std::span<const Sample> samples,
+                       std::span<const BreakerState> saved_breakers) {
+    for (std::size_t feeder = 0; feeder < readings_.size(); ++feeder) {
+      const Sample& sample = samples[feeder];
+      const BreakerState breaker = sample.breakers[breaker_indexes_[feeder]];
+      const bool is_saved = saved_breakers.empty() ||
+                            saved_breakers[feeder].operation_count == breaker.operation_count;
+      readings_[feeder] = {static_cast<float>(sample.frequency_hz),
+                           static_cast<float>(sample.voltage_pu),
+                           static_cast<float>(sample.load_mw),
+                           pack_breaker(breaker) | (is_saved ? 0 : unsaved_counter_flag)};
+    }
+    const GridTime time = samples.front().time;
+    if (remote_hosts_) {
+      remote_hosts_->send_frames(time, readings_);
+    }
+    if (has_local_relay_) {
+      for (std::size_t feeder = 0; feeder < readings_.size(); ++feeder) {
+        layout_->write_reading(to_id<FeederId>(feeder), time, readings_[feeder]);
+      }
+    }
+    layout_->announce_sample(time);
+  }
+
+  std::vector<ReceivedCommand> take_commands() {
+    const std::scoped_lock lock(commands_mutex_);
+    return std::exchange(commands_, {});
+  }
+
+  CounterTotals get_counters() const {
+    CounterTotals totals{{"commands_overflowed", overflow_counter_.get_count()}};
+    if (remote_hosts_) {
+      remote_hosts_->add_counters(totals);
+    }
+    return totals;
+  }
+
+ private:
+  static constexpr std::size_t max_commands_per_feeder = 16;
+
+  // This is the system's only use of the wall clock, apart from log lines.
+  void start_clock(GridTime minimum_time) {
+    const Duration monotonic = clock_.get_now().monotonic.time_since_epoch();
+    Duration offset(layout_->clock_offset_ns.load());
+    if (!clock_.is_synchronized()) {
+      offset = std::chrono::system_clock::now().time_since_epoch() - monotonic;
+      if (remote_hosts_) {
+        offset = std::max(offset, remote_hosts_->recover_clock_offset());
+      }
+    }
+    layout_->clock_offset_ns =
+        std::max(offset, minimum_time.time_since_epoch() - monotonic).count();
+  }
+
+  void receive_local_commands(const std::stop_token& stop) {
+    set_thread_priority(ThreadPriority::process_bus);
+    while (!stop.stop_requested()) {
+      // The timeout finds the command of a relay that died between posting it and waking us.
+      for (const PackedCommand& command : layout_->take_commands(sample_period)) {
+        add_command(command);
+      }
+    }
+  }
+
+  void serve_bridges(const std::stop_token& stop) {
+    set_thread_priority(ThreadPriority::process_bus);
+    while (!stop.stop_requested()) {
+      remote_hosts_->receive_from_bridges(sample_period,
+                                          std::bind_front(&Implementation::add_command, this));
+    }
+  }
+
+  bool add_command(const PackedCommand& packed) {
+    const std::optional<BreakerCommand> command = unpack_command(packed);
+    if (!command || packed.feeder >= breaker_indexes_.size()) {
+      return false;
+    }
+    const std::scoped_lock lock(commands_mutex_);
+    if (commands_.size() < max_commands_per_feeder * breaker_indexes_.size()) {
+      commands_.push_back({*command, clock_.get_now().grid, to_grid_time(packed.sample_ns),
+                           packed.is_sample_decision != 0});
+    } else {
+      overflow_counter_.add_events();
+    }
+    return true;
+  }
+
+  std::shared_ptr<BusLayout> layout_;
+  HostClock clock_;
+  std::vector<std::uint32_t> breaker_indexes_;  ///< By feeder.
+  std::vector<Reading> readings_;               ///< By feeder.
+  bool has_local_relay_ = false;
+  std::optional<RemoteHosts> remote_hosts_;
+
+  std::mutex commands_mutex_;
+  std::vector<ReceivedCommand> commands_;
+  EventCounter overflow_counter_;
+
+  std::jthread local_thread_;
+  std::jthread remote_thread_;
+};
+
+BusPublisher::BusPublisher(const NodeConfig& config, const Grid& grid, GridTime minimum_time)
+    : implementation_(std::make_unique<Implementation>(config, grid, minimum_time)) {}
+
+BusPublisher::~BusPublisher() = default;
+
+Now BusPublisher::get_now() const { return implementation_->get_now(); }
+
+void BusPublisher::sleep_until(GridTime time) const {
+  const Now now = get_now();
+  std::this_thread::sleep_until(now.monotonic + (time - now.grid));
+}
+
+void BusPublisher::publish_samples(std::span<const Sample> samples,
+                                   std::span<const BreakerState> saved_breakers) {
+  implementation_->publish_samples(samples, saved_breakers);
+}
+
+std::vector<ReceivedCommand> BusPublisher::take_commands() {
+  return implementation_->take_commands();
+}
+
+CounterTotals BusPublisher::get_counters() const { return implementation_->get_counters(); }
+
+}  // namespace zomara

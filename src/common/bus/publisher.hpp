@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/config/node_config.hpp"
+#include "common/core/grid.hpp"
+#include "common/core/process_bus.hpp"
+#include "common/transport/counters.hpp"
+
+namespace zomara {
+
+struct ReceivedCommand {
+  BreakerCommand command;
+  GridTime arrival_time;  ///< Read by a thread of this process when the command arrived.
+  GridTime sample_time;   ///< The newest sample that the relay had read; for latency figures only.
+  /// That sample caused the command. False for a repeat, and for an answer to a message.
+  bool is_sample_decision = false;
+};
+
+/// The plant's end of the process bus: shared memory on its own host, and datagrams to and from
+/// each `Role::bus` peer on another host. It is also the source of the sample clock.
+class BusPublisher {
+ public:
+  /// Starts the sample clock. It continues from an earlier plant process on this host, or else
+  /// starts from the wall clock; in both cases it starts no earlier than `minimum_time`.
+  BusPublisher(const NodeConfig& config, const Grid& grid, GridTime minimum_time = {});
+  ~BusPublisher();
+
+  Now get_now() const;
+
+  /// Blocks until the sample clock reaches `time`.
+  void sleep_until(GridTime time) const;
+
+  /// Publishes one sample for each feeder, all of one instant that is not in the future, and wakes
+  /// the relays. It never blocks. A counter that differs from `saved_breakers`, which is by feeder,
+  /// is marked as unsaved. If `saved_breakers` is empty, none is.
+  void publish_samples(std::span<const Sample> samples,
+                       std::span<const BreakerState> saved_breakers = {});
+
+  /// Returns the commands that arrived since the previous call, in arrival order.
+  std::vector<ReceivedCommand> take_commands();
+
+  CounterTotals get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,123 @@
+#include "common/bus/remote_hosts.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "common/bus/bridge.hpp"
+#include "common/protocol/packing.hpp"
+#include "common/transport/wait.hpp"
+
+namespace zomara {
+
+bool RemoteHosts::has_bridge(const NodeConfig& config) {
+  return std::ranges::any_of(config.peers, [&](const Peer& peer) {
+    return peer.id.role == Role::bus && peer.host_index != config.self.host_index;
+  });
+}
+
+RemoteHosts::RemoteHosts(const NodeConfig& config, const Grid& grid, const HostClock& clock)
+    : clock_(clock),
+      bridge_by_feeder_(grid.feeders.size()),
+      clock_channel_(config, Channel::clock, {}),
+      frame_channel_(config, Channel::process_bus, GridTime::max()) {
+  for (const Peer& peer : config.peers) {
+    if (peer.id.role == Role::relay && peer.host_index != config.self.host_index) {
+      bridge_by_feeder_.at(peer.id.index) = NodeId{Role::bus, peer.host_index};
+    }
+  }
+  plan_frames(grid);
+}
+
+void RemoteHosts::plan_frames(const Grid& grid) {
+  for (const Substation& substation : grid.substations) {
+    std::set<NodeId> bridges;
+    for (const FeederId feeder : substation.feeders) {
+      if (const auto& bridge = bridge_by_feeder_[to_index(feeder)]) {
+        bridges.insert(*bridge);
+      }
+    }
+    for (const NodeId bridge : bridges) {
+      std::vector<FramePart>& parts = frame_by_bridge_[bridge];
+      if (parts.empty() ||
+          parts.back().entries.size() + substation.feeders.size() > max_frame_entry_count) {
+        parts.emplace_back();
+      }
+      for (const FeederId feeder : substation.feeders) {
+        parts.back().entries.push_back({feeder, {}});
+      }
+    }
+  }
+}
+
+Duration RemoteHosts::recover_clock_offset() {
+  Duration offset{};
+  const MonotonicTime deadline = clock_.get_now().monotonic + 3 * clock_request_period;
+  while (clock_.get_now().monotonic < deadline) {
+    wait_until_readable({clock_channel_.get_descriptor()}, deadline);
+    clock_channel_.receive_payloads({}, [&](NodeId, std::string_view payload) {
+      const auto request = parse_struct<ClockExchange>(payload);
+      if (request && request->grid_ns > 0) {
+        const Duration monotonic = clock_.get_now().monotonic.time_since_epoch();
+        offset = std::max(offset, Duration(request->grid_ns) - monotonic);
+      }
+      return request.has_value();
+    });
+  }
+  return offset;
+}
+
+void RemoteHosts::start_receiving() { frame_channel_.set_start_time(clock_.get_now().grid); }
+
+void RemoteHosts::send_frames(GridTime time, std::span<const Reading> readings) {
+  const std::scoped_lock lock(frame_channel_mutex_);
+  const Now now = clock_.get_now();
+  for (auto& [bridge, parts] : frame_by_bridge_) {
+    const auto part_count = static_cast<std::uint32_t>(parts.size());
+    for (std::uint32_t part_index = 0; part_index < part_count; ++part_index) {
+      FramePart& part = parts[part_index];
+      part.header = {to_nanoseconds(time), part_index, part_count};
+      for (FrameEntry& entry : part.entries) {
+        const std::size_t feeder = to_index(entry.feeder);
+        // Of a neighbour on another host, a relay sees only the breaker.
+        entry.reading = bridge_by_feeder_[feeder] == bridge
+                            ? readings[feeder]
+                            : Reading{.breaker = readings[feeder].breaker};
+      }
+      frame_channel_.queue_payload(now, bridge, encode_frame_part(part));
+    }
+  }
+  frame_channel_.flush_payloads(now);
+}
+
+void RemoteHosts::receive_from_bridges(Duration timeout, const CommandHandler& handle_command) {
+  wait_until_readable({clock_channel_.get_descriptor(), frame_channel_.get_descriptor()},
+                      clock_.get_now().monotonic + timeout);
+  clock_channel_.receive_payloads({}, [&](NodeId sender, std::string_view payload) {
+    auto exchange = parse_struct<ClockExchange>(payload);
+    if (exchange) {
+      const Now now = clock_.get_now();
+      exchange->grid_ns = to_nanoseconds(now.grid);
+      clock_channel_.queue_payload(now, sender, view_bytes(*exchange));
+      clock_channel_.flush_payloads(now);
+    }
+    return exchange.has_value();
+  });
+  const std::scoped_lock lock(frame_channel_mutex_);
+  frame_channel_.receive_payloads(clock_.get_now(), [&](NodeId sender, std::string_view payload) {
+    const std::vector<PackedCommand> commands = parse_command_batch(payload);
+    // One relay's invalid command must not discard the others in the batch.
+    bool are_all_valid = !commands.empty();
+    for (const PackedCommand& command : commands) {
+      are_all_valid &= command.feeder < bridge_by_feeder_.size() &&
+                       bridge_by_feeder_[command.feeder] == sender && handle_command(command);
+    }
+    return are_all_valid;
+  });
+}
+
+void RemoteHosts::add_counters(CounterTotals& totals) const {
+  clock_channel_.get_counters().add_to(totals);
+  frame_channel_.get_counters().add_to(totals);
+}
+
+}  // namespace zomara

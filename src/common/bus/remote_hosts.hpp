@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/bus/clock.hpp"
+#include "common/bus/frame.hpp"
+#include "common/core/grid.hpp"
+#include "common/transport/secure_channel.hpp"
+
+namespace zomara {
+
+/// The plant's end of the links to the bridges of other hosts.
+class RemoteHosts {
+ public:
+  using CommandHandler = std::function<bool(const PackedCommand&)>;
+
+  static bool has_bridge(const NodeConfig& config);
+
+  /// `clock` must outlive this object.
+  RemoteHosts(const NodeConfig& config, const Grid& grid, const HostClock& clock);
+
+  /// Listens for a few request periods, and returns the latest sample clock that any host kept, as
+  /// an offset from the monotonic clock; 0 if there is none. Call it before `start_receiving`.
+  Duration recover_clock_offset();
+
+  /// Call once the sample clock is set.
+  void start_receiving();
+
+  /// `readings` is by feeder. It may run beside `receive_from_bridges`.
+  void send_frames(GridTime time, std::span<const Reading> readings);
+
+  /// Waits up to `timeout`, answers clock requests, and passes on commands for each bridge's own
+  /// relays. `handle_command` returns false for a malformed one.
+  void receive_from_bridges(Duration timeout, const CommandHandler& handle_command);
+
+  void add_counters(CounterTotals& totals) const;
+
+ private:
+  void plan_frames(const Grid& grid);
+
+  const HostClock& clock_;
+  std::vector<std::optional<NodeId>> bridge_by_feeder_;
+  std::map<NodeId, std::vector<FramePart>> frame_by_bridge_;
+  SecureChannel clock_channel_;
+  std::mutex frame_channel_mutex_;
+  SecureChannel frame_channel_;
+};
+
+}  // namespace zomara

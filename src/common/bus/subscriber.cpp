@@ -1,0 +1,96 @@
+#include "common/bus/subscriber.hpp"
+
+#include <algorithm>
+
+#include "common/bus/layout.hpp"
+
+namespace zomara {
+
+static_assert(BusSubscriber::max_backlog_count < BusLayout::ring_size);
+
+BusSubscriber::BusSubscriber(const NodeConfig& config)
+    : layout_(map_bus_layout(config.runtime_directory)),
+      wake_tree_(&layout_->wake_trees.front()),
+      feeder_(to_id<FeederId>(config.self.id.index)),
+      substation_feeders_(config.substation_feeders),
+      breakers_(substation_feeders_.size()) {}
+
+std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
+  wake_tree_->propagate_wake(to_index(feeder_));
+  constexpr Duration max_backlog = max_backlog_count * sample_period;
+  const GridTime newest_time = to_grid_time(layout_->newest_sample_ns);
+  if (newest_time - last_read_time_ > max_backlog) {
+    // The newest sample is old too if its source has stopped.
+    last_read_time_ = now - newest_time > max_backlog ? newest_time : newest_time - sample_period;
+  }
+  for (GridTime time = last_read_time_ + sample_period; time <= newest_time;
+       time += sample_period) {
+    if (std::optional<Sample> sample = read_sample_at(time)) {
+      last_read_time_ = time;
+      return sample;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
+  const std::optional<Reading> own = layout_->read_reading(feeder_, time);
+  if (!own) {
+    return std::nullopt;
+  }
+  Sample sample{time, own->frequency_hz, own->voltage_pu, own->load_mw, breakers_};
+  for (std::size_t index = 0; index < breakers_.size(); ++index) {
+    const std::optional<Reading> reading = layout_->read_reading(substation_feeders_[index], time);
+    if (!reading) {
+      return std::nullopt;
+    }
+    breakers_[index] = unpack_breaker(reading->breaker);
+    sample.unsaved_counters |= std::uint64_t{(reading->breaker & unsaved_counter_flag) != 0}
+                               << index;
+  }
+  return sample;
+}
+
+void BusSubscriber::send_command(const BreakerCommand& command, bool is_sample_decision) {
+  PackedCommand packed = pack_command(command, last_read_time_);
+  packed.is_sample_decision = is_sample_decision ? 1 : 0;
+  layout_->post_command(packed);
+}
+
+Futex& BusSubscriber::join_wake_class(WakeClass wake_class) {
+  wake_tree_ = &layout_->wake_trees.at(to_index(wake_class));
+  return wake_tree_->get_futex(to_index(feeder_));
+}
+
+std::uint32_t BusSubscriber::defer_samples(GridTime due_time) {
+  due_time_ = due_time;
+  std::uint32_t mask = Futex::full_mask;
+  for (GridTime time = last_read_time_; time < due_time; time += sample_period) {
+    mask &= ~get_wake_bit(time);
+  }
+  return mask;
+}
+
+Duration BusSubscriber::get_lag(MonotonicTime now) const {
+  const GridTime due_time = std::max(due_time_, last_read_time_ + sample_period);
+  const Duration backlog = to_grid_time(layout_->newest_sample_ns) - due_time;
+  if (backlog < 0s || last_read_time_ == GridTime{}) {
+    return {};
+  }
+  return backlog + (now - to_monotonic_time(layout_->announcement_ns));
+}
+
+Duration BusSubscriber::update_host_lag(MonotonicTime now) {
+  constexpr std::int64_t averaged_sample_count = 1024;
+  Duration mean_lag(layout_->mean_lag_ns.load(std::memory_order_relaxed));
+  // The limit keeps one paused relay from looking like an overload.
+  const Duration lag = std::min(get_lag(now), max_backlog_count * sample_period);
+  if (lag > 0s) {
+    const std::int64_t waiting_sample_count = 1 + lag / sample_period;
+    mean_lag += (lag - mean_lag) * waiting_sample_count / averaged_sample_count;
+    layout_->mean_lag_ns.store(mean_lag.count(), std::memory_order_relaxed);
+  }
+  return mean_lag;
+}
+
+}  // namespace zomara

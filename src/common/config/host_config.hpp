@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/core/endpoint.hpp"
+#include "common/core/ids.hpp"
+
+namespace zomara {
+
+/// One host's directory, as `zomara init` writes it, and its file host.toml.
+struct HostConfig {
+  std::filesystem::path directory;
+  std::string name;
+  std::vector<NodeId> nodes;
+  std::filesystem::path runtime_directory;
+  std::vector<std::string> console_urls;
+
+  /// The host accepts requests to crash, pause and isolate its nodes.
+  bool has_fault_injection = false;
+  /// The nodes run only during `zomara run`, and each run erases their data.
+  bool is_testbed = false;
+  /// The directory belongs to one `zomara run`, and is removed when the host stops.
+  bool is_temporary = false;
+
+  // These are for fault injection.
+  std::uint32_t host_index = 0;
+  std::vector<Endpoint> control_endpoints;  ///< By host.
+  std::optional<TlsFiles> tls;
+  std::string control_token;
+
+  /// `extension` is ".toml" for the node's configuration.
+  std::filesystem::path get_node_file(NodeId node, std::string_view extension = ".toml") const;
+  std::filesystem::path get_data_root() const { return directory / "data"; }
+  std::filesystem::path get_data_directory(NodeId node) const;
+};
+
+/// The plant's seed, dispatch and noise: a scenario file in its data directory.
+inline constexpr std::string_view plant_settings_file_name = "plant.toml";
+
+HostConfig load_host_config(const std::filesystem::path& directory);
+
+void save_host_config(const HostConfig& config);
+
+}  // namespace zomara

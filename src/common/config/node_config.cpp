@@ -1,0 +1,114 @@
+#include "common/config/node_config.hpp"
+
+#include <fmt/format.h>
+
+#include "common/config/fields.hpp"
+#include "common/core/grid.hpp"
+#include "common/input/system_options.hpp"
+
+namespace zomara {
+namespace {
+
+Peer read_peer(const TomlTable& table) {
+  Peer peer{.id = read_node_field(table, "id"),
+            .host_index = static_cast<std::uint32_t>(table.get_integer("host_index", {0, 65535})),
+            .address = table.get_string("address"),
+            .first_port = static_cast<std::uint16_t>(table.get_integer("first_port", {0, 65535}))};
+  read_hex_field(table, "public_key", peer.public_key);
+  return peer;
+}
+
+std::string format_peer(const Peer& peer) {
+  return fmt::format(
+      "id = \"{}\"\npublic_key = \"{}\"\nhost_index = {}\naddress = \"{}\"\nfirst_port = {}\n",
+      to_string(peer.id), encode_hex(peer.public_key), peer.host_index, peer.address,
+      peer.first_port);
+}
+
+void read_relay_fields(const TomlTable& root, NodeConfig& config) {
+  for (const NodeId relay : read_nodes_field(root, "substation_relays")) {
+    config.substation_feeders.push_back(to_id<FeederId>(relay.index));
+  }
+  config.is_sheddable = root.get_boolean("sheddable");
+  if (root.contains("fallback_hz")) {
+    config.fallback_hz = root.get_number("fallback_hz", {30, 70});
+    config.fallback_delay_s = root.get_number("fallback_delay_s", {0, 600});
+  }
+}
+
+std::string format_relay_fields(const NodeConfig& config) {
+  std::vector<NodeId> relays;
+  relays.reserve(config.substation_feeders.size());
+  for (const FeederId feeder : config.substation_feeders) {
+    relays.push_back(to_node(feeder));
+  }
+  std::string text = format_nodes_field("substation_relays", relays);
+  text += fmt::format("sheddable = {}\n", config.is_sheddable);
+  if (config.fallback_hz) {
+    text += fmt::format("fallback_hz = {}\nfallback_delay_s = {}\n", *config.fallback_hz,
+                        config.fallback_delay_s);
+  }
+  return text;
+}
+
+}  // namespace
+
+NodeConfig load_node_config(const std::filesystem::path& path) {
+  const TomlTable root = load_private_config(path);
+  const auto read_count = [&](std::string_view key) {
+    return static_cast<std::uint32_t>(root.get_integer(key, {0, max_feeder_count}));
+  };
+  NodeConfig config{
+      .self = read_peer(root),
+      .server_counts = {read_count("concentrator_count"), read_count("coordinator_count"),
+                        read_count("store_count")},
+      .options = read_system_options(root),
+      .data_directory = read_path_field(root, "data_directory", path),
+      .runtime_directory = root.get_string("runtime_directory"),
+      .has_fault_injection = root.get_boolean("fault_injection"),
+      .grid_directory = read_path_field(root, "grid_directory", path),
+      .relay_count = read_count("relay_count"),
+      .tls = read_tls_fields(root, path),
+      .operator_token = root.get_string("operator_token", ""),
+      .viewer_token = root.get_string("viewer_token", ""),
+  };
+  config.keys.public_key = config.self.public_key;
+  read_hex_field(root, "secret_key", config.keys.secret_key);
+  if (config.self.id.role == Role::relay) {
+    read_relay_fields(root, config);
+  }
+  for (const TomlTable& table : root.get_tables("peer")) {
+    config.peers.push_back(read_peer(table));
+    table.reject_unknown_keys();
+  }
+  root.reject_unknown_keys();
+  return config;
+}
+
+void save_node_config(const NodeConfig& config, const std::filesystem::path& path) {
+  std::string text = format_peer(config.self);
+  text += format_string_field("secret_key", encode_hex(config.keys.secret_key));
+  text += fmt::format(
+      "concentrator_count = {}\ncoordinator_count = {}\nstore_count = {}\nrelay_count = {}\n"
+      "fault_injection = {}\n",
+      config.server_counts.concentrator_count, config.server_counts.coordinator_count,
+      config.server_counts.store_count, config.relay_count, config.has_fault_injection);
+  text += format_path_field("data_directory", config.data_directory, path);
+  text += format_path_field("grid_directory", config.grid_directory, path);
+  text += format_string_field("runtime_directory", config.runtime_directory.string());
+  text += format_tls_fields(config.tls, path);
+  if (!config.operator_token.empty()) {
+    text += format_string_field("operator_token", config.operator_token);
+    text += format_string_field("viewer_token", config.viewer_token);
+  }
+  if (config.self.id.role == Role::relay) {
+    text += format_relay_fields(config);
+  }
+  text += format_system_options(config.options);
+  for (const Peer& peer : config.peers) {
+    text += "\n[[peer]]\n" + format_peer(peer);
+  }
+  save_private_config(path, text);
+}
+
+}  // namespace zomara

@@ -1,0 +1,25 @@
+#include "common/core/grid.hpp"
+
+#include <algorithm>
+#include <cctype>
+
+namespace zomara {
+namespace {
+
+char to_lower_character(char character) {
+  return static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+}
+
+}  // namespace
+
+bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, to_lower_character, to_lower_character);
+}
+
+std::string to_lower_case(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(result, result.begin(), to_lower_character);
+  return result;
+}
+
+}  // namespace zomara

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/core/endpoint.hpp"
+#include "common/core/http_message.hpp"
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+/// Sends the response to one request. Call it at most once, from any thread. After the
+/// handler timeout or the server's destruction it does nothing.
+using HttpResponder = std::function<void(HttpResponse)>;
+
+/// Runs on the server's thread.
+using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
+
+struct HttpLimits {
+  std::uint32_t max_header_size = 16 * 1024;    ///< Past it, status 431.
+  std::size_t max_body_size = 2 * 1024 * 1024;  ///< Past it, status 413.
+  /// Past it, the connection that has waited longest for a request is closed.
+  std::size_t max_connection_count = 256;
+  Duration transfer_timeout = 30s;  ///< For a handshake, a request or a response; also idle time.
+  Duration handler_timeout = 15s;   ///< Past it, status 504.
+};
+
+/// Serves HTTP on its own thread until it is destroyed.
+class HttpServer {
+ public:
+  /// Throws `InputError` if `endpoint` cannot be bound, or is off loopback and `tls` is empty.
+  HttpServer(const Endpoint& endpoint, const std::optional<TlsFiles>& tls, HttpHandler handler,
+             const HttpLimits& limits = {});
+  ~HttpServer();
+
+  std::uint16_t get_port() const;
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

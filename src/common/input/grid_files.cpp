@@ -1,0 +1,237 @@
+#include "common/input/grid_files.hpp"
+
+#include <algorithm>
+#include <array>
+#include <unordered_map>
+
+#include <boost/pending/disjoint_sets.hpp>
+
+#include "common/core/error.hpp"
+#include "common/input/csv_table.hpp"
+#include "common/input/files.hpp"
+#include "common/input/fleet.hpp"
+
+namespace zomara {
+
+std::string_view get_built_in_dispatch();
+std::string_view get_built_in_feeders();
+std::string_view get_built_in_lines();
+std::string_view get_built_in_substations();
+std::string_view get_built_in_units();
+
+namespace {
+
+struct GridFile {
+  std::string_view name;
+  std::string_view (*get_built_in_text)();
+
+  std::string read_text(const std::filesystem::path& directory) const {
+    return directory.empty() ? std::string(get_built_in_text()) : read_file(directory / name);
+  }
+};
+
+constexpr GridFile dispatch_file{"dispatch.csv", get_built_in_dispatch};
+constexpr GridFile feeders_file{"feeders.csv", get_built_in_feeders};
+constexpr GridFile lines_file{"lines.csv", get_built_in_lines};
+constexpr GridFile substations_file{"substations.csv", get_built_in_substations};
+constexpr GridFile units_file{"units.csv", get_built_in_units};
+constexpr std::array grid_files = {dispatch_file, feeders_file, lines_file, substations_file,
+                                   units_file};
+
+constexpr std::size_t max_line_count = 10'000;
+constexpr std::size_t max_dispatch_count = 10'000;
+
+/// The names that one column defines, without regard to letter case.
+class NameIndex {
+ public:
+  NameIndex(std::string_view column, std::size_t max_count)
+      : column_(column), max_count_(max_count) {}
+
+  bool contains_name(const CsvRow& row) const {
+    return indexes_.contains(to_lower_case(row.get_text(column_)));
+  }
+
+  const std::string& define_name(const CsvRow& row) {
+    const std::string& name = row.get_text(column_);
+    if (!indexes_.emplace(to_lower_case(name), indexes_.size()).second) {
+      row.throw_error(fmt::format("{} \"{}\" appears twice", column_, name));
+    }
+    if (indexes_.size() > max_count_) {
+      row.throw_error(fmt::format("the {} count exceeds the limit of {}", column_, max_count_));
+    }
+    return name;
+  }
+
+  template <typename Id>
+  Id resolve_name(const CsvRow& row, std::string_view column) const {
+    const auto match = indexes_.find(to_lower_case(row.get_text(column)));
+    if (match == indexes_.end()) {
+      row.throw_error(fmt::format("unknown {} \"{}\"", column, row.get_text(column)));
+    }
+    return static_cast<Id>(match->second);
+  }
+
+ private:
+  std::string_view column_;
+  std::size_t max_count_;
+  std::unordered_map<std::string, std::size_t> indexes_;
+};
+
+class GridReader {
+ public:
+  explicit GridReader(const std::filesystem::path& directory) : directory_(directory) {}
+
+  Grid read_grid() && {
+    const std::vector<CsvRow> bus_rows =
+        read_rows(substations_file, {"substation", "x_km", "y_km"});
+    for (const CsvRow& row : bus_rows) {
+      grid_.buses.push_back({buses_.define_name(row), row.get_number("x_km", {-1e5, 1e5}),
+                             row.get_number("y_km", {-1e5, 1e5})});
+    }
+    read_lines(bus_rows);
+    read_units();
+    read_feeders();
+    read_dispatches();
+    return std::move(grid_);
+  }
+
+ private:
+  std::vector<CsvRow> read_rows(const GridFile& file, const std::vector<std::string_view>& columns,
+                                bool may_be_empty = false) const {
+    const std::string file_name = (directory_ / file.name).string();
+    std::vector<CsvRow> rows = parse_csv(file.read_text(directory_), file_name, columns);
+    if (rows.empty() && !may_be_empty) {
+      throw InputError("{}: there is no row below the header", file_name);
+    }
+    return rows;
+  }
+
+  void read_lines(const std::vector<CsvRow>& bus_rows) {
+    NameIndex names("line", max_line_count);
+    boost::disjoint_sets_with_storage<> islands(grid_.buses.size());
+    for (const CsvRow& row : read_rows(
+             lines_file, {"line", "from_substation", "to_substation", "reactance_pu"}, true)) {
+      const Line line{names.define_name(row), buses_.resolve_name<BusId>(row, "from_substation"),
+                      buses_.resolve_name<BusId>(row, "to_substation"),
+                      row.get_number("reactance_pu", {1e-5, 100})};
+      if (line.from_bus == line.to_bus) {
+        row.throw_error("from_substation and to_substation must differ");
+      }
+      islands.union_set<std::size_t>(to_index(line.from_bus), to_index(line.to_bus));
+      grid_.lines.push_back(line);
+    }
+    for (std::size_t bus = 1; bus < grid_.buses.size(); ++bus) {
+      if (islands.find_set(bus) != islands.find_set(std::size_t{0})) {
+        bus_rows[bus].throw_error(fmt::format("lines.csv does not connect \"{}\" to \"{}\"",
+                                              grid_.buses[bus].name, grid_.buses[0].name));
+      }
+    }
+  }
+
+  void read_units() {
+    for (const CsvRow& row :
+         read_rows(units_file, {"unit", "substation", "type", "max_mw", "rating_mva", "inertia_h_s",
+                                "synchronizing_mw_per_rad", "damping_pu", "droop_pu",
+                                "servo_time_s", "turbine_time_s", "primary_response_mw"})) {
+      const double max_mw = row.get_number("max_mw", {0.001, 1e5});
+      grid_.units.push_back({
+          .name = units_.define_name(row),
+          .bus = buses_.resolve_name<BusId>(row, "substation"),
+          .type = to_lower_case(row.get_text("type")),
+          .max_mw = max_mw,
+          .rating_mva = row.get_number("rating_mva", {0.001, 1e6}),
+          .inertia_h_s = row.get_number("inertia_h_s", {0.1, 100}),
+          .synchronizing_mw_per_rad = row.get_number("synchronizing_mw_per_rad", {0.001, 1e6}),
+          .damping_pu = row.get_number("damping_pu", {0, 100}),
+          .droop_pu = row.get_number("droop_pu", {0.005, 1}),
+          .servo_time_s = row.get_number("servo_time_s", {0.01, 100}),
+          .turbine_time_s = row.get_number("turbine_time_s", {0.01, 100}),
+          .primary_response_mw = row.get_number("primary_response_mw", {0, max_mw}),
+      });
+    }
+  }
+
+  void read_feeders() {
+    NameIndex names("feeder", max_feeder_count);
+    std::vector<std::size_t> feeder_counts(grid_.buses.size());
+    double total_mw = 0;
+    for (const CsvRow& row :
+         read_rows(feeders_file, {"feeder", "substation", "peak_mw", "customers", "tariff",
+                                  "continuity_price", "sheddable"})) {
+      const std::string& name = names.define_name(row);
+      const Feeder& feeder = grid_.feeders.emplace_back(Feeder{
+          .name = name,
+          .original_name = name,
+          .bus = buses_.resolve_name<BusId>(row, "substation"),
+          .peak_mw = row.get_number("peak_mw", {-1000, 1000}),
+          .customer_count = row.get_integer("customers", {0, 1e6}),
+          .tariff = to_lower_case(row.get_text("tariff")),
+          .continuity_price = row.get_number("continuity_price", {0, 1e9}),
+          .is_sheddable = row.get_boolean("sheddable"),
+      });
+      total_mw += feeder.peak_mw;
+      if (++feeder_counts[to_index(feeder.bus)] > max_feeders_per_substation) {
+        row.throw_error(fmt::format("substation \"{}\" exceeds the limit of {} feeders",
+                                    grid_[feeder.bus].name, max_feeders_per_substation));
+      }
+    }
+    if (total_mw <= 0) {
+      throw InputError("{}: the sum of peak_mw must be positive, got {}",
+                       (directory_ / feeders_file.name).string(), total_mw);
+    }
+  }
+
+  void read_dispatches() {
+    NameIndex names("dispatch", max_dispatch_count);
+    std::vector<std::vector<bool>> has_row;
+    for (const CsvRow& row : read_rows(dispatch_file, {"dispatch", "unit", "output_mw"})) {
+      if (!names.contains_name(row)) {
+        grid_.dispatches.push_back(
+            {to_lower_case(names.define_name(row)), std::vector<double>(grid_.units.size())});
+        has_row.emplace_back(grid_.units.size());
+      }
+      const auto dispatch = names.resolve_name<std::size_t>(row, "dispatch");
+      const auto unit = units_.resolve_name<std::size_t>(row, "unit");
+      if (has_row[dispatch][unit]) {
+        row.throw_error(fmt::format("unit \"{}\" appears twice in dispatch \"{}\"",
+                                    row.get_text("unit"), row.get_text("dispatch")));
+      }
+      has_row[dispatch][unit] = true;
+      grid_.dispatches[dispatch].output_mw[unit] =
+          row.get_number("output_mw", {0, grid_.units[unit].max_mw});
+    }
+  }
+
+  const std::filesystem::path& directory_;
+  Grid grid_;
+  NameIndex buses_{"substation", max_bus_count};
+  NameIndex units_{"unit", max_unit_count};
+};
+
+}  // namespace
+
+Grid load_grid(const std::filesystem::path& directory, std::size_t relay_count) {
+  Grid grid = GridReader(directory).read_grid();
+  const bool is_split = relay_count != 0 && relay_count != grid.feeders.size();
+  if (is_split) {
+    split_feeders(grid, relay_count);
+  }
+  group_substations(grid, is_split);
+  return grid;
+}
+
+void copy_grid_files(const std::filesystem::path& directory,
+                     const std::filesystem::path& output_directory) {
+  std::filesystem::create_directories(output_directory);
+  for (const GridFile& file : grid_files) {
+    write_file(output_directory / file.name, file.read_text(directory));
+  }
+}
+
+bool have_equal_grid_files(const std::filesystem::path& left, const std::filesystem::path& right) {
+  return std::ranges::all_of(grid_files, [&](const GridFile& file) {
+    return file.read_text(left) == file.read_text(right);
+  });
+}
+
+}  // namespace zomara

@@ -1,0 +1,81 @@
+#include "common/input/system_options.hpp"
+
+#include <array>
+#include <vector>
+
+#include <fmt/format.h>
+
+#include "common/core/ids.hpp"
+
+namespace zomara {
+namespace {
+
+SystemOptions make_default_options(double nominal_hz) {
+  SystemOptions options;
+  for (double* limit_hz : {&options.minimum_hz, &options.maximum_hz, &options.steady_minimum_hz,
+                           &options.steady_maximum_hz}) {
+    *limit_hz *= nominal_hz / options.nominal_hz;
+  }
+  return options;
+}
+
+std::vector<std::string> format_assignments(const SystemOptions& options) {
+  std::vector<std::string> lines;
+  visit_options(options, [&](std::string_view key, auto value) {
+    lines.push_back(fmt::format("{} = {}\n", key, value));
+  });
+  return lines;
+}
+
+void check_frequency_order(const SystemOptions& options, const TomlTable& table) {
+  const std::array<std::pair<std::string_view, double>, 5> limits = {
+      {{"minimum_hz", options.minimum_hz},
+       {"steady_minimum_hz", options.steady_minimum_hz},
+       {"nominal_hz", options.nominal_hz},
+       {"steady_maximum_hz", options.steady_maximum_hz},
+       {"maximum_hz", options.maximum_hz}}};
+  for (std::size_t index = 1; index < limits.size(); ++index) {
+    const auto& [lower_key, lower_hz] = limits[index - 1];
+    const auto& [upper_key, upper_hz] = limits[index];
+    if (lower_hz >= upper_hz) {
+      table.throw_error(table.contains(lower_key) ? lower_key : upper_key,
+                        fmt::format("{} ({}) must be less than {} ({})", lower_key, lower_hz,
+                                    upper_key, upper_hz));
+    }
+  }
+}
+
+}  // namespace
+
+SystemOptions read_system_options(const TomlTable& root) {
+  const TomlTable table = root.get_table("system");
+  SystemOptions options =
+      make_default_options(table.get_number("nominal_hz", {40, 70}, SystemOptions().nominal_hz));
+  options.scheme = to_id<Scheme>(root.get_choice("scheme", scheme_names, 0));
+  visit_options(options, [&]<typename Value>(std::string_view key, Value& value) {
+    if constexpr (std::is_same_v<Value, bool>) {
+      value = table.get_boolean(key, value);
+    } else {
+      value = table.get_number(key, {0, 1e6}, value);
+    }
+  });
+  table.reject_unknown_keys();
+  check_frequency_order(options, table);
+  return options;
+}
+
+std::string format_system_options(const SystemOptions& options) {
+  const std::vector<std::string> lines = format_assignments(options);
+  const std::vector<std::string> default_lines =
+      format_assignments(make_default_options(options.nominal_hz));
+  std::string changes;
+  for (std::size_t index = 0; index < lines.size(); ++index) {
+    if (lines[index] != default_lines[index]) {
+      changes += lines[index];
+    }
+  }
+  return fmt::format("scheme = \"{}\"\n{}{}", scheme_names.at(to_index(options.scheme)),
+                     changes.empty() ? "" : "\n[system]\n", changes);
+}
+
+}  // namespace zomara

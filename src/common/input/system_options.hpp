@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "common/core/options.hpp"
+#include "common/input/toml_table.hpp"
+
+namespace zomara {
+
+/// Reads the key `scheme` and the table `[system]` of a file's top-level table. A frequency limit
+/// that the file omits scales with `nominal_hz`.
+SystemOptions read_system_options(const TomlTable& root);
+
+/// Returns the TOML text of `scheme`, then `[system]` with the options that are not the default.
+/// It must follow the file's other top-level keys.
+std::string format_system_options(const SystemOptions& options);
+
+}  // namespace zomara

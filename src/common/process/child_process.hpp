@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+struct SpawnOptions {
+  /// The child gets this signal when the thread that started it ends, however it ends.
+  int parent_death_signal = SIGKILL;
+  int output_descriptor = -1;  ///< For stdout and stderr; a negative value inherits them.
+  /// If false, the child stays in the caller's process group, and "group" below is the child alone.
+  bool leads_process_group = true;
+};
+
+/// A program that leads its own process group. Destruction kills the group.
+class ChildProcess {
+ public:
+  /// `arguments[0]` is the program's path. Throws `InputError` if it cannot be started.
+  explicit ChildProcess(const std::vector<std::string>& arguments,
+                        const SpawnOptions& options = {});
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess();
+
+  pid_t get_pid() const { return pid_; }
+
+  void signal_group(int signal) const;
+
+  /// Sends SIGTERM to the program alone, and resumes the group in case it is stopped.
+  void request_stop() const;
+
+  /// The exit status, or 128 plus the signal; empty while the program runs.
+  std::optional<int> poll_exit_status() const;
+
+  /// Returns false if the program still runs at `deadline`.
+  bool wait_for_exit(MonotonicTime deadline) const;
+
+ private:
+  pid_t pid_ = -1;
+  pid_t group_ = 0;  ///< As `kill` and `waitpid` name it.
+};
+
+/// The path of `name` in the directory of the running executable.
+std::filesystem::path get_sibling_program(const std::string& name);
+
+}  // namespace zomara

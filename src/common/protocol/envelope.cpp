@@ -1,0 +1,158 @@
+#include "common/protocol/envelope.hpp"
+
+#include <algorithm>
+#include <string>
+
+#include <sodium.h>
+
+#include "common/protocol/outbox.hpp"
+#include "common/protocol/packing.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::uint8_t envelope_version = 1;
+
+struct Header {
+  std::uint8_t version;
+  Role sender_role;
+  std::uint16_t payload_size;
+  std::uint32_t sender_index;
+  BootId boot_id;
+  std::uint64_t sequence;
+  std::int64_t stamp_ns;
+};
+
+using Tag = std::array<std::uint8_t, envelope_tag_size>;
+using Key = std::array<std::uint8_t, crypto_shorthash_siphashx24_KEYBYTES>;
+using SharedSecret = std::array<std::uint8_t, crypto_scalarmult_BYTES>;
+
+static_assert(sizeof(Header) == envelope_header_size);
+static_assert(envelope_tag_size == crypto_shorthash_siphashx24_BYTES);
+static_assert(max_message_size + envelope_overhead <= max_datagram_size);
+
+const unsigned char* get_bytes(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+// SipHash needs no nonce, so a restart with an empty disk cannot weaken a static key.
+Tag compute_tag(std::string_view content, const Key& key) {
+  Tag tag;
+  crypto_shorthash_siphashx24(tag.data(), get_bytes(content), content.size(), key.data());
+  return tag;
+}
+
+Key derive_directed_key(const SharedSecret& secret, Channel channel, NodeId sender,
+                        NodeId receiver) {
+  const std::string context = "zomara envelope 1 " + std::to_string(to_index(channel)) + ' ' +
+                              to_string(sender) + ' ' + to_string(receiver);
+  Key key;
+  crypto_generichash(key.data(), key.size(), get_bytes(context), context.size(), secret.data(),
+                     secret.size());
+  return key;
+}
+
+}  // namespace
+
+std::optional<Role> get_claimed_role(std::string_view datagram) {
+  const std::optional<Header> header = consume_struct<Header>(datagram);
+  return header ? std::optional(header->sender_role) : std::nullopt;
+}
+
+BootId generate_boot_id() {
+  const KeySeed seed = generate_key_seed();
+  std::string_view bytes = view_bytes(seed);
+  return *consume_struct<BootId>(bytes);
+}
+
+Authenticator::Authenticator(NodeId self, const KeyPair& keys, Channel channel, GridTime start_time)
+    : self_(self), channel_(channel), start_time_(start_time), boot_id_(generate_boot_id()) {
+  crypto_sign_ed25519_sk_to_curve25519(exchange_secret_.data(), keys.secret_key.data());
+}
+
+void Authenticator::add_peer(NodeId peer, const PublicKey& public_key) {
+  sessions_.add_value(peer).public_key = public_key;
+}
+
+bool Authenticator::seal_envelope(GridTime now, NodeId destination, std::string_view payload,
+                                  std::span<char> datagram) {
+  Session* session = find_session(destination);
+  if (session == nullptr) {
+    return false;
+  }
+  const Header header{.version = envelope_version,
+                      .sender_role = self_.role,
+                      .payload_size = static_cast<std::uint16_t>(payload.size()),
+                      .sender_index = self_.index,
+                      .boot_id = boot_id_,
+                      .sequence = ++session->send_sequence,
+                      .stamp_ns = to_nanoseconds(now)};
+  std::memcpy(datagram.data(), &header, sizeof header);
+  std::ranges::copy(payload, datagram.data() + sizeof header);
+  const std::size_t content_size = sizeof header + payload.size();
+  const Tag tag = compute_tag({datagram.data(), content_size}, session->send_key);
+  std::memcpy(datagram.data() + content_size, tag.data(), tag.size());
+  return true;
+}
+
+OpenedEnvelope Authenticator::open_envelope(GridTime now, std::string_view datagram) {
+  if (datagram.size() > max_datagram_size) {
+    return {EnvelopeStatus::oversized};
+  }
+  if (datagram.size() < envelope_overhead) {
+    return {EnvelopeStatus::truncated};
+  }
+  const std::string_view content = datagram.substr(0, datagram.size() - envelope_tag_size);
+  std::string_view payload = content;
+  const Header header = *consume_struct<Header>(payload);
+  if (header.version != envelope_version) {
+    return {EnvelopeStatus::unknown_version};
+  }
+  if (payload.size() < header.payload_size) {
+    return {EnvelopeStatus::truncated};
+  }
+  const NodeId sender{header.sender_role, header.sender_index};
+  Session* session = find_session(sender);
+  if (session == nullptr) {
+    return {EnvelopeStatus::unknown_sender};
+  }
+  const Tag expected_tag = compute_tag(content, session->receive_key);
+  if (crypto_verify_16(expected_tag.data(), get_bytes(datagram.substr(content.size()))) != 0) {
+    return {EnvelopeStatus::forged};
+  }
+  if (channel_ != Channel::clock) {
+    const GridTime stamp = to_grid_time(header.stamp_ns);
+    if (stamp < std::max(start_time_, now - max_stamp_error) || stamp > now + max_stamp_error) {
+      return {EnvelopeStatus::stale};
+    }
+    if (!session->window.accept_datagram(header.boot_id, header.sequence, stamp)) {
+      return {EnvelopeStatus::replayed};
+    }
+  }
+  return {EnvelopeStatus::accepted, sender, payload};
+}
+
+Authenticator::Session* Authenticator::find_session(NodeId peer) {
+  Session* session = sessions_.find_value(peer);
+  if (session == nullptr) {
+    return nullptr;
+  }
+  if (session->key_state == KeyState::pending) {
+    session->key_state = derive_keys(peer, *session) ? KeyState::derived : KeyState::invalid;
+  }
+  return session->key_state == KeyState::derived ? session : nullptr;
+}
+
+bool Authenticator::derive_keys(NodeId peer, Session& session) const {
+  std::array<std::uint8_t, crypto_scalarmult_BYTES> exchange_key{};
+  SharedSecret secret{};
+  if (crypto_sign_ed25519_pk_to_curve25519(exchange_key.data(), session.public_key.data()) != 0 ||
+      crypto_scalarmult(secret.data(), exchange_secret_.data(), exchange_key.data()) != 0) {
+    return false;
+  }
+  session.send_key = derive_directed_key(secret, channel_, self_, peer);
+  session.receive_key = derive_directed_key(secret, channel_, peer, self_);
+  return true;
+}
+
+}  // namespace zomara

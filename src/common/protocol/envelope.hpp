@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "common/core/ids.hpp"
+#include "common/core/time.hpp"
+#include "common/protocol/keys.hpp"
+#include "common/protocol/node_map.hpp"
+#include "common/protocol/replay_window.hpp"
+
+namespace zomara {
+
+/// Each channel has its own keys, so a datagram of one never verifies on another.
+enum class Channel : std::uint8_t {
+  control,
+  report,
+  process_bus,
+  /// Distributes the sample clock, so it cannot check stamps. Its payloads carry a nonce instead.
+  clock,
+};
+
+inline constexpr std::size_t envelope_header_size = 32;
+inline constexpr std::size_t envelope_tag_size = 16;
+inline constexpr std::size_t envelope_overhead = envelope_header_size + envelope_tag_size;
+
+/// The largest accepted difference between a datagram's stamp and the receiver's sample clock.
+inline constexpr Duration max_stamp_error = 2s;
+
+enum class EnvelopeStatus : std::uint8_t {
+  accepted,
+  truncated,
+  oversized,
+  unknown_version,
+  unknown_sender,
+  forged,
+  replayed,
+  stale,  ///< Stamped before the receiver started, or more than `max_stamp_error` from its clock.
+};
+
+/// Indexed by `EnvelopeStatus`.
+inline constexpr std::array<std::string_view, 8> envelope_status_names = {
+    "accepted",       "truncated", "oversized", "unknown_version",
+    "unknown_sender", "forged",    "replayed",  "stale"};
+
+struct OpenedEnvelope {
+  EnvelopeStatus status = EnvelopeStatus::truncated;
+  NodeId sender;             ///< Set only if accepted.
+  std::string_view payload;  ///< Set only if accepted. It points into the datagram.
+};
+
+/// The role in the header of `datagram`, not authenticated. It serves only fault injection.
+std::optional<Role> get_claimed_role(std::string_view datagram);
+
+/// Reads the operating system's random source.
+BootId generate_boot_id();
+
+/// Authenticates one node's datagrams on one channel; see docs/security.md. Not thread-safe.
+class Authenticator {
+ public:
+  /// Datagrams stamped before `start_time` are stale: an earlier process may have accepted them.
+  Authenticator(NodeId self, const KeyPair& keys, Channel channel, GridTime start_time);
+
+  void set_start_time(GridTime start_time) { start_time_ = start_time; }
+
+  void add_peer(NodeId peer, const PublicKey& public_key);
+
+  /// Fills `datagram`, whose size is `payload.size() + envelope_overhead`. Returns false if
+  /// `destination` is not a peer with a valid key.
+  bool seal_envelope(GridTime now, NodeId destination, std::string_view payload,
+                     std::span<char> datagram);
+
+  OpenedEnvelope open_envelope(GridTime now, std::string_view datagram);
+
+ private:
+  using MacKey = std::array<std::uint8_t, 16>;
+  enum class KeyState : std::uint8_t { pending, derived, invalid };
+
+  struct Session {
+    KeyState key_state = KeyState::pending;
+    MacKey send_key{};
+    MacKey receive_key{};
+    std::uint64_t send_sequence = 0;
+    ReplayWindow window;
+    PublicKey public_key{};
+  };
+
+  /// Derives the session's keys on first use. Returns null for an unknown peer or an invalid key.
+  Session* find_session(NodeId peer);
+  bool derive_keys(NodeId peer, Session& session) const;
+
+  NodeId self_;
+  Channel channel_;
+  GridTime start_time_;
+  BootId boot_id_;
+  std::array<std::uint8_t, 32> exchange_secret_{};
+  NodeMap<Session> sessions_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/core/time.hpp"
+#include "common/protocol/outbox.hpp"
+
+namespace zomara {
+
+// The largest serialized `wire::LogRecord` and `wire::LogKey`.
+inline constexpr std::size_t max_log_record_size = 80;
+inline constexpr std::size_t max_log_key_size = 18;
+
+// A message spends 3 bytes on its own tag and length, and 2 on those of each item.
+inline constexpr std::size_t max_records_per_append =
+    (max_message_size - 3) / (max_log_record_size + 2);
+inline constexpr std::size_t max_keys_per_acknowledgement =
+    (max_message_size - 3) / (max_log_key_size + 2);
+
+/// A younger entry is never trimmed: a client may still repeat its request id, and restore's
+/// interlocks read its opening.
+inline constexpr Duration min_trim_age = 60s;
+
+/// An opening is attributed to a command until this long after the command's expiry.
+inline constexpr Duration max_travel_time = 300ms;
+
+}  // namespace zomara

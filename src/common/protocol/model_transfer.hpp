@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/protocol/outbox.hpp"
+
+namespace zomara {
+
+inline constexpr std::size_t model_hash_size = 20;
+inline constexpr std::size_t model_chunk_size = 1280;
+inline constexpr std::size_t max_model_chunk_count = 256;
+
+/// One request is answered with at most this many chunks, which fit a default socket buffer.
+inline constexpr std::size_t max_chunks_per_request = 32;
+
+/// The sending side: a response model split into `ModelChunk` messages that requests share.
+class ChunkedModel {
+ public:
+  explicit ChunkedModel(std::string_view content);
+
+  /// `hash_content(content)`: the value of `TableSlice.model_hash`.
+  const std::string& get_hash() const { return hash_; }
+
+  void answer_request(NodeId requester, const wire::ModelRequest& request, Outbox& outbox) const;
+
+ private:
+  std::string hash_;
+  std::vector<std::shared_ptr<const wire::Message>> chunks_;
+};
+
+/// The receiving side: collects the chunks of the model with one hash.
+class ModelAssembler {
+ public:
+  explicit ModelAssembler(std::string hash) : hash_(std::move(hash)) {}
+
+  const std::string& get_hash() const { return hash_; }
+
+  /// Returns a `ModelRequest` for the first chunks that are missing.
+  std::shared_ptr<const wire::Message> make_request() const;
+
+  /// Returns the content when `chunk` completes it. Content with another hash is discarded, and
+  /// the transfer restarts.
+  std::optional<std::string> add_chunk(const wire::ModelChunk& chunk);
+
+ private:
+  std::string hash_;
+  std::vector<std::string> chunks_;  ///< An empty string is a missing chunk.
+};
+
+}  // namespace zomara

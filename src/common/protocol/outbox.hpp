@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/core/ids.hpp"
+#include "common/protocol/message.pb.h"
+
+namespace zomara {
+
+inline constexpr std::size_t max_datagram_size = 1400;
+
+/// The largest serialized `wire::Message`. The rest of a datagram is for authentication.
+inline constexpr std::size_t max_message_size = 1340;
+
+/// A message for the control channel. Delivery may lose, duplicate or reorder it. A fan-out shares
+/// one `message`, which the transport serializes once.
+struct OutgoingMessage {
+  NodeId destination;
+  std::shared_ptr<const wire::Message> message;
+};
+
+/// Node logic appends to it, and its driver sends and clears it.
+using Outbox = std::vector<OutgoingMessage>;
+
+inline void send_to_each(std::span<const NodeId> destinations,
+                         const std::shared_ptr<const wire::Message>& message, Outbox& outbox) {
+  for (const NodeId destination : destinations) {
+    outbox.push_back({destination, message});
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/core/ids.hpp"
+#include "common/core/process_bus.hpp"
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+/// Returns how many times a breaker has opened or closed. It never decreases.
+constexpr std::uint32_t count_movements(const BreakerState& breaker) {
+  return 2 * breaker.operation_count - (breaker.is_open ? 1 : 0);
+}
+
+/// What a relay sends at each sample. A report replaces every earlier one, so any may be lost.
+struct Report {
+  GridTime sample_time;
+  BootId boot_id{};
+  MonotonicTime monotonic_time;  ///< `sample_time` on the relay's own clock.
+  TableVersion table_version{};
+  FeederId feeder{};
+  std::uint32_t table_age_ms = 0;
+  float frequency_hz = 0;
+  float voltage_pu = 0;
+  /// Filtered, at nominal voltage and frequency. It keeps its last value while the breaker is open,
+  /// and is 0 if the relay has not seen the breaker closed since it started.
+  float load_mw = 0;
+  float sampled_load_mw = 0;  ///< Not filtered. It equals `load_mw` while the breaker is open.
+  /// The relay's own breaker. Empty while one of its openings is not yet on the relay's disk.
+  std::optional<BreakerState> breaker;
+  /// The sum of `count_movements` over the substation's breakers, modulo 2^16, once all their
+  /// openings are synced. An unchanged sum is a new reading of every breaker.
+  std::optional<std::uint16_t> movement_count;
+  /// How long frequency has stayed in the steady band at this relay. It saturates.
+  std::uint16_t steady_ms = 0;
+  bool is_adaptive = false;  ///< The relay holds a fresh table and its response model.
+  std::uint8_t alarms = 0;   ///< Bits of `wire::RelayAlarm`.
+
+  bool operator==(const Report&) const = default;
+};
+
+inline constexpr std::size_t encoded_report_size = 67;
+using EncodedReport = std::array<char, encoded_report_size>;
+
+EncodedReport encode_report(const Report& report);
+
+/// Returns nothing for a wrong size, an unknown format version or an unknown flag.
+std::optional<Report> decode_report(std::string_view bytes);
+
+}  // namespace zomara

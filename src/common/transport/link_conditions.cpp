@@ -1,0 +1,88 @@
+#include "common/transport/link_conditions.hpp"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "common/core/grid.hpp"
+#include "common/protocol/node_map.hpp"
+#include "common/transport/shared_file.hpp"
+
+namespace zomara {
+
+struct LinkConditionsLayout {
+  static constexpr std::uint64_t current_version = 1;
+
+  std::atomic<std::uint64_t> version;
+  std::atomic<double> storm_factor;
+  std::atomic<double> loss_probability;
+  std::atomic<double> duplicate_probability;
+  std::atomic<std::int64_t> delay_ns;
+  std::atomic<std::int64_t> jitter_ns;
+  /// By node index, then role.
+  std::array<std::array<std::atomic<std::uint8_t>, role_count>, max_feeder_count> isolation_flags;
+};
+
+namespace {
+
+constexpr const char* file_name = "link-conditions";
+constexpr std::uint8_t inbound_flag = 1;
+constexpr std::uint8_t outbound_flag = 2;
+
+}  // namespace
+
+LinkConditions::LinkConditions(const NodeConfig& config) {
+  if (config.has_fault_injection) {
+    layout_ = map_shared_file<LinkConditionsLayout>(config.runtime_directory / file_name);
+  }
+}
+
+Isolation LinkConditions::get_isolation(NodeId node) const {
+  if (!layout_) {
+    return {};
+  }
+  const std::uint8_t flags = layout_->isolation_flags.at(node.index).at(to_index(node.role));
+  return {(flags & inbound_flag) != 0, (flags & outbound_flag) != 0};
+}
+
+Impairment LinkConditions::get_impairment() const {
+  if (!layout_) {
+    return {};
+  }
+  return {layout_->loss_probability, layout_->duplicate_probability,
+          Duration(layout_->delay_ns.load()), Duration(layout_->jitter_ns.load())};
+}
+
+double LinkConditions::get_storm_factor() const {
+  return layout_ ? std::max(1.0, layout_->storm_factor.load()) : 1.0;
+}
+
+LinkConditionsWriter::LinkConditionsWriter(const std::filesystem::path& runtime_directory)
+    : layout_(map_shared_file<LinkConditionsLayout>(runtime_directory / file_name)) {
+  clear_faults();
+}
+
+void LinkConditionsWriter::set_isolation(NodeId node, Isolation isolation) {
+  layout_->isolation_flags.at(node.index).at(to_index(node.role)) =
+      (isolation.is_inbound_blocked ? inbound_flag : 0) |
+      (isolation.is_outbound_blocked ? outbound_flag : 0);
+}
+
+void LinkConditionsWriter::set_impairment(const Impairment& impairment) {
+  layout_->loss_probability = impairment.loss_probability;
+  layout_->duplicate_probability = impairment.duplicate_probability;
+  layout_->delay_ns = impairment.delay.count();
+  layout_->jitter_ns = impairment.jitter.count();
+}
+
+void LinkConditionsWriter::set_storm_factor(double factor) { layout_->storm_factor = factor; }
+
+void LinkConditionsWriter::clear_faults() {
+  set_impairment({});
+  set_storm_factor(1);
+  for (auto& flags_by_role : layout_->isolation_flags) {
+    std::fill(flags_by_role.begin(), flags_by_role.end(), 0);
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/protocol/bundle.hpp"
+#include "common/protocol/node_map.hpp"
+#include "common/transport/routes.hpp"
+#include "common/transport/udp_socket.hpp"
+
+namespace zomara {
+
+/// A UDP socket that addresses envelopes to nodes, and bundles those whose route is bundled. It
+/// never blocks. Not thread-safe.
+class RoutedSocket {
+ public:
+  /// Throws `InputError` if `endpoint` cannot be bound. `counters` must outlive the socket.
+  RoutedSocket(NodeId self, const Endpoint& endpoint, std::span<const NodeRoute> routes,
+               const SocketOptions& options, ChannelCounters& counters);
+
+  int get_descriptor() const { return socket_.get_descriptor(); }
+
+  /// The envelope leaves no later than the next `flush_envelopes`. One whose `destination` has no
+  /// route counts as a failed send.
+  void queue_envelope(NodeId destination, std::string_view envelope);
+  void flush_envelopes();
+
+  /// Receives one batch of datagrams. The destination of one that is not a bundle is `self`.
+  /// Returns true if more may be waiting.
+  bool receive_envelopes(const EnvelopeHandler& handle_envelope);
+
+ private:
+  struct NextHop {
+    sockaddr_in address{};
+    std::optional<std::uint32_t> bundle_index;  ///< Into `bundles_`, for a bundled route.
+  };
+
+  /// All routes to one address share a bundle.
+  struct PendingBundle {
+    sockaddr_in address{};
+    BundleWriter writer;
+  };
+
+  void add_route(const NodeRoute& route);
+  void queue_bundle(PendingBundle& bundle);
+
+  NodeId self_;
+  ChannelCounters& counters_;
+  NodeMap<NextHop> next_hops_;
+  std::vector<PendingBundle> bundles_;
+  UdpSocket socket_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,97 @@
+#include "common/transport/secure_channel.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "common/protocol/outbox.hpp"
+
+namespace zomara {
+
+SecureChannel::SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
+                             const SocketOptions& options)
+    : self_(config.self.id),
+      is_wide_area_(is_wide_area(channel)),
+      authenticator_(self_, config.keys, channel, start_time),
+      conditions_(config),
+      inbound_link_(to_index(generate_boot_id()), counters_.overflowed),
+      outbound_link_(to_index(generate_boot_id()), counters_.overflowed),
+      socket_(self_, get_channel_endpoint(config.self, channel), list_node_routes(config, channel),
+              options, counters_) {
+  for (const Peer& peer : config.peers) {
+    if (uses_channel(peer.id.role, channel)) {
+      authenticator_.add_peer(peer.id, peer.public_key);
+    }
+  }
+}
+
+void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view payload) {
+  std::array<char, max_datagram_size> buffer;
+  const std::size_t size = payload.size() + envelope_overhead;
+  if (payload.size() > max_message_size ||
+      !authenticator_.seal_envelope(now.grid, destination, payload, {buffer.data(), size})) {
+    counters_.send_failed.add_events();
+    return;
+  }
+  if (get_isolation().is_outbound_blocked) {
+    return;
+  }
+  const std::string_view datagram(buffer.data(), size);
+  const Impairment impairment = get_relay_impairment();
+  if (impairment != Impairment{} && destination.role == Role::relay) {
+    outbound_link_.add_datagram(now.monotonic, impairment, destination, datagram);
+  } else {
+    socket_.queue_envelope(destination, datagram);
+  }
+}
+
+void SecureChannel::flush_payloads(Now now) {
+  outbound_link_.release_datagrams(now.monotonic, [&](NodeId destination, std::string_view bytes) {
+    socket_.queue_envelope(destination, bytes);
+  });
+  socket_.flush_envelopes();
+}
+
+bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
+  const Impairment impairment = get_relay_impairment();
+  const bool is_impaired = impairment != Impairment{};
+  const auto handle_datagram = [&](NodeId /*destination*/, std::string_view datagram) {
+    if (is_impaired && get_claimed_role(datagram) == Role::relay) {
+      inbound_link_.add_datagram(now.monotonic, impairment, self_, datagram);
+    } else {
+      deliver_datagram(now, datagram, handle_payload);
+    }
+  };
+  const bool has_more = socket_.receive_envelopes(std::cref(handle_datagram));
+  inbound_link_.release_datagrams(now.monotonic, [&](NodeId, std::string_view datagram) {
+    deliver_datagram(now, datagram, handle_payload);
+  });
+  return has_more;
+}
+
+MonotonicTime SecureChannel::get_next_release_time() const {
+  return std::min(inbound_link_.get_next_release_time(), outbound_link_.get_next_release_time());
+}
+
+Isolation SecureChannel::get_isolation() const {
+  return is_wide_area_ ? conditions_.get_isolation(self_) : Isolation{};
+}
+
+Impairment SecureChannel::get_relay_impairment() const {
+  return self_.role == Role::concentrator ? conditions_.get_impairment() : Impairment{};
+}
+
+void SecureChannel::deliver_datagram(Now now, std::string_view datagram,
+                                     const Handler& handle_payload) {
+  if (get_isolation().is_inbound_blocked) {
+    return;
+  }
+  const OpenedEnvelope envelope = authenticator_.open_envelope(now.grid, datagram);
+  if (envelope.status == EnvelopeStatus::accepted &&
+      !handle_payload(envelope.sender, envelope.payload)) {
+    counters_.malformed.add_events();
+  } else {
+    counters_.received[to_index(envelope.status)].add_events();
+  }
+}
+
+}  // namespace zomara

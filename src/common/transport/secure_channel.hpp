@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "common/config/node_config.hpp"
+#include "common/protocol/envelope.hpp"
+#include "common/transport/counters.hpp"
+#include "common/transport/impaired_link.hpp"
+#include "common/transport/link_conditions.hpp"
+#include "common/transport/routed_socket.hpp"
+
+namespace zomara {
+
+/// One node's socket for one channel. It authenticates every datagram, and applies the host's link
+/// conditions to the wide-area channels. It never blocks. Not thread-safe, except for its counters.
+class SecureChannel {
+ public:
+  /// Returns false if `payload` is malformed. It may queue payloads on the channel.
+  using Handler = std::function<bool(NodeId sender, std::string_view payload)>;
+
+  /// `start_time` is the sample clock now. Throws `InputError` if the port cannot be bound.
+  SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
+                const SocketOptions& options = {});
+
+  /// For a node that opens the channel with `GridTime::max()` because it has no clock yet.
+  void set_start_time(GridTime start_time) { authenticator_.set_start_time(start_time); }
+
+  /// `payload` has at most `max_message_size` bytes. It leaves no later than the next
+  /// `flush_payloads`.
+  void queue_payload(Now now, NodeId destination, std::string_view payload);
+  void flush_payloads(Now now);
+
+  /// Receives one batch. Returns true if more may be waiting.
+  bool receive_payloads(Now now, const Handler& handle_payload);
+
+  /// Readable when a datagram is waiting.
+  int get_descriptor() const { return socket_.get_descriptor(); }
+
+  /// When a datagram with an injected delay is next due: receive and flush then. Only a
+  /// concentrator holds such datagrams, for both directions, so relays need no timer.
+  MonotonicTime get_next_release_time() const;
+
+  const ChannelCounters& get_counters() const { return counters_; }
+
+ private:
+  Isolation get_isolation() const;
+  Impairment get_relay_impairment() const;
+  void deliver_datagram(Now now, std::string_view datagram, const Handler& handle_payload);
+
+  NodeId self_;
+  bool is_wide_area_;
+  ChannelCounters counters_;
+  Authenticator authenticator_;
+  LinkConditions conditions_;
+  ImpairedLink inbound_link_;
+  ImpairedLink outbound_link_;
+  RoutedSocket socket_;
+};
+
+}  // namespace zomara

@@ -1,1 +1,0 @@
-zomara_add_library(concentrator PUBLIC zomara::protocol PRIVATE zomara::protection)

@@ -1,0 +1,62 @@
+#include "concentrator/daemon/report_receiver.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "common/transport/scheduling.hpp"
+#include "common/transport/wait.hpp"
+
+namespace zomara {
+namespace {
+
+/// The pause after the socket is drained. Without it nearly every report wakes the thread.
+constexpr Duration batching_delay = 4ms;
+constexpr Duration stop_poll_period = 50ms;
+
+}  // namespace
+
+ReportReceiver::ReportReceiver(const NodeConfig& config, std::size_t feeder_count,
+                               GridTime start_time, const SocketOptions& options)
+    : channel_(config, Channel::report, start_time, options), buffer_(feeder_count) {}
+
+bool ReportReceiver::receive_reports(Now now) {
+  received_reports_.clear();
+  const bool has_more =
+      channel_.receive_payloads(now, [this](NodeId sender, std::string_view bytes) {
+        const std::optional<Report> report = decode_report(bytes);
+        if (report) {
+          received_reports_.emplace_back(sender, *report);
+        }
+        return report.has_value();
+      });
+  const std::scoped_lock lock(buffer_mutex_);
+  for (const auto& [sender, report] : received_reports_) {
+    buffer_.absorb_report(sender, report);
+  }
+  return has_more;
+}
+
+void ReportReceiver::receive_until_stopped(const std::stop_token& stop, const HostClock& clock) {
+  // A storm must not starve the coordinator and the store on the same host.
+  set_thread_priority(ThreadPriority::server);
+  while (!stop.stop_requested()) {
+    const Now now = clock.get_now();
+    if (!receive_reports(now)) {
+      std::this_thread::sleep_for(batching_delay);
+      wait_until_readable({channel_.get_descriptor()}, std::min(now.monotonic + stop_poll_period,
+                                                                channel_.get_next_release_time()));
+    }
+  }
+}
+
+void ReportReceiver::absorb_report(NodeId sender, const Report& report) {
+  const std::scoped_lock lock(buffer_mutex_);
+  buffer_.absorb_report(sender, report);
+}
+
+void ReportReceiver::take_batch(ReportBatch& batch) {
+  const std::scoped_lock lock(buffer_mutex_);
+  buffer_.take_batch(batch);
+}
+
+}  // namespace zomara

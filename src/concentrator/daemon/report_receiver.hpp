@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mutex>
+#include <stop_token>
+#include <utility>
+#include <vector>
+
+#include "common/bus/clock.hpp"
+#include "common/transport/secure_channel.hpp"
+#include "concentrator/reports/report_buffer.hpp"
+
+namespace zomara {
+
+/// A concentrator's report socket and the buffer behind it. One thread receives, and another takes
+/// batches; the lock between them is never held across a system call or authentication.
+class ReportReceiver {
+ public:
+  static constexpr SocketOptions default_options{.use_receive_offload = true};
+
+  ReportReceiver(const NodeConfig& config, std::size_t feeder_count, GridTime start_time,
+                 const SocketOptions& options = default_options);
+
+  /// Receives one batch. Returns true if more may be waiting.
+  bool receive_reports(Now now);
+
+  void receive_until_stopped(const std::stop_token& stop, const HostClock& clock);
+
+  /// For a report that arrived on the control channel.
+  void absorb_report(NodeId sender, const Report& report);
+
+  void take_batch(ReportBatch& batch);
+
+  const ChannelCounters& get_counters() const { return channel_.get_counters(); }
+
+ private:
+  SecureChannel channel_;
+  std::vector<std::pair<NodeId, Report>> received_reports_;
+  std::mutex buffer_mutex_;
+  ReportBuffer buffer_;
+};
+
+}  // namespace zomara

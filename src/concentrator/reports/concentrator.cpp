@@ -1,0 +1,232 @@
+#include "concentrator/reports/concentrator.hpp"
+
+#include <map>
+
+#include "common/protocol/arena_message.hpp"
+#include "concentrator/reports/log_forwarder.hpp"
+#include "concentrator/reports/model_cache.hpp"
+#include "concentrator/reports/sensor_comparison.hpp"
+#include "concentrator/reports/summary_sender.hpp"
+#include "concentrator/reports/table_distributor.hpp"
+#include "concentrator/reports/trace_builder.hpp"
+#include "relay/decision/incident_aggregator.hpp"
+
+namespace zomara {
+namespace {
+
+static_assert(Concentrator::timer_period == IncidentAggregator::timer_period);
+
+/// The present commitment, and the two before it for relays that are still fetching.
+constexpr std::size_t cached_models_per_bus = 3;
+
+std::vector<NodeId> list_coordinators(const ServerCounts& server_counts) {
+  std::vector<NodeId> coordinators;
+  for (std::uint32_t index = 0; index < server_counts.coordinator_count; ++index) {
+    coordinators.push_back({Role::coordinator, index});
+  }
+  return coordinators;
+}
+
+std::vector<FeederId> list_feeders(const Shard& shard) {
+  std::vector<FeederId> feeders;
+  for (const ServedFeeder& feeder : shard.get_feeders()) {
+    feeders.push_back(feeder.report.feeder);
+  }
+  return feeders;
+}
+
+}  // namespace
+
+class Concentrator::Implementation {
+ public:
+  Implementation(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
+                 std::uint32_t index)
+      : coordinators_(list_coordinators(server_counts)),
+        shard_(grid, index, server_counts.concentrator_count),
+        aggregator_(grid, {index, server_counts.concentrator_count, list_feeders(shard_), options}),
+        tables_(grid.feeders.size()),
+        models_(cached_models_per_bus * grid.buses.size()),
+        log_(grid, coordinators_),
+        sensors_(grid.feeders.size()),
+        summaries_(grid, shard_, index, server_counts.concentrator_count),
+        trace_(grid) {}
+
+  void handle_reports(Now now, const ReportBatch& batch) {
+    superseded_report_count_ += batch.superseded_count;
+    rejected_report_count_ += batch.rejected_count;
+    for (const Report& report : batch.reports) {
+      if (const ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
+        trace_.add_report(*feeder);
+        ++accepted_report_count_;
+      } else {
+        ++superseded_report_count_;
+      }
+    }
+  }
+
+  /// The most urgent messages enter the outbox first.
+  void handle_timer(Now now, Outbox& outbox) {
+    aggregator_.handle_timer(now, outbox);
+    log_.handle_timer(now.grid, outbox);
+    tables_.send_slices(now.grid, timer_period, shard_, outbox);
+    tables_.resend_slices(now.grid, shard_, outbox);
+    sensors_.update_alarms(now.grid, shard_);
+    summaries_.send_summary(now.grid, shard_, coordinators_, outbox);
+    trace_.send_trace(now.grid, shard_, coordinators_, outbox);
+    models_.handle_timer(now.monotonic, outbox);
+    if (counter_timer_.poll_expiry(now.grid)) {
+      send_counters(outbox);
+    }
+  }
+
+  void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
+    bool is_valid = false;
+    if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
+      is_valid = handle_relay_message(now, FeederId{sender.index}, message, outbox);
+    } else if (sender.role == Role::coordinator && sender.index < coordinators_.size()) {
+      is_valid = handle_coordinator_message(now, sender, message, outbox);
+    } else if (sender.role == Role::concentrator && message.has_incident_share()) {
+      aggregator_.handle_share(now, sender.index, message.incident_share());
+      is_valid = true;
+    }
+    rejected_message_count_ += is_valid ? 0 : 1;
+  }
+
+  void finish_batch(Now now, Outbox& outbox) { aggregator_.finish_batch(now, outbox); }
+
+  void set_counter(const std::string& name, std::uint64_t value) { counters_[name] = value; }
+
+ private:
+  // Each handler returns false for an invalid message.
+  bool handle_relay_message(Now now, FeederId sender, const wire::Message& message,
+                            Outbox& outbox) {
+    switch (message.body_case()) {
+      case wire::Message::kIncidentSignal:
+        aggregator_.handle_signal(now, sender, message.incident_signal());
+        return true;
+      case wire::Message::kRelayStatus:
+        if (message.relay_status().is_reopening()) {
+          summaries_.add_reopening();
+          return true;
+        }
+        return shard_.add_status(now.grid, sender, message.relay_status());
+      case wire::Message::kLogAppend:
+        return log_.add_records(now.grid, sender, message.log_append(), outbox);
+      case wire::Message::kModelRequest:
+        models_.add_request(sender, message.model_request());
+        return true;
+      default:
+        return false;
+    }
+  }
+
+  bool handle_coordinator_message(Now now, NodeId sender, const wire::Message& message,
+                                  Outbox& outbox) {
+    switch (message.body_case()) {
+      case wire::Message::kTableSlice:
+        return handle_slice(now, sender, message);
+      case wire::Message::kSwitchOrder:
+        return forward_switch_order(message, outbox);
+      case wire::Message::kModelChunk:
+        models_.add_chunk(message.model_chunk());
+        return true;
+      case wire::Message::kLogAcknowledgement:
+        for (const wire::LogKey& key : message.log_acknowledgement().keys()) {
+          if (shard_.find_feeder(key.feeder()) != nullptr) {
+            log_.add_acknowledgement(key, outbox);
+          }
+        }
+        return true;
+      default:
+        return false;
+    }
+  }
+
+  /// The channel has authenticated the coordinator, and each relay verifies the signature.
+  bool handle_slice(Now now, NodeId sender, const wire::Message& message) {
+    auto slice = make_arena_message<wire::TableSlice>();
+    if (!slice->ParseFromString(message.table_slice().slice()) || slice->rows().empty()) {
+      return false;
+    }
+    tables_.queue_slice(message, *slice, shard_);
+    for (const wire::TableRow& row : slice->rows()) {
+      if (shard_.find_feeder(row.feeder()) != nullptr) {
+        models_.prefetch_model(now.monotonic, slice->model_hash(), sender);
+        break;
+      }
+    }
+    aggregator_.handle_slice(now, std::move(slice));
+    return true;
+  }
+
+  bool forward_switch_order(const wire::Message& message, Outbox& outbox) {
+    wire::SwitchOrder order;
+    if (!order.ParseFromString(message.switch_order().order()) ||
+        shard_.find_feeder(order.feeder()) == nullptr) {
+      return false;
+    }
+    outbox.push_back({to_node(FeederId{order.feeder()}), std::make_shared<wire::Message>(message)});
+    return true;
+  }
+
+  void send_counters(Outbox& outbox) {
+    set_counter("reports_accepted", accepted_report_count_);
+    set_counter("reports_superseded", superseded_report_count_);
+    set_counter("reports_rejected", rejected_report_count_);
+    set_counter("messages_rejected", rejected_message_count_ + aggregator_.get_rejected_count());
+    set_counter("table_resends", tables_.get_resend_count());
+    set_counter("model_cache_misses", models_.get_miss_count());
+    auto message = std::make_shared<wire::Message>();
+    message->mutable_node_counters()->mutable_counters()->insert(counters_.begin(),
+                                                                 counters_.end());
+    send_to_each(coordinators_, message, outbox);
+  }
+
+  std::vector<NodeId> coordinators_;
+  Shard shard_;
+  IncidentAggregator aggregator_;
+  TableDistributor tables_;
+  ShardModelCache models_;
+  LogForwarder log_;
+  SensorComparison sensors_;
+  SummarySender summaries_;
+  TraceBuilder trace_;
+
+  IntervalTimer counter_timer_{1s};
+  std::map<std::string, std::uint64_t> counters_;
+  std::uint64_t accepted_report_count_ = 0;
+  std::uint64_t superseded_report_count_ = 0;
+  std::uint64_t rejected_report_count_ = 0;
+  std::uint64_t rejected_message_count_ = 0;
+};
+
+Concentrator::Concentrator(const Grid& grid, const SystemOptions& options,
+                           const ServerCounts& server_counts, std::uint32_t index)
+    : implementation_(std::make_unique<Implementation>(grid, options, server_counts, index)) {}
+
+Concentrator::Concentrator(Concentrator&&) noexcept = default;
+Concentrator& Concentrator::operator=(Concentrator&&) noexcept = default;
+Concentrator::~Concentrator() = default;
+
+void Concentrator::handle_reports(Now now, const ReportBatch& batch) {
+  implementation_->handle_reports(now, batch);
+}
+
+void Concentrator::handle_timer(Now now, Outbox& outbox) {
+  implementation_->handle_timer(now, outbox);
+}
+
+void Concentrator::handle_message(Now now, NodeId sender, const wire::Message& message,
+                                  Outbox& outbox) {
+  implementation_->handle_message(now, sender, message, outbox);
+}
+
+void Concentrator::finish_batch(Now now, Outbox& outbox) {
+  implementation_->finish_batch(now, outbox);
+}
+
+void Concentrator::set_counter(const std::string& name, std::uint64_t value) {
+  implementation_->set_counter(name, value);
+}
+
+}  // namespace zomara

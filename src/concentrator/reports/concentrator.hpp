@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/core/grid.hpp"
+#include "common/core/options.hpp"
+#include "common/core/time.hpp"
+#include "common/protocol/outbox.hpp"
+#include "concentrator/reports/report_buffer.hpp"
+
+namespace zomara {
+
+/// One shard between relays and coordinators. It does no I/O and stores nothing, so a restart
+/// loses only time.
+class Concentrator {
+ public:
+  static constexpr Duration timer_period = 5ms;
+
+  /// `grid` must outlive the concentrator.
+  Concentrator(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
+               std::uint32_t index);
+  Concentrator(Concentrator&&) noexcept;
+  Concentrator& operator=(Concentrator&&) noexcept;
+  ~Concentrator();
+
+  /// The driver calls it with `ReportBuffer::take_batch` just before each `handle_timer`.
+  void handle_reports(Now now, const ReportBatch& batch);
+
+  void handle_timer(Now now, Outbox& outbox);
+
+  void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox);
+
+  /// The driver calls it when it has handled the messages that were waiting. It forwards notices.
+  void finish_batch(Now now, Outbox& outbox);
+
+  /// Adds one of the driver's counters, such as forged datagrams, to `NodeCounters`.
+  void set_counter(const std::string& name, std::uint64_t value);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,32 @@
+#include "concentrator/reports/report_buffer.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace zomara {
+
+void ReportBuffer::absorb_report(NodeId sender, const Report& report) {
+  if (sender != to_node(report.feeder) || sender.index >= slots_.size() ||
+      !std::isfinite(report.frequency_hz + report.voltage_pu + report.load_mw)) {
+    ++batch_.rejected_count;
+    return;
+  }
+  std::vector<Report>& reports = batch_.reports;
+  std::uint32_t& slot = slots_[sender.index];
+  if (slot >= reports.size() || reports[slot].feeder != report.feeder) {
+    slot = reports.size();
+    reports.push_back(report);
+    return;
+  }
+  ++batch_.superseded_count;
+  if (report.sample_time > reports[slot].sample_time) {
+    reports[slot] = report;
+  }
+}
+
+void ReportBuffer::take_batch(ReportBatch& batch) {
+  batch.reports.clear();
+  batch = std::exchange(batch_, ReportBatch{.reports = std::move(batch.reports)});
+}
+
+}  // namespace zomara

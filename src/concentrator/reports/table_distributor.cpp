@@ -1,0 +1,67 @@
+#include "concentrator/reports/table_distributor.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr int max_resend_count = 5;
+
+}  // namespace
+
+void TableDistributor::queue_slice(const wire::Message& message, const wire::TableSlice& slice,
+                                   Shard& shard) {
+  const TableVersion version{slice.header().version()};
+  const std::int64_t planned_ns = slice.header().planned_ns();
+  std::shared_ptr<const wire::Message> copy;
+  for (const wire::TableRow& row : slice.rows()) {
+    if (shard.find_feeder(row.feeder()) == nullptr) {
+      continue;
+    }
+    Delivery& delivery = deliveries_[row.feeder()];
+    if (version <= delivery.version && planned_ns <= delivery.planned_ns) {
+      continue;
+    }
+    if (!copy) {
+      copy = std::make_shared<wire::Message>(message);
+    }
+    if (!delivery.is_queued) {
+      queue_.push_back(FeederId{row.feeder()});
+    }
+    delivery = {.message = copy,
+                .version = version,
+                .planned_ns = planned_ns,
+                .boot_id = BootId{row.echo_boot_id()},
+                .is_queued = true};
+  }
+}
+
+void TableDistributor::send_slices(GridTime now, Duration elapsed, const Shard& shard,
+                                   Outbox& outbox) {
+  std::int64_t budget = 1 + std::ssize(shard.get_feeders()) * elapsed / fan_out_time;
+  for (; budget > 0 && !queue_.empty(); --budget, queue_.pop_front()) {
+    Delivery& delivery = deliveries_[to_index(queue_.front())];
+    delivery.is_queued = false;
+    delivery.sent_time = now;
+    delivery.remaining_resend_count = max_resend_count;
+    outbox.push_back({to_node(queue_.front()), delivery.message});
+  }
+}
+
+void TableDistributor::resend_slices(GridTime now, const Shard& shard, Outbox& outbox) {
+  if (!timer_.poll_expiry(now)) {
+    return;
+  }
+  for (const ServedFeeder& feeder : shard.get_feeders()) {
+    const Report& report = feeder.report;
+    Delivery& delivery = deliveries_[to_index(report.feeder)];
+    if (report.table_version < delivery.version && report.boot_id == delivery.boot_id &&
+        delivery.remaining_resend_count > 0 &&
+        feeder.has_reported_since(delivery.sent_time + delivery_timeout)) {
+      --delivery.remaining_resend_count;
+      delivery.sent_time = now;
+      ++resend_count_;
+      outbox.push_back({to_node(report.feeder), delivery.message});
+    }
+  }
+}
+
+}  // namespace zomara

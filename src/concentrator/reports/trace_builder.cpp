@@ -1,0 +1,137 @@
+#include "concentrator/reports/trace_builder.hpp"
+
+#include <limits>
+
+#include "concentrator/reports/median.hpp"
+
+namespace zomara {
+namespace {
+
+/// A frame waits for delayed reports until this many later samples have started to arrive.
+constexpr std::int64_t jitter_sample_count = 2;
+
+/// Each sample is in three consecutive messages.
+constexpr std::size_t points_per_message = 3 * (TraceBuilder::period / sample_period);
+
+constexpr std::uint32_t min_robust_reading_count = 3;
+constexpr Duration max_report_age = 500ms;
+
+std::optional<GridTime> find_median_steady_since(GridTime now, const Shard& shard) {
+  std::vector<GridTime> times;
+  times.reserve(shard.get_feeders().size());
+  for (const ServedFeeder& feeder : shard.get_feeders()) {
+    if (feeder.has_reported_since(now - max_report_age)) {
+      times.push_back(feeder.report.sample_time - feeder.report.steady_ms * 1ms);
+    }
+  }
+  return times.empty() ? std::nullopt : std::optional(select_median<GridTime>(times));
+}
+
+}  // namespace
+
+TraceBuilder::TraceBuilder(const Grid& grid) : grid_(grid) {}
+
+void TraceBuilder::add_report(const ServedFeeder& feeder) {
+  const Report& report = feeder.report;
+  const std::int64_t index = report.sample_time.time_since_epoch() / sample_period;
+  if (index <= std::max(summarized_index_, newest_index_ - frame_count) ||
+      feeder.has_sensor_alarm) {
+    return;
+  }
+  newest_index_ = std::max(newest_index_, index);
+  Frame& frame = frames_[index % frame_count];
+  if (frame.sample_index != index) {
+    frame.sample_index = index;
+    frame.buses.assign(grid_.buses.size(), {});
+    frame.sampled_load_mw = frame.filtered_load_mw = 0;
+  }
+  BusReadings& bus = frame.buses[to_index(grid_[report.feeder].bus)];
+  if (bus.count < readings_per_bus) {
+    bus.frequency_hz[bus.count] = report.frequency_hz;
+    bus.voltage_pu[bus.count++] = report.voltage_pu;
+  }
+  if (report.breaker && !report.breaker->is_open && report.load_mw > 0) {
+    frame.sampled_load_mw += report.sampled_load_mw;
+    frame.filtered_load_mw += report.load_mw;
+  }
+}
+
+void TraceBuilder::send_trace(GridTime now, const Shard& shard,
+                              std::span<const NodeId> coordinators, Outbox& outbox) {
+  if (!timer_.poll_expiry(now)) {
+    return;
+  }
+  steady_since_ = find_median_steady_since(now, shard);
+  summarized_index_ = std::max(summarized_index_, newest_index_ - frame_count);
+  while (summarized_index_ < newest_index_ - jitter_sample_count) {
+    Frame& frame = frames_[++summarized_index_ % frame_count];
+    if (frame.sample_index != summarized_index_) {
+      continue;
+    }
+    if (!points_.empty() && points_.back().sample_index + 1 != frame.sample_index) {
+      flush_points(coordinators, outbox);
+      points_.clear();
+    }
+    points_.push_back(summarize_frame(frame));
+    has_unsent_points_ = true;
+  }
+  flush_points(coordinators, outbox);
+  while (points_.size() > points_per_message - period / sample_period) {
+    points_.pop_front();
+  }
+}
+
+TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
+  // A bus with too few readings to outvote a bad sensor counts only if no bus has more.
+  std::uint32_t required_count = 1;
+  for (const BusReadings& bus : frame.buses) {
+    required_count = std::clamp(bus.count, required_count, min_robust_reading_count);
+  }
+  constexpr float infinity = std::numeric_limits<float>::infinity();
+  Point point{.sample_index = frame.sample_index,
+              .min_hz = infinity,
+              .max_hz = -infinity,
+              .min_voltage_pu = infinity};
+  int bus_count = 0;
+  for (BusReadings& bus : frame.buses) {
+    if (bus.count >= required_count) {
+      const float frequency_hz = select_median(std::span(bus.frequency_hz).first(bus.count));
+      const float voltage_pu = select_median(std::span(bus.voltage_pu).first(bus.count));
+      point.mean_hz += frequency_hz;
+      point.min_hz = std::min(point.min_hz, frequency_hz);
+      point.max_hz = std::max(point.max_hz, frequency_hz);
+      point.mean_voltage_pu += voltage_pu;
+      point.min_voltage_pu = std::min(point.min_voltage_pu, voltage_pu);
+      ++bus_count;
+    }
+  }
+  point.mean_hz /= bus_count;
+  point.mean_voltage_pu /= bus_count;
+  if (frame.filtered_load_mw > 0) {
+    point.load_ratio = frame.sampled_load_mw / frame.filtered_load_mw;
+  }
+  return point;
+}
+
+void TraceBuilder::flush_points(std::span<const NodeId> coordinators, Outbox& outbox) {
+  if (!std::exchange(has_unsent_points_, false)) {
+    return;
+  }
+  auto message = std::make_shared<wire::Message>();
+  wire::FrequencyTrace& trace = *message->mutable_frequency_trace();
+  trace.set_first_sample_ns((points_.front().sample_index * sample_period).count());
+  for (const Point& point : points_) {
+    trace.add_mean_hz(point.mean_hz);
+    trace.add_min_hz(point.min_hz);
+    trace.add_max_hz(point.max_hz);
+    trace.add_mean_voltage_pu(point.mean_voltage_pu);
+    trace.add_min_voltage_pu(point.min_voltage_pu);
+    trace.add_load_ratio(point.load_ratio);
+  }
+  if (steady_since_) {
+    trace.set_steady_since_ns(to_nanoseconds(*steady_since_));
+  }
+  send_to_each(coordinators, message, outbox);
+}
+
+}  // namespace zomara

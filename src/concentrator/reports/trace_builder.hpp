@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "common/protocol/outbox.hpp"
+#include "concentrator/reports/interval_timer.hpp"
+#include "concentrator/reports/shard.hpp"
+
+namespace zomara {
+
+/// Aligns reports by sample, and sends their statistics as `FrequencyTrace`.
+class TraceBuilder {
+ public:
+  static constexpr Duration period = 100ms;
+
+  /// `grid` must outlive the builder.
+  explicit TraceBuilder(const Grid& grid);
+
+  /// Takes the feeder's newest report, once.
+  void add_report(const ServedFeeder& feeder);
+
+  void send_trace(GridTime now, const Shard& shard, std::span<const NodeId> coordinators,
+                  Outbox& outbox);
+
+ private:
+  /// The median of five readings tolerates two bad sensors on one bus.
+  static constexpr std::size_t readings_per_bus = 5;
+  static constexpr std::int64_t frame_count = 32;
+
+  struct BusReadings {
+    std::array<float, readings_per_bus> frequency_hz{};
+    std::array<float, readings_per_bus> voltage_pu{};
+    std::uint32_t count = 0;
+  };
+
+  /// The reports of one sample instant.
+  struct Frame {
+    std::int64_t sample_index = -1;
+    std::vector<BusReadings> buses;
+    double sampled_load_mw = 0;
+    double filtered_load_mw = 0;
+  };
+
+  struct Point {
+    std::int64_t sample_index = 0;
+    double mean_hz = 0;
+    float min_hz = 0;
+    float max_hz = 0;
+    double mean_voltage_pu = 0;
+    float min_voltage_pu = 0;
+    double load_ratio = 1;
+  };
+
+  static Point summarize_frame(Frame& frame);
+  void flush_points(std::span<const NodeId> coordinators, Outbox& outbox);
+
+  const Grid& grid_;
+  IntervalTimer timer_{period};
+  std::array<Frame, frame_count> frames_;  ///< A ring, by sample index.
+  std::int64_t newest_index_ = -1;
+  std::int64_t summarized_index_ = -1;
+  std::deque<Point> points_;  ///< The newest consecutive samples.
+  bool has_unsent_points_ = false;
+  std::optional<GridTime> steady_since_;
+};
+
+}  // namespace zomara

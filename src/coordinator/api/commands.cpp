@@ -1,0 +1,141 @@
+#include "common/core/error.hpp"
+#include "coordinator/api/handlers.hpp"
+#include "coordinator/api/request_body.hpp"
+
+namespace zomara::api {
+namespace {
+
+constexpr std::size_t max_name_size = 256;
+
+OperatorCommand finish_command(RequestBody& body, decltype(OperatorCommand::action) action) {
+  OperatorCommand command{
+      .request_id = *body.take_text(body.require_key("request_id"), max_request_id_size),
+      .operator_name = body.take_text("operator", max_operator_name_size).value_or("operator"),
+      .action = std::move(action),
+      .issue_time = body.take_time("issued_s")};
+  if (command.request_id.empty() || command.operator_name.empty()) {
+    throw InputError("request_id and operator must not be empty");
+  }
+  body.reject_unknown_keys();
+  return command;
+}
+
+std::optional<double> take_mw(RequestBody& body) {
+  const std::optional<double> mw = body.take_number("mw");
+  if (mw && *mw <= 0) {
+    throw InputError("mw must be positive, got {}", *mw);
+  }
+  return mw;
+}
+
+/// An empty selection is an error, because a restore without "feeders" means every feeder.
+std::vector<FeederId> take_selection(RequestBody& body) {
+  const auto feeders = body.take_feeders("feeders");
+  if (feeders && feeders->empty()) {
+    throw InputError("feeders must name at least one feeder");
+  }
+  return feeders.value_or(std::vector<FeederId>());
+}
+
+SettingsChange take_settings_change(RequestBody& body) {
+  return {.feeders = take_selection(body),
+          .continuity_price = body.take_number("continuity_price"),
+          .is_protected = body.take_boolean("is_protected"),
+          .inhibit_duration_s = body.take_number("inhibit_duration_s"),
+          .should_rotate = body.take_boolean("should_rotate").value_or(false),
+          .rotation_period_s = body.take_number("rotation_period_s"),
+          .reserve_credit = body.take_number("reserve_credit")};
+}
+
+}  // namespace
+
+OperatorCommand parse_acknowledgement(const ApiRequest& request) {
+  const std::string_view id = request.get_text("id");
+  if (id.size() > max_name_size ||
+      !std::all_of(id.begin(), id.end(), [](char byte) { return byte >= ' ' && byte <= '~'; })) {
+    throw InputError("an alarm id is at most {} printable ASCII characters", max_name_size);
+  }
+  RequestBody body(request);
+  return finish_command(body, AlarmAcknowledgement{std::string(id)});
+}
+
+OperatorCommand parse_settings(const ApiRequest& request) {
+  RequestBody body(request);
+  return finish_command(body, take_settings_change(body));
+}
+
+SettingsChange parse_preview(const ApiRequest& request) {
+  RequestBody body(request);
+  SettingsChange change = take_settings_change(body);
+  body.reject_unknown_keys();
+  return change;
+}
+
+OperatorCommand parse_restore(const ApiRequest& request) {
+  RequestBody body(request);
+  return finish_command(body, RestoreCommand{.mw = take_mw(body), .feeders = take_selection(body)});
+}
+
+OperatorCommand parse_manual_shed(const ApiRequest& request) {
+  RequestBody body(request);
+  body.require_key("mw");
+  return finish_command(body, ManualShedCommand{*take_mw(body)});
+}
+
+OperatorCommand parse_trim(const ApiRequest& request) {
+  RequestBody body(request);
+  return finish_command(body, TrimCommand{*body.take_time(body.require_key("before_s"))});
+}
+
+OperatorCommand parse_abort(const ApiRequest& request) {
+  RequestBody body(request);
+  return finish_command(body, AbortCommand{});
+}
+
+OperatorCommand parse_tags(const ApiRequest& request) {
+  RequestBody body(request);
+  body.require_key("feeders");
+  return finish_command(body,
+                        TagCommand{.feeders = take_selection(body),
+                                   .is_tagged = *body.take_boolean(body.require_key("is_tagged")),
+                                   .note = body.take_text("note", max_note_size).value_or("")});
+}
+
+OperatorCommand parse_field_check(const ApiRequest& request) {
+  RequestBody body(request);
+  const std::string name = *body.take_text(body.require_key("substation"), max_name_size);
+  const auto substation = find_by_name<SubstationId>(request.grid.substations, name);
+  if (!substation) {
+    throw InputError("unknown substation \"{}\"", name);
+  }
+  return finish_command(
+      body, FieldCheckCommand{.substation = *substation,
+                              .open_feeders = *body.take_feeders(body.require_key("open_feeders")),
+                              .note = body.take_text("note", max_note_size).value_or("")});
+}
+
+HttpResponse make_command_response(const CommandResult& result, const Coordinator& coordinator,
+                                   Now now) {
+  if (result.status == CommandStatus::not_leader) {
+    return make_json_response(
+        {{"reason", "not_leader"},
+         {"message", "This coordinator is not the leader. Send the same request to another."},
+         {"leader", encode_optional(coordinator.get_status(now).leader_index)}},
+        503);
+  }
+  if (result.status == CommandStatus::unknown) {
+    return make_error_response(
+        504, "outcome_unknown",
+        "The command may yet take effect. Repeat it with the same request_id.");
+  }
+  const bool is_accepted = result.status == CommandStatus::accepted;
+  return make_json_response(
+      {{"accepted", is_accepted},
+       {"request_id", result.request_id},
+       {"reason", encode_if(!is_accepted, result.outcome.reason())},
+       {"message", result.outcome.message()},
+       {"feeders", encode_feeders(*coordinator.get_config().grid, result.outcome.feeders())}},
+      is_accepted ? 200 : 409);
+}
+
+}  // namespace zomara::api

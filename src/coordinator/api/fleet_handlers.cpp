@@ -1,0 +1,167 @@
+#include "coordinator/api/handlers.hpp"
+#include "coordinator/api/json.hpp"
+#include "coordinator/api/system_summary.hpp"
+
+namespace zomara::api {
+namespace {
+
+constexpr Duration default_trace_duration = 10s;
+
+BreakerView get_current_view(const ApiRequest& request) {
+  std::optional<BreakerView> view = request.coordinator.get_fleet().get_view(request.now.grid);
+  if (!view) {
+    throw ApiError(503, "view_stale", "This coordinator has no current data from concentrators.");
+  }
+  return std::move(*view);
+}
+
+Json encode_totals(const FleetTotals& totals) {
+  return {{"feeder_count", totals.feeder_count},
+          {"reporting_count", totals.reporting_count},
+          {"armed_count", totals.armed_count},
+          {"open_count", totals.open_count},
+          {"unknown_count", totals.unknown_count},
+          {"connected_mw", round_value(totals.connected_mw)},
+          {"shed_mw", round_value(totals.shed_mw)},
+          {"shed_customer_count", totals.shed_customer_count}};
+}
+
+Json encode_table(const stored::TableRecord& record, GridTime now) {
+  const wire::TableHeader& header = record.header();
+  const wire::OrderHeader& order = get_active_order(header, now);
+  return {{"version", order.version()},
+          {"measured_s", encode_time(header.measured_ns())},
+          {"committed_s", encode_time(record.committed_ns())},
+          {"armed_count", record.armed_count()},
+          {"silent_count", record.silent_count()},
+          {"load_mw", round_value(header.load_mw())},
+          {"sheddable_mw", round_value(order.sheddable_mw())},
+          {"kinetic_energy_mw_s", round_value(header.kinetic_energy_mw_s())},
+          {"inertia_factor", round_value(header.inertia_factor())}};
+}
+
+Json encode_grid_feeder(const Grid& grid, const Feeder& feeder) {
+  return {{"name", feeder.name},
+          {"substation", grid[feeder.substation].name},
+          {"bus", grid[feeder.bus].name},
+          {"peak_mw", round_value(feeder.peak_mw)},
+          {"customer_count", feeder.customer_count},
+          {"tariff", feeder.tariff},
+          {"is_sheddable", feeder.is_sheddable}};
+}
+
+}  // namespace
+
+HttpResponse get_view(const ApiRequest& request) {
+  const BreakerView view = get_current_view(request);
+  if (!view.unknown.empty() &&
+      !request.coordinator.get_fleet().has_concentrator_majority(request.now.grid)) {
+    throw ApiError(503, "view_partial",
+                   "This coordinator reaches no majority of the concentrators. /buses shows "
+                   "what it can read.");
+  }
+  return make_json_response(
+      {{"time_s", encode_time(request.now.grid)},
+       {"as_of_s", encode_time(view.as_of)},
+       {"leader", encode_optional(request.coordinator.get_status(request.now).leader_index)},
+       {"open", encode_feeders(request.grid, view.open)},
+       {"unknown", encode_feeders(request.grid, view.unknown)}});
+}
+
+HttpResponse get_status(const ApiRequest& request) {
+  const Coordinator& coordinator = request.coordinator;
+  const SystemSummary summary = summarize_system(coordinator, request.now);
+  const CoordinatorStatus& status = summary.status;
+  const std::vector<Alarm> alarms = coordinator.get_alarms();
+  const wire::SwitchingState& switching = coordinator.get_switching_state();
+  return make_json_response(
+      {{"time_s", encode_time(request.now.grid)},
+       {"as_of_s", encode_time(summary.view_time.value_or(GridTime()))},
+       {"access", request.access == Access::operator_role ? "operator" : "viewer"},
+       {"coordinator", coordinator.get_config().index},
+       {"coordinator_urls", request.settings.coordinator_urls},
+       {"leader", encode_optional(status.leader_index)},
+       {"term", status.term},
+       {"is_synchronized", status.is_synchronized},
+       {"storage_error", encode_if(!status.storage_error.empty(), status.storage_error)},
+       {"frequency_hz",
+        encode_if(summary.frequency_hz.has_value(), round_value(summary.frequency_hz.value_or(0)))},
+       {"steady_duration_s", round_value(to_seconds(summary.steady_duration))},
+       {"fleet", encode_totals(summary.fleet)},
+       {"table",
+        summary.table != nullptr ? encode_table(*summary.table, request.now.grid) : Json()},
+       {"log_entry_count", coordinator.get_state().log.get_entries().size()},
+       {"is_log_complete", summary.is_log_complete},
+       {"is_restoring", switching.restore().status() == wire::PROGRAM_RUNNING},
+       {"is_shedding", switching.manual_shed().status() == wire::PROGRAM_RUNNING},
+       {"alarm_count", alarms.size()},
+       {"unacknowledged_alarm_count",
+        std::count_if(alarms.begin(), alarms.end(),
+                      [](const Alarm& alarm) { return !alarm.is_acknowledged; })}});
+}
+
+HttpResponse get_grid(const ApiRequest& request) {
+  const Grid& grid = request.grid;
+  const SystemOptions& options = request.coordinator.get_config().options;
+  const auto encode_bus = [](const Bus& bus) -> Json {
+    return {{"name", bus.name}, {"x_km", bus.x_km}, {"y_km", bus.y_km}};
+  };
+  const auto encode_line = [&](const Line& line) -> Json {
+    return {{"name", line.name},
+            {"from_bus", grid[line.from_bus].name},
+            {"to_bus", grid[line.to_bus].name}};
+  };
+  const auto encode_unit = [&](const Unit& unit) -> Json {
+    return {{"name", unit.name},
+            {"bus", grid[unit.bus].name},
+            {"type", unit.type},
+            {"max_mw", unit.max_mw}};
+  };
+  const auto encode_feeder = [&](const Feeder& feeder) { return encode_grid_feeder(grid, feeder); };
+  return make_json_response({{"scheme", scheme_names[to_index(options.scheme)]},
+                             {"nominal_hz", options.nominal_hz},
+                             {"minimum_hz", options.minimum_hz},
+                             {"maximum_hz", options.maximum_hz},
+                             {"steady_minimum_hz", options.steady_minimum_hz},
+                             {"steady_maximum_hz", options.steady_maximum_hz},
+                             {"buses", encode_array(grid.buses, encode_bus)},
+                             {"lines", encode_array(grid.lines, encode_line)},
+                             {"units", encode_array(grid.units, encode_unit)},
+                             {"feeders", encode_array(grid.feeders, encode_feeder)}});
+}
+
+HttpResponse list_buses(const ApiRequest& request) {
+  const Grid& grid = request.grid;
+  const GridTime as_of = get_current_view(request).as_of;
+  std::vector<FleetTotals> totals(grid.buses.size());
+  for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+    totals[to_index(grid.feeders[index].bus)].add_feeder(request.coordinator,
+                                                         to_id<FeederId>(index), request.now.grid);
+  }
+  Json items = Json::array();
+  for (std::size_t index = 0; index < totals.size(); ++index) {
+    items.push_back({{"bus", grid.buses[index].name}, {"fleet", encode_totals(totals[index])}});
+  }
+  return make_json_response({{"as_of_s", encode_time(as_of)}, {"items", std::move(items)}});
+}
+
+HttpResponse get_frequency(const ApiRequest& request) {
+  const GridTime since =
+      request.find_time("since_s").value_or(request.now.grid - default_trace_duration);
+  return make_json_response(encode_trace(request.coordinator.get_frequency_trace(since)));
+}
+
+HttpResponse list_alarms(const ApiRequest& request) {
+  const auto encode_alarm = [&](const Alarm& alarm) -> Json {
+    return {{"id", alarm.id},
+            {"severity", to_string(alarm.severity)},
+            {"message", alarm.message},
+            {"feeders", encode_feeders(request.grid, alarm.feeders)},
+            {"raised_s", encode_time(alarm.raised_time)},
+            {"acknowledged_by", encode_if(alarm.is_acknowledged, alarm.acknowledged_by)}};
+  };
+  return make_json_response(
+      {{"items", encode_array(request.coordinator.get_alarms(), encode_alarm)}});
+}
+
+}  // namespace zomara::api

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "coordinator/api/route.hpp"
+
+// The handlers behind `make_api_routes`. openapi.json describes each request and response.
+
+namespace zomara::api {
+
+// fleet_handlers.cpp
+HttpResponse get_view(const ApiRequest& request);
+HttpResponse get_status(const ApiRequest& request);
+HttpResponse get_grid(const ApiRequest& request);
+HttpResponse list_buses(const ApiRequest& request);
+HttpResponse get_frequency(const ApiRequest& request);
+HttpResponse list_alarms(const ApiRequest& request);
+
+// table_handlers.cpp
+HttpResponse get_coverage(const ApiRequest& request);
+HttpResponse get_table(const ApiRequest& request);
+HttpResponse list_table_versions(const ApiRequest& request);
+HttpResponse get_ranking(const ApiRequest& request);
+HttpResponse get_load_history(const ApiRequest& request);
+HttpResponse get_settings(const ApiRequest& request);
+HttpResponse get_preview(const ApiRequest& request);
+
+// log_handlers.cpp
+HttpResponse list_log_entries(const ApiRequest& request);
+HttpResponse list_audit_entries(const ApiRequest& request);
+HttpResponse list_incidents(const ApiRequest& request);
+HttpResponse get_incident(const ApiRequest& request);
+/// Returns the incident that the path parameter "id" names, or throws status 404.
+const stored::Incident& get_requested_incident(const ApiRequest& request);
+/// Returns the openings that `incident` caused, in time order.
+std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
+                                                    const stored::Incident& incident);
+
+/// Returns the names of the fields of `record` that were lost with its relay.
+std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record);
+
+// log_csv.cpp
+HttpResponse get_log_csv(const ApiRequest& request);
+
+// switching_handlers.cpp
+HttpResponse get_restore(const ApiRequest& request);
+HttpResponse list_tags(const ApiRequest& request);
+HttpResponse list_field_checks(const ApiRequest& request);
+
+// metrics.cpp
+HttpResponse get_metrics(const ApiRequest& request);
+
+// commands.cpp
+OperatorCommand parse_acknowledgement(const ApiRequest& request);
+OperatorCommand parse_settings(const ApiRequest& request);
+OperatorCommand parse_restore(const ApiRequest& request);
+OperatorCommand parse_manual_shed(const ApiRequest& request);
+OperatorCommand parse_trim(const ApiRequest& request);
+OperatorCommand parse_abort(const ApiRequest& request);
+OperatorCommand parse_tags(const ApiRequest& request);
+OperatorCommand parse_field_check(const ApiRequest& request);
+SettingsChange parse_preview(const ApiRequest& request);
+HttpResponse make_command_response(const CommandResult& result, const Coordinator& coordinator,
+                                   Now now);
+
+}  // namespace zomara::api

@@ -1,0 +1,116 @@
+#include "coordinator/api/request_body.hpp"
+
+#include <algorithm>
+#include <cctype>
+#include <set>
+
+#include "common/core/error.hpp"
+
+namespace zomara::api {
+namespace {
+
+Json parse_flat_object(std::string_view text) {
+  std::set<std::string> keys;
+  const auto validate_event = [&](int depth, Json::parse_event_t event, const Json& value) {
+    if ((event == Json::parse_event_t::object_start && depth > 0) ||
+        (event == Json::parse_event_t::array_start && depth > 1)) {
+      throw InputError("the body is nested too deeply; values are scalars or arrays of scalars");
+    }
+    if (event == Json::parse_event_t::key && !keys.insert(value.get<std::string>()).second) {
+      throw InputError("key {} is repeated", value.dump());
+    }
+    return true;
+  };
+  try {
+    Json object = Json::parse(text, validate_event);
+    if (!object.is_object()) {
+      throw InputError("the body must be a JSON object, got type {}", object.type_name());
+    }
+    return object;
+  } catch (const Json::exception& error) {
+    const std::string_view cause = error.what();
+    throw InputError("the body is not valid JSON:{}", cause.substr(cause.find(']') + 1));
+  }
+}
+
+}  // namespace
+
+RequestBody::RequestBody(const ApiRequest& request)
+    : feeder_names_(request.feeder_names), object_(parse_flat_object(request.body)) {}
+
+std::optional<Json> RequestBody::take_value(const std::string& key, std::string_view type_name) {
+  const auto entry = object_.find(key);
+  if (entry == object_.end()) {
+    return std::nullopt;
+  }
+  if (entry->type_name() != type_name) {
+    throw InputError("{} must have type {}, got {}", key, type_name, entry->dump());
+  }
+  std::optional<Json> value(std::in_place, std::move(*entry));
+  object_.erase(entry);
+  return value;
+}
+
+std::optional<double> RequestBody::take_number(const std::string& key) {
+  const std::optional<Json> value = take_value(key, "number");
+  return value ? std::optional(value->get<double>()) : std::nullopt;
+}
+
+std::optional<GridTime> RequestBody::take_time(const std::string& key) {
+  const std::optional<double> time_s = take_number(key);
+  if (time_s && (*time_s < 0 || *time_s > max_time_s)) {
+    throw InputError("{} must be from 0 to {}, got {}", key, max_time_s, *time_s);
+  }
+  return time_s ? std::optional(GridTime(from_seconds(*time_s))) : std::nullopt;
+}
+
+std::optional<bool> RequestBody::take_boolean(const std::string& key) {
+  const std::optional<Json> value = take_value(key, "boolean");
+  return value ? std::optional(value->get<bool>()) : std::nullopt;
+}
+
+std::optional<std::string> RequestBody::take_text(const std::string& key, std::size_t max_size) {
+  const std::optional<Json> value = take_value(key, "string");
+  if (!value) {
+    return std::nullopt;
+  }
+  auto text = value->get<std::string>();
+  if (text.size() > max_size) {
+    throw InputError("{} has {} bytes; the limit is {}", key, text.size(), max_size);
+  }
+  if (std::any_of(text.begin(), text.end(),
+                  [](unsigned char byte) { return std::iscntrl(byte); })) {
+    throw InputError("{} must not contain control characters, got {}", key, value->dump());
+  }
+  return text;
+}
+
+std::optional<std::vector<FeederId>> RequestBody::take_feeders(const std::string& key) {
+  const std::optional<Json> names = take_value(key, "array");
+  if (!names) {
+    return std::nullopt;
+  }
+  std::set<FeederId> feeders;
+  for (const Json& name : *names) {
+    if (!name.is_string()) {
+      throw InputError("{} must contain feeder names, got {}", key, name.dump());
+    }
+    feeders.insert(feeder_names_.get_feeder(name.get<std::string>()));
+  }
+  return std::vector(feeders.begin(), feeders.end());
+}
+
+std::string RequestBody::require_key(const std::string& key) const {
+  if (!object_.contains(key)) {
+    throw InputError("the body needs the key {}", key);
+  }
+  return key;
+}
+
+void RequestBody::reject_unknown_keys() const {
+  if (!object_.empty()) {
+    throw InputError("unknown key \"{}\"", object_.begin().key());
+  }
+}
+
+}  // namespace zomara::api

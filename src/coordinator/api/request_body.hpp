@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/api/json.hpp"
+
+namespace zomara::api {
+
+/// A JSON object of scalars and arrays of scalars. Each `take_*` call removes its key and treats
+/// null as an error, never as absent. Every failure is an `InputError` that names the key.
+class RequestBody {
+ public:
+  explicit RequestBody(const ApiRequest& request);
+
+  std::optional<double> take_number(const std::string& key);
+  /// Parses seconds on the sample clock.
+  std::optional<GridTime> take_time(const std::string& key);
+  std::optional<bool> take_boolean(const std::string& key);
+  /// Refuses control characters, so the text is safe in a terminal and a log line.
+  std::optional<std::string> take_text(const std::string& key, std::size_t max_size);
+  /// Returns each feeder once, in ascending order.
+  std::optional<std::vector<FeederId>> take_feeders(const std::string& key);
+
+  /// Throws unless the body has `key`, and returns `key`.
+  std::string require_key(const std::string& key) const;
+
+  /// Throws if any key has not been taken. A misspelt limit must not widen a command.
+  void reject_unknown_keys() const;
+
+ private:
+  std::optional<Json> take_value(const std::string& key, std::string_view type_name);
+
+  const FeederNames& feeder_names_;
+  Json object_;
+};
+
+}  // namespace zomara::api

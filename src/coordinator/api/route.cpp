@@ -1,0 +1,124 @@
+#include "coordinator/api/route.hpp"
+
+#include <charconv>
+
+#include "common/core/error.hpp"
+#include "coordinator/api/handlers.hpp"
+#include "coordinator/api/report_handlers.hpp"
+
+namespace zomara {
+
+std::string_view get_openapi_document();
+
+namespace {
+
+template <typename Number>
+std::optional<Number> find_number(const Parameters& parameters, std::string_view name,
+                                  Number maximum) {
+  const auto parameter = parameters.find(name);
+  if (parameter == parameters.end()) {
+    return std::nullopt;
+  }
+  const std::string_view text = parameter->second;
+  Number value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || text.starts_with('-') || !(value <= maximum)) {
+    throw InputError("{} must be {} from 0 to {}, got \"{}\"", name,
+                     std::is_integral_v<Number> ? "an integer" : "a number", maximum, text);
+  }
+  return value;
+}
+
+Route make_read(const std::string& path, HttpResponse (*handler)(const ApiRequest&),
+                std::vector<std::string> query_names = {}) {
+  return {.path = "/api/v1" + path, .query_names = std::move(query_names), .handle_read = handler};
+}
+
+Route make_command(const std::string& path, OperatorCommand (*parser)(const ApiRequest&)) {
+  return {.method = "POST",
+          .path = "/api/v1" + path,
+          .access = Access::operator_role,
+          .parse_command = parser};
+}
+
+HttpResponse get_openapi(const ApiRequest& /*request*/) {
+  return {.body = std::string(get_openapi_document())};
+}
+
+}  // namespace
+
+std::string_view ApiRequest::get_text(std::string_view name) const {
+  const auto parameter = parameters.find(name);
+  return parameter == parameters.end() ? std::string_view() : parameter->second;
+}
+
+std::optional<std::uint64_t> ApiRequest::find_integer(std::string_view name) const {
+  return find_number(parameters, name, std::uint64_t{1} << 53);
+}
+
+std::optional<GridTime> ApiRequest::find_time(std::string_view name) const {
+  const std::optional<double> seconds = find_number(parameters, name, max_time_s);
+  return seconds ? std::optional(GridTime(from_seconds(*seconds))) : std::nullopt;
+}
+
+const CommittedState& ApiRequest::get_synchronized_state() const {
+  const CoordinatorStatus status = coordinator.get_status(now);
+  if (!status.is_synchronized) {
+    throw ApiError(503, "not_synchronized",
+                   status.storage_error.empty()
+                       ? "This coordinator has not caught up with the store."
+                       : status.storage_error);
+  }
+  return coordinator.get_state();
+}
+
+std::vector<Route> make_api_routes() {
+  auto get_cached_grid = [cache =
+                              std::optional<HttpResponse>()](const ApiRequest& request) mutable {
+    return cache ? *cache : cache.emplace(api::get_grid(request));
+  };
+  return {
+      // Views are promised, so other clients' reads must not use up their share.
+      {.path = "/api/v1/view",
+       .handle_read = api::get_view,
+       .is_rate_limited = false,
+       .awaits_reopening = true},
+      {.path = "/api/v1/status", .handle_read = api::get_status, .is_rate_limited = false},
+      {.path = "/api/v1/grid", .handle_read = get_cached_grid, .is_rate_limited = false},
+      make_read("/buses", api::list_buses),
+      make_read("/frequency", api::get_frequency, {"since_s"}),
+      make_read("/coverage", api::get_coverage),
+      make_read("/table", api::get_table, {"search", "state", "offset", "limit"}),
+      make_read("/tables", api::list_table_versions, {"after"}),
+      make_read("/tables/{version}/ranking", api::get_ranking),
+      make_read("/feeders/{feeder}/history", api::get_load_history, {"since_s", "until_s"}),
+      make_read("/log", api::list_log_entries, {"order", "offset", "limit"}),
+      make_read("/log.csv", api::get_log_csv),
+      make_read("/audit", api::list_audit_entries, {"order", "offset", "limit"}),
+      make_command("/trim", api::parse_trim),
+      make_read("/incidents", api::list_incidents, {"order", "offset", "limit"}),
+      make_read("/incidents/{id}", api::get_incident),
+      make_read("/incidents/{id}/report", api::get_incident_report),
+      make_read("/incidents/{id}/comtrade", api::get_incident_comtrade),
+      make_read("/alarms", api::list_alarms),
+      make_command("/alarms/{id}/acknowledgement", api::parse_acknowledgement),
+      make_read("/settings", api::get_settings, {"offset", "limit"}),
+      make_command("/settings", api::parse_settings),
+      {.method = "POST", .path = "/api/v1/settings/preview", .handle_read = api::get_preview},
+      make_read("/restore", api::get_restore, {"offset", "limit"}),
+      make_command("/restore", api::parse_restore),
+      make_command("/shed", api::parse_manual_shed),
+      make_command("/abort", api::parse_abort),
+      make_read("/tags", api::list_tags),
+      make_command("/tags", api::parse_tags),
+      make_read("/field-checks", api::list_field_checks),
+      make_command("/field-checks", api::parse_field_check),
+      {.path = "/metrics", .handle_read = api::get_metrics, .is_rate_limited = false},
+      {.path = "/api/v1/openapi.json",
+       .access = Access::anonymous,
+       .handle_read = get_openapi,
+       .is_rate_limited = false},
+  };
+}
+
+}  // namespace zomara

@@ -1,0 +1,220 @@
+#include "coordinator/api/service.hpp"
+
+#include <algorithm>
+
+#include "common/core/error.hpp"
+#include "common/protocol/token.hpp"
+#include "coordinator/api/handlers.hpp"
+#include "coordinator/api/json.hpp"
+#include "coordinator/api/target.hpp"
+
+namespace zomara {
+namespace {
+
+/// Reads may run this far ahead of the rate limit.
+constexpr Duration max_read_burst = 1s;
+
+/// Below the shortest timeout of any client.
+constexpr Duration max_read_deferral = 350ms;
+constexpr std::size_t max_deferred_read_count = 256;
+
+/// A console that one coordinator served calls the others. Any origin may, because a request's
+/// only credential is a bearer token, which a browser never adds by itself.
+HttpResponse make_preflight_response() {
+  return {.status = 204,
+          .headers = {{"Access-Control-Allow-Methods", "GET, POST"},
+                      {"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                      {"Access-Control-Max-Age", "7200"}}};
+}
+
+void add_common_headers(HttpResponse& response) {
+  auto& headers = response.headers;
+  if (std::none_of(headers.begin(), headers.end(),
+                   [](const auto& header) { return header.first == "Cache-Control"; })) {
+    headers.emplace_back("Cache-Control", "no-store");
+  }
+  headers.emplace_back("Access-Control-Allow-Origin", "*");
+  headers.emplace_back("X-Content-Type-Options", "nosniff");
+  if (response.status == 401) {
+    headers.emplace_back("WWW-Authenticate", "Bearer");
+  } else if (response.status == 429) {
+    headers.emplace_back("Retry-After", "1");
+  }
+}
+
+void authorize_request(const Route& route, Access access) {
+  if (access >= route.access) {
+    return;
+  }
+  throw access == Access::anonymous
+      ? ApiError(401, "unauthorized", "The request needs a valid bearer token.")
+      : ApiError(403, "forbidden", "Commands need the operator token.");
+}
+
+void validate_query(const Route& route, const Parameters& query) {
+  for (const auto& [name, value] : query) {
+    if (route.access != Access::anonymous &&
+        std::count(route.query_names.begin(), route.query_names.end(), name) == 0) {
+      throw InputError("{} has no query parameter \"{}\"", route.path, name);
+    }
+  }
+}
+
+HttpResponse make_unrouted_response(const std::string& allowed_methods) {
+  if (allowed_methods.empty()) {
+    return api::make_error_response(404, "not_found", "No such path; see /api/v1/openapi.json.");
+  }
+  HttpResponse response = api::make_error_response(405, "method_not_allowed",
+                                                   "This path takes " + allowed_methods + ".");
+  response.headers.emplace_back("Allow", allowed_methods);
+  return response;
+}
+
+}  // namespace
+
+ApiService::ApiService(Coordinator& coordinator, ApiSettings settings)
+    : coordinator_(coordinator),
+      settings_(std::move(settings)),
+      feeder_names_(*coordinator.get_config().grid),
+      routes_(make_api_routes()) {
+  routes_.insert(routes_.end(), settings_.extra_routes.begin(), settings_.extra_routes.end());
+}
+
+void ApiService::handle_request(Now now, std::uint64_t id, const HttpRequest& request,
+                                CoordinatorOutput& coordinator_output, ApiOutput& output) {
+  serve_request(now, id, request, deferred_reads_.size() < max_deferred_read_count, output);
+  advance_commands(now, coordinator_output, output);
+}
+
+void ApiService::serve_request(Now now, std::uint64_t id, const HttpRequest& request,
+                               bool may_defer, ApiOutput& output) {
+  std::optional<HttpResponse> response;
+  try {
+    response = route_request(now, id, request, may_defer);
+  } catch (const ApiError& error) {
+    response = api::make_error_response(error.status, error.reason, error.what());
+  } catch (const InputError& error) {
+    response = api::make_error_response(400, "invalid_request", error.what());
+  } catch (const std::exception& error) {
+    // Handlers only read, so a failed one leaves the coordinator able to go on planning tables.
+    response = api::make_error_response(500, "internal_error", error.what());
+  }
+  if (response) {
+    send_response(id, std::move(*response), output);
+  }
+}
+
+void ApiService::serve_deferred_reads(Now now, ApiOutput& output) {
+  while (!deferred_reads_.empty() && (now.monotonic >= deferred_reads_.front().deadline ||
+                                      !coordinator_.get_fleet().is_reopening_breaker(now.grid))) {
+    serve_request(now, deferred_reads_.front().id, deferred_reads_.front().request, false, output);
+    deferred_reads_.pop_front();
+  }
+}
+
+void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output,
+                                  ApiOutput& output) {
+  serve_deferred_reads(now, output);
+  for (PendingCommand& pending : pending_commands_) {
+    if (pending.command && can_submit(pending)) {
+      coordinator_.handle_command(now, *std::exchange(pending.command, {}), coordinator_output);
+    }
+  }
+  for (const CommandResult& result : coordinator_output.command_results) {
+    const auto pending = std::find_if(
+        pending_commands_.begin(), pending_commands_.end(),
+        [&](const auto& other) { return !other.command && other.request_id == result.request_id; });
+    if (pending != pending_commands_.end()) {
+      send_response(pending->id, api::make_command_response(result, coordinator_, now), output);
+      pending_commands_.erase(pending);
+    }
+  }
+  coordinator_output.command_results.clear();
+}
+
+std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
+                                                      const HttpRequest& request, bool may_defer) {
+  if (request.method == "OPTIONS") {
+    return make_preflight_response();
+  }
+  RequestTarget target = parse_target(request.target);
+  std::string allowed_methods;
+  for (const Route& route : routes_) {
+    std::optional<Parameters> parameters = match_path(route.path, target.segments);
+    if (!parameters) {
+      continue;
+    }
+    if (route.method != request.method) {
+      allowed_methods += (allowed_methods.empty() ? "" : ", ") + route.method;
+      continue;
+    }
+    const Access access = authenticate_token(request.token);
+    authorize_request(route, access);
+    validate_query(route, target.query);
+    if (may_defer && route.awaits_reopening &&
+        coordinator_.get_fleet().is_reopening_breaker(now.grid)) {
+      deferred_reads_.push_back(
+          {id, {request.method, request.target, request.token}, now.monotonic + max_read_deferral});
+      return std::nullopt;
+    }
+    parameters->merge(target.query);
+    const ApiRequest routed{.now = now,
+                            .coordinator = coordinator_,
+                            .grid = *coordinator_.get_config().grid,
+                            .feeder_names = feeder_names_,
+                            .settings = settings_,
+                            .response_counts = response_counts_,
+                            .access = access,
+                            .parameters = std::move(*parameters),
+                            .body = request.body};
+    if (route.handle_read) {
+      return serve_read(route, routed);
+    }
+    if (pending_commands_.size() >= max_pending_command_count) {
+      throw ApiError(429, "rate_limited",
+                     fmt::format("{} commands are already in progress.", pending_commands_.size()));
+    }
+    const OperatorCommand command = route.parse_command(routed);
+    pending_commands_.push_back({id, command.request_id, command});
+    return std::nullopt;
+  }
+  return make_unrouted_response(allowed_methods);
+}
+
+HttpResponse ApiService::serve_read(const Route& route, const ApiRequest& request) {
+  if (!route.is_rate_limited) {
+    return route.handle_read(request);
+  }
+  const MonotonicTime start_time = std::max(read_budget_time_, request.now.monotonic);
+  if (start_time > request.now.monotonic + max_read_burst) {
+    throw ApiError(429, "rate_limited", "Reads exceed this coordinator's rate limit.");
+  }
+  const auto charge_read = [&](std::size_t size) {
+    read_budget_time_ = start_time + from_seconds(static_cast<double>(size) / max_read_bytes_per_s);
+  };
+  charge_read(min_read_size);  // In case the handler throws.
+  HttpResponse response = route.handle_read(request);
+  charge_read(std::max(min_read_size, request.body.size() + response.body.size()));
+  return response;
+}
+
+void ApiService::send_response(std::uint64_t id, HttpResponse response, ApiOutput& output) {
+  ++response_counts_[response.status];
+  add_common_headers(response);
+  output.push_back({id, std::move(response)});
+}
+
+Access ApiService::authenticate_token(const std::string& token) const {
+  if (is_valid_token(token, settings_.operator_token)) {
+    return Access::operator_role;
+  }
+  return is_valid_token(token, settings_.viewer_token) ? Access::viewer : Access::anonymous;
+}
+
+/// Results are matched by request id, so a repeat waits for the original's result.
+bool ApiService::can_submit(const PendingCommand& pending) const {
+  return &*std::ranges::find(pending_commands_, pending.request_id, &PendingCommand::request_id) ==
+         &pending;
+}
+
+}  // namespace zomara

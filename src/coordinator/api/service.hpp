@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/api/route.hpp"
+
+namespace zomara {
+
+/// Reads share the coordinator's thread with table planning. Past this rate they get status 429.
+inline constexpr double max_read_bytes_per_s = 8e6;
+/// A read counts as at least this size, which limits the request rate as well.
+inline constexpr std::size_t min_read_size = 8'000;
+inline constexpr std::size_t max_pending_command_count = 64;
+
+struct ApiResponse {
+  std::uint64_t id = 0;
+  HttpResponse response;
+};
+
+/// The service appends to it, and its driver sends and clears it.
+using ApiOutput = std::vector<ApiResponse>;
+
+/// The operator HTTP API of one coordinator, without I/O.
+class ApiService {
+ public:
+  /// `coordinator` must outlive the service.
+  ApiService(Coordinator& coordinator, ApiSettings settings);
+
+  /// Each request gets one response with its `id`: at once or, for a command or a deferred read,
+  /// from `advance_commands`.
+  void handle_request(Now now, std::uint64_t id, const HttpRequest& request,
+                      CoordinatorOutput& coordinator_output, ApiOutput& output);
+
+  /// Call it before each time that `coordinator_output` is performed and cleared. It submits
+  /// commands and takes their results.
+  void advance_commands(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output);
+
+ private:
+  struct PendingCommand {
+    std::uint64_t id = 0;
+    std::string request_id;
+    std::optional<OperatorCommand> command;  ///< Empty once it has been submitted.
+  };
+
+  struct DeferredRead {
+    std::uint64_t id = 0;
+    HttpRequest request;
+    MonotonicTime deadline;
+  };
+
+  void serve_request(Now now, std::uint64_t id, const HttpRequest& request, bool may_defer,
+                     ApiOutput& output);
+  void serve_deferred_reads(Now now, ApiOutput& output);
+  std::optional<HttpResponse> route_request(Now now, std::uint64_t id, const HttpRequest& request,
+                                            bool may_defer);
+  HttpResponse serve_read(const Route& route, const ApiRequest& request);
+  void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output);
+  Access authenticate_token(const std::string& token) const;
+  bool can_submit(const PendingCommand& pending) const;
+
+  Coordinator& coordinator_;
+  ApiSettings settings_;
+  FeederNames feeder_names_;
+  std::vector<Route> routes_;
+  std::vector<PendingCommand> pending_commands_;
+  std::deque<DeferredRead> deferred_reads_;
+  std::map<int, std::uint64_t> response_counts_;
+  MonotonicTime read_budget_time_;  ///< When past reads will have been paid for at the rate limit.
+};
+
+}  // namespace zomara

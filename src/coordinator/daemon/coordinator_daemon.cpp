@@ -1,0 +1,222 @@
+#include "coordinator/daemon/coordinator_daemon.hpp"
+
+#include <functional>
+#include <map>
+
+#include <spdlog/spdlog.h>
+
+#include "common/config/client_config.hpp"
+#include "common/http/server.hpp"
+#include "common/input/grid_files.hpp"
+#include "common/runtime/daemon.hpp"
+#include "common/runtime/periodic_timer.hpp"
+#include "common/runtime/worker_thread.hpp"
+#include "common/transport/burst_pacer.hpp"
+#include "common/transport/control_channel.hpp"
+#include "common/transport/exit_detector.hpp"
+#include "common/transport/scheduling.hpp"
+#include "coordinator/api/service.hpp"
+#include "coordinator/console/routes.hpp"
+#include "coordinator/daemon/command_forwarder.hpp"
+#include "coordinator/daemon/mailbox.hpp"
+#include "coordinator/node/coordinator.hpp"
+#include "store/etcd/client.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::size_t max_queued_request_count = 512;
+/// Far above the store requests and model jobs that `Coordinator` keeps outstanding.
+constexpr std::size_t max_queued_result_count = 65'536;
+
+struct QueuedRequest {
+  HttpRequest request;
+  HttpResponder responder;
+};
+
+CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& grid) {
+  return {.index = config.self.id.index,
+          .boot_id = generate_boot_id(),
+          .grid = &grid,
+          .options = config.options,
+          .server_counts = config.server_counts,
+          .sign = [&config](SignatureKind kind, std::string_view payload) {
+            return sign_payload(kind, payload, config.keys);
+          }};
+}
+
+ApiSettings make_api_settings(const NodeConfig& config,
+                              std::function<CounterTotals()> get_counters) {
+  ApiSettings settings{.operator_token = config.operator_token,
+                       .viewer_token = config.viewer_token,
+                       .get_daemon_counters = std::move(get_counters)};
+  settings.coordinator_urls.resize(config.server_counts.coordinator_count);
+  for (const Peer& peer : config.peers) {
+    if (peer.id.role == Role::coordinator) {
+      settings.coordinator_urls.at(peer.id.index) =
+          format_api_url(peer.get_endpoint(http_port_offset));
+    }
+  }
+  settings.extra_routes = make_console_routes(settings.coordinator_urls);
+  return settings;
+}
+
+class CoordinatorDaemon {
+ public:
+  CoordinatorDaemon(const NodeConfig& config, const Grid& grid, const HostClock& clock)
+      : config_(config),
+        grid_(grid),
+        clock_(clock),
+        conditions_(config),
+        coordinator_(make_coordinator_config(config, grid)),
+        api_(coordinator_, make_api_settings(config, [this] { return get_counters(); })),
+        control_(config, clock.get_now().grid),
+        store_(config),
+        exit_detector_(config, http_port_offset,
+                       [this](std::uint32_t index) { peer_exits_.post_item(index); }),
+        http_server_(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
+                     std::bind_front(&CoordinatorDaemon::queue_request, this)) {
+    model_worker_.post_task([] { set_thread_priority(ThreadPriority::background); });
+  }
+
+  void run_loop() {
+    while (!is_stop_requested()) {
+      wake_event_.clear_event();
+      const bool has_more_messages = handle_inputs();
+      // One request in each iteration, so that tables never wait for a queue of them.
+      if (!handle_next_request() && !has_more_messages) {
+        wait_until_readable({control_.get_descriptor(), wake_event_.get_descriptor()},
+                            std::min(timer_.get_deadline(), slice_pacer_.get_next_release_time()));
+      }
+    }
+  }
+
+ private:
+  /// Returns true if more datagrams may be waiting.
+  bool handle_inputs() {
+    const bool has_more = control_.receive_messages(
+        clock_.get_now(), [this](NodeId sender, const wire::Message& message) {
+          coordinator_.handle_message(clock_.get_now(), sender, message, output_);
+        });
+    while (const std::optional<std::uint32_t> index = peer_exits_.take_item()) {
+      coordinator_.handle_peer_exit(clock_.get_now(), *index, output_);
+    }
+    while (const std::optional<StoreResponse> response = store_responses_.take_item()) {
+      coordinator_.handle_store_response(clock_.get_now(), *response, output_);
+    }
+    while (auto models = model_sets_.take_item()) {
+      coordinator_.handle_models(clock_.get_now(), std::move(*models), output_);
+    }
+    if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
+      coordinator_.handle_timer(now, output_);
+      const CoordinatorStatus status = coordinator_.get_status(now);
+      forwarder_.set_leader(now.monotonic,
+                            status.is_synchronized ? status.leader_index : std::nullopt);
+    }
+    perform_output();
+    return has_more;
+  }
+
+  /// Runs on the HTTP server's thread.
+  void queue_request(HttpRequest request, HttpResponder responder) {
+    if (!conditions_.get_isolation(config_.self.id).is_inbound_blocked) {
+      requests_.post_item({std::move(request), std::move(responder)});
+    }
+  }
+
+  bool handle_next_request() {
+    std::optional<QueuedRequest> queued = requests_.take_item();
+    if (!queued) {
+      return false;
+    }
+    api_.handle_request(clock_.get_now(), ++request_count_, queued->request, output_, api_output_);
+    open_requests_.emplace(request_count_, std::move(*queued));
+    perform_output();
+    return true;
+  }
+
+  void perform_output() {
+    const Now now = clock_.get_now();
+    api_.advance_commands(now, output_, api_output_);
+    slice_pacer_.pace_messages(now.monotonic, output_.messages);
+    control_.send_messages(now, output_.messages);
+    for (const StoreRequest& request : output_.store_requests) {
+      store_.send_request(request, [this](StoreResponse response) {
+        store_responses_.post_item(std::move(response));
+      });
+    }
+    for (const ModelJob& job : output_.model_jobs) {
+      model_worker_.post_task(
+          [this, job] { model_sets_.post_item(run_model_job(grid_, config_.options, job)); });
+    }
+    for (const std::string& line : output_.log_lines) {
+      spdlog::info("{}", line);
+    }
+    output_.clear();
+    send_responses();
+  }
+
+  void send_responses() {
+    for (ApiResponse& answer : api_output_) {
+      const auto entry = open_requests_.extract(answer.id);
+      if (!entry || conditions_.get_isolation(config_.self.id).is_outbound_blocked) {
+        continue;
+      }
+      const auto& [request, respond] = entry.mapped();
+      const bool needs_leader = request.method == "POST" && answer.response.status == 503;
+      if (!needs_leader ||
+          !forwarder_.forward_request(clock_.get_now().monotonic, request, respond)) {
+        respond(std::move(answer.response));
+      }
+    }
+    api_output_.clear();
+  }
+
+  CounterTotals get_counters() const {
+    CounterTotals totals{{"http_requests_dropped", requests_.get_dropped_count()},
+                         {"store_requests_dropped", store_.get_dropped_count()},
+                         {"results_dropped",
+                          store_responses_.get_dropped_count() + model_sets_.get_dropped_count()}};
+    control_.get_counters().add_to(totals);
+    return totals;
+  }
+
+  const NodeConfig& config_;
+  const Grid& grid_;
+  const HostClock& clock_;
+  LinkConditions conditions_;
+  Coordinator coordinator_;
+  CoordinatorOutput output_;
+  PeriodicTimer timer_{Coordinator::timer_period};
+  ApiService api_;
+  ApiOutput api_output_;
+  std::uint64_t request_count_ = 0;
+  std::map<std::uint64_t, QueuedRequest> open_requests_;
+  CommandForwarder forwarder_{config_};
+  ControlChannel control_;
+  BurstPacer slice_pacer_{wire::Message::kTableSlice};
+
+  WakeEvent wake_event_;
+  Mailbox<StoreResponse> store_responses_{wake_event_, max_queued_result_count};
+  Mailbox<std::shared_ptr<const ModelSet>> model_sets_{wake_event_, max_queued_result_count};
+  Mailbox<std::uint32_t> peer_exits_{wake_event_, max_queued_result_count};
+  Mailbox<QueuedRequest> requests_{wake_event_, max_queued_request_count};
+
+  // These own threads that post to the mailboxes, so they are destroyed first.
+  EtcdClient store_;
+  ExitDetector exit_detector_;
+  WorkerThread model_worker_;
+  HttpServer http_server_;
+};
+
+}  // namespace
+
+void serve_coordinator(const NodeConfig& config) {
+  const Grid grid = load_grid(config.grid_directory, config.relay_count);
+  const HostClock clock(config.runtime_directory);
+  if (wait_for_sample_clock(clock)) {
+    CoordinatorDaemon(config, grid, clock).run_loop();
+  }
+}
+
+}  // namespace zomara

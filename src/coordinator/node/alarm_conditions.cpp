@@ -1,0 +1,153 @@
+#include "coordinator/node/alarm_conditions.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "coordinator/node/capacity.hpp"
+#include "coordinator/node/coverage.hpp"
+
+namespace zomara {
+namespace {
+
+using enum AlarmSeverity;
+
+constexpr Duration max_commit_gap = 5s;
+/// A shorter delay of a summary or a log record is normal.
+constexpr Duration alarm_delay = 2s;
+constexpr double capacity_alarm_share = 0.75;
+
+void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& alarms) {
+  if (!node.get_storage_error().empty()) {
+    alarms.push_back({"store_unusable", critical, node.get_storage_error()});
+  } else if (!node.replica.is_synchronized(now)) {
+    alarms.push_back({"store_unreachable", warning,
+                      fmt::format("Coordinator {} cannot read the store.", node.config.index)});
+  }
+  const std::vector<ConcentratorStatus>& concentrators = node.fleet.get_concentrators();
+  for (std::size_t index = 0; index < concentrators.size(); ++index) {
+    if (now.grid - concentrators[index].summary_time > alarm_delay) {
+      alarms.push_back({fmt::format("concentrator_{}_unreachable", index), warning,
+                        fmt::format("Concentrator {} is unreachable.", index)});
+    }
+  }
+}
+
+void add_content_alarms(const CommittedState& state, std::vector<Alarm>& alarms) {
+  if (const double share = get_used_capacity_share(state); share >= capacity_alarm_share) {
+    alarms.push_back(
+        {share >= 1 ? "records_full" : "records_nearly_full", share >= 1 ? critical : warning,
+         fmt::format("The event log or the audit trail is {:.0f}% full. Run `zomara archive`.",
+                     100 * share)});
+  }
+  if (state.rollback.fleet_version() != 0) {
+    alarms.push_back(
+        {rollback_alarm_id, critical,
+         fmt::format("The store ended at table version {}, and relays held version {}. Enter lost "
+                     "tags and settings again, then acknowledge this alarm.",
+                     state.rollback.stored_version(), state.rollback.fleet_version())});
+  }
+}
+
+void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
+  const SystemOptions& options = node.config.options;
+  if (node.frequency.get_last_excursion() > now - alarm_delay) {
+    alarms.push_back({"frequency_abnormal", critical,
+                      fmt::format("Frequency is outside {:g} to {:g} Hz.",
+                                  options.steady_minimum_hz, options.steady_maximum_hz)});
+  }
+  if (!node.units.is_current(now)) {
+    alarms.push_back({"telemetry_stale", warning,
+                      "Unit telemetry has stopped. Tables carry the last known outputs."});
+  }
+  const wire::SwitchingProgram& restore = node.switching.restore();
+  const bool has_open_feeder = std::ranges::any_of(
+      node.fleet.get_feeders(), [](const FeederStatus& status) { return status.breaker.is_open; });
+  if (restore.status() == wire::PROGRAM_STOPPED && has_open_feeder) {
+    alarms.push_back({"restore_stopped", advisory,
+                      fmt::format("The last restore stopped: {}.", restore.stop_reason())});
+  }
+}
+
+void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
+  const TableArchive& tables = node.get_state().tables;
+  if (tables.records.empty() ||
+      now - to_grid_time(tables.records.back().committed_ns()) > max_commit_gap) {
+    return alarms.push_back({"table_stale", critical,
+                             "Tables are not being committed. Relays fall back to fixed stages "
+                             "28 s after their last table."});
+  }
+  const auto& outputs_mw = tables.records.back().header().unit_output_mw();
+  const auto largest = std::ranges::max_element(outputs_mw);
+  const double armed_mw = sum_armed_mw(tables.get_current_ranking(now));
+  if (largest != outputs_mw.end() && armed_mw < min_shed_share * *largest) {
+    alarms.push_back({"largest_unit_uncovered", critical,
+                      fmt::format("{} produces {:.0f} MW, and only {:.0f} MW is armed.",
+                                  node.config.grid->units.at(largest - outputs_mw.begin()).name,
+                                  *largest, armed_mw)});
+  }
+}
+
+void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
+  const auto add_alarm = [&](Alarm alarm, auto has_condition) {
+    for (std::size_t index = 0; index < node.fleet.get_feeders().size(); ++index) {
+      const auto feeder = to_id<FeederId>(index);
+      if (has_condition(feeder, node.fleet[feeder])) {
+        alarm.feeders.push_back(feeder);
+      }
+    }
+    if (!alarm.feeders.empty()) {
+      alarm.message += fmt::format(": {}.", alarm.feeders.size());
+      alarms.push_back(std::move(alarm));
+    }
+  };
+  const auto make_relay_condition = [now](wire::RelayAlarm bit) {
+    return [now, bit](FeederId, const FeederStatus& status) {
+      return status.is_reporting(now) && (status.alarms & bit) != 0;
+    };
+  };
+  add_alarm({"load_shed", critical, "Feeders open"},
+            [](FeederId, const FeederStatus& status) { return status.breaker.is_open; });
+  add_alarm({"breaker_stuck", critical, "Breakers that ignored a command"},
+            make_relay_condition(wire::RELAY_ALARM_BREAKER_STUCK));
+  add_alarm({"breaker_unknown", warning, "Breakers that no reachable relay reads"},
+            [&](FeederId, const FeederStatus& status) { return !status.is_known(now); });
+  add_alarm({"log_incomplete", warning, "Breakers with an uncommitted opening"},
+            [&](FeederId feeder, const FeederStatus& status) {
+              return now - status.inferred_opening_time > alarm_delay &&
+                     !node.get_state().log.is_complete(feeder, status.breaker.operation_count);
+            });
+  add_alarm({"breaker_counter_reset", critical, "Breakers whose counter is below the log's"},
+            [&](FeederId feeder, const FeederStatus& status) {
+              const LogEntry* next =
+                  node.get_state().log.find_entry(feeder, status.breaker.operation_count + 1);
+              return next != nullptr && status.read_time > next->committed_time + alarm_delay;
+            });
+  add_alarm({"relay_unreachable", warning, "Relays unreachable"},
+            [&](FeederId, const FeederStatus& status) { return !status.is_reporting(now); });
+  add_alarm({"relay_fallback", warning, "Relays on fixed stages"},
+            [&](FeederId, const FeederStatus& status) {
+              return status.is_reporting(now) && status.mode == wire::RELAY_FALLBACK &&
+                     node.config.options.scheme != Scheme::fixed_stages;
+            });
+  add_alarm({"relay_sensor", warning, "Relays with a faulty sensor"},
+            make_relay_condition(wire::RELAY_ALARM_SENSOR));
+  add_alarm({"relay_disk", warning, "Relays that cannot write to disk"},
+            make_relay_condition(wire::RELAY_ALARM_DISK));
+}
+
+}  // namespace
+
+std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) {
+  std::vector<Alarm> alarms;
+  add_table_alarms(now.grid, node, alarms);
+  add_grid_alarms(now.grid, node, alarms);
+  if (node.fleet.is_current(now.grid)) {
+    add_feeder_alarms(now.grid, node, alarms);
+  }
+  add_server_alarms(now, node, alarms);
+  add_content_alarms(node.get_state(), alarms);
+  return alarms;
+}
+
+}  // namespace zomara

@@ -1,0 +1,61 @@
+#include "coordinator/node/capacity.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "common/protocol/log_limits.hpp"
+
+namespace zomara {
+namespace {
+
+/// For each stream. It keeps the write short and below the size limit of a transaction.
+constexpr std::size_t max_record_count = 10'000;
+
+std::size_t count_audit_entries_before(const CommittedState& state, GridTime time) {
+  const auto is_later = [&](const auto& entry) { return to_grid_time(entry.time_ns()) >= time; };
+  return std::ranges::find_if(state.audit, is_later) - state.audit.begin();
+}
+
+}  // namespace
+
+double get_used_capacity_share(const CommittedState& state) {
+  return std::max(static_cast<double>(state.log.get_entries().size()) / max_log_entry_count,
+                  static_cast<double>(state.audit_size_bytes) / max_audit_size_bytes);
+}
+
+TrimPlan plan_trim(const TrimCommand& command, const CommittedState& state, const FleetState& fleet,
+                   GridTime now) {
+  if (command.before > now - min_trim_age) {
+    return {"invalid_request",
+            fmt::format("before_s must be at least {:g} s in the past.", to_seconds(min_trim_age))};
+  }
+  const std::size_t batch_count =
+      std::min(state.log.count_batches_before(command.before), max_record_count);
+  const std::size_t audit_count =
+      std::min(count_audit_entries_before(state, command.before), max_record_count);
+  if (batch_count + audit_count == 0) {
+    return {"nothing_to_trim", "No log batch or audit entry is that old."};
+  }
+  // A restore needs the cause and the load of an opening that may not have been undone.
+  const auto may_be_open = [&](const wire::LogRecord& record) {
+    const BreakerState& breaker = fleet[FeederId{record.feeder()}].breaker;
+    return record.operation_count() + (breaker.is_open ? 1 : 0) > breaker.operation_count;
+  };
+  stored::LogBatch batch;
+  batch.set_committed_ns(to_nanoseconds(now));
+  *batch.mutable_checkpoint() = state.log.make_checkpoint(batch_count, may_be_open);
+  const std::size_t retained_count = batch.checkpoint().retained_entries_size();
+  if (retained_count > max_record_count) {
+    return {"too_many_open_feeders",
+            fmt::format("{} log entries must be retained; the limit is {}.", retained_count,
+                        max_record_count)};
+  }
+  return {.message = fmt::format("Log batches deleted: {}. Their entries retained for open "
+                                 "feeders: {}. Audit entries deleted: {}.",
+                                 batch_count, retained_count, audit_count),
+          .log_records = {{Stream::log, batch.SerializeAsString(), batch_count}},
+          .audit_entry_count = audit_count};
+}
+
+}  // namespace zomara

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "coordinator/node/command.hpp"
+#include "coordinator/state/store_mirror.hpp"
+#include "coordinator/tables/fleet_state.hpp"
+
+// The event log and the audit trail lose entries only by an operator's command, so each has a
+// capacity. Nothing that was confirmed is dropped when it is reached.
+
+namespace zomara {
+
+/// Further openings wait on the relays' disks.
+inline constexpr std::size_t max_log_entry_count = 200'000;
+
+/// Further commands are refused, except a trim and an abort that ends a program.
+inline constexpr std::size_t max_audit_size_bytes = 16'000'000;
+
+/// Returns the larger of the two shares of capacity in use.
+double get_used_capacity_share(const CommittedState& state);
+
+struct TrimPlan {
+  std::string refusal_reason;
+  std::string message;
+  WriteBatch log_records;
+  std::size_t audit_entry_count = 0;  ///< To delete with the command's own audit entry.
+};
+
+TrimPlan plan_trim(const TrimCommand& command, const CommittedState& state, const FleetState& fleet,
+                   GridTime now);
+
+}  // namespace zomara

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/core/ids.hpp"
+#include "common/core/time.hpp"
+#include "coordinator/state/stored.pb.h"
+#include "coordinator/switching/command.hpp"
+
+namespace zomara {
+
+inline constexpr Duration command_timeout = 2s;
+inline constexpr std::size_t max_request_id_size = 128;
+inline constexpr std::size_t max_operator_name_size = 128;
+
+/// An empty field keeps its setting. The change applies as a whole or not at all.
+struct SettingsChange {
+  /// The feeders to which the next three fields apply.
+  std::vector<FeederId> feeders;
+  std::optional<double> continuity_price;
+  std::optional<bool> is_protected;
+  std::optional<double> inhibit_duration_s;  ///< 0 removes the inhibit.
+
+  bool should_rotate = false;               ///< Rotates the feeders of each price once.
+  std::optional<double> rotation_period_s;  ///< 0 ends periodic rotation.
+  std::optional<double> reserve_credit;     ///< From 0 to 1.
+};
+
+struct AlarmAcknowledgement {
+  std::string alarm_id;
+};
+
+/// Deletes the log and audit entries that were committed before a time.
+struct TrimCommand {
+  GridTime before;
+};
+
+struct OperatorCommand {
+  /// Chosen by the client. Repeating a request id returns the first outcome and changes nothing.
+  std::string request_id;
+  std::string operator_name;
+  std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand, TrimCommand> action;
+  /// When the client first sent it. Without one, it counts as issued when it is executed.
+  std::optional<GridTime> issue_time;
+};
+
+enum class CommandStatus : std::uint8_t {
+  accepted,
+  refused,
+  not_leader,  ///< Not executed here. Send it to another coordinator.
+  unknown,     ///< It may yet take effect. Repeat it with the same request id.
+};
+
+/// Each `handle_command` call produces exactly one, within `command_timeout`.
+struct CommandResult {
+  std::string request_id;
+  CommandStatus status = CommandStatus::unknown;
+  /// The reason, message and feeders. For `accepted` it is the committed audit entry.
+  stored::AuditEntry outcome;
+};
+
+/// Returns the audit entry with `request_id`, or null.
+template <typename Entries>
+const stored::AuditEntry* find_request(const Entries& entries, const std::string& request_id) {
+  const auto match = std::ranges::find(entries.rbegin(), entries.rend(), request_id,
+                                       &stored::AuditEntry::request_id);
+  return match == entries.rend() ? nullptr : &*match;
+}
+
+}  // namespace zomara

@@ -1,0 +1,108 @@
+#include "coordinator/node/command_description.hpp"
+
+#include <fmt/format.h>
+
+#include "common/core/time_format.hpp"
+#include "common/protocol/keys.hpp"
+
+namespace zomara {
+namespace {
+
+struct Description {
+  std::string text;
+  std::vector<FeederId> feeders;
+  stored::CommandKind kind = stored::COMMAND_OTHER;
+};
+
+struct DescriptionVisitor {
+  const Grid& grid;
+
+  Description operator()(const SettingsChange& change) const {
+    std::vector<std::string> fields;
+    const auto add_field = [&](std::string_view name, const auto& value) {
+      if (value) {
+        fields.push_back(fmt::format("{} = {}", name, *value));
+      }
+    };
+    add_field("continuity_price", change.continuity_price);
+    add_field("is_protected", change.is_protected);
+    add_field("inhibit_duration_s", change.inhibit_duration_s);
+    add_field("rotation_period_s", change.rotation_period_s);
+    add_field("reserve_credit", change.reserve_credit);
+    if (change.should_rotate) {
+      fields.emplace_back("rotate");
+    }
+    return {fmt::format("Change settings: {}", fmt::join(fields, ", ")), change.feeders,
+            stored::COMMAND_SETTINGS};
+  }
+
+  Description operator()(const AlarmAcknowledgement& command) const {
+    return {"Acknowledge alarm " + command.alarm_id};
+  }
+
+  Description operator()(const TrimCommand& command) const {
+    return {"Trim the log and the audit trail before " + format_utc(command.before)};
+  }
+
+  Description operator()(const SwitchingCommand& command) const {
+    return std::visit(*this, command);
+  }
+
+  Description operator()(const RestoreCommand& command) const {
+    if (command.mw) {
+      return {fmt::format("Restore {} MW", *command.mw), command.feeders, stored::COMMAND_RESTORE};
+    }
+    return {command.feeders.empty() ? "Restore all" : "Restore", command.feeders,
+            stored::COMMAND_RESTORE};
+  }
+
+  Description operator()(const AbortCommand& /*command*/) const {
+    return {"Abort", {}, stored::COMMAND_ABORT};
+  }
+
+  Description operator()(const ManualShedCommand& command) const {
+    return {fmt::format("Shed {} MW", command.mw), {}, stored::COMMAND_MANUAL_SHED};
+  }
+
+  Description operator()(const TagCommand& command) const {
+    return {fmt::format("{} do-not-close tag{}", command.is_tagged ? "Add" : "Remove",
+                        format_note(command.note)),
+            command.feeders, stored::COMMAND_TAG};
+  }
+
+  Description operator()(const FieldCheckCommand& command) const {
+    const bool exists = to_index(command.substation) < grid.substations.size();
+    return {fmt::format("Field check of {}, {} open{}",
+                        exists ? grid[command.substation].name : "an unknown substation",
+                        command.open_feeders.size(), format_note(command.note)),
+            command.open_feeders};
+  }
+
+  static std::string format_note(const std::string& note) {
+    return note.empty() ? "" : ": " + note;
+  }
+};
+
+}  // namespace
+
+stored::AuditEntry describe_command(const Grid& grid, const OperatorCommand& command,
+                                    GridTime now) {
+  const Description description = std::visit(DescriptionVisitor{grid}, command.action);
+  stored::AuditEntry entry;
+  entry.set_request_id(command.request_id);
+  entry.set_operator_name(command.operator_name);
+  entry.set_time_ns(to_nanoseconds(now));
+  entry.set_issued_ns(to_nanoseconds(std::min(command.issue_time.value_or(now), now)));
+  entry.set_kind(description.kind);
+  entry.set_description(description.text);
+  for (const FeederId feeder : description.feeders) {
+    if (to_index(feeder) < grid.feeders.size()) {
+      entry.add_feeders(to_index(feeder));
+    }
+  }
+  entry.set_command_hash(
+      hash_content(fmt::format("{}\n{}", description.text, fmt::join(entry.feeders(), ","))));
+  return entry;
+}
+
+}  // namespace zomara

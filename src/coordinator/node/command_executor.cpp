@@ -1,0 +1,194 @@
+#include "coordinator/node/command_executor.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+#include <boost/locale/encoding_utf.hpp>
+
+#include "coordinator/node/alarm_conditions.hpp"
+#include "coordinator/node/capacity.hpp"
+#include "coordinator/node/command_description.hpp"
+#include "coordinator/node/command_order.hpp"
+#include "coordinator/node/settings.hpp"
+#include "coordinator/switching/switching.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::size_t max_description_size = 1'000;
+constexpr int max_pending_request_count = 16;
+
+void set_outcome(stored::AuditEntry& entry, const std::string& refusal_reason,
+                 const std::string& message) {
+  entry.set_is_accepted(refusal_reason.empty());
+  entry.set_reason(refusal_reason);
+  entry.set_message(message);
+}
+
+void set_outcome(stored::AuditEntry& entry, const SwitchingResult& result) {
+  set_outcome(entry, result.reason, result.message);
+  if (!result.feeders.empty()) {
+    entry.clear_feeders();
+    for (const FeederId feeder : result.feeders) {
+      entry.add_feeders(to_index(feeder));
+    }
+  }
+}
+
+CommandEffect refuse_without_audit(const std::string& reason, const std::string& message) {
+  CommandEffect effect;
+  set_outcome(effect.outcome, reason, message);
+  return effect;
+}
+
+/// Protobuf serializes a string that is not UTF-8, but then cannot parse the record.
+bool is_storable_text(const std::string& text, std::size_t max_size) {
+  return text.size() <= max_size && boost::locale::conv::utf_to_utf<char>(text) == text;
+}
+
+struct ActionVisitor {
+  const Observations& node;
+  const std::string& operator_name;
+  GridTime now;
+  CommandEffect& effect;
+
+  void operator()(const SettingsChange& change) const {
+    const SettingsPreview preview =
+        preview_settings(*node.config.grid, node.config.options, node.get_state(), change, now);
+    set_outcome(effect.outcome, preview.refusal_reason, preview.message);
+    if (effect.outcome.is_accepted()) {
+      effect.records.push_back({Stream::settings, preview.settings.SerializeAsString()});
+    }
+  }
+
+  void operator()(const AlarmAcknowledgement& command) const {
+    const Alarm* alarm = node.alarms.find_alarm(command.alarm_id);
+    if (alarm == nullptr) {
+      return set_outcome(effect.outcome, "alarm_not_active",
+                         fmt::format("Alarm {} is not active.", command.alarm_id));
+    }
+    stored::Acknowledgements acknowledgements;
+    for (const auto& entry : node.get_state().acknowledgements.entries()) {
+      if (entry.alarm_id() != alarm->id) {
+        *acknowledgements.add_entries() = entry;
+      }
+    }
+    stored::AlarmAcknowledgement& entry = *acknowledgements.add_entries();
+    entry.set_alarm_id(alarm->id);
+    entry.set_operator_name(operator_name);
+    entry.set_time_ns(to_nanoseconds(now));
+    for (const FeederId feeder : alarm->feeders) {
+      entry.add_feeders(to_index(feeder));
+    }
+    set_outcome(effect.outcome, "", "Acknowledged: " + alarm->message);
+    effect.records.push_back({Stream::acknowledgements, acknowledgements.SerializeAsString()});
+    if (alarm->id == rollback_alarm_id) {
+      effect.records.push_back({Stream::rollback, ""});
+    }
+  }
+
+  void operator()(const TrimCommand& command) const {
+    TrimPlan plan = plan_trim(command, node.get_state(), node.fleet, now);
+    set_outcome(effect.outcome, plan.refusal_reason, plan.message);
+    effect.records = std::move(plan.log_records);
+    effect.trimmed_audit_count = plan.audit_entry_count;
+  }
+
+  void operator()(const SwitchingCommand& command) const {
+    wire::SwitchingState state = node.switching;
+    const CommandOrigin origin{operator_name, to_grid_time(effect.outcome.issued_ns())};
+    SwitchingResult result =
+        apply_switching_command(command, origin, node.make_switching_context(now), state);
+    if (result.is_pending &&
+        node.get_state().pending_requests.entries_size() >= max_pending_request_count) {
+      return set_outcome(
+          effect.outcome, "restore_in_progress",
+          fmt::format("{} requests already await this restore.", max_pending_request_count));
+    }
+    set_outcome(effect.outcome, result);
+    effect.is_pending = result.is_pending;
+    if (result.is_accepted) {
+      effect.records.push_back({Stream::switching, serialize_switching_state(std::move(state))});
+      effect.log_records = std::move(result.log_records);
+    }
+  }
+};
+
+bool ends_program(const OperatorCommand& command, const wire::SwitchingState& state) {
+  const auto* action = std::get_if<SwitchingCommand>(&command.action);
+  return action != nullptr && std::holds_alternative<AbortCommand>(*action) &&
+         is_switching_active(state);
+}
+
+CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,
+                                GridTime now, CommandEffect effect) {
+  const CommittedState& state = node.get_state();
+  if (const stored::AuditEntry* later = find_superseding_command(state, effect.outcome)) {
+    set_outcome(effect.outcome, "superseded",
+                fmt::format("This command was delayed, and would undo a later one by {}: {}.",
+                            later->operator_name(), later->description()));
+  } else {
+    std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
+  }
+  if (state.audit_size_bytes >= max_audit_size_bytes && effect.trimmed_audit_count == 0 &&
+      !ends_program(command, node.switching)) {
+    return refuse_without_audit("audit_full", "The audit trail is full. Run `zomara archive`.");
+  }
+  if (effect.is_pending) {
+    stored::PendingRequests requests = state.pending_requests;
+    *requests.add_entries() = effect.outcome;
+    effect.records.push_back({Stream::pending_requests, requests.SerializeAsString()});
+  } else {
+    effect.records.push_back(
+        {Stream::audit, effect.outcome.SerializeAsString(), effect.trimmed_audit_count});
+  }
+  return effect;
+}
+
+}  // namespace
+
+CommandEffect execute_command(const Observations& node, const OperatorCommand& command,
+                              GridTime now) {
+  CommandEffect effect{describe_command(*node.config.grid, command, now)};
+  if (command.request_id.empty() || !is_storable_text(command.request_id, max_request_id_size) ||
+      !is_storable_text(command.operator_name, max_operator_name_size) ||
+      !is_storable_text(effect.outcome.description(), max_description_size)) {
+    return refuse_without_audit(
+        "invalid_request",
+        fmt::format("Text must be UTF-8: 1 to {} bytes for request_id, at most {} for the operator "
+                    "name, and at most {} for the other fields together.",
+                    max_request_id_size, max_operator_name_size, max_description_size));
+  }
+  const CommittedState& state = node.get_state();
+  const stored::AuditEntry* pending =
+      find_request(state.pending_requests.entries(), command.request_id);
+  if (const auto* first =
+          pending != nullptr ? pending : find_request(state.audit, command.request_id)) {
+    if (first->command_hash() == effect.outcome.command_hash()) {
+      return {.outcome = *first, .is_pending = pending != nullptr};
+    }
+    return refuse_without_audit("request_id_reused",
+                                fmt::format("request_id {} was used for another command: {}.",
+                                            command.request_id, first->description()));
+  }
+  return apply_new_command(node, command, now, std::move(effect));
+}
+
+void resolve_pending_requests(const stored::PendingRequests& requests,
+                              const SwitchingContext& context, const wire::SwitchingState& state,
+                              WriteBatch& batch) {
+  stored::PendingRequests remaining;
+  for (stored::AuditEntry entry : requests.entries()) {
+    if (const auto result = find_restore_outcome(to_grid_time(entry.time_ns()), context, state)) {
+      set_outcome(entry, *result);
+      batch.push_back({Stream::audit, entry.SerializeAsString()});
+    } else {
+      *remaining.add_entries() = std::move(entry);
+    }
+  }
+  if (remaining.entries_size() != requests.entries_size()) {
+    batch.push_back({Stream::pending_requests, remaining.SerializeAsString()});
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,53 @@
+#include "coordinator/node/command_order.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace zomara {
+namespace {
+
+/// Clients estimate the sample clock, so commands issued closer together apply in order of arrival.
+constexpr Duration issue_time_tolerance = 100ms;
+
+/// A change of settings that names no feeder concerns the fleet's settings.
+bool has_common_subject(const stored::AuditEntry& first, const stored::AuditEntry& second) {
+  const std::set<std::uint32_t> feeders(first.feeders().begin(), first.feeders().end());
+  return (feeders.empty() && second.feeders().empty()) ||
+         std::ranges::any_of(second.feeders(),
+                             [&](std::uint32_t feeder) { return feeders.contains(feeder); });
+}
+
+bool has_conflict(const stored::AuditEntry& earlier, const stored::AuditEntry& later) {
+  switch (earlier.kind()) {
+    case stored::COMMAND_RESTORE:
+      return later.kind() == stored::COMMAND_ABORT || later.kind() == stored::COMMAND_MANUAL_SHED;
+    case stored::COMMAND_MANUAL_SHED:
+      return later.kind() == stored::COMMAND_ABORT || later.kind() == stored::COMMAND_RESTORE;
+    case stored::COMMAND_SETTINGS:
+    case stored::COMMAND_TAG:
+      return later.kind() == earlier.kind() && has_common_subject(earlier, later);
+    default:
+      return false;
+  }
+}
+
+template <typename Entries>
+const stored::AuditEntry* find_superseding_entry(const Entries& entries,
+                                                 const stored::AuditEntry& command) {
+  const auto match = std::ranges::find_if(entries, [&](const stored::AuditEntry& other) {
+    return other.is_accepted() && other.issued_ns() <= command.time_ns() &&
+           Duration(other.issued_ns() - command.issued_ns()) > issue_time_tolerance &&
+           has_conflict(command, other);
+  });
+  return match == entries.end() ? nullptr : &*match;
+}
+
+}  // namespace
+
+const stored::AuditEntry* find_superseding_command(const CommittedState& state,
+                                                   const stored::AuditEntry& command) {
+  const auto* pending = find_superseding_entry(state.pending_requests.entries(), command);
+  return pending != nullptr ? pending : find_superseding_entry(state.audit, command);
+}
+
+}  // namespace zomara

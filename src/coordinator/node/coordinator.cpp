@@ -1,0 +1,216 @@
+#include "coordinator/node/coordinator.hpp"
+
+#include <fmt/core.h>
+
+#include "coordinator/node/alarm_conditions.hpp"
+#include "coordinator/node/leader.hpp"
+
+namespace zomara {
+
+struct Coordinator::Implementation {
+  explicit Implementation(CoordinatorConfig config) : node(std::move(config)) {}
+
+  void advance_protocol(Now now, CoordinatorOutput& output) {
+    resign_if_telemetry_stopped(now);
+    const bool is_eligible = node.is_eligible(now.grid) && !is_abstaining(now);
+    apply_event(now, node.replica.advance_protocol(now, is_eligible, output.store_requests),
+                output);
+    if (leader) {
+      leader->advance_time(now, output);
+    }
+  }
+
+  /// A leader that is cut off from the field can still reach the store and other hosts'
+  /// concentrators. One that was elected without telemetry stays, so an outage of the telemetry
+  /// itself costs one election.
+  void resign_if_telemetry_stopped(Now now) {
+    const bool has_telemetry = node.units.is_current(now.grid);
+    if (std::exchange(had_telemetry, has_telemetry) && !has_telemetry && leader) {
+      abstention_end = now.monotonic + abstention_duration;
+    }
+  }
+
+  bool is_abstaining(Now now) const { return now.monotonic < abstention_end; }
+
+  std::string_view describe_deposition(Now now) const {
+    if (!node.fleet.is_current(now.grid)) {
+      return "concentrator summaries stopped";
+    }
+    return is_abstaining(now) ? "unit telemetry stopped" : "another node changed the store";
+  }
+
+  void apply_event(Now now, ReplicaEvent event, CoordinatorOutput& output) {
+    if (event == ReplicaEvent::elected) {
+      evaluate_alarms(now);  // The leader removes the acknowledgements of alarms that it lacks.
+      leader.emplace(node);
+      output.log_lines.push_back(
+          fmt::format("elected leader for term {}", node.replica.get_mirror().get_head().term()));
+    } else if (event == ReplicaEvent::committed) {
+      leader->handle_commit(now, output);
+    } else if (event == ReplicaEvent::deposed) {
+      leader->end_term(output);
+      leader.reset();
+      output.log_lines.push_back(fmt::format("no longer the leader: {}", describe_deposition(now)));
+    }
+  }
+
+  void evaluate_alarms(Now now) {
+    node.alarms.set_conditions(now.grid, evaluate_alarm_conditions(now, node));
+  }
+
+  bool add_log_records(GridTime now, const wire::LogAppend& append) {
+    bool is_valid = true;
+    for (const wire::LogRecord& record : append.records()) {
+      is_valid &= node.add_log_record(now, record);
+    }
+    return is_valid;
+  }
+
+  /// Returns false for an invalid message.
+  bool dispatch_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
+    if (sender.role == Role::plant) {
+      return node.add_telemetry(now.grid, message.unit_telemetry());
+    }
+    if (sender.role != Role::concentrator ||
+        sender.index >= node.config.server_counts.concentrator_count) {
+      return false;
+    }
+    switch (message.body_case()) {
+      case wire::Message::kFleetSummary:
+        return node.fleet.add_summary(now.grid, sender.index, message.fleet_summary());
+      case wire::Message::kFrequencyTrace:
+        return node.add_trace(now.grid, sender, message.frequency_trace());
+      case wire::Message::kNodeCounters:
+        node.fleet.set_counters(sender.index, message.node_counters());
+        return true;
+      case wire::Message::kLogAppend:
+        return add_log_records(now.grid, message.log_append());
+      case wire::Message::kModelRequest:
+        if (leader) {
+          node.models.answer_request(sender, message.model_request(), outbox);
+        }
+        return true;
+      default:
+        return false;
+    }
+  }
+
+  /// Longer than the lease plus the election timeout.
+  static constexpr Duration abstention_duration = 4s;
+
+  Observations node;
+  std::optional<Leader> leader;
+  bool had_telemetry = false;
+  MonotonicTime abstention_end;
+};
+
+Coordinator::Coordinator(CoordinatorConfig config)
+    : implementation_(std::make_unique<Implementation>(std::move(config))) {}
+
+Coordinator::~Coordinator() = default;
+
+void Coordinator::handle_timer(Now now, CoordinatorOutput& output) {
+  implementation_->node.advance_time(now, output);
+  if (implementation_->node.alarms.is_evaluation_due(now.grid)) {
+    implementation_->evaluate_alarms(now);
+  }
+  implementation_->advance_protocol(now, output);
+}
+
+void Coordinator::handle_message(Now now, NodeId sender, const wire::Message& message,
+                                 CoordinatorOutput& output) {
+  if (!implementation_->dispatch_message(now, sender, message, output.messages)) {
+    ++implementation_->node.counters.invalid_messages;
+  }
+}
+
+void Coordinator::handle_store_response(Now now, const StoreResponse& response,
+                                        CoordinatorOutput& output) {
+  Observations& node = implementation_->node;
+  const ReplicaEvent event = node.replica.handle_response(now, response);
+  node.follow_store(output.log_lines);
+  implementation_->apply_event(now, event, output);
+  if (!implementation_->leader) {
+    node.log_queue.remove_committed(node.get_state().log);
+  }
+  implementation_->advance_protocol(now, output);
+}
+
+void Coordinator::handle_models(Now now, std::shared_ptr<const ModelSet> models,
+                                CoordinatorOutput& output) {
+  implementation_->node.models.add_models(std::move(models));
+  implementation_->advance_protocol(now, output);
+}
+
+void Coordinator::handle_command(Now now, OperatorCommand command, CoordinatorOutput& output) {
+  if (!implementation_->node.replica.has_lease(now)) {
+    return output.command_results.push_back(make_not_leader_result(command.request_id));
+  }
+  implementation_->leader->add_command(now, std::move(command), output);
+  implementation_->advance_protocol(now, output);
+}
+
+void Coordinator::handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output) {
+  implementation_->node.replica.handle_peer_exit(index);
+  implementation_->advance_protocol(now, output);
+}
+
+const CoordinatorConfig& Coordinator::get_config() const { return implementation_->node.config; }
+
+CoordinatorStatus Coordinator::get_status(Now now) const {
+  const Replica& replica = implementation_->node.replica;
+  return {.is_leader = replica.has_lease(now),
+          .leader_index = replica.get_leader_index(now),
+          .term = replica.get_mirror().get_head().term(),
+          .is_synchronized = replica.is_synchronized(now),
+          .is_loaded = replica.is_loaded(),
+          .storage_error = implementation_->node.get_storage_error()};
+}
+
+const CommittedState& Coordinator::get_state() const { return implementation_->node.get_state(); }
+
+const FleetState& Coordinator::get_fleet() const { return implementation_->node.fleet; }
+
+const wire::SwitchingState& Coordinator::get_switching_state() const {
+  return implementation_->node.switching;
+}
+
+SwitchingContext Coordinator::make_switching_context(Now now) const {
+  return implementation_->node.make_switching_context(now.grid);
+}
+
+Ranking Coordinator::get_current_ranking(Now now) const {
+  return get_state().tables.get_current_ranking(now.grid);
+}
+
+std::vector<UnitCoverage> Coordinator::get_coverage(Now now) const {
+  const TableArchive& tables = get_state().tables;
+  if (tables.rows.empty()) {
+    return {};
+  }
+  return compute_coverage(*get_config().grid, get_config().options, tables.rows.back().header(),
+                          get_current_ranking(now));
+}
+
+std::vector<Alarm> Coordinator::get_alarms() const {
+  return implementation_->node.alarms.rank_alarms(get_state().acknowledgements);
+}
+
+wire::FrequencyTrace Coordinator::get_frequency_trace(GridTime begin) const {
+  return implementation_->node.frequency.get_trace(begin, GridTime::max());
+}
+
+std::map<std::string, std::uint64_t> Coordinator::get_counters() const {
+  const CoordinatorCounters& counters = implementation_->node.counters;
+  const ReplicaCounters& store = implementation_->node.replica.get_counters();
+  return {{"invalid_messages", counters.invalid_messages},
+          {"tables_committed", counters.tables_committed},
+          {"log_records_dropped", implementation_->node.log_queue.get_dropped_count()},
+          {"commands_dropped", counters.commands_dropped},
+          {"elections_won", store.elections_won},
+          {"store_requests_unavailable", store.unavailable_requests},
+          {"store_commits", store.commits},
+          {"store_commit_microseconds", store.commit_duration / 1us}};
+}
+
+}  // namespace zomara

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/node/alarms.hpp"
+#include "coordinator/node/command.hpp"
+#include "coordinator/node/coverage.hpp"
+#include "coordinator/node/driver.hpp"
+#include "coordinator/state/committed_state.hpp"
+#include "coordinator/switching/context.hpp"
+#include "coordinator/switching/switching.pb.h"
+#include "coordinator/tables/fleet_state.hpp"
+
+namespace zomara {
+
+struct CoordinatorStatus {
+  bool is_leader = false;
+  std::optional<std::uint32_t> leader_index;  ///< Empty if no leader has written lately.
+  std::uint64_t term = 0;
+  /// The committed state equalled the store's within the last 1.5 s. If false, it is old or
+  /// partial, and a log or audit trail read from it may lack entries.
+  bool is_synchronized = false;
+  /// False while it reads the store from the oldest record on, as after a restart.
+  bool is_loaded = false;
+  /// Why the store's content cannot be used: another format version, other grid files or damage.
+  std::string storage_error;
+};
+
+/// The logic of one coordinator, without I/O. The leader plans tables, appends to the event log and
+/// executes operator commands. Every coordinator follows the fleet and the store, and serves reads.
+class Coordinator {
+ public:
+  static constexpr Duration timer_period = 20ms;
+
+  explicit Coordinator(CoordinatorConfig config);
+  ~Coordinator();
+
+  void handle_timer(Now now, CoordinatorOutput& output);
+  void handle_message(Now now, NodeId sender, const wire::Message& message,
+                      CoordinatorOutput& output);
+  void handle_store_response(Now now, const StoreResponse& response, CoordinatorOutput& output);
+  void handle_models(Now now, std::shared_ptr<const ModelSet> models, CoordinatorOutput& output);
+  void handle_command(Now now, OperatorCommand command, CoordinatorOutput& output);
+  /// Optional: the driver has evidence that the process of coordinator `index` has exited.
+  void handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output);
+
+  const CoordinatorConfig& get_config() const;
+  CoordinatorStatus get_status(Now now) const;
+  /// Tables, the event log, settings, the audit trail, incidents and load history.
+  const CommittedState& get_state() const;
+  const FleetState& get_fleet() const;
+  const wire::SwitchingState& get_switching_state() const;
+  SwitchingContext make_switching_context(Now now) const;
+
+  /// The newest table in the order that is active now. Empty before the first table.
+  Ranking get_current_ranking(Now now) const;
+  std::vector<UnitCoverage> get_coverage(Now now) const;
+  /// Unacknowledged first, then by severity.
+  std::vector<Alarm> get_alarms() const;
+  /// The samples from `begin`, of at most the last 120 s. A missing sample is NaN.
+  wire::FrequencyTrace get_frequency_trace(GridTime begin) const;
+  /// Counts since this process started, for metrics.
+  std::map<std::string, std::uint64_t> get_counters() const;
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/options.hpp"
+#include "common/protocol/keys.hpp"
+#include "common/protocol/outbox.hpp"
+#include "coordinator/node/command.hpp"
+#include "store/interface/transaction.hpp"
+
+namespace zomara {
+
+struct CoordinatorConfig {
+  std::uint32_t index = 0;
+  BootId boot_id{};
+  const Grid* grid = nullptr;  ///< Must outlive the coordinator.
+  SystemOptions options;
+  ServerCounts server_counts;
+  /// `sign_payload` with this node's keys.
+  std::function<std::string(SignatureKind, std::string_view payload)> sign;
+};
+
+/// Every bus's response model for one unit commitment, hashed and split into chunks. Immutable.
+struct ModelSet;
+
+/// Slow work. The driver calls `run_model_job` on any thread, or takes the result from a cache.
+struct ModelJob {
+  std::uint64_t online_units = 0;
+};
+
+std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
+                                              ModelJob job);
+
+/// The coordinator appends to it, and its driver performs and clears it.
+struct CoordinatorOutput {
+  Outbox messages;
+  std::vector<StoreRequest> store_requests;  ///< Each needs one `handle_store_response`.
+  std::vector<ModelJob> model_jobs;          ///< Each needs one `handle_models`.
+  std::vector<CommandResult> command_results;
+  std::vector<std::string> log_lines;  ///< Rare events, for the daemon's log.
+
+  void clear() {
+    messages.clear();
+    store_requests.clear();
+    model_jobs.clear();
+    command_results.clear();
+    log_lines.clear();
+  }
+};
+
+}  // namespace zomara

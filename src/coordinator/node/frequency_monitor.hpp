@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/core/steady_monitor.hpp"
+#include "common/protocol/field.pb.h"
+
+namespace zomara {
+
+inline constexpr Duration trace_retention = 120s;
+
+/// Merges the concentrators' frequency traces, and tracks since when frequency has been steady.
+class FrequencyMonitor {
+ public:
+  FrequencyMonitor(const SystemOptions& options, std::size_t concentrator_count)
+      : steady_monitors_(concentrator_count, SteadyMonitor(options)),
+        points_(trace_retention / sample_period) {}
+
+  /// Returns false, and ignores `trace`, if it is invalid.
+  bool add_trace(GridTime now, std::uint32_t concentrator, const wire::FrequencyTrace& trace);
+
+  /// Returns the retained samples in [begin, end]. A missing sample is NaN.
+  wire::FrequencyTrace get_trace(GridTime begin, GridTime end) const;
+
+  /// Returns 0 before the first sample.
+  double get_newest_hz() const { return get_point(newest_sample_).mean_hz; }
+  /// Returns nothing without a current trace.
+  std::optional<GridTime> get_steady_since(GridTime now) const;
+  std::optional<GridTime> get_last_excursion() const;
+
+ private:
+  struct Point {
+    std::int64_t sample = 0;    ///< On the sample clock, in periods.
+    std::uint64_t sources = 0;  ///< Bit i is concentrator i, modulo 64.
+    float mean_hz = 0;
+    float min_hz = 0;
+    float max_hz = 0;
+    float mean_voltage_pu = 0;
+    float min_voltage_pu = 0;
+  };
+
+  const Point& get_point(std::int64_t sample) const { return points_[sample % points_.size()]; }
+  void merge_point(const Point& point);
+
+  /// One for each concentrator, so that an excursion counts as soon as any of them reports it.
+  std::vector<SteadyMonitor> steady_monitors_;
+  std::vector<Point> points_;  ///< A ring, by sample.
+  std::int64_t first_sample_ = 0;
+  std::int64_t newest_sample_ = 0;
+};
+
+}  // namespace zomara

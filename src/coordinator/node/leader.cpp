@@ -1,0 +1,142 @@
+#include "coordinator/node/leader.hpp"
+
+#include <algorithm>
+
+#include "common/protocol/routing.hpp"
+#include "coordinator/node/command_executor.hpp"
+#include "coordinator/switching/switching.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr Duration switching_period = 100ms;
+
+/// Two coordinators can differ this much about the onset of one trip.
+constexpr Duration onset_tolerance = 5s;
+
+void add_inertia(const Observations& node, WriteBatch& batch) {
+  if (!node.inertia_measurement) {
+    return;
+  }
+  const InertiaMeasurement& measurement = *node.inertia_measurement;
+  stored::Inertia inertia = get_inertia_or_prior(node.get_state().inertia);
+  if (measurement.onset - to_grid_time(inertia.onset_ns()) > onset_tolerance) {
+    const InertiaFactor factor =
+        update_inertia_factor({inertia.factor(), inertia.relative_sigma()}, measurement.factor);
+    inertia.set_factor(factor.value);
+    inertia.set_relative_sigma(factor.relative_sigma);
+    inertia.set_trip_count(inertia.trip_count() + 1);
+    inertia.set_onset_ns(to_nanoseconds(measurement.onset));
+    batch.push_back({Stream::inertia, inertia.SerializeAsString()});
+  }
+}
+
+/// Adds the records that can wait for a write that is due anyway.
+void add_deferred_records(GridTime now, const Observations& node, WriteBatch& batch) {
+  const CommittedState& state = node.get_state();
+  add_inertia(node, batch);
+  if (const auto incident = node.incidents.find_uncommitted(state)) {
+    batch.push_back({Stream::incident, incident->SerializeAsString()});
+  }
+  if (const auto minute = state.load_history.summarize_next_minute(state.tables.rows, now)) {
+    batch.push_back({Stream::load_history, minute->SerializeAsString()});
+  }
+}
+
+}  // namespace
+
+void Leader::add_command(Now now, OperatorCommand command, CoordinatorOutput& output) {
+  if (!commands_.add_command(now.monotonic, std::move(command), output.command_results)) {
+    ++node_.counters.commands_dropped;
+  }
+}
+
+void Leader::advance_time(Now now, CoordinatorOutput& output) {
+  commands_.cancel_commands(now.monotonic - command_timeout, output.command_results);
+  if (node_.replica.can_write()) {
+    WriteBatch batch = prepare_write(now);
+    // Even a command that changes nothing is answered only after a write has proved leadership.
+    if (!batch.empty() || commands_.get_oldest() != nullptr ||
+        node_.replica.is_heartbeat_due(now)) {
+      add_deferred_records(now.grid, node_, batch);
+      node_.replica.submit_write(now, std::move(batch), output.store_requests);
+    }
+  }
+  log_.send_acknowledgements(output.messages);
+  send_switch_orders(now, output.messages);
+}
+
+WriteBatch Leader::prepare_write(Now now) {
+  const OperatorCommand* command = commands_.get_oldest();
+  WriteBatch batch = command != nullptr ? prepare_command(now.grid, *command)
+                                        : prepare_automatic_changes(now.grid);
+  log_.prepare_write(now, batch);
+  tables_.prepare_write(now, batch);
+  return batch;
+}
+
+WriteBatch Leader::prepare_command(GridTime now, const OperatorCommand& command) {
+  CommandEffect effect = execute_command(node_, command, now);
+  commands_.set_outcome(std::move(effect.outcome), effect.is_pending);
+  for (const wire::LogRecord& record : effect.log_records) {
+    node_.log_queue.add_record(record, false);
+  }
+  return std::move(effect.records);
+}
+
+/// These records replace state that a command can also replace, so they never share its write.
+WriteBatch Leader::prepare_automatic_changes(GridTime now) {
+  WriteBatch batch;
+  if (now - switching_step_time_ < switching_period) {
+    return batch;
+  }
+  switching_step_time_ = now;
+  const stored::PendingRequests& requests = node_.get_state().pending_requests;
+  if (is_switching_active(node_.switching) || !requests.entries().empty()) {
+    const SwitchingContext context = node_.make_switching_context(now);
+    wire::SwitchingState state = node_.switching;
+    if (advance_switching(context, state)) {
+      batch.push_back({Stream::switching, serialize_switching_state(state)});
+    }
+    resolve_pending_requests(requests, context, state, batch);
+  }
+  const stored::Acknowledgements& committed = node_.get_state().acknowledgements;
+  const stored::Acknowledgements remaining = node_.alarms.remove_cleared(committed);
+  if (remaining.entries_size() != committed.entries_size()) {
+    batch.push_back({Stream::acknowledgements, remaining.SerializeAsString()});
+  }
+  return batch;
+}
+
+void Leader::send_switch_orders(Now now, Outbox& outbox) {
+  if (!is_switching_active(node_.switching) || !node_.replica.has_lease(now) ||
+      now.grid - switch_order_time_ < switching_period) {
+    return;
+  }
+  switch_order_time_ = now.grid;
+  const CoordinatorConfig& config = node_.config;
+  const Grid& grid = *config.grid;
+  for (const wire::SwitchOrder& order :
+       get_switch_orders(node_.switching, node_.make_switching_context(now.grid))) {
+    auto message = std::make_shared<wire::Message>();
+    wire::SignedSwitchOrder& signed_order = *message->mutable_switch_order();
+    signed_order.set_order(order.SerializeAsString());
+    signed_order.set_coordinator(config.index);
+    signed_order.set_signature(config.sign(SignatureKind::switch_order, signed_order.order()));
+    send_to_each(get_concentrators(grid[grid.feeders[order.feeder()].substation],
+                                   config.server_counts.concentrator_count),
+                 message, outbox);
+  }
+}
+
+void Leader::handle_commit(Now now, CoordinatorOutput& output) {
+  commands_.handle_commit(node_.get_state().audit, output.command_results);
+  log_.handle_commit();
+  tables_.handle_commit(now, output.messages);
+}
+
+void Leader::end_term(CoordinatorOutput& output) {
+  commands_.cancel_commands(MonotonicTime::max(), output.command_results);
+}
+
+}  // namespace zomara

@@ -1,0 +1,133 @@
+#include "coordinator/node/log_writer.hpp"
+
+#include <map>
+
+#include "common/protocol/log_limits.hpp"
+#include "common/protocol/routing.hpp"
+#include "coordinator/node/capacity.hpp"
+
+namespace zomara {
+namespace {
+
+/// Much longer than a relay's resend interval.
+constexpr Duration recovery_period = 10s;
+/// A larger difference between a breaker's counter and the log is a faulty counter.
+constexpr std::uint32_t max_recovered_count = 1'000;
+
+}  // namespace
+
+LogWriter::LogWriter(Observations& node) : node_(node) {
+  // The previous leader may have failed between an entry and the pinning of its table.
+  for (const LogEntry& entry : node.get_state().log.get_entries()) {
+    versions_to_pin_.insert(TableVersion{entry.record.table_version()});
+  }
+}
+
+/// A store restored from a backup lacks records that relays have deleted. Without this, the log
+/// would never again be complete and every restore would be refused.
+void LogWriter::recover_lost_records(GridTime now) {
+  const EventLog& log = node_.get_state().log;
+  for (const auto& [feeder, operation_count] : std::exchange(incomplete_breakers_, {})) {
+    wire::LogRecord record;
+    record.set_feeder(to_index(feeder));
+    record.set_reporter(to_index(feeder));
+    for (auto count = log.get_contiguous_count(feeder); count < operation_count; ++count) {
+      record.set_operation_count(count + 1);
+      if (record.operation_count() <= node_.fleet[feeder].breaker.operation_count) {
+        node_.log_queue.add_record(record, false);
+      }
+    }
+  }
+  recovery_time_ = now;
+  for (std::size_t index = 0; index < node_.fleet.get_feeders().size(); ++index) {
+    const auto feeder = to_id<FeederId>(index);
+    const std::uint32_t count = node_.fleet[feeder].breaker.operation_count;
+    if (!log.is_complete(feeder, count) &&
+        count - log.get_contiguous_count(feeder) <= max_recovered_count) {
+      incomplete_breakers_.emplace_back(feeder, count);
+    }
+  }
+}
+
+void LogWriter::prepare_write(Now now, WriteBatch& batch) {
+  if (now.grid - recovery_time_ >= recovery_period) {
+    recover_lost_records(now.grid);
+  }
+  const std::size_t entry_count = node_.get_state().log.get_entries().size();
+  stored::LogBatch records;
+  while (!node_.log_queue.is_empty() && in_flight_.size() < max_batch_count &&
+         entry_count + in_flight_.size() < max_log_entry_count) {
+    QueuedRecord pending = node_.log_queue.take_record();
+    if (node_.get_state().log.contains_record(pending.record)) {
+      acknowledge_record(pending);
+      continue;
+    }
+    *records.add_records() = pending.record;
+    versions_to_pin_.insert(TableVersion{pending.record.table_version()});
+    in_flight_.push_back(std::move(pending));
+  }
+  // A batch without records still gives followers the commit time of the previous one.
+  if (!in_flight_.empty() || last_commit_time_ != GridTime()) {
+    records.set_committed_ns(to_nanoseconds(now.grid));
+    records.set_previous_committed_ns(to_nanoseconds(std::exchange(last_commit_time_, {})));
+    batch.push_back({Stream::log, records.SerializeAsString()});
+  }
+  pin_table(batch);
+}
+
+void LogWriter::pin_table(WriteBatch& batch) {
+  const TableArchive& tables = node_.get_state().tables;
+  while (!versions_to_pin_.empty()) {
+    const TableVersion version = versions_to_pin_.extract(versions_to_pin_.begin()).value();
+    const stored::TableRows* rows = tables.find_recent_rows(version);
+    if (rows != nullptr && tables.find_pinned_table(version) == nullptr) {
+      stored::PinnedTable pinned;
+      *pinned.mutable_rows() = *rows;
+      for (const wire::OrderHeader& order : rows->header().orders()) {
+        *pinned.add_orders() = *tables.find_order(order.order_id());
+      }
+      return batch.push_back({Stream::pinned_table, pinned.SerializeAsString()});
+    }
+  }
+}
+
+void LogWriter::handle_commit() {
+  if (in_flight_.empty()) {
+    return;
+  }
+  last_commit_time_ = node_.replica.get_commit_time();
+  node_.replica.get_state().log.confirm_last_batch(last_commit_time_);
+  for (const QueuedRecord& pending : std::exchange(in_flight_, {})) {
+    acknowledge_record(pending);
+  }
+}
+
+void LogWriter::acknowledge_record(const QueuedRecord& pending) {
+  for (const std::uint32_t reporter : pending.reporters) {
+    acknowledgements_.emplace(pending.record.feeder(), pending.record.operation_count(), reporter);
+  }
+}
+
+void LogWriter::send_acknowledgements(Outbox& outbox) {
+  const Grid& grid = *node_.config.grid;
+  std::map<NodeId, wire::LogAcknowledgement*> open_messages;
+  for (const auto& [feeder, operation_count, reporter] : acknowledgements_) {
+    for (const NodeId concentrator :
+         get_concentrators(grid[grid.feeders[feeder].substation],
+                           node_.config.server_counts.concentrator_count)) {
+      wire::LogAcknowledgement*& keys = open_messages[concentrator];
+      if (keys == nullptr || keys->keys_size() == max_keys_per_acknowledgement) {
+        auto message = std::make_shared<wire::Message>();
+        keys = message->mutable_log_acknowledgement();
+        outbox.push_back({concentrator, std::move(message)});
+      }
+      wire::LogKey& key = *keys->add_keys();
+      key.set_feeder(feeder);
+      key.set_operation_count(operation_count);
+      key.set_reporter(reporter);
+    }
+  }
+  acknowledgements_.clear();
+}
+
+}  // namespace zomara

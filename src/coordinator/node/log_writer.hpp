@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+#include <tuple>
+
+#include "coordinator/node/observations.hpp"
+
+namespace zomara {
+
+/// The leader's side of the event log. Records that arrive during one write share the next.
+class LogWriter {
+ public:
+  /// About 330 kB, well under etcd's request limit of 1.5 MB.
+  static constexpr std::size_t max_batch_count = 4'000;
+
+  explicit LogWriter(Observations& node);
+
+  void prepare_write(Now now, WriteBatch& batch);
+  void handle_commit();
+  void send_acknowledgements(Outbox& outbox);
+
+ private:
+  void acknowledge_record(const QueuedRecord& pending);
+  void recover_lost_records(GridTime now);
+  void pin_table(WriteBatch& batch);
+
+  Observations& node_;
+  std::vector<QueuedRecord> in_flight_;
+  /// Feeder, operation count and reporter.
+  std::set<std::tuple<std::uint32_t, std::uint32_t, std::uint32_t>> acknowledgements_;
+  std::set<TableVersion> versions_to_pin_;
+  GridTime last_commit_time_;
+  /// The operation count of each breaker whose log was incomplete at `recovery_time_`.
+  std::vector<std::pair<FeederId, std::uint32_t>> incomplete_breakers_;
+  GridTime recovery_time_;
+};
+
+}  // namespace zomara

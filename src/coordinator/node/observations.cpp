@@ -1,0 +1,181 @@
+#include "coordinator/node/observations.hpp"
+
+#include <algorithm>
+
+#include "common/core/error.hpp"
+#include "common/protocol/table_limits.hpp"
+#include "coordinator/switching/attribution.hpp"
+#include "coordinator/switching/switching.hpp"
+#include "coordinator/tables/ranking.hpp"
+
+namespace zomara {
+namespace {
+
+/// A relay that still lacks a table this long after its commit receives nothing.
+constexpr Duration max_delivery_time = 2s;
+
+/// From a trip command to the opening, for a working breaker.
+constexpr Duration max_opening_delay = 500ms;
+
+bool has_missed_table(const FeederStatus& status, const stored::TableRecord* table) {
+  return table != nullptr && status.table_age > max_delivery_time &&
+         to_index(status.table_version) < table->header().version();
+}
+
+/// Adds the committed record of the last opening of `feeder` to `context`.
+void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLog& log,
+                      SwitchingContext& context) {
+  SwitchingFeeder& result = context.feeders[to_index(feeder)];
+  result.is_logged = log.is_complete(feeder, status.breaker.operation_count);
+  result.opening_time = status.inferred_opening_time;
+  if (const LogEntry* entry = log.find_entry(feeder, status.breaker.operation_count)) {
+    result.cause = entry->record.cause();
+    result.is_opening_timed = entry->record.has_opened_ns();
+    if (result.is_opening_timed) {
+      result.opening_time = entry->get_opening_time();
+    } else if (entry->record.has_command_ns()) {
+      result.opening_time = to_grid_time(entry->record.command_ns()) + max_opening_delay;
+    }
+    if (status.breaker.is_open && entry->record.has_load_mw()) {
+      result.load_mw = entry->record.load_mw();
+    }
+  }
+  if (status.breaker.is_open && result.load_mw == 0) {
+    result.load_mw = (*context.grid)[feeder].peak_mw;
+  }
+  context.last_incident = std::max(context.last_incident, std::optional(result.opening_time));
+}
+
+void add_feeders(const FleetState& fleet, const CommittedState& state, SwitchingContext& context) {
+  const stored::TableRecord* delivered = state.tables.find_record(context.now - max_delivery_time);
+  context.feeders.reserve(fleet.get_feeders().size());
+  for (const FeederStatus& status : fleet.get_feeders()) {
+    const auto feeder = to_id<FeederId>(context.feeders.size());
+    context.feeders.push_back({.is_known = status.is_known(context.now),
+                               .is_relay_reachable = status.is_reporting(context.now) &&
+                                                     !has_missed_table(status, delivered),
+                               .breaker = status.breaker,
+                               .read_time = status.read_time,
+                               .load_mw = status.load_mw,
+                               .is_stuck = (status.alarms & wire::RELAY_ALARM_BREAKER_STUCK) != 0});
+    if (status.breaker.operation_count > 0) {
+      add_last_opening(feeder, status, state.log, context);
+    }
+  }
+  for (const RankedFeeder& entry : state.tables.get_current_ranking(context.now)) {
+    context.ranking.push_back(entry.feeder);
+    SwitchingFeeder& feeder = context.feeders[to_index(entry.feeder)];
+    feeder.may_hold_old_table = !feeder.is_relay_reachable &&
+                                entry.state != wire::FEEDER_DISARMED &&
+                                fleet[entry.feeder].table_age < table_max_age;
+  }
+  for (const std::uint32_t feeder : list_blocked_feeders(state.settings, context.now)) {
+    context.feeders[feeder].is_blocked = true;
+  }
+}
+
+}  // namespace
+
+Observations::Observations(CoordinatorConfig coordinator_config)
+    : config(std::move(coordinator_config)),
+      replica(*config.grid, config.index, config.boot_id),
+      fleet(config.grid->feeders.size(), config.server_counts.concentrator_count),
+      units(*config.grid),
+      frequency(config.options, config.server_counts.concentrator_count),
+      inertia(*config.grid, config.options, config.server_counts) {}
+
+bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace) {
+  if (!frequency.add_trace(now, concentrator.index, trace)) {
+    return false;
+  }
+  inertia.add_trace(concentrator, trace);
+  return true;
+}
+
+bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {
+  if (!units.add_telemetry(now, telemetry)) {
+    return false;
+  }
+  inertia.add_telemetry(telemetry);
+  return true;
+}
+
+bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
+  if (!is_valid_record(*config.grid, record, now)) {
+    return false;
+  }
+  fleet.add_opening(record);
+  inertia.add_opening(record);
+  log_queue.add_record(record, true);
+  return true;
+}
+
+void Observations::follow_store(std::vector<std::string>& log_lines) {
+  const CommittedState& state = get_state();
+  if (!state.tables.records.empty()) {
+    units.adopt_table(state.tables.records.back().header());
+  }
+  parse_switching();
+  const std::string& error = get_storage_error();
+  if (std::exchange(logged_error_, error) != error && !error.empty()) {
+    log_lines.push_back("cannot use the store: " + error);
+  }
+  if (state.inertia && state.inertia->trip_count() != logged_trip_count_) {
+    logged_trip_count_ = state.inertia->trip_count();
+    log_lines.push_back(fmt::format("the committed inertia factor is {:.3f} after trip {}",
+                                    state.inertia->factor(), logged_trip_count_));
+  }
+}
+
+void Observations::parse_switching() {
+  if (get_state().switching == switching_bytes_) {
+    return;
+  }
+  switching_bytes_ = get_state().switching;
+  switching.Clear();
+  switching_error_.clear();
+  try {
+    if (!switching_bytes_.empty()) {
+      switching = parse_switching_state(switching_bytes_, *config.grid);
+    }
+  } catch (const InputError& error) {
+    switching_error_ = error.what();
+  }
+}
+
+void Observations::advance_time(Now now, CoordinatorOutput& output) {
+  models.select_commitment(units.get_state().online_units, output.model_jobs);
+  if (const std::optional<InertiaMeasurement> measurement = inertia.poll_measurement(now.grid)) {
+    inertia_measurement = measurement;
+  }
+  incidents.advance_time(now.grid, frequency, units.get_state(), get_state());
+}
+
+bool Observations::is_eligible(GridTime now) const {
+  return fleet.is_current(now) && models.get_current_set() != nullptr && switching_error_.empty();
+}
+
+const std::string& Observations::get_storage_error() const {
+  return switching_error_.empty() ? replica.get_mirror().get_error() : switching_error_;
+}
+
+SwitchingContext Observations::make_switching_context(GridTime now) const {
+  SwitchingContext context{.grid = config.grid, .options = config.options, .now = now};
+  context.frequency_hz = frequency.get_newest_hz();
+  context.steady_since = frequency.get_steady_since(now);
+  context.last_incident = frequency.get_last_excursion();
+  context.is_store_rolled_back = get_state().rollback.fleet_version() != 0;
+  add_feeders(fleet, get_state(), context);
+  attribute_openings(switching, context);
+  const UnitState& unit_state = units.get_state();
+  context.telemetry_time = unit_state.measured_time;
+  for (std::size_t unit = 0; unit < unit_state.output_mw.size(); ++unit) {
+    if (contains_unit(unit_state.online_units, unit)) {
+      context.online_capacity_mw += config.grid->units[unit].max_mw;
+      context.generation_mw += unit_state.output_mw[unit];
+    }
+  }
+  return context;
+}
+
+}  // namespace zomara

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "coordinator/inertia/inertia_estimator.hpp"
+#include "coordinator/node/alarm_monitor.hpp"
+#include "coordinator/node/driver.hpp"
+#include "coordinator/node/frequency_monitor.hpp"
+#include "coordinator/node/incident_recorder.hpp"
+#include "coordinator/node/log_queue.hpp"
+#include "coordinator/node/model_library.hpp"
+#include "coordinator/state/replica.hpp"
+#include "coordinator/switching/context.hpp"
+#include "coordinator/switching/switching.pb.h"
+#include "coordinator/tables/fleet_state.hpp"
+#include "coordinator/tables/unit_tracker.hpp"
+
+namespace zomara {
+
+struct CoordinatorCounters {
+  std::uint64_t invalid_messages = 0;
+  std::uint64_t tables_committed = 0;
+  std::uint64_t commands_dropped = 0;
+};
+
+/// What every coordinator maintains, leader or not, so that any of them can serve reads and can
+/// take over at once.
+struct Observations {
+  explicit Observations(CoordinatorConfig coordinator_config);
+
+  // These three return false for an invalid message.
+  bool add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace);
+  bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
+  bool add_log_record(GridTime now, const wire::LogRecord& record);
+
+  /// Call after each store response.
+  void follow_store(std::vector<std::string>& log_lines);
+  void advance_time(Now now, CoordinatorOutput& output);
+
+  /// A node that cannot plan a correct table must not lead.
+  bool is_eligible(GridTime now) const;
+  const CommittedState& get_state() const { return replica.get_state(); }
+  const std::string& get_storage_error() const;
+  SwitchingContext make_switching_context(GridTime now) const;
+
+  CoordinatorConfig config;
+  Replica replica;
+  wire::SwitchingState switching;  ///< `get_state().switching`, parsed.
+  FleetState fleet;
+  LogQueue log_queue;
+  UnitTracker units;
+  FrequencyMonitor frequency;
+  ModelLibrary models;
+  IncidentRecorder incidents;
+  InertiaEstimator inertia;
+  std::optional<InertiaMeasurement> inertia_measurement;  ///< The newest.
+  AlarmMonitor alarms;
+  CoordinatorCounters counters;
+
+ private:
+  void parse_switching();
+
+  std::string switching_bytes_;
+  std::string switching_error_;
+  std::string logged_error_;
+  std::uint32_t logged_trip_count_ = 0;
+};
+
+}  // namespace zomara

@@ -1,0 +1,141 @@
+#include "coordinator/node/settings.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "common/core/error.hpp"
+#include "coordinator/tables/ranking.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr double max_continuity_price = 1e9;
+/// Longer than the activation delay, so that each inhibit and rotation takes effect.
+constexpr double min_period_s = 60;
+constexpr double max_period_s = 366 * 24 * 3600;
+
+/// 0 is always valid.
+void validate_range(std::string_view name, std::optional<double> value, double minimum,
+                    double maximum) {
+  if (value && *value != 0 && !(*value >= minimum && *value <= maximum)) {
+    throw InputError("{} must be {}from {:.0f} to {:.0f}, got {}", name, minimum > 0 ? "0 or " : "",
+                     minimum, maximum, *value);
+  }
+}
+
+void validate_change(const Grid& grid, const SettingsChange& change) {
+  validate_range("continuity_price", change.continuity_price, 0, max_continuity_price);
+  validate_range("inhibit_duration_s", change.inhibit_duration_s, min_period_s, max_period_s);
+  validate_range("rotation_period_s", change.rotation_period_s, min_period_s, max_period_s);
+  validate_range("reserve_credit", change.reserve_credit, 0, 1);
+  const bool has_feeder_field =
+      change.continuity_price || change.is_protected || change.inhibit_duration_s;
+  if (has_feeder_field == change.feeders.empty()) {
+    throw InputError(
+        "feeders must be given with, and only with, continuity_price, is_protected or "
+        "inhibit_duration_s");
+  }
+  if (!has_feeder_field && !change.should_rotate && !change.rotation_period_s &&
+      !change.reserve_credit) {
+    throw InputError("the change sets no field");
+  }
+  for (const FeederId feeder : change.feeders) {
+    if (to_index(feeder) >= grid.feeders.size()) {
+      throw InputError("feeder index {} is outside the grid, which has {} feeders",
+                       to_index(feeder), grid.feeders.size());
+    }
+  }
+}
+
+void apply_feeder_fields(const SettingsChange& change, GridTime now,
+                         stored::FeederSettings& settings) {
+  if (change.continuity_price) {
+    settings.set_continuity_price(*change.continuity_price);
+  }
+  if (change.is_protected) {
+    settings.set_is_protected(*change.is_protected);
+  }
+  if (change.inhibit_duration_s) {
+    settings.set_inhibited_until_ns(to_nanoseconds(now + from_seconds(*change.inhibit_duration_s)));
+  }
+}
+
+stored::Settings apply_change(stored::Settings settings, const SettingsChange& change,
+                              GridTime now) {
+  std::map<std::uint32_t, stored::FeederSettings> overrides;
+  for (const stored::FeederSettings& feeder : settings.feeders()) {
+    overrides[feeder.feeder()] = feeder;
+  }
+  for (const FeederId feeder : change.feeders) {
+    apply_feeder_fields(change, now, overrides[to_index(feeder)]);
+  }
+  settings.clear_feeders();
+  for (auto& [index, feeder] : overrides) {
+    feeder.set_feeder(index);
+    if (to_grid_time(feeder.inhibited_until_ns()) <= now) {
+      feeder.clear_inhibited_until_ns();
+    }
+    if (feeder.has_continuity_price() || feeder.is_protected() ||
+        feeder.inhibited_until_ns() != 0) {
+      *settings.add_feeders() = feeder;
+    }
+  }
+  settings.set_revision(settings.revision() + 1);
+  settings.set_rotation_count(settings.rotation_count() + (change.should_rotate ? 1 : 0));
+  settings.set_rotation_period_s(
+      static_cast<std::uint32_t>(change.rotation_period_s.value_or(settings.rotation_period_s())));
+  settings.set_reserve_credit(change.reserve_credit.value_or(settings.reserve_credit()));
+  return settings;
+}
+
+std::size_t count_moved_feeders(const Ranking& before, const Ranking& after) {
+  std::size_t moved_count = 0;
+  for (std::size_t index = 0; index < after.size(); ++index) {
+    moved_count += before[index].feeder != after[index].feeder ? 1 : 0;
+  }
+  return moved_count;
+}
+
+}  // namespace
+
+SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
+                                 const CommittedState& state, const SettingsChange& change,
+                                 GridTime now) {
+  try {
+    validate_change(grid, change);
+  } catch (const InputError& error) {
+    return {"invalid_settings", error.what()};
+  }
+  if (state.tables.rows.empty()) {
+    return {"no_table", "No table has been committed yet."};
+  }
+  const stored::TableRows& table = state.tables.rows.back();
+  const GridTime activation_time = now + activation_delay;
+  SettingsPreview preview{.settings = apply_change(state.settings, change, now)};
+  const stored::Order old_order = compute_order(grid, state.settings, activation_time);
+  const stored::Order new_order = compute_order(grid, preview.settings, activation_time);
+  preview.ranking = build_ranking(table, new_order);
+  preview.moved_feeder_count =
+      count_moved_feeders(build_ranking(table, old_order), preview.ranking);
+  wire::TableHeader header = table.header();
+  header.set_reserve_credit(static_cast<float>(preview.settings.reserve_credit()));
+  preview.coverage = compute_coverage(grid, options, header, preview.ranking);
+
+  // Settings outlast the present dispatch, so the largest unit counts at full output even while it
+  // is offline. A change that blocks no further feeder cannot reduce coverage.
+  const Unit& largest = *std::ranges::max_element(grid.units, {}, &Unit::max_mw);
+  const double armed_mw = sum_armed_mw(preview.ranking);
+  if (armed_mw < largest.max_mw &&
+      !std::ranges::includes(old_order.blocked_feeders(), new_order.blocked_feeders())) {
+    preview.refusal_reason = "largest_unit_uncovered";
+    preview.message = fmt::format("The change leaves {:.1f} MW armed, and {} can produce {:g} MW.",
+                                  armed_mw, largest.name, largest.max_mw);
+  } else {
+    preview.message = fmt::format(
+        "Feeders that change rank: {}. Armed load: {:.1f} MW. The change is active within 35 s.",
+        preview.moved_feeder_count, armed_mw);
+  }
+  return preview;
+}
+
+}  // namespace zomara

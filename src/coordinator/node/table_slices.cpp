@@ -1,0 +1,138 @@
+#include "coordinator/node/table_slices.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include "coordinator/node/model_library.hpp"
+#include "coordinator/tables/ranking.hpp"
+
+namespace zomara {
+namespace {
+
+/// Leaves space for the signature, the coordinator's index and the field headers.
+constexpr std::size_t max_slice_size = max_message_size - 80;
+constexpr std::size_t row_overhead_size = 3;
+
+/// Each feeder's position in one order, by feeder.
+using Positions = std::vector<wire::RankPosition>;
+
+Positions compute_positions(const stored::TableRows& table, const stored::Order& order) {
+  const Ranking ranking = build_ranking(table, order);
+  Positions positions(table.rows_size());
+  std::uint32_t rank = 0;
+  double preceding_mw = 0;
+  double preceding_silent_mw = 0;
+  for (const RankedFeeder& entry : ranking) {
+    wire::RankPosition& position = positions[to_index(entry.feeder)];
+    position.set_rank(++rank);
+    position.set_preceding_mw(static_cast<float>(preceding_mw));
+    position.set_preceding_silent_mw(static_cast<float>(preceding_silent_mw));
+    preceding_mw += entry.get_counted_mw();
+    preceding_silent_mw += entry.state == wire::FEEDER_SILENT ? entry.get_counted_mw() : 0;
+  }
+  for (const std::uint32_t feeder : order.blocked_feeders()) {
+    positions[feeder].set_is_blocked(true);
+  }
+  // Feeders that were added to feeders.csv after this order.
+  for (std::size_t index = ranking.size(); index < positions.size(); ++index) {
+    positions[index].set_rank(++rank);
+    positions[index].set_is_blocked(true);
+  }
+  return positions;
+}
+
+/// Returns when the block that the active order puts on `row` ends, or 0 if there is none.
+std::int64_t get_block_end_ns(const wire::TableHeader& header, const wire::TableRow& row,
+                              const stored::Settings& settings) {
+  const GridTime planned_time = to_grid_time(header.planned_ns());
+  auto index =
+      static_cast<int>(get_active_order(header, planned_time).version() - header.version());
+  if (!row.positions(index).is_blocked()) {
+    return 0;
+  }
+  for (; index < row.positions_size(); ++index) {
+    if (!row.positions(index).is_blocked()) {
+      return header.orders(index).activation_ns();
+    }
+  }
+  const std::int64_t earliest_end_ns = to_nanoseconds(planned_time + activation_delay);
+  const stored::FeederSettings& overrides = get_overrides(settings, FeederId{row.feeder()});
+  return overrides.is_protected() ? std::numeric_limits<std::int64_t>::max()
+                                  : std::max(overrides.inhibited_until_ns(), earliest_end_ns);
+}
+
+/// Builds one row at a time in the same message, so a table needs no allocation for each feeder.
+class RowBuilder {
+ public:
+  RowBuilder(const TableArchive& tables, const stored::Settings& settings)
+      : table_(tables.rows.back()), settings_(settings) {
+    for (const wire::OrderHeader& order : table_.header().orders()) {
+      orders_.push_back(compute_positions(table_, *tables.find_order(order.order_id())));
+    }
+  }
+
+  /// The result is valid until the next call.
+  const wire::TableRow& build_row(std::uint32_t feeder, const FeederStatus& report) {
+    const FeederRow planned = decode_row(table_.rows(static_cast<int>(feeder)));
+    const Duration lead = report.report_time - to_grid_time(table_.header().measured_ns());
+    row_.clear_positions();
+    for (const Positions& positions : orders_) {
+      *row_.add_positions() = positions[feeder];
+    }
+    row_.set_feeder(feeder);
+    row_.set_state(planned.state);
+    row_.set_load_mw(static_cast<float>(planned.load_mw));
+    row_.set_echo_boot_id(to_index(report.boot_id));
+    row_.set_echo_monotonic_ns(to_nanoseconds(report.relay_time));
+    row_.set_oldest_input_lead_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(lead, Duration::zero())).count());
+    row_.set_blocked_until_ns(get_block_end_ns(table_.header(), row_, settings_));
+    return row_;
+  }
+
+ private:
+  const stored::TableRows& table_;
+  const stored::Settings& settings_;
+  std::vector<Positions> orders_;
+  wire::TableRow row_;
+};
+
+void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, Outbox& outbox) {
+  auto message = std::make_shared<wire::Message>();
+  wire::SignedTableSlice& signed_slice = *message->mutable_table_slice();
+  signed_slice.set_slice(slice.SerializeAsString());
+  signed_slice.set_coordinator(config.index);
+  signed_slice.set_signature(config.sign(SignatureKind::table_slice, signed_slice.slice()));
+  for (std::uint32_t index = 0; index < config.server_counts.concentrator_count; ++index) {
+    outbox.push_back({{Role::concentrator, index}, message});
+  }
+}
+
+}  // namespace
+
+void send_table(const CoordinatorConfig& config, const TableArchive& tables,
+                const stored::Settings& settings, const std::vector<FeederStatus>& reports,
+                const ModelSet& models, Outbox& outbox) {
+  RowBuilder builder(tables, settings);
+  wire::TableSlice slice;
+  *slice.mutable_header() = tables.rows.back().header();
+  for (const Substation& substation : config.grid->substations) {
+    slice.set_model_hash(models.models[to_index(substation.bus)].get_hash());
+    for (auto feeder = substation.feeders.begin(); feeder != substation.feeders.end();) {
+      slice.clear_rows();
+      std::size_t slice_size = slice.ByteSizeLong();
+      for (; feeder != substation.feeders.end(); ++feeder) {
+        const wire::TableRow& row =
+            builder.build_row(to_index(*feeder), reports[to_index(*feeder)]);
+        slice_size += row.ByteSizeLong() + row_overhead_size;
+        if (slice_size > max_slice_size && slice.rows_size() > 0) {
+          break;
+        }
+        *slice.add_rows() = row;
+      }
+      send_slice(config, slice, outbox);
+    }
+  }
+}
+
+}  // namespace zomara

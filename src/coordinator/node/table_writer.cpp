@@ -1,0 +1,139 @@
+#include "coordinator/node/table_writer.hpp"
+
+#include <algorithm>
+
+#include "coordinator/node/table_slices.hpp"
+
+namespace zomara {
+namespace {
+
+/// Early tables are limited to one in this time, with a burst of two. An overloaded host reports
+/// late, and each further table would add to its load.
+constexpr Duration early_table_interval = 2s;
+
+/// More than the versions of all unexpired tables, so that no relay is ahead of the next one.
+constexpr std::uint64_t rollback_version_margin = 2'000;
+
+void add_order_header(const stored::Order& order, stored::TableRows& table) {
+  double sheddable_mw = 0;
+  for (const RankedFeeder& entry : build_ranking(table, order)) {
+    sheddable_mw += entry.get_counted_mw();
+  }
+  wire::OrderHeader& header = *table.mutable_header()->add_orders();
+  header.set_order_id(order.order_id());
+  header.set_activation_ns(order.activation_ns());
+  header.set_sheddable_mw(static_cast<float>(sheddable_mw));
+  header.set_version(get_last_version(table.header()));
+}
+
+stored::TableRecord make_record(const stored::TableRows& table, GridTime previous_commit_time) {
+  stored::TableRecord record;
+  *record.mutable_header() = table.header();
+  for (const std::int32_t row : table.rows()) {
+    const wire::FeederState state = decode_row(row).state;
+    record.set_armed_count(record.armed_count() + (state == wire::FEEDER_ARMED ? 1 : 0));
+    record.set_silent_count(record.silent_count() + (state == wire::FEEDER_SILENT ? 1 : 0));
+  }
+  record.set_committed_ns(table.header().planned_ns());
+  record.set_previous_committed_ns(to_nanoseconds(previous_commit_time));
+  return record;
+}
+
+/// Relays hold only committed versions. If most are ahead of the store, a backup or a new store has
+/// replaced it, which `batch` then records. Versions continue from the relays'.
+std::uint64_t choose_version(const TableArchive& tables, const FleetState& fleet,
+                             WriteBatch& batch) {
+  std::vector<std::uint64_t> versions;
+  for (const FeederStatus& status : fleet.get_feeders()) {
+    versions.push_back(to_index(status.table_version));
+  }
+  const auto median = versions.begin() + (std::ssize(versions) - 1) / 2;
+  std::ranges::nth_element(versions, median);
+  if (*median <= tables.get_newest_version()) {
+    return tables.get_newest_version() + 1;
+  }
+  stored::Rollback rollback;
+  rollback.set_stored_version(tables.get_newest_version());
+  rollback.set_fleet_version(*median);
+  batch.push_back({Stream::rollback, rollback.SerializeAsString()});
+  return *median + rollback_version_margin;
+}
+
+}  // namespace
+
+/// A row is valid only for the process whose report it echoes.
+bool TableWriter::has_relay_restarted() const {
+  for (std::size_t index = 0; index < planned_reports_.size(); ++index) {
+    const BootId planned_boot_id = planned_reports_[index].boot_id;
+    if (planned_boot_id != BootId{} &&
+        planned_boot_id != node_.fleet.get_feeders()[index].boot_id) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool TableWriter::poll_schedule(GridTime now) {
+  const auto& records = node_.get_state().tables.records;
+  if (records.empty()) {
+    return true;
+  }
+  const wire::TableHeader& previous = records.back().header();
+  const Duration interval = now - to_grid_time(previous.planned_ns());
+  if (interval >= table_period) {
+    return true;
+  }
+  if (early_budget_time_ > now + early_table_interval) {
+    return false;
+  }
+  const bool is_early = now - to_grid_time(previous.measured_ns()) >= table_replacement_age ||
+                        (interval >= min_table_interval && has_relay_restarted());
+  if (is_early) {
+    early_budget_time_ = std::max(early_budget_time_, now) + early_table_interval;
+  }
+  return is_early;
+}
+
+void TableWriter::prepare_write(Now now, WriteBatch& batch) {
+  if (!poll_schedule(now.grid)) {
+    return;
+  }
+  const CommittedState& state = node_.get_state();
+  stored::TableRows table = row_planner_.plan_rows(node_.fleet, state, now.grid);
+  wire::TableHeader& header = *table.mutable_header();
+  header.set_version(choose_version(state.tables, node_.fleet, batch));
+  header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
+  set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
+                  get_inertia_or_prior(state.inertia), header);
+  for (const stored::Order* order : list_live_orders(state.tables, now.grid)) {
+    add_order_header(*order, table);
+  }
+  if (const auto order = order_scheduler_.plan_order(*node_.config.grid, state, now.grid)) {
+    add_order_header(*order, table);
+    batch.push_back({Stream::order, order->SerializeAsString()});
+  }
+  batch.push_back(
+      {Stream::table_record, make_record(table, last_commit_time_).SerializeAsString()});
+  batch.push_back({Stream::table_rows, table.SerializeAsString()});
+  planned_reports_ = node_.fleet.get_feeders();
+  is_in_flight_ = true;
+}
+
+void TableWriter::handle_commit(Now now, Outbox& outbox) {
+  if (!std::exchange(is_in_flight_, false)) {
+    return;
+  }
+  ++node_.counters.tables_committed;
+  CommittedState& state = node_.replica.get_state();
+  stored::TableRecord& record = state.tables.records.back();
+  last_commit_time_ = node_.replica.get_commit_time();
+  record.set_committed_ns(to_nanoseconds(last_commit_time_));
+  // A table that outlasted the lease is never sent, and its successor is already due.
+  static_assert(table_period < lease_duration);
+  if (node_.replica.has_lease(now)) {
+    send_table(node_.config, state.tables, state.settings, planned_reports_,
+               *node_.models.get_current_set(), outbox);
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,181 @@
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <boost/property_tree/detail/xml_parser_utils.hpp>
+
+#include "coordinator/reports/report.hpp"
+#include "coordinator/reports/svg_chart.hpp"
+
+namespace zomara {
+
+std::string_view get_report_style();
+
+namespace {
+
+using Cells = std::vector<std::string>;
+
+constexpr std::string_view primary_colour = "#14508c";
+constexpr std::string_view secondary_colour = "#7d8790";
+constexpr std::string_view limit_colour = "#b3261e";
+
+std::string escape_html(const std::string& text) {
+  return boost::property_tree::xml_parser::encode_char_entities(text);
+}
+
+std::string format_row(const Cells& cells, std::string_view tag = "td", bool is_broken = false) {
+  std::string html = is_broken ? R"(<tr class="broken">)" : "<tr>";
+  for (const std::string& cell : cells) {
+    html += fmt::format("<{0}>{1}</{0}>", tag, escape_html(cell));
+  }
+  return html + "</tr>\n";
+}
+
+std::string format_table(const Cells& headings, const std::string& rows) {
+  return rows.empty() ? "<p>None.</p>"
+                      : fmt::format("<table>{}{}</table>", format_row(headings, "th"), rows);
+}
+
+std::string format_mw(std::optional<double> mw) { return mw ? fmt::format("{:.2f}", *mw) : "-"; }
+
+std::string format_promises(const std::vector<PromiseResult>& promises) {
+  constexpr std::array state_names = {"held", "BROKEN", "cannot be judged"};
+  std::string rows;
+  for (const PromiseResult& promise : promises) {
+    rows += format_row({promise.name, state_names.at(to_index(promise.state)), promise.detail},
+                       "td", promise.state == PromiseState::broken);
+  }
+  return format_table({"Promise", "Verdict", "Detail"}, rows);
+}
+
+std::string format_frequency_chart(const IncidentReport& incident, const SystemOptions& options) {
+  if (incident.trace.empty()) {
+    return {};
+  }
+  std::vector<ChartSeries> series = {{"Lowest and highest substation", secondary_colour},
+                                     {"", secondary_colour},
+                                     {"System", primary_colour}};
+  for (const FrequencyPoint& point : incident.trace) {
+    series[0].points.emplace_back(point.time_s, point.min_hz);
+    series[1].points.emplace_back(point.time_s, point.max_hz);
+    series[2].points.emplace_back(point.time_s, point.mean_hz);
+  }
+  for (const double limit_hz : {options.minimum_hz, options.steady_minimum_hz}) {
+    series.push_back(
+        {limit_hz == options.minimum_hz ? "Minimum and recovery limits" : "",
+         limit_colour,
+         SeriesStyle::dashed_line,
+         {{incident.trace.front().time_s, limit_hz}, {incident.trace.back().time_s, limit_hz}}});
+  }
+  return format_svg_chart(series, "Hz");
+}
+
+void append_step(ChartSeries& series, double time_s, double step_mw) {
+  const double previous_mw = series.points.empty() ? 0 : series.points.back().second;
+  series.points.emplace_back(time_s, previous_mw);
+  series.points.emplace_back(time_s, previous_mw + step_mw);
+}
+
+std::string format_estimate_chart(const IncidentReport& incident) {
+  ChartSeries lost{"Generation lost", limit_colour, SeriesStyle::dashed_line};
+  ChartSeries shed{"Load shed", primary_colour, SeriesStyle::line, {{0, 0}}};
+  ChartSeries estimates{"Each relay's estimate at its trip command", secondary_colour,
+                        SeriesStyle::points};
+  double end_s = 0.2;
+  for (const ReportedLoss& loss : incident.losses) {
+    append_step(lost, loss.time_s, loss.mw);
+    end_s = std::max(end_s, loss.time_s);
+  }
+  for (const ReportedOpening& opening : incident.openings) {
+    append_step(shed, opening.time_s, opening.load_mw.value_or(0));
+    end_s = std::max(end_s, opening.time_s);
+    if (opening.command_time_s && opening.estimate_mw) {
+      estimates.points.emplace_back(*opening.command_time_s, *opening.estimate_mw);
+    }
+  }
+  append_step(shed, 1.1 * end_s, 0);
+  if (!incident.losses.empty()) {
+    append_step(lost, 1.1 * end_s, 0);
+  }
+  return format_svg_chart({lost, shed, estimates}, "MW");
+}
+
+std::string format_tariffs(const IncidentReport& incident, const Grid& grid) {
+  struct Totals {
+    int feeder_count = 0;
+    double mw = 0;
+    std::int64_t customer_count = 0;
+  };
+  std::map<std::string, Totals> tariffs;
+  for (const ReportedOpening& opening : incident.openings) {
+    Totals& totals = tariffs[grid[opening.feeder].tariff];
+    ++totals.feeder_count;
+    totals.mw += opening.load_mw.value_or(0);
+    totals.customer_count += grid[opening.feeder].customer_count;
+  }
+  std::string rows;
+  for (const auto& [tariff, totals] : tariffs) {
+    rows += format_row({tariff, std::to_string(totals.feeder_count), format_mw(totals.mw),
+                        std::to_string(totals.customer_count)});
+  }
+  return format_table({"Tariff", "Feeders", "MW", "Customers"}, rows);
+}
+
+std::string format_skipped_relays(const IncidentReport& incident, const Grid& grid) {
+  std::string rows;
+  for (const std::size_t rank : incident.list_skipped_ranks()) {
+    const FeederId id = incident.ranking[rank - 1].feeder;
+    const auto fault = incident.known_faults.find(id);
+    rows += format_row({std::to_string(rank), grid[id].name, grid[grid[id].substation].name,
+                        fault != incident.known_faults.end() ? fault->second : "not known"});
+  }
+  return format_table({"Rank", "Feeder", "Substation", "Fault"}, rows);
+}
+
+std::string format_openings(const IncidentReport& incident, const Grid& grid) {
+  Cells ranks(grid.feeders.size(), "-");
+  for (std::size_t index = 0; index < incident.ranking.size(); ++index) {
+    ranks[to_index(incident.ranking[index].feeder)] = std::to_string(index + 1);
+  }
+  std::string rows;
+  for (const ReportedOpening& opening : incident.openings) {
+    const Feeder& feeder = grid[opening.feeder];
+    rows += format_row({fmt::format("{:.3f}", opening.time_s), ranks[to_index(opening.feeder)],
+                        feeder.name, grid[feeder.substation].name, feeder.tariff,
+                        format_mw(opening.load_mw), opening.cause, format_mw(opening.estimate_mw)});
+  }
+  return format_table(
+      {"Seconds", "Rank", "Feeder", "Substation", "Tariff", "MW", "Cause", "Estimate, MW"}, rows);
+}
+
+std::string format_incident(const IncidentReport& incident, const Grid& grid,
+                            const SystemOptions& options) {
+  std::string losses;
+  for (const ReportedLoss& loss : incident.losses) {
+    losses += fmt::format("{} lost {:.1f} MW. ", loss.source, loss.mw);
+  }
+  return fmt::format(
+      "<h2>{}</h2>\n<p>{}{} feeders opened and shed {:.1f} MW. The nadir was {:.3f} Hz.</p>\n"
+      "<h3>Frequency</h3>{}\n<h3>Estimates and shed load</h3>{}\n<h3>Shed by tariff</h3>{}\n"
+      "<h3>Relays that failed to act</h3>{}\n<h3>Sequence of openings</h3>{}\n",
+      escape_html(incident.title), escape_html(losses), incident.openings.size(),
+      incident.sum_shed_mw(), incident.nadir_hz, format_frequency_chart(incident, options),
+      format_estimate_chart(incident), format_tariffs(incident, grid),
+      format_skipped_relays(incident, grid), format_openings(incident, grid));
+}
+
+}  // namespace
+
+std::string format_html_report(const ReportDocument& report, const Grid& grid,
+                               const SystemOptions& options) {
+  std::string html = fmt::format(
+      "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>{0}</title>\n"
+      "<style>{1}</style>\n<h1>{0}</h1>\n<p>{2}</p>\n{3}\n",
+      escape_html(report.title), get_report_style(), escape_html(report.source),
+      format_promises(report.promises));
+  for (const IncidentReport& incident : report.incidents) {
+    html += format_incident(incident, grid, options);
+  }
+  return html + "</html>\n";
+}
+
+}  // namespace zomara

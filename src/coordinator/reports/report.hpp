@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/options.hpp"
+#include "common/core/time.hpp"
+
+// Every time in a report is in seconds from its incident's onset.
+namespace zomara {
+
+/// NaN is a missing sample.
+struct FrequencyPoint {
+  double time_s = 0;
+  double mean_hz = 0;
+  double min_hz = 0;
+  double max_hz = 0;
+};
+
+struct ReportedLoss {
+  double time_s = 0;
+  std::string source;
+  double mw = 0;
+};
+
+/// An empty field was lost with the relay, or does not apply to the cause.
+struct ReportedOpening {
+  FeederId feeder{};
+  double time_s = 0;
+  std::string cause;
+  std::optional<double> command_time_s;
+  std::optional<double> load_mw;
+  std::optional<double> estimate_mw;
+};
+
+struct ReportedRank {
+  FeederId feeder{};
+  bool was_armed = false;  ///< Armed or silent.
+};
+
+struct IncidentReport {
+  std::string title;
+  double nadir_hz = 0;
+  std::vector<ReportedLoss> losses;
+  std::vector<FrequencyPoint> trace;      ///< One for each sample period.
+  std::vector<ReportedOpening> openings;  ///< In time order.
+  std::vector<ReportedRank> ranking;      ///< Cheapest first; empty if no opening was adaptive.
+  std::map<FeederId, std::string> known_faults;
+
+  double sum_loss_mw() const;
+  double sum_shed_mw() const;
+
+  /// Returns the ranks of armed feeders that stayed closed below one that opened adaptively.
+  std::vector<std::size_t> list_skipped_ranks() const;
+};
+
+enum class PromiseState : std::uint8_t { held, broken, unknown };
+
+struct PromiseResult {
+  std::string name;
+  PromiseState state = PromiseState::unknown;
+  std::string detail;
+};
+
+struct ReportDocument {
+  std::string title;
+  std::string source;  ///< Where the data comes from.
+  std::vector<PromiseResult> promises;
+  std::vector<IncidentReport> incidents;
+};
+
+/// Returns one HTML file with no script and no external reference.
+std::string format_html_report(const ReportDocument& report, const Grid& grid,
+                               const SystemOptions& options);
+
+/// Returns a single-file COMTRADE record (IEEE C37.111-2013, .cff, ASCII data): three frequency
+/// channels, and a status channel for each feeder that opened.
+std::string format_comtrade(const IncidentReport& incident, GridTime onset, const Grid& grid,
+                            double nominal_hz);
+
+}  // namespace zomara

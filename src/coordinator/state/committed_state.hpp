@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "coordinator/state/event_log.hpp"
+#include "coordinator/state/load_history.hpp"
+#include "coordinator/state/stored.pb.h"
+#include "coordinator/state/stream.hpp"
+#include "coordinator/state/table_archive.hpp"
+
+namespace zomara {
+
+/// The parsed content of the store. Every coordinator holds a copy.
+struct CommittedState {
+  explicit CommittedState(std::size_t count) : feeder_count(count), log(count) {}
+
+  /// Applies the next record of `stream`. Returns false if `bytes` is not a valid record.
+  bool apply_record(Stream stream, const std::string& bytes);
+
+  /// Drops all but the newest `record_count` records of `stream`.
+  void trim_stream(Stream stream, std::size_t record_count);
+
+  std::size_t feeder_count;
+  stored::Settings settings;
+  TableArchive tables;
+  EventLog log;
+  std::deque<stored::AuditEntry> audit;  ///< Oldest first.
+  std::size_t audit_size_bytes = 0;
+  stored::Rollback rollback;
+  stored::PendingRequests pending_requests;
+  std::string switching;  ///< The serialized state of src/coordinator/switching.
+  stored::Acknowledgements acknowledgements;
+  std::optional<stored::Inertia> inertia;  ///< Empty until a trip has been recorded.
+  std::deque<stored::Incident> incidents;  ///< Oldest first.
+  LoadHistory load_history;
+};
+
+}  // namespace zomara

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "common/core/ids.hpp"
+#include "common/core/time.hpp"
+#include "coordinator/state/stored.pb.h"
+
+namespace zomara {
+
+/// A feeder's index and its breaker's operation count.
+using OpeningKey = std::pair<std::uint32_t, std::uint32_t>;
+
+inline OpeningKey get_opening_key(const wire::LogRecord& record) {
+  return {record.feeder(), record.operation_count()};
+}
+
+struct LogEntry {
+  wire::LogRecord record;
+  GridTime committed_time;  ///< Of the first record with this key.
+  /// Of the batch that stores it, counted by this copy of the log.
+  std::uint64_t batch_number = 0;
+
+  /// Returns the time of the opening or, if that was lost, of the commit, which is later.
+  GridTime get_opening_time() const;
+};
+
+/// Combines two records of one opening: the more detailed one, with its absent fields taken from
+/// the other. A relay's own record of its trip command outranks a neighbour's reading.
+wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogRecord& existing);
+
+/// The committed openings, each listed once under (feeder, operation count).
+class EventLog {
+ public:
+  explicit EventLog(std::size_t feeder_count)
+      : contiguous_counts_(feeder_count), trimmed_counts_(feeder_count) {}
+
+  void apply_batch(const stored::LogBatch& batch);
+
+  /// Returns how many of the oldest batches were submitted before `time`.
+  std::size_t count_batches_before(GridTime time) const;
+
+  /// Returns the checkpoint that replaces the oldest `batch_count` batches. It retains an entry if
+  /// `is_needed`, or if an earlier opening of its breaker is retained or missing.
+  stored::LogCheckpoint make_checkpoint(
+      std::size_t batch_count, const std::function<bool(const wire::LogRecord&)>& is_needed) const;
+
+  /// The store now holds only the newest `batch_count` batches.
+  void trim_batches(std::size_t batch_count);
+
+  /// Sets the commit time of the entries that the last batch added.
+  void confirm_last_batch(GridTime committed_time);
+
+  /// In commit order.
+  const std::vector<LogEntry>& get_entries() const { return entries_; }
+
+  const LogEntry* find_entry(FeederId feeder, std::uint32_t operation_count) const;
+
+  /// Returns true if `record` would add nothing.
+  bool contains_record(const wire::LogRecord& record) const;
+
+  /// Returns the count up to which every opening of `feeder` is committed.
+  std::uint32_t get_contiguous_count(FeederId feeder) const {
+    return contiguous_counts_[to_index(feeder)];
+  }
+
+  /// Returns true if openings 1 to `operation_count` of `feeder` are all committed.
+  bool is_complete(FeederId feeder, std::uint32_t operation_count) const {
+    return get_contiguous_count(feeder) >= operation_count;
+  }
+
+ private:
+  void apply_checkpoint(const stored::LogCheckpoint& checkpoint);
+  void add_entry(LogEntry entry);
+  bool is_trimmed(const wire::LogRecord& record) const {
+    return record.operation_count() <= trimmed_counts_[record.feeder()];
+  }
+
+  std::vector<LogEntry> entries_;
+  std::map<OpeningKey, std::size_t> entry_indexes_;
+  std::vector<std::uint32_t> contiguous_counts_;
+  std::vector<std::uint32_t> trimmed_counts_;
+  std::deque<GridTime> batch_times_;  ///< Of the stored batches, oldest first.
+  std::uint64_t applied_batch_count_ = 0;
+  std::size_t last_batch_size_ = 0;
+};
+
+}  // namespace zomara

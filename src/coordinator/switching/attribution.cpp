@@ -1,0 +1,138 @@
+#include "coordinator/switching/attribution.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "common/protocol/log_limits.hpp"
+#include "coordinator/switching/program.hpp"
+
+namespace zomara {
+namespace {
+
+/// The estimated time of an opening can be this much too late.
+constexpr Duration max_estimate_error = 1500ms;
+
+/// Feeders that open this close together belong to one round of a cut.
+constexpr Duration max_round_spread = 150ms;
+
+GridTime get_deadline(const wire::OrderedOpening& order) {
+  return to_grid_time(order.expiry_ns()) + max_travel_time;
+}
+
+bool is_unseen(const wire::OrderedOpening& order, const SwitchingFeeder& feeder) {
+  return feeder.breaker.operation_count < order.operation_count() &&
+         feeder.read_time < get_deadline(order);
+}
+
+/// True if the last opening of `feeder` has no known cause and can have resulted from `order`.
+bool matches_order(const wire::OrderedOpening& order, const SwitchingFeeder& feeder) {
+  return feeder.breaker.operation_count == order.operation_count() &&
+         feeder.cause == wire::CAUSE_UNKNOWN &&
+         feeder.opening_time <=
+             get_deadline(order) + (feeder.is_opening_timed ? 0s : max_estimate_error);
+}
+
+bool may_be_automatic(const SwitchingFeeder& feeder) {
+  return feeder.breaker.operation_count > 0 && feeder.cause != wire::CAUSE_OPERATOR &&
+         feeder.cause != wire::CAUSE_EXTERNAL;
+}
+
+/// The start of each order that matches its feeder's last opening, by feeder index.
+using OrderTimes = std::map<std::size_t, GridTime>;
+
+std::optional<GridTime> find_last_automatic_opening(const OrderTimes& order_times,
+                                                    const SwitchingContext& context) {
+  std::optional<GridTime> last_unordered;
+  for (std::size_t index = 0; index < context.feeders.size(); ++index) {
+    if (may_be_automatic(context.feeders[index]) && !order_times.contains(index)) {
+      last_unordered = std::max(last_unordered, std::optional(context.feeders[index].opening_time));
+    }
+  }
+  // During an incident, a relay may have tripped before its order arrived.
+  std::optional<GridTime> last = last_unordered;
+  for (const auto& [index, order_time] : order_times) {
+    if (last_unordered > order_time - incident_hold_time) {
+      last = std::max(last, std::optional(context.feeders[index].opening_time));
+    }
+  }
+  return last;
+}
+
+/// A cut requires a feeder to open when a higher rank does. That rank must be in another
+/// substation, because a busbar fault opens several feeders of one.
+void attribute_to_cuts(const OrderTimes& order_times, SwitchingContext& context) {
+  std::set<std::pair<GridTime, SubstationId>> higher_openings;
+  for (auto id = context.ranking.rbegin(); id != context.ranking.rend(); ++id) {
+    SwitchingFeeder& feeder = context.feeders[to_index(*id)];
+    if (!feeder.is_opening_timed || !may_be_automatic(feeder) ||
+        order_times.contains(to_index(*id))) {
+      continue;
+    }
+    const SubstationId substation = (*context.grid)[*id].substation;
+    feeder.is_presumed_shed =
+        feeder.cause == wire::CAUSE_UNKNOWN && !feeder.is_blocked &&
+        std::any_of(higher_openings.lower_bound({feeder.opening_time - max_round_spread, {}}),
+                    higher_openings.lower_bound({feeder.opening_time + max_round_spread, {}}),
+                    [&](const auto& opening) { return opening.second != substation; });
+    higher_openings.emplace(feeder.opening_time, substation);
+  }
+}
+
+}  // namespace
+
+void record_ordered_openings(const SwitchingContext& context, wire::SwitchingState& state) {
+  std::map<std::uint32_t, wire::OrderedOpening> orders;
+  for (const wire::OrderedOpening& order : state.ordered_openings()) {
+    const SwitchingFeeder& feeder = context.feeders[order.feeder()];
+    if (is_unseen(order, feeder) || matches_order(order, feeder)) {
+      orders[order.feeder()] = order;
+    }
+  }
+  const wire::SwitchingStep& step = state.manual_shed().step();
+  for (const wire::SwitchTarget& target : step.targets()) {
+    wire::OrderedOpening& order = orders[target.feeder()];
+    order.set_feeder(target.feeder());
+    order.set_operation_count(target.operation_count() + 1);
+    order.set_started_ns(step.started_ns());
+    order.set_expiry_ns(step.expiry_ns());
+  }
+  state.clear_ordered_openings();
+  for (auto& [feeder, order] : orders) {
+    *state.add_ordered_openings() = std::move(order);
+  }
+}
+
+std::vector<wire::SwitchTarget> list_unseen_openings(const SwitchingContext& context,
+                                                     const wire::SwitchingState& state) {
+  std::vector<wire::SwitchTarget> openings;
+  for (const wire::OrderedOpening& order : state.ordered_openings()) {
+    if (is_unseen(order, context.feeders[order.feeder()])) {
+      openings.push_back(make_target(FeederId{order.feeder()}, context));
+      openings.back().set_operation_count(order.operation_count());
+    }
+  }
+  return openings;
+}
+
+GridTime find_order_deadline(const wire::SwitchingState& state, FeederId feeder) {
+  const auto order =
+      std::ranges::find(state.ordered_openings(), to_index(feeder), &wire::OrderedOpening::feeder);
+  return order == state.ordered_openings().end() ? GridTime() : get_deadline(*order);
+}
+
+void attribute_openings(const wire::SwitchingState& state, SwitchingContext& context) {
+  OrderTimes order_times;
+  for (const wire::OrderedOpening& order : state.ordered_openings()) {
+    SwitchingFeeder& feeder = context.feeders[order.feeder()];
+    if (matches_order(order, feeder)) {
+      order_times[order.feeder()] = to_grid_time(order.started_ns());
+      // Without a time, a crew may have opened the breaker long after the order expired.
+      feeder.is_presumed_shed = feeder.is_opening_timed;
+    }
+  }
+  context.last_automatic_opening = find_last_automatic_opening(order_times, context);
+  attribute_to_cuts(order_times, context);
+}
+
+}  // namespace zomara

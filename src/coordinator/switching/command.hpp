@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/core/ids.hpp"
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+inline constexpr std::size_t max_tag_count = 1'000;
+inline constexpr std::size_t max_note_size = 200;
+
+struct CommandOrigin {
+  std::string operator_name;
+  GridTime issue_time;  ///< Of the first attempt. A failover can delay a command for seconds.
+};
+
+/// With neither field set, restores every shed feeder.
+struct RestoreCommand {
+  std::optional<double> mw;
+  std::vector<FeederId> feeders;
+};
+
+/// Ends the running restore or manual shed.
+struct AbortCommand {};
+
+struct ManualShedCommand {
+  double mw = 0;
+};
+
+/// Adds or removes do-not-close tags.
+struct TagCommand {
+  std::vector<FeederId> feeders;
+  bool is_tagged = true;
+  std::string note;
+};
+
+/// States that every breaker of an unreachable substation was inspected on site.
+struct FieldCheckCommand {
+  SubstationId substation{};
+  std::vector<FeederId> open_feeders;  ///< The others were found closed.
+  std::string note;
+};
+
+using SwitchingCommand =
+    std::variant<RestoreCommand, AbortCommand, ManualShedCommand, TagCommand, FieldCheckCommand>;
+
+}  // namespace zomara

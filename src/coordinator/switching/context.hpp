@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/options.hpp"
+#include "common/core/process_bus.hpp"
+#include "common/core/time.hpp"
+#include "common/protocol/field.pb.h"
+
+namespace zomara {
+
+/// What the coordinator knows about one feeder.
+struct SwitchingFeeder {
+  bool is_known = false;            ///< A reachable relay reads the breaker.
+  bool is_relay_reachable = false;  ///< The feeder's own relay reports and receives tables.
+  bool may_hold_old_table = false;  ///< Its relay gets no tables, and may still act on its last.
+  bool is_blocked = false;          ///< Protected or inhibited.
+  BreakerState breaker;             ///< The newest reading.
+  GridTime read_time;
+  double load_mw = 0;  ///< For an open feeder, the load before it opened.
+  /// Every opening up to `breaker.operation_count` is committed.
+  bool is_logged = true;
+  /// The cause in the committed record of opening `breaker.operation_count`.
+  wire::OpeningCause cause = wire::CAUSE_UNKNOWN;
+  GridTime opening_time;  ///< Of that opening; an estimate unless `is_opening_timed`.
+  bool is_opening_timed = false;
+  bool is_presumed_shed = false;  ///< The cause is unknown, and `attribute_openings` explains it.
+  bool is_stuck = false;          ///< The relay reports that the breaker ignored a command.
+};
+
+/// The inputs of every switching decision, at one instant.
+struct SwitchingContext {
+  const Grid* grid = nullptr;
+  SystemOptions options;
+  GridTime now;
+
+  std::vector<SwitchingFeeder> feeders;  ///< By feeder.
+  std::vector<FeederId> ranking;         ///< Every feeder in the active order, cheapest first.
+
+  double online_capacity_mw = 0;  ///< The sum of `Unit::max_mw` over online units.
+  double generation_mw = 0;
+  GridTime telemetry_time;  ///< When those two were measured.
+
+  double frequency_hz = 0;               ///< The newest mean frequency.
+  std::optional<GridTime> steady_since;  ///< `SteadyMonitor::get_steady_since(now)`.
+  /// The newest opening, committed or only seen, that may have been automatic.
+  std::optional<GridTime> last_automatic_opening;
+  /// The newest opening of any cause, or frequency excursion. Breakers must be read after it.
+  std::optional<GridTime> last_incident;
+  bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
+
+  const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }
+};
+
+}  // namespace zomara

@@ -1,0 +1,155 @@
+#include "coordinator/switching/interlocks.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "coordinator/switching/attribution.hpp"
+
+namespace zomara {
+namespace {
+
+/// The share of online capacity that a restore leaves unloaded.
+constexpr double spinning_reserve_share = 0.05;
+
+/// Telemetry arrives once a second and 1 s late, so this allows three lost messages.
+constexpr Duration max_telemetry_age = 5s;
+
+/// Unit outputs are averaged over up to 8 s, so a small change takes that long to show in full.
+constexpr Duration telemetry_settling_time = 8s;
+
+/// An opening is committed and every reachable breaker is read within this time, even across an
+/// election.
+constexpr Duration max_log_delay = 3s;
+
+/// Returns, by substation, the time of its last field check or of the last complete log.
+std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state) {
+  std::vector<GridTime> times(grid.substations.size(), to_grid_time(state.log_confirmed_ns()));
+  for (const wire::FieldCheck& check : state.field_checks()) {
+    times[check.substation()] =
+        to_grid_time(std::max(check.checked_ns(), state.log_confirmed_ns()));
+  }
+  return times;
+}
+
+}  // namespace
+
+Duration get_steady_duration(const SwitchingContext& context) {
+  if (!context.steady_since) {
+    return Duration::zero();
+  }
+  const GridTime since =
+      std::max(*context.steady_since, context.last_automatic_opening.value_or(GridTime::min()));
+  return std::max(context.now - since, Duration::zero());
+}
+
+Interlock check_frequency_steady(const SwitchingContext& context) {
+  Interlock interlock{.name = "frequency_steady", .refusal_reason = "frequency_not_steady"};
+  if (!context.steady_since) {
+    interlock.message = "No current frequency measurement is available.";
+    return interlock;
+  }
+  const Duration duration = get_steady_duration(context);
+  interlock.is_satisfied = duration >= steady_hold_time;
+  interlock.message = fmt::format(
+      "Frequency has stayed within {:g} to {:g} Hz, with no automatic opening, for {} s; {:g} s "
+      "are required.",
+      context.options.steady_minimum_hz, context.options.steady_maximum_hz, duration / 1s,
+      to_seconds(steady_hold_time));
+  return interlock;
+}
+
+Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state) {
+  Interlock interlock{.name = "log_complete", .refusal_reason = "log_incomplete"};
+  const GridTime since = context.last_incident.value_or(GridTime());
+  const std::vector<GridTime> confirmation_times = list_confirmation_times(*context.grid, state);
+  std::size_t unread_count = 0;
+  std::size_t unlogged_count = 0;
+  for (std::size_t index = 0; index < context.feeders.size(); ++index) {
+    const SwitchingFeeder& feeder = context.feeders[index];
+    const GridTime read_time = std::max(
+        feeder.read_time, confirmation_times[to_index(context.grid->feeders[index].substation)]);
+    // A breaker can obey an order just after its substation has become unreachable.
+    const bool is_read =
+        read_time > since &&
+        (feeder.is_known || read_time > find_order_deadline(state, to_id<FeederId>(index)));
+    unread_count += is_read ? 0 : 1;
+    unlogged_count += feeder.is_logged ? 0 : 1;
+    if (!is_read || !feeder.is_logged) {
+      interlock.feeders.push_back(to_id<FeederId>(index));
+    }
+  }
+  interlock.is_satisfied = interlock.feeders.empty();
+  interlock.is_transient = context.now - since < max_log_delay &&
+                           std::ranges::all_of(interlock.feeders, [&](FeederId feeder) {
+                             return context[feeder].is_known;
+                           });
+  interlock.message =
+      interlock.is_satisfied
+          ? "Every breaker has been read since the last incident, and every opening is committed."
+          : fmt::format(
+                "Breakers not read since the last incident: {}. Breakers with an uncommitted "
+                "opening: {}.",
+                unread_count, unlogged_count);
+  return interlock;
+}
+
+void record_log_confirmation(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (check_log_complete(context, state).is_satisfied) {
+    const GridTime oldest_read_time =
+        std::ranges::min(context.feeders, {}, &SwitchingFeeder::read_time).read_time;
+    state.set_log_confirmed_ns(
+        std::max(state.log_confirmed_ns(), to_nanoseconds(oldest_read_time)));
+  }
+}
+
+Interlock check_tags_intact(const SwitchingContext& context) {
+  return {.name = "tags_intact",
+          .refusal_reason = "store_rolled_back",
+          .is_satisfied = !context.is_store_rolled_back,
+          .message = context.is_store_rolled_back
+                         ? "The store has lost data. Enter the do-not-close tags again, then "
+                           "acknowledge the alarm store_rolled_back."
+                         : "No loss of do-not-close tags is known."};
+}
+
+Interlock check_telemetry_fresh(const SwitchingContext& context) {
+  const bool is_fresh = context.now - context.telemetry_time <= max_telemetry_age;
+  return {
+      .name = "telemetry_fresh",
+      .refusal_reason = "no_telemetry",
+      .is_satisfied = is_fresh,
+      .message = fmt::format("Unit telemetry is {} {:g} s old.", is_fresh ? "at most" : "more than",
+                             to_seconds(max_telemetry_age))};
+}
+
+double get_spinning_reserve_mw(const SwitchingContext& context) {
+  return spinning_reserve_share * context.online_capacity_mw;
+}
+
+bool is_in_telemetry(const wire::RecentPickup& pickup, const SwitchingContext& context) {
+  return context.telemetry_time >= to_grid_time(pickup.time_ns()) + telemetry_settling_time;
+}
+
+double get_headroom_mw(const SwitchingContext& context, const wire::SwitchingState& state) {
+  double load_mw = context.generation_mw;
+  for (const wire::RecentPickup& pickup : state.recent_pickups()) {
+    load_mw += is_in_telemetry(pickup, context) ? 0 : pickup.pickup_mw();
+  }
+  return std::max(0.0, context.online_capacity_mw - load_mw - get_spinning_reserve_mw(context));
+}
+
+Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
+                         double load_mw) {
+  const double headroom_mw = get_headroom_mw(context, state);
+  const double pickup_mw = get_pickup_mw(load_mw);
+  return {.name = "headroom",
+          .refusal_reason = "no_headroom",
+          .is_satisfied = pickup_mw <= headroom_mw,
+          .message = fmt::format(
+              "Generation has {:.1f} MW of headroom above a spinning reserve of {:.1f} MW; the "
+              "next feeder needs {:.1f} MW with cold-load pickup.",
+              headroom_mw, get_spinning_reserve_mw(context), pickup_mw)};
+}
+
+}  // namespace zomara

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/switching/context.hpp"
+#include "coordinator/switching/switching.pb.h"
+
+namespace zomara {
+
+inline constexpr Duration steady_hold_time = 30s;
+
+/// A reclosed feeder is assumed to draw this multiple of the load that it had when it opened.
+inline constexpr double cold_load_factor = 1.3;
+
+constexpr double get_pickup_mw(double load_mw) {
+  return load_mw > 0 ? cold_load_factor * load_mw : 0;
+}
+
+/// One condition of a restore.
+struct Interlock {
+  std::string_view name;
+  std::string_view refusal_reason;  ///< The reason that a restore gets while it is not satisfied.
+  bool is_satisfied = false;
+  std::string message;
+  std::vector<FeederId> feeders;  ///< Those that keep it from being satisfied.
+  bool is_transient = false;      ///< It lacks only messages that are in transit.
+};
+
+/// Frequency has stayed in the steady band, with no automatic opening, for `steady_hold_time`.
+Interlock check_frequency_steady(const SwitchingContext& context);
+
+/// Every breaker was read since the last incident, and each counted opening is committed.
+Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state);
+
+/// Records in `state` that the log is complete, if it is. A later leader that has restarted then
+/// needs no reading from a substation that has since become unreachable.
+void record_log_confirmation(const SwitchingContext& context, wire::SwitchingState& state);
+
+/// No do-not-close tag can have been lost with the store.
+Interlock check_tags_intact(const SwitchingContext& context);
+
+/// Unit outputs are recent enough to compute the headroom.
+Interlock check_telemetry_fresh(const SwitchingContext& context);
+
+/// Generation can pick up a feeder that carried `load_mw` and still keep the spinning reserve.
+Interlock check_headroom(const SwitchingContext& context, const wire::SwitchingState& state,
+                         double load_mw);
+
+/// Returns for how long the frequency condition has held.
+Duration get_steady_duration(const SwitchingContext& context);
+
+double get_spinning_reserve_mw(const SwitchingContext& context);
+
+/// True once the filtered unit outputs include `pickup`.
+bool is_in_telemetry(const wire::RecentPickup& pickup, const SwitchingContext& context);
+
+/// Returns the online capacity above generation, recent restore steps and the spinning reserve.
+double get_headroom_mw(const SwitchingContext& context, const wire::SwitchingState& state);
+
+}  // namespace zomara

@@ -1,0 +1,83 @@
+#include "coordinator/switching/restore.hpp"
+
+#include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/program.hpp"
+
+namespace zomara {
+namespace {
+
+bool is_unexplained(const SwitchingFeeder& feeder) {
+  return feeder.cause == wire::CAUSE_UNKNOWN && !feeder.is_presumed_shed;
+}
+
+}  // namespace
+
+RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
+                                const wire::SwitchingState& state) {
+  const SwitchingFeeder& feeder = context[id];
+  if (find_tag(state, id) != nullptr) {
+    return RestoreExclusion::tagged;
+  }
+  if (feeder.cause == wire::CAUSE_EXTERNAL || !(*context.grid)[id].is_sheddable) {
+    return RestoreExclusion::opened_externally;
+  }
+  if (!feeder.is_known || !feeder.is_relay_reachable) {
+    return RestoreExclusion::relay_unreachable;
+  }
+  return is_unexplained(feeder) ? RestoreExclusion::cause_unknown : RestoreExclusion::none;
+}
+
+std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
+                                          const wire::SwitchingState& state) {
+  std::vector<OpenFeeder> feeders;
+  for (auto feeder = context.ranking.rbegin(); feeder != context.ranking.rend(); ++feeder) {
+    if (context[*feeder].breaker.is_open) {
+      feeders.push_back({*feeder, find_exclusion(*feeder, context, state)});
+    }
+  }
+  return feeders;
+}
+
+std::vector<Interlock> check_restore_interlocks(const SwitchingContext& context,
+                                                const wire::SwitchingState& state,
+                                                double next_load_mw) {
+  return {check_frequency_steady(context), check_log_complete(context, state),
+          check_telemetry_fresh(context), check_headroom(context, state, next_load_mw),
+          check_tags_intact(context)};
+}
+
+bool is_still_open(const wire::SwitchTarget& target, const SwitchingContext& context) {
+  return context.feeders[target.feeder()].breaker == BreakerState{target.operation_count(), true};
+}
+
+OutstandingFeeders list_outstanding_feeders(const wire::SwitchingProgram& program,
+                                            const SwitchingContext& context,
+                                            const wire::SwitchingState& state) {
+  std::vector<bool> is_pending(context.feeders.size());
+  for (const wire::SwitchTarget& target : program.pending()) {
+    // An opening's time is final only once it is logged.
+    const SwitchingFeeder& feeder = context.feeders[target.feeder()];
+    is_pending[target.feeder()] =
+        is_still_open(target, context) &&
+        (!feeder.is_logged || feeder.opening_time <= to_grid_time(program.issued_ns()));
+  }
+  OutstandingFeeders feeders;
+  for (const auto& [id, exclusion] : list_open_feeders(context, state)) {
+    const bool is_reachable = exclusion != RestoreExclusion::relay_unreachable;
+    const bool may_close = !is_unexplained(context[id]) || program.has_named_feeders();
+    // The record with the cause may be in transit, or on the disk of an unreachable relay.
+    const bool may_learn_cause = !is_reachable || !context[id].is_logged;
+    if (!is_pending[to_index(id)] || is_closing_forbidden(exclusion) ||
+        !(may_close || may_learn_cause)) {
+      continue;
+    }
+    feeders.all.push_back(id);
+    if (may_close && context[id].is_known) {
+      (is_reachable && !has_failed(program, id) ? feeders.available : feeders.retryable)
+          .push_back(id);
+    }
+  }
+  return feeders;
+}
+
+}  // namespace zomara

@@ -1,0 +1,252 @@
+#include "coordinator/switching/restore_steps.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <optional>
+
+#include "common/protocol/table_limits.hpp"
+#include "coordinator/switching/program.hpp"
+#include "coordinator/switching/restore.hpp"
+
+namespace zomara {
+namespace {
+
+/// The largest step, with cold-load pickup. Relays treat up to 5 MW as load switching.
+constexpr double max_restore_step_mw = 5.0;
+
+/// From the end of one step to the next, so that relays do not see two steps as one loss.
+constexpr Duration step_interval = 1s;
+
+/// From the last opening to a closing, so that motors' residual voltage has decayed.
+constexpr Duration reclose_dead_time = 5s;
+
+/// Passing 46 stuck breakers in order takes longer than `restore_start_timeout`. After this time
+/// without a closing, a restore therefore leaves the order until one breaker closes.
+constexpr Duration ordered_start_timeout = 4s;
+
+/// For how long after its last closing a restore retries unreachable relays and stuck breakers.
+constexpr Duration retry_duration = 20s;
+
+std::optional<Interlock> find_failed_interlock(const SwitchingContext& context,
+                                               const wire::SwitchingState& state,
+                                               const std::vector<FeederId>& candidates) {
+  const double next_load_mw = candidates.empty() ? 0 : context[candidates.front()].load_mw;
+  for (Interlock& interlock : check_restore_interlocks(context, state, next_load_mw)) {
+    if (!interlock.is_satisfied) {
+      return std::move(interlock);
+    }
+  }
+  return std::nullopt;
+}
+
+/// Returns, by feeder, the distance in ranks to the nearest feeder that has failed.
+std::vector<std::size_t> compute_failure_distances(const wire::SwitchingProgram& program,
+                                                   const SwitchingContext& context) {
+  std::vector<std::size_t> distances(context.feeders.size(), context.feeders.size());
+  for (const std::uint32_t feeder : program.failed_feeders()) {
+    distances[feeder] = 0;
+  }
+  const auto propagate_distances = [&](auto feeder, auto end) {
+    for (std::size_t distance = distances.size(); feeder != end; ++feeder) {
+      distance = std::min(distance + 1, distances[to_index(*feeder)]);
+      distances[to_index(*feeder)] = distance;
+    }
+  };
+  propagate_distances(context.ranking.begin(), context.ranking.end());
+  propagate_distances(context.ranking.rbegin(), context.ranking.rend());
+  return distances;
+}
+
+/// Continues a cycle through `feeders` after `retry_count` entries. Adjacent ranks often share a
+/// fault, so the cycle is in the order of a multiplicative hash.
+std::vector<FeederId> order_retries(std::vector<FeederId> feeders, std::uint32_t retry_count) {
+  if (!feeders.empty()) {
+    std::ranges::sort(feeders, {}, [](FeederId feeder) { return to_index(feeder) * 0x9e3779b9U; });
+    std::rotate(feeders.begin(), feeders.begin() + retry_count % std::ssize(feeders),
+                feeders.end());
+  }
+  return feeders;
+}
+
+std::vector<FeederId> order_candidates(OutstandingFeeders feeders,
+                                       const wire::SwitchingProgram& program,
+                                       const SwitchingContext& context) {
+  if (feeders.available.empty()) {
+    return order_retries(std::move(feeders.retryable), program.retry_count());
+  }
+  if (program.switched_count() == 0 &&
+      context.now > to_grid_time(program.started_ns()) + ordered_start_timeout) {
+    const std::vector<std::size_t> distances = compute_failure_distances(program, context);
+    std::ranges::stable_sort(feeders.available, std::greater(),
+                             [&](FeederId feeder) { return distances[to_index(feeder)]; });
+  }
+  return std::move(feeders.available);
+}
+
+/// Returns the longest prefix of `candidates` within the step size, the headroom and the requested
+/// MW. A feeder larger than the step size closes alone.
+std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
+                                  const wire::SwitchingProgram& program,
+                                  const SwitchingContext& context,
+                                  const wire::SwitchingState& state) {
+  double remaining_mw = program.has_requested_mw() ? program.requested_mw() - program.switched_mw()
+                                                   : std::numeric_limits<double>::infinity();
+  const double limit_mw = std::min(max_restore_step_mw, get_headroom_mw(context, state));
+  double step_mw = 0;
+  std::vector<FeederId> step;
+  for (const FeederId feeder : candidates) {
+    const double load_mw = context[feeder].load_mw;
+    step_mw += get_pickup_mw(std::abs(load_mw));
+    remaining_mw -= load_mw;
+    if (remaining_mw < 0 || (!step.empty() && step_mw > limit_mw)) {
+      break;
+    }
+    step.push_back(feeder);
+  }
+  return step;
+}
+
+/// True after `step_interval` and `reclose_dead_time`, once frequency is in the inner half of the
+/// band, which leaves room for the next step's dip. The first step needs no such margin.
+bool has_settled(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
+  return context.now >= to_grid_time(program.last_switched_ns()) + step_interval &&
+         context.now >= context.last_incident.value_or(GridTime()) + reclose_dead_time &&
+         (program.switched_count() == 0 || context.frequency_hz >= minimum_hz);
+}
+
+/// A breaker can open just before the request, while its report is still in transit.
+bool has_reread_breakers(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  return std::ranges::all_of(context.feeders, [&](const SwitchingFeeder& feeder) {
+    return !feeder.is_known || feeder.read_time >= to_grid_time(program.started_ns());
+  });
+}
+
+/// A cut-off relay's threshold omits the load restored since its table, so it would open out of
+/// order at the next loss. The step that answers a request does not wait, and no step waits for
+/// longer than one table lasts.
+bool must_await_old_tables(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  return has_closed_since(program, to_grid_time(program.last_requested_ns())) &&
+         context.now < to_grid_time(program.last_switched_ns()) + table_max_age &&
+         std::ranges::any_of(context.feeders, [](const SwitchingFeeder& feeder) {
+           return feeder.may_hold_old_table && !feeder.breaker.is_open;
+         });
+}
+
+void record_pickup(double pickup_mw, const SwitchingContext& context, wire::SwitchingState& state) {
+  auto& pickups = *state.mutable_recent_pickups();
+  while (!pickups.empty() && is_in_telemetry(pickups[0], context)) {
+    pickups.erase(pickups.begin());
+  }
+  wire::RecentPickup& pickup = *pickups.Add();
+  pickup.set_time_ns(to_nanoseconds(context.now));
+  pickup.set_pickup_mw(pickup_mw);
+}
+
+/// Starts `step` if it has headroom. Returns true if `state` changed.
+bool start_step_within_headroom(const std::vector<FeederId>& step, const SwitchingContext& context,
+                                wire::SwitchingState& state) {
+  const std::optional<Interlock> failed = find_failed_interlock(context, state, step);
+  if (!failed) {
+    record_log_confirmation(context, state);
+    start_step(*state.mutable_restore(), step, context);
+  } else if (state.recent_pickups().empty() ||
+             is_in_telemetry(*state.recent_pickups().rbegin(), context)) {
+    end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, failed->refusal_reason);
+  } else {
+    return false;  // Recent steps count twice in part, so the headroom may still grow.
+  }
+  return true;
+}
+
+/// Returns why the restore must stop for lack of progress, or an empty string.
+std::string_view find_stop_reason(const SwitchingContext& context,
+                                  const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  if (context.now - to_grid_time(program.last_requested_ns()) < restore_start_timeout) {
+    return {};
+  }
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  if (has_closed_since(program, to_grid_time(program.last_requested_ns()))) {
+    const bool has_retried =
+        context.now - to_grid_time(program.last_switched_ns()) >= retry_duration;
+    return has_retried && feeders.available.empty() ? "feeders_unavailable" : "";
+  }
+  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
+    return failed->refusal_reason;
+  }
+  const bool were_unavailable = program.retry_count() > 0 || !program.failed_feeders().empty();
+  return feeders.available.empty() || were_unavailable ? "feeders_unavailable" : "timeout";
+}
+
+}  // namespace
+
+bool record_closings(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  auto& pending = *program.mutable_pending();
+  const auto closed = std::stable_partition(
+      pending.begin(), pending.end(),
+      [&](const auto& target) { return !has_obeyed(target, BreakerOperation::close, context); });
+  if (closed == pending.end()) {
+    return false;
+  }
+  double pickup_mw = 0;
+  for (auto target = closed; target != pending.end(); ++target) {
+    pickup_mw += get_pickup_mw(target->load_mw());
+    if (std::ranges::count(program.step().targets(), target->feeder(),
+                           &wire::SwitchTarget::feeder) == 0) {
+      count_operation(*target, program);
+    } else {
+      program.set_last_ordered_ns(program.step().started_ns());
+    }
+    if (has_failed(program, FeederId{target->feeder()})) {
+      program.clear_failed_feeders();  // The others may have recovered with it.
+    }
+  }
+  pending.erase(closed, pending.end());
+  program.set_last_switched_ns(to_nanoseconds(context.now));
+  record_pickup(pickup_mw, context, state);
+  return true;
+}
+
+bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_time) {
+  // A closing that is seen after a request joined a running restore may still precede the request.
+  return to_grid_time(program.started_ns()) < request_time
+             ? to_grid_time(program.last_ordered_ns()) >= request_time
+             : to_grid_time(program.last_switched_ns()) > request_time;
+}
+
+bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state) {
+  const std::string_view reason =
+      is_running(state.restore()) ? find_stop_reason(context, state) : "";
+  if (!reason.empty()) {
+    end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, reason);
+  }
+  return !reason.empty();
+}
+
+bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  // Missing measurements only delay a step: a new leader may still be catching up.
+  if (!has_settled(program, context) || !has_reread_breakers(program, context) ||
+      must_await_old_tables(program, context) || find_failed_interlock(context, state, {})) {
+    return false;
+  }
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  const std::vector<FeederId> candidates = order_candidates(feeders, program, context);
+  if (candidates.empty() && !feeders.all.empty()) {
+    return false;
+  }
+  const std::vector<FeederId> step = select_step(candidates, program, context, state);
+  if (step.empty()) {
+    end_program(program, wire::PROGRAM_COMPLETED);
+    return true;
+  }
+  if (feeders.available.empty()) {
+    program.set_retry_count(program.retry_count() + step.size());
+  }
+  return start_step_within_headroom(step, context, state);
+}
+
+}  // namespace zomara

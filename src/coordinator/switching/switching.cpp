@@ -1,0 +1,210 @@
+#include "coordinator/switching/switching.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/core/error.hpp"
+#include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/attribution.hpp"
+#include "coordinator/switching/interlocks.hpp"
+#include "coordinator/switching/manual_shed.hpp"
+#include "coordinator/switching/program.hpp"
+#include "coordinator/switching/restore_request.hpp"
+#include "coordinator/switching/restore_steps.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+
+void validate_mw(double mw) {
+  if (!std::isfinite(mw) || mw <= 0) {
+    throw InputError("mw must be a positive number, got {}", mw);
+  }
+}
+
+void validate_index(std::string_view name, std::size_t index, std::size_t count) {
+  if (index >= count) {
+    throw InputError("{0} index {1} is outside the grid, which has {2} {0}s", name, index, count);
+  }
+}
+
+template <typename Feeders>
+void validate_feeders(const Feeders& feeders, const Grid& grid) {
+  for (const auto feeder : feeders) {
+    validate_index("feeder", static_cast<std::size_t>(feeder), grid.feeders.size());
+  }
+}
+
+template <typename Messages>
+void validate_feeder_fields(const Messages& messages, const Grid& grid) {
+  for (const auto& message : messages) {
+    validate_index("feeder", message.feeder(), grid.feeders.size());
+  }
+}
+
+void validate_note(const std::string& note) {
+  if (note.size() > max_note_size) {
+    throw InputError("note has {} bytes; the limit is {}", note.size(), max_note_size);
+  }
+}
+
+/// Each call throws `InputError` for a malformed command, before it changes `state`.
+struct CommandVisitor {
+  const CommandOrigin& origin;
+  const SwitchingContext& context;
+  wire::SwitchingState& state;
+
+  SwitchingResult operator()(const RestoreCommand& command) const {
+    if (command.mw) {
+      validate_mw(*command.mw);
+    }
+    validate_feeders(command.feeders, *context.grid);
+    return start_restore(command, origin, context, state);
+  }
+
+  SwitchingResult operator()(const AbortCommand& /*command*/) const {
+    if (is_running(state.restore())) {
+      end_program(*state.mutable_restore(), wire::PROGRAM_ABORTED);
+      return make_acceptance("Restore aborted.");
+    }
+    if (is_running(state.manual_shed())) {
+      end_program(*state.mutable_manual_shed(), wire::PROGRAM_ABORTED);
+      return make_acceptance("Manual shed aborted.");
+    }
+    return make_acceptance("No restore or manual shed is running.");
+  }
+
+  SwitchingResult operator()(const ManualShedCommand& command) const {
+    validate_mw(command.mw);
+    return start_manual_shed(command, origin.operator_name, context, state);
+  }
+
+  SwitchingResult operator()(const TagCommand& command) const {
+    if (command.feeders.empty()) {
+      throw InputError("feeders must name at least one feeder");
+    }
+    validate_feeders(command.feeders, *context.grid);
+    validate_note(command.note);
+    return apply_tags(command, origin.operator_name, context, state);
+  }
+
+  SwitchingResult operator()(const FieldCheckCommand& command) const {
+    const Grid& grid = *context.grid;
+    validate_index("substation", to_index(command.substation), grid.substations.size());
+    validate_feeders(command.open_feeders, grid);
+    validate_note(command.note);
+    for (const FeederId feeder : command.open_feeders) {
+      if (grid[feeder].substation != command.substation) {
+        throw InputError("feeder {} is not in substation {}", grid[feeder].name,
+                         grid[command.substation].name);
+      }
+    }
+    return record_field_check(command, origin, context, state);
+  }
+};
+
+/// Compares with the start of `program`, not with the hold time, so that an incident also stops a
+/// restore if no leader could commit the stop until long afterward.
+bool has_stayed_steady(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+  return get_steady_duration(context) >
+         std::max(context.now - to_grid_time(program.started_ns()), Duration::zero());
+}
+
+using StepPlanner = bool (*)(const SwitchingContext&, wire::SwitchingState&);
+
+/// `program` is part of `state`.
+bool advance_program(wire::SwitchingProgram& program, BreakerOperation operation,
+                     StepPlanner plan_step, const SwitchingContext& context,
+                     wire::SwitchingState& state) {
+  if (is_running(program) && has_timed_out(program, context.now)) {
+    end_program(program, wire::PROGRAM_STOPPED, "timeout");
+    return true;
+  }
+  const bool is_resolved = program.has_step() && resolve_step(program, operation, context);
+  const bool is_planned = !program.has_step() && is_running(program) && plan_step(context, state);
+  return is_resolved || is_planned;
+}
+
+}  // namespace
+
+SwitchingResult apply_switching_command(const SwitchingCommand& command,
+                                        const CommandOrigin& origin,
+                                        const SwitchingContext& context,
+                                        wire::SwitchingState& state) {
+  try {
+    return std::visit(CommandVisitor{origin, context, state}, command);
+  } catch (const InputError& error) {
+    return make_refusal("invalid_request", error.what());
+  }
+}
+
+bool is_switching_active(const wire::SwitchingState& state) {
+  return is_running(state.restore()) || state.restore().has_step() ||
+         is_running(state.manual_shed()) || state.manual_shed().has_step();
+}
+
+bool advance_switching(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (is_running(state.restore()) && context.steady_since &&
+      !has_stayed_steady(state.restore(), context)) {
+    end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED,
+                check_frequency_steady(context).refusal_reason);
+    return true;
+  }
+  const bool has_closed = record_closings(context, state);
+  const bool has_restore_changed =
+      stop_idle_restore(context, state) ||
+      advance_program(*state.mutable_restore(), BreakerOperation::close, plan_restore_step, context,
+                      state);
+  const bool has_shed_changed =
+      cancel_suspended_step(context, state) ||
+      advance_program(*state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step,
+                      context, state);
+  if (has_shed_changed) {
+    record_ordered_openings(context, state);
+  }
+  return has_closed || has_restore_changed || has_shed_changed;
+}
+
+std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& state,
+                                                 const SwitchingContext& context) {
+  std::vector<wire::SwitchOrder> orders;
+  // Close orders cease with the first excursion, without waiting for the stop to be committed.
+  if (has_stayed_steady(state.restore(), context)) {
+    append_step_orders(state.restore(), BreakerOperation::close, context, orders);
+  }
+  if (!is_manual_shed_suspended(context)) {
+    append_step_orders(state.manual_shed(), BreakerOperation::open, context, orders);
+  }
+  return orders;
+}
+
+std::string serialize_switching_state(wire::SwitchingState state) {
+  state.set_format_version(format_version);
+  return state.SerializeAsString();
+}
+
+wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& grid) {
+  wire::SwitchingState state;
+  if (!state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw InputError("the stored switching state is corrupt");
+  }
+  if (state.format_version() != format_version) {
+    throw InputError("the stored switching state has format version {}; expected {}",
+                     state.format_version(), format_version);
+  }
+  for (const wire::SwitchingProgram* program : {&state.restore(), &state.manual_shed()}) {
+    validate_feeder_fields(program->pending(), grid);
+    validate_feeder_fields(program->step().targets(), grid);
+    validate_feeders(program->failed_feeders(), grid);
+  }
+  validate_feeder_fields(state.tags(), grid);
+  validate_feeder_fields(state.ordered_openings(), grid);
+  for (const wire::FieldCheck& check : state.field_checks()) {
+    validate_index("substation", check.substation(), grid.substations.size());
+    validate_feeders(check.open_feeders(), grid);
+  }
+  return state;
+}
+
+}  // namespace zomara

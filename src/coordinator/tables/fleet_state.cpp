@@ -1,0 +1,145 @@
+#include "coordinator/tables/fleet_state.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace zomara {
+namespace {
+
+/// Concentrators send a summary every 100 ms.
+constexpr Duration max_summary_gap = 600ms;
+constexpr Duration warm_up_duration = 500ms;
+constexpr Duration max_view_age = 2s;
+/// From a trip command to its log record: breaker travel, a sample, a sync and one resend.
+constexpr Duration opening_report_timeout = 300ms;
+
+constexpr double max_feeder_load_mw = 1e4;
+constexpr std::size_t max_counter_count = 128;
+
+void add_reading(FeederStatus& feeder, GridTime read_time, const BreakerState& breaker) {
+  if (read_time <= feeder.read_time) {
+    return;
+  }
+  if (breaker.operation_count != feeder.breaker.operation_count) {
+    feeder.inferred_opening_time = std::min(read_time, feeder.read_time + reading_timeout);
+  }
+  if (feeder.breaker.is_open && !breaker.is_open) {
+    feeder.closing_time = read_time;
+  }
+  feeder.read_time = read_time;
+  feeder.breaker = breaker;
+}
+
+}  // namespace
+
+bool FleetState::add_summary(GridTime now, std::uint32_t concentrator,
+                             const wire::FleetSummary& summary) {
+  if (!is_valid_timestamp(summary.sent_ns(), now)) {
+    return false;
+  }
+  // The sender's time, unlike the arrival time, exposes a socket queue that filled during a pause.
+  const GridTime sent_time = to_grid_time(summary.sent_ns());
+  if (sent_time - newest_summary_time_ > max_summary_gap) {
+    continuous_since_ = sent_time;
+  }
+  newest_summary_time_ = std::max(newest_summary_time_, sent_time);
+  GridTime& summary_time = concentrators_.at(concentrator).summary_time;
+  summary_time = std::max(summary_time, sent_time);
+
+  bool is_valid = true;
+  for (const wire::RelaySummary& relay : summary.relays()) {
+    is_valid &= add_relay(now, relay);
+  }
+  for (const wire::BreakerSummary& breaker : summary.breakers()) {
+    is_valid &= add_breaker(now, breaker);
+  }
+  if (summary.has_reopening()) {
+    last_trip_time_ = std::max(last_trip_time_, sent_time);
+  }
+  return is_valid;
+}
+
+bool FleetState::is_reopening_breaker(GridTime now) const {
+  return now - last_trip_time_ < opening_report_timeout &&
+         std::ranges::any_of(feeders_, [now](const FeederStatus& feeder) {
+           return !feeder.breaker.is_open && now - feeder.closing_time < max_view_age;
+         });
+}
+
+bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
+  if (relay.feeder() >= feeders_.size() || !is_valid_timestamp(relay.sample_ns(), now) ||
+      !(std::abs(relay.load_mw()) <= max_feeder_load_mw)) {
+    return false;
+  }
+  FeederStatus& feeder = feeders_[relay.feeder()];
+  if (to_grid_time(relay.sample_ns()) > feeder.report_time) {
+    feeder.report_time = to_grid_time(relay.sample_ns());
+    feeder.boot_id = BootId{relay.boot_id()};
+    feeder.relay_time = to_monotonic_time(relay.monotonic_ns());
+    if (relay.load_mw() != 0 || !feeder.breaker.is_open) {
+      feeder.load_mw = relay.load_mw();
+    }
+    feeder.table_version = TableVersion{relay.table_version()};
+    feeder.table_age = std::chrono::milliseconds(relay.table_age_ms());
+    feeder.mode = relay.mode();
+    feeder.alarms = relay.alarms();
+  }
+  return true;
+}
+
+bool FleetState::add_breaker(GridTime now, const wire::BreakerSummary& breaker) {
+  if (breaker.feeder() >= feeders_.size() || !is_valid_timestamp(breaker.read_ns(), now)) {
+    return false;
+  }
+  add_reading(feeders_[breaker.feeder()], to_grid_time(breaker.read_ns()),
+              {breaker.operation_count(), breaker.is_open()});
+  return true;
+}
+
+void FleetState::add_opening(const wire::LogRecord& record) {
+  add_reading(feeders_[record.feeder()], to_grid_time(record.opened_ns()),
+              {record.operation_count(), true});
+  last_trip_time_ = std::max(last_trip_time_, to_grid_time(record.opened_ns()));
+}
+
+void FleetState::set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters) {
+  auto& values = concentrators_.at(concentrator).counters;
+  for (const auto& [name, value] : counters.counters()) {
+    if (values.size() < max_counter_count || values.contains(name)) {
+      values[name] = value;
+    }
+  }
+}
+
+bool FleetState::is_current(GridTime now) const {
+  return now - newest_summary_time_ <= max_summary_gap &&
+         newest_summary_time_ - continuous_since_ >= warm_up_duration;
+}
+
+bool FleetState::has_concentrator_majority(GridTime now) const {
+  const auto is_reachable = [now](const ConcentratorStatus& concentrator) {
+    return now - concentrator.summary_time <= report_timeout;
+  };
+  return 2 * std::ranges::count_if(concentrators_, is_reachable) > std::ssize(concentrators_);
+}
+
+std::optional<BreakerView> FleetState::get_view(GridTime now) const {
+  if (!is_current(now)) {
+    return std::nullopt;
+  }
+  BreakerView view{.as_of = std::min(now, newest_summary_time_)};
+  for (std::size_t index = 0; index < feeders_.size(); ++index) {
+    const FeederStatus& feeder = feeders_[index];
+    if (!feeder.is_known(now)) {
+      view.unknown.push_back(to_id<FeederId>(index));
+      continue;
+    }
+    view.as_of = std::min(view.as_of, feeder.read_time);
+    if (feeder.breaker.is_open) {
+      view.open.push_back(to_id<FeederId>(index));
+    }
+  }
+  return view;
+}
+
+}  // namespace zomara

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/process_bus.hpp"
+#include "common/core/time.hpp"
+#include "common/protocol/field.pb.h"
+
+namespace zomara {
+
+/// A relay is armed while its newest report is at most this old. With the table period and the
+/// 28 s expiry, this leaves a cut-off relay more than 25 s of use.
+inline constexpr Duration report_timeout = 1s;
+
+/// A breaker is unknown after this long without a reading, which leaves 0.5 s of a view's 2 s limit
+/// for delivery.
+inline constexpr Duration reading_timeout = 1500ms;
+
+/// Hosts' sample clocks differ by less than this. A later timestamp is invalid.
+inline constexpr Duration max_clock_skew = 500ms;
+
+inline bool is_valid_timestamp(std::int64_t time_ns, GridTime now) {
+  return time_ns > 0 && time_ns <= to_nanoseconds(now + max_clock_skew);
+}
+
+/// The newest data about one feeder. A time at the epoch means never.
+struct FeederStatus {
+  GridTime report_time;
+  BootId boot_id{};
+  MonotonicTime relay_time;  ///< The relay's own clock in that report.
+  double load_mw = 0;        ///< For an open feeder, the load before it opened, if known.
+  TableVersion table_version{};
+  Duration table_age{};
+  wire::RelayMode mode = wire::RELAY_FALLBACK;
+  std::uint32_t alarms = 0;  ///< Bits of `wire::RelayAlarm`.
+
+  GridTime read_time;
+  BreakerState breaker;
+  /// Stands in for the time of the last opening if the log lacks it. It is just after the last
+  /// reading with a lower count: a relay that kept running after that would have logged the time.
+  GridTime inferred_opening_time;
+  GridTime closing_time;  ///< Of the first reading that showed the last closing.
+
+  bool is_reporting(GridTime now) const {
+    return report_time != GridTime() && now - report_time <= report_timeout;
+  }
+  bool is_known(GridTime now) const {
+    return read_time != GridTime() && now - read_time <= reading_timeout;
+  }
+};
+
+struct ConcentratorStatus {
+  GridTime summary_time;
+  std::map<std::string, std::uint64_t> counters;
+};
+
+struct BreakerView {
+  GridTime as_of;  ///< The oldest reading of a known breaker.
+  std::vector<FeederId> open;
+  std::vector<FeederId> unknown;
+};
+
+/// Merges the concentrators' summaries. It needs no store, so views survive a store election.
+class FleetState {
+ public:
+  FleetState(std::size_t feeder_count, std::size_t concentrator_count)
+      : feeders_(feeder_count), concentrators_(concentrator_count) {}
+
+  /// Returns false if any entry was invalid. Valid entries apply in either case.
+  bool add_summary(GridTime now, std::uint32_t concentrator, const wire::FleetSummary& summary);
+  /// A valid log record is a synced reading, and arrives up to 100 ms before the next summary.
+  void add_opening(const wire::LogRecord& record);
+  void set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters);
+
+  /// True once fresh summaries have arrived without a gap for long enough to cover every relay.
+  /// Otherwise a missing report says nothing about the relay: this node may be the one cut off.
+  bool is_current(GridTime now) const;
+
+  /// False on the minority side of a partition, where a breaker is unknown although its relay is
+  /// healthy and other coordinators hear it.
+  bool has_concentrator_majority(GridTime now) const;
+
+  /// True while breakers are opening and one that closed within a view's 2 s is still shown closed.
+  /// It has the lowest rank, so a view would show a restoration that is already being undone.
+  bool is_reopening_breaker(GridTime now) const;
+
+  /// Returns nothing unless `is_current(now)`.
+  std::optional<BreakerView> get_view(GridTime now) const;
+
+  const FeederStatus& operator[](FeederId feeder) const { return feeders_[to_index(feeder)]; }
+  const std::vector<FeederStatus>& get_feeders() const { return feeders_; }
+  const std::vector<ConcentratorStatus>& get_concentrators() const { return concentrators_; }
+
+ private:
+  bool add_relay(GridTime now, const wire::RelaySummary& relay);
+  bool add_breaker(GridTime now, const wire::BreakerSummary& breaker);
+
+  std::vector<FeederStatus> feeders_;
+  GridTime last_trip_time_;
+  std::vector<ConcentratorStatus> concentrators_;
+  GridTime newest_summary_time_;
+  GridTime continuous_since_;
+};
+
+}  // namespace zomara

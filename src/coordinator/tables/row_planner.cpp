@@ -1,0 +1,217 @@
+#include "coordinator/tables/row_planner.hpp"
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+
+namespace zomara {
+namespace {
+
+constexpr int max_snapshot_count = 60;
+
+/// A relay whose table is older than this has missed a newer one.
+constexpr Duration max_current_table_age = 3s;
+/// A relay that missed a table has reported that, or is silent in the previous table, by this time.
+constexpr Duration silence_detection_time = 5s;
+
+constexpr Duration max_arming_delay = 2s;
+
+/// With fewer measured feeders, a tariff's trend is mostly their own noise.
+constexpr int min_trend_feeder_count = 3;
+
+/// What the previous table implies about a feeder that is not heard now.
+struct PreviousRow {
+  FeederRow row;
+  GridTime may_act_until;
+};
+
+std::vector<PreviousRow> read_previous_rows(const TableArchive& tables, std::size_t feeder_count) {
+  std::vector<PreviousRow> rows(feeder_count);
+  if (tables.rows.empty()) {
+    return rows;
+  }
+  const stored::TableRows& table = tables.rows.back();
+  const GridTime planned_time = to_grid_time(table.header().planned_ns());
+  auto remaining_ms = table.silent_remaining_ms().begin();
+  for (int index = 0; index < table.rows_size(); ++index) {
+    PreviousRow& previous = rows[index];
+    previous.row = decode_row(table.rows(index));
+    if (previous.row.state == wire::FEEDER_ARMED) {
+      previous.may_act_until = planned_time + table_max_age;
+    } else if (previous.row.state == wire::FEEDER_SILENT) {
+      previous.may_act_until = planned_time + std::chrono::milliseconds(*remaining_ms++);
+    }
+  }
+  return rows;
+}
+
+/// The change, since the previous table, of the feeders of one tariff that both tables measured.
+struct TariffTrend {
+  double previous_mw = 0;
+  double current_mw = 0;
+  int feeder_count = 0;
+
+  double get_ratio() const {
+    return feeder_count >= min_trend_feeder_count ? current_mw / previous_mw : 1;
+  }
+};
+
+using TariffTrends = std::map<std::string_view, TariffTrend>;
+
+TariffTrends compute_trends(const Grid& grid, const std::vector<PreviousRow>& previous_rows,
+                            const std::vector<FeederRow>& rows) {
+  TariffTrends trends;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const FeederRow& previous = previous_rows[index].row;
+    if (!previous.is_estimated && previous.load_mw > 0 && rows[index].load_mw > 0) {
+      TariffTrend& trend = trends[grid.feeders[index].tariff];
+      trend.previous_mw += previous.load_mw;
+      trend.current_mw += rows[index].load_mw;
+      ++trend.feeder_count;
+    }
+  }
+  return trends;
+}
+
+/// A feeder that is not heard follows its tariff from its load in the previous table. Once its
+/// last measurement is older than `table_max_age`, its own load history is preferred.
+std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
+                                     const std::vector<PreviousRow>& previous_rows,
+                                     const LoadHistory& history, GridTime now) {
+  std::vector<FeederRow> rows(grid.feeders.size());
+  std::vector<FeederId> unheard_feeders;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const FeederStatus& status = fleet.get_feeders()[index];
+    if (status.breaker.is_open) {
+      continue;
+    }
+    if (status.is_reporting(now)) {
+      rows[index].load_mw = status.load_mw;
+    } else {
+      unheard_feeders.push_back(to_id<FeederId>(index));
+    }
+  }
+  TariffTrends trends =
+      unheard_feeders.empty() ? TariffTrends() : compute_trends(grid, previous_rows, rows);
+  for (const FeederId feeder : unheard_feeders) {
+    const PreviousRow& previous = previous_rows[to_index(feeder)];
+    double load_mw = previous.row.load_mw * trends[grid[feeder].tariff].get_ratio();
+    // A previous load of 0 is a breaker that was last seen open, perhaps by another leader.
+    if (now >= previous.may_act_until && load_mw != 0) {
+      load_mw = history.estimate_load_mw(feeder, now).value_or(load_mw);
+    }
+    rows[to_index(feeder)] = {.is_estimated = true, .load_mw = load_mw};
+  }
+  return rows;
+}
+
+/// True if some relay may act on a table that has been replaced: it is not heard, or it is heard
+/// and receives nothing.
+bool may_hold_old_table(const FleetState& fleet, const std::vector<PreviousRow>& previous_rows,
+                        GridTime now) {
+  const auto is_unheard = [](const PreviousRow& previous) {
+    return previous.row.state == wire::FEEDER_SILENT && previous.row.is_estimated;
+  };
+  const auto reports_old_table = [now](const FeederStatus& status) {
+    return status.table_age > max_current_table_age &&
+           now - status.report_time + status.table_age < table_max_age;
+  };
+  return std::ranges::any_of(previous_rows, is_unheard) ||
+         std::ranges::any_of(fleet.get_feeders(), reports_old_table);
+}
+
+/// Relays receive a table up to 0.2 s apart, so others could rely on a reclosed feeder whose own
+/// table still disarms it. Its first table therefore lets it act, and only the next promises that.
+bool is_newly_closed(const PreviousRow& previous, const FeederStatus& status, GridTime now) {
+  return previous.row.state == wire::FEEDER_DISARMED &&
+         now - status.closing_time < max_arming_delay;
+}
+
+/// The reverse holds for a relay that returns after it was disarmed: others could shed past it on a
+/// table that omits its load. Its first table counts that load, and it acts only on the next. If
+/// most relays were not heard, as after a wide-area outage, it is needed at once instead.
+bool is_returning(const PreviousRow& previous, bool was_fleet_heard) {
+  return was_fleet_heard && previous.row.state == wire::FEEDER_DISARMED &&
+         previous.row.is_estimated && previous.row.load_mw > 0;
+}
+
+bool were_most_relays_heard(const std::vector<PreviousRow>& previous_rows) {
+  const auto is_measured = [](const PreviousRow& previous) { return !previous.row.is_estimated; };
+  return 2 * std::ranges::count_if(previous_rows, is_measured) > std::ssize(previous_rows);
+}
+
+/// A feeder that starts to export must keep acting while a cut-off relay may hold a table that arms
+/// it, or that relay would open out of order. It is silent meanwhile, because each further table
+/// that armed it would restart the wait.
+bool must_keep_acting(const PreviousRow& previous, bool has_old_table, GridTime now) {
+  const GridTime last_armed_time = previous.may_act_until - table_max_age;
+  return now - last_armed_time < (has_old_table ? table_max_age : silence_detection_time);
+}
+
+}  // namespace
+
+stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const CommittedState& state,
+                                        GridTime now) {
+  const auto previous_rows = read_previous_rows(state.tables, grid_->feeders.size());
+  std::vector<FeederRow> rows =
+      compute_loads(*grid_, fleet, previous_rows, state.load_history, now);
+  if (naive_lag_ > 0s) {
+    delay_loads(now, rows);
+  }
+  const bool has_old_table = may_hold_old_table(fleet, previous_rows, now);
+  const bool was_fleet_heard = were_most_relays_heard(previous_rows);
+  stored::TableRows table;
+  GridTime measured_time = now;
+  double total_mw = 0;
+  double export_mw = 0;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    FeederRow& row = rows[index];
+    const FeederStatus& status = fleet.get_feeders()[index];
+    const bool can_shed = grid_->feeders[index].is_sheddable && row.load_mw > 0;
+    const bool is_closed = row.is_estimated ? row.load_mw != 0 : !status.breaker.is_open;
+    GridTime may_act_until = previous_rows[index].may_act_until;
+    if (can_shed && !row.is_estimated) {
+      const bool is_new = is_newly_closed(previous_rows[index], status, now) ||
+                          is_returning(previous_rows[index], was_fleet_heard);
+      row.state = is_new ? wire::FEEDER_SILENT : wire::FEEDER_ARMED;
+      may_act_until = now + table_max_age;
+      measured_time = std::min(measured_time, status.report_time);
+    } else if (can_shed && now < may_act_until) {
+      row.state = wire::FEEDER_SILENT;
+      // The row echoes the newest report, and a relay that is cut off one way still receives it.
+      may_act_until = std::max(may_act_until, status.report_time + table_max_age);
+    } else if (is_closed && must_keep_acting(previous_rows[index], has_old_table, now)) {
+      row.state = wire::FEEDER_SILENT;
+    }
+    if (row.state == wire::FEEDER_SILENT) {
+      table.add_silent_remaining_ms((may_act_until - now) / 1ms);
+      export_mw += std::max(-row.load_mw, 0.0);
+    }
+    table.add_rows(encode_row(row));
+    total_mw += row.load_mw;
+  }
+  table.mutable_header()->set_planned_ns(to_nanoseconds(now));
+  table.mutable_header()->set_measured_ns(to_nanoseconds(measured_time));
+  table.mutable_header()->set_load_mw(static_cast<float>(total_mw));
+  table.mutable_header()->set_openable_export_mw(static_cast<float>(export_mw));
+  return table;
+}
+
+void RowPlanner::delay_loads(GridTime now, std::vector<FeederRow>& rows) {
+  if (snapshots_.empty() || now - snapshots_.back().time >= naive_lag_ / max_snapshot_count) {
+    snapshots_.push_back({now, rows});
+  }
+  while (snapshots_.size() > 1 && now - snapshots_[1].time >= naive_lag_) {
+    snapshots_.pop_front();
+  }
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    double& delayed_mw = snapshots_.front().rows[index].load_mw;
+    if (delayed_mw == 0) {
+      delayed_mw = rows[index].load_mw;
+    } else if (rows[index].load_mw != 0) {
+      rows[index].load_mw = delayed_mw;
+    }
+  }
+}
+
+}  // namespace zomara

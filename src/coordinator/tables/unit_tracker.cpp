@@ -1,0 +1,116 @@
+#include "coordinator/tables/unit_tracker.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "coordinator/tables/fleet_state.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::size_t max_sample_count = 8;
+constexpr Duration max_sample_age = 10s;
+constexpr double relative_noise = 0.005;
+constexpr double confidence_sigmas = 1.5;
+constexpr double nameplate_relative_sigma = 0.03;
+
+/// The share of the steady band's lower half that governors may use in steady state. Twice this
+/// misses the recovery limit (journal/shed-policy.md).
+constexpr double dependable_band_share = 0.375;
+
+}  // namespace
+
+stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia) {
+  stored::Inertia prior;
+  prior.set_factor(1);
+  prior.set_relative_sigma(nameplate_relative_sigma);
+  return inertia.value_or(prior);
+}
+
+void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitState& units,
+                     const stored::Inertia& inertia, wire::TableHeader& header) {
+  const double deviation_hz =
+      dependable_band_share * (options.nominal_hz - options.steady_minimum_hz);
+  double energy_mw_s = 0;
+  double reserve_mw = 0;
+  double largest_reserve_mw = 0;
+  for (std::size_t index = 0; index < grid.units.size(); ++index) {
+    header.add_unit_output_mw(static_cast<float>(units.output_mw[index]));
+    if (contains_unit(units.online_units, index)) {
+      const Unit& unit = grid.units[index];
+      const double droop_mw = unit.max_mw / (unit.droop_pu * options.nominal_hz) * deviation_hz;
+      const double headroom_mw = std::max(0.0, unit.max_mw - units.output_mw[index]);
+      const double unit_reserve_mw = std::min({unit.primary_response_mw, headroom_mw, droop_mw});
+      energy_mw_s += unit.get_kinetic_energy_mw_s();
+      reserve_mw += unit_reserve_mw;
+      largest_reserve_mw = std::max(largest_reserve_mw, unit_reserve_mw);
+    }
+  }
+  header.set_telemetry_ns(to_nanoseconds(units.measured_time));
+  header.set_online_units(units.online_units);
+  header.set_kinetic_energy_mw_s(static_cast<float>(energy_mw_s * inertia.factor()));
+  header.set_inertia_factor(static_cast<float>(inertia.factor()));
+  header.set_inertia_relative_sigma(static_cast<float>(inertia.relative_sigma()));
+  header.set_dependable_reserve_mw(static_cast<float>(reserve_mw - largest_reserve_mw));
+}
+
+bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {
+  const auto unit_count = static_cast<int>(grid_->units.size());
+  if (!is_valid_timestamp(telemetry.measured_ns(), now) ||
+      telemetry.is_online_size() != unit_count || telemetry.output_mw_size() != unit_count ||
+      !std::ranges::all_of(telemetry.output_mw(), [](float mw) { return std::isfinite(mw); })) {
+    return false;
+  }
+  const GridTime time = to_grid_time(telemetry.measured_ns());
+  if (time <= state_.measured_time) {
+    return true;
+  }
+  samples_.push_front(telemetry);
+  while (samples_.size() > max_sample_count ||
+         time - to_grid_time(samples_.back().measured_ns()) > max_sample_age) {
+    samples_.pop_back();
+  }
+  state_ = {time, 0, std::vector<double>(unit_count)};
+  for (int unit = 0; unit < unit_count; ++unit) {
+    if (telemetry.is_online(unit)) {
+      state_.online_units |= to_unit_set(unit);
+      state_.output_mw[unit] =
+          std::clamp(filter_output_mw(unit), 0.0,
+                     std::max(grid_->units[unit].max_mw, grid_->units[unit].rating_mva));
+    }
+  }
+  return true;
+}
+
+/// Averages the samples if the confidence intervals of the means of the newest 1, 2, ... samples
+/// all overlap. Otherwise the output is changing, and any mean would lag it.
+double UnitTracker::filter_output_mw(int unit) const {
+  double estimate_mw = samples_.front().output_mw(unit);
+  const double margin_mw = confidence_sigmas * relative_noise * std::abs(estimate_mw);
+  double lower_mw = estimate_mw - margin_mw;
+  double upper_mw = estimate_mw + margin_mw;
+  double total_mw = 0;
+  double count = 0;
+  for (const wire::UnitTelemetry& sample : samples_) {
+    total_mw += sample.output_mw(unit);
+    const double mean_mw = total_mw / ++count;
+    lower_mw = std::max(lower_mw, mean_mw - margin_mw / std::sqrt(count));
+    upper_mw = std::min(upper_mw, mean_mw + margin_mw / std::sqrt(count));
+    if (lower_mw > upper_mw || !sample.is_online(unit)) {
+      return samples_.front().output_mw(unit);
+    }
+    estimate_mw = std::clamp(mean_mw, lower_mw, upper_mw);
+  }
+  return estimate_mw;
+}
+
+void UnitTracker::adopt_table(const wire::TableHeader& header) {
+  if (to_grid_time(header.telemetry_ns()) > state_.measured_time) {
+    state_ = {to_grid_time(header.telemetry_ns()),
+              header.online_units(),
+              {header.unit_output_mw().begin(), header.unit_output_mw().end()}};
+    state_.output_mw.resize(grid_->units.size());
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/options.hpp"
+#include "common/core/time.hpp"
+#include "common/protocol/table.pb.h"
+#include "common/protocol/telemetry.pb.h"
+#include "coordinator/state/stored.pb.h"
+#include "relay/estimation/unit_set.hpp"
+
+namespace zomara {
+
+/// Every unit's status and output at `measured_time`.
+struct UnitState {
+  GridTime measured_time;
+  UnitSet online_units = 0;
+  std::vector<double> output_mw;
+};
+
+/// Returns the committed inertia estimate, or the nameplate prior if there is none.
+stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia);
+
+/// Sets the unit, inertia and reserve fields of `header`.
+void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitState& units,
+                     const stored::Inertia& inertia, wire::TableHeader& header);
+
+/// Removes noise from unit telemetry without adding lag. The result keeps the telemetry's own
+/// time, so that each relay can allow for its age at the onset.
+class UnitTracker {
+ public:
+  explicit UnitTracker(const Grid& grid) : grid_(&grid) {}
+
+  /// Returns false if `telemetry` is invalid. One that is not the newest is ignored.
+  bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
+
+  /// Takes the units of `header` if they are newer, so a restarted node needs no telemetry to lead.
+  void adopt_table(const wire::TableHeader& header);
+
+  const UnitState& get_state() const { return state_; }
+  bool is_current(GridTime now) const { return now - state_.measured_time <= max_telemetry_gap; }
+
+ private:
+  static constexpr Duration max_telemetry_gap = 5s;
+
+  double filter_output_mw(int unit) const;
+
+  const Grid* grid_;
+  std::deque<wire::UnitTelemetry> samples_;  ///< Newest first.
+  UnitState state_;
+};
+
+}  // namespace zomara

@@ -1,1 +1,0 @@
-zomara_add_library(grid PUBLIC zomara::core zomara::protocol zomara::dynamics)

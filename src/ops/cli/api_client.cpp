@@ -1,0 +1,126 @@
+#include "ops/cli/api_client.hpp"
+
+#include <cctype>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "common/core/error.hpp"
+#include "common/http/client.hpp"
+
+namespace zomara::cli {
+namespace {
+
+constexpr std::size_t page_size = 1'000;
+
+/// `FailoverClient` only compares times, so any monotonic clock serves.
+GridTime read_clock() { return GridTime(std::chrono::steady_clock::now().time_since_epoch()); }
+
+std::string get_error_message(const HttpResponse& response) {
+  const Json body = Json::parse(response.body, nullptr, false);
+  return body.contains("message") ? body["message"].get<std::string>()
+                                  : fmt::format("HTTP status {}", response.status);
+}
+
+}  // namespace
+
+std::string encode_url_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) {
+    encoded += std::isalnum(byte) != 0 ? std::string(1, static_cast<char>(byte))
+                                       : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+void ApiClient::select_leader() {
+  const Json leader = get_status().at("leader");
+  if (leader.is_number() && leader < config_.coordinators.size()) {
+    coordinator_ = leader;
+  }
+}
+
+std::string ApiClient::get_text(const std::string& path) {
+  return send_request({.target = path}).body;
+}
+
+Json ApiClient::get_pages(const std::string& path, std::size_t max_count, std::size_t offset) {
+  const char separator = path.find('?') == std::string::npos ? '?' : '&';
+  Json items = Json::array();
+  while (true) {
+    const std::size_t limit =
+        max_count == 0 ? page_size : std::min(page_size, max_count - items.size());
+    Json page = get_json(
+        fmt::format("{}{}offset={}&limit={}", path, separator, offset + items.size(), limit));
+    const Json& page_items = page.at("items");
+    items.insert(items.end(), page_items.begin(), page_items.end());
+    if (page_items.size() < limit || items.size() == max_count) {
+      page["items"] = std::move(items);
+      return page;
+    }
+  }
+}
+
+Json ApiClient::get_status() {
+  std::size_t response_count = 0;
+  const auto is_usable = [&](const HttpResponse& response) {
+    const Json status = Json::parse(response.body);
+    return (!status.at("as_of_s").is_null() && status.at("is_synchronized")) ||
+           ++response_count >= config_.coordinators.size();
+  };
+  return Json::parse(send_request({.target = "/status"}, is_usable).body);
+}
+
+Json ApiClient::post_json(const std::string& path, const Json& body) {
+  const std::string text = body.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return Json::parse(send_request({.method = "POST", .target = path, .body = text}).body);
+}
+
+HttpResponse ApiClient::send_request(HttpRequest request,
+                                     const std::function<bool(const HttpResponse&)>& is_usable) {
+  request.target.insert(0, "/api/v1");
+  request.token = config_.token;
+  std::optional<HttpResponse> response;
+  const auto handle_attempt = [&](const CallAttempt& attempt) {
+    if (attempt.is_conclusive() &&
+        (!is_usable || !attempt.has_status(200) || is_usable(*attempt.response))) {
+      response = *attempt.response;
+      coordinator_ = attempt.coordinator;
+    }
+    return response.has_value();
+  };
+  FailoverClient failover(config_.coordinators.size());
+  failover.start_call({.request = std::move(request),
+                       .coordinator = coordinator_,
+                       .deadline = read_clock() + timeout_,
+                       .handle_attempt = handle_attempt});
+  std::vector<std::string> errors(config_.coordinators.size());
+  ClientOutput output;
+  for (failover.handle_timer(read_clock(), output); !failover.is_idle();) {
+    if (output.empty()) {
+      std::this_thread::sleep_for(20ms);
+      failover.handle_timer(read_clock(), output);
+    }
+    for (const ClientRequest& sent : std::exchange(output, {})) {
+      const Endpoint& endpoint = config_.coordinators[sent.coordinator];
+      const HttpResult result =
+          send_http_request(endpoint, config_.tls, sent.request, sent.timeout);
+      errors[sent.coordinator] =
+          result.response ? to_string(endpoint) + ": " + get_error_message(*result.response)
+                          : result.error;
+      failover.handle_response(read_clock(), sent.id, result.response, output);
+    }
+  }
+  if (!response) {
+    std::erase(errors, "");
+    throw UnavailableError(
+        "no coordinator served the request within {:g} s; is `zomara up` running?\n  {}",
+        to_seconds(timeout_), fmt::join(errors, "\n  "));
+  }
+  if (response->status != 200 && response->status != 409) {
+    throw InputError("{}", get_error_message(*response));
+  }
+  return std::move(*response);
+}
+
+}  // namespace zomara::cli

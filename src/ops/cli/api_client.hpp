@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include <nlohmann/json.hpp>
+
+#include "common/config/client_config.hpp"
+#include "common/core/error.hpp"
+#include "sim/client/failover.hpp"
+
+namespace zomara::cli {
+
+using Json = nlohmann::json;
+
+/// No coordinator gave a conclusive answer. A command may still have taken effect.
+struct UnavailableError : InputError {
+  using InputError::InputError;
+};
+
+/// Percent-encodes `text` for a path segment or a query value.
+std::string encode_url_component(std::string_view text);
+
+/// A blocking client of the operator API that fails over between coordinators. Paths are relative
+/// to /api/v1. Every call throws `InputError` for an invalid request, or `UnavailableError`.
+class ApiClient {
+ public:
+  ApiClient(ClientConfig config, Duration timeout)
+      : config_(std::move(config)), timeout_(timeout) {}
+
+  /// Makes later calls start at the leader, whose reads include the commands that it has accepted.
+  void select_leader();
+
+  std::string get_text(const std::string& path);
+  Json get_json(const std::string& path) { return Json::parse(get_text(path)); }
+
+  /// Joins pages until "items" has `max_count` entries, or all of them if `max_count` is 0.
+  Json get_pages(const std::string& path, std::size_t max_count = 0, std::size_t offset = 0);
+
+  /// Prefers a coordinator that has a current view and has caught up with the store.
+  Json get_status();
+
+  /// A refused command is an ordinary result.
+  Json post_json(const std::string& path, const Json& body);
+
+ private:
+  HttpResponse send_request(HttpRequest request,
+                            const std::function<bool(const HttpResponse&)>& is_usable = {});
+
+  ClientConfig config_;
+  Duration timeout_;
+  std::uint32_t coordinator_ = 0;  ///< The one that answered last.
+};
+
+}  // namespace zomara::cli

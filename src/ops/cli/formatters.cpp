@@ -1,0 +1,198 @@
+#include "ops/cli/formatters.hpp"
+
+#include <fmt/args.h>
+
+#include "ops/cli/text_table.hpp"
+
+namespace zomara::cli {
+namespace {
+
+/// Replaces each "{key}" in `pattern` with that field of `object`.
+std::string format_fields(std::string_view pattern, const Json& object) {
+  fmt::dynamic_format_arg_store<fmt::format_context> arguments;
+  for (const auto& [key, value] : object.items()) {
+    if (!value.is_object() && pattern.find('{' + key + '}') != std::string_view::npos) {
+      arguments.push_back(fmt::arg(key.c_str(), format_value(key, value)));
+    }
+  }
+  return fmt::vformat(pattern, arguments);
+}
+
+std::string format_page(const Json& page, const std::vector<std::string>& keys,
+                        const std::string& empty_message) {
+  std::string text = format_table(page.at("items"), keys, empty_message);
+  const std::size_t count = page.at("items").size();
+  if (const std::size_t total_count = page.value("total_count", count); count < total_count) {
+    text += fmt::format("{} of {} rows; --limit 0 shows all.\n", count, total_count);
+  }
+  return text;
+}
+
+std::string format_units(const Json& units) {
+  return format_table(
+      units,
+      {"unit", "output_mw", "is_covered", "shed_mw", "feeder_count", "customer_count", "nadir_hz"},
+      "No unit is online.");
+}
+
+std::string format_program(const std::string& name, const Json& program) {
+  if (program.is_null()) {
+    return "";
+  }
+  std::string pattern = " by {operator}: {status}";
+  pattern += program.at("stop_reason").is_null() ? "" : " ({stop_reason})";
+  pattern += ", {switched_mw} MW on {switched_count} feeders";
+  pattern += program.at("failed_feeders").empty() ? "" : "; did not obey: {failed_feeders}";
+  return name + format_fields(pattern + '\n', program);
+}
+
+double get_age_s(const Json& status, const Json& time) {
+  return status.at("time_s").get<double>() - time.get<double>();
+}
+
+}  // namespace
+
+std::string format_status(const Json& status) {
+  std::string text;
+  if (status.at("as_of_s").is_null()) {
+    text += "View         STALE: no current data from the concentrators\n";
+  } else {
+    text += fmt::format("View         {:.2f} s old\n", get_age_s(status, status.at("as_of_s")));
+    text +=
+        format_fields("Frequency    {frequency_hz} Hz, steady for {steady_duration_s} s\n", status);
+    text += format_fields(
+        "Relays       {reporting_count} of {feeder_count} reporting, {armed_count} with a fresh "
+        "table\n"
+        "Breakers     {open_count} open, {unknown_count} unknown\n"
+        "Load         {connected_mw} MW connected, {shed_mw} MW shed ({shed_customer_count} "
+        "customers)\n",
+        status.at("fleet"));
+  }
+  if (const Json& table = status.at("table"); table.is_null()) {
+    text += "Table        none committed\n";
+  } else {
+    text += format_fields("Table        version {version}, {sheddable_mw} MW sheddable, ", table);
+    text += fmt::format("committed {:.1f} s ago\n", get_age_s(status, table.at("committed_s")));
+  }
+  std::string pattern = "Log          {log_entry_count} openings, ";
+  pattern += status.at("is_log_complete") ? "complete\n" : "NOT confirmed complete\n";
+  pattern += "Alarms       {alarm_count} active, {unacknowledged_alarm_count} unacknowledged\n";
+  pattern += status.at("is_restoring") ? "Switching    a restore is running\n" : "";
+  pattern += status.at("is_shedding") ? "Switching    a manual shed is running\n" : "";
+  pattern += "Coordinator  {coordinator} answered; ";
+  pattern += status.at("leader").is_null() ? "NO leader" : "the leader is {leader}";
+  pattern += status.at("is_synchronized") ? "\n" : "; NOT synchronized with the store\n";
+  pattern += status.at("storage_error").is_null() ? "" : "Store        {storage_error}\n";
+  return text + format_fields(pattern, status);
+}
+
+std::string format_coverage(const Json& coverage) { return format_units(coverage.at("items")); }
+
+std::string format_ranked_table(const Json& page) {
+  return format_fields("Table version {version}\n", page) +
+         format_page(page,
+                     {"rank", "feeder", "substation", "continuity_price", "load_mw",
+                      "cumulative_mw", "state", "breaker", "relay_mode", "table_age_s"},
+                     "No feeder matches.");
+}
+
+std::string format_load_history(const Json& history) {
+  return format_page(history, {"start_s", "load_mw", "is_estimated"},
+                     "No complete minute has been recorded yet.");
+}
+
+std::string format_log(const Json& page) {
+  return format_page(page,
+                     {"opened_s", "feeder", "operation_count", "cause", "table_version",
+                      "estimate_mw", "load_mw", "lost_fields"},
+                     "No breaker has opened.") +
+         (page.at("is_complete") ? ""
+                                 : "The log is NOT confirmed complete; see `zomara restore`.\n");
+}
+
+std::string format_audit(const Json& page) {
+  return format_page(page, {"time_s", "operator", "accepted", "description", "message"},
+                     "No command has been given.");
+}
+
+std::string format_incidents(const Json& page) {
+  Json named = page;
+  for (Json& incident : named.at("items")) {
+    Json units = Json::array();
+    for (const Json& loss : incident.at("losses")) {
+      units.push_back(loss.at("unit"));
+    }
+    incident["units"] = std::move(units);
+  }
+  return format_page(
+      named, {"id", "onset_s", "units", "nadir_hz", "opening_count", "shed_mw", "customer_count"},
+      "No incident has been recorded.");
+}
+
+std::string format_alarms(const Json& alarms) {
+  return format_page(alarms, {"severity", "id", "acknowledged_by", "message", "feeders"},
+                     "No alarm is active.");
+}
+
+std::string format_settings(const Json& settings) {
+  std::string pattern =
+      "Revision         {revision}\n"
+      "Reserve credit   {reserve_credit}\n";
+  pattern += settings.at("rotation_period_s") == 0 ? "Rotation period  off\n"
+                                                   : "Rotation period  {rotation_period_s} s\n";
+  pattern += settings.at("activation_s").is_null() ? "" : "New order from   {activation_s}\n";
+  return format_fields(pattern + '\n', settings) +
+         format_page(settings, {"feeder", "continuity_price", "is_protected", "inhibited_until_s"},
+                     "No feeder has an override.");
+}
+
+std::string format_preview(const Json& preview) {
+  std::string text = format_fields(preview.at("is_acceptable")
+                                       ? "Would be accepted; {moved_feeder_count} ranks change.\n"
+                                       : "Would be refused ({reason}): {message}\n",
+                                   preview);
+  if (!preview.at("coverage").empty()) {
+    text += '\n' + format_table(preview.at("rank_changes"),
+                                {"feeder", "current_rank", "rank", "state", "continuity_price"},
+                                "No feeder moves.");
+    text += '\n' + format_units(preview.at("coverage"));
+  }
+  return text;
+}
+
+std::string format_restore(const Json& state) {
+  std::string text;
+  for (const Json& interlock : state.at("interlocks")) {
+    text += interlock.at("is_satisfied") ? "ok      " : "FAILED  ";
+    text += format_fields(
+        interlock.at("feeders").empty() ? "{message}\n" : "{message}\n        Feeders: {feeders}\n",
+        interlock);
+  }
+  text += format_program("\nRestore", state.at("restore"));
+  text += format_program("\nManual shed", state.at("manual_shed"));
+  text +=
+      '\n' + format_page(state, {"feeder", "substation", "tariff", "load_mw", "cause", "exclusion"},
+                         "No feeder is open.");
+  if (!state.at("items").empty()) {
+    text += "\nThis command changed nothing. To restore, add --all, --mw or --feeders.\n";
+  }
+  return text;
+}
+
+std::string format_tags(const Json& tags) {
+  return format_page(tags, {"feeder", "created_s", "operator", "note"}, "No feeder is tagged.");
+}
+
+std::string format_field_checks(const Json& checks) {
+  return format_page(checks, {"substation", "checked_s", "operator", "open_feeders"},
+                     "No field check has been recorded.");
+}
+
+std::string format_outcome(const Json& outcome) {
+  std::string pattern = outcome.at("accepted") ? "Accepted." : "Refused ({reason}).";
+  pattern += outcome.value("message", "").empty() ? "\n" : " {message}\n";
+  pattern += outcome.at("feeders").empty() ? "" : "Feeders: {feeders}\n";
+  return format_fields(pattern, outcome);
+}
+
+}  // namespace zomara::cli

@@ -1,0 +1,84 @@
+#include "ops/cli/session.hpp"
+
+#include <algorithm>
+#include <random>
+
+#include "common/input/files.hpp"
+#include "common/protocol/log_limits.hpp"
+
+namespace zomara::cli {
+namespace {
+
+/// The extra second allows for a status from a coordinator whose clock is ahead of the leader's.
+constexpr double min_retained_s = to_seconds(min_trim_age + 1s);
+
+std::string generate_request_id() {
+  std::random_device source;
+  return fmt::format("cli-{:08x}{:08x}{:08x}", source(), source(), source());
+}
+
+}  // namespace
+
+Session::Session(SessionOptions options)
+    : options_(std::move(options)),
+      client_(load_client_config(options_.config_path), from_seconds(options_.timeout_s)) {
+  client_.select_leader();
+}
+
+void Session::print_response(const Json& response, Formatter format_text) const {
+  fmt::print("{}", options_.is_json ? response.dump(2) + '\n' : format_text(response));
+}
+
+void Session::print_newest(const std::string& path, std::size_t max_count, Formatter format_text) {
+  const std::size_t total_count = client_.get_json(path + "?limit=0").at("total_count");
+  const std::size_t offset = max_count == 0 ? 0 : total_count - std::min(total_count, max_count);
+  print_response(client_.get_pages(path, max_count, offset), format_text);
+}
+
+bool Session::run_command(const std::string& path, Json body) {
+  const std::string request_id =
+      options_.request_id.empty() ? generate_request_id() : options_.request_id;
+  const Json outcome = send_command(path, std::move(body), request_id);
+  print_response(outcome, format_outcome);
+  return outcome.at("accepted");
+}
+
+bool Session::archive_records(const std::string& path, double retained_days) {
+  const double before_s = client_.get_status().at("time_s").get<double>() -
+                          std::max(retained_days * 86'400, min_retained_s);
+  const Json archive = {{"format_version", 1},
+                        {"log", client_.get_pages("/log").at("items")},
+                        {"audit", client_.get_pages("/audit").at("items")}};
+  write_durable_file(path, archive.dump() + '\n');
+  Json outcome;
+  std::size_t command_count = 0;
+  do {  // Each command deletes a limited number of records.
+    outcome = send_command("/trim", {{"before_s", before_s}}, generate_request_id());
+    ++command_count;
+  } while (outcome.at("accepted"));
+  if (outcome.at("reason") == "nothing_to_trim") {
+    outcome.update({{"accepted", true},
+                    {"reason", nullptr},
+                    {"message", fmt::format("Saved {} log entries and {} audit entries to {}. {}",
+                                            archive["log"].size(), archive["audit"].size(), path,
+                                            command_count > 1 ? "Trimmed the store."
+                                                              : "Nothing could be trimmed.")}});
+  }
+  print_response(outcome, format_outcome);
+  return outcome.at("accepted");
+}
+
+Json Session::send_command(const std::string& path, Json body, const std::string& request_id) {
+  body["request_id"] = request_id;
+  body["operator"] = options_.operator_name;
+  body["issued_s"] = client_.get_status().at("time_s");
+  try {
+    return client_.post_json(path, body);
+  } catch (const UnavailableError& error) {
+    throw UnavailableError(
+        "{}\nThe command may have taken effect. To repeat it safely, add --request-id {}",
+        error.what(), request_id);
+  }
+}
+
+}  // namespace zomara::cli

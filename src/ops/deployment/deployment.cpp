@@ -1,0 +1,227 @@
+#include "ops/deployment/deployment.hpp"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+
+#include <algorithm>
+
+#include "common/config/fields.hpp"
+#include "common/config/node_config.hpp"
+#include "common/core/error.hpp"
+#include "common/input/fleet.hpp"
+#include "common/input/grid_files.hpp"
+#include "common/input/system_options.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::size_t max_host_count = 1000;
+constexpr std::uint32_t max_server_count = 32;
+
+/// Returns the dotted IPv4 address of `name`, or an empty string.
+std::string resolve_address(const std::string& name) {
+  const addrinfo hints{.ai_family = AF_INET};
+  addrinfo* result = nullptr;
+  if (::getaddrinfo(name.c_str(), nullptr, &hints, &result) != 0) {
+    return {};
+  }
+  std::string address = ::inet_ntoa(reinterpret_cast<sockaddr_in*>(result->ai_addr)->sin_addr);
+  ::freeaddrinfo(result);
+  return address;
+}
+
+bool is_directory_name(const std::string& name) {
+  return !name.empty() && name.size() <= 64 && name[0] != '.' && name != "client" &&
+         std::ranges::all_of(name, [](unsigned char character) {
+           return std::isalnum(character) != 0 || character == '-' || character == '_' ||
+                  character == '.';
+         });
+}
+
+class DeploymentReader {
+ public:
+  explicit DeploymentReader(const std::filesystem::path& path)
+      : root_(TomlTable::load(path)), tables_(root_.get_tables("host")) {
+    deployment_.grid_directory = read_path_field(root_, "grid", path);
+  }
+
+  Deployment read_deployment() && {
+    read_settings();
+    if (tables_.empty() || tables_.size() > max_host_count) {
+      root_.throw_error("host", fmt::format("expected 1 to {} [[host]] tables", max_host_count));
+    }
+    bus_hosts_.resize(deployment_.grid->buses.size());
+    for (const TomlTable& table : tables_) {
+      read_host(table);
+    }
+    root_.reject_unknown_keys();
+    check_server_counts();
+    assign_relays();
+    check_ports();
+    return std::move(deployment_);
+  }
+
+ private:
+  void read_settings() {
+    const auto row_count = std::ssize(load_grid(deployment_.grid_directory).feeders);
+    deployment_.relay_count = root_.get_integer("relay_count", {row_count, max_feeder_count}, 0);
+    deployment_.grid =
+        std::make_shared<Grid>(load_grid(deployment_.grid_directory, deployment_.relay_count));
+    deployment_.options = read_system_options(root_);
+    const std::vector<Dispatch>& dispatches = deployment_.grid->dispatches;
+    deployment_.dispatch = root_.get_string("dispatch", dispatches.front().name);
+    if (!find_by_name<std::size_t>(dispatches, deployment_.dispatch)) {
+      root_.throw_error("dispatch", fmt::format("unknown dispatch \"{}\"", deployment_.dispatch));
+    }
+    deployment_.is_testbed = root_.get_boolean("testbed", false);
+    deployment_.has_fault_injection = root_.get_boolean("fault_injection", deployment_.is_testbed);
+    if (deployment_.is_testbed && !deployment_.has_fault_injection) {
+      root_.throw_error("fault_injection", "testbed = true needs fault_injection = true");
+    }
+  }
+
+  void read_host(const TomlTable& table) {
+    HostPlan host{.name = table.get_string("name"), .dns_name = table.get_string("address")};
+    if (!is_directory_name(host.name) || find_by_name<std::size_t>(deployment_.hosts, host.name)) {
+      table.throw_error("name", fmt::format("name must be unique, not \"client\", and of letters, "
+                                            "digits, '-', '_' and '.', got \"{}\"",
+                                            host.name));
+    }
+    host.address = resolve_address(host.dns_name);
+    if (host.address.empty() || host.address == "0.0.0.0") {
+      table.throw_error("address", fmt::format("address must be a host's IPv4 address or a name "
+                                               "that resolves to one, got \"{}\"",
+                                               host.dns_name));
+    }
+    if (!deployment_.hosts.empty() && Endpoint{host.address}.is_loopback() !=
+                                          Endpoint{deployment_.hosts[0].address}.is_loopback()) {
+      table.throw_error("address", "either every address or none must be a loopback address");
+    }
+    if (host.dns_name == host.address) {
+      host.dns_name.clear();
+    }
+    host.first_port = table.get_integer("first_port", {1024, 65535}, default_first_port);
+    deployment_.hosts.push_back(std::move(host));
+    read_roles(table);
+    table.reject_unknown_keys();
+  }
+
+  void read_roles(const TomlTable& table) {
+    const auto host_index = static_cast<std::uint32_t>(deployment_.hosts.size() - 1);
+    std::vector<NodeId>& nodes = deployment_.hosts.back().nodes;
+    const std::vector<std::string> substations = table.get_strings("substations");
+    for (const std::string& name : table.get_strings("roles")) {
+      const std::optional<Role> role = parse_role(to_lower_case(name));
+      if (!role || role == Role::bus) {
+        table.throw_error("roles", fmt::format("a role must be plant, store, coordinator, "
+                                               "concentrator or relay, got \"{}\"",
+                                               name));
+      }
+      if (role != Role::relay) {
+        nodes.push_back({*role, deployment_.count_nodes(*role)});
+      } else if (substations.empty()) {
+        sharing_hosts_.push_back(host_index);
+      }
+    }
+    if (std::ranges::count(nodes, Role::plant, &NodeId::role) == 0) {
+      nodes.push_back({Role::bus, host_index});
+    }
+    for (const std::string& name : substations) {
+      const auto bus = find_by_name<std::size_t>(deployment_.grid->buses, name);
+      if (!bus || bus_hosts_[*bus]) {
+        table.throw_error("substations", fmt::format("substation \"{}\" {}", name,
+                                                     bus ? "already has a host" : "is unknown"));
+      }
+      bus_hosts_[*bus] = host_index;
+    }
+  }
+
+  void check_server_counts() const {
+    const auto check_count = [&](Role role, bool is_valid, std::string_view expected) {
+      if (!is_valid) {
+        root_.throw_error("host",
+                          fmt::format("the hosts must have the role {} {}, got {}", to_string(role),
+                                      expected, deployment_.count_nodes(role)));
+      }
+    };
+    const std::uint32_t store_count = deployment_.count_nodes(Role::store);
+    check_count(Role::plant, deployment_.count_nodes(Role::plant) == 1, "once");
+    check_count(Role::store, store_count == 3 || store_count == 5, "3 or 5 times");
+    for (const Role role : {Role::coordinator, Role::concentrator}) {
+      const std::uint32_t count = deployment_.count_nodes(role);
+      check_count(role, count >= min_server_count && count <= max_server_count,
+                  fmt::format("{} to {} times", min_server_count, max_server_count));
+    }
+  }
+
+  /// Substations that no host names go to the other relay hosts, in equal consecutive shares.
+  void assign_relays() {
+    const Grid& grid = *deployment_.grid;
+    const std::size_t shared_count = std::ranges::count_if(
+        grid.feeders, [&](const Feeder& feeder) { return !bus_hosts_[to_index(feeder.bus)]; });
+    std::size_t assigned_count = 0;
+    for (const Substation& substation : grid.substations) {
+      std::optional<std::uint32_t> host_index = bus_hosts_[to_index(substation.bus)];
+      if (!host_index) {
+        if (sharing_hosts_.empty()) {
+          root_.throw_error("host", fmt::format("no host runs the relays of substation \"{}\"",
+                                                grid[substation.bus].name));
+        }
+        host_index = sharing_hosts_[assigned_count * sharing_hosts_.size() / shared_count];
+        assigned_count += substation.feeders.size();
+      }
+      for (const FeederId feeder : substation.feeders) {
+        deployment_.hosts[*host_index].nodes.push_back(to_node(feeder));
+      }
+    }
+  }
+
+  void check_ports() const {
+    for (std::size_t index = 0; index < tables_.size(); ++index) {
+      const HostPlan& host = deployment_.hosts[index];
+      const std::size_t end_port = host.first_port + host.count_ports();
+      const bool has_overlap = std::any_of(
+          deployment_.hosts.begin(), deployment_.hosts.begin() + index, [&](const HostPlan& other) {
+            return other.address == host.address && other.first_port < end_port &&
+                   host.first_port < other.first_port + other.count_ports();
+          });
+      if (end_port > 65536 || has_overlap) {
+        tables_[index].throw_error(
+            "first_port", fmt::format("ports {} to {} {}", host.first_port, end_port - 1,
+                                      has_overlap ? "overlap another host's" : "exceed 65535"));
+      }
+    }
+  }
+
+  TomlTable root_;
+  std::vector<TomlTable> tables_;
+  Deployment deployment_;
+  std::vector<std::optional<std::uint32_t>> bus_hosts_;
+  std::vector<std::uint32_t> sharing_hosts_;
+};
+
+}  // namespace
+
+std::uint16_t get_port_count(Role role) { return role == Role::relay ? 1 : server_port_count; }
+
+std::size_t HostPlan::count_ports() const {
+  std::size_t count = 1;
+  for (const NodeId node : nodes) {
+    count += get_port_count(node.role);
+  }
+  return count;
+}
+
+std::uint32_t Deployment::count_nodes(Role role) const {
+  std::uint32_t count = 0;
+  for (const HostPlan& host : hosts) {
+    count += std::ranges::count(host.nodes, role, &NodeId::role);
+  }
+  return count;
+}
+
+Deployment load_deployment(const std::filesystem::path& path) {
+  return DeploymentReader(path).read_deployment();
+}
+
+}  // namespace zomara

@@ -1,0 +1,2 @@
+zomara_add_library(replay PUBLIC zomara::core
+                   PRIVATE zomara::estimation zomara::input zomara::decision zomara::relay)

@@ -1,0 +1,33 @@
+#include "ops/replay/steady_table.hpp"
+
+#include "relay/estimation/unit_set.hpp"
+
+namespace zomara {
+
+wire::TableHeader make_steady_header(const std::vector<Unit>& units,
+                                     const std::vector<double>& output_mw, GridTime time) {
+  constexpr Duration telemetry_delay = 1s;
+  wire::TableHeader header;
+  header.set_version(1 + time.time_since_epoch() / sample_period);
+  header.set_planned_ns(to_nanoseconds(time));
+  header.set_measured_ns(to_nanoseconds(time));
+  header.set_telemetry_ns(to_nanoseconds(time - telemetry_delay));
+  header.set_inertia_factor(1);
+  header.set_inertia_relative_sigma(0.03F);
+  for (std::size_t unit = 0; unit < units.size(); ++unit) {
+    header.add_unit_output_mw(output_mw[unit]);
+    if (output_mw[unit] > 0) {
+      header.set_online_units(header.online_units() | to_unit_set(unit));
+      header.set_load_mw(header.load_mw() + output_mw[unit]);
+      header.set_kinetic_energy_mw_s(header.kinetic_energy_mw_s() +
+                                     units[unit].get_kinetic_energy_mw_s());
+    }
+  }
+  wire::OrderHeader& order = *header.add_orders();
+  order.set_order_id(1);
+  order.set_version(header.version());
+  order.set_sheddable_mw(header.load_mw());
+  return header;
+}
+
+}  // namespace zomara

@@ -1,0 +1,178 @@
+#include "ops/supervisor/node_processes.hpp"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/core/error.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr Duration min_restart_delay = 100ms;
+constexpr Duration max_restart_delay = 5s;
+constexpr Duration healthy_uptime = 10s;
+constexpr std::size_t max_reported_failure_count = 20;
+
+}  // namespace
+
+void NodeProcesses::Node::send_signal(int signal) const {
+  if (process) {
+    process->signal_group(signal);
+  }
+}
+
+NodeProcesses::NodeProcesses(const HostConfig& config) : config_(config) {
+  for (const NodeId id : config.nodes) {
+    nodes_.try_emplace(id);
+  }
+}
+
+void NodeProcesses::start_all() {
+  {
+    const std::lock_guard lock(failures_mutex_);
+    failures_.clear();
+  }
+  // The store takes longest to become ready.
+  for (const Role role :
+       {Role::store, Role::plant, Role::bus, Role::coordinator, Role::concentrator, Role::relay}) {
+    for (auto& [id, node] : nodes_) {
+      if (id.role == role) {
+        const std::lock_guard lock(node.mutex);
+        start_process(id, node);
+      }
+    }
+  }
+}
+
+void NodeProcesses::stop_all(Duration timeout) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
+  for (auto& [id, node] : nodes_) {
+    const std::lock_guard lock(node.mutex);
+    node.state = State::stopped;
+    node.restart_delay = {};
+    if (node.process) {
+      node.process->request_stop();
+    }
+  }
+  for (auto& [id, node] : nodes_) {
+    const std::lock_guard lock(node.mutex);
+    if (node.process) {
+      node.process->wait_for_exit(deadline);
+    }
+    node.send_signal(SIGKILL);
+  }
+  for (auto& [id, node] : nodes_) {
+    const std::lock_guard lock(node.mutex);
+    node.process.reset();
+  }
+}
+
+void NodeProcesses::restart_failed_nodes() {
+  for (auto& [id, node] : nodes_) {
+    const std::lock_guard lock(node.mutex);
+    if (node.state != State::supervised) {
+      continue;
+    }
+    if (const auto status = node.process ? node.process->poll_exit_status() : std::nullopt) {
+      schedule_restart(id, node, *status);
+    } else if (!node.process && std::chrono::steady_clock::now() >= node.start_time) {
+      start_process(id, node);
+    }
+  }
+}
+
+void NodeProcesses::set_paused(NodeId id, bool is_paused) {
+  Node& node = nodes_.at(id);
+  const std::lock_guard lock(node.mutex);
+  node.is_paused = is_paused;
+  node.send_signal(is_paused ? SIGSTOP : SIGCONT);
+}
+
+void NodeProcesses::kill_node(NodeId id) {
+  Node& node = nodes_.at(id);
+  const std::lock_guard lock(node.mutex);
+  if (node.state != State::stopped) {
+    node.send_signal(SIGKILL);
+    node.state = State::killed;
+    node.is_paused = false;
+    ++node.kill_count;
+  }
+}
+
+std::uint64_t NodeProcesses::get_kill_count(NodeId id) {
+  Node& node = nodes_.at(id);
+  const std::lock_guard lock(node.mutex);
+  return node.kill_count;
+}
+
+bool NodeProcesses::reap_killed_node(NodeId id) {
+  Node& node = nodes_.at(id);
+  const std::lock_guard lock(node.mutex);
+  if (node.state == State::killed) {
+    node.process.reset();
+  }
+  return node.state == State::killed;
+}
+
+void NodeProcesses::restart_killed_node(NodeId id, std::uint64_t kill_count) {
+  Node& node = nodes_.at(id);
+  const std::lock_guard lock(node.mutex);
+  if (node.state == State::killed && node.kill_count == kill_count) {
+    start_process(id, node);
+  }
+}
+
+void NodeProcesses::report_failure(const std::string& message) {
+  spdlog::warn("{}", message);
+  const std::lock_guard lock(failures_mutex_);
+  if (failures_.size() < max_reported_failure_count) {
+    failures_.push_back(message);
+  }
+}
+
+HostUsage NodeProcesses::read_usage(bool includes_memory) {
+  HostUsage usage{.sent_byte_count = read_sent_byte_count()};
+  for (auto& [id, node] : nodes_) {
+    std::unique_lock lock(node.mutex);
+    if (node.process) {
+      const pid_t pid = node.process->get_pid();
+      lock.unlock();
+      usage.roles[id.role] += read_resource_usage(pid, includes_memory);
+    }
+  }
+  const std::lock_guard lock(failures_mutex_);
+  usage.failures = failures_;
+  return usage;
+}
+
+void NodeProcesses::start_process(NodeId id, Node& node) {
+  node.state = State::supervised;
+  node.start_time = std::chrono::steady_clock::now();
+  std::error_code ignored_error;  // A relay protects its feeder even without a disk.
+  std::filesystem::create_directories(config_.get_data_directory(id), ignored_error);
+  try {
+    node.process.emplace(
+        std::vector<std::string>{get_sibling_program(fmt::format("zomara-{}", to_string(id.role))),
+                                 config_.get_node_file(id)});
+  } catch (const InputError& error) {
+    // One node that cannot start must not stop the others.
+    report_failure(error.what());
+    node.start_time += max_restart_delay;
+  }
+  if (node.is_paused) {
+    node.send_signal(SIGSTOP);
+  }
+}
+
+void NodeProcesses::schedule_restart(NodeId id, Node& node, int exit_status) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  node.process.reset();
+  node.restart_delay = now - node.start_time > healthy_uptime ? 0s : 2 * node.restart_delay;
+  node.restart_delay = std::clamp(node.restart_delay, min_restart_delay, max_restart_delay);
+  node.start_time = now + node.restart_delay;
+  report_failure(fmt::format("{} exited with status {} and restarts in {} s", to_string(id),
+                             exit_status, to_seconds(node.restart_delay)));
+}
+
+}  // namespace zomara

@@ -1,1 +1,0 @@
-zomara_add_library(protection PUBLIC zomara::estimation zomara::protocol)

@@ -1,1 +1,0 @@
-zomara_add_library(relay PUBLIC zomara::protocol zomara::protection)

@@ -1,0 +1,106 @@
+#include "relay/daemon/disk_thread.hpp"
+
+#include <future>
+
+#include <spdlog/spdlog.h>
+
+#include "common/transport/scheduling.hpp"
+#include "relay/log/disk_writer.hpp"
+
+namespace zomara {
+
+DiskThread::DiskThread(const std::filesystem::path& data_directory,
+                       std::function<void()> notify_completion)
+    : path_(data_directory / relay_database_name),
+      notify_completion_(std::move(notify_completion)) {}
+
+DiskContents DiskThread::load_contents(Duration timeout) {
+  const auto promise = std::make_shared<std::promise<DiskContents>>();
+  std::future<DiskContents> future = promise->get_future();
+  worker_.post_task([this, promise] {
+    if (std::error_code error; std::filesystem::exists(path_, error)) {
+      access_database(
+          [&](RelayDatabase& database) { confirmed_contents_ = database.read_contents(); });
+    }
+    promise->set_value(confirmed_contents_);
+    set_thread_priority(ThreadPriority::background);
+    // Creating the file takes several syncs. Neither the start nor the first opening waits for
+    // them.
+    access_database([](RelayDatabase&) {});
+  });
+  if (future.wait_for(timeout) != std::future_status::ready) {
+    spdlog::error("{}: not read within {} s; protection starts without it", path_.string(),
+                  to_seconds(timeout));
+    return {};
+  }
+  return future.get();
+}
+
+void DiskThread::start_write(DiskWrite write) {
+  worker_.post_task([this, write = std::move(write)] {
+    const bool is_durable =
+        access_database([&](RelayDatabase& database) { database.write_changes(write); });
+    if (is_durable) {
+      apply_write(write, confirmed_contents_);
+      previous_failure_.clear();
+    }
+    completion_ = is_durable ? Completion::durable : Completion::failed;
+    notify_completion_();
+  });
+}
+
+std::optional<bool> DiskThread::take_completion() {
+  if (completion_ == Completion::none) {
+    return std::nullopt;
+  }
+  return completion_.exchange(Completion::none) == Completion::durable;
+}
+
+bool DiskThread::access_database(const std::function<void(RelayDatabase&)>& operation) {
+  try {
+    if (!database_) {
+      open_database();
+    }
+    operation(*database_);
+    return true;
+  } catch (const CorruptDatabaseError& error) {
+    log_failure(fmt::format("{}; renaming it to {}.corrupt", error.what(), relay_database_name));
+    database_.reset();
+    quarantine_files();
+  } catch (const std::runtime_error& error) {
+    log_failure(error.what());
+    database_.reset();
+  }
+  return false;
+}
+
+void DiskThread::open_database() {
+  std::filesystem::create_directories(path_.parent_path());
+  database_.emplace(path_);
+  check_disk_format(database_->read_contents());
+  if (needs_rewrite_) {
+    DiskWrite write;
+    for (const auto& [key, value] : confirmed_contents_) {
+      write.push_back({key, value});
+    }
+    database_->write_changes(write);
+    needs_rewrite_ = false;
+  }
+}
+
+void DiskThread::quarantine_files() {
+  for (const std::string suffix : {"-wal", ""}) {
+    std::error_code ignored_error;  // The next access finds the damage again.
+    std::filesystem::rename(path_.string() + suffix, path_.string() + ".corrupt" + suffix,
+                            ignored_error);
+  }
+  needs_rewrite_ = true;
+}
+
+void DiskThread::log_failure(const std::string& cause) {
+  if (std::exchange(previous_failure_, cause) != cause) {
+    spdlog::error("{}: {}; protection continues", path_.string(), cause);
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "common/core/time.hpp"
+#include "common/runtime/worker_thread.hpp"
+#include "relay/daemon/database.hpp"
+
+namespace zomara {
+
+inline constexpr const char* relay_database_name = "relay.sqlite";
+
+/// Does all of a relay's disk I/O on its own thread, so no state of the disk delays protection. A
+/// corrupt file is renamed and replaced. A file of an unknown version is left as it is, and every
+/// write then fails, which raises the relay's disk alarm.
+class DiskThread {
+ public:
+  /// `notify_completion` runs on the disk thread after each write.
+  DiskThread(const std::filesystem::path& data_directory, std::function<void()> notify_completion);
+
+  /// Call once, first. If the disk cannot be read within `timeout`, the result is empty: the relay
+  /// then recovers its openings from the breakers' counters, as after losing its disk.
+  DiskContents load_contents(Duration timeout);
+
+  void start_write(DiskWrite write);
+
+  /// Returns whether the write is durable, once, after it has finished.
+  std::optional<bool> take_completion();
+
+ private:
+  enum class Completion : std::uint8_t { none, durable, failed };
+
+  /// Opens the database if needed and calls `operation`. Returns false after any failure.
+  bool access_database(const std::function<void(RelayDatabase&)>& operation);
+  void open_database();
+  void quarantine_files();
+  void log_failure(const std::string& cause);
+
+  std::filesystem::path path_;
+  std::function<void()> notify_completion_;
+  std::atomic<Completion> completion_ = Completion::none;
+
+  // Only the worker uses these.
+  std::optional<RelayDatabase> database_;
+  DiskContents confirmed_contents_;  ///< Rewritten into the replacement of a corrupt file.
+  bool needs_rewrite_ = false;
+  std::string previous_failure_;
+
+  WorkerThread worker_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,227 @@
+#include "relay/daemon/relay_daemon.hpp"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/bus/subscriber.hpp"
+#include "common/protocol/routing.hpp"
+#include "common/runtime/daemon.hpp"
+#include "common/runtime/drop_reports.hpp"
+#include "common/runtime/periodic_timer.hpp"
+#include "common/transport/control_channel.hpp"
+#include "common/transport/scheduling.hpp"
+#include "relay/daemon/disk_thread.hpp"
+#include "relay/daemon/input_waiter.hpp"
+#include "relay/daemon/overload_control.hpp"
+#include "relay/daemon/report_sender.hpp"
+#include "relay/daemon/resident_memory.hpp"
+#include "relay/estimation/response_model.hpp"
+#include "relay/node/pause_detector.hpp"
+#include "relay/node/relay.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::size_t resident_heap_size = 384 << 10;
+constexpr Duration disk_load_timeout = 1s;
+constexpr SocketOptions socket_options{.receive_batch_size = 8};
+/// A flood of datagrams delays a sample by at most this many batches.
+constexpr int max_batches_per_iteration = 8;
+/// A relay that has tripped stays urgent this long, because its signals let others top up the cut.
+constexpr Duration urgency_hold_time = 300ms;
+
+static_assert(BusSubscriber::max_backlog_count * sample_period >= PauseDetector::min_pause,
+              "A stall that the relay does not treat as a pause must lose no sample");
+
+RelayConfig make_relay_config(const NodeConfig& config) {
+  return {.feeder = to_id<FeederId>(config.self.id.index),
+          .substation_feeders = config.substation_feeders,
+          .is_sheddable = config.is_sheddable,
+          .fallback_hz = config.fallback_hz,
+          .fallback_delay_s = config.fallback_delay_s,
+          .options = config.options,
+          .server_counts = config.server_counts};
+}
+
+RelayServices make_relay_services(const NodeConfig& config) {
+  RelayServices services;
+  services.verify_signature = [&config](SignatureKind kind, std::string_view payload,
+                                        std::string_view signature, std::uint32_t index) {
+    const auto peer = std::ranges::find(config.peers, NodeId{Role::coordinator, index}, &Peer::id);
+    return peer != config.peers.end() &&
+           verify_signature(kind, payload, signature, peer->public_key);
+  };
+  services.parse_model = [](const std::string& /*hash*/, std::string_view content) {
+    std::string error;
+    std::shared_ptr<const ResponseModel> model = parse_response_model(content, &error);
+    if (!model) {
+      spdlog::error("response model rejected: {}", error);
+    }
+    return model;
+  };
+  return services;
+}
+
+class RelayDaemon {
+ public:
+  RelayDaemon(const NodeConfig& config, const HostClock& clock)
+      : config_(config),
+        clock_(clock),
+        bus_(config),
+        control_(config, clock.get_now().grid, socket_options),
+        reports_(config, clock.get_now().grid, control_),
+        disk_(config.data_directory, InputWaiter::interrupt_wait),
+        relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
+               disk_.load_contents(disk_load_timeout)) {}
+
+  /// An unprivileged thread cannot regain a priority that it gave up. So the deferred class has its
+  /// own thread, and one thread at a time runs the relay.
+  void run_loop() {
+    WorkerThread deferred_thread;
+    deferred_thread.post_task([] { set_thread_priority(ThreadPriority::deferred); });
+    set_thread_priority(ThreadPriority::fleet);
+    while (!is_stop_requested()) {
+      if (wake_class_ == WakeClass::deferred) {
+        deferred_thread.run_task([this] { run_until_class_changes(); });
+      } else {
+        run_until_class_changes();
+      }
+    }
+  }
+
+ private:
+  void run_until_class_changes() {
+    const WakeClass wake_class = wake_class_;
+    InputWaiter waiter(bus_.join_wake_class(wake_class), control_.get_descriptor());
+    while (!is_stop_requested()) {
+      const Now wake_time = clock_.get_now();
+      handle_inputs(wake_time);
+      const bool is_urgent = relay_.is_urgent(wake_time);
+      update_wake_class(wake_time, is_urgent);
+      if (wake_class_ != wake_class) {
+        return;
+      }
+      if (is_socket_readable_) {
+        std::this_thread::yield();  // The real-time class would let a flood keep the core.
+        continue;
+      }
+      const GridTime next_time = bus_.get_last_read_time() + sample_period;
+      const bool may_batch = !is_urgent && wake_class == WakeClass::deferred;
+      waiter.wait_for_input(
+          bus_.defer_samples(may_batch ? overload_.get_batch_end(next_time) : next_time));
+    }
+  }
+
+  void update_wake_class(Now now, bool is_urgent) {
+    // With no tables the whole fleet is urgent, and must not starve the servers that would arm it.
+    if (is_urgent && relay_.has_fresh_table(now)) {
+      urgent_until_ = now.grid + urgency_hold_time;
+      wake_class_ = WakeClass::urgent;
+    } else if (now.grid >= urgent_until_ && !relay_.is_logging(now)) {
+      wake_class_ = WakeClass::deferred;
+    }
+  }
+
+  void handle_inputs(Now wake_time) {
+    overload_.record_lag(wake_time.grid, bus_.update_host_lag(wake_time.monotonic));
+    // Older samples precede messages, since a relay follows a notice only on its own evidence.
+    // The newest follows them, so that its decision uses the newest incident status.
+    while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
+    }
+    receive_messages();
+    while (read_sample()) {
+    }
+    if (const std::optional<bool> is_durable = disk_.take_completion()) {
+      const Now now = clock_.get_now();
+      relay_.handle_write_completion(now, *is_durable, output_);
+      perform_output(now);
+    }
+    const std::optional<GridTime> report_time = reports_.get_oldest_time();
+    if (report_time && overload_.get_batch_end(*report_time) <= bus_.get_last_read_time()) {
+      reports_.flush_reports(clock_.get_now());
+    }
+  }
+
+  void receive_messages() {
+    is_socket_readable_ |= InputWaiter::consume_socket_signal();
+    for (int batch = 0; is_socket_readable_ && batch < max_batches_per_iteration; ++batch) {
+      is_socket_readable_ = control_.receive_messages(
+          clock_.get_now(), [this](NodeId sender, const wire::Message& message) {
+            const Now now = clock_.get_now();
+            relay_.handle_message(now, sender, message, output_);
+            perform_output(now);
+          });
+    }
+  }
+
+  bool read_sample() {
+    const Now now = clock_.get_now();
+    const std::optional<Sample> sample = bus_.read_sample(now.grid);
+    if (!sample) {
+      return false;
+    }
+    relay_.handle_sample(now, *sample, output_);
+    if (drop_report_timer_.consume_expiry(now)) {
+      report_drops();
+    }
+    perform_output(now, output_.command && output_.command->expiry != command_expiry_);
+    return true;
+  }
+
+  void perform_output(Now now, bool is_sample_decision = false) {
+    if (!output_.messages.empty()) {
+      control_.send_messages(now, output_.messages);
+    }
+    if (output_.command) {
+      bus_.send_command(*output_.command, is_sample_decision);
+      command_expiry_ = output_.command->expiry;
+    }
+    if (output_.report && overload_.should_report(output_.report->report.sample_time)) {
+      reports_.queue_report(*output_.report);
+    }
+    if (output_.write) {
+      disk_.start_write(std::move(*output_.write));
+    }
+    output_.clear();
+  }
+
+  void report_drops() {
+    if (!control_.get_counters().has_drops() && !reports_.get_counters().has_drops()) {
+      return;
+    }
+    CounterTotals totals;
+    control_.get_counters().add_drops_to(totals);
+    reports_.get_counters().add_drops_to(totals);
+    const ConcentratorPair concentrators = get_concentrators(
+        config_.substation_feeders.front(), config_.server_counts.concentrator_count);
+    append_drop_report(totals, concentrators.front(), output_.messages);
+  }
+
+  const NodeConfig& config_;
+  const HostClock& clock_;
+  BusSubscriber bus_;
+  ControlChannel control_;
+  ReportSender reports_;
+  DiskThread disk_;
+  Relay relay_;
+  RelayOutput output_;
+  PeriodicTimer drop_report_timer_{drop_report_period};
+  OverloadControl overload_{config_.self.id.index};
+  GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
+  WakeClass wake_class_ = WakeClass::deferred;
+  GridTime urgent_until_;
+  bool is_socket_readable_ = false;
+};
+
+}  // namespace
+
+void serve_relay(const NodeConfig& config) {
+  make_memory_resident(resident_heap_size);
+  const HostClock clock(config.runtime_directory);
+  if (wait_for_sample_clock(clock)) {
+    RelayDaemon(config, clock).run_loop();
+  }
+}
+
+}  // namespace zomara

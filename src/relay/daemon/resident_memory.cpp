@@ -1,0 +1,21 @@
+#include "relay/daemon/resident_memory.hpp"
+
+#include <malloc.h>
+#include <sys/mman.h>
+
+#include <cstring>
+#include <memory>
+
+namespace zomara {
+
+void make_memory_resident(std::size_t heap_size) {
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_MMAP_MAX, 0);
+  // The first thread to start, the disk's, gets its own arena. Later ones share the resident heap.
+  mallopt(M_ARENA_MAX, 2);
+  const auto reserve = std::make_unique_for_overwrite<char[]>(heap_size);
+  explicit_bzero(reserve.get(), heap_size);
+  mlockall(MCL_CURRENT);
+}
+
+}  // namespace zomara

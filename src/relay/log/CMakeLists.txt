@@ -1,0 +1,1 @@
+zomara_add_library(relay_log PUBLIC zomara::decision)

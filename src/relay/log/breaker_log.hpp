@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "common/core/process_bus.hpp"
+#include "common/protocol/field.pb.h"
+#include "relay/log/disk_writer.hpp"
+
+namespace zomara {
+
+/// One relay's log of one breaker: its own or a neighbour's. Each operation count up to the
+/// breaker's counter is either committed in the store, or is written, sent and resent from here.
+class BreakerLog {
+ public:
+  /// Counts found by comparison are logged this many at a time.
+  static constexpr std::uint32_t recovery_window = 16;
+  /// Further openings lose their details, but the counter still recovers them.
+  static constexpr std::size_t max_entry_count = 256;
+
+  static constexpr Duration first_resend_interval = 100ms;
+  static constexpr Duration max_resend_interval = 800ms;
+  /// Deleting acknowledged records is not urgent, and waits until the incident is over.
+  static constexpr Duration max_cleanup_delay = 30s;
+
+  /// `reporter` is the relay. It sends an opening once `write_delay` has passed unacknowledged.
+  BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay, const DiskContents& disk,
+             DiskWriter& writer);
+
+  /// `record` has its operation count and the details that the relay knows.
+  void add_opening(MonotonicTime now, wire::LogRecord record);
+
+  /// Adds a record without details for each count up to `operation_count` that has none, and
+  /// drops the unwritten records above it.
+  void set_operation_count(MonotonicTime now, std::uint32_t operation_count);
+
+  /// No record is written while the counter is unsaved. After a roll-back, its key would be reused.
+  void set_counter_saved(bool is_saved) { is_counter_saved_ = is_saved; }
+
+  bool is_write_due(MonotonicTime now) const;
+
+  /// Stages every unwritten record if `starts_write`, and appends each synced record that is due to
+  /// be sent to `records`.
+  void advance_entries(MonotonicTime now, bool starts_write, DiskWriter& writer,
+                       std::vector<const wire::LogRecord*>& records);
+
+  void handle_acknowledgement(MonotonicTime now, const wire::LogKey& key, DiskWriter& writer);
+
+  /// True if every counted opening is on this disk or committed, so the relay may report it.
+  bool is_synced() const;
+
+  /// True while a record is being written, or is in its first few transmissions.
+  bool has_active_record() const;
+
+  bool has_entries() const { return !entries_.empty(); }
+
+ private:
+  enum class Stage : std::uint8_t { waiting, writing, synced, committed };
+
+  struct Entry {
+    wire::LogRecord record;
+    Stage stage = Stage::waiting;
+    MonotonicTime due_time = MonotonicTime::min();  ///< Of the write or the next transmission.
+    Duration resend_interval = first_resend_interval;
+  };
+
+  std::string get_record_prefix() const;
+  std::string get_record_key(std::uint32_t operation_count) const;
+  std::string get_committed_key() const;
+
+  FeederId feeder_;
+  FeederId reporter_;
+  Duration write_delay_;
+  bool is_counter_saved_ = true;
+  std::uint32_t operation_count_ = 0;
+  std::uint32_t committed_count_ = 0;       ///< The store holds every count up to this one.
+  std::map<std::uint32_t, Entry> entries_;  ///< By operation count, above `committed_count_`.
+};
+
+}  // namespace zomara

@@ -1,0 +1,71 @@
+#include "relay/log/command_tracker.hpp"
+
+#include <algorithm>
+
+#include "common/protocol/log_limits.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr Duration max_command_lifetime = 1s;
+/// Two samples. A breaker that a later repeat opened could already have been replaced.
+constexpr Duration repeat_duration = 50ms;
+
+wire::OpeningCause to_cause(TripMode mode) {
+  if (mode == TripMode::operator_command) {
+    return wire::CAUSE_OPERATOR;
+  }
+  return mode == TripMode::adaptive ? wire::CAUSE_ADAPTIVE : wire::CAUSE_FALLBACK;
+}
+
+}  // namespace
+
+void CommandTracker::add_command(GridTime now, const TripDecision& decision) {
+  if (!outstanding_ || outstanding_->decision.command.operation != decision.command.operation) {
+    outstanding_ = {decision, now, decision.command.expiry + max_travel_time};
+  }
+}
+
+wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count) const {
+  wire::LogRecord record;
+  if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
+      outstanding_->decision.command.operation_count != previous_count) {
+    record.set_cause(may_have_inherited_command_ ? wire::CAUSE_UNKNOWN : wire::CAUSE_EXTERNAL);
+    return record;
+  }
+  const TripDecision& decision = outstanding_->decision;
+  record.set_cause(to_cause(decision.command.mode));
+  record.set_command_ns(to_nanoseconds(outstanding_->command_time));
+  record.set_table_version(to_index(decision.command.table_version));
+  if (decision.estimate_mw) {
+    record.set_estimate_mw(static_cast<float>(*decision.estimate_mw));
+  }
+  if (decision.onset) {
+    record.set_onset_ns(to_nanoseconds(*decision.onset));
+  }
+  return record;
+}
+
+std::optional<BreakerCommand> CommandTracker::get_unexpired_trip(GridTime now) const {
+  if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
+      now >= std::min(outstanding_->decision.command.expiry,
+                      outstanding_->command_time + repeat_duration)) {
+    return std::nullopt;
+  }
+  return outstanding_->decision.command;
+}
+
+void CommandTracker::observe_breaker(GridTime sample_time, const BreakerState& state) {
+  first_sample_time_ = first_sample_time_.value_or(sample_time);
+  may_have_inherited_command_ = sample_time - *first_sample_time_ < max_command_lifetime;
+  if (state != state_) {
+    state_ = state;
+    outstanding_.reset();
+    is_breaker_stuck_ = false;
+  } else if (outstanding_ && sample_time > outstanding_->timeout) {
+    outstanding_.reset();
+    is_breaker_stuck_ = true;
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "common/core/process_bus.hpp"
+#include "common/protocol/field.pb.h"
+#include "relay/decision/protection.hpp"
+
+namespace zomara {
+
+/// Matches a relay's commands with the movements of its breaker. That gives each opening its
+/// cause, and detects a stuck breaker.
+class CommandTracker {
+ public:
+  /// A repeat of the outstanding command keeps the first one's time and details.
+  void add_command(GridTime now, const TripDecision& decision);
+
+  /// Returns the cause and details of an opening from `previous_count`, first seen in the present
+  /// sample. Call it before `observe_breaker` for that sample.
+  wire::LogRecord describe_opening(std::uint32_t previous_count) const;
+
+  void observe_breaker(GridTime sample_time, const BreakerState& state);
+
+  /// The outstanding trip command, to repeat in case the process bus lost it. It keeps its expiry,
+  /// so a stuck breaker that frees later adds no late cut.
+  std::optional<BreakerCommand> get_unexpired_trip(GridTime now) const;
+
+  /// True from a command that had no effect until the breaker next moves.
+  bool is_breaker_stuck() const { return is_breaker_stuck_; }
+
+ private:
+  struct OutstandingCommand {
+    TripDecision decision;
+    GridTime command_time;
+    GridTime timeout;
+  };
+
+  std::optional<GridTime> first_sample_time_;
+  bool may_have_inherited_command_ = true;  ///< From the process that ran before a restart.
+  bool is_breaker_stuck_ = false;
+  BreakerState state_;
+  std::optional<OutstandingCommand> outstanding_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,155 @@
+#include "relay/log/event_log.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "common/core/prefetch.hpp"
+#include "common/protocol/log_limits.hpp"
+#include "common/protocol/report.hpp"
+
+namespace zomara {
+namespace {
+
+/// After a longer gap between samples, the time of an opening is unknown.
+constexpr Duration max_timing_gap = 100ms;
+
+/// Neighbours log an opening in turn, by their `distance` after the breaker in a ring. The
+/// acknowledgement reaches the whole substation, so normally at most one of them writes. The gaps
+/// grow, because an acknowledgement is also late under overload, which further writes would worsen.
+Duration get_write_delay(std::size_t distance) {
+  constexpr std::array delays = {0ms, 100ms, 200ms, 500ms, 900ms, 1200ms};
+  return delays[std::min(distance, delays.size() - 1)];
+}
+
+}  // namespace
+
+RelayEventLog::RelayEventLog(const std::vector<FeederId>& substation_feeders,
+                             std::uint32_t breaker_index, const DiskContents& disk,
+                             DiskWriter& writer)
+    : breaker_index_(breaker_index) {
+  const std::size_t count = substation_feeders.size();
+  logs_.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    logs_.emplace_back(substation_feeders[index], substation_feeders[breaker_index],
+                       get_write_delay((breaker_index + count - index) % count), disk, writer);
+  }
+}
+
+void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
+                                     const CommandTracker& commands, double load_mw) {
+  prefetch_range(states_);
+  const bool is_first_sample = states_.empty();
+  const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
+  read_time_ = sample.time;
+  states_.resize(logs_.size());
+  if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
+    for (std::size_t index = 0; index < logs_.size(); ++index) {
+      logs_[index].set_counter_saved((unsaved_counters_ >> index & 1) == 0);
+    }
+  }
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    const std::uint32_t previous_count = states_[index].operation_count;
+    states_[index] = sample.breakers[index];
+    const std::uint32_t count = states_[index].operation_count;
+    if (count == previous_count && !is_first_sample) {
+      continue;
+    }
+    if (count == previous_count + 1 && !is_first_sample) {
+      wire::LogRecord record;
+      if (index == breaker_index_) {
+        record = commands.describe_opening(previous_count);
+        record.set_load_mw(static_cast<float>(load_mw));
+      }
+      if (is_continuous) {
+        record.set_opened_ns(to_nanoseconds(sample.time));
+      }
+      record.set_operation_count(count);
+      logs_[index].add_opening(now, std::move(record));
+    }
+    logs_[index].set_operation_count(now, count);
+    has_entries_ = true;
+  }
+}
+
+void RelayEventLog::advance_entries(MonotonicTime now, DiskWriter& writer,
+                                    const ConcentratorPair& concentrators, Outbox& outbox) {
+  if (!has_entries_) {
+    return;
+  }
+  has_entries_ = false;
+  // Records that are not yet due share the sync of one that is.
+  const bool starts_write =
+      std::ranges::any_of(logs_, [&](const BreakerLog& log) { return log.is_write_due(now); });
+  std::vector<const wire::LogRecord*> records;
+  for (BreakerLog& log : logs_) {
+    log.advance_entries(now, starts_write, writer, records);
+    has_entries_ |= log.has_entries();
+  }
+  for (std::size_t first = 0; first < records.size(); first += max_records_per_append) {
+    auto message = std::make_shared<wire::Message>();
+    const std::size_t end = std::min(first + max_records_per_append, records.size());
+    for (std::size_t index = first; index < end; ++index) {
+      *message->mutable_log_append()->add_records() = *records[index];
+    }
+    send_to_each(concentrators, message, outbox);
+  }
+  // Until the store acknowledges it, only the few neighbours that have logged a failed relay's
+  // opening can report its breaker, and their regular turns are too rare for a fresh view.
+  if (std::ranges::any_of(
+          records, [](const auto* record) { return record->feeder() != record->reporter(); })) {
+    send_to_each(concentrators, make_status(), outbox);
+  }
+}
+
+void RelayEventLog::handle_acknowledgement(MonotonicTime now,
+                                           const wire::LogAcknowledgement& acknowledgement,
+                                           DiskWriter& writer) {
+  if (states_.empty()) {
+    return;
+  }
+  for (const wire::LogKey& key : acknowledgement.keys()) {
+    for (BreakerLog& log : logs_) {
+      log.handle_acknowledgement(now, key, writer);
+    }
+  }
+}
+
+bool RelayEventLog::has_active_record() const {
+  return has_entries_ && std::ranges::any_of(logs_, &BreakerLog::has_active_record);
+}
+
+std::optional<BreakerState> RelayEventLog::get_synced_state(std::size_t breaker_index) const {
+  if (states_.empty() || (has_entries_ && !logs_[breaker_index].is_synced())) {
+    return std::nullopt;
+  }
+  return states_[breaker_index];
+}
+
+std::optional<std::uint16_t> RelayEventLog::count_synced_movements() const {
+  if (states_.empty() || (has_entries_ && !std::ranges::all_of(logs_, &BreakerLog::is_synced))) {
+    return std::nullopt;
+  }
+  std::uint16_t movement_count = 0;
+  for (const BreakerState& state : states_) {
+    movement_count += count_movements(state);
+  }
+  return movement_count;
+}
+
+std::shared_ptr<const wire::Message> RelayEventLog::make_status() const {
+  auto message = std::make_shared<wire::Message>();
+  wire::RelayStatus& status = *message->mutable_relay_status();
+  status.set_read_ns(to_nanoseconds(read_time_));
+  status.mutable_operation_counts()->Resize(static_cast<int>(logs_.size()), 0);
+  for (int index = 0; index < status.operation_counts_size(); ++index) {
+    if (const std::optional<BreakerState> state = get_synced_state(index)) {
+      status.set_synced_mask(status.synced_mask() | std::uint64_t{1} << index);
+      status.set_open_mask(status.open_mask() | std::uint64_t{state->is_open} << index);
+      status.set_operation_counts(index, state->operation_count);
+    }
+  }
+  return message;
+}
+
+}  // namespace zomara

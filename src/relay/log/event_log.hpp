@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/protocol/outbox.hpp"
+#include "common/protocol/routing.hpp"
+#include "relay/log/breaker_log.hpp"
+#include "relay/log/command_tracker.hpp"
+
+namespace zomara {
+
+/// A relay's write-ahead log of the openings in its substation; see docs/event-log.md. Every
+/// breaker position that the relay reports comes from here, and only once it is synced.
+class RelayEventLog {
+ public:
+  RelayEventLog(const std::vector<FeederId>& substation_feeders, std::uint32_t breaker_index,
+                const DiskContents& disk, DiskWriter& writer);
+
+  /// Finds openings by comparing operation counts. `load_mw` is the relay's own filtered load.
+  void observe_breakers(MonotonicTime now, const Sample& sample, const CommandTracker& commands,
+                        double load_mw);
+
+  /// Stages due writes, and sends the synced records that are due.
+  void advance_entries(MonotonicTime now, DiskWriter& writer, const ConcentratorPair& concentrators,
+                       Outbox& outbox);
+
+  void handle_acknowledgement(MonotonicTime now, const wire::LogAcknowledgement& acknowledgement,
+                              DiskWriter& writer);
+
+  /// `BreakerLog::has_active_record` for any breaker.
+  bool has_active_record() const;
+
+  /// Returns nothing before the first sample, or while the breaker has an unsynced opening.
+  std::optional<BreakerState> get_synced_state(std::size_t breaker_index) const;
+  /// Returns `Report::movement_count`.
+  std::optional<std::uint16_t> count_synced_movements() const;
+
+  /// Returns a `RelayStatus` for the last sample.
+  std::shared_ptr<const wire::Message> make_status() const;
+
+ private:
+  std::uint32_t breaker_index_;
+  bool has_entries_ = true;
+  GridTime read_time_;
+  std::uint64_t unsaved_counters_ = 0;
+  std::vector<BreakerState> states_;  ///< By breaker index; empty before the first sample.
+  std::vector<BreakerLog> logs_;      ///< By breaker index.
+};
+
+}  // namespace zomara

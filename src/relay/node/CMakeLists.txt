@@ -1,0 +1,1 @@
+zomara_add_library(relay PUBLIC zomara::relay_log zomara::decision)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/core/ids.hpp"
+#include "common/core/options.hpp"
+#include "common/protocol/keys.hpp"
+
+namespace zomara {
+
+class ResponseModel;
+
+struct RelayConfig {
+  FeederId feeder{};
+  std::vector<FeederId> substation_feeders;  ///< In breaker order; contains `feeder`.
+  bool is_sheddable = true;
+  std::optional<double> fallback_hz;
+  double fallback_delay_s = 0;
+  SystemOptions options;
+  ServerCounts server_counts;
+};
+
+/// Pure but expensive functions. The driver supplies them, so a study can memoize them.
+struct RelayServices {
+  /// `coordinator_index` is below `ServerCounts::coordinator_count`.
+  std::function<bool(SignatureKind kind, std::string_view payload, std::string_view signature,
+                     std::uint32_t coordinator_index)>
+      verify_signature;
+
+  /// `parse_response_model(content)`. `hash` is the verified hash of `content`.
+  std::function<std::shared_ptr<const ResponseModel>(const std::string& hash,
+                                                     std::string_view content)>
+      parse_model;
+};
+
+}  // namespace zomara

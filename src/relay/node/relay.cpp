@@ -1,0 +1,361 @@
+#include "relay/node/relay.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "common/core/error.hpp"
+#include "common/core/steady_monitor.hpp"
+#include "relay/decision/protection.hpp"
+#include "relay/log/event_log.hpp"
+#include "relay/node/load_filter.hpp"
+#include "relay/node/model_fetcher.hpp"
+#include "relay/node/operator_block.hpp"
+#include "relay/node/pause_detector.hpp"
+#include "relay/node/switch_order.hpp"
+#include "relay/node/table_holder.hpp"
+
+#include "common/core/prefetch.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr std::int64_t samples_per_status = 15;
+
+std::uint32_t find_breaker_index(const RelayConfig& config) {
+  const std::vector<FeederId>& feeders = config.substation_feeders;
+  const auto position = std::find(feeders.begin(), feeders.end(), config.feeder);
+  if (position == feeders.end() || feeders.size() > max_feeders_per_substation) {
+    throw InputError("substation_feeders must list feeder {} and have at most {} entries",
+                     to_index(config.feeder), max_feeders_per_substation);
+  }
+  return position - feeders.begin();
+}
+
+ProtectionSettings make_protection_settings(const RelayConfig& config) {
+  ProtectionSettings settings{.feeder = config.feeder,
+                              .breaker_index = find_breaker_index(config),
+                              .is_sheddable = config.is_sheddable,
+                              .options = config.options};
+  if (config.fallback_hz) {
+    settings.fixed_stage = FixedStage{*config.fallback_hz, config.fallback_delay_s};
+  }
+  return settings;
+}
+
+template <typename Integer>
+Integer to_saturated_milliseconds(Duration duration) {
+  return std::clamp<std::int64_t>(duration / 1ms, 0, std::numeric_limits<Integer>::max());
+}
+
+/// A concentrator rejects NaN, and a relay with a failed sensor must still deliver its alarm.
+float to_finite_float(double value) {
+  return std::abs(value) < 1e9 ? static_cast<float>(value) : 0;
+}
+
+}  // namespace
+
+class Relay::Implementation {
+ public:
+  Implementation(RelayConfig config, RelayServices services, BootId boot_id,
+                 const DiskContents& disk)
+      : config_(std::move(config)),
+        services_(std::move(services)),
+        boot_id_(boot_id),
+        breaker_index_(find_breaker_index(config_)),
+        status_offset_(breaker_index_ * samples_per_status /
+                       std::ssize(config_.substation_feeders)),
+        concentrators_(get_concentrators(config_.substation_feeders.front(),
+                                         config_.server_counts.concentrator_count)),
+        protection_(make_protection_settings(config_)),
+        table_(boot_id),
+        load_filter_(config_.options.nominal_hz),
+        steady_monitor_(config_.options),
+        event_log_(config_.substation_feeders, breaker_index_, disk, disk_writer_),
+        block_(disk) {
+    check_disk_format(disk);
+  }
+
+  void handle_sample(Now now, const Sample& sample, RelayOutput& output) {
+    counters_.pauses += pause_detector_.detect_pause(now) ? 1 : 0;
+    if (sample.time <= sample_time_ || pause_detector_.is_stale(sample.time) ||
+        sample.breakers.size() != config_.substation_feeders.size()) {
+      ++counters_.discarded_samples;
+      return;
+    }
+    sample_time_ = sample.time;
+    breaker_ = sample.breakers[breaker_index_];
+    event_log_.observe_breakers(now.monotonic, sample, commands_, load_filter_.get_load_mw());
+    commands_.observe_breaker(sample.time, breaker_);
+    output.command = commands_.get_unexpired_trip(now.grid);
+
+    ProtectionOutput decision;
+    protection_.handle_sample(now, sample, decision);
+    apply_decision(now, decision, output);
+
+    load_filter_.add_sample(sample, breaker_.is_open);
+    steady_monitor_.add_sample(sample.time, sample.frequency_hz, sample.frequency_hz);
+    advance_log(now, output);
+    model_fetcher_.request_chunks(now.monotonic, concentrators_, output.messages);
+
+    const NodeId destination = get_report_destination(concentrators_, breaker_index_, sample.time);
+    output.report = {destination, make_report(now, sample)};
+    send_status(sample.time, output);
+  }
+
+  void handle_message(Now now, NodeId sender, const wire::Message& message, RelayOutput& output) {
+    counters_.pauses += pause_detector_.detect_pause(now) ? 1 : 0;
+    if (sender.role != Role::concentrator || !dispatch_message(now, message, output)) {
+      ++counters_.rejected_messages;
+    }
+  }
+
+  void handle_write_completion(Now now, bool is_durable, RelayOutput& output) {
+    counters_.failed_writes += is_durable ? 0 : 1;
+    disk_writer_.complete_write(now.monotonic, is_durable);
+    advance_log(now, output);
+  }
+
+  bool has_fresh_table(Now now) const {
+    return table_.is_fresh(now.monotonic) && (has_model_ || !needs_model_);
+  }
+
+  bool is_urgent(Now now) const { return protection_.is_urgent(now); }
+
+  bool is_logging(Now now) const {
+    return event_log_.has_active_record() && !disk_writer_.has_alarm(now.monotonic);
+  }
+
+  const RelayCounters& get_counters() const { return counters_; }
+
+ private:
+  /// This and the handlers that it calls return false for an invalid message.
+  bool dispatch_message(Now now, const wire::Message& message, RelayOutput& output) {
+    switch (message.body_case()) {
+      case wire::Message::kIncidentStatus:
+        if (!pause_detector_.is_draining(now)) {
+          ProtectionOutput decision;
+          protection_.handle_status(now, message.incident_status(), decision);
+          apply_decision(now, decision, output);
+        }
+        return true;
+      case wire::Message::kLogAcknowledgement:
+        event_log_.handle_acknowledgement(now.monotonic, message.log_acknowledgement(),
+                                          disk_writer_);
+        return true;
+      case wire::Message::kTableSlice:
+        return handle_slice(now, message.table_slice());
+      case wire::Message::kModelChunk:
+        return handle_chunk(message.model_chunk());
+      case wire::Message::kSwitchOrder:
+        return handle_switch_order(now, message.switch_order(), output);
+      default:
+        return false;
+    }
+  }
+
+  template <typename Signed>
+  bool is_signed(SignatureKind kind, const std::string& payload, const Signed& message) const {
+    return message.coordinator() < config_.server_counts.coordinator_count &&
+           services_.verify_signature(kind, payload, message.signature(), message.coordinator());
+  }
+
+  bool handle_slice(Now now, const wire::SignedTableSlice& message) {
+    if (!slice_signature_.empty() && message.signature() == slice_signature_) {
+      return true;  // The other concentrator's copy.
+    }
+    if (!slice_.ParseFromString(message.slice())) {
+      return false;
+    }
+    if (!table_.is_newer(now.monotonic, slice_.header())) {
+      return true;
+    }
+    const wire::TableRow* row = find_valid_row(slice_, config_.feeder);
+    if (row == nullptr || !is_signed(SignatureKind::table_slice, message.slice(), message)) {
+      return false;
+    }
+    slice_signature_ = message.signature();
+    block_.set_expiry(now, to_grid_time(row->blocked_until_ns()), disk_writer_);
+    needs_model_ = config_.options.scheme == Scheme::adaptive && !slice_.model_hash().empty();
+    if (needs_model_) {
+      model_fetcher_.set_hash(slice_.model_hash());
+    }
+    if (table_.accept_table(now.monotonic, slice_.header(), *row)) {
+      protection_.set_table(std::make_shared<wire::TableHeader>(slice_.header()), *row,
+                            table_.get_expiry());
+    }
+    return true;
+  }
+
+  bool handle_chunk(const wire::ModelChunk& chunk) {
+    if (const std::optional<std::string> content = model_fetcher_.add_chunk(chunk)) {
+      std::shared_ptr<const ResponseModel> model = services_.parse_model(chunk.hash(), *content);
+      if (!model) {
+        return false;
+      }
+      protection_.set_model(std::move(model));
+      has_model_ = true;
+    }
+    return true;
+  }
+
+  bool handle_switch_order(Now now, const wire::SignedSwitchOrder& message, RelayOutput& output) {
+    wire::SwitchOrder order;
+    if (!order.ParseFromString(message.order()) || order.feeder() != to_index(config_.feeder) ||
+        !is_signed(SignatureKind::switch_order, message.order(), message)) {
+      return false;
+    }
+    if (order.is_close() != breaker_.is_open) {
+      return true;  // A repeat of an order that was carried out.
+    }
+    const SwitchConditions conditions{
+        .sample_time = sample_time_,
+        .breaker = breaker_,
+        .steady_since = steady_monitor_.get_steady_since(now.grid),
+        .has_incident = protection_.has_incident(),
+        .is_sizing_loss = protection_.is_sizing_loss(),
+        .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid)};
+    if (const auto command = make_switch_command(now.grid, order, conditions)) {
+      ProtectionOutput decision{.trip = TripDecision{.command = *command}};
+      if (!order.is_close()) {
+        protection_.handle_operator_opening(now, decision);
+      }
+      apply_decision(now, decision, output);
+    } else {
+      ++counters_.refused_switch_orders;
+    }
+    return true;
+  }
+
+  void apply_decision(Now now, const ProtectionOutput& decision, RelayOutput& output) {
+    if (decision.signal) {
+      send_to_each(concentrators_, decision.signal, output.messages);
+    }
+    // An adaptive trip follows the ranking, in which a block takes effect for the fleet at once.
+    if (decision.trip &&
+        !(decision.trip->command.mode == TripMode::fallback && block_.is_active(now.grid))) {
+      issue_command(now, *decision.trip, output);
+    }
+    announce_reopening(output);
+  }
+
+  /// A view waits for a reclosed breaker that is opening again. A repeat of the trip command also
+  /// repeats this message.
+  void announce_reopening(RelayOutput& output) const {
+    if (output.command && breaker_.operation_count > 0) {
+      auto message = std::make_shared<wire::Message>();
+      message->mutable_relay_status()->set_is_reopening(true);
+      send_to_each(concentrators_, message, output.messages);
+    }
+  }
+
+  void issue_command(Now now, const TripDecision& decision, RelayOutput& output) {
+    output.command = decision.command;
+    commands_.add_command(now.grid, decision);
+  }
+
+  /// A substation's relays take evenly spaced turns, and alternate between its concentrators.
+  void send_status(GridTime sample_time, RelayOutput& output) const {
+    const std::int64_t sample_index =
+        sample_time.time_since_epoch() / sample_period - status_offset_;
+    if (sample_index % samples_per_status == 0) {
+      const std::size_t turn = sample_index / samples_per_status + breaker_index_;
+      output.messages.push_back({concentrators_[turn % 2], event_log_.make_status()});
+    }
+  }
+
+  void advance_log(Now now, RelayOutput& output) {
+    event_log_.advance_entries(now.monotonic, disk_writer_, concentrators_, output.messages);
+    disk_writer_.start_write(now.monotonic, output.write);
+  }
+
+  std::uint8_t get_alarms(Now now) const {
+    const bool is_sensor_healthy = protection_.get_sensor_health() == SensorHealth::healthy;
+    return (is_sensor_healthy ? wire::RELAY_ALARM_NONE : wire::RELAY_ALARM_SENSOR) |
+           (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK
+                                                  : wire::RELAY_ALARM_NONE) |
+           (commands_.is_breaker_stuck() ? wire::RELAY_ALARM_BREAKER_STUCK
+                                         : wire::RELAY_ALARM_NONE);
+  }
+
+  Report make_report(Now now, const Sample& sample) const {
+    const double load_mw = load_filter_.get_load_mw();
+    const GridTime steady_since =
+        steady_monitor_.get_steady_since(sample.time).value_or(sample.time);
+    return {
+        .sample_time = sample.time,
+        .boot_id = boot_id_,
+        .monotonic_time = now.monotonic - std::max(now.grid - sample.time, Duration{}),
+        .table_version = table_.get_version(),
+        .feeder = config_.feeder,
+        .table_age_ms = to_saturated_milliseconds<std::uint32_t>(table_.get_age(now.monotonic)),
+        .frequency_hz = to_finite_float(sample.frequency_hz),
+        .voltage_pu = to_finite_float(sample.voltage_pu),
+        .load_mw = to_finite_float(load_mw),
+        .sampled_load_mw = to_finite_float(breaker_.is_open ? load_mw : sample.load_mw),
+        .breaker = event_log_.get_synced_state(breaker_index_),
+        .movement_count = event_log_.count_synced_movements(),
+        .steady_ms = to_saturated_milliseconds<std::uint16_t>(sample.time - steady_since),
+        .is_adaptive = has_fresh_table(now) && config_.options.scheme != Scheme::fixed_stages,
+        .alarms = get_alarms(now),
+    };
+  }
+
+  RelayConfig config_;
+  RelayServices services_;
+  BootId boot_id_;
+  std::uint32_t breaker_index_;
+  std::int64_t status_offset_;  ///< In samples.
+  ConcentratorPair concentrators_;
+  GridTime sample_time_ = GridTime::min();
+  BreakerState breaker_;
+
+  PauseDetector pause_detector_;
+  Protection protection_;
+  TableHolder table_;
+  bool needs_model_ = false;
+  bool has_model_ = false;
+  LoadFilter load_filter_;
+  SteadyMonitor steady_monitor_;
+  CommandTracker commands_;
+  DiskWriter disk_writer_;
+  RelayEventLog event_log_;
+  ModelFetcher model_fetcher_;
+  OperatorBlock block_;
+  RelayCounters counters_;
+
+  wire::TableSlice slice_;  ///< Reused, so that parsing a table allocates nothing.
+  std::string slice_signature_;
+};
+
+Relay::Relay(RelayConfig config, RelayServices services, BootId boot_id, const DiskContents& disk)
+    : implementation_(std::make_unique<Implementation>(std::move(config), std::move(services),
+                                                       boot_id, disk)) {}
+
+Relay::Relay(Relay&&) noexcept = default;
+Relay& Relay::operator=(Relay&&) noexcept = default;
+Relay::~Relay() = default;
+
+void Relay::handle_sample(Now now, const Sample& sample, RelayOutput& output) {
+  prefetch_object(*implementation_);
+  implementation_->handle_sample(now, sample, output);
+}
+
+void Relay::handle_message(Now now, NodeId sender, const wire::Message& message,
+                           RelayOutput& output) {
+  implementation_->handle_message(now, sender, message, output);
+}
+
+void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& output) {
+  implementation_->handle_write_completion(now, is_durable, output);
+}
+
+bool Relay::has_fresh_table(Now now) const { return implementation_->has_fresh_table(now); }
+
+bool Relay::is_urgent(Now now) const { return implementation_->is_urgent(now); }
+
+bool Relay::is_logging(Now now) const { return implementation_->is_logging(now); }
+
+const RelayCounters& Relay::get_counters() const { return implementation_->get_counters(); }
+
+}  // namespace zomara

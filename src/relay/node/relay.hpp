@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "common/core/process_bus.hpp"
+#include "common/protocol/outbox.hpp"
+#include "common/protocol/report.hpp"
+#include "relay/log/disk.hpp"
+#include "relay/node/config.hpp"
+
+namespace zomara {
+
+struct OutgoingReport {
+  NodeId destination;
+  Report report;
+};
+
+/// The driver performs the members in this order and clears them after every call.
+struct RelayOutput {
+  Outbox messages;  ///< First, because a shed notice precedes its trip command.
+  std::optional<BreakerCommand> command;
+  std::optional<OutgoingReport> report;
+  /// Must not block the caller. The driver answers with `handle_write_completion`, and the relay
+  /// starts no other write before that.
+  std::optional<DiskWrite> write;
+
+  void clear() {
+    messages.clear();
+    command.reset();
+    report.reset();
+    write.reset();
+  }
+};
+
+struct RelayCounters {
+  std::uint64_t rejected_messages = 0;  ///< Wrong sender, type, signature or value.
+  std::uint64_t discarded_samples = 0;  ///< Stale, repeated or malformed.
+  std::uint64_t pauses = 0;
+  std::uint64_t refused_switch_orders = 0;
+  std::uint64_t failed_writes = 0;
+};
+
+/// One feeder's relay. It does no I/O and needs no timer: samples drive it.
+class Relay {
+ public:
+  /// Throws `InputError` if `disk` has an unknown format version.
+  Relay(RelayConfig config, RelayServices services, BootId boot_id, const DiskContents& disk);
+  Relay(Relay&&) noexcept;
+  Relay& operator=(Relay&&) noexcept;
+  ~Relay();
+
+  /// `now.grid` is the current time, not `sample.time`: their difference reveals a pause.
+  void handle_sample(Now now, const Sample& sample, RelayOutput& output);
+
+  void handle_message(Now now, NodeId sender, const wire::Message& message, RelayOutput& output);
+
+  /// `is_durable` is false if the write failed; the relay then retries it.
+  void handle_write_completion(Now now, bool is_durable, RelayOutput& output);
+
+  /// True while the relay holds an unexpired table, and its response model if the scheme needs one.
+  bool has_fresh_table(Now now) const;
+
+  /// False while a delay of a few samples cannot delay a trip.
+  bool is_urgent(Now now) const;
+
+  /// True while the commit of an opening waits for this relay, unless its disk or the store fails.
+  bool is_logging(Now now) const;
+
+  const RelayCounters& get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

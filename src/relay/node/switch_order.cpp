@@ -1,0 +1,34 @@
+#include "relay/node/switch_order.hpp"
+
+#include <algorithm>
+
+namespace zomara {
+namespace {
+
+constexpr Duration max_sample_age = 100ms;
+constexpr Duration command_lifetime = 100ms;
+constexpr Duration min_steady_time = 1s;
+
+}  // namespace
+
+std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::SwitchOrder& order,
+                                                  const SwitchConditions& conditions) {
+  const GridTime expiry = to_grid_time(order.expiry_ns());
+  const bool is_current = now < expiry && conditions.sample_time >= now - max_sample_age &&
+                          order.operation_count() == conditions.breaker.operation_count;
+  const bool may_close =
+      !conditions.has_incident && now - conditions.steady_since.value_or(now) >= min_steady_time;
+  const bool may_open = conditions.is_sheddable && !conditions.is_sizing_loss;
+  if (!is_current || !(order.is_close() ? may_close : may_open)) {
+    return std::nullopt;
+  }
+  return BreakerCommand{
+      .feeder = FeederId{order.feeder()},
+      .operation = order.is_close() ? BreakerOperation::close : BreakerOperation::open,
+      .mode = TripMode::operator_command,
+      .operation_count = order.operation_count(),
+      .expiry = std::min(expiry, now + command_lifetime),
+  };
+}
+
+}  // namespace zomara

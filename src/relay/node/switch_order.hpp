@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+
+#include "common/core/process_bus.hpp"
+#include "common/protocol/field.pb.h"
+
+namespace zomara {
+
+/// What a relay knows when an operator's order arrives.
+struct SwitchConditions {
+  GridTime sample_time;  ///< When the other members were measured.
+  BreakerState breaker;
+  std::optional<GridTime> steady_since;
+  bool has_incident = false;
+  bool is_sizing_loss = false;
+  bool is_sheddable = true;  ///< By configuration, and not blocked by an operator.
+};
+
+/// Returns the command for a verified `order`, or nothing if the relay refuses it. The coordinator
+/// checked its interlocks before signing; these cover what has happened since.
+std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::SwitchOrder& order,
+                                                  const SwitchConditions& conditions);
+
+}  // namespace zomara

@@ -1,1 +1,0 @@
-zomara_add_library(runtime_relay PUBLIC zomara::relay zomara::runtime PRIVATE SQLite::SQLite3)

@@ -1,0 +1,1 @@
+zomara_add_library(plant PUBLIC zomara::core zomara::protocol zomara::dynamics)

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+struct UnitTrip {
+  UnitId unit{};
+};
+
+struct GenerationLoss {
+  BusId bus{};
+  double mw = 0;
+};
+
+struct UnitStart {
+  UnitId unit{};
+  double mw = 0;
+  double duration_s = 0;
+};
+
+/// A negative `factor` makes the feeders export.
+struct LoadRamp {
+  std::vector<FeederId> feeders;
+  double factor = 1;
+  double duration_s = 0;
+};
+
+/// Load switching: a step that dispatch does not follow. A negative `mw` removes load.
+struct LoadStep {
+  BusId bus{};
+  double mw = 0;
+};
+
+struct VoltageSag {
+  BusId bus{};
+  double voltage_pu = 1;
+  double phase_deg = 0;
+  double duration_s = 0;
+};
+
+/// Starts or ends the fault.
+struct BreakerStuck {
+  std::vector<FeederId> feeders;
+  bool is_stuck = true;
+};
+
+/// A field crew operates a breaker without its relay.
+struct LocalSwitching {
+  FeederId feeder{};
+  bool is_open = true;
+};
+
+enum class SensorState : std::uint8_t { healthy, stuck, drifting, wild };
+
+/// A fault of the frequency sensor. `magnitude` is the offset in Hz at which it sticks, its drift
+/// in Hz/s, or the standard deviation in Hz of its wild readings.
+struct SensorFault {
+  std::vector<FeederId> feeders;
+  SensorState state = SensorState::healthy;
+  double magnitude = 0;
+};
+
+using PlantEvent = std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag,
+                                BreakerStuck, LocalSwitching, SensorFault>;
+
+/// Throws `InputError` if `event` names a unit, bus or feeder that `grid` lacks.
+void check_event_ids(const PlantEvent& event, const Grid& grid);
+
+}  // namespace zomara

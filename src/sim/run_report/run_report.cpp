@@ -1,0 +1,96 @@
+#include "sim/run_report/run_report.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include <fmt/core.h>
+
+#include "common/input/files.hpp"
+#include "coordinator/reports/report.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr double plotted_lead_s = 2;
+constexpr double max_plotted_duration_s = 60;
+
+void add_openings(IncidentReport& incident, const RunRecord& record, double start_s, double end_s) {
+  std::map<std::pair<FeederId, std::uint32_t>, std::optional<double>> estimates_mw;
+  for (const LogRow& row : record.log) {
+    estimates_mw[{row.feeder, row.operation_count}] = row.estimate_mw;
+  }
+  for (const BreakerRow& row : record.breakers) {
+    if (row.mode == TripMode::operator_command || row.time_s < start_s || row.time_s >= end_s) {
+      continue;
+    }
+    incident.openings.push_back({row.feeder, row.time_s - start_s, std::string(to_string(row.mode)),
+                                 row.command_time_s - start_s, row.mw,
+                                 estimates_mw[{row.feeder, row.operation_count}]});
+    if (incident.ranking.empty() && record.rankings.contains(row.table_version)) {
+      for (const RankingRow& rank : record.rankings.at(row.table_version)) {
+        incident.ranking.push_back({rank.feeder, rank.state != RankingState::disarmed});
+      }
+    }
+  }
+}
+
+IncidentReport describe_incident(const RunRecord& record, const IncidentSummary& summary,
+                                 double end_s) {
+  const double start_s = summary.start_s;
+  IncidentReport incident{fmt::format("Incident at {:.3f} s", start_s), summary.nadir_hz};
+  for (const std::optional<double>& relief_ms : summary.relief_ms) {
+    incident.title += relief_ms ? fmt::format(", relief in {:.0f} ms", *relief_ms) : ", no relief";
+  }
+  double last_loss_s = start_s;
+  for (const LossRow& row : record.losses) {
+    if (row.time_s >= start_s && row.time_s < end_s) {
+      incident.losses.push_back({row.time_s - start_s, row.source, row.mw});
+      last_loss_s = row.time_s;
+    }
+  }
+  for (const FrequencyRow& row : record.frequency) {
+    const double time_s = row.time_s - start_s;
+    if (time_s >= -plotted_lead_s && time_s <= max_plotted_duration_s && row.time_s < end_s) {
+      incident.trace.push_back({time_s, row.coi_hz, row.min_hz, row.max_hz});
+    }
+  }
+  for (const FaultRow& row : record.faults) {
+    if (row.node.role == Role::relay && row.start_s < last_loss_s + 1 &&
+        row.end_s > start_s - plotted_lead_s) {
+      incident.known_faults[to_id<FeederId>(row.node.index)] = to_string(row.type);
+    }
+  }
+  add_openings(incident, record, start_s, end_s);
+  return incident;
+}
+
+}  // namespace
+
+void write_run_report(const std::filesystem::path& directory, const Scenario& scenario,
+                      const RunRecord& record, const Verdict& verdict) {
+  ReportDocument report{
+      "Load-shedding run report",
+      fmt::format(
+          "Scheme {}, dispatch {}, seed {}, {} relays, {} s. Frequency, losses and "
+          "openings are the simulated plant's true values; estimates are from the event log.",
+          scheme_names.at(to_index(scenario.options.scheme)), scenario.dispatch, scenario.seed,
+          scenario.grid->feeders.size(), scenario.duration_s)};
+  for (std::size_t index = 0; index < promise_names.size(); ++index) {
+    const auto violation =
+        std::ranges::find(verdict.violations, to_id<Promise>(index), &Violation::promise);
+    const bool is_held = violation == verdict.violations.end();
+    report.promises.push_back({std::string(promise_names[index]),
+                               is_held ? PromiseState::held : PromiseState::broken,
+                               is_held ? "" : violation->message});
+  }
+  for (std::size_t index = 0; index < verdict.incidents.size(); ++index) {
+    const double end_s = index + 1 < verdict.incidents.size()
+                             ? verdict.incidents[index + 1].start_s
+                             : std::numeric_limits<double>::infinity();
+    report.incidents.push_back(describe_incident(record, verdict.incidents[index], end_s));
+  }
+  write_file(directory / "report.html",
+             format_html_report(report, *scenario.grid, scenario.options));
+}
+
+}  // namespace zomara

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "common/input/number_range.hpp"
+#include "sim/scenario/scenario.hpp"
+
+// The keys of a scenario file and their ranges. The parser and the writer both follow it.
+
+namespace zomara {
+
+// Each array is indexed by its enum.
+inline constexpr std::array<std::string_view, 17> event_type_names = {
+    "unit_trip",    "generation_loss", "unit_start", "load_ramp",   "load_step",    "voltage_sag",
+    "crash",        "pause",           "isolate",    "network",     "report_storm", "breaker_stuck",
+    "sensor_fault", "local_switching", "set_price",  "manual_shed", "restore"};
+inline constexpr std::array<std::string_view, 3> restart_disk_names = {"keep", "old", "empty"};
+inline constexpr std::array<std::string_view, 4> sensor_state_names = {"healthy", "stuck",
+                                                                       "drifting", "wild"};
+
+/// Calls `visit(key, field, range)` for each key of `[plant]`.
+template <typename Settings, typename Visitor>
+void visit_plant_keys(Settings& plant, Visitor&& visit) {
+  visit("model_error", plant.model_error, NumberRange{0, 2.5});
+  visit("frequency_noise_hz", plant.frequency_noise_hz, NumberRange{0, 1});
+  visit("load_voltage_exponent", plant.load_voltage_exponent, NumberRange{0, 5});
+  visit("inertia_scale", plant.inertia_scale, NumberRange{0.25, 4});
+  visit("voltage_noise_pu", plant.voltage_noise_pu, NumberRange{0, 0.1});
+  visit("step_reference_mw", plant.step_reference_mw, NumberRange{1, 1e6});
+}
+
+/// Calls `visit(key, field, maximum)` for each key of `[servers]`.
+template <typename Counts, typename Visitor>
+void visit_server_keys(Counts& counts, Visitor&& visit) {
+  visit("concentrator_count", counts.concentrator_count, 64);
+  visit("coordinator_count", counts.coordinator_count, 9);
+  visit("store_count", counts.store_count, 7);
+}
+
+/// Calls one method of `visitor` for each key that `event.type` has, besides `at_s` and `type`.
+template <typename Event, typename Visitor>
+void visit_event_keys(Event& event, Visitor& visitor) {
+  constexpr NumberRange positive_mw{0.001, 1e6};
+  constexpr NumberRange percent{0, 100};
+  constexpr NumberRange delay_ms{0, 10'000};
+  switch (event.type) {
+    case EventType::unit_trip:
+      visitor.visit_unit();
+      break;
+    case EventType::generation_loss:
+      visitor.visit_substation();
+      visitor.visit_number("mw", event.mw, positive_mw);
+      break;
+    case EventType::unit_start:
+      visitor.visit_unit();
+      visitor.visit_number("mw", event.mw, positive_mw);
+      visitor.visit_ramp_duration();
+      break;
+    case EventType::load_ramp:
+      visitor.visit_relays();
+      visitor.visit_number("factor", event.factor, NumberRange{-10, 10});
+      visitor.visit_ramp_duration();
+      break;
+    case EventType::load_step:
+      visitor.visit_substation();
+      visitor.visit_number("mw", event.mw, NumberRange{-1e6, 1e6});
+      break;
+    case EventType::voltage_sag:
+      visitor.visit_substation();
+      visitor.visit_number("voltage_pu", event.voltage_pu, NumberRange{0, 1});
+      visitor.visit_optional_number("phase_deg", event.phase_deg, NumberRange{-180, 180});
+      visitor.visit_fault_duration();
+      break;
+    case EventType::crash:
+      visitor.visit_relays_or_nodes();
+      visitor.visit_fault_duration();
+      visitor.visit_choice("disk", event.disk, restart_disk_names);
+      break;
+    case EventType::pause:
+      visitor.visit_relays_or_nodes();
+      visitor.visit_fault_duration();
+      break;
+    case EventType::isolate:
+      visitor.visit_relays_or_nodes();
+      visitor.visit_fault_duration();
+      visitor.visit_choice("direction", event.direction, direction_names);
+      break;
+    case EventType::network:
+      visitor.visit_optional_number("loss_percent", event.loss_percent, percent);
+      visitor.visit_optional_number("duplicate_percent", event.duplicate_percent, percent);
+      visitor.visit_optional_number("delay_ms", event.delay_ms, delay_ms);
+      visitor.visit_optional_number("jitter_ms", event.jitter_ms, delay_ms);
+      visitor.visit_fault_duration();
+      break;
+    case EventType::report_storm:
+      visitor.visit_number("factor", event.factor, NumberRange{1, 100});
+      visitor.visit_fault_duration();
+      break;
+    case EventType::breaker_stuck:
+      visitor.visit_relays();
+      visitor.visit_fault_duration();
+      break;
+    case EventType::sensor_fault:
+      visitor.visit_relays();
+      visitor.visit_choice("state", event.state, sensor_state_names);
+      visitor.visit_number("magnitude", event.magnitude, NumberRange{-50, 50});
+      visitor.visit_fault_duration();
+      break;
+    case EventType::local_switching:
+      visitor.visit_relays();
+      visitor.visit_boolean("is_open", event.is_open);
+      break;
+    case EventType::set_price:
+      visitor.visit_relays();
+      visitor.visit_number("continuity_price", event.continuity_price, NumberRange{0, 1e9});
+      break;
+    case EventType::manual_shed:
+      visitor.visit_number("mw", event.mw, positive_mw);
+      break;
+    case EventType::restore:
+      break;
+  }
+}
+
+}  // namespace zomara

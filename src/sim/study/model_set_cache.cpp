@@ -1,0 +1,34 @@
+#include "sim/study/model_set_cache.hpp"
+
+#include <algorithm>
+
+#include "coordinator/node/driver.hpp"
+
+namespace zomara {
+namespace {
+
+/// Each entry has one model for each bus.
+constexpr std::size_t max_model_count = 5000;
+
+}  // namespace
+
+std::shared_ptr<const ModelSet> ModelSetCache::build_models(const Grid& grid,
+                                                            const SystemOptions& options,
+                                                            std::uint64_t online_units) {
+  std::unique_lock lock(mutex_);
+  const auto match = std::ranges::find(entries_, online_units, &Entry::online_units);
+  if (match != entries_.end()) {
+    entries_.splice(entries_.begin(), entries_, match);
+    return match->models;
+  }
+  lock.unlock();
+  std::shared_ptr<const ModelSet> models = run_model_job(grid, options, {online_units});
+  lock.lock();
+  entries_.push_front({online_units, models});
+  if (entries_.size() * grid.buses.size() > max_model_count) {
+    entries_.pop_back();
+  }
+  return models;
+}
+
+}  // namespace zomara

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "concentrator/reports/concentrator.hpp"
+#include "sim/study/virtual_node.hpp"
+
+namespace zomara {
+
+/// Drives a `Concentrator`, and models its report thread as a queue with a finite service rate.
+class VirtualConcentrator : public VirtualNode {
+ public:
+  VirtualConcentrator(Environment& environment, std::uint32_t index);
+
+  /// The report stands for `Environment::storm_factor` identical datagrams.
+  void send_report(const Report& report) {
+    environment_.network.impair_datagram([&](Duration injected_delay) {
+      reports_in_flight_.push_item(network_latency.maximum + injected_delay, report);
+    });
+  }
+
+ private:
+  void start_process() override;
+  void handle_message(NodeId sender, const wire::Message& message) override;
+  void process_message(NodeId sender, const wire::Message& message);
+  void enqueue_reports(std::vector<Report>& reports);
+  void handle_timer();
+  Duration get_queue_delay() const;
+
+  std::optional<Concentrator> concentrator_;
+  DelayQueue<Report> reports_in_flight_;
+  GridTime queue_empty_time_;
+  double queued_service_s_ = 0;
+  ReportBuffer buffer_{0};
+  ReportBatch batch_;
+  Outbox outbox_;
+};
+
+}  // namespace zomara

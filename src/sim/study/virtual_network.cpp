@@ -1,0 +1,56 @@
+#include "sim/study/virtual_network.hpp"
+
+#include <stdexcept>
+
+#include <fmt/core.h>
+
+#include "sim/study/virtual_node.hpp"
+
+namespace zomara {
+namespace {
+
+void check_message_size(NodeId sender, const wire::Message& message) {
+  if (const std::size_t size = message.ByteSizeLong(); size > max_message_size) {
+    throw std::logic_error(fmt::format(
+        "{} sent a message with body field {} of {} bytes; max_message_size is {}",
+        to_string(sender), static_cast<int>(message.body_case()), size, max_message_size));
+  }
+}
+
+}  // namespace
+
+VirtualNetwork::VirtualNetwork(Scheduler& scheduler, Random& random)
+    : random_(random), datagrams_(scheduler, [](std::vector<Datagram>& batch) {
+        for (const Datagram& datagram : batch) {
+          datagram.receiver->receive_message(datagram.sender, datagram.message);
+        }
+      }) {}
+
+void VirtualNetwork::attach_node(VirtualNode& node) {
+  nodes_.at(to_index(node.get_id().role)).push_back(&node);
+}
+
+void VirtualNetwork::send_messages(NodeId sender, Outbox& outbox) {
+  const wire::Message* previous_message = nullptr;
+  Duration latency{};
+  for (const OutgoingMessage& outgoing : outbox) {
+    if (outgoing.message.get() != previous_message) {
+      previous_message = outgoing.message.get();
+      check_message_size(sender, *outgoing.message);
+      latency = network_latency.draw_latency(random_);
+    }
+    const NodeId destination = outgoing.destination;
+    VirtualNode* receiver = nodes_.at(to_index(destination.role)).at(destination.index);
+    const auto deliver = [&](Duration injected_delay) {
+      datagrams_.push_item(latency + injected_delay, {sender, receiver, outgoing.message});
+    };
+    if (sender.role == Role::relay || destination.role == Role::relay) {
+      impair_datagram(deliver);
+    } else {
+      deliver({});
+    }
+  }
+  outbox.clear();
+}
+
+}  // namespace zomara

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "common/protocol/outbox.hpp"
+#include "sim/scenario/actions.hpp"
+#include "sim/study/delay_queue.hpp"
+#include "sim/study/latency.hpp"
+
+namespace zomara {
+
+class VirtualNode;
+
+/// The wide-area network. It passes parsed messages, with no serialization or authentication.
+class VirtualNetwork {
+ public:
+  VirtualNetwork(Scheduler& scheduler, Random& random);
+
+  /// Nodes of one role attach in index order.
+  void attach_node(VirtualNode& node);
+
+  void set_conditions(const SetNetworkConditions& conditions) { conditions_ = conditions; }
+
+  /// Sends and clears `outbox`. Throws `std::logic_error` for a message above `max_message_size`.
+  void send_messages(NodeId sender, Outbox& outbox);
+
+  /// Calls `deliver(delay)` for each copy that arrives of a datagram to or from a relay.
+  template <typename Function>
+  void impair_datagram(Function&& deliver) {
+    if (draw_percent(conditions_.loss_percent)) {
+      return;
+    }
+    deliver(draw_injected_delay());
+    if (draw_percent(conditions_.duplicate_percent)) {
+      deliver(draw_injected_delay());
+    }
+  }
+
+ private:
+  struct Datagram {
+    NodeId sender;
+    VirtualNode* receiver = nullptr;
+    std::shared_ptr<const wire::Message> message;
+  };
+
+  bool draw_percent(double percent) { return percent > 0 && random_.draw_bernoulli(percent / 100); }
+
+  Duration draw_injected_delay() {
+    const double jitter_ms =
+        conditions_.jitter_ms > 0 ? random_.draw_uniform(0, conditions_.jitter_ms) : 0;
+    return Duration(static_cast<std::int64_t>((conditions_.delay_ms + jitter_ms) * 1e6));
+  }
+
+  Random& random_;
+  SetNetworkConditions conditions_;
+  std::array<std::vector<VirtualNode*>, 3> nodes_;  ///< By role, then index.
+  DelayQueue<Datagram> datagrams_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,96 @@
+#include "sim/study/virtual_relay.hpp"
+
+#include <map>
+
+#include "relay/estimation/response_model.hpp"
+
+namespace zomara {
+
+VirtualRelay::VirtualRelay(Environment& environment, RelayConfig config,
+                           const RelayServices& services,
+                           std::deque<VirtualConcentrator>& concentrators)
+    : VirtualNode(environment, to_node(config.feeder)),
+      concentrators_(concentrators),
+      config_(std::move(config)),
+      services_(services) {}
+
+void VirtualRelay::restore_disk(RestartDisk disk) {
+  if (disk != RestartDisk::keep) {
+    disk_ = disk == RestartDisk::old ? disk_snapshot_ : DiskContents();
+  }
+}
+
+void VirtualRelay::start_process() {
+  has_stale_sample_ = false;
+  relay_.emplace(config_, services_, BootId{environment_.random()}, disk_);
+}
+
+void VirtualRelay::receive_sample(const Sample& sample) {
+  if (is_running()) {
+    relay_->handle_sample(get_now(), sample, output_);
+    perform_output();
+  } else if (is_started() && !has_stale_sample_) {
+    queue_stale_sample(sample);
+  }
+}
+
+/// A process that is paused after reading a sample handles it when it resumes.
+void VirtualRelay::queue_stale_sample(const Sample& sample) {
+  has_stale_sample_ = true;
+  run_task(get_generation(),
+           [this, stale_sample = sample,
+            breakers = std::vector(sample.breakers.begin(), sample.breakers.end())]() mutable {
+             has_stale_sample_ = false;
+             stale_sample.breakers = breakers;
+             receive_sample(stale_sample);
+           });
+}
+
+void VirtualRelay::handle_message(NodeId sender, const wire::Message& message) {
+  relay_->handle_message(get_now(), sender, message, output_);
+  perform_output();
+}
+
+void VirtualRelay::perform_output() {
+  if (!output_.messages.empty()) {
+    send_messages(output_.messages);
+  }
+  if (output_.command) {
+    // A crash or a pause can fall between the decision and the command.
+    run_after(breaker_command_latency.draw_latency(environment_.random),
+              [this, command = *output_.command] {
+                environment_.plant.command_breaker(get_now().grid, command);
+              });
+  }
+  if (output_.report && !get_condition().is_outbound_lost) {
+    concentrators_[output_.report->destination.index].send_report(output_.report->report);
+  }
+  if (output_.write) {
+    run_after(disk_sync_latency.draw_latency(environment_.random),
+              [this, write = std::move(*output_.write)] {
+                apply_write(write, disk_);
+                relay_->handle_write_completion(get_now(), true, output_);
+                perform_output();
+              });
+  }
+  output_.clear();
+}
+
+RelayServices make_study_relay_services() {
+  const auto verify = [](SignatureKind kind, std::string_view payload, std::string_view signature,
+                         std::uint32_t coordinator_index) {
+    return signature == make_study_signature(kind, payload, coordinator_index);
+  };
+  using ModelsByHash = std::map<std::string, std::weak_ptr<const ResponseModel>>;
+  const auto parse = [models = std::make_shared<ModelsByHash>()](const std::string& hash,
+                                                                 std::string_view content) {
+    std::shared_ptr<const ResponseModel> model = (*models)[hash].lock();
+    if (!model) {
+      (*models)[hash] = model = parse_response_model(content);
+    }
+    return model;
+  };
+  return {verify, parse};
+}
+
+}  // namespace zomara

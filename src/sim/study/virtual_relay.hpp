@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "relay/node/relay.hpp"
+#include "sim/study/virtual_concentrator.hpp"
+
+namespace zomara {
+
+/// Drives a `Relay`. A write reaches the disk when its sync ends, so a crash drops unsynced ones.
+class VirtualRelay : public VirtualNode {
+ public:
+  /// `services` and `concentrators` must outlive the relay.
+  VirtualRelay(Environment& environment, RelayConfig config, const RelayServices& services,
+               std::deque<VirtualConcentrator>& concentrators);
+
+  void receive_sample(const Sample& sample);
+  void snapshot_disk() override { disk_snapshot_ = disk_; }
+
+ private:
+  void restore_disk(RestartDisk disk) override;
+  void start_process() override;
+  void handle_message(NodeId sender, const wire::Message& message) override;
+  void queue_stale_sample(const Sample& sample);
+  void perform_output();
+
+  std::deque<VirtualConcentrator>& concentrators_;
+  std::optional<Relay> relay_;
+  RelayOutput output_;
+  bool has_stale_sample_ = false;
+  RelayConfig config_;
+  const RelayServices& services_;
+  DiskContents disk_;
+  DiskContents disk_snapshot_;
+};
+
+/// Relays that share the result share each parsed response model.
+RelayServices make_study_relay_services();
+
+}  // namespace zomara

@@ -1,0 +1,54 @@
+#include <sstream>
+
+#include <nlohmann/json.hpp>
+
+#include "common/core/error.hpp"
+#include "common/input/files.hpp"
+#include "sim/sweep/result.hpp"
+
+namespace zomara {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossResult, mw, is_relieved, relief_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncidentResult, losses, deficit_mw, shed_mw, nadir_hz,
+                                   order_inversion_ms, skipped_relay_count, skipped_rank_distance)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScenarioResult, profile, seed, duration_s, line_fault_count,
+                                   false_opening_count, failures, is_excluded, incidents, measures)
+
+namespace {
+
+constexpr int format_version = 1;
+constexpr std::size_t max_result_file_size = std::size_t{1} << 30;
+
+ScenarioResult parse_result_line(const std::string& line) {
+  const auto json = nlohmann::json::parse(line);
+  if (const int version = json.at("format_version"); version != format_version) {
+    throw InputError("format_version must be {}, got {}", format_version, version);
+  }
+  return json.get<ScenarioResult>();
+}
+
+}  // namespace
+
+std::string format_result_line(const ScenarioResult& result) {
+  nlohmann::json json = result;
+  json["format_version"] = format_version;
+  return json.dump() + '\n';
+}
+
+std::vector<ScenarioResult> load_results(const std::filesystem::path& path) {
+  std::istringstream lines(read_file(path, max_result_file_size));
+  std::vector<ScenarioResult> results;
+  std::string line;
+  for (std::size_t line_number = 1; std::getline(lines, line); ++line_number) {
+    try {
+      if (line.find_first_not_of(" \t\r") != std::string::npos) {
+        results.push_back(parse_result_line(line));
+      }
+    } catch (const std::exception& error) {
+      throw InputError("{} line {}: {}", path.string(), line_number, error.what());
+    }
+  }
+  return results;
+}
+
+}  // namespace zomara

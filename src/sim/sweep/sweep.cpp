@@ -1,0 +1,76 @@
+#include "sim/sweep/sweep.hpp"
+
+#include <sched.h>
+
+#include <atomic>
+#include <future>
+#include <mutex>
+
+#include <fmt/core.h>
+
+#include "common/input/files.hpp"
+#include "sim/study/model_set_cache.hpp"
+#include "sim/study/study.hpp"
+
+namespace zomara {
+namespace {
+
+std::size_t get_available_core_count() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+ScenarioResult study_scenario(Profile profile, const Scenario& scenario, ModelSetCache& models) {
+  try {
+    return evaluate_run(profile, scenario, run_study(scenario, models));
+  } catch (const std::exception& error) {
+    return {.profile = std::string(profile_names.at(to_index(profile))),
+            .seed = scenario.seed,
+            .failures = {{"error", error.what()}}};
+  }
+}
+
+}  // namespace
+
+void run_sweep(const Scenario& base, const SweepSettings& settings,
+               const ResultHandler& handle_result) {
+  ModelSetCache models;
+  std::mutex result_mutex;
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_job = [&] {
+    try {
+      for (std::size_t index = next_index++; index < settings.count; index = next_index++) {
+        const Scenario scenario =
+            generate_scenario(settings.profile, base, settings.first_seed + index);
+        const ScenarioResult result = study_scenario(settings.profile, scenario, models);
+        const std::lock_guard lock(result_mutex);
+        handle_result(scenario, result);
+      }
+    } catch (...) {
+      next_index = settings.count;
+      throw;
+    }
+  };
+  const std::size_t job_count =
+      settings.job_count > 0 ? settings.job_count : get_available_core_count();
+  std::vector<std::future<void>> jobs(std::min(job_count, settings.count));
+  for (std::future<void>& job : jobs) {
+    job = std::async(std::launch::async, run_job);
+  }
+  for (std::future<void>& job : jobs) {
+    job.get();
+  }
+}
+
+void save_failure(const std::filesystem::path& directory, const Scenario& scenario,
+                  const ScenarioResult& result) {
+  for (const auto& [kind, message] : result.failures) {
+    const std::filesystem::path kind_directory =
+        directory / (result.is_excluded ? "excluded" : kind);
+    create_directories(kind_directory);
+    write_file(kind_directory / fmt::format("{}-{}.toml", result.profile, result.seed),
+               fmt::format("# {}\n{}", message.substr(0, message.find('\n')), scenario.text));
+  }
+}
+
+}  // namespace zomara

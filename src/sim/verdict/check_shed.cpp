@@ -1,0 +1,116 @@
+#include <algorithm>
+
+#include "sim/verdict/checks.hpp"
+
+namespace zomara {
+namespace {
+
+// The limits with the whole fleet on fixed stages, from nominal frequency.
+constexpr double fallback_drop_hz = 2.0;
+constexpr double fallback_rise_hz = 1.5;
+
+constexpr double sensor_margin_hz = 0.02;
+constexpr double measurement_window_s = 0.04;
+
+bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
+  const double time_s = opening.time_s;
+  const bool follows_loss = std::ranges::any_of(run.record.losses, [&](const LossRow& loss) {
+    return time_s >= loss.time_s && time_s - loss.time_s <= loss_recovery_s;
+  });
+  return follows_loss || run.has_sensor_fault(opening.feeder, time_s, time_s) ||
+         run.get_frequency_range(time_s - 1, time_s).min_hz <
+             run.scenario.options.steady_minimum_hz + sensor_margin_hz;
+}
+
+void check_causes(const RecordIndex& run, ViolationList& violations) {
+  const std::vector<ScenarioEvent>& events = run.scenario.events;
+  const auto first_shed = std::ranges::find(events, EventType::manual_shed, &ScenarioEvent::type);
+  for (const BreakerRow* opening : run.openings) {
+    const std::string& name = run.get_name(opening->feeder);
+    const bool is_automatic = opening->mode != TripMode::operator_command;
+    const bool follows_manual_shed =
+        first_shed != events.end() && first_shed->at_s < opening->time_s;
+    if (!is_automatic && !follows_manual_shed && !run.is_local_switching(*opening)) {
+      violations.add_violation("unrequested_opening",
+                               "{} opened in operator mode with no earlier manual_shed", name);
+    }
+    if (is_automatic && !is_justified(run, *opening)) {
+      violations.add_violation(false_opening_kind,
+                               "{} opened at {:.3f} s with no loss and no under-frequency", name,
+                               opening->time_s);
+    }
+    if (!run.grid[opening->feeder].is_sheddable) {
+      violations.add_violation("not_sheddable", "{} opened but is not sheddable", name);
+    }
+  }
+}
+
+void check_limits(const RecordIndex& run, const RecordedIncident& incident, bool is_fallback,
+                  ViolationList& violations) {
+  const SystemOptions& options = run.scenario.options;
+  const double low_hz = is_fallback ? options.nominal_hz - fallback_drop_hz : options.minimum_hz;
+  const double high_hz = is_fallback ? options.nominal_hz + fallback_rise_hz : options.maximum_hz;
+  const FrequencyRange range = run.get_frequency_range(incident.start_s, incident.end_s);
+  if (range.min_hz <= low_hz || range.max_hz >= high_hz) {
+    violations.add_violation(range.min_hz <= low_hz ? "under_frequency" : "over_frequency",
+                             "incident at {:.2f} s: frequency spanned {:.3f} to {:.3f} Hz",
+                             incident.start_s, range.min_hz, range.max_hz);
+  }
+}
+
+void check_recovery(const RecordIndex& run, const RecordedIncident& incident,
+                    ViolationList& violations) {
+  const double start_s = incident.get_last_loss_s() + loss_recovery_s - measurement_window_s;
+  const double limit_hz = run.scenario.options.steady_minimum_hz;
+  if (run.get_frequency(start_s, incident.end_s).empty() ||
+      run.get_frequency_range(start_s, incident.end_s).min_hz < limit_hz) {
+    violations.add_violation("no_recovery",
+                             "incident at {:.2f} s: frequency did not hold {} Hz from {:.2f} s",
+                             incident.start_s, limit_hz, start_s);
+  }
+}
+
+/// An over-shed counts after each loss, and an under-shed only after the last.
+void check_amount(const RecordedIncident& incident, ViolationList& violations) {
+  double deficit_mw = 0;
+  double optional_mw = 0;
+  for (std::size_t index = 0; index < incident.losses.size(); ++index) {
+    const double loss_mw = incident.losses[index].mw;
+    deficit_mw += loss_mw;
+    optional_mw += loss_mw < optional_loss_mw ? loss_mw : 0;
+    const bool is_last = index + 1 == incident.losses.size();
+    const double shed_mw =
+        incident.get_shed_mw(is_last ? incident.end_s : incident.losses[index + 1].time_s);
+    const double error_mw = shed_mw - deficit_mw;
+    const double tolerance_mw = get_shed_tolerance_mw(deficit_mw);
+    if (error_mw > tolerance_mw || (is_last && error_mw < -tolerance_mw - optional_mw)) {
+      violations.add_violation(error_mw > 0 ? "over_shed" : "under_shed",
+                               "incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",
+                               incident.start_s, shed_mw, deficit_mw);
+    }
+  }
+}
+
+}  // namespace
+
+void check_shed(const RecordIndex& run, ViolationList& violations) {
+  const double duration_s = run.scenario.duration_s;
+  const std::size_t row_count = run.get_frequency(0, duration_s).size();
+  if (static_cast<double>(row_count) < 0.99 * duration_s / to_seconds(sample_period)) {
+    violations.add_violation("incomplete_frequency", "{} frequency rows do not cover {} s",
+                             row_count, duration_s);
+  }
+  check_causes(run, violations);
+  for (const RecordedIncident& incident : run.incidents) {
+    const bool is_fallback = run.is_fleet_in_fallback(incident);
+    check_limits(run, incident, is_fallback, violations);
+    const bool needs_wide_area = incident.deficit_mw < standalone_loss_mw;
+    if (!is_fallback &&
+        !(needs_wide_area && run.is_wide_area_down(incident.start_s, incident.start_s + 1))) {
+      check_recovery(run, incident, violations);
+      check_amount(incident, violations);
+    }
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "sim/verdict/record_index.hpp"
+#include "sim/verdict/verdict.hpp"
+
+namespace zomara {
+
+/// Collects the violations of one promise.
+class ViolationList {
+ public:
+  ViolationList(Promise promise, std::vector<Violation>& violations)
+      : promise_(promise), violations_(violations) {}
+
+  template <typename... Arguments>
+  void add_violation(std::string_view kind, fmt::format_string<Arguments...> format,
+                     Arguments&&... arguments) {
+    violations_.push_back(
+        {promise_, std::string(kind), fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+ private:
+  Promise promise_;
+  std::vector<Violation>& violations_;
+};
+
+inline constexpr std::string_view false_opening_kind = "false_opening";
+
+// One for each `Promise`, each in its own file.
+void check_injection(const RecordIndex& run, ViolationList& violations);
+void check_shed(const RecordIndex& run, ViolationList& violations);
+void check_fresh_table(const RecordIndex& run, ViolationList& violations);
+void check_order(const RecordIndex& run, ViolationList& violations);
+void check_log(const RecordIndex& run, ViolationList& violations);
+void check_views(const RecordIndex& run, ViolationList& violations);
+void check_restore(const RecordIndex& run, ViolationList& violations);
+void check_no_round_trip(const RecordIndex& run, ViolationList& violations);
+
+IncidentSummary summarize_incident(const RecordIndex& run, const RecordedIncident& incident);
+
+}  // namespace zomara

@@ -1,0 +1,86 @@
+#include "sim/verdict/verdict.hpp"
+
+#include <algorithm>
+
+#include "sim/verdict/checks.hpp"
+
+namespace zomara {
+namespace {
+
+/// Indexed by `Promise`.
+constexpr std::array checks = {check_injection, check_shed,         check_fresh_table,
+                               check_order,     check_log,          check_views,
+                               check_restore,   check_no_round_trip};
+static_assert(checks.size() == promise_names.size());
+
+std::string format_incident(const IncidentSummary& incident) {
+  std::string text = fmt::format("Incident at {:.2f} s", incident.start_s);
+  if (incident.is_fleet_in_fallback) {
+    text += ", with every relay on fixed stages";
+  } else if (incident.is_wide_area_down) {
+    text += ", with the wide area down";
+  }
+  text += '\n';
+  for (std::size_t index = 0; index < incident.loss_mw.size(); ++index) {
+    const std::optional<double>& relief_ms = incident.relief_ms[index];
+    text += fmt::format(
+        "  loss    {:.1f} MW, {}\n", incident.loss_mw[index],
+        relief_ms ? fmt::format("relief time {:.0f} ms", *relief_ms) : "less than 90% of it shed");
+  }
+  text +=
+      fmt::format("  shed    {:.1f} MW on {} feeders", incident.shed_mw, incident.opening_count);
+  if (incident.deficit_mw > 0) {
+    text += fmt::format(", {:.1f}% of the deficit", 100 * incident.shed_mw / incident.deficit_mw);
+  }
+  text += fmt::format("\n  nadir   {:.3f} Hz\n", incident.nadir_hz);
+  const OrderInversions& inversions = incident.inversions;
+  if (inversions.skipped_count > 0) {
+    text += fmt::format("  order   {} feeders stayed closed, up to {} ranks below an open one\n",
+                        inversions.skipped_count, inversions.skipped_rank_depth);
+  } else if (inversions.longest_ms > 0) {
+    text += fmt::format("  order   longest inversion {:.0f} ms\n", inversions.longest_ms);
+  }
+  return text;
+}
+
+std::string format_promise(const Verdict& verdict, Promise promise) {
+  const auto first = std::ranges::find(verdict.violations, promise, &Violation::promise);
+  std::string result = "held";
+  if (first != verdict.violations.end()) {
+    result = "BROKEN: " + first->message;
+    const auto count = std::ranges::count(verdict.violations, promise, &Violation::promise);
+    result += count > 1 ? fmt::format(" (and {} more)", count - 1) : "";
+  }
+  return fmt::format("  {:<22}{}\n", promise_names[to_index(promise)], result);
+}
+
+}  // namespace
+
+Verdict judge_run(const Scenario& scenario, const RunRecord& record) {
+  const RecordIndex run(scenario, record);
+  Verdict verdict;
+  for (const RecordedIncident& incident : run.incidents) {
+    verdict.incidents.push_back(summarize_incident(run, incident));
+  }
+  for (std::size_t index = 0; index < checks.size(); ++index) {
+    ViolationList violations(to_id<Promise>(index), verdict.violations);
+    checks[index](run, violations);
+  }
+  verdict.false_opening_count =
+      std::ranges::count(verdict.violations, false_opening_kind, &Violation::kind);
+  return verdict;
+}
+
+std::string format_verdict(const Verdict& verdict) {
+  std::string text;
+  for (const IncidentSummary& incident : verdict.incidents) {
+    text += format_incident(incident);
+  }
+  text += "Promises\n";
+  for (std::size_t index = 0; index < promise_names.size(); ++index) {
+    text += format_promise(verdict, to_id<Promise>(index));
+  }
+  return text;
+}
+
+}  // namespace zomara

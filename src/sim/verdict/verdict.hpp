@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sim/record/run_record.hpp"
+#include "sim/scenario/scenario.hpp"
+
+namespace zomara {
+
+enum class Promise : std::uint8_t {
+  injection,
+  shed,
+  fresh_table,
+  order,
+  log,
+  views,
+  restore,
+  no_round_trip,
+};
+
+/// Indexed by `Promise`.
+inline constexpr std::array<std::string_view, 8> promise_names = {
+    "scenario injected", "1 shed and frequency", "2 fresh table", "3 order", "4 log", "5 views",
+    "5 restore",         "no round trip"};
+
+struct Violation {
+  Promise promise = Promise::injection;
+  std::string kind;  ///< A stable identifier, such as "over_shed".
+  std::string message;
+};
+
+/// Healthy armed feeders that stayed closed while one of higher rank was open. They are measured
+/// even where order is not promised.
+struct OrderInversions {
+  double longest_ms = 0;            ///< Among the inversions that ended.
+  std::uint32_t skipped_count = 0;  ///< Feeders that were still closed at the end of the incident.
+  /// The largest rank distance from an opened feeder down to a skipped one.
+  std::uint32_t skipped_rank_depth = 0;
+};
+
+struct IncidentSummary {
+  double start_s = 0;
+  std::vector<double> loss_mw;
+  std::vector<std::optional<double>> relief_ms;  ///< By loss; empty if it was never relieved.
+  double deficit_mw = 0;
+  double shed_mw = 0;
+  std::uint32_t opening_count = 0;
+  double nadir_hz = 0;
+  double peak_hz = 0;
+  bool is_fleet_in_fallback = false;
+  bool is_wide_area_down = false;
+  OrderInversions inversions;
+};
+
+struct Verdict {
+  std::vector<IncidentSummary> incidents;
+  std::vector<Violation> violations;  ///< In order of `Promise`.
+  /// Automatic openings with no loss and no under-frequency.
+  std::uint32_t false_opening_count = 0;
+
+  bool is_passed() const { return violations.empty(); }
+};
+
+/// Checks every promise against `record`.
+Verdict judge_run(const Scenario& scenario, const RunRecord& record);
+
+/// The lines that `run` and `study` print: each incident, then each promise.
+std::string format_verdict(const Verdict& verdict);
+
+}  // namespace zomara

@@ -1,0 +1,94 @@
+#include "store/etcd/member_disk.hpp"
+
+#include <fcntl.h>
+
+#include <array>
+#include <cstring>
+
+#include "common/core/error.hpp"
+#include "common/core/file_descriptor.hpp"
+#include "common/core/ids.hpp"
+#include "common/input/files.hpp"
+#include "common/input/toml_table.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t format_version = 1;
+constexpr const char* state_file_name = "member.toml";
+constexpr std::string_view directory_prefix = "etcd-";
+constexpr std::array<std::string_view, 4> content_names{"empty", "bootstrap", "replica",
+                                                        "restored"};
+
+void sync_path(const fs::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // A running etcd may have removed a temporary file since it was listed.
+  if (file.is_valid() ? ::fsync(file.get()) != 0 : errno != ENOENT) {
+    throw InputError("{}: cannot sync: {}", path.string(), std::strerror(errno));
+  }
+}
+
+/// etcd syncs its files, but not every directory that leads to them.
+void sync_tree(const fs::path& directory) {
+  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+    sync_path(entry.path());
+  }
+  sync_path(directory);
+  sync_path(directory.parent_path());
+}
+
+}  // namespace
+
+std::string_view to_string(DiskContent content) { return content_names.at(to_index(content)); }
+
+MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(directory)) {
+  if (fs::create_directories(directory_)) {
+    sync_tree(directory_);
+  }
+  if (!fs::exists(directory_ / state_file_name)) {
+    return;
+  }
+  const TomlTable table = TomlTable::load(directory_ / state_file_name);
+  if (const auto version = table.get_integer("format_version", {}); version != format_version) {
+    table.throw_error("format_version",
+                      fmt::format("format_version is {}, expected {}", version, format_version));
+  }
+  generation_ = table.get_integer("generation", {});
+  content_ = to_id<DiskContent>(table.get_choice("content", content_names));
+}
+
+fs::path MemberDisk::prepare_replacement() const {
+  remove_unused_directories();
+  return get_directory(generation_ + 1);
+}
+
+void MemberDisk::commit_replacement(DiskContent content) {
+  sync_tree(get_directory(generation_ + 1));
+  save_state(generation_ + 1, content);
+  remove_unused_directories();
+}
+
+fs::path MemberDisk::get_directory(std::int64_t generation) const {
+  return directory_ / fmt::format("{}{}", directory_prefix, generation);
+}
+
+void MemberDisk::save_state(std::int64_t generation, DiskContent content) {
+  write_durable_file(directory_ / state_file_name,
+                     fmt::format("format_version = {}\ngeneration = {}\ncontent = \"{}\"\n",
+                                 format_version, generation, to_string(content)));
+  generation_ = generation;
+  content_ = content;
+}
+
+void MemberDisk::remove_unused_directories() const {
+  for (const auto& entry : fs::directory_iterator(directory_)) {
+    if (entry.path().filename().string().starts_with(directory_prefix) &&
+        entry.path() != get_replica_directory()) {
+      fs::remove_all(entry.path());
+    }
+  }
+}
+
+}  // namespace zomara

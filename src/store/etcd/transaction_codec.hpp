@@ -1,0 +1,13 @@
+#pragma once
+
+#include "store/etcd/rpc.pb.h"
+#include "store/interface/transaction.hpp"
+
+namespace zomara {
+
+/// The result always passes through etcd's Raft log, even if `request` only reads.
+etcd::TxnRequest encode_transaction(const StoreRequest& request);
+
+StoreResponse decode_transaction(std::uint64_t request_id, etcd::TxnResponse response);
+
+}  // namespace zomara

@@ -1,0 +1,172 @@
+#include "store/supervisor/join.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "store/supervisor/raft_log.hpp"
+
+namespace zomara {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration turn_poll_period = 20ms;
+constexpr Duration turn_timeout = 2s;
+constexpr Duration leader_call_timeout = 1500ms;
+constexpr Duration etcd_start_timeout = 10s;
+constexpr Duration catch_up_timeout = 120s;
+constexpr Duration announcement_timeout = 300ms;
+constexpr Duration promotion_timeout = 5s;
+
+class Join {
+ public:
+  Join(LocalMember& member, std::uint32_t leader_index)
+      : member_(member),
+        leader_index_(leader_index),
+        directory_(member.disk.prepare_replacement()) {}
+
+  void run_steps() {
+    wait_for_turn();
+    while (!clear_membership()) {
+      member_.sleep_while_running(turn_poll_period);
+    }
+    const std::uint64_t member_id = add_learner();
+    const std::uint64_t target_index = require_leader().commit_index();
+    start_learner();
+    wait_for_catch_up(target_index);
+    member_.disk.commit_replacement(DiskContent::replica);
+    promote_learner(member_id);
+    spdlog::info("joined through store:{}, caught up to index {}", leader_index_, target_index);
+  }
+
+ private:
+  template <typename Request, typename Response>
+  Response call_leader(RpcMethod<Request, Response> method, const Request& request = {}) {
+    auto result =
+        member_.remote_etcd.call_target(leader_index_, method, request, leader_call_timeout);
+    if (!result.response) {
+      throw MemberRestart(
+          fmt::format("{} failed at store:{}: {}", method.path, leader_index_, result.error));
+    }
+    return std::move(*result.response);
+  }
+
+  static etcd::MemberIdRequest make_id_request(std::uint64_t member_id) {
+    etcd::MemberIdRequest request;
+    request.set_id(member_id);
+    return request;
+  }
+
+  /// Returns the leader's status, and ends the join if it no longer leads.
+  etcd::StatusResponse require_leader() {
+    etcd::StatusResponse status = call_leader(etcd::status_method);
+    if (!is_leader(status)) {
+      throw MemberRestart(fmt::format("store:{} no longer leads", leader_index_));
+    }
+    return status;
+  }
+
+  void wait_until(std::string_view goal, Duration timeout, const std::function<bool()>& is_done) {
+    member_.wait_until(goal, timeout, [&] {
+      require_leader();
+      return is_done();
+    });
+  }
+
+  /// Raft silently drops a membership change while another is pending, which costs a timeout.
+  void wait_for_turn() {
+    const auto deadline = Clock::now() + turn_timeout;
+    while (has_earlier_joiner(member_.get_index(), member_.query_supervisors()) &&
+           Clock::now() < deadline) {
+      member_.sleep_while_running(turn_poll_period);
+    }
+  }
+
+  bool is_supervisor_reachable(const etcd::Member& entry) {
+    const ClusterView view = member_.query_supervisors();
+    for (std::size_t index = 0; index < view.members.size(); ++index) {
+      if (view.members[index] && entry.peer_urls(0) == get_peer_url(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Removes this member's former identity and any abandoned learner. Returns false while another
+  /// member is joining, because etcd permits one learner.
+  bool clear_membership() {
+    require_leader();
+    bool is_clear = true;
+    const auto list = call_leader(etcd::member_list_method);
+    for (const etcd::Member& entry : list.members()) {
+      if (entry.peer_urls(0) == get_peer_url(member_.get_index()) ||
+          (entry.is_learner() && !is_supervisor_reachable(entry))) {
+        call_leader(etcd::member_remove_method, make_id_request(entry.id()));
+      } else if (entry.is_learner()) {
+        is_clear = false;
+      }
+    }
+    return is_clear;
+  }
+
+  std::uint64_t add_learner() {
+    etcd::MemberAddRequest request;
+    request.add_peer_urls(get_peer_url(member_.get_index()));
+    request.set_is_learner(true);
+    return call_leader(etcd::member_add_method, request).member().id();
+  }
+
+  void start_etcd() {
+    member_.start_etcd(
+        make_identity_flags(member_.get_index(), directory_, call_leader(etcd::member_list_method)),
+        "--initial-cluster-state=existing");
+  }
+
+  /// A new etcd takes its identity from the first peer that answers. A lagging peer would give it
+  /// the former, voting identity, so it may reach only the leader until its log exists.
+  void start_learner() {
+    member_.network.restrict_peers(leader_index_);
+    start_etcd();
+    wait_until("starting etcd", etcd_start_timeout,
+               [&] { return std::filesystem::exists(get_wal_directory(directory_)); });
+    member_.network.restrict_peers(std::nullopt);
+  }
+
+  void wait_for_catch_up(std::uint64_t target_index) {
+    wait_until("receiving the log", catch_up_timeout, [&] {
+      return read_raft_log_tail(directory_).value_or(RaftLogTail{}).last_index >= target_index;
+    });
+    // etcd serves once it has applied the entry that announces it. If that entry arrived inside a
+    // snapshot, it announces itself again only after 6 s, or after a restart.
+    auto restart_time = Clock::now() + announcement_timeout;
+    wait_until("applying the log", catch_up_timeout, [&] {
+      const etcd::StatusResponse status = member_.query_etcd_status();
+      if (!status.has_header() && Clock::now() > restart_time) {
+        restart_time = MonotonicTime::max();
+        start_etcd();
+      }
+      return status.applied_index() >= target_index;
+    });
+  }
+
+  void promote_learner(std::uint64_t member_id) {
+    wait_until("promotion", promotion_timeout, [&] {
+      // A call that fails may still apply, so the member's own status decides.
+      member_.remote_etcd.call_target(leader_index_, etcd::member_promote_method,
+                                      make_id_request(member_id), leader_call_timeout);
+      const etcd::StatusResponse status = member_.query_etcd_status();
+      return status.header().member_id() == member_id && !status.is_learner();
+    });
+  }
+
+  LocalMember& member_;
+  std::uint32_t leader_index_;
+  std::filesystem::path directory_;
+};
+
+}  // namespace
+
+void join_cluster(LocalMember& member, std::uint32_t leader_index) {
+  Join(member, leader_index).run_steps();
+}
+
+}  // namespace zomara

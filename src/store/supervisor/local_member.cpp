@@ -1,0 +1,56 @@
+#include "store/supervisor/local_member.hpp"
+
+#include <fmt/core.h>
+
+#include "common/runtime/daemon.hpp"
+
+namespace zomara {
+
+LocalMember::LocalMember(const NodeConfig& node_config)
+    : config(node_config),
+      network(config),
+      disk(config.data_directory),
+      status_server(config),
+      supervisors(config, StorePort::supervisor),
+      remote_etcd(config, StorePort::membership),
+      local_etcd(config, etcd_client_socket) {}
+
+void LocalMember::start_etcd(const Arguments& identity_flags, const std::string& mode_flag) {
+  etcd_process.reset();
+  // etcd replaces a stale peer socket, but not a stale client socket.
+  std::filesystem::remove(etcd_client_socket);
+  etcd_process.emplace(make_etcd_command(config, identity_flags, mode_flag),
+                       SpawnOptions{.leads_process_group = false});
+}
+
+void LocalMember::sleep_while_running(Duration duration) const {
+  if (wait_for_stop(duration)) {
+    throw MemberRestart("received a stop signal");
+  }
+  if (const auto exit_status = etcd_process ? etcd_process->poll_exit_status() : std::nullopt) {
+    throw MemberRestart(fmt::format("etcd exited with status {}", *exit_status));
+  }
+}
+
+void LocalMember::wait_until(std::string_view goal, Duration timeout,
+                             const std::function<bool()>& is_done) const {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (!is_done()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw MemberRestart(fmt::format("{} took over {} s", goal, to_seconds(timeout)));
+    }
+    sleep_while_running(10ms);
+  }
+}
+
+etcd::StatusResponse LocalMember::query_etcd_status() {
+  return local_etcd.call_target(0, etcd::status_method, {}, member_status_timeout)
+      .response.value_or(etcd::StatusResponse());
+}
+
+ClusterView LocalMember::query_supervisors() {
+  return {supervisors.call_all_targets(member_status_method, {}, member_status_timeout),
+          status_server.get_lost_members()};
+}
+
+}  // namespace zomara

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <stdexcept>
+
+#include "common/process/child_process.hpp"
+#include "store/etcd/member_disk.hpp"
+#include "store/etcd/methods.hpp"
+#include "store/supervisor/etcd_command.hpp"
+#include "store/supervisor/member_network.hpp"
+#include "store/supervisor/membership_rules.hpp"
+#include "store/supervisor/status_server.hpp"
+
+namespace zomara {
+
+/// Ends one run of etcd. The supervisor logs it, stops etcd and starts over.
+class MemberRestart : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// The resources of this store member, which each phase of the supervisor uses in turn.
+struct LocalMember {
+  /// The working directory must be the member's socket directory.
+  explicit LocalMember(const NodeConfig& node_config);
+
+  std::uint32_t get_index() const { return config.self.id.index; }
+
+  /// Kills a running etcd first.
+  void start_etcd(const Arguments& identity_flags, const std::string& mode_flag);
+
+  /// Sleeps for `duration`. Throws `MemberRestart` if etcd has exited or the daemon must stop.
+  void sleep_while_running(Duration duration) const;
+
+  /// Polls `is_done`. Throws `MemberRestart`, which names `goal`, after `timeout`.
+  void wait_until(std::string_view goal, Duration timeout,
+                  const std::function<bool()>& is_done) const;
+
+  /// Returns the local etcd's status. All its fields are 0 if etcd does not answer.
+  etcd::StatusResponse query_etcd_status();
+
+  ClusterView query_supervisors();
+
+  const NodeConfig& config;
+  MemberNetwork network;  ///< First, so that a second process fails at the ports and does no harm.
+  MemberDisk disk;
+  StatusServer status_server;
+  RpcClient supervisors;
+  RpcClient remote_etcd;
+  RpcClient local_etcd;
+  std::optional<ChildProcess> etcd_process;
+};
+
+}  // namespace zomara

@@ -1,0 +1,134 @@
+#include "store/supervisor/maintenance.hpp"
+
+#include <sys/mman.h>
+
+#include <thread>
+
+#include "common/core/error.hpp"
+#include "common/core/file_descriptor.hpp"
+#include "common/input/files.hpp"
+#include "common/process/child_process.hpp"
+#include "store/etcd/client.hpp"
+#include "store/etcd/member_disk.hpp"
+#include "store/etcd/methods.hpp"
+#include "store/etcd/transaction_codec.hpp"
+#include "store/supervisor/etcd_command.hpp"
+#include "store/supervisor/membership_rules.hpp"
+#include "store/supervisor/status_server.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration call_timeout = 2s;
+constexpr Duration etcdctl_timeout = 10min;
+constexpr Duration start_timeout = 30s;
+
+void run_etcdctl(const Arguments& command, const Arguments& flags) {
+  const FileDescriptor output(::memfd_create("etcdctl", MFD_CLOEXEC));
+  const ChildProcess process(make_clean_command("etcdctl", "etcd-client", {command, flags}),
+                             {.output_descriptor = output.get()});
+  process.wait_for_exit(Clock::now() + etcdctl_timeout);
+  if (process.poll_exit_status() != 0) {
+    throw InputError("{}: etcdctl failed:\n{}", command.back(),
+                     read_file(fmt::format("/proc/self/fd/{}", output.get())));
+  }
+}
+
+std::string describe_member(const std::optional<MemberStatus>& member) {
+  if (!member) {
+    return "no answer";
+  }
+  if (member->phase() == MemberStatus::STOPPED) {
+    return fmt::format("stopped, disk {}, last term {}, last index {}",
+                       to_string(to_id<DiskContent>(member->disk_content())), member->last_term(),
+                       member->last_index());
+  }
+  if (member->phase() == MemberStatus::STARTING) {
+    return "starting";
+  }
+  const char* follower_role = member->has_leader() ? "follower" : "no leader";
+  return fmt::format("{}, term {}, {}", member->is_leader() ? "leader" : follower_role,
+                     member->term(), member->is_serving() ? "serving" : "not serving");
+}
+
+std::string describe_cluster(const ClusterView& view) {
+  std::string description;
+  for (std::size_t index = 0; index < view.members.size(); ++index) {
+    description += fmt::format("store:{}  {}\n", index, describe_member(view.members[index]));
+  }
+  return description;
+}
+
+ClusterView query_cluster(const NodeConfig& config) {
+  return {RpcClient(config, StorePort::supervisor)
+              .call_all_targets(member_status_method, {}, call_timeout)};
+}
+
+}  // namespace
+
+StoreHealth query_store_health(const NodeConfig& config) {
+  const ClusterView view = query_cluster(config);
+  return {has_serving_member(view), describe_cluster(view)};
+}
+
+void back_up_store(const NodeConfig& config, const fs::path& backup_path) {
+  // A snapshot is a member's local state. After this transaction it includes all earlier ones.
+  const auto leader_index = EtcdClient(config).find_leader_index();
+  if (!leader_index ||
+      !RpcClient(config, StorePort::client)
+           .call_target(*leader_index, etcd::txn_method, encode_transaction({}), call_timeout)
+           .response) {
+    throw InputError("the store is not serving; see `zomara store status`");
+  }
+  const TlsFiles& tls = get_required_tls(config);
+  const Endpoint endpoint = get_store_endpoints(config, StorePort::client)[*leader_index];
+  run_etcdctl({"snapshot", "save", fs::absolute(backup_path)},
+              {"--endpoints=https://" + to_string(endpoint), "--cacert=" + tls.authority.string(),
+               "--cert=" + tls.certificate.string(), "--key=" + tls.private_key.string()});
+}
+
+void restore_store(const NodeConfig& config, const fs::path& backup_path) {
+  const ClusterView view = query_cluster(config);
+  for (std::size_t index = 0; index < view.members.size(); ++index) {
+    if (view.members[index]) {
+      throw InputError("store:{} is running; stop every store member before a restore", index);
+    }
+  }
+  MemberDisk disk(config.data_directory);
+  run_etcdctl({"snapshot", "restore", fs::absolute(backup_path)},
+              make_identity_flags(config.self.id.index, disk.prepare_replacement()));
+  disk.commit_replacement(DiskContent::restored);
+}
+
+void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>& lost_members,
+                         bool accepts_data_loss) {
+  RpcClient supervisors(config, StorePort::supervisor);
+  const std::size_t member_count = supervisors.get_target_count();
+  MemberQuery query;
+  for (const std::uint32_t index : lost_members) {
+    if (index >= member_count) {
+      throw InputError("member index must be 0 to {}, got {}", member_count - 1, index);
+    }
+    query.add_lost_members(index);
+  }
+  if (lost_members.size() >= get_majority(member_count) && !accepts_data_loss) {
+    throw InputError(
+        "without {} of {} members, confirmed writes may be lost; add --accept-data-loss to proceed",
+        lost_members.size(), member_count);
+  }
+  ClusterView view;
+  for (const auto deadline = Clock::now() + start_timeout; Clock::now() < deadline;) {
+    view.members = supervisors.call_all_targets(member_status_method, query, member_status_timeout);
+    if (find_leading_member(view)) {
+      return;
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  throw InputError("the store has no leader after {} s:\n{}", to_seconds(start_timeout),
+                   describe_cluster(view));
+}
+
+}  // namespace zomara

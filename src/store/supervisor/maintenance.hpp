@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <set>
+#include <string>
+
+#include "common/config/node_config.hpp"
+
+namespace zomara {
+
+// An operator's commands. `config` is that of a store member. Each throws `InputError` on failure.
+
+struct StoreHealth {
+  bool is_serving = false;
+  std::string description;  ///< A line for each member.
+};
+
+StoreHealth query_store_health(const NodeConfig& config);
+
+/// Saves a snapshot of the running store that holds every write confirmed before the call.
+void back_up_store(const NodeConfig& config, const std::filesystem::path& backup_path);
+
+/// Replaces this member's data with the backup. At the next start it replaces the data of all other
+/// members too. Refused while any member's supervisor answers.
+void restore_store(const NodeConfig& config, const std::filesystem::path& backup_path);
+
+/// Lets a cold start proceed without `lost_members`, and waits until there is a leader. Confirmed
+/// writes may be lost if they are a majority, which needs `accepts_data_loss`.
+void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>& lost_members,
+                         bool accepts_data_loss);
+
+}  // namespace zomara

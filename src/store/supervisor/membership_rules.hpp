@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "store/supervisor/supervisor.pb.h"
+
+namespace zomara {
+
+/// One round of answers from the supervisors of all members, the caller's own included.
+struct ClusterView {
+  std::vector<std::optional<MemberStatus>> members;  ///< Empty for a member that did not answer.
+  std::set<std::uint32_t> lost_members;              ///< As declared by an operator.
+};
+
+/// What a member whose etcd is stopped does next.
+struct StartDecision {
+  enum class Action : std::uint8_t {
+    wait,
+    join,   ///< Enter the cluster of `leader_index` as a learner, with a new identity and no data.
+    found,  ///< Start a one-member cluster from its own log, in `term`.
+  };
+  Action action = Action::wait;
+  std::uint32_t leader_index = 0;
+  std::uint64_t term = 0;
+  std::string wait_reason;
+};
+
+/// `previous` is the round before `current`. A member founds a cluster only if the two rounds show
+/// that all members were stopped at one instant, and its log was then the most complete.
+StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous,
+                           const ClusterView& current);
+
+/// True if a stopped member waits for a cold start that needs only the voters to stop: every member
+/// answers, and none has a leader.
+bool is_cold_start_pending(const ClusterView& view);
+
+/// Returns the member that claims to lead in the newest term.
+std::optional<std::uint32_t> find_leading_member(const ClusterView& view);
+
+/// True if a member with an index below `self_index` answers and does not vote yet.
+bool has_earlier_joiner(std::uint32_t self_index, const ClusterView& view);
+
+bool has_serving_member(const ClusterView& view);
+
+}  // namespace zomara

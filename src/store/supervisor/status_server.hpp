@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <set>
+
+#include "common/config/node_config.hpp"
+#include "store/etcd/rpc_client.hpp"
+#include "store/supervisor/supervisor.pb.h"
+
+namespace zomara {
+
+inline constexpr RpcMethod<MemberQuery, MemberStatus> member_status_method{
+    "/zomara.StoreSupervisor/GetStatus"};
+
+/// The timeout of a status call, to a supervisor or to etcd.
+inline constexpr Duration member_status_timeout = 500ms;
+
+/// Answers `member_status_method` on `supervisor_socket`, over mutual TLS. Thread-safe.
+class StatusServer {
+ public:
+  /// The phase is `STARTING` at first. Throws `InputError` if the server cannot start.
+  explicit StatusServer(const NodeConfig& config);
+  ~StatusServer();
+
+  void set_status(const MemberStatus& status);
+
+  /// Returns the members that an operator's command has declared lost in the last few seconds.
+  std::set<std::uint32_t> get_lost_members() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,143 @@
+#include "store/supervisor/supervisor.hpp"
+
+#include <random>
+
+#include <spdlog/spdlog.h>
+
+#include "common/runtime/daemon.hpp"
+#include "store/supervisor/join.hpp"
+#include "store/supervisor/raft_log.hpp"
+#include "store/supervisor/voter_monitor.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration stopped_poll_period = 25ms;
+constexpr Duration wait_warning_delay = 3s;
+constexpr Duration founding_timeout = 60s;
+constexpr Duration min_restart_delay = 50ms;
+constexpr Duration max_restart_delay = 3s;
+/// A leader that gets SIGTERM hands over its leadership, which saves an election.
+constexpr Duration graceful_stop_timeout = 300ms;
+
+void enter_socket_directory(NodeConfig& config) {
+  TlsFiles tls = get_required_tls(config);
+  for (fs::path* path : {&config.data_directory, &config.runtime_directory, &tls.authority,
+                         &tls.certificate, &tls.private_key}) {
+    *path = fs::absolute(*path);
+  }
+  config.tls = tls;
+  const fs::path directory =
+      config.runtime_directory / fmt::format("store-{}", config.self.id.index);
+  fs::create_directories(directory);
+  fs::permissions(directory, fs::perms::owner_all);
+  fs::current_path(directory);
+}
+
+std::optional<RaftLogTail> read_usable_log(const MemberDisk& disk) {
+  const auto tail = read_raft_log_tail(disk.get_replica_directory());
+  // etcd exits when it applies its own removal. The leader that removed it holds the same entries.
+  return tail && !tail->has_own_removal ? tail : std::nullopt;
+}
+
+MemberStatus make_stopped_status(DiskContent content, const std::optional<RaftLogTail>& tail) {
+  std::random_device random_device;
+  MemberStatus status;
+  status.set_phase(MemberStatus::STOPPED);
+  status.set_stop_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
+  status.set_disk_content(
+      to_index(tail || content == DiskContent::bootstrap ? content : DiskContent::empty));
+  if (tail) {
+    status.set_term(tail->term);
+    status.set_last_term(tail->last_term);
+    status.set_last_index(tail->last_index);
+  }
+  return status;
+}
+
+StartDecision wait_for_start_decision(LocalMember& member) {
+  const auto warning_time = Clock::now() + wait_warning_delay;
+  std::string logged_reason;
+  ClusterView previous;
+  while (true) {
+    ClusterView current = member.query_supervisors();
+    StartDecision decision = decide_start(member.get_index(), previous, current);
+    if (decision.action != StartDecision::Action::wait) {
+      return decision;
+    }
+    if (Clock::now() > warning_time && decision.wait_reason != logged_reason) {
+      logged_reason = decision.wait_reason;
+      spdlog::warn("waiting: {}", logged_reason);
+    }
+    previous = std::move(current);
+    member.sleep_while_running(stopped_poll_period);
+  }
+}
+
+void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
+                   std::uint64_t term) {
+  member.network.restrict_peers(std::nullopt);
+  if (tail) {
+    seal_raft_log(*tail, term);
+    member.start_etcd(make_identity_flags(member.get_index(), member.disk.get_replica_directory()),
+                      "--force-new-cluster");
+  } else {
+    member.start_etcd(make_identity_flags(member.get_index(), member.disk.prepare_replacement()),
+                      "--initial-cluster-state=new");
+  }
+  member.wait_until("founding a cluster", founding_timeout,
+                    [&] { return is_leader(member.query_etcd_status()); });
+  if (tail) {
+    member.disk.set_content(DiskContent::replica);
+    spdlog::info("cold start from term {}, index {}", tail->last_term, tail->last_index);
+  } else {
+    member.disk.commit_replacement(DiskContent::replica);
+    spdlog::info("created an empty store");
+  }
+}
+
+void become_voter(LocalMember& member) {
+  const auto tail = read_usable_log(member.disk);
+  member.status_server.set_status(make_stopped_status(member.disk.get_content(), tail));
+  const StartDecision decision = wait_for_start_decision(member);
+  member.status_server.set_status({});
+  if (decision.action == StartDecision::Action::join) {
+    join_cluster(member, decision.leader_index);
+  } else {
+    found_cluster(member, tail, decision.term);
+  }
+}
+
+void stop_etcd(LocalMember& member) {
+  member.status_server.set_status({});
+  member.network.set_client_port_open(false);
+  if (member.etcd_process && is_stop_requested()) {
+    member.etcd_process->request_stop();
+    member.etcd_process->wait_for_exit(Clock::now() + graceful_stop_timeout);
+  }
+  member.etcd_process.reset();
+}
+
+}  // namespace
+
+void supervise_store_member(NodeConfig config) {
+  enter_socket_directory(config);
+  LocalMember member(config);
+  Duration restart_delay{};
+  while (!wait_for_stop(restart_delay)) {
+    try {
+      become_voter(member);
+      restart_delay = {};
+      monitor_voter(member);
+    } catch (const MemberRestart& restart) {
+      spdlog::info("etcd stops: {}", restart.what());
+    }
+    stop_etcd(member);
+    restart_delay = std::clamp(2 * restart_delay, min_restart_delay, max_restart_delay);
+  }
+}
+
+}  // namespace zomara

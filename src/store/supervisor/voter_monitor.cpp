@@ -1,0 +1,167 @@
+#include "store/supervisor/voter_monitor.hpp"
+
+#include <algorithm>
+#include <atomic>
+
+#include <spdlog/spdlog.h>
+
+#include "common/runtime/daemon.hpp"
+#include "common/transport/exit_detector.hpp"
+#include "common/transport/wait.hpp"
+#include "store/supervisor/early_election.hpp"
+
+namespace zomara {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration serving_poll_period = 500ms;
+constexpr Duration starting_poll_period = 25ms;
+/// Overload can cause an election, and each poll makes several calls that would prolong it.
+constexpr Duration election_poll_period = 250ms;
+/// Longer than an election, which takes at most twice etcd's election timeout.
+constexpr Duration cold_start_delay = 1200ms;
+constexpr Duration rejoin_delay = 10s;
+
+constexpr std::int64_t min_defragmentation_bytes = 64 << 20;
+constexpr Duration defragmentation_spacing = 10s;
+
+/// Reports when a condition has held in every observation for `delay`.
+class ConditionTimer {
+ public:
+  explicit ConditionTimer(Duration delay) : delay_(delay) {}
+
+  bool observe_condition(bool holds) {
+    deadline_ = holds ? std::min(deadline_, Clock::now() + delay_) : MonotonicTime::max();
+    return Clock::now() >= deadline_;
+  }
+
+ private:
+  Duration delay_;
+  MonotonicTime deadline_ = MonotonicTime::max();
+};
+
+class VoterMonitor {
+ public:
+  explicit VoterMonitor(LocalMember& member)
+      : member_(member),
+        // Defragmentation blocks a member, so members take turns.
+        fragmentation_timer_(defragmentation_spacing * (member.get_index() + 1)),
+        exit_detector_(member.config, to_index(StorePort::supervisor), [this](std::uint32_t index) {
+          exited_index_ = index;
+          exit_event_.set_event();
+        }) {}
+
+  /// Returns the time to sleep until the next poll.
+  Duration poll_member() {
+    const etcd::StatusResponse status = member_.query_etcd_status();
+    update_client_port();
+    const bool is_serving = has_voter_majority_ && has_leader(status);
+    publish_status(status, is_serving);
+    defragment_if_needed(status);
+
+    const ClusterView view = is_serving ? ClusterView{} : member_.query_supervisors();
+    if (cold_start_timer_.observe_condition(is_cold_start_pending(view))) {
+      throw MemberRestart("the running members have no quorum, so all stop for a cold start");
+    }
+    if (rejoin_timer_.observe_condition(has_serving_member(view))) {
+      throw MemberRestart("other members serve and this one does not");
+    }
+    if (is_serving) {
+      has_served_ = true;
+      return serving_poll_period;
+    }
+    return has_served_ && has_voter_majority_ ? election_poll_period : starting_poll_period;
+  }
+
+  /// Returns early if another member exits.
+  void watch_members(Duration duration) {
+    wait_until_readable({exit_event_.get_descriptor(), get_stop_descriptor()},
+                        Clock::now() + duration);
+    exit_event_.clear_event();
+    member_.sleep_while_running({});
+    if (const std::uint32_t index = exited_index_.exchange(no_member); index != no_member) {
+      handle_exit(index);
+    }
+  }
+
+ private:
+  static constexpr std::uint32_t no_member = -1;
+
+  void handle_exit(std::uint32_t index) {
+    const std::uint64_t leader_id = member_.query_etcd_status().leader_id();
+    for (const etcd::Member& entry : members_.members()) {
+      // Another survivor's failed campaign leaves this member without a leader.
+      if (entry.peer_urls(0) == get_peer_url(index) &&
+          (leader_id == entry.id() || leader_id == 0)) {
+        replace_exited_leader(member_, index, entry.id());
+      }
+    }
+  }
+
+  /// A founder is at first the only voter, and must not confirm writes that are on one disk.
+  void update_client_port() {
+    const auto list =
+        member_.local_etcd.call_target(0, etcd::member_list_method, {}, member_status_timeout)
+            .response;
+    if (list) {
+      members_ = *list;
+      const std::size_t voter_count =
+          std::count_if(list->members().begin(), list->members().end(),
+                        [](const etcd::Member& entry) { return !entry.is_learner(); });
+      has_voter_majority_ = voter_count >= get_majority(member_.supervisors.get_target_count());
+      member_.network.set_client_port_open(has_voter_majority_);
+    }
+  }
+
+  void publish_status(const etcd::StatusResponse& etcd_status, bool is_serving) {
+    MemberStatus status;
+    status.set_phase(MemberStatus::VOTING);
+    status.set_term(etcd_status.term());
+    status.set_has_leader(has_leader(etcd_status));
+    status.set_is_leader(is_leader(etcd_status));
+    status.set_is_serving(is_serving);
+    member_.status_server.set_status(status);
+  }
+
+  /// Compaction frees pages for reuse, but only defragmentation shrinks the file after a burst.
+  void defragment_if_needed(const etcd::StatusResponse& status) {
+    const std::int64_t limit_bytes =
+        std::max(min_defragmentation_bytes, 4 * status.database_bytes_in_use());
+    if (!fragmentation_timer_.observe_condition(status.database_bytes() > limit_bytes)) {
+      return;
+    }
+    fragmentation_timer_.observe_condition(false);
+    spdlog::info("defragmenting: {} of {} bytes are in use", status.database_bytes_in_use(),
+                 status.database_bytes());
+    member_.local_etcd.start_call(0, etcd::defragment_method, {},
+                                  Clock::now() + defragmentation_spacing,
+                                  [](const RpcResult<etcd::Empty>& result) {
+                                    if (!result.response) {
+                                      spdlog::warn("defragmentation failed: {}", result.error);
+                                    }
+                                  });
+  }
+
+  LocalMember& member_;
+  bool has_voter_majority_ = false;
+  bool has_served_ = false;
+  ConditionTimer cold_start_timer_{cold_start_delay};
+  ConditionTimer rejoin_timer_{rejoin_delay};
+  ConditionTimer fragmentation_timer_;
+  etcd::MemberListResponse members_;
+  std::atomic<std::uint32_t> exited_index_ = no_member;
+  WakeEvent exit_event_;
+  ExitDetector exit_detector_;
+};
+
+}  // namespace
+
+void monitor_voter(LocalMember& member) {
+  VoterMonitor monitor(member);
+  while (true) {
+    monitor.watch_members(monitor.poll_member());
+  }
+}
+
+}  // namespace zomara

@@ -1,3 +1,0 @@
-zomara_add_library(sweep PUBLIC zomara::scenario
-                   PRIVATE zomara::grid zomara::input zomara::study zomara::verdict
-                           nlohmann_json::nlohmann_json)

@@ -1,0 +1,44 @@
+#include "common/protocol/report.hpp"
+
+#include <gtest/gtest.h>
+
+namespace zomara {
+namespace {
+
+std::string encode_to_string(const Report& report) {
+  const EncodedReport bytes = encode_report(report);
+  return {bytes.begin(), bytes.end()};
+}
+
+TEST(ReportTest, RoundTripsEveryField) {
+  Report report{GridTime(1s),
+                BootId{2},
+                MonotonicTime(3s),
+                TableVersion{4},
+                FeederId{5},
+                6,
+                49.7F,
+                0.8F,
+                9,
+                10,
+                BreakerState{11, true},
+                13,
+                12,
+                true,
+                5};
+  EXPECT_EQ(decode_report(encode_to_string(report)), report);
+  report.breaker.reset();
+  report.movement_count.reset();
+  EXPECT_EQ(decode_report(encode_to_string(report)), report);
+}
+
+TEST(ReportTest, RejectsWrongSizeVersionAndFlags) {
+  const std::string bytes = encode_to_string({});
+  EXPECT_FALSE(decode_report(bytes.substr(0, bytes.size() - 1)));
+  EXPECT_FALSE(decode_report(bytes + '\0'));
+  EXPECT_FALSE(decode_report("\x02" + bytes.substr(1)));
+  EXPECT_FALSE(decode_report("\x01\x80" + bytes.substr(2)));
+}
+
+}  // namespace
+}  // namespace zomara

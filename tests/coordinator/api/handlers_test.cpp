@@ -1,0 +1,137 @@
+#include <gmock/gmock.h>
+
+#include "api_cluster.hpp"
+#include "common/input/files.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::HasSubstr;
+
+struct Handlers : testing::Test, ApiCluster {};
+
+TEST_F(Handlers, ViewSurvivesAStoreOutageButTheLogIsWithheld) {
+  open_breaker(FeederId{1});
+  is_store_available = false;
+  advance_time(3s);
+  EXPECT_EQ(read_json("/view")["open"], Json::array({"F002"}));
+  EXPECT_EQ(read_json("/status")["is_log_complete"], false);
+  EXPECT_EQ(read_json("/log")["reason"], "not_synchronized");
+}
+
+TEST_F(Handlers, StaleViewIsNeverServed) {
+  is_fleet_connected = false;
+  advance_time(1600ms);
+  EXPECT_EQ(send_request(make_read("/view")).status, 503);
+  const Json status = read_json("/status");
+  EXPECT_TRUE(status.at("as_of_s").is_null());
+  EXPECT_TRUE(status.at("frequency_hz").is_null());
+}
+
+TEST_F(Handlers, StatusSumsTheShedLoadAndCustomers) {
+  simulate_incident();
+  const Json fleet = read_json("/status")["fleet"];
+  EXPECT_EQ(fleet["armed_count"], 460);
+  EXPECT_NEAR(fleet["shed_mw"], 1.35 + 2.05 + 2.14, 1e-3);
+  EXPECT_EQ(fleet["shed_customer_count"], 291 + 442 + 8);
+  EXPECT_EQ(read_json("/buses")["items"][0]["fleet"]["open_count"], 3);
+}
+
+TEST_F(Handlers, TableIsPagedAndSearchKeepsRanksAndSums) {
+  const Json page = read_json("/table?offset=458&limit=5");
+  EXPECT_EQ(page["total_count"], 460);
+  EXPECT_EQ(page["items"].size(), 2U);
+  const Json row = read_json("/table?offset=99&limit=1")["items"][0];
+  EXPECT_EQ(row["rank"], 100);
+  EXPECT_EQ(read_json("/table?search=" + to_lower_case(row.value("feeder", "")))["items"],
+            Json::array({row}));
+  EXPECT_EQ(read_json("/table?search=%5301")["total_count"], grid.substations[0].feeders.size());
+  EXPECT_EQ(read_json("/table?state=silent")["total_count"], 0);
+}
+
+TEST_F(Handlers, LogNamesTheFieldsThatWereLost) {
+  open_breaker(FeederId{0}, wire::CAUSE_OPERATOR);
+  open_breaker(FeederId{1}, wire::CAUSE_UNKNOWN);
+  advance_time(500ms);
+  const Json log = read_json("/log?order=newest");
+  EXPECT_EQ(log["is_complete"], true);
+  EXPECT_EQ(log["items"][0]["lost_fields"],
+            Json({"opened_s", "cause", "table_version", "estimate_mw", "load_mw"}));
+  EXPECT_EQ(log["items"][1]["lost_fields"], Json::array());
+}
+
+TEST_F(Handlers, CsvKeepsNamesAsText) {
+  grid.feeders[0].name = "=1+1";
+  grid.feeders[0].tariff = "a,\"b\"";
+  grid.substations[0].name = " @x";
+  open_breaker(FeederId{0});
+  advance_time(500ms);
+  const std::string csv = send_request(make_read("/log.csv")).body;
+  EXPECT_THAT(csv, HasSubstr(R"("'=1+1","' @x","a,""b""",291,1,2027-01-15T08:00:04.000Z,)"));
+  EXPECT_THAT(csv, HasSubstr(",adaptive,1,18,1.35,"));
+}
+
+TEST_F(Handlers, PreviewPredictsTheRankAndChangesNothing) {
+  const Json change = {{"feeders", {"F003"}}, {"continuity_price", 500}};
+  const Json preview = Json::parse(
+      send_request({"POST", "/api/v1/settings/preview", viewer_token, change.dump()}).body);
+  EXPECT_EQ(read_json("/settings")["total_count"], 0);
+  ASSERT_EQ(send_command("/settings", change)["accepted"], true);
+  advance_time(2s);
+  EXPECT_TRUE(read_json("/settings")["activation_s"].is_number());
+  const auto get_rank = [&] { return read_json("/table?search=F003")["items"][0]["rank"]; };
+  EXPECT_EQ(get_rank(), preview["rank_changes"][0]["current_rank"]);
+  advance_time(33s);
+  EXPECT_EQ(get_rank(), preview["rank_changes"][0]["rank"]);
+}
+
+TEST_F(Handlers, IncidentListsOnlyItsOwnOpenings) {
+  simulate_incident();
+  open_breaker(FeederId{7}, wire::CAUSE_EXTERNAL);
+  advance_time(40s);
+  open_breaker(FeederId{8});
+  advance_time(1s);
+  const Json detail = read_json("/incidents/1");
+  EXPECT_EQ(detail.at("openings").size(), 3U);
+  EXPECT_EQ(detail["incident"]["losses"][0]["unit"], "G14");
+  EXPECT_NEAR(detail["incident"]["nadir_hz"], 49.6, 1e-3);
+  const std::string report = send_request(make_read("/incidents/1/report")).body;
+  EXPECT_THAT(report, testing::AllOf(HasSubstr("<svg"), HasSubstr("G14"), HasSubstr("F003")));
+  EXPECT_THAT(send_request(make_read("/incidents/1/comtrade")).body, HasSubstr("file type: CFG"));
+}
+
+TEST_F(Handlers, IncidentReportJudgesTheRecoveryTime) {
+  for (const Duration recovery_time : {9s, 11s}) {
+    frequency_hz = 49.7F;
+    advance_time(recovery_time);
+    frequency_hz = 50;
+    advance_time(16s);
+  }
+  EXPECT_THAT(send_request(make_read("/incidents/1/report")).body,
+              HasSubstr("<td>1 frequency</td><td>held</td>"));
+  EXPECT_THAT(send_request(make_read("/incidents/2/report")).body,
+              HasSubstr("<td>1 frequency</td><td>BROKEN</td>"));
+}
+
+TEST_F(Handlers, CumulativeLoadOmitsAFeederThatBeganToExport) {
+  const std::string name = read_json("/table")["items"][0]["feeder"];
+  grid.feeders[*find_by_name<std::size_t>(grid.feeders, name)].peak_mw = -1;
+  advance_time(2s);
+  const Json row = read_json("/table")["items"][0];
+  ASSERT_EQ(row["state"], "silent");
+  EXPECT_EQ(row["cumulative_mw"], 0);
+}
+
+TEST_F(Handlers, AlertRulesUseOnlyMetricsThatAreServed) {
+  const std::string metrics = send_request({"GET", "/metrics", viewer_token}).body;
+  EXPECT_THAT(metrics, HasSubstr("zomara_relays{state=\"armed\"} 460\n"));
+  const std::string rules = read_file(ZOMARA_SOURCE_DIRECTORY "/monitoring/alerts.yml");
+  ASSERT_THAT(rules, HasSubstr("zomara_"));
+  for (std::size_t begin = 0; (begin = rules.find("zomara_", begin + 1)) != std::string::npos;) {
+    const std::size_t end = rules.find_first_of(" {)\n", begin);
+    EXPECT_THAT(metrics, HasSubstr("# TYPE " + rules.substr(begin, end - begin) + ' '));
+  }
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,1 @@
+zomara_add_test(coordinator_daemon zomara::coordinator_daemon)

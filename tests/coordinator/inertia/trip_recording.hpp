@@ -1,0 +1,130 @@
+#pragma once
+
+#include <vector>
+
+#include "common/protocol/routing.hpp"
+#include "concentrator/reports/trace_builder.hpp"
+#include "coordinator/inertia/inertia_estimator.hpp"
+#include "relay/node/load_filter.hpp"
+#include "sim/plant/plant.hpp"
+#include "sim/plant/true_parameters.hpp"
+
+namespace zomara {
+
+inline double compute_true_factor(const Grid& grid, const PlantSettings& settings,
+                                  const std::vector<bool>& is_online) {
+  const TrueParameters truth = draw_true_parameters(grid, settings);
+  double true_mw_s = 0;
+  double nameplate_mw_s = 0;
+  for (std::size_t index = 0; index < grid.units.size(); ++index) {
+    if (is_online[index]) {
+      true_mw_s += truth.units[index].get_kinetic_energy_mw_s();
+      nameplate_mw_s += grid.units[index].get_kinetic_energy_mw_s();
+    }
+  }
+  return true_mw_s / nameplate_mw_s;
+}
+
+/// Feeds an `InertiaEstimator` from the plant through the concentrators' trace code, with 15% of
+/// reports lost. An oracle sheds the deficit, so the result does not depend on the shed decision.
+class TripRecording {
+ public:
+  static constexpr GridTime start_time{1000s};
+
+  TripRecording(const Grid& grid, const PlantSettings& settings)
+      : plant(grid, settings, start_time),
+        grid_(grid),
+        settings_(settings),
+        estimator_(grid, {}, {}),
+        random_(settings.seed, 99),
+        filters_(grid.feeders.size(), LoadFilter(50)) {
+    for (std::uint32_t index = 0; index < concentrator_count; ++index) {
+      shards_.emplace_back(grid, index, concentrator_count);
+      builders_.emplace_back(grid);
+    }
+  }
+
+  /// Returns the time of the trip.
+  GridTime schedule_trip(UnitId unit) {
+    const GridTime time = start_time + from_seconds(random_.draw_uniform(2, 3));
+    plant.schedule_event(time, UnitTrip{unit});
+    double missing_mw = 0.95 * settings_.output_mw[to_index(unit)];
+    for (std::size_t index = 0; missing_mw > 0; index = (index + 37) % grid_.feeders.size()) {
+      plant.command_breaker(time + 110ms, {.feeder = to_id<FeederId>(index), .expiry = time + 1s});
+      missing_mw -= plant.get_samples()[index].load_mw;
+    }
+    return time;
+  }
+
+  std::vector<InertiaMeasurement> collect_measurements() {
+    std::vector<InertiaMeasurement> measurements;
+    while (plant.get_time() < start_time + 8s) {
+      plant.advance_sample();
+      feed_estimator();
+      if (const auto measurement = estimator_.poll_measurement(plant.get_time())) {
+        measurements.push_back(*measurement);
+      }
+    }
+    return measurements;
+  }
+
+  Plant plant;
+
+ private:
+  static constexpr std::uint32_t concentrator_count = 3;
+
+  void send_report(FeederId id, const Sample& sample) {
+    const Feeder& feeder = grid_[id];
+    const BreakerState breaker = sample.breakers[feeder.breaker_index];
+    filters_[to_index(id)].add_sample(sample, breaker.is_open);
+    const NodeId destination =
+        get_report_destination(get_concentrators(grid_[feeder.substation], concentrator_count),
+                               feeder.breaker_index, sample.time);
+    if (random_.draw_bernoulli(0.85)) {
+      builders_[destination.index].add_report(
+          {.report = {.sample_time = sample.time,
+                      .feeder = id,
+                      .frequency_hz = static_cast<float>(sample.frequency_hz),
+                      .voltage_pu = static_cast<float>(sample.voltage_pu),
+                      .load_mw = static_cast<float>(filters_[to_index(id)].get_load_mw()),
+                      .sampled_load_mw = static_cast<float>(sample.load_mw),
+                      .breaker = breaker}});
+    }
+  }
+
+  void feed_estimator() {
+    for (const BreakerRecord& opening : plant.take_record().breakers) {
+      wire::LogRecord record;
+      record.set_feeder(to_index(opening.feeder));
+      record.set_opened_ns(to_nanoseconds(plant.get_time()));
+      if (random_.draw_bernoulli(0.9)) {
+        record.set_load_mw(static_cast<float>(filters_[record.feeder()].get_load_mw()));
+      }
+      estimator_.add_opening(record);
+    }
+    for (std::size_t index = 0; index < grid_.feeders.size(); ++index) {
+      send_report(to_id<FeederId>(index), plant.get_samples()[index]);
+    }
+    for (std::uint32_t index = 0; index < concentrator_count; ++index) {
+      Outbox outbox;
+      const std::array coordinators{NodeId{Role::coordinator, 0}};
+      builders_[index].send_trace(plant.get_time(), shards_[index], coordinators, outbox);
+      for (const OutgoingMessage& item : outbox) {
+        estimator_.add_trace({Role::concentrator, index}, item.message->frequency_trace());
+      }
+    }
+    if (plant.get_telemetry()) {
+      estimator_.add_telemetry(*plant.get_telemetry());
+    }
+  }
+
+  const Grid& grid_;
+  PlantSettings settings_;
+  InertiaEstimator estimator_;
+  Random random_;
+  std::vector<LoadFilter> filters_;
+  std::vector<Shard> shards_;
+  std::vector<TraceBuilder> builders_;
+};
+
+}  // namespace zomara

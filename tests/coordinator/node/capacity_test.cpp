@@ -1,0 +1,133 @@
+#include "coordinator/node/capacity.hpp"
+
+#include "common/core/random.hpp"
+#include "coordinator/node/armed_cluster.hpp"
+
+namespace zomara {
+namespace {
+
+struct Capacity : ArmedCluster {
+  std::string trim_records(Duration age = 61s) {
+    return execute_command(TrimCommand{now.grid - age}).outcome.reason();
+  }
+
+  wire::LogRecord cycle_breaker(std::uint32_t feeder) {
+    wire::LogRecord record = open_breaker(feeder);
+    feeders[feeder].breaker.is_open = false;
+    return record;
+  }
+
+  static std::vector<std::string> list_records(const Coordinator& coordinator) {
+    std::vector<std::string> records;
+    for (const LogEntry& entry : coordinator.get_state().log.get_entries()) {
+      records.push_back(entry.record.SerializeAsString());
+    }
+    return records;
+  }
+
+  const EventLog& get_log() const { return get_leader().get_state().log; }
+
+  bool has_alarm(const std::string& id) const {
+    return std::ranges::count(get_leader().get_alarms(), id, &Alarm::id) == 1;
+  }
+};
+
+TEST_F(Capacity, TrimKeepsTheLogCompleteAndAnOpenFeederRestorable) {
+  const wire::LogRecord trimmed = cycle_breaker(1);
+  deliver_records({trimmed, open_breaker(0)});
+  run_for(70s);
+  EXPECT_EQ(trim_records(59s), "invalid_request");
+  ASSERT_EQ(trim_records(), "");
+  EXPECT_FALSE(store.get_entries().contains(get_record_key(Stream::log, 0)));
+  restart_all_nodes();
+  run_for(35s);
+  acknowledgements.clear();
+  deliver_records({trimmed});  // As from a relay with an empty disk.
+  run_for(1s);
+  EXPECT_FALSE(acknowledgements.empty());
+  EXPECT_EQ(get_log().get_entries().size(), 1);
+  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
+}
+
+TEST_F(Capacity, RestartedNodeHasTheSameLogAfterRandomTrims) {
+  Random random(1);
+  step = 100ms;
+  std::vector<wire::LogRecord> late_records;
+  for (int round = 0; round < 40; ++round) {
+    deliver_records(std::exchange(late_records, {}));
+    for (int index = 0; index < 4; ++index) {
+      const std::uint32_t feeder = random.draw_index(6);
+      wire::LogRecord record = late_records.emplace_back(
+          random.draw_bernoulli(0.7) ? cycle_breaker(feeder) : open_breaker(feeder));
+      record.clear_cause();
+      deliver_records({record});
+    }
+    run_for(20s);
+    trim_records(from_seconds(random.draw_uniform(61, 150)));
+    restart_node((get_leader_index() + 1) % nodes.size());
+    run_for(3s);
+    ASSERT_EQ(list_records(get_follower()), list_records(get_leader())) << round;
+  }
+  EXPECT_LT(get_log().get_entries().size(), 60);
+}
+
+TEST_F(Capacity, FullLogLeavesOpeningsUnacknowledgedUntilATrim) {
+  std::vector<wire::LogRecord> records(4'000);
+  while (get_log().get_entries().size() < max_log_entry_count) {
+    std::ranges::generate(records, [&] { return cycle_breaker(1); });
+    deliver_records(records);
+    run_for(100ms);
+  }
+  acknowledgements.clear();
+  deliver_records({open_breaker(0)});
+  run_for(70s);
+  EXPECT_TRUE(acknowledgements.empty());
+  EXPECT_TRUE(has_alarm("records_full"));
+  run_until_table();
+  ASSERT_EQ(trim_records(), "");
+  run_for(1s);
+  EXPECT_FALSE(acknowledgements.empty());
+  EXPECT_EQ(get_log().get_entries().size(), 1);
+  EXPECT_FALSE(has_alarm("records_full"));
+}
+
+TEST_F(Capacity, FullAuditTrailRefusesCommandsUntilATrim) {
+  const RestoreCommand large_command{.feeders = std::vector<FeederId>(500'000)};
+  while (get_leader().get_state().audit_size_bytes < max_audit_size_bytes) {
+    execute_command(large_command);
+  }
+  const SettingsChange change{.should_rotate = true};
+  EXPECT_EQ(execute_command(change).outcome.reason(), "audit_full");
+  EXPECT_TRUE(store.get_entries().contains(get_record_key(Stream::audit, 0)));
+  run_for(70s);
+  ASSERT_EQ(trim_records(), "");
+  EXPECT_EQ(execute_command(change).status, CommandStatus::accepted);
+}
+
+using StoreRollback = Capacity;
+
+TEST_F(StoreRollback, ReplacedStoreContinuesTheVersionsAndBlocksRestoreUntilAcknowledged) {
+  run_for(35s);
+  const std::uint64_t version = header.version();
+  for (MockFeeder& feeder : feeders) {
+    feeder.table_version = version;
+  }
+  store = {};
+  run_for(3s);
+  EXPECT_GT(header.version(), version);
+  deliver_records({open_breaker(0)});
+  run_for(31s);
+  EXPECT_EQ(execute_command(RestoreCommand{}).outcome.reason(), "store_rolled_back");
+  execute_command(AlarmAcknowledgement{"store_rolled_back"});
+  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
+}
+
+TEST_F(StoreRollback, OneRelayWithAWrongVersionIsNoRollback) {
+  feeders[0].table_version = 1'000'000;
+  run_for(3s);
+  EXPECT_LT(header.version(), 10);
+  EXPECT_FALSE(has_alarm("store_rolled_back"));
+}
+
+}  // namespace
+}  // namespace zomara

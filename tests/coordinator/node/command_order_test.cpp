@@ -1,0 +1,70 @@
+#include "coordinator/node/armed_cluster.hpp"
+
+namespace zomara {
+namespace {
+
+struct DelayedCommand : ArmedCluster {
+  DelayedCommand() {
+    deliver_records({open_breaker(0)});
+    run_for(35s);
+    issue_time = now.grid;
+    run_for(1s);
+  }
+
+  /// Executes a command that was issued at `issue_time`, and returns the reason of its refusal.
+  std::string deliver_command(decltype(OperatorCommand::action) action) {
+    results.clear();
+    submit_command(get_leader_index(), {"delayed-" + std::to_string(++command_count), "operator",
+                                        std::move(action), issue_time});
+    run_until([&] { return !results.empty(); });
+    return results.at(0).outcome.reason();
+  }
+
+  GridTime issue_time;
+  int command_count = 0;
+};
+
+TEST_F(DelayedCommand, DoesNotStartAfterItsAbort) {
+  execute_command(AbortCommand{});
+  restart_all_nodes();
+  run_until_table();
+  EXPECT_EQ(deliver_command(RestoreCommand{}), "superseded");
+  EXPECT_EQ(deliver_command(ManualShedCommand{10}), "superseded");
+  EXPECT_TRUE(switch_orders.empty());
+  EXPECT_EQ(get_leader().get_state().audit.size(), 3);
+}
+
+TEST_F(DelayedCommand, RestoreDoesNotStopALaterManualShed) {
+  execute_command(ManualShedCommand{10});
+  EXPECT_EQ(deliver_command(RestoreCommand{}), "superseded");
+  EXPECT_EQ(deliver_command(ManualShedCommand{10}), "");
+  EXPECT_EQ(get_leader().get_switching_state().manual_shed().requested_mw(), 20);
+}
+
+TEST_F(DelayedCommand, ManualShedDoesNotStopALaterRestoreThatHasNoAnswerYet) {
+  feeders[0].obeys_close_orders = false;
+  ASSERT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::unknown);
+  EXPECT_EQ(deliver_command(ManualShedCommand{10}), "superseded");
+}
+
+TEST_F(DelayedCommand, IsNotSupersededByARefusedCommand) {
+  ASSERT_EQ(execute_command(ManualShedCommand{1000}).status, CommandStatus::refused);
+  EXPECT_EQ(deliver_command(RestoreCommand{}), "");
+}
+
+TEST_F(DelayedCommand, DoesNotRemoveALaterTag) {
+  execute_command(TagCommand{{FeederId{0}}, true});
+  EXPECT_EQ(deliver_command(TagCommand{{FeederId{0}, FeederId{1}}, false}), "superseded");
+  EXPECT_EQ(deliver_command(TagCommand{{FeederId{1}}, false}), "");
+  EXPECT_EQ(get_leader().get_switching_state().tags_size(), 1);
+}
+
+TEST_F(DelayedCommand, DoesNotOverwriteALaterPrice) {
+  execute_command(SettingsChange{{FeederId{2}}, 7});
+  EXPECT_EQ(deliver_command(SettingsChange{{FeederId{2}}, 5}), "superseded");
+  EXPECT_EQ(deliver_command(SettingsChange{{FeederId{3}}, 5}), "");
+  EXPECT_EQ(get_leader().get_state().settings.feeders(0).continuity_price(), 7);
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,158 @@
+#include "coordinator/node/armed_cluster.hpp"
+#include "coordinator/state/replica.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::ElementsAre;
+
+const SettingsChange rotation{.should_rotate = true};
+
+struct Commands : ArmedCluster {
+  void shed_feeder_and_wait(Duration duration) {
+    deliver_records({open_breaker(0)});
+    run_for(duration);
+  }
+
+  std::string request_restore() { return execute_command(RestoreCommand{}).outcome.reason(); }
+};
+
+TEST_F(Commands, AreAuditedBeforeTheAnswer) {
+  const SettingsChange change{.feeders = {FeederId{2}}, .continuity_price = 7};
+  ASSERT_EQ(execute_command(change).status, CommandStatus::accepted);
+  stored::AuditEntry entry;
+  ASSERT_TRUE(entry.ParseFromString(store.get_entries().at(get_record_key(Stream::audit, 0))));
+  EXPECT_EQ(entry.description(), "Change settings: continuity_price = 7");
+  EXPECT_EQ(entry.operator_name(), "operator");
+  EXPECT_THAT(entry.feeders(), ElementsAre(2));
+}
+
+TEST_F(Commands, ApplyOnceWhenRepeatedAfterAnUnknownOutcome) {
+  set_store_links(StoreLink::loses_responses);
+  EXPECT_EQ(execute_command(rotation, "first").status, CommandStatus::unknown);
+  restart_all_nodes();
+  run_until_table();
+  EXPECT_EQ(execute_command(rotation, "first").status, CommandStatus::accepted);
+  EXPECT_EQ(get_leader().get_state().settings.rotation_count(), 1);
+  EXPECT_EQ(get_leader().get_state().audit.size(), 1);
+}
+
+TEST_F(Commands, CannotReuseTheIdOfAnotherCommand) {
+  execute_command(rotation, "first");
+  EXPECT_EQ(execute_command(ManualShedCommand{10}, "first").outcome.reason(), "request_id_reused");
+}
+
+TEST_F(Commands, AreNotExecutedByAFollower) {
+  submit_command((get_leader_index() + 1) % 3, {"first", "operator", rotation});
+  EXPECT_EQ(results.at(0).status, CommandStatus::not_leader);
+}
+
+TEST_F(Commands, CannotStoreTextThatIsNotUtf8) {
+  for (const std::string note : {"\xff", "\xed\xa0\x80", "a\xc3"}) {
+    EXPECT_EQ(execute_command(TagCommand{{FeederId{0}}, true, note}).outcome.reason(),
+              "invalid_request");
+  }
+  EXPECT_TRUE(get_leader().get_state().audit.empty());
+}
+
+TEST_F(Commands, EachGetOneResultInAFloodWhileTablesContinue) {
+  for (int index = 0; index < 200; ++index) {
+    submit_command(get_leader_index(), {std::to_string(index), "operator", rotation});
+  }
+  run_for(2s);
+  EXPECT_EQ(results.size(), 200);
+  EXPECT_EQ(get_leader().get_counters().at("commands_dropped"), 200 - 64);
+  EXPECT_EQ(get_leader().get_counters().at("tables_committed"), 3);
+}
+
+TEST_F(Commands, RestoreWaitsThirtySecondsAfterAnOpening) {
+  run_for(40s);
+  shed_feeder_and_wait(29s);
+  EXPECT_EQ(request_restore(), "frequency_not_steady");
+  run_for(1s);
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, RestoreWaitsThirtySecondsAfterAnExcursion) {
+  frequency_hz = 49.7;
+  shed_feeder_and_wait(10s);
+  frequency_hz = 50;
+  run_for(29s);
+  EXPECT_EQ(request_restore(), "frequency_not_steady");
+  run_for(2s);
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, RestoreNeedsEveryCountedOpeningAndEveryBreakerRead) {
+  feeders[7].is_read = false;
+  run_for(35s);
+  open_breaker(0);  // Only the second opening of this breaker is logged.
+  wire::LogRecord record = open_breaker(0);
+  record.set_cause(wire::CAUSE_OPERATOR);
+  deliver_records({record});
+  run_for(5s);
+  const CommandResult result = execute_command(RestoreCommand{});
+  EXPECT_EQ(result.outcome.reason(), "log_incomplete");
+  EXPECT_THAT(result.outcome.feeders(), ElementsAre(0, 7));
+  EXPECT_TRUE(switch_orders.empty());
+}
+
+TEST_F(Commands, FieldCheckIsAuditedAndLoggedAndPermitsARestore) {
+  feeders[7].is_read = false;
+  shed_feeder_and_wait(35s);
+  ASSERT_EQ(request_restore(), "log_incomplete");
+  execute_command(FieldCheckCommand{SubstationId{1}, {FeederId{7}}, "crew 4"});
+  EXPECT_EQ(get_leader().get_state().audit.back().description(),
+            "Field check of S1, 1 open: crew 4");
+  EXPECT_NE(get_leader().get_state().log.find_entry(FeederId{7}, 1), nullptr);
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {
+  shed_feeder_and_wait(35s);
+  feeders[0].obeys_close_orders = false;
+  submit_command(get_leader_index(), {"restore", "operator", RestoreCommand{}});
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  const std::size_t leader = get_leader_index();
+  nodes[leader].store_link = StoreLink::loses_requests;
+  run_for(lease_duration);
+  switch_orders.clear();
+  observe_message = [&](std::size_t sender, const wire::Message&) { EXPECT_NE(sender, leader); };
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  EXPECT_TRUE(switch_orders[0].is_close());
+  EXPECT_EQ(switch_orders[0].operation_count(), 1);
+  feeders[0].obeys_close_orders = true;
+  EXPECT_EQ(execute_command(RestoreCommand{}, "restore").status, CommandStatus::accepted);
+  EXPECT_EQ(get_leader().get_state().audit.size(), 1);
+}
+
+TEST_F(Commands, RestoreThatClosesNothingIsRefusedAndAuditedOnce) {
+  shed_feeder_and_wait(35s);
+  feeders[0].obeys_close_orders = false;
+  CommandResult result;
+  for (int attempt = 0; attempt < 8 && result.status == CommandStatus::unknown; ++attempt) {
+    result = execute_command(RestoreCommand{}, "restore");
+  }
+  EXPECT_EQ(result.outcome.reason(), "feeders_unavailable");
+  EXPECT_THAT(result.outcome.feeders(), ElementsAre(0));
+  feeders[0].obeys_close_orders = true;
+  run_for(10s);
+  EXPECT_TRUE(feeders[0].breaker.is_open);
+  EXPECT_EQ(get_leader().get_state().audit.size(), 1);
+}
+
+TEST_F(Commands, ConfirmedLogStaysCompleteForALeaderThatNeverReadAnUnreachableSubstation) {
+  shed_feeder_and_wait(5s);
+  feeders[7].is_read = false;
+  run_for(30s);
+  submit_command(get_leader_index(), {"restore", "operator", RestoreCommand{}});
+  run_for(40ms);
+  restart_all_nodes();
+  ASSERT_TRUE(feeders[0].breaker.is_open);
+  run_for(40s);
+  EXPECT_EQ(get_leader().get_switching_state().restore().stop_reason(), "frequency_not_steady");
+  EXPECT_EQ(request_restore(), "");
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,195 @@
+#include "coordinator/node/armed_cluster.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::HasSubstr;
+
+struct Leadership : ArmedCluster {
+  Duration get_longest_commit_gap() const {
+    const auto versions = get_leader().get_state().tables.list_versions();
+    Duration longest{};
+    for (std::size_t index = 1; index < versions.size(); ++index) {
+      longest =
+          std::max(longest, versions[index].committed_time - versions[index - 1].committed_time);
+    }
+    return longest;
+  }
+
+  void expect_no_message_from(std::size_t index) {
+    observe_message = [index](std::size_t sender, const wire::Message&) {
+      EXPECT_NE(sender, index);
+    };
+  }
+};
+
+TEST(FirstElection, SendsATableWithinOneSecond) {
+  TestCluster cluster;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.header.version(), 1);
+}
+
+TEST_F(Leadership, StaysWithOneNodeWithoutFaults) {
+  run_for(60s);
+  EXPECT_EQ(get_follower().get_status(now).term, 1);
+  EXPECT_EQ(get_follower().get_status(now).leader_index, get_leader_index());
+  EXPECT_LT(get_longest_commit_gap(), 1s);
+}
+
+TEST_F(Leadership, MovesToANodeThatReceivesTelemetry) {
+  run_for(1s);
+  const std::size_t former_index = get_leader_index();
+  nodes[former_index].receives_telemetry = false;
+  run_for(9s);
+  EXPECT_NE(get_leader_index(), former_index);
+  EXPECT_LT(get_longest_commit_gap(), 2s);
+}
+
+TEST_F(Leadership, ChangesOnceWhenNoNodeReceivesTelemetry) {
+  run_for(1s);
+  has_telemetry = false;
+  run_for(60s);
+  EXPECT_EQ(get_leader().get_status(now).term, 2);
+  EXPECT_LT(get_longest_commit_gap(), 2s);
+}
+
+TEST_F(Leadership, SurvivesTheLossOfBothLeaders) {
+  run_for(760ms);
+  nodes[get_leader_index()].coordinator.reset();
+  set_store_links(StoreLink::loses_requests);
+  run_for(1500ms);
+  set_store_links(StoreLink::connected);
+  run_until_table();
+  EXPECT_LT(get_longest_commit_gap(), 3500ms);
+}
+
+TEST_F(Leadership, ElectionOverlapsAStoreElectionThatHidTheLastWrite) {
+  run_for(1s);
+  const std::size_t leader = get_leader_index();
+  set_store_links(StoreLink::loses_requests);
+  nodes[leader].store_link = StoreLink::connected;
+  run_until_table();
+  nodes[leader].is_paused = true;
+  run_for(900ms);
+  set_store_links(StoreLink::connected);
+  run_until_table();
+  EXPECT_LT(get_longest_commit_gap(), 1900ms);
+}
+
+TEST_F(Leadership, IgnoresTheExitOfAFollower) {
+  run_for(1s);
+  const std::size_t follower = (get_leader_index() + 1) % nodes.size();
+  nodes[follower].coordinator.reset();
+  report_exit(follower);
+  run_for(3s);
+  EXPECT_EQ(get_leader().get_status(now).term, 1);
+}
+
+TEST_F(Leadership, SurvivesAStoreElectionWithoutANewTerm) {
+  run_for(1s);
+  set_store_links(StoreLink::loses_requests);
+  run_for(1500ms);
+  set_store_links(StoreLink::connected);
+  run_for(2s);
+  EXPECT_EQ(get_leader().get_status(now).term, 1);
+}
+
+TEST_F(Leadership, SendsTablesThroughAStoreSlowerThanTheFirstTimeout) {
+  store_latency = 700ms;
+  run_for(20s);
+  EXPECT_GT(header.version(), 20);
+}
+
+TEST_F(Leadership, DatesARepeatedWriteByItsLastAttempt) {
+  set_store_links(StoreLink::loses_requests);
+  run_for(3s);
+  const GridTime recovery_time = now.grid;
+  set_store_links(StoreLink::connected);
+  run_for(3s);
+  EXPECT_GE(get_follower().get_state().tables.list_versions().at(1).committed_time, recovery_time);
+}
+
+TEST_F(Leadership, SendsNoTableThatTheStoreDidNotConfirm) {
+  set_store_links(StoreLink::loses_responses);
+  run_for(10s);
+  EXPECT_EQ(header.version(), 1);
+}
+
+TEST_F(Leadership, PausedLeaderSignsNothingWhenItsResponseArrives) {
+  const std::size_t leader = get_leader_index();
+  const std::string next_key = get_record_key(Stream::table_rows, 1);
+  ASSERT_TRUE(run_until([&] { return store.get_entries().contains(next_key); }));
+  nodes[leader].is_paused = true;
+  expect_no_message_from(leader);
+  run_for(3s);
+  nodes[leader].is_paused = false;
+  run_for(3s);
+  EXPECT_NE(get_leader_index(), leader);
+  EXPECT_EQ(nodes[leader].coordinator->get_status(now).term, 2);
+  EXPECT_TRUE(std::ranges::is_sorted(nodes[leader].coordinator->get_state().tables.records, {},
+                                     &stored::TableRecord::committed_ns));
+}
+
+TEST_F(Leadership, DelayedWriteOfADeposedLeaderChangesNothing) {
+  nodes[get_leader_index()].store_link = StoreLink::holds_requests;
+  run_for(4s);
+  const MemoryStore::Entries expected = store.get_entries();
+  apply_held_requests();
+  EXPECT_EQ(store.get_entries(), expected);
+}
+
+TEST_F(Leadership, LeaderThatHearsNoConcentratorYieldsWithoutDisarming) {
+  const std::size_t leader = get_leader_index();
+  nodes[leader].hears_concentrators = false;
+  run_for(5s);
+  EXPECT_NE(get_leader_index(), leader);
+  for (const stored::TableRecord& record : get_leader().get_state().tables.records) {
+    EXPECT_EQ(record.armed_count(), 11);
+  }
+}
+
+TEST_F(Leadership, RestartedNodesContinueTheVersionsWithoutTelemetry) {
+  run_for(20s);
+  const std::uint64_t version = header.version();
+  has_telemetry = false;
+  restart_all_nodes();
+  run_until_table();
+  EXPECT_GT(header.version(), version);
+  EXPECT_EQ(header.unit_output_mw(0), 40);
+}
+
+TEST_F(Leadership, RefusesAStoreWrittenForOtherFeeders) {
+  std::swap(grid.feeders[0].name, grid.feeders[1].name);
+  restart_all_nodes();
+  const MemoryStore::Entries expected = store.get_entries();
+  run_for(5s);
+  EXPECT_EQ(store.get_entries(), expected);
+  EXPECT_THAT(nodes[0].coordinator->get_status(now).storage_error, HasSubstr("feeders.csv"));
+  EXPECT_FALSE(nodes[0].coordinator->get_status(now).is_synchronized);
+}
+
+TEST_F(Leadership, ArmsAnAppendedFeederWithTheNextOrder) {
+  grid.substations[0].feeders.push_back(FeederId{12});
+  grid.feeders.push_back({"F12", "F12", SubstationId{0}, 4, BusId{0}, 5, 1, "new", 0.5});
+  feeders.push_back({5});
+  restart_all_nodes();
+  run_until_table();
+  EXPECT_TRUE(rows[12].positions(0).is_blocked());
+  run_for(70s);
+  ASSERT_EQ(rows[12].positions_size(), 1);
+  EXPECT_FALSE(rows[12].positions(0).is_blocked());
+  EXPECT_EQ(rows[12].positions(0).rank(), 4);
+}
+
+TEST_F(Leadership, FollowsAStoreRestoredFromABackup) {
+  const MemoryStore backup = store;
+  deliver_records({open_breaker(0)});
+  run_for(10s);
+  store = backup;
+  run_for(5s);
+  EXPECT_TRUE(get_leader().get_state().log.get_entries().empty());
+  EXPECT_TRUE(get_follower().get_state().log.get_entries().empty());
+}
+
+}  // namespace
+}  // namespace zomara

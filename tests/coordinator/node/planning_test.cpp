@@ -1,0 +1,76 @@
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "common/core/random.hpp"
+#include "common/input/grid_files.hpp"
+#include "coordinator/node/coverage.hpp"
+#include "coordinator/tables/ranking.hpp"
+#include "coordinator/tables/unit_tracker.hpp"
+
+namespace zomara {
+namespace {
+
+/// Returns the RMS error of the filtered output over that of the telemetry.
+double compute_error_ratio(double ramp_mw_per_s) {
+  const Grid grid{.units = {{.max_mw = 200}}};
+  UnitTracker tracker(grid);
+  Random random(1);
+  double filtered_square_sum = 0;
+  double raw_square_sum = 0;
+  for (int second = 1; second <= 6'000; ++second) {
+    const GridTime time(second * 1s);
+    const double true_mw = 100 + ramp_mw_per_s * std::abs(second % 60 - 30);
+    wire::UnitTelemetry telemetry;
+    telemetry.set_measured_ns(to_nanoseconds(time));
+    telemetry.add_is_online(true);
+    telemetry.add_output_mw(static_cast<float>(true_mw * (1 + 0.005 * random.draw_normal())));
+    tracker.add_telemetry(time, telemetry);
+    filtered_square_sum += std::pow(tracker.get_state().output_mw[0] - true_mw, 2);
+    raw_square_sum += std::pow(telemetry.output_mw(0) - true_mw, 2);
+  }
+  return std::sqrt(filtered_square_sum / raw_square_sum);
+}
+
+TEST(UnitTracker, AveragesASteadyOutput) { EXPECT_LT(compute_error_ratio(0), 0.6); }
+
+TEST(UnitTracker, FollowsARamp) {
+  for (const double ramp_mw_per_s : {0.1, 0.3, 1.0, 3.0}) {
+    EXPECT_LT(compute_error_ratio(ramp_mw_per_s), 1.3) << ramp_mw_per_s;
+  }
+}
+
+TEST(Ranking, SpreadsAPriceOverSubstations) {
+  const Grid grid = load_grid();
+  const Ranking ranking = build_ranking({}, compute_order(grid, {}, {}));
+  ASSERT_TRUE(std::ranges::is_sorted(ranking, {}, &RankedFeeder::continuity_price));
+  std::set<SubstationId> substations;
+  for (std::size_t index = 40; index < 70; ++index) {
+    substations.insert(grid[ranking[index].feeder].substation);
+  }
+  EXPECT_GE(substations.size(), 25);
+}
+
+TEST(Coverage, PredictsTheLargestTripOfTheBuiltInGrid) {
+  const Grid grid = load_grid();
+  const std::vector<UnitCoverage> units = compute_coverage(grid, {}, grid.dispatches.front());
+  ASSERT_EQ(units.size(), 14);
+  EXPECT_TRUE(std::ranges::all_of(units, &UnitCoverage::is_covered));
+  EXPECT_NEAR(units[0].shed_mw, 170, 2);
+  EXPECT_NEAR(units[0].nadir_hz, 50 - 1.6 * 0.25, 0.02);  // The calibrated RoCoF for 250 ms.
+}
+
+TEST(Coverage, ReportsTooLittleSheddableLoad) {
+  Grid grid = load_grid();
+  for (Feeder& feeder : grid.feeders) {
+    feeder.is_sheddable = feeder.continuity_price == 0;
+  }
+  const std::vector<UnitCoverage> units = compute_coverage(grid, {}, grid.dispatches.front());
+  EXPECT_FALSE(units.front().is_covered);
+  EXPECT_LT(units.front().nadir_hz, 48.8);
+  EXPECT_EQ(units.front().feeder_count, 40);
+  EXPECT_TRUE(units.back().is_covered);
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,204 @@
+#include "common/input/grid_files.hpp"
+#include "coordinator/node/armed_cluster.hpp"
+
+namespace zomara {
+namespace {
+
+struct Tables : ArmedCluster {
+  /// Feeder 11 is not sheddable, so this is 110 MW when every relay is armed.
+  double get_sheddable_mw() const { return header.orders(0).sheddable_mw(); }
+};
+
+TEST_F(Tables, SumTheLoadOfLowerRanks) {
+  for (const std::size_t feeder : {0, 1, 2, 4, 5, 6, 8, 9, 10}) {
+    const wire::RankPosition& position = rows[feeder].positions(0);
+    EXPECT_EQ(rows[feeder].state(), wire::FEEDER_ARMED);
+    EXPECT_EQ((position.rank() - 1) / 3, feeder % 4);
+    EXPECT_EQ(position.preceding_mw(), 10 * (position.rank() - 1));
+  }
+  EXPECT_EQ(header.kinetic_energy_mw_s(), 1000);
+  EXPECT_EQ(header.load_mw(), 120);
+}
+
+TEST_F(Tables, DisarmOpenExportingAndUnsheddableFeeders) {
+  open_breaker(0);
+  feeders[1].load_mw = -2;
+  run_for(6s);
+  for (const std::size_t feeder : {0, 1, 11}) {
+    EXPECT_EQ(rows[feeder].state(), wire::FEEDER_DISARMED);
+  }
+  EXPECT_EQ(get_sheddable_mw(), 90);
+}
+
+TEST_F(Tables, LetAnExporterActWhileASilentRelayMayHoldATableThatArmsIt) {
+  feeders[1].is_reporting = false;
+  feeders[0].load_mw = -2;
+  run_for(29s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  EXPECT_EQ(get_sheddable_mw(), 100);
+  run_for(3s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+}
+
+TEST_F(Tables, LetAnExporterActWhileAReportingRelayHoldsATableThatArmsIt) {
+  feeders[0].load_mw = -2;
+  for (; feeders[1].table_age < 28s; feeders[1].table_age += 1s) {
+    run_for(1s);
+  }
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  feeders[1].table_age = 1s;
+  run_for(2s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+}
+
+TEST_F(Tables, LetAReclosedFeederActBeforeTheyArmIt) {
+  open_breaker(0);
+  run_until_table();
+  feeders[0].breaker.is_open = false;
+  run_until_table();
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  run_until_table();
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+}
+
+TEST_F(Tables, StayYoungWhileRelaysFail) {
+  for (MockFeeder& feeder : feeders) {
+    feeder.is_reporting = false;
+    EXPECT_FALSE(
+        run_until([&] { return now.grid - to_grid_time(header.measured_ns()) > 1300ms; }, 2100ms));
+  }
+}
+
+TEST_F(Tables, FollowARestartOfARelayEarly) {
+  ++feeders[0].restart_count;
+  run_for(300ms);
+  EXPECT_EQ(rows[0].echo_boot_id(), 2000);
+}
+
+TEST_F(Tables, AreEarlyAtALimitedRate) {
+  for (int round = 0; round < 200; ++round) {
+    ++feeders[0].restart_count;
+    run_for(100ms);
+  }
+  EXPECT_LE(header.version(), 1 + 20s / 800ms + 2 + 20s / 2s);
+}
+
+TEST_F(Tables, KeepTheirOrderWhenLoadsChange) {
+  const std::uint32_t expected_rank = rows[4].positions(0).rank();
+  feeders[4].load_mw = 30;
+  run_for(40s);
+  EXPECT_EQ(header.orders(0).order_id(), 1);
+  EXPECT_EQ(rows[4].positions(0).rank(), expected_rank);
+  EXPECT_EQ(get_sheddable_mw(), 130);
+}
+
+TEST_F(Tables, CountASilentRelayUntilItsTableHasExpired) {
+  feeders[0].is_reporting = false;
+  run_for(29s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  EXPECT_EQ(rows[1].positions(0).preceding_silent_mw(), 10);
+  EXPECT_EQ(get_sheddable_mw(), 110);
+  run_for(3s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+  EXPECT_EQ(get_sheddable_mw(), 100);
+}
+
+TEST_F(Tables, CountASilentRelayThatTheNewLeaderNeverHeard) {
+  feeders[0].is_reporting = false;
+  run_for(10s);
+  restart_all_nodes();
+  run_for(19s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  EXPECT_EQ(rows[0].load_mw(), 10);
+  run_for(3s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+}
+
+TEST_F(Tables, ScaleASilentFeederWithItsTariff) {
+  feeders[0].is_reporting = false;
+  run_for(3s);
+  for (MockFeeder& feeder : feeders) {
+    feeder.load_mw = 13;
+  }
+  run_for(2s);
+  EXPECT_NEAR(rows[0].load_mw(), 13, 1e-3);
+}
+
+TEST_F(Tables, AgeEveryRowFromTheOldestArmedReport) {
+  feeders[0].is_reporting = false;
+  run_until_table();
+  ASSERT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+  EXPECT_EQ(header.measured_ns(),
+            to_nanoseconds(get_leader().get_fleet()[FeederId{0}].report_time));
+  EXPECT_EQ(rows[1].echo_boot_id(), 1001);
+  EXPECT_GT(rows[1].oldest_input_lead_ms(), 0);
+  EXPECT_EQ(rows[1].echo_monotonic_ns() - rows[1].oldest_input_lead_ms() * 1'000'000LL,
+            rows[0].echo_monotonic_ns());
+}
+
+TEST_F(Tables, NameNewModelsAfterATripAndStillServeTheOld) {
+  wire::Message request;
+  request.mutable_model_request()->set_hash(model_hash);
+  unit_output_mw[0] = 0;
+  run_for(2s);
+  EXPECT_EQ(header.online_units(), 0b11110);
+  EXPECT_EQ(header.kinetic_energy_mw_s(), 800);
+  EXPECT_NE(model_hash, request.model_request().hash());
+  std::vector<std::string> chunks;
+  observe_message = [&](std::size_t, const wire::Message& message) {
+    chunks.push_back(message.model_chunk().data());
+  };
+  deliver_message({Role::concentrator, 1}, request);
+  EXPECT_THAT(chunks, testing::ElementsAre("S2 with units 31"));
+}
+
+TEST_F(Tables, IgnoreInvalidMessages) {
+  wire::Message message;
+  message.mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now.grid));
+  wire::RelaySummary& relay = *message.mutable_fleet_summary()->add_relays();
+  relay.set_sample_ns(to_nanoseconds(now.grid + 100ms));
+  relay.set_load_mw(99);
+  deliver_message({Role::relay, 0}, message);
+  deliver_message({Role::concentrator, 3}, message);
+  deliver_message({Role::plant, 0}, message);
+  relay.set_load_mw(NAN);
+  deliver_message({Role::concentrator, 0}, message);
+  relay.set_load_mw(99);
+  relay.set_sample_ns(to_nanoseconds(now.grid + 1h));
+  deliver_message({Role::concentrator, 0}, message);
+  EXPECT_EQ(get_leader().get_counters().at("invalid_messages"), 5);
+  EXPECT_EQ(get_leader().get_fleet()[FeederId{0}].load_mw, 10);
+}
+
+TEST_F(Tables, HaveTheSameCommitTimeOnEveryNode) {
+  const GridTime first_use = now.grid;
+  run_for(2s);
+  for (const TestNode& node : nodes) {
+    EXPECT_EQ(node.coordinator->get_state().tables.list_versions().at(0).committed_time, first_use);
+  }
+}
+
+TEST(NaiveLoadLag, DelaysTheLoadsOfATable) {
+  TestCluster cluster(make_small_grid(), {.naive_load_lag_s = 30});
+  cluster.run_until_table();
+  cluster.feeders[0].load_mw = 13;
+  cluster.run_for(28s);
+  EXPECT_EQ(cluster.rows[0].load_mw(), 10);
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.rows[0].load_mw(), 13);
+}
+
+TEST(LargeFleet, StoresATableInThreeBytesAFeederAndLogsACutInOneWrite) {
+  TestCluster cluster(load_grid({}, 10'000));
+  cluster.run_until_table();
+  EXPECT_LT(cluster.store.get_entries().at(get_record_key(Stream::table_rows, 0)).size(), 30'000);
+  for (std::uint32_t feeder = 0; feeder < 2'300; ++feeder) {
+    cluster.deliver_records({cluster.open_breaker(feeder)});
+  }
+  cluster.run_for(2 * cluster.step);
+  EXPECT_EQ(cluster.get_leader().get_state().log.get_entries().size(), 2'300);
+  EXPECT_EQ(cluster.acknowledgements.size(), 2 * 2'300);
+}
+
+}  // namespace
+}  // namespace zomara

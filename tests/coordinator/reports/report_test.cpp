@@ -1,0 +1,54 @@
+#include "coordinator/reports/report.hpp"
+
+#include <gmock/gmock.h>
+
+#include "common/input/grid_files.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+IncidentReport make_incident() {
+  return {.title = "Test incident",
+          .nadir_hz = 49.5,
+          .losses = {{0, "G14", 3.5}},
+          .trace = {{-0.02, 50, 50, 50}, {0, NAN, NAN, NAN}, {0.02, 49.6, 49.5, 49.7}},
+          .openings = {{FeederId{0}, 0, "adaptive", -0.05, 1.25, 3.4},
+                       {FeederId{3}, 0.01, "adaptive", -0.05, 2, 3.6}},
+          .ranking = {{FeederId{0}, true},
+                      {FeederId{1}, true},
+                      {FeederId{2}, false},
+                      {FeederId{3}, true},
+                      {FeederId{4}, true}},
+          .known_faults = {{FeederId{1}, "crash"}}};
+}
+
+TEST(IncidentReportTest, SkippedRanksAreArmedClosedAndInsideTheCut) {
+  EXPECT_EQ(make_incident().list_skipped_ranks(), std::vector<std::size_t>{2});
+}
+
+TEST(IncidentReportTest, HtmlHasTotalsAndKeepsNamesAsText) {
+  Grid grid = load_grid();
+  grid.feeders[1].name = "<script>";
+  const std::string html = format_html_report(
+      {"Report", "", {{"3 order", PromiseState::broken, "a < b"}}, {make_incident()}}, grid, {});
+  EXPECT_THAT(html, HasSubstr("<td>residential_basic</td><td>2</td><td>3.25</td><td>517</td>"));
+  EXPECT_THAT(html, HasSubstr("<td>2</td><td>&lt;script&gt;</td><td>S01</td><td>crash</td>"));
+  EXPECT_THAT(html, HasSubstr("<td>BROKEN</td><td>a &lt; b</td>"));
+  EXPECT_THAT(html, Not(testing::ContainsRegex("<script|http|nan")));
+}
+
+TEST(IncidentReportTest, ComtradeHasScaledSamplesAndBreakerChannels) {
+  const std::string text = format_comtrade(make_incident(), GridTime(86'401s), load_grid(), 50);
+  EXPECT_THAT(text, HasSubstr("5,3A,2D\r\n1,Frequency mean,,,Hz,0.0001,50,0,"));
+  EXPECT_THAT(text, HasSubstr("50,3\r\n02/01/1970,00:00:00.980000\r\n02/01/1970,00:00:01.000000"));
+  EXPECT_THAT(
+      text,
+      testing::EndsWith(
+          "1,0,0,0,0,0,0\r\n2,20000,99999,99999,99999,1,0\r\n3,40000,-4000,-5000,-3000,1,1\r\n"));
+}
+
+}  // namespace
+}  // namespace zomara

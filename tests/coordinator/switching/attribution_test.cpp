@@ -1,0 +1,81 @@
+#include "coordinator/switching/attribution.hpp"
+
+#include "coordinator/switching/switching_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr GridTime cut_time{940s};
+
+struct Attribution : testing::Test, SwitchingFixture {
+  Attribution() {
+    for (std::uint32_t index = 0; index < 6; ++index) {
+      log_opening(index, cut_time, wire::CAUSE_ADAPTIVE);
+    }
+  }
+
+  /// Leaves a committed order to open feeder 6, which has not obeyed it yet.
+  void order_opening() {
+    stuck_feeders = {6};
+    apply_command(ManualShedCommand{1.5});
+    advance_time(100ms);
+  }
+
+  RestoreExclusion attribute_and_find_exclusion(std::uint32_t index) {
+    attribute_openings(state, context);
+    return find_exclusion(FeederId{index}, context, state);
+  }
+};
+
+TEST_F(Attribution, OpeningDuringItsOrderIsManual) {
+  order_opening();
+  log_opening(6, context.now + 100ms, wire::CAUSE_UNKNOWN);
+  advance_time(5s);
+  EXPECT_EQ(attribute_and_find_exclusion(6), RestoreExclusion::none);
+  EXPECT_EQ(context.last_automatic_opening, cut_time);
+}
+
+TEST_F(Attribution, OpeningAfterItsOrderExpiredStaysUnknown) {
+  order_opening();
+  log_opening(6, context.now + 2s, wire::CAUSE_UNKNOWN);
+  EXPECT_EQ(attribute_and_find_exclusion(6), RestoreExclusion::cause_unknown);
+  EXPECT_EQ(context.last_automatic_opening, context.now + 2s);
+}
+
+TEST_F(Attribution, OrderedOpeningWithoutATimeIsNeitherAutomaticNorRestored) {
+  order_opening();
+  log_opening(6, context.now + 1500ms, wire::CAUSE_UNKNOWN);
+  context.feeders[6].is_opening_timed = false;
+  EXPECT_EQ(attribute_and_find_exclusion(6), RestoreExclusion::cause_unknown);
+  EXPECT_EQ(context.last_automatic_opening, cut_time);
+}
+
+TEST_F(Attribution, OrderedOpeningDuringAnIncidentRestartsTheHoldTime) {
+  order_opening();
+  log_opening(7, context.now, wire::CAUSE_ADAPTIVE);
+  log_opening(6, context.now + 500ms, wire::CAUSE_UNKNOWN);
+  attribute_openings(state, context);
+  EXPECT_EQ(context.last_automatic_opening, context.now + 500ms);
+}
+
+TEST_F(Attribution, KeepsNoOrderOnceTheCauseIsLogged) {
+  apply_command(ManualShedCommand{4.5});
+  advance_time(5s);
+  ASSERT_EQ(switched_feeders.size(), 3);
+  EXPECT_TRUE(state.ordered_openings().empty());
+}
+
+TEST_F(Attribution, OpeningBelongsToACutOnlyBelowARankOfAnotherSubstation) {
+  for (std::uint32_t index = 0; index < 6; ++index) {
+    log_opening(index, cut_time, wire::CAUSE_UNKNOWN);
+  }
+  log_opening(0, cut_time + 1s, wire::CAUSE_UNKNOWN);
+  log_opening(1, cut_time, wire::CAUSE_EXTERNAL);
+  EXPECT_EQ(attribute_and_find_exclusion(0), RestoreExclusion::cause_unknown);
+  EXPECT_EQ(attribute_and_find_exclusion(1), RestoreExclusion::opened_externally);
+  EXPECT_EQ(attribute_and_find_exclusion(3), RestoreExclusion::none);
+  EXPECT_EQ(attribute_and_find_exclusion(4), RestoreExclusion::cause_unknown);
+}
+
+}  // namespace
+}  // namespace zomara

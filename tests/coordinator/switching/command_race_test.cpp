@@ -1,0 +1,125 @@
+#include "coordinator/switching/switching_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::ElementsAre;
+
+struct CommandRace : testing::Test, SwitchingFixture {
+  /// Requests a restore while the only opening, ordered by a manual shed, has not been reported.
+  void restore_during_opening(Duration opening_offset) {
+    for (SwitchingFeeder& feeder : context.feeders) {
+      feeder.breaker = {};
+    }
+    stuck_feeders = {0};
+    apply_command(ManualShedCommand{1.5});
+    advance_time(200ms);
+    ASSERT_TRUE(apply_command(RestoreCommand{}).is_pending);
+    log_opening(0, context.now + opening_offset, wire::CAUSE_OPERATOR);
+    stuck_feeders.clear();
+    advance_time(10s);
+  }
+};
+
+TEST_F(CommandRace, DelayedRestoreUndoesNoLaterOpening) {
+  log_opening(6, context.now - 1s, wire::CAUSE_OPERATOR);
+  apply_command(RestoreCommand{}, 2s);
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2, 1, 0));
+  EXPECT_EQ(apply_command(RestoreCommand{.feeders = to_feeders({6})}, 22s).reason,
+            "nothing_to_restore");
+}
+
+TEST_F(CommandRace, DelayedRestoreDoesNotNarrowTheRunningOne) {
+  log_opening(6, context.now - 1s, wire::CAUSE_OPERATOR);
+  apply_command(RestoreCommand{});
+  apply_command(RestoreCommand{}, 2s);
+  advance_time(20s);
+  EXPECT_EQ(switched_feeders.size(), 7);
+}
+
+TEST_F(CommandRace, RestoreUndoesAnEarlierOpeningWhoseReportWasInTransit) {
+  restore_during_opening(-20ms);
+  EXPECT_THAT(switched_feeders, ElementsAre(0));
+}
+
+TEST_F(CommandRace, RestoreLeavesAnOpeningThatWasOrderedEarlierAndHappenedLater) {
+  restore_during_opening(20ms);
+  EXPECT_TRUE(switched_feeders.empty());
+  EXPECT_EQ(state.restore().status(), wire::PROGRAM_COMPLETED);
+}
+
+TEST_F(CommandRace, RestoreWaitsForTheLastStepOfAnAbortedOne) {
+  stuck_feeders = {4, 5};
+  apply_command(RestoreCommand{});
+  advance_time(100ms);
+  apply_command(AbortCommand{});
+  stuck_feeders.clear();
+  ASSERT_TRUE(apply_command(RestoreCommand{.feeders = to_feeders({1})}).is_pending);
+  advance_time(500ms);
+  EXPECT_TRUE(switched_feeders.empty());
+  EXPECT_EQ(apply_command(TagCommand{to_feeders({5})}).reason, "close_in_progress");
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(1));
+}
+
+TEST_F(CommandRace, RestoreNeedsAReadingOfABreakerThatMayHaveObeyedAManualShed) {
+  stuck_feeders = {6};
+  apply_command(ManualShedCommand{1.5});
+  advance_time(100ms);
+  apply_command(AbortCommand{});
+  context.feeders[6].is_known = false;
+  advance_time(5s);
+  EXPECT_EQ(apply_command(RestoreCommand{}).feeders, to_feeders({6}));
+  context.feeders[6].is_known = true;
+  advance_time(100ms);
+  EXPECT_TRUE(apply_command(RestoreCommand{}).is_pending);
+}
+
+TEST_F(CommandRace, IncidentSuspendsAManualStepAndAddsNothingToTheManualShed) {
+  stuck_feeders = {6};
+  apply_command(ManualShedCommand{1.5});
+  advance_time(100ms);
+  context.last_automatic_opening = context.now;
+  EXPECT_TRUE(get_switch_orders(state, context).empty());
+  advance_time(3500ms);
+  EXPECT_TRUE(state.manual_shed().failed_feeders().empty());
+  ASSERT_EQ(get_switch_orders(state, context).at(0).feeder(), 6);
+  log_opening(6, context.now, wire::CAUSE_ADAPTIVE);
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(7));
+}
+
+TEST_F(CommandRace, NothingClosesAfterARepeatedRequestIsRefused) {
+  stuck_feeders = {0};
+  apply_command(RestoreCommand{});
+  advance_time(4s);
+  const GridTime request_time = context.now;
+  apply_command(RestoreCommand{});
+  advance_time(16s);
+  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason,
+            "feeders_unavailable");
+  stuck_feeders.clear();
+  advance_time(10s);
+  EXPECT_TRUE(context.feeders[0].breaker.is_open);
+}
+
+TEST_F(CommandRace, CountermandedRestoreIsAcceptedOnlyWithACompleteLog) {
+  context.last_incident = context.now;
+  const GridTime request_time = context.now;
+  ASSERT_TRUE(apply_command(RestoreCommand{}).is_pending);
+  apply_command(AbortCommand{});
+  disconnect_substation(2);
+  advance_time(2s);
+  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason, "log_incomplete");
+}
+
+TEST_F(CommandRace, DelayedFieldCheckDoesNotCoverALaterIncident) {
+  disconnect_substation(2);
+  context.last_incident = context.now - 4s;
+  apply_command(FieldCheckCommand{SubstationId{2}}, 5s);
+  EXPECT_EQ(apply_command(RestoreCommand{}).reason, "log_incomplete");
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,2 +1,0 @@
-zomara_add_test(inertia zomara::inertia zomara::concentrator zomara::relay zomara::grid
-                zomara::input zomara::study zomara::verdict)

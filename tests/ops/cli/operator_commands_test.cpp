@@ -1,0 +1,137 @@
+#include <mutex>
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "common/config/client_config.hpp"
+#include "common/http/server.hpp"
+#include "common/input/files.hpp"
+#include "coordinator/api/api_cluster.hpp"
+#include "ops/cli/run_program.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::HasSubstr;
+
+/// Runs the `zomara` program against an `ApiCluster` behind HTTP servers.
+struct OperatorCommands : testing::Test {
+  OperatorCommands() {
+    for (const std::uint32_t index : {0U, 1U}) {
+      const auto handler = [this, index](const HttpRequest& request, const HttpResponder& respond) {
+        const std::lock_guard guard(mutex);
+        cluster.advance_time(500ms);
+        respond(cluster.wait_for_response(cluster.start_request(request, index)));
+      };
+      const HttpServer& server = servers.emplace_back(Endpoint{"127.0.0.1"}, std::nullopt, handler);
+      config.coordinators.push_back({"127.0.0.1", server.get_port()});
+    }
+  }
+
+  /// Returns standard output and standard error.
+  std::string run_zomara(const std::string& arguments, int expected_exit_code = 0) {
+    save_client_config(config, directory / "operator.toml");
+    cluster_lock.unlock();
+    std::string output = run_program(directory, arguments + " --config .", expected_exit_code);
+    cluster_lock.lock();
+    return output;
+  }
+
+  TemporaryDirectory directory;
+  ApiCluster cluster;
+  ClientConfig config{.token = ApiCluster::operator_token};
+  std::mutex mutex;
+  std::deque<HttpServer> servers;
+  std::unique_lock<std::mutex> cluster_lock{mutex};
+};
+
+TEST_F(OperatorCommands, EveryReadPrintsTextAndJson) {
+  cluster.simulate_incident();
+  cluster.advance_time(130s);
+  run_zomara("tag F002 --note 'crew on the line' --operator Ana");
+  for (const auto& [command, text] :
+       std::map<std::string, std::string>{{"status", "3 open, 0 unknown"},
+                                          {"coverage", "G01"},
+                                          {"table --limit 2", "2 of 460 rows"},
+                                          {"table 'a&b c'", "No feeder matches."},
+                                          {"history f009", "2027-01-15T08:01:00.000Z"},
+                                          {"log --limit 1", "F003"},
+                                          {"incidents", "G14"},
+                                          {"alarms", "severity"},
+                                          {"audit", "Ana"},
+                                          {"settings", "No feeder has an override."},
+                                          {"restore", "tagged"},
+                                          {"tag", "crew on the line"},
+                                          {"field-check", "No field check"}}) {
+    EXPECT_THAT(run_zomara(command), HasSubstr(text));
+    EXPECT_TRUE(Json::accept(run_zomara(command + " --json"))) << command;
+  }
+  EXPECT_THAT(run_zomara("log --csv"), testing::StartsWith("feeder,substation,"));
+  EXPECT_EQ(cluster.read_json("/audit")["total_count"], 1);
+}
+
+TEST_F(OperatorCommands, ExitCodeSeparatesAcceptanceRefusalAndBadInput) {
+  cluster.simulate_incident();
+  EXPECT_THAT(run_zomara("restore --all", 1), HasSubstr("Refused (frequency_not_steady)"));
+  cluster.advance_time(31s);
+  EXPECT_THAT(run_zomara("restore --feeders F001,F999", 2), HasSubstr("unknown feeder \"F999\""));
+  for (const char* arguments :
+       {"restore --mw nan", "restore --mw ''", "restore --feeders ''", "restore --feeders ,",
+        "restore --all --mw 5", "shed 0", "shed", "field-check S01", "settings --price 5"}) {
+    run_zomara(arguments, 2);
+  }
+  EXPECT_THAT(run_zomara("restore --feeders F001,F002"), HasSubstr("Restore started."));
+  run_zomara("shed 5");
+  EXPECT_THAT(run_zomara("abort"), HasSubstr("Manual shed aborted."));
+}
+
+TEST_F(OperatorCommands, SettingsArePreviewedAndChanged) {
+  EXPECT_THAT(run_zomara("settings --feeders F003 --price 500 --preview"),
+              HasSubstr("Would be accepted"));
+  EXPECT_EQ(cluster.read_json("/settings")["total_count"], 0);
+  run_zomara("settings --feeders F003 --price 500 --protect");
+  EXPECT_THAT(run_zomara("settings"), testing::ContainsRegex("F003 +500 +yes"));
+}
+
+TEST_F(OperatorCommands, ArchiveDeletesOnlyWhatItHasSaved) {
+  cluster.simulate_incident();
+  cluster.breakers[0].is_open = false;
+  run_zomara("tag F002");
+  cluster.advance_time(70s);
+  run_zomara("archive --keep-days 0 " + (directory / "missing/archive.json").string(), 2);
+  EXPECT_EQ(cluster.read_json("/log")["total_count"], 3);
+
+  const std::string command = "archive --keep-days 0 " + (directory / "archive.json").string();
+  EXPECT_THAT(run_zomara(command), HasSubstr("Saved 3 log entries and 1 audit entries"));
+  EXPECT_EQ(Json::parse(read_file(directory / "archive.json"))["log"][0]["feeder"], "F001");
+  EXPECT_EQ(cluster.read_json("/log")["total_count"], 2);
+  EXPECT_THAT(cluster.read_json("/audit")["items"][0].dump(), HasSubstr("Trim"));
+  EXPECT_THAT(run_zomara(command, 2), HasSubstr("already exists"));
+}
+
+TEST_F(OperatorCommands, RepeatedRequestIdShedsOnce) {
+  run_zomara("shed 5 --request-id a");
+  run_zomara("shed 5 --request-id a");
+  EXPECT_EQ(cluster.read_json("/restore")["manual_shed"]["requested_mw"], 5);
+}
+
+TEST_F(OperatorCommands, ViewerReadsButCannotCommand) {
+  config.token = ApiCluster::viewer_token;
+  run_zomara("status");
+  EXPECT_THAT(run_zomara("shed 5", 2), HasSubstr("operator token"));
+}
+
+TEST_F(OperatorCommands, CommandReachesTheLeaderAfterAFollowerRefusesIt) {
+  std::swap(config.coordinators[0], config.coordinators[1]);
+  EXPECT_THAT(run_zomara("shed 5"), HasSubstr("Accepted."));
+}
+
+TEST_F(OperatorCommands, FailsOverAndReportsAnUnknownOutcome) {
+  cluster.get_leader() == 0 ? servers.pop_front() : servers.pop_back();
+  EXPECT_THAT(run_zomara("status"), HasSubstr("460 of 460 reporting"));
+  EXPECT_THAT(run_zomara("shed 5 --timeout 0.1", 2), HasSubstr("add --request-id cli-"));
+}
+
+}  // namespace
+}  // namespace zomara

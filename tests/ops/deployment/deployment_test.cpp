@@ -1,0 +1,101 @@
+#include "common/config/client_config.hpp"
+#include "common/config/fields.hpp"
+#include "common/config/node_config.hpp"
+#include "common/input/files.hpp"
+#include "ops/deployment/deployment_writer.hpp"
+#include "support/input_error.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The addresses are for documentation (RFC 5737), and these tests only write files.
+constexpr std::string_view two_hosts = R"([[host]]
+name = "centre"
+address = "192.0.2.1"
+roles = ["plant", "store", "store", "store", "coordinator", "coordinator", "coordinator"]
+substations = ["S01"]
+
+[[host]]
+name = "field"
+address = "192.0.2.2"
+roles = ["concentrator", "concentrator", "concentrator", "relay"]
+)";
+
+class DeploymentTest : public testing::Test {
+ protected:
+  Deployment load_edited(const std::string& original = "",
+                         const std::string& replacement = "") const {
+    std::string text(two_hosts);
+    text.replace(text.find(original), original.size(), replacement);
+    write_file(directory / "island.toml", text);
+    return load_deployment(directory / "island.toml");
+  }
+
+  TemporaryDirectory directory;
+  const fs::path output_directory = directory / "output";
+  const fs::path relay_file = output_directory / "centre/nodes/relay-0.toml";
+};
+
+TEST_F(DeploymentTest, AssignsEveryRelayOnce) {
+  const Deployment deployment = load_edited();
+  EXPECT_EQ(deployment.count_nodes(Role::relay), 460);
+  EXPECT_EQ(std::ranges::count(deployment.hosts[0].nodes, Role::relay, &NodeId::role), 12);
+  EXPECT_EQ(deployment.count_nodes(Role::bus), 1);
+  EXPECT_FALSE(deployment.has_fault_injection);
+}
+
+TEST_F(DeploymentTest, ErrorsNameFileLineAndCause) {
+  EXPECT_INPUT_ERROR(load_edited("S01", "S99"),
+                     "island.toml line 5: substation \"S99\" is unknown");
+  EXPECT_INPUT_ERROR(load_edited("\"store\", ", ""), "role store 3 or 5 times, got 2");
+  EXPECT_INPUT_ERROR(load_edited(", \"relay\"", ""),
+                     "no host runs the relays of substation \"S02\"");
+  EXPECT_INPUT_ERROR(load_edited("field", "../field"), "line 8: name must be");
+  EXPECT_INPUT_ERROR(load_edited("192.0.2.2", "192.0.2.1"), "overlap another host's");
+  EXPECT_INPUT_ERROR(load_edited("192.0.2.2", "127.0.0.1"), "line 9: either every address");
+}
+
+TEST_F(DeploymentTest, SecretKeyIsInOneFileThatOnlyItsUserCanRead) {
+  write_deployment(load_edited(), output_directory);
+  const std::string secret = encode_hex(load_node_config(relay_file).keys.secret_key).substr(0, 64);
+  for (const auto& entry : fs::recursive_directory_iterator(output_directory)) {
+    if (entry.is_regular_file() && entry.path() != relay_file) {
+      ASSERT_EQ(read_file(entry.path()).find(secret), std::string::npos) << entry.path();
+    }
+  }
+  EXPECT_EQ(fs::status(relay_file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  fs::permissions(relay_file, fs::perms::others_read, fs::perm_options::add);
+  EXPECT_INPUT_ERROR(load_node_config(relay_file), "chmod 600");
+}
+
+TEST_F(DeploymentTest, HostDirectoryCanMoveAndUsesTlsOffLoopback) {
+  write_deployment(load_edited(), output_directory);
+  fs::rename(output_directory / "centre", directory / "moved");
+  const HostConfig host = load_host_config(directory / "moved");
+  const NodeConfig coordinator = load_node_config(host.get_node_file({Role::coordinator, 1}));
+  EXPECT_TRUE(fs::exists(coordinator.get_listener_tls().value().private_key));
+  EXPECT_EQ(coordinator.data_directory, directory / "moved/data/coordinator-1");
+  const ClientConfig viewer = load_client_config(output_directory / "client/viewer.toml");
+  EXPECT_EQ(viewer.token, coordinator.viewer_token);
+  EXPECT_NE(viewer.token, coordinator.operator_token);
+  EXPECT_TRUE(viewer.tls.has_value());
+}
+
+TEST_F(DeploymentTest, ExistingOutputIsKept) {
+  write_deployment(load_edited(), output_directory, DeploymentData::omit);
+  const std::string content = read_file(relay_file);
+  EXPECT_INPUT_ERROR(write_deployment(load_edited(), output_directory), "is not empty");
+  EXPECT_EQ(read_file(relay_file), content);
+  EXPECT_FALSE(fs::exists(output_directory / "centre/data"));
+}
+
+TEST_F(DeploymentTest, UnknownFormatVersionIsRefused) {
+  write_private_file(directory / "node.toml", "format_version = 2\n");
+  EXPECT_INPUT_ERROR(load_node_config(directory / "node.toml"), "reads format_version 1, got 2");
+}
+
+}  // namespace
+}  // namespace zomara

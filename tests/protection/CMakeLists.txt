@@ -1,1 +1,0 @@
-zomara_add_test(protection zomara::protection zomara::grid zomara::input zomara::study)

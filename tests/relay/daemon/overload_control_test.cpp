@@ -1,0 +1,50 @@
+#include "relay/daemon/overload_control.hpp"
+
+#include <set>
+
+#include <gtest/gtest.h>
+
+namespace zomara {
+namespace {
+
+constexpr GridTime start_time{100s};
+
+TEST(OverloadControl, RelayBatchesOnlyForAWhileAfterTheHostLags) {
+  OverloadControl control(0);
+  control.record_lag(start_time, OverloadControl::batching_lag);
+  EXPECT_EQ(control.get_batch_end(start_time), start_time);
+  control.record_lag(start_time, 100ms);
+  const GridTime batch_end = control.get_batch_end(start_time);
+  EXPECT_EQ(batch_end, start_time + (OverloadControl::batch_size - 1) * sample_period);
+  EXPECT_EQ(control.get_batch_end(batch_end), batch_end);
+  const GridTime later_time = start_time + OverloadControl::batching_duration;
+  EXPECT_EQ(control.get_batch_end(later_time), later_time);
+}
+
+int count_reports_in_one_second(Duration host_lag) {
+  OverloadControl control(0);
+  int count = 0;
+  for (GridTime time = start_time; time < start_time + 1s; time += sample_period) {
+    control.record_lag(time, host_lag);
+    count += control.should_report(time) ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(OverloadControl, OverloadedRelayReportsLessButNeverFallsSilent) {
+  EXPECT_EQ(count_reports_in_one_second(OverloadControl::throttling_lag), 50);
+  EXPECT_EQ(count_reports_in_one_second(100ms), 10);
+}
+
+TEST(OverloadControl, RelaysEndTheirBatchesInTurn) {
+  std::set<GridTime> batch_ends;
+  for (std::uint32_t phase = 0; phase < OverloadControl::batch_size; ++phase) {
+    OverloadControl control(phase);
+    control.record_lag(start_time, 100ms);
+    batch_ends.insert(control.get_batch_end(start_time));
+  }
+  EXPECT_EQ(batch_ends.size(), OverloadControl::batch_size);
+}
+
+}  // namespace
+}  // namespace zomara

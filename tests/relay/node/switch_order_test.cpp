@@ -1,0 +1,84 @@
+#include "relay/node/switch_order.hpp"
+
+#include "relay/node/relay_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+using SwitchOrderTest = RelayFixture;
+
+TEST_F(SwitchOrderTest, OpensLogsAndCloses) {
+  deliver_message(make_order(false, 0));
+  EXPECT_EQ(commands.at(0).mode, TripMode::operator_command);
+  open_breaker(own_index);
+  run_for(sample_period);
+  EXPECT_EQ(list_sent_records().at(0).cause(), wire::CAUSE_OPERATOR);
+  deliver_message(make_order(true, 1));
+  EXPECT_EQ(commands.at(1).operation, BreakerOperation::close);
+  EXPECT_EQ(commands.at(1).operation_count, 1);
+  EXPECT_EQ(commands.at(1).expiry, now.grid + 100ms);
+}
+
+TEST_F(SwitchOrderTest, DelayedCloseDoesNotUndoLaterOpening) {
+  breakers[own_index] = {2, true};
+  run_for(sample_period);
+  deliver_message(make_order(true, 1));
+  EXPECT_TRUE(commands.empty());
+  EXPECT_EQ(relay->get_counters().refused_switch_orders, 1);
+}
+
+TEST_F(SwitchOrderTest, RefusesExpiredOrUnsignedOrder) {
+  const wire::Message order = make_order(false, 0);
+  wire::Message unsigned_order = order;
+  unsigned_order.mutable_switch_order()->clear_signature();
+  deliver_message(unsigned_order);
+  run_for(5s);
+  deliver_message(order);
+  EXPECT_TRUE(commands.empty());
+}
+
+TEST_F(SwitchOrderTest, RefusesCloseOutsideSteadyBand) {
+  open_breaker(own_index);
+  frequency_hz = 49.7;
+  run_for(200ms);
+  deliver_message(make_order(true, 1));
+  EXPECT_TRUE(commands.empty());
+}
+
+TEST_F(SwitchOrderTest, RefusesCloseQueuedDuringPause) {
+  open_breaker(own_index);
+  run_for(sample_period);
+  const wire::Message order = make_order(true, 1);
+  advance_clock(500ms);
+  deliver_message(order);
+  EXPECT_TRUE(commands.empty());
+}
+
+TEST_F(SwitchOrderTest, RefusesCloseDuringIncident) {
+  wire::SwitchOrder order;
+  ASSERT_TRUE(order.ParseFromString(make_order(true, 1).switch_order().order()));
+  SwitchConditions conditions{now.grid, {1, true}, now.grid - 1min};
+  EXPECT_TRUE(make_switch_command(now.grid, order, conditions));
+  conditions.has_incident = true;
+  EXPECT_FALSE(make_switch_command(now.grid, order, conditions));
+}
+
+TEST_F(SwitchOrderTest, RefusesOpenOnlyWhileALossIsBeingSized) {
+  wire::SwitchOrder order;
+  ASSERT_TRUE(order.ParseFromString(make_order(false, 0).switch_order().order()));
+  SwitchConditions conditions{.sample_time = now.grid, .has_incident = true, .is_sheddable = true};
+  EXPECT_TRUE(make_switch_command(now.grid, order, conditions));
+  conditions.is_sizing_loss = true;
+  EXPECT_FALSE(make_switch_command(now.grid, order, conditions));
+}
+
+TEST_F(SwitchOrderTest, NeverOpensFeederThatIsNotSheddable) {
+  config.is_sheddable = false;
+  restart_relay();
+  run_until_trip();
+  deliver_message(make_order(false, 0));
+  EXPECT_TRUE(commands.empty());
+}
+
+}  // namespace
+}  // namespace zomara

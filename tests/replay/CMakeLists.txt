@@ -1,1 +1,0 @@
-zomara_add_test(replay zomara::replay zomara::estimation zomara::grid zomara::input)

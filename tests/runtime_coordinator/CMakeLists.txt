@@ -1,1 +1,0 @@
-zomara_add_test(runtime_coordinator zomara::runtime_coordinator)

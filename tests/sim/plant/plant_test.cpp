@@ -1,0 +1,145 @@
+#include "sim/plant/plant_fixture.hpp"
+#include "sim/plant/true_parameters.hpp"
+
+namespace zomara {
+namespace {
+
+class PlantTest : public PlantFixture {
+ protected:
+  static BreakerCommand make_command(std::size_t feeder, BreakerOperation operation,
+                                     std::uint32_t operation_count) {
+    return {to_id<FeederId>(feeder), operation,       TripMode::adaptive,
+            TableVersion{7},         operation_count, start_time + 10s};
+  }
+
+  static double get_frequency_hz(const Plant& plant) {
+    return plant.get_record().frequency.back().coi_hz;
+  }
+};
+
+TEST_F(PlantTest, LossGivesPhaseSpikeOfTwoSamplesAndDecayingVoltageDip) {
+  const double coupling = draw_true_parameters(grid, settings).step_couplings[0];
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time + 19999us, GenerationLoss{BusId{20}, 170});
+  const Sample& sample = plant.get_samples()[0];
+  advance_until(plant, 20ms);
+  EXPECT_NEAR(sample.frequency_hz, 50 - 0.3472 * coupling, 1e-3);
+  EXPECT_NEAR(sample.voltage_pu, 1 - 0.03 * coupling, 1e-6);
+  advance_until(plant, 40ms);
+  EXPECT_LT(sample.frequency_hz, 50 - 0.3472 * coupling);
+  advance_until(plant, 60ms);
+  EXPECT_GT(sample.frequency_hz, 49.95);
+  advance_until(plant, 720ms);
+  EXPECT_NEAR(sample.voltage_pu, 1 - 0.03 * coupling * std::exp(-1), 1e-6);
+}
+
+TEST_F(PlantTest, StepReferenceScalesTheVoltageDip) {
+  settings.step_reference_mw = 680;
+  const double coupling = draw_true_parameters(grid, settings).step_couplings[0];
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time + 19999us, GenerationLoss{BusId{20}, 170});
+  advance_until(plant, 20ms);
+  EXPECT_NEAR(plant.get_samples()[0].voltage_pu, 1 - 0.0075 * coupling, 1e-6);
+}
+
+TEST_F(PlantTest, BreakerOpensOnceAfterItsTravelTime) {
+  Plant plant(grid, settings, start_time);
+  plant.command_breaker(start_time + 3ms, make_command(2, BreakerOperation::open, 0));
+  plant.command_breaker(start_time + 9ms, make_command(2, BreakerOperation::open, 0));
+  advance_until(plant, 200ms);
+  ASSERT_EQ(plant.get_record().breakers.size(), 1);
+  const BreakerRecord& opening = plant.get_record().breakers[0];
+  EXPECT_EQ(opening.command_time, start_time + 3ms);
+  EXPECT_NEAR(to_seconds(opening.time - opening.command_time), 0.065, 0.015);
+  EXPECT_NEAR(opening.mw, 2.14, 1e-9);
+  EXPECT_EQ(opening.table_version, TableVersion{7});
+  EXPECT_EQ(plant.get_samples()[0].breakers[2], (BreakerState{1, true}));
+  EXPECT_EQ(plant.get_samples()[2].load_mw, 0);
+}
+
+TEST_F(PlantTest, BreakerIgnoresCommandWhenStuckExpiredOrForAnotherCount) {
+  std::vector<BreakerState> breakers(grid.feeders.size());
+  breakers[2] = {2, true};
+  Plant plant(grid, settings, start_time, breakers);
+  plant.schedule_event(start_time, BreakerStuck{{FeederId{0}}});
+  plant.command_breaker(start_time + 1ms, make_command(0, BreakerOperation::open, 0));
+  plant.command_breaker(start_time + 11s, make_command(1, BreakerOperation::open, 0));
+  plant.command_breaker(start_time + 1ms, make_command(2, BreakerOperation::close, 1));
+  advance_until(plant, 12s);
+  EXPECT_TRUE(plant.get_record().breakers.empty());
+}
+
+TEST_F(PlantTest, SagChangesMeasurementsOnly) {
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time + 5ms, VoltageSag{BusId{0}, 0.6, -14.4, 0.1});
+  advance_until(plant, 20ms);
+  EXPECT_NEAR(plant.get_samples()[0].voltage_pu, 0.6, 1e-9);
+  EXPECT_NEAR(plant.get_samples()[0].frequency_hz, 49, 1e-6);
+  advance_until(plant, 120ms);
+  EXPECT_NEAR(plant.get_samples()[0].frequency_hz, 51, 1e-6);
+  EXPECT_NEAR(get_frequency_hz(plant), 50, 1e-9);
+}
+
+TEST_F(PlantTest, DispatchFollowsLoadRampAndUnitStart) {
+  settings.output_mw = grid.dispatches[1].output_mw;
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time, LoadRamp{grid.substations[0].feeders, 2, 5});
+  plant.schedule_event(start_time + 1s, UnitStart{UnitId{5}, 40, 5});
+  advance_until(plant, 8s);
+  for (const FrequencyRecord& row : plant.get_record().frequency) {
+    ASSERT_NEAR(row.coi_hz, 50, 0.02);
+  }
+  plant.schedule_event(plant.get_time(), UnitTrip{UnitId{5}});
+  plant.advance_sample();
+  EXPECT_NEAR(plant.get_record().losses.at(0).mw, 40, 0.2);
+}
+
+TEST_F(PlantTest, SecondaryControlIsFrozenThenRemovesTheError) {
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time, GenerationLoss{BusId{3}, 20});
+  advance_until(plant, 10s);
+  EXPECT_LT(get_frequency_hz(plant), 49.95);
+  advance_until(plant, 240s);
+  EXPECT_NEAR(get_frequency_hz(plant), 50, 0.002);
+}
+
+TEST_F(PlantTest, TelemetryIsOneSecondLate) {
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time + 500ms, UnitTrip{UnitId{13}});
+  std::vector<bool> readings;
+  while (plant.get_time() < start_time + 3s) {
+    plant.advance_sample();
+    if (const auto& telemetry = plant.get_telemetry()) {
+      EXPECT_EQ(to_grid_time(telemetry->measured_ns()), plant.get_time() - 1s);
+      readings.push_back(telemetry->is_online(13));
+    }
+  }
+  EXPECT_EQ(readings, (std::vector{true, true, false}));
+}
+
+TEST_F(PlantTest, GridCollapsesWithoutShedding) {
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time, UnitTrip{UnitId{0}});
+  advance_until(plant, 5s);
+  EXPECT_EQ(plant.get_record().losses.size(), grid.units.size());
+  EXPECT_EQ(get_frequency_hz(plant), 0);
+  EXPECT_EQ(plant.get_samples()[0].voltage_pu, 0);
+}
+
+TEST_F(PlantTest, SensorNoiseHasTheStatedStandardDeviation) {
+  settings.frequency_noise_hz = 0.003;
+  settings.has_load_noise = true;
+  const Plant plant(grid, settings, start_time);
+  double frequency_variance = 0;
+  double load_variance = 0;
+  for (std::size_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+    const Sample& sample = plant.get_samples()[feeder];
+    frequency_variance += std::pow(sample.frequency_hz - 50, 2) / 460;
+    load_variance += std::pow(sample.load_mw / grid.feeders[feeder].peak_mw - 1, 2) / 460;
+  }
+  EXPECT_NEAR(std::sqrt(frequency_variance), 0.003, 0.0003);
+  EXPECT_NEAR(std::sqrt(load_variance), std::hypot(0.01, 0.01), 0.0015);
+}
+
+}  // namespace
+}  // namespace zomara

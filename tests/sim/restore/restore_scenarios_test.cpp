@@ -1,0 +1,99 @@
+// Restore and manual shed on the whole system in virtual time. The promises alone do not say how
+// much must be switched or in which order, so these tests add that.
+
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "sim/study/study.hpp"
+#include "sim/verdict/verdict.hpp"
+
+namespace zomara {
+namespace {
+
+struct RestoreScenario : testing::Test {
+  void run_scenario(const std::string& name) {
+    const Scenario scenario =
+        load_scenario(ZOMARA_SOURCE_DIRECTORY "/tests/sim/restore/scenarios/" + name + ".toml");
+    record = run_study(scenario);
+    const Verdict verdict = judge_run(scenario, record);
+    EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+    for (const BreakerRow& row : record.breakers) {
+      if (row.operation == BreakerOperation::open) {
+        open_feeders.insert(row.feeder);
+        opened_mw += row.mw;
+      } else {
+        open_feeders.erase(row.feeder);
+        closed_mw += row.mw;
+        last_closing_s = row.time_s;
+      }
+    }
+  }
+
+  RunRecord record;
+  std::set<FeederId> open_feeders;
+  double opened_mw = 0;
+  double closed_mw = 0;
+  double last_closing_s = 0;
+};
+
+TEST_F(RestoreScenario, UsesTheHeadroomAndLeavesOnlyTheCheapestFeedersOpen) {
+  run_scenario("largest-unit");
+  // 720 MW of capacity, less 36 MW of reserve and the load that stayed connected.
+  EXPECT_NEAR(closed_mw, 720 - 36 - (780 - opened_mw), 5);
+  ASSERT_FALSE(record.rankings.empty());
+  for (const RankingRow& row : record.rankings.begin()->second) {
+    EXPECT_EQ(open_feeders.contains(row.feeder), row.rank <= open_feeders.size()) << row.rank;
+  }
+}
+
+TEST_F(RestoreScenario, CompletesAcrossALeaderCrash) {
+  run_scenario("leader-crash");
+  EXPECT_GT(last_closing_s, 45);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
+TEST_F(RestoreScenario, CompletesDespiteLineFaults) {
+  run_scenario("line-faults");
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
+TEST_F(RestoreScenario, CompletesSoonAfterEveryServerRestarts) {
+  run_scenario("server-restart");
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
+TEST_F(RestoreScenario, StopsAtASecondTrip) {
+  run_scenario("second-trip");
+  EXPECT_GT(closed_mw, 0);
+  EXPECT_LT(last_closing_s, 47);
+}
+
+TEST_F(RestoreScenario, UndoesAManualShedEarlyInAScenario) {
+  run_scenario("early-manual-shed");
+  EXPECT_GT(opened_mw, 4);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
+TEST_F(RestoreScenario, UndoesAManualShedThatOnlyNeighboursLogged) {
+  run_scenario("unheard-manual-shed");
+  EXPECT_GT(opened_mw, 3);
+  EXPECT_THAT(open_feeders, testing::IsEmpty());
+}
+
+TEST_F(RestoreScenario, DelayedRequestUndoesOnlyEarlierOpenings) {
+  run_scenario("delayed-restore");
+  EXPECT_NEAR(closed_mw, 2, 1);
+  EXPECT_NEAR(opened_mw, 6, 2);
+}
+
+TEST_F(RestoreScenario, ManualShedReachesItsAmountWithLittleOvershoot) {
+  run_scenario("large-manual-shed");
+  EXPECT_NEAR(opened_mw, 50, 1.5);
+  for (const FrequencyRow& row : record.frequency) {
+    ASSERT_LT(row.max_hz, 50.35) << row.time_s;
+  }
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,116 @@
+#include "sim/study/study.hpp"
+
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "common/input/files.hpp"
+#include "sim/record/record_writer.hpp"
+#include "sim/scenario/schema.hpp"
+#include "sim/verdict/verdict.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace zomara {
+namespace {
+
+using Path = std::filesystem::path;
+
+std::set<Path> list_scenario_files() {
+  std::set<Path> paths;
+  for (const char* directory : {"scenarios", "tests/sim/study/scenarios"}) {
+    for (const auto& entry :
+         std::filesystem::directory_iterator(Path(ZOMARA_SOURCE_DIRECTORY) / directory)) {
+      if (entry.path().extension() == ".toml") {
+        paths.insert(entry.path());
+      }
+    }
+  }
+  return paths;
+}
+
+Scenario load_source_scenario(const Path& relative_path) {
+  return load_scenario(Path(ZOMARA_SOURCE_DIRECTORY) / relative_path);
+}
+
+Verdict judge_study(const Scenario& scenario) { return judge_run(scenario, run_study(scenario)); }
+
+std::map<Path, std::string> study_to_files(const Scenario& scenario) {
+  const TemporaryDirectory directory;
+  write_record(directory.get_path(), run_study(scenario), *scenario.grid);
+  std::map<Path, std::string> files;
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+    files[entry.path().filename()] = read_file(entry.path());
+  }
+  return files;
+}
+
+class ScenarioFile : public testing::TestWithParam<Path> {};
+
+TEST_P(ScenarioFile, HoldsEveryPromise) {
+  const Verdict verdict = judge_study(load_scenario(GetParam()));
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+}
+
+std::string format_test_name(const testing::TestParamInfo<Path>& info) {
+  std::string name = info.param.stem();
+  std::ranges::replace(name, '-', '_');
+  return name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile, testing::ValuesIn(list_scenario_files()),
+                         format_test_name);
+
+TEST(Study, ScenarioFilesCoverEveryEventType) {
+  std::set<std::string_view> types;
+  for (const Path& path : list_scenario_files()) {
+    for (const ScenarioEvent& event : load_scenario(path).events) {
+      types.insert(to_string(event.type));
+    }
+  }
+  EXPECT_THAT(types, testing::UnorderedElementsAreArray(event_type_names));
+}
+
+TEST(Study, RepeatsByteForByteFromASeed) {
+  Scenario scenario = load_source_scenario("tests/sim/study/scenarios/leaders-crash-in-storm.toml");
+  const auto files = study_to_files(scenario);
+  EXPECT_TRUE(study_to_files(scenario) == files);
+  ++scenario.seed;
+  EXPECT_FALSE(study_to_files(scenario) == files);
+}
+
+TEST(Study, RestoreIsRefusedEarlyAndClosesBreakersLater) {
+  const RunRecord record =
+      run_study(load_source_scenario("tests/sim/study/scenarios/restore-with-dead-relays.toml"));
+  ASSERT_EQ(record.commands.size(), 2);
+  EXPECT_EQ(record.commands[0].reason, "frequency_not_steady");
+  EXPECT_EQ(record.commands[1].is_accepted, true);
+  EXPECT_EQ(record.breakers.back().operation, BreakerOperation::close);
+}
+
+/// Returns the incident with the file's naive option, and expects no failure without it.
+IncidentSummary reproduce_naive_failure(const std::string& name) {
+  Scenario scenario = load_source_scenario("scenarios/naive/" + name);
+  const Verdict naive_verdict = judge_study(scenario);
+  EXPECT_FALSE(naive_verdict.is_passed());
+  scenario.options = {};
+  const Verdict verdict = judge_study(scenario);
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+  return naive_verdict.incidents.at(0);
+}
+
+TEST(NaiveFailure, StaleTablesOverShed) {
+  const IncidentSummary incident = reproduce_naive_failure("stale-tables.toml");
+  EXPECT_GT(incident.shed_mw - incident.deficit_mw, 45);
+}
+
+TEST(NaiveFailure, IndependentSharesCountTheDeficitTwice) {
+  const IncidentSummary incident = reproduce_naive_failure("double-counting.toml");
+  EXPECT_GT(incident.shed_mw, 1.5 * incident.deficit_mw);
+}
+
+TEST(NaiveFailure, SharedQueueStarvesArming) {
+  EXPECT_LT(reproduce_naive_failure("shared-queue.toml").nadir_hz, 48.8);
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,80 @@
+#include "sim/sweep/sweep.hpp"
+
+#include <cstdlib>
+
+#include <nlohmann/json.hpp>
+
+#include "common/input/files.hpp"
+#include "sim/sweep/oracle.hpp"
+#include "sim/sweep/statistics.hpp"
+#include "support/input_error.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace zomara {
+namespace {
+
+/// CI sets ZOMARA_SWEEP_SCALE to multiply every count.
+void expect_no_broken_promise(Profile profile, std::size_t count) {
+  const char* scale = std::getenv("ZOMARA_SWEEP_SCALE");
+  count *= scale != nullptr ? std::stoul(scale) : 1;
+  SweepStatistics statistics;
+  run_sweep(make_base_scenario({}), {.profile = profile, .count = count},
+            [&](const Scenario& /*scenario*/, const ScenarioResult& result) {
+              statistics.add_result(result);
+            });
+  EXPECT_EQ(statistics.get_scenario_count(), count);
+  EXPECT_EQ(statistics.get_broken_count(), 0) << statistics.format_text();
+}
+
+TEST(Sweep, ProtectionBreaksNoPromise) { expect_no_broken_promise(Profile::protection, 20); }
+TEST(Sweep, BlackoutBreaksNoPromise) { expect_no_broken_promise(Profile::blackout, 5); }
+TEST(Sweep, FaultsBreakNoPromise) { expect_no_broken_promise(Profile::faults, 8); }
+TEST(Sweep, QuietBreaksNoPromise) { expect_no_broken_promise(Profile::quiet, 1); }
+
+ScenarioResult make_result(std::uint64_t seed) {
+  const LossResult loss{.mw = 100, .is_relieved = true, .relief_ms = static_cast<double>(seed)};
+  return {.seed = seed, .incidents = {{.losses = {loss}, .deficit_mw = 100, .shed_mw = 95}}};
+}
+
+TEST(SweepStatistics, CountsABrokenPromiseAsAMissAndLeavesOutExcludedScenarios) {
+  SweepStatistics statistics;
+  for (std::uint64_t seed = 1; seed <= 101; ++seed) {
+    ScenarioResult result = make_result(seed);
+    result.is_excluded = seed == 101;
+    if (seed >= 100) {
+      result.failures["over_shed"] = "message";
+    }
+    statistics.add_result(result);
+  }
+  const auto summary = nlohmann::json::parse(statistics.format_json());
+  EXPECT_EQ(summary["totals"]["broken_count"], 1);
+  EXPECT_EQ(summary["totals"]["excluded_count"], 1);
+  EXPECT_EQ(summary["totals"]["shed_to_deficit_ratio"], 0.95);
+  EXPECT_EQ(summary["distributions"]["relief_ms"]["p99"], 99);
+  EXPECT_EQ(summary["distributions"]["relief_ms"]["max"], 100);
+  EXPECT_TRUE(summary["distributions"]["relief_or_miss_ms"]["max"].is_null());
+  EXPECT_EQ(summary["failures"]["over_shed"]["seeds"].dump(), "[100]");
+}
+
+TEST(ResultFile, RoundTripsAndRejectsAnUnknownVersion) {
+  const TemporaryDirectory directory;
+  const std::string line = format_result_line(make_result(7));
+  write_file(directory / "results.jsonl", line + '\n' + line);
+  EXPECT_EQ(format_result_line(load_results(directory / "results.jsonl").at(1)), line);
+  write_file(directory / "results.jsonl", line + R"({"format_version": 2})");
+  EXPECT_INPUT_ERROR(load_results(directory / "results.jsonl"), "line 2: format_version must be 1");
+}
+
+TEST(Oracle, SavesTheLargestTripOnlyIfItCanOpenBreakers) {
+  const Scenario scenario = parse_scenario(
+      "duration_s = 12\nevent = [{at_s = 1.005, type = 'unit_trip', unit = 'G01'}]", "case.toml");
+  RunRecord record{.initial_ranking = parse_relay_selector("all", *scenario.grid).feeders};
+  EXPECT_TRUE(can_oracle_save(scenario, record));
+  for (const FeederId feeder : record.initial_ranking) {
+    record.faults.push_back({0, 12, to_node(feeder), FaultType::crash});
+  }
+  EXPECT_FALSE(can_oracle_save(scenario, record));
+}
+
+}  // namespace
+}  // namespace zomara

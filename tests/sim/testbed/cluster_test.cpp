@@ -1,0 +1,156 @@
+#include <fcntl.h>
+
+#include <fstream>
+#include <list>
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "common/core/file_descriptor.hpp"
+#include "common/input/files.hpp"
+#include "common/process/child_process.hpp"
+#include "ops/deployment/local_host.hpp"
+#include "support/temporary_directory.hpp"
+#include "support/wait_until.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr const char* main_scenario = ZOMARA_SOURCE_DIRECTORY "/scenarios/largest-unit-trip.toml";
+
+/// Runs the installed programs as a user would, with all their files in one temporary directory.
+class ClusterRealTime : public testing::Test {
+ protected:
+  struct Command {
+    fs::path output_path;
+    std::optional<ChildProcess> process;
+
+    int wait_for_status() const {
+      process->wait_for_exit(std::chrono::steady_clock::now() + 180s);
+      return process->poll_exit_status().value_or(-1);
+    }
+    std::string read_output() const { return read_file(output_path); }
+  };
+
+  void TearDown() override {
+    for (const Command& command : commands_) {
+      command.process->request_stop();
+      command.wait_for_status();
+    }
+  }
+
+  const Command& start_command(std::vector<std::string> arguments) {
+    const std::string root = directory.get_path();
+    arguments.insert(arguments.begin(),
+                     {"/usr/bin/env", "TMPDIR=" + root, "XDG_STATE_HOME=" + root,
+                      "ZOMARA_CONFIG=", ZOMARA_BINARY_DIRECTORY + std::string("/zomara")});
+    Command& command = commands_.emplace_back();
+    command.output_path = directory / fmt::format("output-{}", commands_.size());
+    const FileDescriptor output(
+        ::open(command.output_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
+    command.process.emplace(arguments, SpawnOptions{.output_descriptor = output.get()});
+    return command;
+  }
+
+  /// Returns the output of a command that succeeds, and an empty string otherwise.
+  std::string run_command(const std::vector<std::string>& arguments) {
+    const Command& command = start_command(arguments);
+    return command.wait_for_status() == 0 ? command.read_output() : "";
+  }
+
+  /// Counts the processes whose command line names the test's directory.
+  std::size_t count_processes() const {
+    std::size_t count = 0;
+    for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+      std::string command_line;
+      std::getline(std::ifstream(entry.path() / "cmdline"), command_line);
+      count += command_line.find(directory.get_path()) != std::string::npos ? 1 : 0;
+    }
+    return count;
+  }
+
+  TemporaryDirectory directory;
+
+ private:
+  std::list<Command> commands_;
+};
+
+TEST_F(ClusterRealTime, RunHoldsEveryPromiseAndLeavesNoProcess) {
+  const Command& run = start_command({"run", main_scenario, "--output", directory / "record"});
+  EXPECT_EQ(run.wait_for_status(), 0) << run.read_output();
+  EXPECT_THAT(read_file(directory / "record/breakers.csv"), HasSubstr("adaptive"));
+  EXPECT_EQ(count_processes(), 0);
+}
+
+// This fleet is small enough to keep real time under a sanitizer.
+using SmallFleetRealTime = ClusterRealTime;
+
+TEST_F(SmallFleetRealTime, TwoRunsOfAnotherGridShareTheMachine) {
+  constexpr const char* scenario = ZOMARA_SOURCE_DIRECTORY "/examples/small-island/trip.toml";
+  const Command& first = start_command({"run", scenario, "--output", directory / "first"});
+  const Command& second = start_command({"run", scenario, "--output", directory / "second"});
+  EXPECT_EQ(first.wait_for_status(), 0) << first.read_output();
+  EXPECT_EQ(second.wait_for_status(), 0) << second.read_output();
+  EXPECT_THAT(read_file(directory / "first/nodes.log"),
+              testing::Not(HasSubstr("exited with status")));
+}
+
+TEST_F(ClusterRealTime, KilledRunLeavesNoProcessOrKey) {
+  const Command& run = start_command({"run", main_scenario, "--output", directory / "record"});
+  ASSERT_TRUE(wait_until([&] { return count_processes() > 470; }, 60s));
+  run.process->signal_group(SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return count_processes() == 0; }, 60s));
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory.get_path())) {
+    EXPECT_FALSE(entry.path().filename().string().starts_with("zomara-run-"));
+  }
+}
+
+TEST_F(ClusterRealTime, UnknownKeyExitsWithStatusTwo) {
+  write_file(directory / "bad.toml", "duration_s = 12\nsede = 1\n");
+  const Command& run = start_command({"run", directory / "bad.toml", "-o", directory / "record"});
+  EXPECT_EQ(run.wait_for_status(), 2);
+  EXPECT_THAT(run.read_output(), HasSubstr("bad.toml line 2: unknown key \"sede\""));
+}
+
+TEST_F(ClusterRealTime, TwoHostsHoldEveryPromise) {
+  write_file(directory / "hosts.toml",
+             fmt::format(R"(testbed = true
+[[host]]
+name = "first"
+address = "{}"
+roles = ["plant", "store", "store", "coordinator", "concentrator", "relay"]
+[[host]]
+name = "second"
+address = "{}"
+roles = ["store", "coordinator", "coordinator", "concentrator", "concentrator", "relay"]
+)",
+                         draw_loopback_address(), draw_loopback_address()));
+  ASSERT_NE(run_command({"init", directory / "hosts.toml", "-o", directory / "hosts"}), "");
+  start_command({"up", "--config", directory / "hosts/first"});
+  start_command({"up", "--config", directory / "hosts/second"});
+  const Command& run = start_command(
+      {"run", main_scenario, "-o", directory / "record", "--testbed", directory / "hosts/first"});
+  EXPECT_EQ(run.wait_for_status(), 0) << run.read_output();
+}
+
+TEST_F(ClusterRealTime, StandInKeepsItsLogWhenEveryProcessIsKilled) {
+  const auto has_logged_opening = [&] {
+    return run_command({"log"}).find("operator") != std::string::npos;
+  };
+  const Command& first_start = start_command({"up"});
+  ASSERT_TRUE(wait_until([&] { return !run_command({"shed", "5"}).empty(); }, 60s));
+  ASSERT_TRUE(wait_until(has_logged_opening, 60s));
+  EXPECT_EQ(start_command({"up"}).wait_for_status(), 2);
+  first_start.process->signal_group(SIGKILL);
+  ASSERT_TRUE(wait_until([&] { return count_processes() == 0; }, 60s));
+  start_command({"up"});
+  EXPECT_TRUE(wait_until(has_logged_opening, 60s));
+  EXPECT_THAT(run_command({"fail", "feeder:F001"}), HasSubstr("F001"));
+  EXPECT_THAT(run_command({"trip", "G14"}), HasSubstr("G14"));
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,196 @@
+#include "sim/verdict/verdict_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+TEST_F(VerdictTest, SummarizesPassingRun) {
+  set_frequency(40.1, 40.3, 49.6);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  const Verdict verdict = judge_run(scenario, record);
+  EXPECT_THAT(format_verdict(verdict),
+              testing::StartsWith("Incident at 40.00 s\n"
+                                  "  loss    40.0 MW, relief time 230 ms\n"
+                                  "  shed    40.0 MW on 4 feeders, 100.0% of the deficit\n"
+                                  "  nadir   49.600 Hz\n"));
+}
+
+TEST_F(VerdictTest, DetectsEventThatWasNotInjected) {
+  scenario.events.push_back({.at_s = 60,
+                             .type = EventType::pause,
+                             .relays = {.kind = RelaySelector::Kind::random, .count = 2}});
+  add_fault({Role::relay, 6}, FaultType::pause, 60);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"missing_event"});
+  add_fault({Role::relay, 7}, FaultType::pause, 60.2);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, RequiresShedWithinTenPercent) {
+  record.breakers[3].mw = 13.9;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.breakers[3].mw = 14.1;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"over_shed"});
+  record.breakers[3].mw = 5.9;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_shed"});
+}
+
+TEST_F(VerdictTest, CountsOverShedBeforeLaterLoss) {
+  record.losses = {{40, "G1", 25}, {42, "G2", 15}};
+  EXPECT_EQ(list_violation_kinds(), Kinds{"over_shed"});
+  record.losses[1].time_s = 40.1;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, AllowsNoShedForSmallLoss) {
+  record.losses.push_back({60, "G2", 9.9});
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.losses.back().mw = 10;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_shed"});
+}
+
+TEST_F(VerdictTest, ChecksFrequencyLimitsAndRecovery) {
+  set_frequency(41, 42, 48.8);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_frequency"});
+  set_frequency(41, 42, 51);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"over_frequency"});
+  set_frequency(41, 49.95, 49.7);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  set_frequency(41, 50, 49.7);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"no_recovery"});
+  record.frequency.resize(2400);
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"incomplete_frequency", "no_recovery"}));
+}
+
+TEST_F(VerdictTest, DetectsFalseOpeningUnlessOwnSensorFailed) {
+  add_opening(7, 39.5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
+  EXPECT_EQ(judge_run(scenario, record).false_opening_count, 1);
+  record.sensor_faults.push_back({39, 41, FeederId{7}});
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.breakers[0].mode = TripMode::operator_command;
+  grid->feeders[7].is_sheddable = false;
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"not_sheddable", "unrequested_opening"}));
+}
+
+TEST_F(VerdictTest, DetectsExpiredOrUncommittedTable) {
+  record.tables[39].measured_s = 10;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"unusable_table"});
+  record.tables[39] = {used_version, 39, 40.5};
+  EXPECT_EQ(list_violation_kinds(), (Kinds{"unusable_table", "version_order"}));
+}
+
+TEST_F(VerdictTest, AllowsLongerCommitGapOnlyAcrossFailover) {
+  record.tables.erase(record.tables.begin() + 10, record.tables.begin() + 13);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"commit_gap"});
+  add_fault({Role::store, 0}, FaultType::crash, 9.5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.tables.erase(record.tables.begin() + 10, record.tables.begin() + 12);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"commit_gap"});
+}
+
+TEST_F(VerdictTest, AllowsFallbackOnlyAfter25SecondsOfIsolation) {
+  record.breakers[3].mode = TripMode::fallback;
+  isolate_relays(3, 3, 16);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"early_fallback"});
+  record.faults[0].start_s = 15;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, RequiresFixedStageOfRelayWithExpiredTable) {
+  record.fixed_stages[7] = {49.0, 0.1};
+  set_frequency(40.1, 41, 48.9);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  isolate_relays(7, 7, 5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"missed_stage"});
+}
+
+TEST_F(VerdictTest, RelaxesLimitsWithWholeFleetInFallback) {
+  isolate_relays(0, 7, 5);
+  set_frequency(41, 60, 48.1);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  set_frequency(41, 42, 48.0);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_frequency"});
+}
+
+TEST_F(VerdictTest, AllowsInversionOf100MsPlusTwiceTheDelay) {
+  record.breakers[0].time_s = 40.30;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.breakers.back().time_s = 40.34;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"inversion"});
+  EXPECT_NEAR(judge_run(scenario, record).incidents[0].inversions.longest_ms, 130, 1e-6);
+  scenario.events.push_back({.type = EventType::network, .delay_ms = 20});
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, ExcusesSkippedFeederOnlyForRecentFault) {
+  record.breakers[1].feeder = record.log[1].feeder = FeederId{4};
+  add_fault({Role::relay, 1}, FaultType::crash, 30, 37.9);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"inversion"});
+  record.faults[0].end_s = 38.1;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, MeasuresOrderWhileWideAreaIsDown) {
+  record.breakers[1].feeder = record.log[1].feeder = FeederId{5};
+  add_fault({Role::concentrator, 0}, FaultType::crash, 39);
+  add_fault({Role::concentrator, 1}, FaultType::crash, 39);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  const OrderInversions inversions = judge_run(scenario, record).incidents[0].inversions;
+  EXPECT_EQ(inversions.skipped_count, 2);
+  EXPECT_EQ(inversions.skipped_rank_depth, 4);
+}
+
+TEST_F(VerdictTest, ChecksRanking) {
+  get_ranking()[7].state = RankingState::silent;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"not_armed"});
+  isolate_relays(7, 7, 30);
+  get_ranking()[6].continuity_price = 0;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"price_order"});
+  record.rankings.clear();
+  EXPECT_EQ(list_violation_kinds(), Kinds{"missing_ranking"});
+}
+
+TEST_F(VerdictTest, RequiresArmingDespiteAServerFaultOrAZeroLoadInTheTable) {
+  get_ranking()[7].state = RankingState::silent;
+  get_ranking()[7].mw = 0;
+  add_fault({Role::concentrator, 0}, FaultType::crash, 38.5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"not_armed"});
+}
+
+TEST_F(VerdictTest, RequiresEachPriceOnEachFeederWithin35Seconds) {
+  const auto add_price = [&](double time_s, const std::vector<FeederId>& feeders, double price) {
+    scenario.events.push_back({.at_s = time_s,
+                               .type = EventType::set_price,
+                               .relays = {.feeders = feeders},
+                               .continuity_price = price});
+  };
+  add_price(4.9, {FeederId{6}, FeederId{7}}, 7);
+  add_price(30, {FeederId{0}}, 99);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"ignored_price"});
+  add_price(31, {FeederId{6}}, 6);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, RequiresOrderBeforeTheWideAreaFails) {
+  record.breakers[1].feeder = record.log[1].feeder = FeederId{5};
+  add_fault({Role::concentrator, 0}, FaultType::crash, 40.5);
+  add_fault({Role::concentrator, 1}, FaultType::crash, 40.5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"inversion"});
+}
+
+TEST_F(VerdictTest, DoesNotRoundACommitGapDown) {
+  record.tables.erase(record.tables.begin() + 10);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.tables[10].committed_s += 0.05;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"commit_gap"});
+}
+
+TEST_F(VerdictTest, RequiresCutOffRelayToAct) {
+  record.breakers[1].feeder = record.log[1].feeder = FeederId{4};
+  isolate_relays(1, 1, 30);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"no_local_action"});
+  record.faults[0].start_s = 15;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+}  // namespace
+}  // namespace zomara

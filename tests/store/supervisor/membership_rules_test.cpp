@@ -1,0 +1,162 @@
+#include "store/supervisor/membership_rules.hpp"
+
+#include <gmock/gmock.h>
+
+#include "common/core/ids.hpp"
+#include "common/core/random.hpp"
+#include "store/etcd/member_disk.hpp"
+
+namespace zomara {
+namespace {
+
+using Action = StartDecision::Action;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+MemberStatus make_stopped(DiskContent content, std::uint64_t term = 0, std::uint64_t index = 0) {
+  MemberStatus status;
+  status.set_phase(MemberStatus::STOPPED);
+  status.set_stop_id(1);
+  status.set_disk_content(to_index(content));
+  status.set_term(term);
+  status.set_last_term(term);
+  status.set_last_index(index);
+  return status;
+}
+
+MemberStatus make_replica(std::uint64_t term, std::uint64_t index) {
+  return make_stopped(DiskContent::replica, term, index);
+}
+
+MemberStatus make_voter(bool has_leader, bool is_leader = false, std::uint64_t term = 2) {
+  MemberStatus status;
+  status.set_phase(MemberStatus::VOTING);
+  status.set_term(term);
+  status.set_has_leader(has_leader);
+  status.set_is_leader(is_leader);
+  return status;
+}
+
+std::vector<std::uint32_t> find_founders(const ClusterView& view) {
+  std::vector<std::uint32_t> founders;
+  for (std::uint32_t index = 0; index < view.members.size(); ++index) {
+    if (decide_start(index, view, view).action == Action::found) {
+      founders.push_back(index);
+    }
+  }
+  return founders;
+}
+
+const MemberStatus empty_disk = make_stopped(DiskContent::empty);
+const MemberStatus bootstrap_disk = make_stopped(DiskContent::bootstrap);
+
+TEST(MembershipRules, JoinsNewestLeaderWhateverItsOwnDiskHolds) {
+  const ClusterView view{
+      {make_replica(9, 900), make_voter(true, true, 2), make_voter(true, true, 3)}};
+  const StartDecision decision = decide_start(0, {}, view);
+  EXPECT_EQ(decision.action, Action::join);
+  EXPECT_EQ(decision.leader_index, 2);
+}
+
+TEST(MembershipRules, LastTermOutranksLastIndex) {
+  EXPECT_THAT(find_founders({{make_replica(2, 900), make_replica(3, 10), make_replica(3, 11)}}),
+              ElementsAre(2));
+}
+
+TEST(MembershipRules, ExactlyOneMemberWithMostCompleteLogFounds) {
+  Random random(1);
+  for (int trial = 0; trial < 500; ++trial) {
+    ClusterView view;
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> positions(trial % 2 == 0 ? 3 : 5);
+    for (auto& position : positions) {
+      position = {1 + random.draw_index(3), 1 + random.draw_index(3)};
+      view.members.emplace_back(make_replica(position.first, position.second));
+    }
+    const auto founders = find_founders(view);
+    ASSERT_EQ(founders.size(), 1);
+    ASSERT_THAT(positions, testing::Each(testing::Le(positions[founders[0]])));
+  }
+}
+
+TEST(MembershipRules, FoundingTermExceedsEveryTermSeen) {
+  ClusterView view{{make_replica(3, 20), make_replica(2, 10), empty_disk}};
+  view.members[1]->set_term(7);
+  EXPECT_EQ(decide_start(0, view, view).term, 8);
+}
+
+TEST(MembershipRules, MajorityWaitsForAbsentMemberUnlessDeclaredLost) {
+  ClusterView view{{make_replica(2, 10), make_replica(2, 10), std::nullopt}};
+  EXPECT_THAT(decide_start(0, view, view).wait_reason, HasSubstr("start-without 2"));
+  view.lost_members = {2};
+  EXPECT_THAT(find_founders(view), ElementsAre(0));
+  EXPECT_GT(decide_start(0, view, view).term, 1000);
+}
+
+TEST(MembershipRules, MemberDeclaredLostStillCountsIfItAnswers) {
+  EXPECT_THAT(find_founders({{make_replica(2, 10), make_replica(2, 10), make_replica(2, 11)}, {2}}),
+              ElementsAre(2));
+}
+
+TEST(MembershipRules, DoesNotFoundIfAnotherMemberRanBetweenRounds) {
+  const ClusterView previous{{make_replica(2, 11), make_replica(2, 10), empty_disk}};
+  ClusterView current = previous;
+  EXPECT_EQ(decide_start(0, {}, current).action, Action::wait);
+  current.members[2]->set_stop_id(2);
+  EXPECT_EQ(decide_start(0, previous, current).action, Action::wait);
+  for (const MemberStatus& running : {MemberStatus(), make_voter(false)}) {
+    current.members[2] = running;
+    EXPECT_THAT(find_founders(current), IsEmpty());
+  }
+}
+
+TEST(MembershipRules, BootstrapsOnlyWithPermissionAndWithoutAnyLog) {
+  EXPECT_THAT(find_founders({{bootstrap_disk, bootstrap_disk, bootstrap_disk}}), ElementsAre(0));
+  EXPECT_THAT(find_founders({{bootstrap_disk, bootstrap_disk, make_replica(2, 5)}}),
+              ElementsAre(2));
+  EXPECT_THAT(find_founders({{empty_disk, empty_disk, empty_disk}, {0, 1, 2}}), IsEmpty());
+}
+
+TEST(MembershipRules, LossOfMajorityOfDisksNeedsOperator) {
+  ClusterView view{{make_replica(2, 10), empty_disk, empty_disk}};
+  EXPECT_THAT(decide_start(0, view, view).wait_reason,
+              HasSubstr("confirmed writes may be missing"));
+  view.members[2].reset();
+  view.lost_members = {2};
+  EXPECT_THAT(find_founders(view), IsEmpty());
+  view.lost_members = {1, 2};
+  EXPECT_THAT(find_founders(view), ElementsAre(0));
+}
+
+TEST(MembershipRules, ReplacementWithBootstrapDiskCountsAsLost) {
+  const MemberStatus survivor = make_replica(2, 900);
+  EXPECT_THAT(find_founders({{survivor, bootstrap_disk, bootstrap_disk}}), IsEmpty());
+  EXPECT_THAT(find_founders({{survivor, bootstrap_disk, empty_disk}}), IsEmpty());
+  EXPECT_THAT(find_founders({{survivor, bootstrap_disk, bootstrap_disk}, {1, 2}}), ElementsAre(0));
+  EXPECT_THAT(find_founders({{survivor, survivor, bootstrap_disk}}), ElementsAre(0));
+}
+
+TEST(MembershipRules, SingleRestoredBackupOutranksEveryLog) {
+  const MemberStatus restored = make_stopped(DiskContent::restored, 1, 1);
+  EXPECT_THAT(find_founders({{make_replica(9, 900), restored, empty_disk}}), ElementsAre(1));
+  EXPECT_THAT(find_founders({{empty_disk, restored, empty_disk}}), ElementsAre(1));
+  EXPECT_THAT(find_founders({{restored, restored, empty_disk}}), IsEmpty());
+}
+
+TEST(MembershipRules, VoterStopsOnlyIfThatCompletesColdStart) {
+  EXPECT_TRUE(is_cold_start_pending({{make_voter(false), empty_disk, make_replica(2, 5)}}));
+  EXPECT_TRUE(is_cold_start_pending({{make_voter(false), make_replica(2, 5), std::nullopt}, {2}}));
+  EXPECT_FALSE(is_cold_start_pending({{make_voter(false), empty_disk, std::nullopt}}));
+  EXPECT_FALSE(is_cold_start_pending({{make_voter(false), make_voter(true), empty_disk}}));
+  EXPECT_FALSE(is_cold_start_pending({{make_voter(false), make_voter(false), make_voter(false)}}));
+}
+
+TEST(MembershipRules, MembersJoinInIndexOrder) {
+  const ClusterView view{
+      {std::nullopt, make_voter(true, true), empty_disk, empty_disk, empty_disk}};
+  EXPECT_FALSE(has_earlier_joiner(2, view));
+  EXPECT_TRUE(has_earlier_joiner(3, view));
+}
+
+}  // namespace
+}  // namespace zomara
