@@ -31,10 +31,10 @@ struct ControlNode {
   RestartDisk disk = RestartDisk::keep;  ///< For `start`.
   bool is_inbound_lost = false;          ///< For `set_isolation`.
   bool is_outbound_lost = false;         ///< For `set_isolation`.
-  // These two identify the time that `Director::confirm_action` records.
+  // These two identify the time that `ScenarioExecutor::confirm_action` records.
   std::size_t fault_index = 0;
   bool is_fault_start = true;
-  GridTime time;  ///< When to apply it; at most `DirectorSettings::fault_lead` ahead.
+  GridTime time;  ///< When to apply it; at most `ExecutorSettings::fault_lead` ahead.
 };
 
 /// Replaces the conditions of each datagram between relays and concentrators. The delay is
@@ -50,7 +50,7 @@ struct SetStormFactor {
   double factor = 1;
 };
 
-/// Answer with `Director::handle_response`. The director applies its own timeout.
+/// Answer with `ScenarioExecutor::handle_response`. The executor applies its own timeout.
 struct SendHttpRequest {
   std::uint64_t id = 0;
   std::uint32_t coordinator = 0;
@@ -58,14 +58,14 @@ struct SendHttpRequest {
   Duration timeout{};  ///< The runner may drop the request afterward.
 };
 
-/// Answer with `Director::handle_plant_record`. Emitted once a second, one at a time.
+/// Answer with `ScenarioExecutor::handle_plant_record`. Emitted once a second, one at a time.
 struct TakePlantRecord {};
 
-using DirectorAction =
+using ExecutorAction =
     std::variant<SchedulePlantEvent, SnapshotDisks, ControlNode, SetNetworkConditions,
                  SetStormFactor, SendHttpRequest, TakePlantRecord>;
 
-/// The director appends to it, and the runner performs the actions in order and clears it.
-using DirectorOutput = std::vector<DirectorAction>;
+/// The executor appends to it, and the runner performs the actions in order and clears it.
+using ExecutorOutput = std::vector<ExecutorAction>;
 
 }  // namespace zomara

@@ -28,7 +28,7 @@ SnapshotDisks FaultPlanner::make_snapshot_action(
 }
 
 void FaultPlanner::start_fault(const ScenarioEvent& event, const std::vector<FeederId>& relays,
-                               double now_s, DirectorOutput& output) {
+                               double now_s, ExecutorOutput& output) {
   const double end_s = scenario_.get_end_s(event);
   if (is_network_event(event)) {
     tracker_.update_network(event, true, output);
@@ -51,7 +51,7 @@ void FaultPlanner::start_fault(const ScenarioEvent& event, const std::vector<Fee
   }
 }
 
-void FaultPlanner::end_fault(const ScenarioEvent& event, double now_s, DirectorOutput& output) {
+void FaultPlanner::end_fault(const ScenarioEvent& event, double now_s, ExecutorOutput& output) {
   if (is_network_event(event)) {
     tracker_.update_network(event, false, output);
   }

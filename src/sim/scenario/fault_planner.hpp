@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "sim/scenario/director.hpp"
 #include "sim/scenario/fault_tracker.hpp"
+#include "sim/scenario/scenario_executor.hpp"
 
 namespace zomara {
 
@@ -20,8 +20,8 @@ class FaultPlanner {
 
   // Both ignore an event that is not a fault.
   void start_fault(const ScenarioEvent& event, const std::vector<FeederId>& relays, double now_s,
-                   DirectorOutput& output);
-  void end_fault(const ScenarioEvent& event, double now_s, DirectorOutput& output);
+                   ExecutorOutput& output);
+  void end_fault(const ScenarioEvent& event, double now_s, ExecutorOutput& output);
 
  private:
   std::set<NodeId> select_nodes(const ScenarioEvent& event, const std::vector<FeederId>& relays,

@@ -6,7 +6,7 @@
 namespace zomara {
 
 void FaultTracker::update_node(const ScenarioEvent& event, ControlNode action,
-                               DirectorOutput& output) {
+                               ExecutorOutput& output) {
   const auto append_action = [&](NodeOperation operation) {
     action.operation = operation;
     output.emplace_back(action);
@@ -45,7 +45,7 @@ void FaultTracker::update_node(const ScenarioEvent& event, ControlNode action,
 }
 
 void FaultTracker::update_network(const ScenarioEvent& event, bool is_start,
-                                  DirectorOutput& output) {
+                                  ExecutorOutput& output) {
   if (is_start) {
     network_events_.insert(&event);
   } else {

@@ -12,11 +12,11 @@ class FaultTracker {
  public:
   /// Starts or ends a `crash`, `pause` or `isolate`. `action` has its `node`, `fault_index` and
   /// `is_fault_start` set, and is the template of each action appended.
-  void update_node(const ScenarioEvent& event, ControlNode action, DirectorOutput& output);
+  void update_node(const ScenarioEvent& event, ControlNode action, ExecutorOutput& output);
 
   /// Starts or ends a `network` or `report_storm`. Overlapping ones give each value's maximum.
   /// `event` must stay valid until it ends.
-  void update_network(const ScenarioEvent& event, bool is_start, DirectorOutput& output);
+  void update_network(const ScenarioEvent& event, bool is_start, ExecutorOutput& output);
 
   bool has_fault(NodeId node) const;
 

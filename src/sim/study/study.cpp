@@ -4,7 +4,7 @@
 
 #include <fmt/core.h>
 
-#include "sim/scenario/director.hpp"
+#include "sim/scenario/scenario_executor.hpp"
 #include "sim/study/virtual_bus.hpp"
 #include "sim/study/virtual_coordinator.hpp"
 #include "sim/study/virtual_relay.hpp"
@@ -21,7 +21,7 @@ class Study {
                          handle_log(format_log_line(node, line));
                        }
                      }},
-        director_(scenario, {.operator_token = std::string(VirtualCoordinator::operator_token),
+        executor_(scenario, {.operator_token = std::string(VirtualCoordinator::operator_token),
                              .find_leader = [this](Role role) { return find_leader(role); },
                              .start_delay = 0s}) {
     const ControlNode start{.operation = NodeOperation::start};
@@ -39,18 +39,18 @@ class Study {
 
   RunRecord run_scenario() {
     environment_.scheduler.schedule_after(sample_period, [this] { advance_plant(); });
-    run_director_timer();
+    run_executor_timer();
     while (!is_finished_) {
       environment_.scheduler.run_next_task();
     }
-    return director_.get_record();
+    return executor_.get_record();
   }
 
  private:
   GridTime get_time() const { return environment_.scheduler.get_time(); }
 
   std::string format_log_line(NodeId node, const std::string& line) const {
-    const std::optional<GridTime> time_zero = director_.get_progress().time_zero;
+    const std::optional<GridTime> time_zero = executor_.get_progress().time_zero;
     const std::string time =
         time_zero ? fmt::format("{:.3f} s", to_seconds(get_time() - *time_zero)) : "arming";
     return fmt::format("[{}] {} {}", time, to_string(node), line);
@@ -59,7 +59,7 @@ class Study {
   RelayConfig make_relay_config(std::size_t index) const {
     const Scenario& scenario = environment_.scenario;
     const Feeder& feeder = scenario.grid->feeders[index];
-    const FixedStageRow& stage = director_.get_record().fixed_stages[index];
+    const FixedStageRow& stage = executor_.get_record().fixed_stages[index];
     return {.feeder = to_id<FeederId>(index),
             .substation_feeders = (*scenario.grid)[feeder.substation].feeders,
             .is_sheddable = feeder.is_sheddable,
@@ -106,17 +106,17 @@ class Study {
     environment_.network.send_messages({Role::plant}, outbox);
   }
 
-  void run_director_timer() {
-    DirectorOutput actions;
-    director_.handle_timer(get_time(), actions);
+  void run_executor_timer() {
+    ExecutorOutput actions;
+    executor_.handle_timer(get_time(), actions);
     perform_actions(actions);
-    is_finished_ = director_.get_progress().phase == RunPhase::finished;
-    environment_.scheduler.schedule_at(director_.get_next_timer(),
-                                       [this] { run_director_timer(); });
+    is_finished_ = executor_.get_progress().phase == RunPhase::finished;
+    environment_.scheduler.schedule_at(executor_.get_next_timer(),
+                                       [this] { run_executor_timer(); });
   }
 
-  void perform_actions(const DirectorOutput& actions) {
-    for (const DirectorAction& action : actions) {
+  void perform_actions(const ExecutorOutput& actions) {
+    for (const ExecutorAction& action : actions) {
       std::visit([this](const auto& alternative) { perform_action(alternative); }, action);
     }
   }
@@ -158,18 +158,18 @@ class Study {
   void perform_action(const SendHttpRequest& action) {
     coordinators_.at(action.coordinator)
         .send_request(action.request, [this, id = action.id](const auto& response) {
-          DirectorOutput actions;
-          director_.handle_response(get_time(), id, response, actions);
+          ExecutorOutput actions;
+          executor_.handle_response(get_time(), id, response, actions);
           perform_actions(actions);
         });
   }
 
   void perform_action(TakePlantRecord /*action*/) {
-    director_.handle_plant_record(environment_.plant.take_record());
+    executor_.handle_plant_record(environment_.plant.take_record());
   }
 
   Environment environment_;
-  Director director_;
+  ScenarioExecutor executor_;
   RelayServices relay_services_ = make_study_relay_services();
   // Tasks hold pointers to the nodes, and a deque never moves them.
   std::deque<VirtualCoordinator> coordinators_;

@@ -63,7 +63,7 @@ class RealRunner {
         access_(testbed.get_access()),
         clock_(access_.host.runtime_directory),
         store_(access_.plant_config),
-        director_(scenario, {.operator_token = access_.api.token,
+        executor_(scenario, {.operator_token = access_.api.token,
                              .find_leader =
                                  [this](Role role) {
                                    return role == Role::store ? store_.get_leader_index()
@@ -81,14 +81,14 @@ class RealRunner {
     GridTime next_progress_time;
     while (progress_.phase != RunPhase::finished) {
       const GridTime now = clock_.get_now().grid;
-      director_.handle_timer(now, output_);
+      executor_.handle_timer(now, output_);
       perform_actions();
       update_progress();
       if (now >= next_progress_time) {
         next_progress_time = now + progress_period;
-        handle_progress(progress_, to_seconds(now - run_.time_zero), director_.get_record());
+        handle_progress(progress_, to_seconds(now - run_.time_zero), executor_.get_record());
       }
-      completions_.run_one_for(std::min(director_.get_next_timer(), next_progress_time) -
+      completions_.run_one_for(std::min(executor_.get_next_timer(), next_progress_time) -
                                clock_.get_now().grid);
       completions_.poll();
     }
@@ -96,7 +96,7 @@ class RealRunner {
       host.thread.join();
     }
     completions_.poll();
-    run_.record = director_.get_record();
+    run_.record = executor_.get_record();
     return std::move(run_);
   }
 
@@ -142,7 +142,7 @@ class RealRunner {
   }
 
   void perform_actions() {
-    for (const DirectorAction& action : std::exchange(output_, {})) {
+    for (const ExecutorAction& action : std::exchange(output_, {})) {
       std::visit([this](const auto& alternative) { perform_action(alternative); }, action);
     }
     flush_host_actions();
@@ -167,7 +167,7 @@ class RealRunner {
   void perform_action(const TakePlantRecord& /*action*/) {
     poll_applied_actions();
     post_request(plant_, TakePlantRows{}, [this](const PlantRows& rows) {
-      director_.handle_plant_record(rows.record);
+      executor_.handle_plant_record(rows.record);
       std::ranges::copy(rows.command_latencies_ms, std::back_inserter(run_.command_latencies_ms));
     });
   }
@@ -177,7 +177,7 @@ class RealRunner {
       HttpResult result = send_http_request(access_.api.coordinators[action.coordinator],
                                             access_.api.tls, action.request, api_timeout);
       asio::post(completions_, [this, id = action.id, response = std::move(result.response)] {
-        director_.handle_response(clock_.get_now().grid, id, response, output_);
+        executor_.handle_response(clock_.get_now().grid, id, response, output_);
       });
     });
   }
@@ -203,18 +203,18 @@ class RealRunner {
   void poll_applied_actions() {
     const auto confirm_actions = [this](const std::vector<ControlNode>& actions) {
       for (const ControlNode& action : actions) {
-        director_.confirm_action(action, action.time);
+        executor_.confirm_action(action, action.time);
       }
     };
     for (Destination& host : hosts_) {
-      if (host.pending_request_count == 0 && !director_.get_record().faults.empty()) {
+      if (host.pending_request_count == 0 && !executor_.get_record().faults.empty()) {
         post_request(host, TakeAppliedActions{}, confirm_actions, poll_timeout);
       }
     }
   }
 
   void update_progress() {
-    const RunProgress previous = std::exchange(progress_, director_.get_progress());
+    const RunProgress previous = std::exchange(progress_, executor_.get_progress());
     if (progress_.time_zero && !previous.time_zero) {
       const Now now = clock_.get_now();
       run_.time_zero = *progress_.time_zero;
@@ -248,8 +248,8 @@ class RealRunner {
   const ClusterAccess& access_;
   HostClock clock_;
   StoreMonitor store_;
-  Director director_;
-  DirectorOutput output_;
+  ScenarioExecutor executor_;
+  ExecutorOutput output_;
   RunProgress progress_;
   RealRun run_;
   std::vector<HostAction> host_actions_;

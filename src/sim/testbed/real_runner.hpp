@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "sim/scenario/director.hpp"
+#include "sim/scenario/scenario_executor.hpp"
 #include "sim/testbed/testbed.hpp"
 
 namespace zomara {

@@ -15,10 +15,10 @@ using testing::IsEmpty;
 class OverlappingFaults : public testing::Test {
  protected:
   std::vector<NodeOperation> update_node(const ScenarioEvent& event, bool is_start) {
-    DirectorOutput output;
+    ExecutorOutput output;
     tracker.update_node(event, {.is_fault_start = is_start}, output);
     std::vector<NodeOperation> operations;
-    for (const DirectorAction& action : output) {
+    for (const ExecutorAction& action : output) {
       last_action = std::get<ControlNode>(action);
       operations.push_back(last_action.operation);
     }
@@ -61,7 +61,7 @@ TEST_F(OverlappingFaults, EachIsolationDirectionEndsSeparately) {
 TEST_F(OverlappingFaults, NetworkReturnsToTheRemainingConditions) {
   const ScenarioEvent lossy{.type = EventType::network, .loss_percent = 5};
   const ScenarioEvent slow{.type = EventType::network, .loss_percent = 1, .delay_ms = 20};
-  DirectorOutput output;
+  ExecutorOutput output;
   tracker.update_network(lossy, true, output);
   tracker.update_network(slow, true, output);
   EXPECT_EQ(std::get<SetNetworkConditions>(output.back()).loss_percent, 5);

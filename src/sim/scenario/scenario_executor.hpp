@@ -17,7 +17,7 @@ namespace zomara {
 /// nothing, `leader` selects the role's first node that has no fault.
 using LeaderFinder = std::function<std::optional<std::uint32_t>(Role)>;
 
-struct DirectorSettings {
+struct ExecutorSettings {
   std::string operator_token;
   LeaderFinder find_leader;
   Duration arming_timeout = 60s;
@@ -38,20 +38,20 @@ struct RunProgress {
 /// Executes one scenario for either runner, without I/O. It waits until every relay holds a table,
 /// injects the events, acts as the operator, heals every fault at the end, waits for a complete
 /// log and assembles the record.
-class Director {
+class ScenarioExecutor {
  public:
-  /// `scenario` must outlive the director.
-  Director(const Scenario& scenario, DirectorSettings settings);
-  ~Director();
+  /// `scenario` must outlive the executor.
+  ScenarioExecutor(const Scenario& scenario, ExecutorSettings settings);
+  ~ScenarioExecutor();
 
   /// Call at `get_next_timer()`; an earlier call is harmless. Throws `InputError` if the fleet is
   /// not armed within `arming_timeout` of the first call.
-  void handle_timer(GridTime now, DirectorOutput& output);
+  void handle_timer(GridTime now, ExecutorOutput& output);
   GridTime get_next_timer() const;
 
   /// `response` is empty if the connection failed.
   void handle_response(GridTime now, std::uint64_t id, const std::optional<HttpResponse>& response,
-                       DirectorOutput& output);
+                       ExecutorOutput& output);
 
   /// `record` is the result of `Plant::take_record`: the rows since the previous call.
   void handle_plant_record(const PlantRecord& record);

@@ -1,4 +1,4 @@
-#include "sim/scenario/director.hpp"
+#include "sim/scenario/scenario_executor.hpp"
 
 #include <algorithm>
 
@@ -78,9 +78,9 @@ void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& 
 
 }  // namespace
 
-class Director::Implementation {
+class ScenarioExecutor::Implementation {
  public:
-  Implementation(const Scenario& scenario, DirectorSettings settings)
+  Implementation(const Scenario& scenario, ExecutorSettings settings)
       : scenario_(scenario),
         settings_(std::move(settings)),
         client_(*scenario.grid, scenario.server_counts.coordinator_count, settings_.operator_token,
@@ -93,7 +93,7 @@ class Director::Implementation {
     }
   }
 
-  void handle_timer(GridTime now, DirectorOutput& output) {
+  void handle_timer(GridTime now, ExecutorOutput& output) {
     if (time_zero_ && phase_ == RunPhase::arming && now >= *time_zero_) {
       phase_ = RunPhase::running;
     }
@@ -127,7 +127,7 @@ class Director::Implementation {
   }
 
   void handle_response(GridTime now, std::uint64_t id, const std::optional<HttpResponse>& response,
-                       DirectorOutput& output) {
+                       ExecutorOutput& output) {
     client_.handle_response(now, id, response, requests_);
     forward_requests(output);
   }
@@ -177,7 +177,7 @@ class Director::Implementation {
     phase_ = RunPhase::finished;
   }
 
-  void start_when_armed(GridTime now, DirectorOutput& output) {
+  void start_when_armed(GridTime now, ExecutorOutput& output) {
     arming_deadline_ = arming_deadline_.value_or(now + settings_.arming_timeout);
     if (!client_.get_ranking()) {
       if (now > *arming_deadline_) {
@@ -199,7 +199,7 @@ class Director::Implementation {
     client_.start_recording(*time_zero_);
   }
 
-  void apply_edge(GridTime now, const EventEdge& edge, DirectorOutput& output) {
+  void apply_edge(GridTime now, const EventEdge& edge, ExecutorOutput& output) {
     const ScenarioEvent& event = scenario_.events[edge.event_index];
     const std::vector<FeederId>& relays = selections_[edge.event_index];
     const double time_s = to_seconds(std::max(now, edge.time) - *time_zero_);
@@ -215,7 +215,7 @@ class Director::Implementation {
     } else {
       planner_.start_fault(event, relays, time_s, output);
     }
-    for (DirectorAction& action : std::span(output).subspan(first_action)) {
+    for (ExecutorAction& action : std::span(output).subspan(first_action)) {
       if (auto* control = std::get_if<ControlNode>(&action)) {
         control->time = edge.time;
       }
@@ -223,7 +223,7 @@ class Director::Implementation {
   }
 
   /// The last poll follows the export, so the record has every opening that the log can have.
-  void poll_plant_record(GridTime now, DirectorOutput& output) {
+  void poll_plant_record(GridTime now, ExecutorOutput& output) {
     const bool is_exported = phase_ == RunPhase::exporting && client_.is_export_complete();
     if (phase_ != RunPhase::finished && !is_plant_record_pending_ &&
         (is_exported || now >= next_plant_record_)) {
@@ -234,7 +234,7 @@ class Director::Implementation {
     }
   }
 
-  void forward_requests(DirectorOutput& output) {
+  void forward_requests(ExecutorOutput& output) {
     for (ClientRequest& request : requests_) {
       output.emplace_back(SendHttpRequest{request.id, request.coordinator,
                                           std::move(request.request), request.timeout});
@@ -243,7 +243,7 @@ class Director::Implementation {
   }
 
   const Scenario& scenario_;
-  DirectorSettings settings_;
+  ExecutorSettings settings_;
   RunRecord record_;
   OperatorClient client_;
   ClientOutput requests_;
@@ -262,33 +262,33 @@ class Director::Implementation {
   bool is_last_plant_record_ = false;
 };
 
-Director::Director(const Scenario& scenario, DirectorSettings settings)
+ScenarioExecutor::ScenarioExecutor(const Scenario& scenario, ExecutorSettings settings)
     : implementation_(std::make_unique<Implementation>(scenario, std::move(settings))) {}
 
-Director::~Director() = default;
+ScenarioExecutor::~ScenarioExecutor() = default;
 
-void Director::handle_timer(GridTime now, DirectorOutput& output) {
+void ScenarioExecutor::handle_timer(GridTime now, ExecutorOutput& output) {
   implementation_->handle_timer(now, output);
 }
 
-GridTime Director::get_next_timer() const { return implementation_->get_next_timer(); }
+GridTime ScenarioExecutor::get_next_timer() const { return implementation_->get_next_timer(); }
 
-void Director::handle_response(GridTime now, std::uint64_t id,
-                               const std::optional<HttpResponse>& response,
-                               DirectorOutput& output) {
+void ScenarioExecutor::handle_response(GridTime now, std::uint64_t id,
+                                       const std::optional<HttpResponse>& response,
+                                       ExecutorOutput& output) {
   implementation_->handle_response(now, id, response, output);
 }
 
-void Director::handle_plant_record(const PlantRecord& record) {
+void ScenarioExecutor::handle_plant_record(const PlantRecord& record) {
   implementation_->handle_plant_record(record);
 }
 
-void Director::confirm_action(const ControlNode& action, GridTime time) {
+void ScenarioExecutor::confirm_action(const ControlNode& action, GridTime time) {
   implementation_->confirm_action(action, time);
 }
 
-RunProgress Director::get_progress() const { return implementation_->get_progress(); }
+RunProgress ScenarioExecutor::get_progress() const { return implementation_->get_progress(); }
 
-const RunRecord& Director::get_record() const { return implementation_->get_record(); }
+const RunRecord& ScenarioExecutor::get_record() const { return implementation_->get_record(); }
 
 }  // namespace zomara
