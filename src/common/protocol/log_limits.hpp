@@ -8,7 +8,7 @@
 namespace zomara {
 
 // The largest serialized `wire::LogRecord` and `wire::LogKey`.
-inline constexpr std::size_t max_log_record_size = 80;
+inline constexpr std::size_t max_log_record_size = 112;
 inline constexpr std::size_t max_log_key_size = 18;
 
 // A message spends 3 bytes on its own tag and length, and 2 on those of each item.

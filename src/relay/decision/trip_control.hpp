@@ -21,6 +21,7 @@ struct TripDecision {
   BreakerCommand command;             ///< Complete, with its expiry.
   std::optional<double> estimate_mw;  ///< Absent for a fixed stage, as is `onset`.
   std::optional<GridTime> onset;
+  wire::TripReason reason;  ///< Logged with the opening, unless its rule is `RULE_UNKNOWN`.
 };
 
 /// The caller sends `signal` to both of the relay's concentrators, then sends `trip`, and then

@@ -43,6 +43,9 @@ wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count) c
   if (decision.onset) {
     record.set_onset_ns(to_nanoseconds(*decision.onset));
   }
+  if (decision.reason.rule() != wire::RULE_UNKNOWN) {
+    *record.mutable_reason() = decision.reason;
+  }
   return record;
 }
 
