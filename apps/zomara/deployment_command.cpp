@@ -3,6 +3,7 @@
 #include "command.hpp"
 #include "ops/deployment/deployment_writer.hpp"
 #include "ops/supervisor/supervisor.hpp"
+#include "sim/fault_host/fault_host.hpp"
 #include "sim/testbed/stand_in.hpp"
 
 namespace zomara {
@@ -34,7 +35,8 @@ void start_host(const std::string& host_directory) {
   const bool is_stand_in = host_directory.empty();
   const HostConfig config = load_host_config(
       is_stand_in ? prepare_stand_in(get_stand_in_directory()).string() : host_directory);
-  supervise_host(config, [&] {
+  const auto supervise = config.has_fault_injection ? supervise_fault_host : supervise_host;
+  supervise(config, [&] {
     fmt::print("Host {} {} {} nodes, with data in {}\n", config.name,
                config.is_testbed ? "is a testbed for" : "runs", config.nodes.size(),
                config.get_data_root().string());

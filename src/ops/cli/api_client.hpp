@@ -8,7 +8,7 @@
 
 #include "common/config/client_config.hpp"
 #include "common/core/error.hpp"
-#include "sim/client/failover.hpp"
+#include "ops/failover/failover.hpp"
 
 namespace zomara::cli {
 

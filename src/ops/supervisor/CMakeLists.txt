@@ -1,2 +1,1 @@
-zomara_add_library(supervisor PUBLIC zomara::config zomara::control zomara::runtime
-                   PRIVATE zomara::deployment)
+zomara_add_library(supervisor PUBLIC zomara::config zomara::process zomara::runtime)

@@ -6,7 +6,7 @@
 
 #include "common/config/host_config.hpp"
 #include "common/process/child_process.hpp"
-#include "sim/control/messages.hpp"
+#include "common/process/host_usage.hpp"
 
 namespace zomara {
 

@@ -2,12 +2,31 @@
 
 #include <functional>
 
-#include "common/config/host_config.hpp"
+#include "ops/supervisor/host_directories.hpp"
+#include "ops/supervisor/node_processes.hpp"
 
 namespace zomara {
 
+/// Owns a host's directories and node processes, and this process's signal handlers.
+class HostSupervisor {
+ public:
+  /// Starts no node. `config` must outlive this object.
+  explicit HostSupervisor(const HostConfig& config);
+
+  NodeProcesses& get_processes() { return processes_; }
+
+  /// Restarts nodes that exit, until SIGTERM or SIGINT.
+  void supervise_until_signal();
+
+  void stop_nodes();
+
+ private:
+  const HostConfig& config_;
+  HostDirectories directories_;
+  NodeProcesses processes_;
+};
+
 /// Starts a host's nodes, calls `announce_start`, and keeps them running until SIGTERM or SIGINT.
-/// With fault injection, it also serves the requests of control/messages.hpp.
 void supervise_host(const HostConfig& config, const std::function<void()>& announce_start);
 
 }  // namespace zomara

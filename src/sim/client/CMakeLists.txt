@@ -1,1 +1,2 @@
-zomara_add_library(client PUBLIC zomara::record PRIVATE nlohmann_json::nlohmann_json)
+zomara_add_library(client PUBLIC zomara::failover zomara::record
+                   PRIVATE nlohmann_json::nlohmann_json)

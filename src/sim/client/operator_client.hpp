@@ -9,7 +9,7 @@
 #include "common/core/grid.hpp"
 #include "common/core/http_message.hpp"
 #include "common/core/time.hpp"
-#include "sim/client/failover.hpp"
+#include "ops/failover/failover.hpp"
 #include "sim/record/run_record.hpp"
 
 namespace zomara {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "common/process/resource_usage.hpp"
+#include "common/process/host_usage.hpp"
 #include "sim/plant/record.hpp"
 #include "sim/scenario/actions.hpp"
 
@@ -50,13 +49,6 @@ struct InjectFaults {
 struct TakeAppliedActions {
   static constexpr std::string_view target = "/applied";
   using Reply = std::vector<ControlNode>;
-};
-
-struct HostUsage {
-  GridTime time;
-  std::map<Role, ResourceUsage> roles;
-  double sent_byte_count = 0;
-  std::vector<std::string> failures;  ///< Such as nodes that ended by themselves.
 };
 
 struct GetHostUsage {

@@ -1,4 +1,4 @@
-#include "sim/client/failover.hpp"
+#include "ops/failover/failover.hpp"
 
 #include <utility>
 

@@ -1,4 +1,4 @@
-#include "ops/supervisor/fault_injector.hpp"
+#include "sim/fault_host/fault_injector.hpp"
 
 #include <utility>
 

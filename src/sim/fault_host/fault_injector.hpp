@@ -4,6 +4,7 @@
 #include "common/runtime/worker_thread.hpp"
 #include "common/transport/link_conditions.hpp"
 #include "ops/supervisor/node_processes.hpp"
+#include "sim/control/messages.hpp"
 
 namespace zomara {
 

@@ -1,0 +1,1 @@
+zomara_add_test(fault_host zomara::fault_host)
