@@ -96,6 +96,13 @@ class RowSplitter {
   bool has_too_many_columns_ = false;
 };
 
+constexpr std::string_view delimiters = ",;\t";
+
+std::string_view remove_byte_order_mark(std::string_view text) {
+  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
+}
+
 std::string normalize_column_name(std::string_view cell) {
   std::string name = to_lower_case(cell);
   std::ranges::replace(name, ' ', '_');
@@ -111,7 +118,7 @@ struct Header {
 Header find_header(std::string_view text, const std::string& file_name,
                    const std::vector<std::string_view>& columns) {
   Header best{.missing_columns = columns};
-  for (const char delimiter : {',', ';', '\t'}) {
+  for (const char delimiter : delimiters) {
     for (CsvRow& row : RowSplitter(file_name, delimiter).split_rows(text, max_header_row_count)) {
       std::vector<std::string_view> missing_columns = columns;
       for (std::string& cell : row.cells) {
@@ -188,12 +195,24 @@ void CsvRow::throw_error(std::string_view cause) const {
   throw InputError("{} line {}: {}", layout->file_name, line, cause);
 }
 
+std::vector<std::string> find_csv_header(
+    std::string_view text, const std::string& file_name,
+    const std::function<bool(const std::vector<std::string>&)>& is_header) {
+  text = remove_byte_order_mark(text);
+  for (const char delimiter : delimiters) {
+    for (CsvRow& row : RowSplitter(file_name, delimiter).split_rows(text, max_header_row_count)) {
+      std::ranges::transform(row.cells, row.cells.begin(), normalize_column_name);
+      if (is_header(row.cells)) {
+        return std::move(row.cells);
+      }
+    }
+  }
+  return {};
+}
+
 std::vector<CsvRow> parse_csv(std::string_view text, const std::string& file_name,
                               const std::vector<std::string_view>& columns) {
-  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  if (text.starts_with(byte_order_mark)) {
-    text.remove_prefix(byte_order_mark.size());
-  }
+  text = remove_byte_order_mark(text);
   const Header header = find_header(text, file_name, columns);
   const std::vector<std::string>& names = header.row.cells;
   const auto layout = std::make_shared<CsvLayout>(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -32,6 +33,12 @@ struct CsvRow {
 
   [[noreturn]] void throw_error(std::string_view cause) const;
 };
+
+/// Returns the column names, as `parse_csv` expects them, of the first row that satisfies
+/// `is_header`. The result is empty if no row does.
+std::vector<std::string> find_csv_header(
+    std::string_view text, const std::string& file_name,
+    const std::function<bool(const std::vector<std::string>&)>& is_header);
 
 /// Returns the rows below the header that names all of `columns`. It accepts UTF-8 as spreadsheets
 /// save it: commas, semicolons or tabs, decimal commas, a byte-order mark, any letter case and

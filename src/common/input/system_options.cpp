@@ -10,15 +10,6 @@
 namespace zomara {
 namespace {
 
-SystemOptions make_default_options(double nominal_hz) {
-  SystemOptions options;
-  for (double* limit_hz : {&options.minimum_hz, &options.maximum_hz, &options.steady_minimum_hz,
-                           &options.steady_maximum_hz}) {
-    *limit_hz *= nominal_hz / options.nominal_hz;
-  }
-  return options;
-}
-
 std::vector<std::string> format_assignments(const SystemOptions& options) {
   std::vector<std::string> lines;
   visit_options(options, [&](std::string_view key, auto value) {
@@ -47,6 +38,16 @@ void check_frequency_order(const SystemOptions& options, const TomlTable& table)
 
 }  // namespace
 
+SystemOptions make_default_options(double nominal_hz) {
+  SystemOptions options;
+  for (double* limit_hz : {&options.minimum_hz, &options.maximum_hz, &options.steady_minimum_hz,
+                           &options.steady_maximum_hz}) {
+    *limit_hz *= nominal_hz / options.nominal_hz;
+  }
+  options.nominal_hz = nominal_hz;
+  return options;
+}
+
 SystemOptions read_system_options(const TomlTable& root) {
   const TomlTable table = root.get_table("system");
   SystemOptions options =
@@ -66,8 +67,9 @@ SystemOptions read_system_options(const TomlTable& root) {
 
 std::string format_system_options(const SystemOptions& options) {
   const std::vector<std::string> lines = format_assignments(options);
-  const std::vector<std::string> default_lines =
-      format_assignments(make_default_options(options.nominal_hz));
+  SystemOptions defaults = make_default_options(options.nominal_hz);
+  defaults.nominal_hz = SystemOptions().nominal_hz;
+  const std::vector<std::string> default_lines = format_assignments(defaults);
   std::string changes;
   for (std::size_t index = 0; index < lines.size(); ++index) {
     if (lines[index] != default_lines[index]) {

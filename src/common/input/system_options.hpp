@@ -7,6 +7,9 @@
 
 namespace zomara {
 
+/// The default options, with the frequency limits scaled to `nominal_hz`.
+SystemOptions make_default_options(double nominal_hz);
+
 /// Reads the key `scheme` and the table `[system]` of a file's top-level table. A frequency limit
 /// that the file omits scales with `nominal_hz`.
 SystemOptions read_system_options(const TomlTable& root);

@@ -1,9 +1,11 @@
 #include "ops/replay/relay_replay.hpp"
 
-#include <algorithm>
+#include <numeric>
+#include <utility>
 
 #include "common/core/error.hpp"
 #include "common/protocol/model_transfer.hpp"
+#include "coordinator/tables/ranking.hpp"
 #include "ops/replay/steady_table.hpp"
 #include "relay/decision/fixed_stages.hpp"
 #include "relay/estimation/response_model.hpp"
@@ -16,28 +18,38 @@ constexpr NodeId concentrator{Role::concentrator, 0};
 constexpr Duration table_period = 1s;
 
 std::vector<double> find_dispatch_mw(const Grid& grid, std::string_view name) {
-  const auto index = find_by_name<std::size_t>(grid.dispatches, name);
-  if (!index) {
+  const auto index = find_by_name<std::size_t>(grid.dispatches, name.empty() ? "peak" : name);
+  if (!index && !name.empty()) {
     throw InputError("dispatch.csv: no dispatch is named \"{}\"", name);
   }
-  return grid.dispatches[*index].output_mw;
+  return grid.dispatches[index.value_or(0)].output_mw;
 }
 
-FeederId find_cheapest_feeder(const Grid& grid) {
-  const auto is_armed = [](const Feeder& feeder) {
-    return feeder.is_sheddable && feeder.peak_mw > 0;
-  };
-  const auto cheapest = std::ranges::min_element(grid.feeders, {}, [&](const Feeder& feeder) {
-    return std::pair(!is_armed(feeder), feeder.continuity_price);
-  });
-  if (cheapest == grid.feeders.end() || !is_armed(*cheapest)) {
-    throw InputError("feeders.csv: no feeder is sheddable");
+ReplayedFeeder find_feeder(const Grid& grid, const std::vector<double>& output_mw,
+                           std::string_view name) {
+  const double load_scale = std::reduce(output_mw.begin(), output_mw.end()) /
+                            std::transform_reduce(grid.feeders.begin(), grid.feeders.end(), 0.0,
+                                                  std::plus(), std::mem_fn(&Feeder::peak_mw));
+  const stored::Order order = compute_order(grid, {}, {});
+  ReplayedFeeder row;
+  for (const std::uint32_t index : order.feeders()) {
+    const Feeder& feeder = grid.feeders[index];
+    ++row.rank;
+    if (feeder.is_sheddable && feeder.peak_mw > 0) {
+      row.id = to_id<FeederId>(index);
+      row.preceding_mw += std::exchange(row.load_mw, feeder.peak_mw * load_scale);
+      if (name.empty() || equals_ignoring_case(feeder.name, name)) {
+        return row;
+      }
+    }
   }
-  return to_id<FeederId>(cheapest - grid.feeders.begin());
+  throw name.empty() ? InputError("feeders.csv: no feeder is sheddable")
+                     : InputError("feeders.csv: no sheddable feeder is named \"{}\"", name);
 }
 
-RelayConfig make_config(const Grid& grid, FeederId feeder) {
+RelayConfig make_config(const Grid& grid, const SystemOptions& options, FeederId feeder) {
   RelayConfig config{.feeder = feeder, .substation_feeders = grid[grid[feeder].substation].feeders};
+  config.options = options;
   if (const auto stage = assign_fixed_stages(grid, config.options)[to_index(feeder)]) {
     config.fallback_hz = stage->threshold_hz;
     config.fallback_delay_s = stage->delay_s;
@@ -55,24 +67,27 @@ RelayServices make_services() {
 /// One relay, and the least of a concentrator and a disk that keeps it armed.
 class ReplayDriver {
  public:
-  ReplayDriver(const Grid& grid, const std::vector<double>& output_mw, FeederId feeder,
-               std::string_view model)
+  ReplayDriver(const Grid& grid, const SystemOptions& options, const std::vector<double>& output_mw,
+               const ReplayedFeeder& feeder, std::string_view model)
       : grid_(grid),
         output_mw_(output_mw),
         feeder_(feeder),
         model_(model),
-        breakers_(grid[grid[feeder].substation].feeders.size()),
-        relay_(make_config(grid, feeder), make_services(), boot_id, {}) {}
+        breakers_(grid[grid[feeder.id].substation].feeders.size()),
+        relay_(make_config(grid, options, feeder.id), make_services(), boot_id, {}) {}
 
-  /// Returns true if the relay has sent a trip command.
-  bool deliver_sample(const RecordedSample& sample) {
+  /// Advances by one sample period. In a gap `sample` is null, and only tables arrive. Returns true
+  /// if the relay has sent a trip command.
+  bool advance_period(const RecordedSample* sample) {
     now_ = {now_.monotonic + sample_period, now_.grid + sample_period};
-    RelayOutput output;
-    relay_.handle_sample(now_,
-                         {now_.grid, sample.frequency_hz, sample.voltage_pu,
-                          grid_[feeder_].peak_mw * sample.voltage_pu, breakers_},
-                         output);
-    perform_output(output);
+    if (sample != nullptr) {
+      RelayOutput output;
+      relay_.handle_sample(now_,
+                           {now_.grid, sample->frequency_hz, sample->voltage_pu,
+                            feeder_.load_mw * sample->voltage_pu, breakers_},
+                           output);
+      perform_output(output);
+    }
     if (now_.grid.time_since_epoch() % table_period == 0s) {
       deliver_message(make_table());
     }
@@ -89,10 +104,12 @@ class ReplayDriver {
     *slice.mutable_header() = make_steady_header(grid_.units, output_mw_, now_.grid);
     slice.set_model_hash(model_.get_hash());
     wire::TableRow& row = *slice.add_rows();
-    row.set_feeder(to_index(feeder_));
+    row.set_feeder(to_index(feeder_.id));
     row.set_state(wire::FEEDER_ARMED);
-    row.set_load_mw(grid_[feeder_].peak_mw);
-    row.add_positions()->set_rank(1);
+    row.set_load_mw(feeder_.load_mw);
+    wire::RankPosition& position = *row.add_positions();
+    position.set_rank(feeder_.rank);
+    position.set_preceding_mw(feeder_.preceding_mw);
     row.set_echo_boot_id(to_index(boot_id));
     row.set_echo_monotonic_ns(to_nanoseconds(now_.monotonic));
     wire::Message message;
@@ -111,7 +128,7 @@ class ReplayDriver {
     Outbox answers;
     for (const OutgoingMessage& item : output.messages) {
       if (item.message->has_model_request()) {
-        model_.answer_request(to_node(feeder_), item.message->model_request(), answers);
+        model_.answer_request(to_node(feeder_.id), item.message->model_request(), answers);
       }
     }
     for (const OutgoingMessage& answer : answers) {
@@ -126,7 +143,7 @@ class ReplayDriver {
 
   const Grid& grid_;
   const std::vector<double>& output_mw_;
-  FeederId feeder_;
+  ReplayedFeeder feeder_;
   ChunkedModel model_;
   std::vector<BreakerState> breakers_;
   Relay relay_;
@@ -136,22 +153,29 @@ class ReplayDriver {
 
 }  // namespace
 
-RelayReplay::RelayReplay(Grid grid, std::string_view dispatch_name)
+RelayReplay::RelayReplay(Grid grid, const ReplaySettings& settings)
     : grid_(std::move(grid)),
-      output_mw_(find_dispatch_mw(grid_, dispatch_name)),
-      feeder_(find_cheapest_feeder(grid_)) {
+      options_(settings.options),
+      output_mw_(find_dispatch_mw(grid_, settings.dispatch_name)),
+      feeder_(find_feeder(grid_, output_mw_, settings.feeder_name)) {
   const std::uint64_t online_units = make_steady_header(grid_.units, output_mw_, {}).online_units();
-  model_ = build_response_models(grid_, online_units, {})[to_index(grid_[feeder_].bus)];
+  model_ = build_response_models(grid_, online_units, options_)[to_index(grid_[feeder_.id].bus)];
 }
 
 std::optional<double> RelayReplay::find_opening_time_s(const Recording& recording) const {
-  ReplayDriver driver(grid_, output_mw_, feeder_, model_);
-  for (const RecordedSample& sample : prepend_steady_history(recording)) {
+  ReplayDriver driver(grid_, options_, output_mw_, feeder_, model_);
+  const Recording extended = prepend_steady_history(recording);
+  double previous_s = extended.front().time_s;
+  for (const RecordedSample& sample : extended) {
+    const double interval_s = sample.time_s - std::exchange(previous_s, sample.time_s);
+    for (long count = std::lround(interval_s / to_seconds(sample_period)); count > 1; --count) {
+      driver.advance_period(nullptr);
+    }
     // A relay that is not armed stays closed, which would pass for a correct result.
     if (sample.time_s == recording.front().time_s && !driver.is_armed()) {
       throw std::logic_error("the replayed relay has no fresh table at the first recorded sample");
     }
-    if (driver.deliver_sample(sample)) {
+    if (driver.advance_period(&sample)) {
       return sample.time_s;
     }
   }

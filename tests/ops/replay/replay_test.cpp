@@ -15,7 +15,7 @@ constexpr double event_s = 0.507;
 constexpr int sample_count = 80;
 
 const RelayReplay& get_replay() {
-  static const RelayReplay replay(get_builtin_grid(), "peak");
+  static const RelayReplay replay(get_builtin_grid());
   return replay;
 }
 
@@ -66,6 +66,19 @@ TEST(RelayReplay, OpensOnRampWithoutVoltageStepBeforeFixedStage) {
   EXPECT_NEAR(get_replay().find_opening_time_s(recording).value_or(0), event_s + 0.3, 0.1);
 }
 
+TEST(RelayReplay, RunsNamedFeederAtItsOwnRank) {
+  const Grid& grid = get_builtin_grid();
+  const Feeder& expensive = *std::ranges::max_element(grid.feeders, {}, [](const Feeder& feeder) {
+    return feeder.is_sheddable ? feeder.continuity_price : 0;
+  });
+  Recording recording = record_largest_trip();
+  recording.resize(50);  // Ends above every fixed stage.
+  EXPECT_NE(get_replay().find_opening_time_s(recording), std::nullopt);
+  EXPECT_EQ(RelayReplay(grid, {.feeder_name = expensive.name}).find_opening_time_s(recording),
+            std::nullopt);
+  EXPECT_INPUT_ERROR(RelayReplay(grid, {.feeder_name = "F999"}), "feeder is named \"F999\"");
+}
+
 TEST(RelayReplay, StaysClosedOnSags) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     Random random(seed);
@@ -87,35 +100,11 @@ TEST(TraceEstimate, BracketsLossFromOutputsAndInertiaAlone) {
   }
 }
 
-class RecordingFile : public testing::Test {
- protected:
-  std::filesystem::path write_csv(std::string_view text) const {
-    std::filesystem::path path = directory_.get_path() / "trace.csv";
-    write_file(path, text);
-    return path;
-  }
-
- private:
-  TemporaryDirectory directory_;
-};
-
-TEST_F(RecordingFile, ReadsSpreadsheetNotation) {
-  const Recording recording =
-      load_recording(write_csv("Time_s;Frequency_Hz;Voltage_pu\n1,00;50,01;1\n1,02;49,99;0,98\n"));
-  ASSERT_EQ(recording.size(), 2);
-  EXPECT_EQ(recording[1].frequency_hz, 49.99);
-}
-
-TEST_F(RecordingFile, RejectsWrongRateAndEmptyFile) {
-  EXPECT_INPUT_ERROR(
-      load_recording(write_csv("time_s,frequency_hz,voltage_pu\n0,50,1\n0.1,50,1\n")),
-      "line 3: time_s is 0.1, expected 0.020");
-  EXPECT_INPUT_ERROR(load_recording(write_csv("time_s,frequency_hz,voltage_pu\n")), "trace.csv");
-}
-
-TEST_F(RecordingFile, RejectsUnitWithoutInertia) {
-  EXPECT_INPUT_ERROR(load_unit_list(write_csv("unit,output_mw,kinetic_energy_mw_s\nG1,100,0\n")),
-                     "line 2: kinetic_energy_mw_s");
+TEST(TraceEstimate, RejectsUnitWithoutInertia) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "units.csv";
+  write_file(path, "unit,output_mw,kinetic_energy_mw_s\nG1,100,0\n");
+  EXPECT_INPUT_ERROR(load_unit_list(path), "line 2: kinetic_energy_mw_s");
 }
 
 }  // namespace

@@ -1,0 +1,79 @@
+#include "ops/replay/channels.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <boost/algorithm/string.hpp>
+
+#include "common/core/error.hpp"
+#include "common/core/grid.hpp"
+
+namespace zomara {
+namespace {
+
+template <typename Predicate>
+std::optional<std::size_t> find_index(const std::vector<Channel>& channels, Predicate predicate) {
+  const auto match = std::ranges::find_if(channels, predicate);
+  return match == channels.end() ? std::optional<std::size_t>() : match - channels.begin();
+}
+
+std::optional<std::size_t> select_channel(const std::vector<Channel>& channels,
+                                          const std::string& name,
+                                          bool (Channel::*is_quantity)() const,
+                                          const std::string& file_name) {
+  if (name.empty()) {
+    return find_index(channels, is_quantity);
+  }
+  const std::optional<std::size_t> index = find_channel(channels, name);
+  if (!index) {
+    std::vector<std::string> names(channels.size());
+    std::ranges::transform(channels, names.begin(), &Channel::name);
+    throw InputError("{}: no channel is named \"{}\"; the record has {}", file_name, name,
+                     fmt::join(names, ", "));
+  }
+  return index;
+}
+
+}  // namespace
+
+bool Channel::has_any_word(std::initializer_list<std::string_view> words) const {
+  std::vector<std::string> own_words;
+  boost::split(own_words, to_lower_case(name + " " + unit), !boost::is_from_range('a', 'z'));
+  return std::ranges::find_first_of(own_words, words) != own_words.end();
+}
+
+bool Channel::is_frequency() const {
+  return (has_any_word({"hz"}) || (unit.empty() && has_any_word({"f", "freq", "frequency"}))) &&
+         !has_any_word({"s", "sec", "rocof", "dfreq", "df", "rate", "nominal"});
+}
+
+bool Channel::is_voltage() const {
+  if (!unit.empty() && !is_per_unit()) {
+    return Channel{unit}.has_any_word({"v", "kv", "volt", "volts"});
+  }
+  return has_any_word({"voltage", "volts", "v", "kv", "u", "va", "vb", "vc", "vab", "vm", "vmag",
+                       "vrms", "vpu"}) &&
+         !has_any_word({"angle", "ang", "deg", "degrees", "rad"}) && !is_frequency();
+}
+
+bool Channel::is_per_unit() const {
+  return has_any_word({"pu", "vpu"}) || boost::icontains(name + unit, "p.u");
+}
+
+std::optional<std::size_t> find_channel(const std::vector<Channel>& channels,
+                                        std::string_view name) {
+  const auto normalize_name = [](std::string_view text) {
+    return boost::replace_all_copy(to_lower_case(text), " ", "_");
+  };
+  return find_index(channels, [&](const Channel& channel) {
+    return normalize_name(channel.name) == normalize_name(name);
+  });
+}
+
+ChannelSelection select_channels(const std::vector<Channel>& channels, const ChannelNames& names,
+                                 const std::string& file_name) {
+  return {select_channel(channels, names.frequency, &Channel::is_frequency, file_name),
+          select_channel(channels, names.voltage, &Channel::is_voltage, file_name)};
+}
+
+}  // namespace zomara

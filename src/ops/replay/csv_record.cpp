@@ -1,0 +1,157 @@
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <regex>
+
+#include "common/core/error.hpp"
+#include "common/core/grid.hpp"
+#include "common/input/csv_table.hpp"
+#include "common/input/files.hpp"
+#include "ops/replay/source_record.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr double hour_s = 3600;
+constexpr double day_s = 24 * hour_s;
+
+std::vector<Channel> to_channels(const std::vector<std::string>& names) {
+  std::vector<Channel> channels(names.size());
+  std::ranges::transform(names, channels.begin(), [](const auto& name) { return Channel{name}; });
+  return channels;
+}
+
+const Channel* find_time_column(const std::vector<Channel>& channels) {
+  for (const std::string_view word : {"time", "timestamp", "datetime", "t", "utc", "date"}) {
+    for (const Channel& channel : channels) {
+      if (channel.has_any_word({word}) && !channel.is_frequency() &&
+          !channel.has_any_word({"quality", "zone"})) {
+        return &channel;
+      }
+    }
+  }
+  return nullptr;
+}
+
+/// Converts the cells of a time column, in row order, to seconds.
+class TimeReader {
+ public:
+  TimeReader(const Channel& column, const CsvRow& first_row)
+      : column_(column.name),
+        has_date_stamps_(first_row.get_text(column_).find(':') != std::string::npos) {
+    if (has_date_stamps_) {
+      origin_s_ = read_time_of_day_s(first_row);
+      return;
+    }
+    constexpr double min_unix_time_s = 1e9;
+    const double first_value = first_row.get_number(column_, value_range);
+    if (first_value < min_unix_time_s || column_ == "time_s") {
+      unit_s_ = column.has_any_word({"ms"}) ? 1e-3 : column.has_any_word({"us"}) ? 1e-6 : 1;
+      return;
+    }
+    // Unix time: its magnitude selects among seconds, milliseconds, microseconds and nanoseconds.
+    unit_s_ = std::pow(1e-3, std::floor(std::log10(first_value / min_unix_time_s) / 3));
+    origin_s_ = first_value * unit_s_;
+  }
+
+  double read_time_s(const CsvRow& row) {
+    if (!has_date_stamps_) {
+      return row.get_number(column_, value_range) * unit_s_ - origin_s_;
+    }
+    // The time of day is unwrapped at midnight, so the order of day and month does not matter.
+    const double wrapped_s = read_time_of_day_s(row) - origin_s_;
+    previous_s_ = wrapped_s + day_s * std::round((previous_s_ - wrapped_s) / day_s);
+    return previous_s_;
+  }
+
+ private:
+  static constexpr NumberRange value_range{-1e9, 1e19};
+
+  double read_time_of_day_s(const CsvRow& row) const {
+    static const std::regex pattern(R"((?:[^:]*[ T_])?(\d\d?):(\d\d):(\d\d)(?:[.,](\d+))?)"
+                                    R"( ?(?:(AM)|(PM))? ?[A-Z]{0,5}(?:([+-])(\d\d):?(\d\d)?)?)",
+                                    std::regex::icase);
+    const std::string& text = row.get_text(column_);
+    std::smatch match;
+    if (!std::regex_match(text, match, pattern)) {
+      row.throw_error(fmt::format(
+          R"({} must be a date stamp such as "2024-03-01 14:05:09.020", got "{}")", column_, text));
+    }
+    const auto get_field = [&](int index) {
+      return match[index].matched ? std::stod(match[index]) : 0;
+    };
+    const bool is_12_hour_clock = match[5].matched || match[6].matched;
+    const double hours =
+        is_12_hour_clock ? std::fmod(get_field(1), 12) + (match[6].matched ? 12 : 0) : get_field(1);
+    const double offset_s =
+        (match[7] == "-" ? -1 : 1) * (get_field(8) * hour_s + get_field(9) * 60);
+    return hours * hour_s + get_field(2) * 60 + get_field(3) +
+           get_field(4) / std::pow(10, match[4].length()) - offset_s;
+  }
+
+  std::string column_;
+  bool has_date_stamps_;
+  double unit_s_ = 1;
+  double origin_s_ = 0;
+  double previous_s_ = 0;
+};
+
+double read_value(const CsvRow& row, const std::optional<Channel>& channel) {
+  constexpr std::array<std::string_view, 11> missing_markers = {
+      "nan", "-nan", "na", "n/a", "#n/a", "null", "none", "inf", "-inf", "-", "--"};
+  if (!channel || !row.has_value(channel->name) ||
+      std::ranges::count(missing_markers, to_lower_case(row.get_text(channel->name))) != 0) {
+    return NAN;
+  }
+  return row.get_number(channel->name, {-HUGE_VAL, HUGE_VAL});
+}
+
+}  // namespace
+
+SourceRecord read_csv_record(const std::filesystem::path& path, const ChannelNames& names) {
+  const std::string text = read_file(path);
+  const std::vector<Channel> channels =
+      to_channels(find_csv_header(text, path.string(), [&](const std::vector<std::string>& cells) {
+        const std::vector<Channel> candidates = to_channels(cells);
+        return candidates.size() > 1 && find_time_column(candidates) != nullptr &&
+               (std::ranges::any_of(candidates, &Channel::is_frequency) ||
+                (!names.frequency.empty() && find_channel(candidates, names.frequency)));
+      }));
+  const ChannelSelection selection =
+      channels.empty() ? ChannelSelection() : select_channels(channels, names, path.string());
+  if (!selection.frequency_index) {
+    throw InputError(
+        "{}: no header row names a time and a frequency column, such as time_s and frequency_hz",
+        path.string());
+  }
+  const Channel& time_column = *find_time_column(channels);
+  SourceRecord record{channels[*selection.frequency_index]};
+  std::vector<std::string_view> columns = {time_column.name,
+                                           channels[*selection.frequency_index].name};
+  if (selection.voltage_index) {
+    record.voltage_channel = channels[*selection.voltage_index];
+    columns.push_back(channels[*selection.voltage_index].name);
+  }
+  const std::vector<CsvRow> rows = parse_csv(text, path.string(), columns);
+  if (rows.empty()) {
+    return record;
+  }
+  TimeReader time_reader(time_column, rows.front());
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const CsvRow& row = rows[index];
+    if (index > 0 && row.cells == rows[index - 1].cells) {
+      continue;  // A frame that the recorder received twice.
+    }
+    const double time_s = time_reader.read_time_s(row);
+    if (index > 0 && time_s <= record.samples.back().time_s) {
+      row.throw_error(fmt::format("{} must increase, got {} after {}", time_column.name,
+                                  row.get_text(time_column.name),
+                                  rows[index - 1].get_text(time_column.name)));
+    }
+    record.samples.push_back({time_s, read_value(row, record.frequency_channel),
+                              read_value(row, record.voltage_channel)});
+  }
+  return record;
+}
+
+}  // namespace zomara

@@ -1,0 +1,135 @@
+#include "ops/replay/resampling.hpp"
+
+#include <algorithm>
+#include <complex>
+#include <numbers>
+
+#include "common/core/time.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr double period_s = to_seconds(sample_period);
+constexpr double time_tolerance_s = 1e-4;
+constexpr double cycle_rad = 2 * std::numbers::pi;
+/// Midway between a regular interval and the interval across one missing sample.
+constexpr double gap_factor = 1.5;
+
+std::vector<double> list_output_times_s(std::span<const SourceSample> samples) {
+  const double duration_s = samples.back().time_s - samples.front().time_s;
+  std::vector<double> times_s(static_cast<std::size_t>((duration_s + time_tolerance_s) / period_s) +
+                              1);
+  for (std::size_t index = 0; index < times_s.size(); ++index) {
+    times_s[index] = samples.front().time_s + period_s * index;
+  }
+  return times_s;
+}
+
+std::span<const SourceSample> get_window(std::span<const SourceSample> samples, double start_s,
+                                         double end_s) {
+  return {std::ranges::upper_bound(samples, start_s, {}, &SourceSample::time_s),
+          std::ranges::upper_bound(samples, end_s, {}, &SourceSample::time_s)};
+}
+
+/// The fundamental over the two cycles before `end_s`, with triangular weights. It is empty if the
+/// window has a gap.
+std::optional<std::complex<double>> measure_phasor(std::span<const SourceSample> samples,
+                                                   double end_s, double nominal_hz) {
+  const double cycle_s = 1 / nominal_hz;
+  const double max_interval_s = cycle_s / 3;
+  const double center_s = end_s - cycle_s;
+  std::complex<double> sum;
+  std::complex<double> image_sum;
+  double weight_sum = 0;
+  double previous_s = center_s - cycle_s;
+  if (previous_s < samples.front().time_s - time_tolerance_s) {
+    return std::nullopt;
+  }
+  for (const SourceSample& sample : get_window(samples, previous_s, end_s)) {
+    const double interval_s =
+        &sample == &samples.front() ? 0 : sample.time_s - (&sample - 1)->time_s;
+    if (interval_s > max_interval_s) {
+      return std::nullopt;
+    }
+    const double weight = (1 - std::abs(sample.time_s - center_s) / cycle_s) * interval_s;
+    const double phase_rad = cycle_rad * nominal_hz * (sample.time_s - samples.front().time_s);
+    sum += weight * sample.voltage * std::polar(1.0, -phase_rad);
+    image_sum += weight * std::polar(1.0, -2 * phase_rad);
+    weight_sum += weight;
+    previous_s = sample.time_s;
+  }
+  if (end_s - previous_s > max_interval_s) {
+    return std::nullopt;
+  }
+  // The least-squares solution. `image_sum` is zero if a cycle has a whole number of samples.
+  return std::numbers::sqrt2 * (weight_sum * sum - image_sum * std::conj(sum)) /
+         (weight_sum * weight_sum - std::norm(image_sum));
+}
+
+}  // namespace
+
+double compute_median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+double compute_sample_interval_s(std::span<const SourceSample> samples) {
+  std::vector<double> intervals_s;
+  for (std::size_t index = 1; index < samples.size(); ++index) {
+    intervals_s.push_back(samples[index].time_s - samples[index - 1].time_s);
+  }
+  return compute_median(std::move(intervals_s));
+}
+
+bool is_measurement(const SourceSample& sample) {
+  return sample.frequency_hz > 10 && sample.frequency_hz < 100 && sample.voltage > 0 &&
+         std::isfinite(sample.voltage);
+}
+
+std::vector<SourceSample> resample_measurements(std::span<const SourceSample> samples) {
+  const double max_interval_s = gap_factor * compute_sample_interval_s(samples);
+  std::vector<SourceSample> output;
+  for (const double time_s : list_output_times_s(samples)) {
+    const SourceSample& after = *std::ranges::lower_bound(
+        samples.first(samples.size() - 1), time_s - time_tolerance_s, {}, &SourceSample::time_s);
+    SourceSample sample = after;
+    std::span<const SourceSample> sources(&after, 1);
+    if (after.time_s > time_s + time_tolerance_s) {
+      sources = {&after - 1, 2};
+      const SourceSample& before = sources.front();
+      if (after.time_s - before.time_s > max_interval_s) {
+        continue;
+      }
+      const double fraction = (time_s - before.time_s) / (after.time_s - before.time_s);
+      sample.frequency_hz = std::lerp(before.frequency_hz, after.frequency_hz, fraction);
+      sample.voltage = std::lerp(before.voltage, after.voltage, fraction);
+    }
+    // Above 100 samples a second, an invalid sample can lie between the sources of two outputs.
+    for (const auto& window :
+         {sources, get_window(samples, time_s - period_s / 2, time_s + period_s / 2)}) {
+      const auto invalid = std::ranges::find_if_not(window, is_measurement);
+      sample = invalid == window.end() ? sample : *invalid;
+    }
+    output.push_back({time_s, sample.frequency_hz, sample.voltage});
+  }
+  return output;
+}
+
+std::vector<SourceSample> measure_waveform(std::span<const SourceSample> samples,
+                                           double nominal_hz) {
+  std::vector<SourceSample> output;
+  std::optional<std::complex<double>> previous;
+  for (const double time_s : list_output_times_s(samples)) {
+    const auto phasor = measure_phasor(samples, time_s, nominal_hz);
+    if (phasor && previous) {
+      const double change_rad = std::arg(*phasor * std::conj(*previous));
+      output.push_back(
+          {time_s, nominal_hz + change_rad / (cycle_rad * period_s), std::abs(*phasor)});
+    }
+    previous = phasor;
+  }
+  return output;
+}
+
+}  // namespace zomara

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+
+#include "ops/replay/source_record.hpp"
+
+// Each function takes at least two samples, and returns samples at multiples of `sample_period`
+// after the first, with none inside a gap.
+namespace zomara {
+
+double compute_median(std::vector<double> values);
+
+/// The median time between samples.
+double compute_sample_interval_s(std::span<const SourceSample> samples);
+
+/// False for a missing value, a zero, and a frequency that no power system has.
+bool is_measurement(const SourceSample& sample);
+
+/// Interpolates between consecutive measurements. Any other sample is passed on unchanged.
+std::vector<SourceSample> resample_measurements(std::span<const SourceSample> samples);
+
+/// Returns the RMS voltage and the frequency of a point-on-wave voltage, as a protection-class
+/// phasor filter measures them.
+std::vector<SourceSample> measure_waveform(std::span<const SourceSample> samples,
+                                           double nominal_hz);
+
+}  // namespace zomara
