@@ -6,6 +6,7 @@
 
 #include "coordinator/node/capacity.hpp"
 #include "coordinator/node/coverage.hpp"
+#include "coordinator/node/last_known_positions.hpp"
 
 namespace zomara {
 namespace {
@@ -55,14 +56,62 @@ void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>&
     alarms.push_back({"frequency_abnormal", critical,
                       fmt::format("Frequency is outside {:g} to {:g} Hz.",
                                   options.steady_minimum_hz, options.steady_maximum_hz)});
+    alarms.back().raised_time = *node.frequency.get_last_excursion();
   }
   if (!node.units.is_current(now)) {
     alarms.push_back({"telemetry_stale", warning,
                       "Unit telemetry has stopped. Tables carry the last known outputs."});
   }
+}
+
+/// A trip's alarm lasts while the unit is offline, until it is acknowledged and no feeder is open.
+void add_unit_alarms(const Observations& node, bool has_open_feeder, std::vector<Alarm>& alarms) {
+  const auto& incident = node.incidents.get_current_incident();
+  const auto& losses = (incident ? *incident : stored::Incident::default_instance()).losses();
+  const auto& records = node.get_state().alarms.entries();
+  for (std::uint32_t unit = 0; unit < node.config.grid->units.size(); ++unit) {
+    if (contains_unit(node.units.get_state().online_units, unit)) {
+      continue;
+    }
+    const std::string id = fmt::format("unit_{}_tripped", unit);
+    const auto loss =
+        std::ranges::find(losses.rbegin(), losses.rend(), unit, &stored::UnitLoss::unit);
+    const auto record = std::ranges::find(records, id, &stored::AlarmRecord::alarm_id);
+    if (loss != losses.rend()) {
+      alarms.push_back(
+          {.id = id,
+           .severity = critical,
+           .message = fmt::format("{} tripped at {:.1f} MW.", node.config.grid->units[unit].name,
+                                  loss->output_mw()),
+           .raised_time = to_grid_time(loss->reported_ns())});
+    } else if (record != records.end() && record->cleared_ns() == 0 &&
+               (record->acknowledged_ns() == 0 || has_open_feeder)) {
+      alarms.push_back(decode_alarm(*record));
+    }
+  }
+}
+
+void add_shed_alarms(const Observations& node, std::vector<Alarm>& alarms) {
+  Alarm alarm{load_shed_alarm_id, critical};
+  const std::vector<LastKnownPosition> positions = list_last_known_positions(node);
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    if (positions[index].is_open) {
+      const FeederId feeder = alarm.feeders.emplace_back(to_id<FeederId>(index));
+      const BreakerState& breaker = node.fleet[feeder].breaker;
+      const LogEntry* entry = breaker.is_open
+                                  ? node.get_state().log.find_entry(feeder, breaker.operation_count)
+                                  : nullptr;
+      alarm.raised_time = std::max(
+          alarm.raised_time, entry != nullptr ? entry->get_opening_time() : positions[index].time);
+    }
+  }
+  const bool has_open_feeder = !alarm.feeders.empty();
+  if (has_open_feeder) {
+    alarm.message = fmt::format("Feeders open: {}.", alarm.feeders.size());
+    alarms.push_back(std::move(alarm));
+  }
+  add_unit_alarms(node, has_open_feeder, alarms);
   const wire::SwitchingProgram& restore = node.switching.restore();
-  const bool has_open_feeder = std::ranges::any_of(
-      node.fleet.get_feeders(), [](const FeederStatus& status) { return status.breaker.is_open; });
   if (restore.status() == wire::PROGRAM_STOPPED && has_open_feeder) {
     alarms.push_back({"restore_stopped", advisory,
                       fmt::format("The last restore stopped: {}.", restore.stop_reason())});
@@ -106,8 +155,6 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
       return status.is_reporting(now) && (status.alarms & bit) != 0;
     };
   };
-  add_alarm({"load_shed", critical, "Feeders open"},
-            [](FeederId, const FeederStatus& status) { return status.breaker.is_open; });
   add_alarm({"breaker_stuck", critical, "Breakers that ignored a command"},
             make_relay_condition(wire::RELAY_ALARM_BREAKER_STUCK));
   add_alarm({"breaker_unknown", warning, "Breakers that no reachable relay reads"},
@@ -142,6 +189,7 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   std::vector<Alarm> alarms;
   add_table_alarms(now.grid, node, alarms);
   add_grid_alarms(now.grid, node, alarms);
+  add_shed_alarms(node, alarms);
   if (node.fleet.is_current(now.grid)) {
     add_feeder_alarms(now.grid, node, alarms);
   }

@@ -2,11 +2,69 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
+#include <functional>
+#include <utility>
 
 namespace zomara {
 namespace {
 
 constexpr Duration evaluation_period = 500ms;
+/// Start-up ends sooner if no condition holds.
+constexpr Duration max_startup_duration = 15s;
+/// An unacknowledged alarm that is raised again this soon stays one occurrence, so an intermittent
+/// condition cannot fill the history.
+constexpr Duration merge_interval = 10s;
+/// A leader commits a change of a condition within this time.
+constexpr Duration max_commit_delay = 2s;
+constexpr std::size_t max_stored_feeder_count = 100;
+
+std::string encode_bitmap(const std::vector<FeederId>& feeders) {
+  std::vector<unsigned char> bytes(feeders.empty() ? 0 : to_index(feeders.back()) / CHAR_BIT + 1);
+  for (const FeederId feeder : feeders) {
+    bytes.at(to_index(feeder) / CHAR_BIT) |= 1U << to_index(feeder) % CHAR_BIT;
+  }
+  return {bytes.begin(), bytes.end()};
+}
+
+/// Returns true if `record` does not account for `condition`.
+bool is_raised_again(const Alarm& condition, const stored::AlarmRecord& record) {
+  if (record.cleared_ns() != 0 && condition.raised_time > to_grid_time(record.cleared_ns())) {
+    return true;
+  }
+  return condition.is_active() && (to_index(condition.severity) < record.severity() ||
+                                   std::ranges::any_of(condition.feeders, [&](FeederId feeder) {
+                                     return !has_active_feeder(record, feeder);
+                                   }));
+}
+
+void record_raising(const Alarm& condition, stored::AlarmRecord& record) {
+  record.set_alarm_id(condition.id);
+  record.set_severity(to_index(condition.severity));
+  record.set_message(condition.message);
+  record.set_raised_ns(std::max(record.raised_ns(), to_nanoseconds(condition.raised_time)));
+  if (record.first_raised_ns() == 0) {
+    record.set_first_raised_ns(record.raised_ns());
+  }
+  record.clear_cleared_ns();
+  record.set_feeder_count(condition.feeders.size());
+  record.clear_feeders();
+  for (std::size_t index = 0; index < std::min(condition.feeders.size(), max_stored_feeder_count);
+       ++index) {
+    record.add_feeders(to_index(condition.feeders[index]));
+  }
+}
+
+/// A record of format 1 has no message or times until its condition is observed.
+bool is_listed(const stored::AlarmRecord& record) {
+  return record.raised_ns() != 0 && (record.cleared_ns() == 0 || record.acknowledged_ns() == 0);
+}
+
+stored::AlarmRecord* find_record(stored::AlarmList& alarms, const std::string& id) {
+  auto& entries = *alarms.mutable_entries();
+  const auto match = std::ranges::find(entries, id, &stored::AlarmRecord::alarm_id);
+  return match == entries.end() ? nullptr : &*match;
+}
 
 }  // namespace
 
@@ -15,34 +73,136 @@ std::string_view to_string(AlarmSeverity severity) {
   return names.at(to_index(severity));
 }
 
+Alarm decode_alarm(const stored::AlarmRecord& record) {
+  Alarm alarm{.id = record.alarm_id(),
+              .severity = to_id<AlarmSeverity>(record.severity()),
+              .message = record.message(),
+              .raised_time = to_grid_time(record.raised_ns()),
+              .first_raised_time = to_grid_time(record.first_raised_ns()),
+              .cleared_time = to_grid_time(record.cleared_ns()),
+              .feeder_count = record.feeder_count(),
+              .is_acknowledged = record.acknowledged_ns() != 0,
+              .acknowledged_by = record.acknowledged_by(),
+              .acknowledged_time = to_grid_time(record.acknowledged_ns())};
+  for (const std::uint32_t feeder : record.feeders()) {
+    alarm.feeders.push_back(FeederId{feeder});
+  }
+  return alarm;
+}
+
+bool has_active_feeder(const stored::AlarmRecord& record, FeederId feeder) {
+  const std::uint32_t index = to_index(feeder);
+  if (record.raised_ns() == 0) {  // Written in format 1.
+    return std::ranges::binary_search(record.feeders(), index);
+  }
+  const std::string& bitmap = record.active_feeders();
+  return index / CHAR_BIT < bitmap.size() &&
+         (bitmap[index / CHAR_BIT] >> index % CHAR_BIT & 1) != 0;
+}
+
 bool AlarmMonitor::is_evaluation_due(GridTime now) const {
   return now - evaluation_time_ >= evaluation_period;
 }
 
-void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms) {
+void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete) {
+  start_time_ = start_time_ == GridTime() ? now : start_time_;
   evaluation_time_ = now;
+  is_complete_ = is_complete;
+  is_starting_ &= now - start_time_ < max_startup_duration && !(is_complete && alarms.empty());
+  std::vector<Condition> conditions;
   for (Alarm& alarm : alarms) {
-    const Alarm* previous = find_alarm(alarm.id);
-    alarm.raised_time = previous != nullptr ? previous->raised_time : now;
+    const bool has_own_time = alarm.raised_time != GridTime();
+    const Condition* previous = find_condition(alarm.id);
+    if (previous != nullptr && previous->is_active() && alarm.severity >= previous->severity &&
+        std::ranges::includes(previous->feeders, alarm.feeders)) {
+      alarm.raised_time = std::min(previous->raised_time, has_own_time ? alarm.raised_time : now);
+    } else if (!has_own_time) {
+      alarm.raised_time = now;
+    }
+    conditions.push_back({std::move(alarm), has_own_time || !is_starting_});
   }
-  alarms_ = std::move(alarms);
+  for (Condition& previous : conditions_) {
+    if (std::ranges::count(conditions, previous.id, &Alarm::id) == 0) {
+      previous.cleared_time = previous.is_active() && is_complete ? now : previous.cleared_time;
+      conditions.push_back(std::move(previous));
+    }
+  }
+  conditions_ = std::move(conditions);
 }
 
-const Alarm* AlarmMonitor::find_alarm(std::string_view id) const {
-  const auto match = std::ranges::find(alarms_, id, &Alarm::id);
-  return match == alarms_.end() ? nullptr : &*match;
+void AlarmMonitor::remove_cleared(GridTime commit_time) {
+  std::erase_if(conditions_, [&](const Condition& condition) {
+    return !condition.is_active() && commit_time - condition.cleared_time > max_commit_delay;
+  });
 }
 
-std::vector<Alarm> AlarmMonitor::rank_alarms(
-    const stored::Acknowledgements& acknowledgements) const {
-  std::vector<Alarm> alarms = alarms_;
-  for (Alarm& alarm : alarms) {
-    for (const stored::AlarmAcknowledgement& entry : acknowledgements.entries()) {
-      if (entry.alarm_id() == alarm.id &&
-          std::ranges::includes(entry.feeders(), alarm.feeders, {}, {}, to_index<FeederId>)) {
-        alarm.is_acknowledged = true;
-        alarm.acknowledged_by = entry.operator_name();
-      }
+const AlarmMonitor::Condition* AlarmMonitor::find_condition(std::string_view id) const {
+  const auto match = std::ranges::find(conditions_, id, &Alarm::id);
+  return match == conditions_.end() ? nullptr : &*match;
+}
+
+template <typename Predicate>
+AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& committed,
+                                                    Predicate may_raise) const {
+  Update update{committed};
+  for (const Condition& condition : conditions_) {
+    if (!may_raise(condition)) {
+      continue;
+    }
+    stored::AlarmRecord* record = find_record(update.alarms, condition.id);
+    const bool is_new = record != nullptr && is_raised_again(condition, *record);
+    if (is_new && (record->acknowledged_ns() != 0 ||
+                   condition.raised_time - to_grid_time(record->raised_ns()) > merge_interval)) {
+      *update.replaced.add_entries() = std::exchange(*record, {});
+    }
+    record = record != nullptr ? record : update.alarms.add_entries();
+    if (is_new || record->raised_ns() == 0) {
+      record_raising(condition, *record);
+    }
+    if (condition.is_active()) {
+      record->clear_cleared_ns();
+      record->set_active_feeders(encode_bitmap(condition.feeders));
+    }
+  }
+  for (stored::AlarmRecord& record : *update.alarms.mutable_entries()) {
+    const Condition* condition = find_condition(record.alarm_id());
+    if (record.cleared_ns() == 0 && (condition != nullptr || (is_complete_ && !is_starting_))) {
+      record.set_cleared_ns(
+          to_nanoseconds(condition != nullptr ? condition->cleared_time : evaluation_time_));
+    }
+  }
+  return update;
+}
+
+void AlarmMonitor::Update::append_to(const stored::AlarmList& committed, WriteBatch& batch) const {
+  if (std::string bytes = alarms.SerializeAsString(); bytes != committed.SerializeAsString()) {
+    batch.push_back({Stream::alarms, std::move(bytes)});
+  }
+  if (!replaced.entries().empty()) {
+    stored::AlarmList history = replaced;
+    for (stored::AlarmRecord& record : *history.mutable_entries()) {
+      record.clear_active_feeders();
+    }
+    batch.push_back({Stream::alarm_history, history.SerializeAsString()});
+  }
+}
+
+std::vector<Alarm> AlarmMonitor::rank_alarms(const stored::AlarmList& committed) const {
+  const Update update = merge_conditions(committed, [](const Condition& condition) {
+    return condition.is_recordable || condition.is_active();
+  });
+  std::vector<Alarm> alarms;
+  for (const stored::AlarmRecord& record : update.alarms.entries()) {
+    if (!is_listed(record)) {
+      continue;
+    }
+    Alarm& alarm = alarms.emplace_back(decode_alarm(record));
+    if (const Condition* condition = find_condition(alarm.id);
+        condition != nullptr && condition->is_active()) {
+      alarm.severity = condition->severity;
+      alarm.message = condition->message;
+      alarm.feeders = condition->feeders;
+      alarm.feeder_count = alarm.feeders.size();
     }
   }
   std::ranges::stable_sort(alarms, {}, [](const Alarm& alarm) {
@@ -51,15 +211,25 @@ std::vector<Alarm> AlarmMonitor::rank_alarms(
   return alarms;
 }
 
-stored::Acknowledgements AlarmMonitor::remove_cleared(
-    const stored::Acknowledgements& acknowledgements) const {
-  stored::Acknowledgements remaining;
-  for (const stored::AlarmAcknowledgement& entry : acknowledgements.entries()) {
-    if (find_alarm(entry.alarm_id()) != nullptr) {
-      *remaining.add_entries() = entry;
-    }
+void AlarmMonitor::prepare_write(const stored::AlarmList& committed, WriteBatch& batch) const {
+  merge_conditions(committed, std::mem_fn(&Condition::is_recordable)).append_to(committed, batch);
+}
+
+std::optional<std::string> AlarmMonitor::acknowledge_alarm(GridTime now, const std::string& id,
+                                                           const std::string& operator_name,
+                                                           const stored::AlarmList& committed,
+                                                           WriteBatch& batch) const {
+  Update update = merge_conditions(committed, [&](const Condition& condition) {
+    return condition.is_recordable || (condition.id == id && condition.is_active());
+  });
+  stored::AlarmRecord* record = find_record(update.alarms, id);
+  if (record == nullptr || !is_listed(*record)) {
+    return std::nullopt;
   }
-  return remaining;
+  record->set_acknowledged_by(operator_name);
+  record->set_acknowledged_ns(to_nanoseconds(now));
+  update.append_to(committed, batch);
+  return record->message();
 }
 
 }  // namespace zomara

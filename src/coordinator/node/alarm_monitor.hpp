@@ -1,29 +1,71 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "coordinator/node/alarms.hpp"
-#include "coordinator/state/stored.pb.h"
+#include "coordinator/state/store_mirror.hpp"
 
 namespace zomara {
 
-/// Keeps the list of active alarms, with the time at which each was raised.
+Alarm decode_alarm(const stored::AlarmRecord& record);
+
+/// Returns true if the condition of `record` held for `feeder` when `record` was last written.
+bool has_active_feeder(const stored::AlarmRecord& record, FeederId feeder);
+
+/// Combines the conditions that this coordinator observes with the committed alarms. The leader
+/// commits the result, so times and acknowledgements survive restarts.
 class AlarmMonitor {
  public:
   bool is_evaluation_due(GridTime now) const;
-  void set_conditions(GridTime now, std::vector<Alarm> alarms);
 
-  const Alarm* find_alarm(std::string_view id) const;
+  /// `alarms` are the conditions that hold. Unless `is_complete`, some could not be evaluated, so
+  /// none clears.
+  void set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete);
 
-  /// Unacknowledged first, then by severity, then newest first.
-  std::vector<Alarm> rank_alarms(const stored::Acknowledgements& acknowledgements) const;
+  /// Drops the conditions that cleared before a leader was known to write, at `commit_time`.
+  void remove_cleared(GridTime commit_time);
 
-  /// Returns `acknowledgements` without those of alarms that have cleared.
-  stored::Acknowledgements remove_cleared(const stored::Acknowledgements& acknowledgements) const;
+  /// Returns the time of the first evaluation.
+  GridTime get_start_time() const { return start_time_; }
+
+  /// Returns the alarms that are active or unacknowledged: unacknowledged first, then by severity,
+  /// then newest first.
+  std::vector<Alarm> rank_alarms(const stored::AlarmList& committed) const;
+
+  /// Adds to `batch` the records, if any, that bring `committed` up to date.
+  void prepare_write(const stored::AlarmList& committed, WriteBatch& batch) const;
+
+  /// Adds the acknowledgement to `batch` and returns the alarm's message. Returns nothing unless
+  /// `rank_alarms` lists `id`.
+  std::optional<std::string> acknowledge_alarm(GridTime now, const std::string& id,
+                                               const std::string& operator_name,
+                                               const stored::AlarmList& committed,
+                                               WriteBatch& batch) const;
 
  private:
-  std::vector<Alarm> alarms_;
+  struct Condition : Alarm {
+    /// False if it has held only during start-up, when other nodes are not running yet.
+    bool is_recordable = false;
+  };
+
+  struct Update {
+    stored::AlarmList alarms;
+    stored::AlarmList replaced;  ///< The occurrences that move to the history.
+
+    void append_to(const stored::AlarmList& committed, WriteBatch& batch) const;
+  };
+
+  template <typename Predicate>
+  Update merge_conditions(const stored::AlarmList& committed, Predicate may_raise) const;
+  const Condition* find_condition(std::string_view id) const;
+
+  /// Active conditions, and cleared ones that a leader may not have committed yet.
+  std::vector<Condition> conditions_;
+  GridTime start_time_;
   GridTime evaluation_time_;
+  bool is_starting_ = true;
+  bool is_complete_ = false;
 };
 
 }  // namespace zomara

@@ -62,27 +62,14 @@ struct ActionVisitor {
   }
 
   void operator()(const AlarmAcknowledgement& command) const {
-    const Alarm* alarm = node.alarms.find_alarm(command.alarm_id);
-    if (alarm == nullptr) {
+    const std::optional<std::string> message = node.alarms.acknowledge_alarm(
+        now, command.alarm_id, operator_name, node.get_state().alarms, effect.records);
+    if (!message) {
       return set_outcome(effect.outcome, "alarm_not_active",
                          fmt::format("Alarm {} is not active.", command.alarm_id));
     }
-    stored::Acknowledgements acknowledgements;
-    for (const auto& entry : node.get_state().acknowledgements.entries()) {
-      if (entry.alarm_id() != alarm->id) {
-        *acknowledgements.add_entries() = entry;
-      }
-    }
-    stored::AlarmAcknowledgement& entry = *acknowledgements.add_entries();
-    entry.set_alarm_id(alarm->id);
-    entry.set_operator_name(operator_name);
-    entry.set_time_ns(to_nanoseconds(now));
-    for (const FeederId feeder : alarm->feeders) {
-      entry.add_feeders(to_index(feeder));
-    }
-    set_outcome(effect.outcome, "", "Acknowledged: " + alarm->message);
-    effect.records.push_back({Stream::acknowledgements, acknowledgements.SerializeAsString()});
-    if (alarm->id == rollback_alarm_id) {
+    set_outcome(effect.outcome, "", "Acknowledged: " + *message);
+    if (command.alarm_id == rollback_alarm_id) {
       effect.records.push_back({Stream::rollback, ""});
     }
   }

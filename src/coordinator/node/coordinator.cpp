@@ -41,7 +41,7 @@ struct Coordinator::Implementation {
 
   void apply_event(Now now, ReplicaEvent event, CoordinatorOutput& output) {
     if (event == ReplicaEvent::elected) {
-      evaluate_alarms(now);  // The leader removes the acknowledgements of alarms that it lacks.
+      evaluate_alarms(now);  // The leader clears the committed alarms that it lacks.
       leader.emplace(node);
       output.log_lines.push_back(
           fmt::format("elected leader for term {}", node.replica.get_mirror().get_head().term()));
@@ -55,7 +55,9 @@ struct Coordinator::Implementation {
   }
 
   void evaluate_alarms(Now now) {
-    node.alarms.set_conditions(now.grid, evaluate_alarm_conditions(now, node));
+    node.alarms.set_conditions(now.grid, evaluate_alarm_conditions(now, node),
+                               node.fleet.is_current(now.grid) && node.replica.is_loaded());
+    node.alarms.remove_cleared(to_grid_time(node.replica.get_mirror().get_head().submitted_ns()));
   }
 
   bool add_log_records(GridTime now, const wire::LogAppend& append) {
@@ -102,6 +104,7 @@ struct Coordinator::Implementation {
   std::optional<Leader> leader;
   bool had_telemetry = false;
   MonotonicTime abstention_end;
+  UnitSet online_units = 0;  ///< At the previous timer.
 };
 
 Coordinator::Coordinator(CoordinatorConfig config)
@@ -111,7 +114,9 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::handle_timer(Now now, CoordinatorOutput& output) {
   implementation_->node.advance_time(now, output);
-  if (implementation_->node.alarms.is_evaluation_due(now.grid)) {
+  const UnitSet online_units = implementation_->node.units.get_state().online_units;
+  if (std::exchange(implementation_->online_units, online_units) != online_units ||
+      implementation_->node.alarms.is_evaluation_due(now.grid)) {
     implementation_->evaluate_alarms(now);
   }
   implementation_->advance_protocol(now, output);
@@ -193,7 +198,17 @@ std::vector<UnitCoverage> Coordinator::get_coverage(Now now) const {
 }
 
 std::vector<Alarm> Coordinator::get_alarms() const {
-  return implementation_->node.alarms.rank_alarms(get_state().acknowledgements);
+  std::vector<Alarm> alarms = get_latched_alarms();
+  std::erase_if(alarms, [](const Alarm& alarm) { return !alarm.is_active(); });
+  return alarms;
+}
+
+std::vector<Alarm> Coordinator::get_latched_alarms() const {
+  return implementation_->node.alarms.rank_alarms(get_state().alarms);
+}
+
+std::vector<LastKnownPosition> Coordinator::get_last_known_positions() const {
+  return list_last_known_positions(implementation_->node);
 }
 
 wire::FrequencyTrace Coordinator::get_frequency_trace(GridTime begin) const {

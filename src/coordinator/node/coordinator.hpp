@@ -11,6 +11,7 @@
 #include "coordinator/node/command.hpp"
 #include "coordinator/node/coverage.hpp"
 #include "coordinator/node/driver.hpp"
+#include "coordinator/node/last_known_positions.hpp"
 #include "coordinator/state/committed_state.hpp"
 #include "coordinator/switching/context.hpp"
 #include "coordinator/switching/switching.pb.h"
@@ -60,8 +61,11 @@ class Coordinator {
   /// The newest table in the order that is active now. Empty before the first table.
   Ranking get_current_ranking(Now now) const;
   std::vector<UnitCoverage> get_coverage(Now now) const;
-  /// Unacknowledged first, then by severity.
+  /// The active alarms: unacknowledged first, then by severity.
   std::vector<Alarm> get_alarms() const;
+  /// Also the alarms that cleared and are unacknowledged, in the same order.
+  std::vector<Alarm> get_latched_alarms() const;
+  std::vector<LastKnownPosition> get_last_known_positions() const;
   /// The samples from `begin`, of at most the last 120 s. A missing sample is NaN.
   wire::FrequencyTrace get_frequency_trace(GridTime begin) const;
   /// Counts since this process started, for metrics.

@@ -19,6 +19,9 @@ class IncidentRecorder {
   /// Returns the oldest finished incident that `state` lacks, with its id.
   std::optional<stored::Incident> find_uncommitted(const CommittedState& state) const;
 
+  /// Returns the incident in progress, without its trace.
+  const std::optional<stored::Incident>& get_current_incident() const { return current_; }
+
  private:
   bool add_trigger(GridTime now, GridTime time);
   void add_unit_losses(GridTime now, const UnitState& units);

@@ -100,11 +100,7 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
     }
     resolve_pending_requests(requests, context, state, batch);
   }
-  const stored::Acknowledgements& committed = node_.get_state().acknowledgements;
-  const stored::Acknowledgements remaining = node_.alarms.remove_cleared(committed);
-  if (remaining.entries_size() != committed.entries_size()) {
-    batch.push_back({Stream::acknowledgements, remaining.SerializeAsString()});
-  }
+  node_.alarms.prepare_write(node_.get_state().alarms, batch);
   return batch;
 }
 

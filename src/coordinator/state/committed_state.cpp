@@ -65,6 +65,12 @@ bool is_valid(const stored::AuditEntry& entry, std::size_t feeder_count) {
   return has_valid_feeders(entry.feeders(), feeder_count);
 }
 
+bool is_valid(const stored::AlarmList& alarms, std::size_t feeder_count) {
+  return std::ranges::all_of(alarms.entries(), [&](const stored::AlarmRecord& record) {
+    return has_valid_feeders(record.feeders(), feeder_count);
+  });
+}
+
 bool is_valid(const stored::PendingRequests& requests, std::size_t feeder_count) {
   return std::ranges::all_of(requests.entries(), [&](const stored::AuditEntry& entry) {
     return is_valid(entry, feeder_count);
@@ -145,8 +151,10 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
     case Stream::switching:
       switching = bytes;
       return true;
-    case Stream::acknowledgements:
-      return parse_into(acknowledgements);
+    case Stream::alarms:
+      return parse_into(alarms);
+    case Stream::alarm_history:
+      return parse_into(alarm_history);
     case Stream::inertia:
       return parse_into(inertia.emplace());
     case Stream::incident:
@@ -180,6 +188,8 @@ void CommittedState::trim_stream(Stream stream, std::size_t record_count) {
       return log.trim_batches(record_count);
     case Stream::incident:
       return trim_records(incidents, record_count);
+    case Stream::alarm_history:
+      return trim_records(alarm_history, record_count);
     case Stream::load_history:
       return trim_records(load_history.minutes, record_count);
     default:

@@ -30,10 +30,11 @@ struct CommittedState {
   std::size_t audit_size_bytes = 0;
   stored::Rollback rollback;
   stored::PendingRequests pending_requests;
-  std::string switching;  ///< The serialized state of src/coordinator/switching.
-  stored::Acknowledgements acknowledgements;
-  std::optional<stored::Inertia> inertia;  ///< Empty until a trip has been recorded.
-  std::deque<stored::Incident> incidents;  ///< Oldest first.
+  std::string switching;     ///< The serialized state of src/coordinator/switching.
+  stored::AlarmList alarms;  ///< The newest occurrence of each.
+  std::deque<stored::AlarmList> alarm_history;  ///< Earlier occurrences.
+  std::optional<stored::Inertia> inertia;       ///< Empty until a trip has been recorded.
+  std::deque<stored::Incident> incidents;       ///< Oldest first.
   LoadHistory load_history;
 };
 

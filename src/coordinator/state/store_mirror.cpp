@@ -42,6 +42,13 @@ std::string describe_name_mismatch(std::string_view file_name, const stored::Nam
       file_name, names.count());
 }
 
+/// A stream that the writer of `head` did not know is empty.
+void add_missing_streams(stored::Head& head) {
+  while (head.streams_size() < static_cast<int>(stream_count)) {
+    head.add_streams();
+  }
+}
+
 }  // namespace
 
 StoreRequest StoreMirror::make_read() const {
@@ -75,8 +82,8 @@ std::string StoreMirror::check_head(const stored::Head& head) const {
     return fmt::format("{} has format version {}, and this program reads only version {}", head_key,
                        head.format_version(), store_format_version);
   }
-  if (head.streams_size() != stream_count) {
-    return fmt::format("{} lists {} streams, expected {}", head_key, head.streams_size(),
+  if (head.streams_size() > static_cast<int>(stream_count)) {
+    return fmt::format("{} lists {} streams, expected at most {}", head_key, head.streams_size(),
                        stream_count);
   }
   if (!starts_with_names(grid_->feeders, head.feeders(), head_.feeders())) {
@@ -97,6 +104,7 @@ void StoreMirror::apply_head(const std::optional<std::string>& bytes) {
     if (!error_.empty()) {
       return;
     }
+    add_missing_streams(head);
   }
   // An operator replaced the store with an empty one or with a backup.
   bool is_rolled_back =
@@ -142,9 +150,7 @@ PreparedWrite StoreMirror::prepare_write(stored::Head head, WriteBatch batch) co
   head.set_sequence(head_.sequence() + 1);
   update_names(grid_->feeders, *head.mutable_feeders());
   update_names(grid_->units, *head.mutable_units());
-  while (head.streams_size() < static_cast<int>(stream_count)) {
-    head.add_streams();
-  }
+  add_missing_streams(head);
   StoreRequest request;
   for (const auto& [stream, bytes, trimmed_count] : batch) {
     stored::StreamRange& range = *head.mutable_streams(to_index(stream));

@@ -46,6 +46,7 @@ constexpr std::array<StreamPolicy, stream_count> policies = {{
     {"history", 7 * 24 * 60, 29'000'000, 20, 2},
     {"pending", 1, unlimited, 1'000, 1},
     {"rollback", 1, unlimited, 100, 0},
+    {"alarm_history", 2'000, unlimited, 1'000, 0},
 }};
 
 }  // namespace

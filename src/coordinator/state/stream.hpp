@@ -19,15 +19,16 @@ enum class Stream : std::uint8_t {
   log,
   audit,
   switching,
-  acknowledgements,
+  alarms,
   inertia,
   incident,
   load_history,
   pending_requests,
   rollback,
+  alarm_history,
 };
 
-inline constexpr std::size_t stream_count = 14;
+inline constexpr std::size_t stream_count = 15;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

@@ -34,6 +34,7 @@ TEST_F(Alarms, StayAcknowledgedAcrossLeadersUntilTheySpreadOrClear) {
   EXPECT_FALSE(is_acknowledged_later());
   feeders[1].is_reporting = feeders[2].is_reporting = true;
   run_for(2s);
+  execute_command(AlarmAcknowledgement{"relay_unreachable"});
   EXPECT_EQ(execute_command(AlarmAcknowledgement{"relay_unreachable"}).outcome.reason(),
             "alarm_not_active");
   feeders[1].is_reporting = false;

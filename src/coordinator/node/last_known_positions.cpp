@@ -1,0 +1,35 @@
+#include "coordinator/node/last_known_positions.hpp"
+
+#include <algorithm>
+
+#include "coordinator/node/alarm_conditions.hpp"
+
+namespace zomara {
+
+std::vector<LastKnownPosition> list_last_known_positions(const Observations& node) {
+  // The event log has no closings, so this alarm is the only stored list of open feeders.
+  const auto& alarms = node.get_state().alarms.entries();
+  const auto record = std::ranges::find(alarms, load_shed_alarm_id, &stored::AlarmRecord::alarm_id);
+  const bool has_record = record != alarms.end() && record->cleared_ns() == 0;
+  std::vector<LastKnownPosition> positions(node.fleet.get_feeders().size());
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    const FeederStatus& status = node.fleet.get_feeders()[index];
+    positions[index] = {status.read_time != GridTime()
+                            ? status.breaker.is_open
+                            : has_record && has_active_feeder(*record, to_id<FeederId>(index)),
+                        status.read_time};
+  }
+  for (const wire::FieldCheck& check : node.switching.field_checks()) {
+    const GridTime time = to_grid_time(check.checked_ns());
+    for (const FeederId feeder : node.config.grid->substations[check.substation()].feeders) {
+      LastKnownPosition& position = positions[to_index(feeder)];
+      // The alarm includes a check from before the start, or the readings that followed it.
+      if (time > std::max(position.time, node.alarms.get_start_time())) {
+        position = {std::ranges::count(check.open_feeders(), to_index(feeder)) > 0, time};
+      }
+    }
+  }
+  return positions;
+}
+
+}  // namespace zomara

@@ -1,0 +1,120 @@
+#include "coordinator/node/alarm_monitor.hpp"
+
+#include "coordinator/node/armed_cluster.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::IsEmpty;
+
+struct AlarmLifecycle : ArmedCluster {
+  AlarmLifecycle() { run_for(3s); }
+
+  Alarm get_alarm(const std::string& id) const {
+    const std::vector<Alarm> alarms = get_follower().get_latched_alarms();
+    return alarms.at(std::ranges::find(alarms, id, &Alarm::id) - alarms.begin());
+  }
+};
+
+TEST_F(AlarmLifecycle, StartUpLeavesNoAlarm) {
+  restart_all_nodes();
+  run_for(20s);
+  EXPECT_THAT(get_follower().get_latched_alarms(), IsEmpty());
+}
+
+TEST_F(AlarmLifecycle, ClearedAlarmStaysAcrossARestartUntilAcknowledged) {
+  feeders[1].alarms = wire::RELAY_ALARM_SENSOR;
+  run_for(1s);
+  feeders[1].alarms = 0;
+  run_for(1s);
+  restart_all_nodes();
+  run_for(30s);
+  EXPECT_THAT(get_follower().get_alarms(), IsEmpty());
+  EXPECT_EQ(get_alarm("relay_sensor").feeders, std::vector{FeederId{1}});
+  execute_command(AlarmAcknowledgement{"relay_sensor"});
+  run_for(1s);
+  EXPECT_THAT(get_follower().get_latched_alarms(), IsEmpty());
+}
+
+TEST_F(AlarmLifecycle, StoreOutageIsRecordedAfterItEnds) {
+  const GridTime outage_time = now.grid;
+  set_store_links(StoreLink::loses_requests);
+  run_for(2s);
+  frequency_hz = 49.5;
+  run_for(1s);
+  frequency_hz = 50;
+  run_for(20s);
+  set_store_links(StoreLink::connected);
+  run_for(20s);
+  EXPECT_FALSE(get_alarm("table_stale").is_active());
+  EXPECT_LT(std::chrono::abs(get_alarm("frequency_abnormal").raised_time - outage_time - 2s), 1s);
+}
+
+TEST_F(AlarmLifecycle, RaisedTimeSurvivesARestartAndFollowsASecondCut) {
+  const GridTime first_time = now.grid;
+  deliver_records({open_breaker(0)});
+  feeders[5].is_reporting = false;
+  run_for(20s);
+  const GridTime unreachable_time = get_alarm("relay_unreachable").raised_time;
+  restart_all_nodes();
+  run_for(20s);
+  EXPECT_EQ(get_alarm("relay_unreachable").raised_time, unreachable_time);
+  EXPECT_EQ(get_alarm("load_shed").raised_time, first_time);
+  const GridTime second_time = now.grid;
+  deliver_records({open_breaker(1)});
+  run_for(2s);
+  EXPECT_EQ(get_alarm("load_shed").raised_time, second_time);
+  const auto& history = get_follower().get_state().alarm_history;
+  ASSERT_EQ(history.size(), 1);
+  EXPECT_EQ(to_grid_time(history[0].entries(0).raised_ns()), first_time);
+}
+
+TEST_F(AlarmLifecycle, IntermittentConditionIsOneOccurrence) {
+  for (int index = 0; index < 30; ++index) {
+    feeders[1].alarms ^= wire::RELAY_ALARM_SENSOR;
+    run_for(1s);
+  }
+  const Alarm alarm = get_alarm("relay_sensor");
+  EXPECT_GE(alarm.raised_time - alarm.first_raised_time, 27s);
+  EXPECT_THAT(get_leader().get_state().alarm_history, IsEmpty());
+}
+
+TEST_F(AlarmLifecycle, TrippedUnitIsNamedUntilAcknowledged) {
+  unit_output_mw[0] = 0;
+  run_for(1100ms);  // One telemetry period.
+  EXPECT_EQ(get_alarm("unit_0_tripped").message, grid.units[0].name + " tripped at 40.0 MW.");
+  run_for(2s);
+  restart_all_nodes();
+  run_for(30s);
+  EXPECT_TRUE(get_alarm("unit_0_tripped").is_active());
+  execute_command(AlarmAcknowledgement{"unit_0_tripped"});
+  run_for(5s);
+  EXPECT_THAT(get_follower().get_latched_alarms(), IsEmpty());
+}
+
+TEST_F(AlarmLifecycle, UnreadOpenBreakerStaysOpenAcrossARestart) {
+  deliver_records({open_breaker(0)});
+  run_for(2s);
+  feeders[0].is_reporting = feeders[0].is_read = false;
+  restart_all_nodes();
+  run_for(30s);
+  EXPECT_TRUE(get_follower().get_last_known_positions()[0].is_open);
+  EXPECT_TRUE(get_alarm("load_shed").is_active());
+}
+
+TEST(AlarmMonitor, KeepsAnAcknowledgementOfFormat1) {
+  stored::AlarmList committed;
+  stored::AlarmRecord& record = *committed.add_entries();
+  record.set_alarm_id("relay_disk");
+  record.set_acknowledged_by("Ana");
+  record.set_acknowledged_ns(1);
+  record.add_feeders(9);
+  AlarmMonitor monitor;
+  monitor.set_conditions(GridTime(1h), {{.id = "relay_disk", .feeders = {FeederId{9}}}}, true);
+  EXPECT_EQ(monitor.rank_alarms(committed).at(0).acknowledged_by, "Ana");
+  monitor.set_conditions(GridTime(2h), {{.id = "relay_disk", .feeders = {FeederId{8}}}}, true);
+  EXPECT_FALSE(monitor.rank_alarms(committed).at(0).is_acknowledged);
+}
+
+}  // namespace
+}  // namespace zomara
