@@ -12,6 +12,17 @@ char to_lower_character(char character) {
 
 }  // namespace
 
+UnitOutputs to_unit_outputs(const std::vector<double>& output_mw,
+                            const std::vector<UnitId>& idle_units) {
+  UnitOutputs outputs(output_mw.size());
+  for (std::size_t unit = 0; unit < outputs.size(); ++unit) {
+    if (output_mw[unit] != 0 || std::ranges::count(idle_units, to_id<UnitId>(unit)) > 0) {
+      outputs[unit] = output_mw[unit];
+    }
+  }
+  return outputs;
+}
+
 bool equals_ignoring_case(std::string_view left, std::string_view right) {
   return std::ranges::equal(left, right, {}, to_lower_character, to_lower_character);
 }

@@ -19,6 +19,11 @@ struct Bus {
   std::string name;
   double x_km = 0;
   double y_km = 0;
+  // Load data. An absent value is unknown, and a model takes one for the whole grid.
+  std::optional<double> motor_share;
+  std::optional<double> power_factor;
+  std::optional<double> capacitor_share;  ///< Of the load's Mvar.
+  std::optional<double> load_voltage_exponent;
 };
 
 /// Feeders whose relays see each other's breakers. A bus has one, unless `relay_count` splits it
@@ -33,7 +38,39 @@ struct Line {
   std::string name;
   BusId from_bus{};
   BusId to_bus{};
-  double reactance_pu = 0;  ///< On a 100 MVA base.
+  double reactance_pu = 0;  ///< On a 100 MVA base, as are the next two.
+  std::optional<double> resistance_pu;
+  std::optional<double> charging_pu;  ///< Total susceptance, half at each end.
+};
+
+enum class UnitKind : std::uint8_t {
+  generator,  ///< A synchronous machine with a turbine.
+  condenser,  ///< A synchronous machine without one: `max_mw` is 0.
+  inverter,   ///< Solar or wind.
+  battery     ///< An inverter whose output may be negative.
+};
+
+/// One rotor axis of a synchronous machine. The time constants are for an open circuit.
+struct MachineAxis {
+  double synchronous_pu = 0;
+  double transient_pu = 0;
+  double transient_time_s = 0;
+  double subtransient_time_s = 0;
+};
+
+/// GENROU and SEXS data on the unit's own rating. The defaults are typical of a round rotor.
+struct MachineData {
+  MachineAxis d_axis{1.8, 0.3, 8, 0.03};
+  MachineAxis q_axis{1.7, 0.55, 0.4, 0.05};
+  double subtransient_pu = 0.25;
+  double leakage_pu = 0.2;
+  double transformer_pu = 0.15;
+  std::optional<double> exciter_gain;
+  double exciter_lead_s = 1;
+  double exciter_lag_s = 10;
+  double exciter_time_s = 0.05;
+  double field_min_pu = 0;
+  double field_max_pu = 5;
 };
 
 struct Unit {
@@ -42,14 +79,18 @@ struct Unit {
   std::string type;
   double max_mw = 0;
   double rating_mva = 0;
-  double inertia_h_s = 0;
+  double inertia_h_s = 0;  ///< 0 for an inverter.
   double synchronizing_mw_per_rad = 0;
   double damping_pu = 0;
   double droop_pu = 0;
   double servo_time_s = 0;
   double turbine_time_s = 0;
   double primary_response_mw = 0;
+  UnitKind kind = UnitKind::generator;
+  MachineData machine;  ///< Unused for an inverter.
 
+  bool is_synchronous() const { return kind == UnitKind::generator || kind == UnitKind::condenser; }
+  double get_min_mw() const { return kind == UnitKind::battery ? -max_mw : 0; }
   double get_kinetic_energy_mw_s() const { return inertia_h_s * rating_mva; }
 };
 
@@ -66,9 +107,17 @@ struct Feeder {
   bool is_sheddable = true;
 };
 
+/// MW by unit. An offline unit has no value.
+using UnitOutputs = std::vector<std::optional<double>>;
+
+/// A unit is online if its `output_mw` is not 0, or if it is one of `idle_units`.
+UnitOutputs to_unit_outputs(const std::vector<double>& output_mw,
+                            const std::vector<UnitId>& idle_units);
+
 struct Dispatch {
   std::string name;
-  std::vector<double> output_mw;  ///< By unit; 0 is offline.
+  std::vector<double> output_mw;   ///< By unit; 0 is offline, except for `idle_units`.
+  std::vector<UnitId> idle_units;  ///< Online at 0 MW.
 };
 
 /// The content of the five CSV files: all that the control centre knows without measuring.

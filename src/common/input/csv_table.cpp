@@ -174,6 +174,10 @@ double CsvRow::get_number(std::string_view column, NumberRange range) const {
   return *value;
 }
 
+std::optional<double> CsvRow::find_number(std::string_view column, NumberRange range) const {
+  return has_value(column) ? std::optional(get_number(column, range)) : std::nullopt;
+}
+
 int CsvRow::get_integer(std::string_view column, NumberRange range) const {
   const double value = get_number(column, range);
   if (value != std::floor(value)) {
@@ -211,13 +215,16 @@ std::vector<std::string> find_csv_header(
 }
 
 std::vector<CsvRow> parse_csv(std::string_view text, const std::string& file_name,
-                              const std::vector<std::string_view>& columns) {
+                              const std::vector<std::string_view>& columns,
+                              const std::vector<std::string_view>& optional_columns) {
   text = remove_byte_order_mark(text);
   const Header header = find_header(text, file_name, columns);
   const std::vector<std::string>& names = header.row.cells;
   const auto layout = std::make_shared<CsvLayout>(
       CsvLayout{file_name, {}, DecimalNotation(header.delimiter == ',')});
-  for (const std::string_view column : columns) {
+  std::vector<std::string_view> known_columns = columns;
+  known_columns.insert(known_columns.end(), optional_columns.begin(), optional_columns.end());
+  for (const std::string_view column : known_columns) {
     if (std::ranges::count(names, column) > 1) {
       throw InputError("{} line {}: column {} appears twice", file_name, header.row.line, column);
     }

@@ -28,6 +28,8 @@ struct CsvRow {
   bool has_value(std::string_view column) const;
   const std::string& get_text(std::string_view column) const;
   double get_number(std::string_view column, NumberRange range = {}) const;
+  /// Returns no value for an empty cell.
+  std::optional<double> find_number(std::string_view column, NumberRange range = {}) const;
   int get_integer(std::string_view column, NumberRange range) const;
   bool get_boolean(std::string_view column) const;
 
@@ -43,7 +45,9 @@ std::vector<std::string> find_csv_header(
 /// Returns the rows below the header that names all of `columns`. It accepts UTF-8 as spreadsheets
 /// save it: commas, semicolons or tabs, decimal commas, a byte-order mark, any letter case and
 /// column order, extra columns, empty rows, and a title above the header.
+/// If the header lacks one of `optional_columns`, no row has a value for it.
 std::vector<CsvRow> parse_csv(std::string_view text, const std::string& file_name,
-                              const std::vector<std::string_view>& columns);
+                              const std::vector<std::string_view>& columns,
+                              const std::vector<std::string_view>& optional_columns = {});
 
 }  // namespace zomara

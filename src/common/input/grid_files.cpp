@@ -10,6 +10,7 @@
 #include "common/input/csv_table.hpp"
 #include "common/input/files.hpp"
 #include "common/input/fleet.hpp"
+#include "common/input/unit_row.hpp"
 
 namespace zomara {
 
@@ -83,10 +84,14 @@ class GridReader {
 
   Grid read_grid() && {
     const std::vector<CsvRow> bus_rows =
-        read_rows(substations_file, {"substation", "x_km", "y_km"});
+        read_rows(substations_file, {"substation", "x_km", "y_km"},
+                  {"motor_share", "power_factor", "capacitor_share", "load_voltage_exponent"});
     for (const CsvRow& row : bus_rows) {
-      grid_.buses.push_back({buses_.define_name(row), row.get_number("x_km", {-1e5, 1e5}),
-                             row.get_number("y_km", {-1e5, 1e5})});
+      grid_.buses.push_back(
+          {buses_.define_name(row), row.get_number("x_km", {-1e5, 1e5}),
+           row.get_number("y_km", {-1e5, 1e5}), row.find_number("motor_share", {0, 0.9}),
+           row.find_number("power_factor", {0.5, 1}), row.find_number("capacitor_share", {0, 2}),
+           row.find_number("load_voltage_exponent", {0, 3})});
     }
     read_lines(bus_rows);
     read_units();
@@ -97,9 +102,11 @@ class GridReader {
 
  private:
   std::vector<CsvRow> read_rows(const GridFile& file, const std::vector<std::string_view>& columns,
+                                const std::vector<std::string_view>& optional_columns = {},
                                 bool may_be_empty = false) const {
     const std::string file_name = (directory_ / file.name).string();
-    std::vector<CsvRow> rows = parse_csv(file.read_text(directory_), file_name, columns);
+    std::vector<CsvRow> rows =
+        parse_csv(file.read_text(directory_), file_name, columns, optional_columns);
     if (rows.empty() && !may_be_empty) {
       throw InputError("{}: there is no row below the header", file_name);
     }
@@ -109,11 +116,15 @@ class GridReader {
   void read_lines(const std::vector<CsvRow>& bus_rows) {
     NameIndex names("line", max_line_count);
     boost::disjoint_sets_with_storage<> islands(grid_.buses.size());
-    for (const CsvRow& row : read_rows(
-             lines_file, {"line", "from_substation", "to_substation", "reactance_pu"}, true)) {
-      const Line line{names.define_name(row), buses_.resolve_name<BusId>(row, "from_substation"),
+    for (const CsvRow& row :
+         read_rows(lines_file, {"line", "from_substation", "to_substation", "reactance_pu"},
+                   {"resistance_pu", "charging_pu"}, true)) {
+      const Line line{names.define_name(row),
+                      buses_.resolve_name<BusId>(row, "from_substation"),
                       buses_.resolve_name<BusId>(row, "to_substation"),
-                      row.get_number("reactance_pu", {1e-5, 100})};
+                      row.get_number("reactance_pu", {1e-5, 100}),
+                      row.find_number("resistance_pu", {0, 100}),
+                      row.find_number("charging_pu", {0, 100})};
       if (line.from_bus == line.to_bus) {
         row.throw_error("from_substation and to_substation must differ");
       }
@@ -130,24 +141,11 @@ class GridReader {
 
   void read_units() {
     for (const CsvRow& row :
-         read_rows(units_file, {"unit", "substation", "type", "max_mw", "rating_mva", "inertia_h_s",
-                                "synchronizing_mw_per_rad", "damping_pu", "droop_pu",
-                                "servo_time_s", "turbine_time_s", "primary_response_mw"})) {
-      const double max_mw = row.get_number("max_mw", {0.001, 1e5});
-      grid_.units.push_back({
-          .name = units_.define_name(row),
-          .bus = buses_.resolve_name<BusId>(row, "substation"),
-          .type = to_lower_case(row.get_text("type")),
-          .max_mw = max_mw,
-          .rating_mva = row.get_number("rating_mva", {0.001, 1e6}),
-          .inertia_h_s = row.get_number("inertia_h_s", {0.1, 100}),
-          .synchronizing_mw_per_rad = row.get_number("synchronizing_mw_per_rad", {0.001, 1e6}),
-          .damping_pu = row.get_number("damping_pu", {0, 100}),
-          .droop_pu = row.get_number("droop_pu", {0.005, 1}),
-          .servo_time_s = row.get_number("servo_time_s", {0.01, 100}),
-          .turbine_time_s = row.get_number("turbine_time_s", {0.01, 100}),
-          .primary_response_mw = row.get_number("primary_response_mw", {0, max_mw}),
-      });
+         read_rows(units_file, {"unit", "substation", "type", "max_mw", "rating_mva"},
+                   list_optional_unit_columns())) {
+      Unit& unit = grid_.units.emplace_back(parse_unit_row(row));
+      unit.name = units_.define_name(row);
+      unit.bus = buses_.resolve_name<BusId>(row, "substation");
     }
   }
 
@@ -184,7 +182,8 @@ class GridReader {
   void read_dispatches() {
     NameIndex names("dispatch", max_dispatch_count);
     std::vector<std::vector<bool>> has_row;
-    for (const CsvRow& row : read_rows(dispatch_file, {"dispatch", "unit", "output_mw"})) {
+    for (const CsvRow& row :
+         read_rows(dispatch_file, {"dispatch", "unit", "output_mw"}, {"online"})) {
       if (!names.contains_name(row)) {
         grid_.dispatches.push_back(
             {to_lower_case(names.define_name(row)), std::vector<double>(grid_.units.size())});
@@ -197,8 +196,22 @@ class GridReader {
                                     row.get_text("unit"), row.get_text("dispatch")));
       }
       has_row[dispatch][unit] = true;
-      grid_.dispatches[dispatch].output_mw[unit] =
-          row.get_number("output_mw", {0, grid_.units[unit].max_mw});
+      read_output(row, to_id<UnitId>(unit), grid_.dispatches[dispatch]);
+    }
+  }
+
+  void read_output(const CsvRow& row, UnitId id, Dispatch& dispatch) const {
+    const Unit& unit = grid_[id];
+    const double output_mw = row.get_number("output_mw", {unit.get_min_mw(), unit.max_mw});
+    const bool is_online = row.has_value("online")
+                               ? row.get_boolean("online")
+                               : output_mw != 0 || unit.kind == UnitKind::condenser;
+    if (!is_online && output_mw != 0) {
+      row.throw_error(fmt::format("output_mw must be 0 if online is false, got {}", output_mw));
+    }
+    dispatch.output_mw[to_index(id)] = output_mw;
+    if (is_online && output_mw == 0) {
+      dispatch.idle_units.push_back(id);
     }
   }
 

@@ -1,0 +1,1 @@
+zomara_add_library(ac PUBLIC zomara::core PRIVATE Eigen3::Eigen)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/core/grid.hpp"
+
+namespace zomara {
+
+struct DynamicsInputs {
+  std::vector<double> load_mw;       ///< By bus: connected demand at nominal voltage and frequency.
+  std::vector<double> injection_mw;  ///< By bus: constant power at unity power factor.
+  UnitOutputs
+      setpoint_mw;  ///< A unit trips when its value goes, and synchronizes when it gets one.
+};
+
+struct DynamicsOutputs {
+  // By bus.
+  std::vector<double> voltage_pu;  ///< 1 at the start.
+  std::vector<double> angle_rad;   ///< 0 at the start; unwrapped, against nominal frequency.
+  std::vector<double> frequency_hz;
+  // By unit. An offline unit has 0 MW and nominal frequency.
+  std::vector<double> unit_mw;  ///< Mechanical power.
+  std::vector<double> unit_hz;
+  double coi_hz = 0;
+  /// By bus: the MW that the load draws, divided by `load_mw`. If it is empty, the feeders' sensors
+  /// assume a static load.
+  std::vector<double> load_factor;
+};
+
+/// The machines, governors, exciters, network and load behaviour of a plant. Both functions may
+/// throw `InputError`.
+class Dynamics {
+ public:
+  virtual ~Dynamics() = default;
+
+  /// Finds the steady state at time 0. Returns the factor on `load_mw` at which the power flow
+  /// balances. `grid` outlives this object.
+  virtual double start_simulation(const Grid& grid, std::uint64_t seed, double nominal_hz,
+                                  const DynamicsInputs& inputs) = 0;
+
+  /// `inputs` apply from the end of the previous step, which is at most 5 ms before `until_s`. The
+  /// result is valid until the next call.
+  virtual const DynamicsOutputs& step_until(double until_s, const DynamicsInputs& inputs) = 0;
+};
+
+}  // namespace zomara
