@@ -34,7 +34,7 @@ class CommandBuilder {
     command.add_flag("--json", options.is_json, "Print the API's response as JSON")->group(group);
     command
         .add_option("--config", options.config_path,
-                    "operator.toml or viewer.toml (default: $ZOMARA_CONFIG, or else the stand-in "
+                    "Your account's file (default: $ZOMARA_CONFIG, or else the stand-in "
                     "that `zomara up` started)")
         ->type_name("PATH")
         ->group(group);
@@ -43,9 +43,7 @@ class CommandBuilder {
         ->option_text("SECONDS [8]")
         ->group(group);
     if (kind == CommandKind::write) {
-      command.add_option("--operator", options.operator_name, "Your name in the audit trail")
-          ->envname("USER")
-          ->group(group);
+      CLI::retire_option(command, command.add_option("--operator")->group(""));
       command
           .add_option("--request-id", options.request_id,
                       "Repeat a command whose outcome is unknown; it takes effect at most once")

@@ -124,7 +124,9 @@ bool run_api_request(std::string_view input) {
   StoredCoordinator node;
   replay_inputs(node, inputs.first(index));
 
-  ApiService service(node.coordinator, {.operator_token = "operator", .viewer_token = "viewer"});
+  ApiService service(node.coordinator,
+                     {.accounts = {make_account("a", Access::operator_role, "operator"),
+                                   make_account("b", Access::viewer, "viewer")}});
   CoordinatorOutput output;
   ApiOutput responses;
   service.handle_request(inputs[index].now, 1, request, output, responses);

@@ -29,7 +29,7 @@ def get_endpoint(session: OperatorSession, node: str, port_offset: int = 0) -> E
 
 
 def check_api_access(session: OperatorSession, viewer_token: str) -> None:
-    shed = {"request_id": "unauthorized", "operator": "check_operations", "mw": 20}
+    shed = {"request_id": "unauthorized", "mw": 20}
     for client in session.clients:
         tls = client.connection
         plain = http.client.HTTPConnection(client.host, timeout=REQUEST_TIMEOUT_S)

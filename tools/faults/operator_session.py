@@ -74,7 +74,7 @@ class OperatorSession:
         return wait_until(send_attempt, f"a response to {path}", RETRY_TIMEOUT_S)
 
     def send_command(self, path: str, **fields: Any) -> Document:
-        body = {"request_id": uuid.uuid4().hex, "operator": "check_operations", **fields}
+        body = {"request_id": uuid.uuid4().hex, **fields}
         outcome = self.send_request(path, body)
         self.outcomes[body["request_id"]] = outcome["accepted"]
         return outcome

@@ -31,7 +31,6 @@ def write_tags(clients: list[CoordinatorClient], feeder: str) -> None:
     for number in itertools.count(1):
         body = {
             "request_id": f"{prefix}-{number}",
-            "operator": "record_writes",
             "feeders": [feeder],
             "is_tagged": True,
             "note": str(number),

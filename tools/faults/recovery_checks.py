@@ -28,7 +28,8 @@ def read_stored_data(session: OperatorSession, index: int) -> dict[str, list[Doc
         "audit trail": session.list_items("/audit", index),
         "settings": session.list_items("/settings", index),
         "incidents": session.list_items("/incidents", index),
-        "tags": [tag for tag in tags if tag["operator"] != "record_writes"],
+        # record_writes.py keeps changing a tag whose note is a number.
+        "tags": [tag for tag in tags if not tag["note"].isdigit()],
     }
 
 

@@ -51,6 +51,24 @@ std::string format_relay_fields(const NodeConfig& config) {
   return text;
 }
 
+std::vector<Account> read_accounts(const TomlTable& root) {
+  std::vector<Account> accounts;
+  for (const TomlTable& table : root.get_tables("account")) {
+    accounts.push_back(
+        {table.get_string("name"), to_id<Access>(table.get_choice("role", account_role_names))});
+    read_hex_field(table, "token_sha256", accounts.back().token_hash);
+    table.reject_unknown_keys();
+  }
+  // Release 0.1.0 stored one token for each role.
+  for (const Access role : {Access::operator_role, Access::viewer}) {
+    const std::string name(account_role_names.at(to_index(role)));
+    if (root.contains(name + "_token")) {
+      accounts.push_back(make_account(name, role, root.get_string(name + "_token")));
+    }
+  }
+  return accounts;
+}
+
 }  // namespace
 
 NodeConfig load_node_config(const std::filesystem::path& path) {
@@ -69,8 +87,8 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
       .grid_directory = read_path_field(root, "grid_directory", path),
       .relay_count = read_count("relay_count"),
       .tls = read_tls_fields(root, path),
-      .operator_token = root.get_string("operator_token", ""),
-      .viewer_token = root.get_string("viewer_token", ""),
+      .accounts = read_accounts(root),
+      .control_token = root.get_string("control_token", root.get_string("operator_token", "")),
   };
   config.keys.public_key = config.self.public_key;
   read_hex_field(root, "secret_key", config.keys.secret_key);
@@ -97,14 +115,18 @@ void save_node_config(const NodeConfig& config, const std::filesystem::path& pat
   text += format_path_field("grid_directory", config.grid_directory, path);
   text += format_string_field("runtime_directory", config.runtime_directory.string());
   text += format_tls_fields(config.tls, path);
-  if (!config.operator_token.empty()) {
-    text += format_string_field("operator_token", config.operator_token);
-    text += format_string_field("viewer_token", config.viewer_token);
+  if (!config.control_token.empty()) {
+    text += format_string_field("control_token", config.control_token);
   }
   if (config.self.id.role == Role::relay) {
     text += format_relay_fields(config);
   }
   text += format_system_options(config.options);
+  for (const Account& account : config.accounts) {
+    text += "\n[[account]]\n" + format_string_field("name", account.name) +
+            format_string_field("role", account_role_names.at(to_index(account.role))) +
+            format_string_field("token_sha256", encode_hex(account.token_hash));
+  }
   for (const Peer& peer : config.peers) {
     text += "\n[[peer]]\n" + format_peer(peer);
   }

@@ -8,6 +8,7 @@
 #include "common/core/endpoint.hpp"
 #include "common/core/ids.hpp"
 #include "common/core/options.hpp"
+#include "common/protocol/account.hpp"
 #include "common/protocol/keys.hpp"
 
 namespace zomara {
@@ -64,9 +65,8 @@ struct NodeConfig {
   /// Always for coordinators and store members; for concentrators and the plant off loopback. The
   /// certificate names the host's address and 127.0.0.1, and is for both server and client use.
   std::optional<TlsFiles> tls;
-  /// For coordinators and the plant.
-  std::string operator_token;
-  std::string viewer_token;
+  std::vector<Account> accounts;  ///< For coordinators.
+  std::string control_token;      ///< For the plant.
 
   /// What the node's listeners for clients use: no TLS on loopback.
   std::optional<TlsFiles> get_listener_tls() const {

@@ -10,12 +10,12 @@ constexpr std::size_t max_name_size = 256;
 OperatorCommand finish_command(RequestBody& body, decltype(OperatorCommand::action) action) {
   OperatorCommand command{
       .request_id = *body.take_text(body.require_key("request_id"), max_request_id_size),
-      .operator_name = body.take_text("operator", max_operator_name_size).value_or("operator"),
       .action = std::move(action),
       .issue_time = body.take_time("issued_s")};
-  if (command.request_id.empty() || command.operator_name.empty()) {
-    throw InputError("request_id and operator must not be empty");
+  if (command.request_id.empty()) {
+    throw InputError("request_id must not be empty");
   }
+  body.take_text("operator", max_operator_name_size);  // Ignored: the name is the account's.
   body.reject_unknown_keys();
   return command;
 }

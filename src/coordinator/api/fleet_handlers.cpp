@@ -77,7 +77,8 @@ HttpResponse get_status(const ApiRequest& request) {
   return make_json_response(
       {{"time_s", encode_time(request.now.grid)},
        {"as_of_s", encode_time(summary.view_time.value_or(GridTime()))},
-       {"access", request.access == Access::operator_role ? "operator" : "viewer"},
+       {"access", account_role_names.at(to_index(request.account.role))},
+       {"account", request.account.name},
        {"coordinator", coordinator.get_config().index},
        {"coordinator_urls", request.settings.coordinator_urls},
        {"leader", encode_optional(status.leader_index)},

@@ -11,15 +11,13 @@
 
 #include "common/core/feeder_names.hpp"
 #include "common/core/http_message.hpp"
+#include "common/protocol/account.hpp"
 #include "coordinator/node/coordinator.hpp"
 
 namespace zomara {
 
 /// The year 2255; later times overflow `GridTime`.
 inline constexpr double max_time_s = 9e9;
-
-/// Each level includes the ones before it.
-enum class Access : std::uint8_t { anonymous, viewer, operator_role };
 
 /// Ends a request with an error status. An `InputError` ends it with status 400.
 struct ApiError : std::runtime_error {
@@ -43,7 +41,7 @@ struct ApiRequest {
   const FeederNames& feeder_names;
   const ApiSettings& settings;
   const std::map<int, std::uint64_t>& response_counts;  ///< By HTTP status.
-  Access access = Access::anonymous;
+  Account account;
   Parameters parameters;
   std::string_view body;
 
@@ -71,8 +69,7 @@ struct Route {
 };
 
 struct ApiSettings {
-  std::string operator_token;  ///< An empty token admits nobody.
-  std::string viewer_token;
+  std::vector<Account> accounts;
   /// By coordinator index, such as "https://10.0.0.1:7002". A console uses them to fail over.
   std::vector<std::string> coordinator_urls;
   std::vector<Route> extra_routes;

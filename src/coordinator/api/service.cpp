@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/core/error.hpp"
-#include "common/protocol/token.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/api/target.hpp"
@@ -43,12 +42,14 @@ void add_common_headers(HttpResponse& response) {
 }
 
 void authorize_request(const Route& route, Access access) {
-  if (access >= route.access) {
+  if (grants_access(access, route.access)) {
     return;
   }
   throw access == Access::anonymous
       ? ApiError(401, "unauthorized", "The request needs a valid bearer token.")
-      : ApiError(403, "forbidden", "Commands need the operator token.");
+      : ApiError(403, "forbidden",
+                 fmt::format("This needs an account with the {} role.",
+                             account_role_names.at(to_index(route.access))));
 }
 
 void validate_query(const Route& route, const Parameters& query) {
@@ -148,8 +149,8 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
       allowed_methods += (allowed_methods.empty() ? "" : ", ") + route.method;
       continue;
     }
-    const Access access = authenticate_token(request.token);
-    authorize_request(route, access);
+    const Account account = authenticate_token(settings_.accounts, request.token);
+    authorize_request(route, account.role);
     validate_query(route, target.query);
     if (may_defer && route.awaits_reopening &&
         coordinator_.get_fleet().is_reopening_breaker(now.grid)) {
@@ -164,7 +165,7 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
                             .feeder_names = feeder_names_,
                             .settings = settings_,
                             .response_counts = response_counts_,
-                            .access = access,
+                            .account = account,
                             .parameters = std::move(*parameters),
                             .body = request.body};
     if (route.handle_read) {
@@ -174,7 +175,8 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
       throw ApiError(429, "rate_limited",
                      fmt::format("{} commands are already in progress.", pending_commands_.size()));
     }
-    const OperatorCommand command = route.parse_command(routed);
+    OperatorCommand command = route.parse_command(routed);
+    command.operator_name = account.name;
     pending_commands_.push_back({id, command.request_id, command});
     return std::nullopt;
   }
@@ -202,13 +204,6 @@ void ApiService::send_response(std::uint64_t id, HttpResponse response, ApiOutpu
   ++response_counts_[response.status];
   add_common_headers(response);
   output.push_back({id, std::move(response)});
-}
-
-Access ApiService::authenticate_token(const std::string& token) const {
-  if (is_valid_token(token, settings_.operator_token)) {
-    return Access::operator_role;
-  }
-  return is_valid_token(token, settings_.viewer_token) ? Access::viewer : Access::anonymous;
 }
 
 /// Results are matched by request id, so a repeat waits for the original's result.

@@ -40,6 +40,8 @@ class ApiService {
   /// commands and takes their results.
   void advance_commands(Now now, CoordinatorOutput& coordinator_output, ApiOutput& output);
 
+  void set_accounts(std::vector<Account> accounts) { settings_.accounts = std::move(accounts); }
+
  private:
   struct PendingCommand {
     std::uint64_t id = 0;
@@ -60,7 +62,6 @@ class ApiService {
                                             bool may_defer);
   HttpResponse serve_read(const Route& route, const ApiRequest& request);
   void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output);
-  Access authenticate_token(const std::string& token) const;
   bool can_submit(const PendingCommand& pending) const;
 
   Coordinator& coordinator_;

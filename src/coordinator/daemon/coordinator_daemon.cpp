@@ -47,9 +47,7 @@ CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& 
 
 ApiSettings make_api_settings(const NodeConfig& config,
                               std::function<CounterTotals()> get_counters) {
-  ApiSettings settings{.operator_token = config.operator_token,
-                       .viewer_token = config.viewer_token,
-                       .get_daemon_counters = std::move(get_counters)};
+  ApiSettings settings{.accounts = config.accounts, .get_daemon_counters = std::move(get_counters)};
   settings.coordinator_urls.resize(config.server_counts.coordinator_count);
   for (const Peer& peer : config.peers) {
     if (peer.id.role == Role::coordinator) {

@@ -70,7 +70,6 @@ bool Session::archive_records(const std::string& path, double retained_days) {
 
 Json Session::send_command(const std::string& path, Json body, const std::string& request_id) {
   body["request_id"] = request_id;
-  body["operator"] = options_.operator_name;
   body["issued_s"] = client_.get_status().at("time_s");
   try {
     return client_.post_json(path, body);

@@ -12,7 +12,6 @@ struct SessionOptions {
   std::string config_path;
   double timeout_s = 8;
   bool is_json = false;
-  std::string operator_name = "operator";
   std::string request_id;  ///< Empty for a random one.
 };
 

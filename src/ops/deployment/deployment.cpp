@@ -16,6 +16,7 @@ namespace zomara {
 namespace {
 
 constexpr std::size_t max_host_count = 1000;
+constexpr std::size_t max_account_count = 1000;
 constexpr std::uint32_t max_server_count = 32;
 
 /// Returns the dotted IPv4 address of `name`, or an empty string.
@@ -30,12 +31,23 @@ std::string resolve_address(const std::string& name) {
   return address;
 }
 
-bool is_directory_name(const std::string& name) {
-  return !name.empty() && name.size() <= 64 && name[0] != '.' && name != "client" &&
-         std::ranges::all_of(name, [](unsigned char character) {
-           return std::isalnum(character) != 0 || character == '-' || character == '_' ||
-                  character == '.';
-         });
+/// Reads the name of a host or an account, which is also a file name.
+template <typename Item>
+std::string read_unique_name(const TomlTable& table, const std::vector<Item>& others) {
+  std::string name = table.get_string("name");
+  const bool has_valid_characters = std::ranges::all_of(name, [](unsigned char character) {
+    return std::isalnum(character) != 0 || character >= 0x80 ||
+           std::string_view("-_.@").find(static_cast<char>(character)) != std::string_view::npos;
+  });
+  if (name.empty() || name.size() > 64 || name[0] == '.' || !has_valid_characters) {
+    table.throw_error("name", fmt::format("name must be 1 to 64 bytes of letters, digits, '-', "
+                                          "'_', '@' and, after the first, '.', got \"{}\"",
+                                          name));
+  }
+  if (find_by_name<std::size_t>(others, name)) {
+    table.throw_error("name", fmt::format("name \"{}\" appears twice", name));
+  }
+  return name;
 }
 
 class DeploymentReader {
@@ -54,6 +66,7 @@ class DeploymentReader {
     for (const TomlTable& table : tables_) {
       read_host(table);
     }
+    read_accounts();
     root_.reject_unknown_keys();
     check_server_counts();
     assign_relays();
@@ -80,12 +93,33 @@ class DeploymentReader {
     }
   }
 
+  void read_accounts() {
+    const std::vector<TomlTable> tables = root_.get_tables("account");
+    if (tables.empty()) {
+      return;
+    }
+    if (tables.size() > max_account_count) {
+      root_.throw_error("account",
+                        fmt::format("expected at most {} [[account]] tables", max_account_count));
+    }
+    std::vector<AccountPlan>& accounts = deployment_.accounts;
+    accounts.clear();
+    for (const TomlTable& table : tables) {
+      accounts.push_back({read_unique_name(table, accounts),
+                          to_id<Access>(table.get_choice("role", account_role_names))});
+      table.reject_unknown_keys();
+    }
+    if (deployment_.has_fault_injection &&
+        std::ranges::count(accounts, default_operator_name, &AccountPlan::name) == 0) {
+      accounts.push_back({default_operator_name, Access::operator_role});
+    }
+  }
+
   void read_host(const TomlTable& table) {
-    HostPlan host{.name = table.get_string("name"), .dns_name = table.get_string("address")};
-    if (!is_directory_name(host.name) || find_by_name<std::size_t>(deployment_.hosts, host.name)) {
-      table.throw_error("name", fmt::format("name must be unique, not \"client\", and of letters, "
-                                            "digits, '-', '_' and '.', got \"{}\"",
-                                            host.name));
+    HostPlan host{.name = read_unique_name(table, deployment_.hosts),
+                  .dns_name = table.get_string("address")};
+    if (host.name == "client" || host.name == "authority") {
+      table.throw_error("name", fmt::format("name \"{}\" is reserved", host.name));
     }
     host.address = resolve_address(host.dns_name);
     if (host.address.empty() || host.address == "0.0.0.0") {

@@ -7,6 +7,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
+#include "common/protocol/account.hpp"
 
 namespace zomara {
 
@@ -23,6 +24,14 @@ struct HostPlan {
   std::size_t count_ports() const;
 };
 
+struct AccountPlan {
+  std::string name;
+  Access role = Access::viewer;
+};
+
+/// Fault injection operates the deployment as this account.
+inline constexpr const char* default_operator_name = "operator";
+
 /// Which node runs where: the content of a deployment file.
 struct Deployment {
   std::filesystem::path grid_directory;  ///< Empty for the built-in grid.
@@ -34,6 +43,8 @@ struct Deployment {
   bool is_testbed = false;
   bool is_temporary = false;
   std::vector<HostPlan> hosts;
+  std::vector<AccountPlan> accounts = {{default_operator_name, Access::operator_role},
+                                       {"viewer", Access::viewer}};
 
   std::uint32_t count_nodes(Role role) const;
 };

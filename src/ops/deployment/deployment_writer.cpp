@@ -50,6 +50,9 @@ class DeploymentWriter {
         port += get_port_count(node.role);
       }
     }
+    for (const AccountPlan& account : deployment.accounts) {
+      tokens_[account.name] = generate_token();
+    }
     std::ranges::sort(peers_, {}, &Peer::id);
     for (const Peer& peer : peers_) {
       if (peer.id.role == Role::concentrator || peer.id.role == Role::coordinator) {
@@ -100,8 +103,9 @@ class DeploymentWriter {
     if (uses_https_) {
       authority_.write_certificate(directory / authority_file_name);
     }
-    write_client_file(directory / operator_file_name, operator_token_);
-    write_client_file(directory / "viewer.toml", viewer_token_);
+    for (const auto& [name, token] : tokens_) {
+      write_client_file(directory / (name + ".toml"), token);
+    }
   }
 
  private:
@@ -133,7 +137,7 @@ class DeploymentWriter {
     save_node_config(config, host.get_node_file(node));
     // The scenario runner and `zomara fail` work from the plant's host.
     if (node.role == Role::plant && host.has_fault_injection) {
-      write_client_file(host.directory / operator_file_name, operator_token_);
+      write_client_file(host.directory / operator_file_name, tokens_.at(default_operator_name));
     }
   }
 
@@ -170,10 +174,11 @@ class DeploymentWriter {
                                    *config.tls);
     }
     if (node.role == Role::coordinator) {
-      config.operator_token = operator_token_;
-      config.viewer_token = viewer_token_;
+      for (const auto& [name, role] : deployment_.accounts) {
+        config.accounts.push_back(make_account(name, role, tokens_.at(name)));
+      }
     } else if (node.role == Role::plant) {
-      config.operator_token = control_token_;
+      config.control_token = control_token_;
     }
   }
 
@@ -183,8 +188,7 @@ class DeploymentWriter {
   std::vector<std::optional<FixedStage>> stages_;
   ServerCounts server_counts_;
   CertificateAuthority authority_;
-  std::string operator_token_ = generate_token();
-  std::string viewer_token_ = generate_token();
+  std::map<std::string, std::string> tokens_;
   std::string control_token_ = generate_token();
   std::map<NodeId, KeyPair> keys_;
   std::vector<Peer> peers_;  ///< Sorted by id.

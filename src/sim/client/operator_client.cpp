@@ -147,7 +147,6 @@ class OperatorClient::Implementation {
     record_.commands.push_back(
         {type, decoder_.to_scenario_seconds(now), decoder_.to_scenario_seconds(now)});
     body["request_id"] = fmt::format("scenario-{}-{}", to_nanoseconds(decoder_.time_zero), index);
-    body["operator"] = "scenario";
     body["issued_s"] = to_seconds(now.time_since_epoch());
     HttpRequest request = make_request(path);
     request.method = "POST";

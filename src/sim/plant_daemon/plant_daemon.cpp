@@ -80,7 +80,7 @@ class PlantDaemon {
   }
 
   ControlRouter make_router() {
-    ControlRouter router(config_.operator_token);
+    ControlRouter router(config_.control_token);
     router.add_route<SchedulePlantEvents>([this](const SchedulePlantEvents& request) {
       const std::lock_guard lock(mutex_);
       for (const SchedulePlantEvent& entry : request.events) {

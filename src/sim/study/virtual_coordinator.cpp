@@ -17,7 +17,7 @@ void VirtualCoordinator::start_process() {
                           return make_study_signature(kind, payload, index);
                         }});
   ApiSettings settings;
-  settings.operator_token = operator_token;
+  settings.accounts = {make_account("operator", Access::operator_role, operator_token)};
   service_.emplace(*coordinator_, std::move(settings));
   start_timer(Coordinator::timer_period, [this] {
     coordinator_->handle_timer(get_now(), output_);

@@ -19,6 +19,7 @@ class ApiCluster {
  public:
   static constexpr const char* operator_token = "operator-token";
   static constexpr const char* viewer_token = "viewer-token";
+  static constexpr const char* scada_token = "scada-token";
 
   explicit ApiCluster(Grid initial_grid = load_grid())
       : grid(std::move(initial_grid)),
@@ -149,7 +150,10 @@ class ApiCluster {
     explicit Node(const CoordinatorConfig& config) : coordinator(config) {}
 
     Coordinator coordinator;
-    ApiService service{coordinator, {operator_token, viewer_token}};
+    ApiService service{coordinator,
+                       {.accounts = {make_account("Ana", Access::operator_role, operator_token),
+                                     make_account("Ben", Access::viewer, viewer_token),
+                                     make_account("ems", Access::scada, scada_token)}}};
     CoordinatorOutput output;
   };
 

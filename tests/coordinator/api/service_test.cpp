@@ -27,11 +27,19 @@ TEST_F(Service, EveryRouteButTheDocumentNeedsATokenAndCommandsNeedTheOperators) 
   }
 }
 
+TEST_F(Service, ScadaAccountCanUseOnlyItsOwnRoutes) {
+  for (const Route& route : make_api_routes()) {
+    if (route.access == Access::viewer || route.access == Access::operator_role) {
+      EXPECT_EQ(send_request({route.method, route.path, scada_token}).status, 403) << route.path;
+    }
+  }
+}
+
 TEST_F(Service, EmptyConfiguredTokenAdmitsNobody) {
   Coordinator coordinator({.grid = &grid});
   CoordinatorOutput coordinator_output;
   ApiOutput output;
-  ApiService(coordinator, {})
+  ApiService(coordinator, {.accounts = {make_account("Ana", Access::viewer, "")}})
       .handle_request(now, 1, {"GET", "/api/v1/status"}, coordinator_output, output);
   EXPECT_EQ(output.at(0).response.status, 401);
 }
@@ -110,7 +118,7 @@ TEST_F(Service, FollowerServesReadsAndNamesTheLeaderForACommand) {
 }
 
 TEST_F(Service, RepeatedRequestIdTakesEffectOnce) {
-  const HttpRequest shed = make_command("/shed", {{"mw", 5}, {"operator", "Ana"}});
+  const HttpRequest shed = make_command("/shed", {{"mw", 5}, {"operator", "Someone else"}});
   EXPECT_EQ(send_request(shed).status, 200);
   EXPECT_EQ(send_request(shed).status, 200);
   EXPECT_EQ(read_json("/restore")["manual_shed"]["requested_mw"], 5);

@@ -49,7 +49,7 @@ struct OperatorCommands : testing::Test {
 TEST_F(OperatorCommands, EveryReadPrintsTextAndJson) {
   cluster.simulate_incident();
   cluster.advance_time(130s);
-  run_zomara("tag F002 --note 'crew on the line' --operator Ana");
+  run_zomara("tag F002 --note 'crew on the line'");
   for (const auto& [command, text] :
        std::map<std::string, std::string>{{"status", "3 open, 0 unknown"},
                                           {"coverage", "G01"},
@@ -119,7 +119,7 @@ TEST_F(OperatorCommands, RepeatedRequestIdShedsOnce) {
 TEST_F(OperatorCommands, ViewerReadsButCannotCommand) {
   config.token = ApiCluster::viewer_token;
   run_zomara("status");
-  EXPECT_THAT(run_zomara("shed 5", 2), HasSubstr("operator token"));
+  EXPECT_THAT(run_zomara("shed 5", 2), HasSubstr("operator role"));
 }
 
 TEST_F(OperatorCommands, CommandReachesTheLeaderAfterAFollowerRefusesIt) {

@@ -79,8 +79,7 @@ TEST_F(DeploymentTest, HostDirectoryCanMoveAndUsesTlsOffLoopback) {
   EXPECT_TRUE(fs::exists(coordinator.get_listener_tls().value().private_key));
   EXPECT_EQ(coordinator.data_directory, directory / "moved/data/coordinator-1");
   const ClientConfig viewer = load_client_config(output_directory / "client/viewer.toml");
-  EXPECT_EQ(viewer.token, coordinator.viewer_token);
-  EXPECT_NE(viewer.token, coordinator.operator_token);
+  EXPECT_EQ(authenticate_token(coordinator.accounts, viewer.token).role, Access::viewer);
   EXPECT_TRUE(viewer.tls.has_value());
 }
 
