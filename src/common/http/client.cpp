@@ -40,7 +40,6 @@ http::request<http::string_body> make_message(const Endpoint& endpoint,
   http::request<http::string_body> message;
   message.method_string(request.method);
   message.target(request.target);
-  message.keep_alive(false);
   message.set(http::field::host, to_string(endpoint));
   if (!request.token.empty()) {
     message.set(http::field::authorization, "Bearer " + request.token);
@@ -79,42 +78,63 @@ HttpResponse exchange_messages(asio::io_context& io_context, Stream& stream,
   return response;
 }
 
-HttpResponse send_request(const Endpoint& endpoint, const std::optional<TlsFiles>& tls,
-                          const HttpRequest& request, Duration timeout) {
-  if (!tls && !endpoint.is_loopback()) {
-    throw std::runtime_error("not a loopback address, so it needs TLS");
-  }
-  const auto message = make_message(endpoint, request);
-  asio::io_context io_context(1);
-  beast::tcp_stream stream(io_context);
-  stream.expires_after(timeout);
-  stream.async_connect({asio::ip::make_address(endpoint.address), endpoint.port}, ThrowOnError());
-  wait_for_completion(io_context);
-  stream.socket().set_option(asio::ip::tcp::no_delay(true));
-  if (!tls) {
-    return exchange_messages(io_context, stream, message);
-  }
-  asio::ssl::context context = make_tls_context(*tls);
-  beast::ssl_stream<beast::tcp_stream&> tls_stream(stream, context);
-  tls_stream.set_verify_mode(asio::ssl::verify_peer);
-  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream.native_handle()),
-                                    endpoint.address.c_str()) != 1) {
-    throw std::runtime_error("the address cannot be checked against a certificate");
-  }
-  tls_stream.async_handshake(asio::ssl::stream_base::client, ThrowOnError());
-  wait_for_completion(io_context);
-  return exchange_messages(io_context, tls_stream, message);
-}
-
 }  // namespace
+
+struct HttpClient::Connection {
+  void connect_to(const Endpoint& endpoint, const std::optional<TlsFiles>& tls) {
+    if (!tls && !endpoint.is_loopback()) {
+      throw std::runtime_error("not a loopback address, so it needs TLS");
+    }
+    stream.async_connect({asio::ip::make_address(endpoint.address), endpoint.port}, ThrowOnError());
+    wait_for_completion(io_context);
+    stream.socket().set_option(asio::ip::tcp::no_delay(true));
+    if (!tls) {
+      return;
+    }
+    tls_stream.emplace(stream, tls_context.emplace(make_tls_context(*tls)));
+    tls_stream->set_verify_mode(asio::ssl::verify_peer);
+    if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream->native_handle()),
+                                      endpoint.address.c_str()) != 1) {
+      throw std::runtime_error("the address cannot be checked against a certificate");
+    }
+    tls_stream->async_handshake(asio::ssl::stream_base::client, ThrowOnError());
+    wait_for_completion(io_context);
+  }
+
+  asio::io_context io_context{1};
+  beast::tcp_stream stream{io_context};
+  std::optional<asio::ssl::context> tls_context;
+  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream;
+};
+
+HttpClient::HttpClient(Endpoint endpoint, std::optional<TlsFiles> tls, bool is_keep_alive)
+    : endpoint_(std::move(endpoint)), tls_(std::move(tls)), is_keep_alive_(is_keep_alive) {}
+
+HttpClient::~HttpClient() = default;
+
+HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout) {
+  try {
+    auto message = make_message(endpoint_, request);
+    message.keep_alive(is_keep_alive_);
+    auto connection = connection_ ? std::move(connection_) : std::make_unique<Connection>();
+    connection->stream.expires_after(timeout);
+    if (!connection->stream.socket().is_open()) {
+      connection->connect_to(endpoint_, tls_);
+    }
+    HttpResponse response =
+        connection->tls_stream
+            ? exchange_messages(connection->io_context, *connection->tls_stream, message)
+            : exchange_messages(connection->io_context, connection->stream, message);
+    connection_ = is_keep_alive_ ? std::move(connection) : nullptr;
+    return {.response = std::move(response)};
+  } catch (const std::exception& error) {
+    return {.error = fmt::format("{}: {}", to_string(endpoint_), error.what())};
+  }
+}
 
 HttpResult send_http_request(const Endpoint& endpoint, const std::optional<TlsFiles>& tls,
                              const HttpRequest& request, Duration timeout) {
-  try {
-    return {.response = send_request(endpoint, tls, request, timeout)};
-  } catch (const std::exception& error) {
-    return {.error = fmt::format("{}: {}", to_string(endpoint), error.what())};
-  }
+  return HttpClient(endpoint, tls, false).send_request(request, timeout);
 }
 
 }  // namespace zomara

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -12,6 +13,24 @@ namespace zomara {
 struct HttpResult {
   std::optional<HttpResponse> response;
   std::string error;  ///< Why there is no response.
+};
+
+/// Sends requests to one server, one at a time. After a failure, the next request reconnects.
+class HttpClient {
+ public:
+  HttpClient(Endpoint endpoint, std::optional<TlsFiles> tls, bool is_keep_alive = true);
+  ~HttpClient();
+
+  /// Blocks for at most `timeout`. A body with a Content-Encoding is returned undecoded.
+  HttpResult send_request(const HttpRequest& request, Duration timeout);
+
+ private:
+  struct Connection;
+
+  Endpoint endpoint_;
+  std::optional<TlsFiles> tls_;
+  bool is_keep_alive_;
+  std::unique_ptr<Connection> connection_;
 };
 
 /// Sends one request and blocks for at most `timeout`. Safe to call from several threads.

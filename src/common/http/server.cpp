@@ -10,6 +10,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 
+#include "common/http/compression.hpp"
 #include "common/http/tls_context.hpp"
 
 namespace zomara {
@@ -133,6 +134,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dispatch_request() {
     idle_since_ = MonotonicTime::max();
     is_keep_alive_ = parser_->keep_alive();
+    accepts_gzip_ = accepts_gzip(std::string(parser_->get()[http::field::accept_encoding]));
     is_head_ = parser_->get().method() == http::verb::head;
     if (is_head_) {
       parser_->get().method(http::verb::get);
@@ -177,6 +179,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write_response(HttpResponse response) {
+    if (accepts_gzip_) {
+      compress_response(response);
+    }
     response_ = {};
     response_.result(response.status);
     response_.keep_alive(is_keep_alive_);
@@ -230,6 +235,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::uint64_t response_count_ = 0;
   bool is_keep_alive_ = false;
   bool is_head_ = false;
+  bool accepts_gzip_ = false;
 };
 
 }  // namespace

@@ -77,6 +77,28 @@ struct Http : testing::Test {
   std::optional<HttpServer> server;
 };
 
+TEST_F(Http, CompressesOnlyForAClientThatAcceptsGzip) {
+  start_server();
+  const auto get_body = [&](const char* encodings) {
+    return send_request(
+               {"POST", "/", "", std::string(9'000, 'a'), {{"Accept-Encoding", encodings}}})
+        .response.value()
+        .body;
+  };
+  EXPECT_THAT(get_body("br, GZIP;q=0.5"), StartsWith("\x1f\x8b"));
+  EXPECT_THAT(get_body("identity"), StartsWith("POST"));
+  EXPECT_THAT(get_body("gzip; q=0.0"), StartsWith("POST"));
+}
+
+TEST_F(Http, ClientReusesItsConnection) {
+  enable_tls();
+  start_server();
+  HttpClient client(endpoint, client_tls);
+  EXPECT_EQ(client.send_request({.target = "/a"}, 30s).response.value().body, "GET|/a||");
+  remove(client_tls->authority);  // A second handshake would fail.
+  EXPECT_EQ(client.send_request({.target = "/b"}, 30s).response.value().body, "GET|/b||");
+}
+
 TEST_F(Http, DeliversTheMethodTargetTokenAndBody) {
   start_server();
   const std::string body(1'000'000, 'x');
