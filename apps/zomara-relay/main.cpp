@@ -1,6 +1,10 @@
 #include "common/runtime/daemon.hpp"
 #include "relay/daemon/relay_daemon.hpp"
+#include "relay/daemon/resident_memory.hpp"
 
 int main(int argc, char** argv) {
+  // Before any thread starts, because its whole stack would be locked too.
+  constexpr std::size_t resident_heap_size = 384 << 10;
+  zomara::make_memory_resident(resident_heap_size);
   return zomara::run_daemon(argc, argv, zomara::Role::relay, zomara::serve_relay);
 }

@@ -16,20 +16,25 @@ bool RemoteHosts::has_bridge(const NodeConfig& config) {
 }
 
 RemoteHosts::RemoteHosts(const NodeConfig& config, const Grid& grid, const HostClock& clock)
-    : clock_(clock),
+    : substations_(grid.substations),
+      config_updates_(config),
+      clock_(clock),
       bridge_by_feeder_(grid.feeders.size()),
       clock_channel_(config, Channel::clock, {}),
       frame_channel_(config, Channel::process_bus, GridTime::max()) {
-  for (const Peer& peer : config.peers) {
-    if (peer.id.role == Role::relay && peer.host_index != config.self.host_index) {
-      bridge_by_feeder_.at(peer.id.index) = NodeId{Role::bus, peer.host_index};
-    }
-  }
-  plan_frames(grid);
+  plan_frames(config);
 }
 
-void RemoteHosts::plan_frames(const Grid& grid) {
-  for (const Substation& substation : grid.substations) {
+void RemoteHosts::plan_frames(const NodeConfig& config) {
+  std::fill(bridge_by_feeder_.begin(), bridge_by_feeder_.end(), std::nullopt);
+  for (const Peer& peer : config.peers) {
+    if (peer.id.role == Role::relay && peer.host_index != config.self.host_index &&
+        peer.id.index < bridge_by_feeder_.size()) {
+      bridge_by_feeder_[peer.id.index] = NodeId{Role::bus, peer.host_index};
+    }
+  }
+  frame_by_bridge_.clear();
+  for (const Substation& substation : substations_) {
     std::set<NodeId> bridges;
     for (const FeederId feeder : substation.feeders) {
       if (const auto& bridge = bridge_by_feeder_[to_index(feeder)]) {
@@ -70,6 +75,9 @@ void RemoteHosts::start_receiving() { frame_channel_.set_start_time(clock_.get_n
 
 void RemoteHosts::send_frames(GridTime time, std::span<const Reading> readings) {
   const std::scoped_lock lock(frame_channel_mutex_);
+  if (const auto config = config_updates_.take_update()) {
+    plan_frames(*config);
+  }
   const Now now = clock_.get_now();
   for (auto& [bridge, parts] : frame_by_bridge_) {
     const auto part_count = static_cast<std::uint32_t>(parts.size());

@@ -41,8 +41,10 @@ class RemoteHosts {
   void add_counters(CounterTotals& totals) const;
 
  private:
-  void plan_frames(const Grid& grid);
+  void plan_frames(const NodeConfig& config);
 
+  std::vector<Substation> substations_;
+  ConfigSubscription config_updates_;
   const HostClock& clock_;
   std::vector<std::optional<NodeId>> bridge_by_feeder_;
   std::map<NodeId, std::vector<FramePart>> frame_by_bridge_;

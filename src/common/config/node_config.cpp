@@ -15,14 +15,30 @@ Peer read_peer(const TomlTable& table) {
             .address = table.get_string("address"),
             .first_port = static_cast<std::uint16_t>(table.get_integer("first_port", {0, 65535}))};
   read_hex_field(table, "public_key", peer.public_key);
+  if (table.contains("alternate_public_key")) {
+    read_hex_field(table, "alternate_public_key", peer.alternate_public_key.emplace());
+  }
   return peer;
 }
 
 std::string format_peer(const Peer& peer) {
-  return fmt::format(
+  std::string text = fmt::format(
       "id = \"{}\"\npublic_key = \"{}\"\nhost_index = {}\naddress = \"{}\"\nfirst_port = {}\n",
       to_string(peer.id), encode_hex(peer.public_key), peer.host_index, peer.address,
       peer.first_port);
+  if (peer.alternate_public_key) {
+    text += format_string_field("alternate_public_key", encode_hex(*peer.alternate_public_key));
+  }
+  return text;
+}
+
+void read_secret_keys(const TomlTable& root, NodeConfig& config) {
+  config.keys.public_key = config.self.public_key;
+  read_hex_field(root, "secret_key", config.keys.secret_key);
+  if (config.self.alternate_public_key) {
+    config.alternate_keys = {*config.self.alternate_public_key};
+    read_hex_field(root, "alternate_secret_key", config.alternate_keys->secret_key);
+  }
 }
 
 void read_relay_fields(const TomlTable& root, NodeConfig& config) {
@@ -90,8 +106,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
       .accounts = read_accounts(root),
       .control_token = root.get_string("control_token", root.get_string("operator_token", "")),
   };
-  config.keys.public_key = config.self.public_key;
-  read_hex_field(root, "secret_key", config.keys.secret_key);
+  read_secret_keys(root, config);
   if (config.self.id.role == Role::relay) {
     read_relay_fields(root, config);
   }
@@ -103,9 +118,20 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   return config;
 }
 
-void save_node_config(const NodeConfig& config, const std::filesystem::path& path) {
+NodeConfig load_node_identity(const std::filesystem::path& path) {
+  const TomlTable root = load_private_config(path);
+  NodeConfig config{.self = read_peer(root)};
+  read_secret_keys(root, config);
+  return config;
+}
+
+std::string format_node_config(const NodeConfig& config, const std::filesystem::path& path) {
   std::string text = format_peer(config.self);
   text += format_string_field("secret_key", encode_hex(config.keys.secret_key));
+  if (config.alternate_keys) {
+    text +=
+        format_string_field("alternate_secret_key", encode_hex(config.alternate_keys->secret_key));
+  }
   text += fmt::format(
       "concentrator_count = {}\ncoordinator_count = {}\nstore_count = {}\nrelay_count = {}\n"
       "fault_injection = {}\n",
@@ -130,7 +156,11 @@ void save_node_config(const NodeConfig& config, const std::filesystem::path& pat
   for (const Peer& peer : config.peers) {
     text += "\n[[peer]]\n" + format_peer(peer);
   }
-  save_private_config(path, text);
+  return text;
+}
+
+void save_node_config(const NodeConfig& config, const std::filesystem::path& path) {
+  save_private_config(path, format_node_config(config, path));
 }
 
 }  // namespace zomara

@@ -21,6 +21,7 @@ struct Peer {
   std::string address;
   /// The first of the node's consecutive ports: one for a relay and `server_port_count` otherwise.
   std::uint16_t first_port = 0;
+  std::optional<PublicKey> alternate_public_key;  ///< See `NodeConfig::alternate_keys`.
 
   Endpoint get_endpoint(std::uint16_t port_offset = 0) const {
     return {address, static_cast<std::uint16_t>(first_port + port_offset)};
@@ -36,10 +37,14 @@ inline constexpr std::uint16_t http_port_offset = 2;     ///< TCP, coordinators 
 inline constexpr std::uint16_t phasor_port_offset = 3;   ///< TCP, concentrators (IEEE C37.118.2).
 inline constexpr std::uint16_t bus_port_offset = 4;      ///< UDP, the plant.
 
+class ConfigUpdates;
+
 /// The file nodes/ROLE-INDEX.toml, with the node's secrets. It is every daemon's only argument.
 struct NodeConfig {
   Peer self;
   KeyPair keys;
+  /// During a key rotation, the next or the previous keys. They are accepted, and not sent with.
+  std::optional<KeyPair> alternate_keys;
   /// A relay lists the concentrators, the coordinators and its host's bus node. Other nodes list
   /// every node, themselves too, but only concentrators and the plant list other hosts' relays.
   std::vector<Peer> peers;
@@ -68,6 +73,9 @@ struct NodeConfig {
   std::vector<Account> accounts;  ///< For coordinators.
   std::string control_token;      ///< For the plant.
 
+  /// Later versions of the file, for `ConfigSubscription`. Null unless the node is a daemon.
+  std::shared_ptr<ConfigUpdates> updates;
+
   /// What the node's listeners for clients use: no TLS on loopback.
   std::optional<TlsFiles> get_listener_tls() const {
     return self.get_endpoint().is_loopback() ? std::nullopt : tls;
@@ -76,6 +84,12 @@ struct NodeConfig {
 
 /// Throws `InputError` for a bad file, or for a secret that other users can read.
 NodeConfig load_node_config(const std::filesystem::path& path);
+
+/// Reads only `self`, `keys` and `alternate_keys`.
+NodeConfig load_node_identity(const std::filesystem::path& path);
+
+/// Returns the fields that `save_node_config` writes to `path`.
+std::string format_node_config(const NodeConfig& config, const std::filesystem::path& path);
 
 /// Writes `path` with mode 0600. Paths are stored relative to it, except `runtime_directory`.
 void save_node_config(const NodeConfig& config, const std::filesystem::path& path);

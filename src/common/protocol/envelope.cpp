@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include <sodium.h>
 
@@ -66,12 +67,41 @@ BootId generate_boot_id() {
 }
 
 Authenticator::Authenticator(NodeId self, const KeyPair& keys, Channel channel, GridTime start_time)
-    : self_(self), channel_(channel), start_time_(start_time), boot_id_(generate_boot_id()) {
-  crypto_sign_ed25519_sk_to_curve25519(exchange_secret_.data(), keys.secret_key.data());
-}
+    : self_(self),
+      channel_(channel),
+      start_time_(start_time),
+      boot_id_(generate_boot_id()),
+      keys_(keys) {}
 
 void Authenticator::add_peer(NodeId peer, const PublicKey& public_key) {
-  sessions_.add_value(peer).public_key = public_key;
+  sessions_.add_value(peer).keys = {.state = KeyState::pending, .public_key = public_key};
+}
+
+void Authenticator::replace_keys(const KeyPair& keys, const std::optional<KeyPair>& alternate_keys,
+                                 std::span<const PeerKeys> peers) {
+  NodeMap<Session> previous_sessions = std::exchange(sessions_, {});
+  for (const PeerKeys& peer : peers) {
+    const Session* existing = previous_sessions.find_value(peer.id);
+    const Session previous = existing != nullptr ? *existing : Session();
+    // A derivation takes two scalar multiplications, so unchanged pairs keep theirs.
+    const auto get_keys = [&](const KeyPair& own_keys, const PublicKey& peer_key) {
+      if (own_keys.public_key == keys_.public_key && peer_key == previous.keys.public_key) {
+        return previous.keys;
+      }
+      if (own_keys.public_key == alternate_keys_.public_key &&
+          peer_key == previous.alternate_keys.public_key) {
+        return previous.alternate_keys;
+      }
+      return SessionKeys{.state = KeyState::pending, .public_key = peer_key};
+    };
+    sessions_.add_value(peer.id) = {previous.send_sequence, get_keys(keys, peer.public_key),
+                                    previous.window,
+                                    alternate_keys && peer.alternate_public_key
+                                        ? get_keys(*alternate_keys, *peer.alternate_public_key)
+                                        : SessionKeys()};
+  }
+  keys_ = keys;
+  alternate_keys_ = alternate_keys.value_or(KeyPair());
 }
 
 bool Authenticator::seal_envelope(GridTime now, NodeId destination, std::string_view payload,
@@ -90,7 +120,7 @@ bool Authenticator::seal_envelope(GridTime now, NodeId destination, std::string_
   std::memcpy(datagram.data(), &header, sizeof header);
   std::ranges::copy(payload, datagram.data() + sizeof header);
   const std::size_t content_size = sizeof header + payload.size();
-  const Tag tag = compute_tag({datagram.data(), content_size}, session->send_key);
+  const Tag tag = compute_tag({datagram.data(), content_size}, session->keys.send_key);
   std::memcpy(datagram.data() + content_size, tag.data(), tag.size());
   return true;
 }
@@ -116,8 +146,13 @@ OpenedEnvelope Authenticator::open_envelope(GridTime now, std::string_view datag
   if (session == nullptr) {
     return {EnvelopeStatus::unknown_sender};
   }
-  const Tag expected_tag = compute_tag(content, session->receive_key);
-  if (crypto_verify_16(expected_tag.data(), get_bytes(datagram.substr(content.size()))) != 0) {
+  const auto has_valid_tag = [&](const SessionKeys& keys) {
+    return crypto_verify_16(compute_tag(content, keys.receive_key).data(),
+                            get_bytes(datagram.substr(content.size()))) == 0;
+  };
+  if (!has_valid_tag(session->keys) &&
+      !(derive_keys(sender, alternate_keys_, session->alternate_keys) &&
+        has_valid_tag(session->alternate_keys))) {
     return {EnvelopeStatus::forged};
   }
   if (channel_ != Channel::clock) {
@@ -134,22 +169,23 @@ OpenedEnvelope Authenticator::open_envelope(GridTime now, std::string_view datag
 
 Authenticator::Session* Authenticator::find_session(NodeId peer) {
   Session* session = sessions_.find_value(peer);
-  if (session == nullptr) {
-    return nullptr;
-  }
-  if (session->key_state == KeyState::pending) {
-    session->key_state = derive_keys(peer, *session) ? KeyState::derived : KeyState::invalid;
-  }
-  return session->key_state == KeyState::derived ? session : nullptr;
+  return session != nullptr && derive_keys(peer, keys_, session->keys) ? session : nullptr;
 }
 
-bool Authenticator::derive_keys(NodeId peer, Session& session) const {
+bool Authenticator::derive_keys(NodeId peer, const KeyPair& own_keys, SessionKeys& session) const {
+  if (session.state != KeyState::pending) {
+    return session.state == KeyState::derived;
+  }
+  std::array<std::uint8_t, crypto_scalarmult_SCALARBYTES> exchange_secret{};
   std::array<std::uint8_t, crypto_scalarmult_BYTES> exchange_key{};
   SharedSecret secret{};
+  crypto_sign_ed25519_sk_to_curve25519(exchange_secret.data(), own_keys.secret_key.data());
   if (crypto_sign_ed25519_pk_to_curve25519(exchange_key.data(), session.public_key.data()) != 0 ||
-      crypto_scalarmult(secret.data(), exchange_secret_.data(), exchange_key.data()) != 0) {
+      crypto_scalarmult(secret.data(), exchange_secret.data(), exchange_key.data()) != 0) {
+    session.state = KeyState::invalid;
     return false;
   }
+  session.state = KeyState::derived;
   session.send_key = derive_directed_key(secret, channel_, self_, peer);
   session.receive_key = derive_directed_key(secret, channel_, peer, self_);
   return true;

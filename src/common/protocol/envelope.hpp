@@ -58,6 +58,12 @@ std::optional<Role> get_claimed_role(std::string_view datagram);
 /// Reads the operating system's random source.
 BootId generate_boot_id();
 
+struct PeerKeys {
+  NodeId id;
+  PublicKey public_key{};
+  std::optional<PublicKey> alternate_public_key;
+};
+
 /// Authenticates one node's datagrams on one channel; see docs/security.md. Not thread-safe.
 class Authenticator {
  public:
@@ -67,6 +73,11 @@ class Authenticator {
   void set_start_time(GridTime start_time) { start_time_ = start_time; }
 
   void add_peer(NodeId peer, const PublicKey& public_key);
+
+  /// Replaces every key and peer. A peer that remains keeps its sequence numbers. A datagram is
+  /// sent under both nodes' keys, and is also accepted under both nodes' alternate keys.
+  void replace_keys(const KeyPair& keys, const std::optional<KeyPair>& alternate_keys,
+                    std::span<const PeerKeys> peers);
 
   /// Fills `datagram`, whose size is `payload.size() + envelope_overhead`. Returns false if
   /// `destination` is not a peer with a valid key.
@@ -79,25 +90,32 @@ class Authenticator {
   using MacKey = std::array<std::uint8_t, 16>;
   enum class KeyState : std::uint8_t { pending, derived, invalid };
 
-  struct Session {
-    KeyState key_state = KeyState::pending;
+  struct SessionKeys {
+    KeyState state = KeyState::invalid;
     MacKey send_key{};
     MacKey receive_key{};
-    std::uint64_t send_sequence = 0;
-    ReplayWindow window;
     PublicKey public_key{};
+  };
+
+  struct Session {
+    std::uint64_t send_sequence = 0;
+    SessionKeys keys;
+    ReplayWindow window;
+    SessionKeys alternate_keys;
   };
 
   /// Derives the session's keys on first use. Returns null for an unknown peer or an invalid key.
   Session* find_session(NodeId peer);
-  bool derive_keys(NodeId peer, Session& session) const;
+  /// Does nothing unless `session` is pending. Returns true if its keys are valid.
+  bool derive_keys(NodeId peer, const KeyPair& own_keys, SessionKeys& session) const;
 
   NodeId self_;
   Channel channel_;
   GridTime start_time_;
   BootId boot_id_;
-  std::array<std::uint8_t, 32> exchange_secret_{};
   NodeMap<Session> sessions_;
+  KeyPair keys_;
+  KeyPair alternate_keys_;
 };
 
 }  // namespace zomara

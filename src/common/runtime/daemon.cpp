@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/core/error.hpp"
+#include "common/runtime/config_reloader.hpp"
 #include "common/transport/scheduling.hpp"
 #include "common/transport/wait.hpp"
 
@@ -77,13 +78,12 @@ int run_daemon(int argc, char** argv, Role role,
   configure_logging(std::string(to_string(role)));
   try {
     install_signal_handlers();
-    const NodeConfig config = load_node_config(argument);
-    if (config.self.id.role != role) {
-      throw InputError("{}: the node is {}, expected a {}", argument, to_string(config.self.id),
-                       to_string(role));
-    }
-    configure_logging(to_string(config.self.id));
+    const ConfigReloader reloader(argument, role);
+    const NodeConfig& config = reloader.get_config();
     set_thread_priority(get_priority(role));
+    if (role != Role::relay && role != Role::coordinator) {
+      announce_ready();  // Those two do so once they have the committed table.
+    }
     serve(config);
     return 0;
   } catch (const InputError& error) {

@@ -21,10 +21,14 @@ constexpr Duration stop_poll_period = 50ms;
 
 Gateway::Gateway(const NodeConfig& config, Channel channel)
     : channel_(channel),
+      config_updates_(config),
       socket_(config.self.id, get_gateway_endpoint(config.self, channel),
               list_gateway_routes(config, channel), {}, counters_) {}
 
 bool Gateway::forward_datagrams() {
+  if (const auto config = config_updates_.take_update()) {
+    socket_.set_routes(list_gateway_routes(*config, channel_));
+  }
   bool has_more = true;
   for (int batch = 0; has_more && batch < max_batches_per_flush; ++batch) {
     has_more = socket_.receive_envelopes([this](NodeId destination, std::string_view envelope) {

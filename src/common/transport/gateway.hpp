@@ -3,6 +3,7 @@
 #include <stop_token>
 #include <thread>
 
+#include "common/config/config_updates.hpp"
 #include "common/transport/routed_socket.hpp"
 
 namespace zomara {
@@ -25,6 +26,7 @@ class Gateway {
 
  private:
   Channel channel_;
+  ConfigSubscription config_updates_;
   ChannelCounters counters_;
   RoutedSocket socket_;
 };

@@ -7,6 +7,13 @@ namespace zomara {
 RoutedSocket::RoutedSocket(NodeId self, const Endpoint& endpoint, std::span<const NodeRoute> routes,
                            const SocketOptions& options, ChannelCounters& counters)
     : self_(self), counters_(counters), socket_(endpoint, options, counters) {
+  set_routes(routes);
+}
+
+void RoutedSocket::set_routes(std::span<const NodeRoute> routes) {
+  flush_envelopes();
+  next_hops_ = {};
+  bundles_.clear();
   for (const NodeRoute& route : routes) {
     add_route(route);
   }

@@ -20,6 +20,8 @@ class RoutedSocket {
 
   int get_descriptor() const { return socket_.get_descriptor(); }
 
+  void set_routes(std::span<const NodeRoute> routes);
+
   /// The envelope leaves no later than the next `flush_envelopes`. One whose `destination` has no
   /// route counts as a failed send.
   void queue_envelope(NodeId destination, std::string_view envelope);

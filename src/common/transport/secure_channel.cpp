@@ -10,21 +10,36 @@ namespace zomara {
 SecureChannel::SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
                              const SocketOptions& options)
     : self_(config.self.id),
-      is_wide_area_(is_wide_area(channel)),
+      channel_(channel),
+      config_updates_(config),
       authenticator_(self_, config.keys, channel, start_time),
       conditions_(config),
       inbound_link_(to_index(generate_boot_id()), counters_.overflowed),
       outbound_link_(to_index(generate_boot_id()), counters_.overflowed),
       socket_(self_, get_channel_endpoint(config.self, channel), list_node_routes(config, channel),
               options, counters_) {
+  set_keys(config);
+}
+
+void SecureChannel::set_keys(const NodeConfig& config) {
+  std::vector<PeerKeys> peers;
   for (const Peer& peer : config.peers) {
-    if (uses_channel(peer.id.role, channel)) {
-      authenticator_.add_peer(peer.id, peer.public_key);
+    if (uses_channel(peer.id.role, channel_)) {
+      peers.push_back({peer.id, peer.public_key, peer.alternate_public_key});
     }
+  }
+  authenticator_.replace_keys(config.keys, config.alternate_keys, peers);
+}
+
+void SecureChannel::apply_config_update() {
+  if (const auto config = config_updates_.take_update()) {
+    set_keys(*config);
+    socket_.set_routes(list_node_routes(*config, channel_));
   }
 }
 
 void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view payload) {
+  apply_config_update();
   std::array<char, max_datagram_size> buffer;
   const std::size_t size = payload.size() + envelope_overhead;
   if (payload.size() > max_message_size ||
@@ -52,6 +67,7 @@ void SecureChannel::flush_payloads(Now now) {
 }
 
 bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
+  apply_config_update();
   const Impairment impairment = get_relay_impairment();
   const bool is_impaired = impairment != Impairment{};
   const auto handle_datagram = [&](NodeId /*destination*/, std::string_view datagram) {
@@ -73,7 +89,7 @@ MonotonicTime SecureChannel::get_next_release_time() const {
 }
 
 Isolation SecureChannel::get_isolation() const {
-  return is_wide_area_ ? conditions_.get_isolation(self_) : Isolation{};
+  return is_wide_area(channel_) ? conditions_.get_isolation(self_) : Isolation{};
 }
 
 Impairment SecureChannel::get_relay_impairment() const {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string_view>
 
-#include "common/config/node_config.hpp"
+#include "common/config/config_updates.hpp"
 #include "common/protocol/envelope.hpp"
 #include "common/transport/counters.hpp"
 #include "common/transport/impaired_link.hpp"
@@ -44,12 +44,15 @@ class SecureChannel {
   const ChannelCounters& get_counters() const { return counters_; }
 
  private:
+  void set_keys(const NodeConfig& config);
+  void apply_config_update();
   Isolation get_isolation() const;
   Impairment get_relay_impairment() const;
   void deliver_datagram(Now now, std::string_view datagram, const Handler& handle_payload);
 
   NodeId self_;
-  bool is_wide_area_;
+  Channel channel_;
+  ConfigSubscription config_updates_;
   ChannelCounters counters_;
   Authenticator authenticator_;
   LinkConditions conditions_;

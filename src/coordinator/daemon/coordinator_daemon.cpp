@@ -8,6 +8,7 @@
 #include "common/config/client_config.hpp"
 #include "common/http/server.hpp"
 #include "common/input/grid_files.hpp"
+#include "common/runtime/config_reloader.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/runtime/worker_thread.hpp"
@@ -40,8 +41,9 @@ CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& 
           .grid = &grid,
           .options = config.options,
           .server_counts = config.server_counts,
-          .sign = [&config](SignatureKind kind, std::string_view payload) {
-            return sign_payload(kind, payload, config.keys);
+          .sign = [current = CurrentConfig(config)](SignatureKind kind,
+                                                    std::string_view payload) mutable {
+            return sign_payload(kind, payload, current.get_config().keys);
           }};
 }
 
@@ -110,6 +112,10 @@ class CoordinatorDaemon {
       const CoordinatorStatus status = coordinator_.get_status(now);
       forwarder_.set_leader(now.monotonic,
                             status.is_synchronized ? status.leader_index : std::nullopt);
+      if (status.is_synchronized && status.leader_index &&
+          coordinator_.get_fleet().is_current(now.grid)) {
+        announce_ready();
+      }
     }
     perform_output();
     return has_more;
@@ -126,6 +132,9 @@ class CoordinatorDaemon {
     std::optional<QueuedRequest> queued = requests_.take_item();
     if (!queued) {
       return false;
+    }
+    if (const auto config = config_updates_.take_update()) {
+      api_.set_accounts(config->accounts);
     }
     api_.handle_request(clock_.get_now(), ++request_count_, queued->request, output_, api_output_);
     open_requests_.emplace(request_count_, std::move(*queued));
@@ -187,6 +196,7 @@ class CoordinatorDaemon {
   CoordinatorOutput output_;
   PeriodicTimer timer_{Coordinator::timer_period};
   ApiService api_;
+  ConfigSubscription config_updates_{config_};
   ApiOutput api_output_;
   std::uint64_t request_count_ = 0;
   std::map<std::uint64_t, QueuedRequest> open_requests_;

@@ -6,6 +6,7 @@
 
 #include "common/bus/subscriber.hpp"
 #include "common/protocol/routing.hpp"
+#include "common/runtime/config_reloader.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
 #include "common/runtime/periodic_timer.hpp"
@@ -15,7 +16,6 @@
 #include "relay/daemon/input_waiter.hpp"
 #include "relay/daemon/overload_control.hpp"
 #include "relay/daemon/report_sender.hpp"
-#include "relay/daemon/resident_memory.hpp"
 #include "relay/estimation/response_model.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
@@ -23,7 +23,6 @@
 namespace zomara {
 namespace {
 
-constexpr std::size_t resident_heap_size = 384 << 10;
 constexpr Duration disk_load_timeout = 1s;
 constexpr SocketOptions socket_options{.receive_batch_size = 8};
 /// A flood of datagrams delays a sample by at most this many batches.
@@ -46,11 +45,16 @@ RelayConfig make_relay_config(const NodeConfig& config) {
 
 RelayServices make_relay_services(const NodeConfig& config) {
   RelayServices services;
-  services.verify_signature = [&config](SignatureKind kind, std::string_view payload,
-                                        std::string_view signature, std::uint32_t index) {
-    const auto peer = std::ranges::find(config.peers, NodeId{Role::coordinator, index}, &Peer::id);
-    return peer != config.peers.end() &&
-           verify_signature(kind, payload, signature, peer->public_key);
+  services.verify_signature = [current = CurrentConfig(config)](
+                                  SignatureKind kind, std::string_view payload,
+                                  std::string_view signature, std::uint32_t index) mutable {
+    const std::vector<Peer>& peers = current.get_config().peers;
+    const auto peer = std::ranges::find(peers, NodeId{Role::coordinator, index}, &Peer::id);
+    const auto is_signed_by = [&](const std::optional<PublicKey>& key) {
+      return key && verify_signature(kind, payload, signature, *key);
+    };
+    return peer != peers.end() &&
+           (is_signed_by(peer->public_key) || is_signed_by(peer->alternate_public_key));
   };
   services.parse_model = [](const std::string& /*hash*/, std::string_view content) {
     std::string error;
@@ -180,6 +184,10 @@ class RelayDaemon {
     if (output_.report && overload_.should_report(output_.report->report.sample_time)) {
       reports_.queue_report(*output_.report);
     }
+    if (output_.report &&
+        (output_.report->report.is_adaptive || config_.options.scheme == Scheme::fixed_stages)) {
+      announce_ready();
+    }
     if (output_.write) {
       disk_.start_write(std::move(*output_.write));
     }
@@ -217,7 +225,6 @@ class RelayDaemon {
 }  // namespace
 
 void serve_relay(const NodeConfig& config) {
-  make_memory_resident(resident_heap_size);
   const HostClock clock(config.runtime_directory);
   if (wait_for_sample_clock(clock)) {
     RelayDaemon(config, clock).run_loop();

@@ -11,8 +11,9 @@ namespace zomara {
 void make_memory_resident(std::size_t heap_size) {
   mallopt(M_TRIM_THRESHOLD, -1);
   mallopt(M_MMAP_MAX, 0);
-  // The first thread to start, the disk's, gets its own arena. Later ones share the resident heap.
-  mallopt(M_ARENA_MAX, 2);
+  // The first two threads to start, which read the disk, get their own arenas. Later ones share the
+  // resident heap.
+  mallopt(M_ARENA_MAX, 3);
   const auto reserve = std::make_unique_for_overwrite<char[]>(heap_size);
   explicit_bzero(reserve.get(), heap_size);
   mlockall(MCL_CURRENT);

@@ -54,6 +54,35 @@ TEST_F(EnvelopeTest, DeliversSenderAndPayloadOnce) {
   EXPECT_EQ(get_status(datagram), EnvelopeStatus::replayed);
 }
 
+TEST_F(EnvelopeTest, NodesOneRotationStepApartCommunicateAndOldKeysAreRevoked) {
+  const auto set_step = [](Authenticator& node, std::uint8_t seed, NodeId peer,
+                           std::uint8_t peer_seed, int step) {
+    const auto generation = static_cast<std::uint8_t>(step / 2);
+    const auto other_generation = static_cast<std::uint8_t>(1 - generation);
+    PeerKeys peer_keys{peer, derive_key_pair({peer_seed, generation}).public_key};
+    std::optional<KeyPair> alternate_keys;
+    if (step % 3 != 0) {
+      alternate_keys = derive_key_pair({seed, other_generation});
+      peer_keys.alternate_public_key = derive_key_pair({peer_seed, other_generation}).public_key;
+    }
+    node.replace_keys(derive_key_pair({seed, generation}), alternate_keys, {&peer_keys, 1});
+  };
+  for (int sender_step = 0; sender_step <= 3; ++sender_step) {
+    for (int receiver_step = 0; receiver_step <= 3; ++receiver_step) {
+      set_step(sender, 1, receiver_id, 2, sender_step);
+      set_step(receiver, 2, sender_id, 1, receiver_step);
+      const bool has_key = receiver_step != (sender_step < 2 ? 3 : 0);
+      const std::string datagram = seal_payload();
+      EXPECT_EQ(get_status(datagram), has_key ? EnvelopeStatus::accepted : EnvelopeStatus::forged)
+          << sender_step << " to " << receiver_step;
+      set_step(receiver, 2, sender_id, 1, receiver_step);
+      EXPECT_NE(get_status(datagram), EnvelopeStatus::accepted);
+    }
+  }
+  receiver.replace_keys(receiver_keys, std::nullopt, {});
+  EXPECT_EQ(get_status(seal_payload()), EnvelopeStatus::unknown_sender);
+}
+
 TEST_F(EnvelopeTest, RejectsEveryFlippedBitWithoutChangingState) {
   const std::string datagram = seal_payload();
   for (std::size_t bit = 0; bit < datagram.size() * 8; ++bit) {

@@ -31,6 +31,22 @@ TEST_F(ChannelTest, DeliversBurstsInOrderWithEveryOffloadSetting) {
   }
 }
 
+TEST_F(ChannelTest, OpenChannelAddsAPeerFromAnUpdate) {
+  NodeConfig config = nodes.make_config(concentrator_id);
+  config.peers.clear();
+  config.updates = std::make_shared<ConfigUpdates>();
+  SecureChannel concentrator(config, Channel::control, now.grid);
+  SecureChannel relay = open_channel(relay_id);
+  send_payload(relay, concentrator_id, "early");
+  EXPECT_THAT(receive_all(concentrator), IsEmpty());
+
+  config.updates->publish_config(nodes.make_config(concentrator_id));
+  send_payload(relay, concentrator_id, "request");
+  EXPECT_THAT(receive_all(concentrator), ElementsAre("request"));
+  send_payload(concentrator, relay_id, "reply");
+  EXPECT_THAT(receive_all(relay), ElementsAre("reply"));
+}
+
 TEST_F(ChannelTest, CountsAndDropsEachKindOfBadDatagram) {
   const NodeConfig relay = nodes.make_config(relay_id);
   const NodeConfig concentrator = nodes.make_config(concentrator_id);
