@@ -40,8 +40,7 @@ void sign_table(benchmark::State& state) {
   Outbox outbox;
   for ([[maybe_unused]] const auto iteration : state) {
     outbox.clear();
-    send_table(config, leader.get_state().tables, leader.get_state().settings,
-               leader.get_fleet().get_feeders(), *models, outbox);
+    send_table(config, leader.get_state(), leader.get_fleet().get_feeders(), *models, outbox);
   }
   for (const auto& [destination, message] : outbox) {
     state.counters["slice_bytes"] += destination.index == 0 ? message->ByteSizeLong() : 0;

@@ -18,19 +18,21 @@ struct Reading {
   float frequency_hz;
   float voltage_pu;
   float load_mw;
-  /// Twice the operation count, plus 1 if open, plus `unsaved_counter_flag` if it applies.
+  /// Twice the operation count, plus 1 if open, plus the flags below.
   std::uint32_t breaker;
 };
 
 /// See `Sample::unsaved_counters`.
 inline constexpr std::uint32_t unsaved_counter_flag = 1U << 31;
+/// See `Sample::unknown_breakers`.
+inline constexpr std::uint32_t unknown_breaker_flag = 1U << 30;
 
 constexpr std::uint32_t pack_breaker(BreakerState state) {
   return state.operation_count << 1 | static_cast<std::uint32_t>(state.is_open);
 }
 
 constexpr BreakerState unpack_breaker(std::uint32_t bits) {
-  return {(bits & ~unsaved_counter_flag) >> 1, (bits & 1) != 0};
+  return {(bits & ~(unsaved_counter_flag | unknown_breaker_flag)) >> 1, (bits & 1) != 0};
 }
 
 struct FrameHeader {

@@ -5,6 +5,20 @@
 #include "common/bus/layout.hpp"
 
 namespace zomara {
+namespace {
+
+/// Returns the newest reading up to `time`. A neighbour on a slower stream must not delay a relay.
+std::optional<Reading> find_recent_reading(const BusLayout& layout, FeederId feeder,
+                                           GridTime time) {
+  for (int age = 0; age <= BusSubscriber::max_backlog_count; ++age) {
+    if (const auto reading = layout.read_reading(feeder, time - age * sample_period)) {
+      return reading;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 static_assert(BusSubscriber::max_backlog_count < BusLayout::ring_size);
 
@@ -40,12 +54,14 @@ std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
   }
   Sample sample{time, own->frequency_hz, own->voltage_pu, own->load_mw, breakers_};
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
-    const std::optional<Reading> reading = layout_->read_reading(substation_feeders_[index], time);
+    const auto reading = find_recent_reading(*layout_, substation_feeders_[index], time);
     if (!reading) {
       return std::nullopt;
     }
     breakers_[index] = unpack_breaker(reading->breaker);
     sample.unsaved_counters |= std::uint64_t{(reading->breaker & unsaved_counter_flag) != 0}
+                               << index;
+    sample.unknown_breakers |= std::uint64_t{(reading->breaker & unknown_breaker_flag) != 0}
                                << index;
   }
   return sample;
@@ -73,7 +89,12 @@ std::uint32_t BusSubscriber::defer_samples(GridTime due_time) {
 
 Duration BusSubscriber::get_lag(MonotonicTime now) const {
   const GridTime due_time = std::max(due_time_, last_read_time_ + sample_period);
-  const Duration backlog = to_grid_time(layout_->newest_sample_ns) - due_time;
+  Duration backlog = to_grid_time(layout_->newest_sample_ns) - due_time;
+  // A sample that only a faster stream has delivered is not waiting for this relay.
+  while (backlog >= 0s && backlog <= max_backlog_count * sample_period &&
+         !layout_->read_reading(feeder_, due_time + backlog)) {
+    backlog -= sample_period;
+  }
   if (backlog < 0s || last_read_time_ == GridTime{}) {
     return {};
   }

@@ -23,6 +23,9 @@ struct SystemOptions {
   double steady_minimum_hz = 49.8;
   double steady_maximum_hz = 50.2;
 
+  /// A feeder is in shadow mode until an operator arms it. Always set with real devices.
+  bool start_in_shadow = false;
+
   /// The loss that lowers voltage by 0.03 pu and shifts phase by 5 degrees at the most affected
   /// bus.
   double step_reference_mw = 170;
@@ -55,6 +58,7 @@ void visit_options(Options& options, Visitor&& visit) {
   visit("maximum_hz", options.maximum_hz);
   visit("steady_minimum_hz", options.steady_minimum_hz);
   visit("steady_maximum_hz", options.steady_maximum_hz);
+  visit("start_in_shadow", options.start_in_shadow);
   visit("step_reference_mw", options.step_reference_mw);
   visit("use_line_data", options.use_line_data);
   visit("use_notices", options.use_notices);

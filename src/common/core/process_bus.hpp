@@ -26,6 +26,8 @@ struct Sample {
   std::span<const BreakerState> breakers;
   /// Bit i is set while a power loss could still roll back the counter of `breakers[i]`.
   std::uint64_t unsaved_counters = 0;
+  /// Bit i is set while `breakers[i]` is not a current reading, as when its device is unreachable.
+  std::uint64_t unknown_breakers = 0;
 };
 
 enum class BreakerOperation : std::uint8_t { open, close };

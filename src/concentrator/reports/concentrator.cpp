@@ -112,6 +112,12 @@ class Concentrator::Implementation {
         return shard_.add_status(now.grid, sender, message.relay_status());
       case wire::Message::kLogAppend:
         return log_.add_records(now.grid, sender, message.log_append(), outbox);
+      case wire::Message::kShadowTrip:
+        if (message.shadow_trip().feeder() != to_index(sender)) {
+          return false;
+        }
+        send_to_each(coordinators_, std::make_shared<wire::Message>(message), outbox);
+        return true;
       case wire::Message::kModelRequest:
         models_.add_request(sender, message.model_request());
         return true;

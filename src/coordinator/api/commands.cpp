@@ -114,6 +114,29 @@ OperatorCommand parse_field_check(const ApiRequest& request) {
                               .note = body.take_text("note", max_note_size).value_or("")});
 }
 
+OperatorCommand parse_shadow_mode(const ApiRequest& request) {
+  RequestBody body(request);
+  ShadowCommand command{take_selection(body), *body.take_boolean(body.require_key("is_shadowed"))};
+  const bool is_whole_fleet = body.take_boolean("is_whole_fleet").value_or(false);
+  if (is_whole_fleet != command.feeders.empty()) {
+    throw InputError("the body needs either feeders or is_whole_fleet = true");
+  }
+  for (std::size_t index = 0; is_whole_fleet && index < request.grid.feeders.size(); ++index) {
+    command.feeders.push_back(to_id<FeederId>(index));
+  }
+  return finish_command(body, std::move(command));
+}
+
+OperatorCommand parse_line_marks(const ApiRequest& request) {
+  RequestBody body(request);
+  LineCommand command{*body.take_lines(body.require_key("lines"), request.grid),
+                      *body.take_boolean(body.require_key("is_out_of_service"))};
+  if (command.lines.empty()) {
+    throw InputError("lines must name at least one line");
+  }
+  return finish_command(body, std::move(command));
+}
+
 HttpResponse make_command_response(const CommandResult& result, const Coordinator& coordinator,
                                    Now now) {
   if (result.status == CommandStatus::not_leader) {

@@ -36,6 +36,7 @@ Json encode_table(const stored::TableRecord& record, GridTime now) {
           {"silent_count", record.silent_count()},
           {"load_mw", round_value(header.load_mw())},
           {"sheddable_mw", round_value(order.sheddable_mw())},
+          {"shadowed_mw", round_value(order.shadowed_mw())},
           {"kinetic_energy_mw_s", round_value(header.kinetic_energy_mw_s())},
           {"inertia_factor", round_value(header.inertia_factor())}};
 }

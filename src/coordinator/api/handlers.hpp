@@ -45,6 +45,14 @@ HttpResponse get_restore(const ApiRequest& request);
 HttpResponse list_tags(const ApiRequest& request);
 HttpResponse list_field_checks(const ApiRequest& request);
 
+// shadow_handlers.cpp
+HttpResponse get_shadow_mode(const ApiRequest& request);
+HttpResponse list_shadow_trips(const ApiRequest& request);
+
+// scada_handlers.cpp
+HttpResponse list_lines(const ApiRequest& request);
+wire::UnitTelemetry parse_telemetry(const ApiRequest& request);
+
 // metrics.cpp
 HttpResponse get_metrics(const ApiRequest& request);
 
@@ -57,6 +65,8 @@ OperatorCommand parse_trim(const ApiRequest& request);
 OperatorCommand parse_abort(const ApiRequest& request);
 OperatorCommand parse_tags(const ApiRequest& request);
 OperatorCommand parse_field_check(const ApiRequest& request);
+OperatorCommand parse_shadow_mode(const ApiRequest& request);
+OperatorCommand parse_line_marks(const ApiRequest& request);
 SettingsChange parse_preview(const ApiRequest& request);
 HttpResponse make_command_response(const CommandResult& result, const Coordinator& coordinator,
                                    Now now);

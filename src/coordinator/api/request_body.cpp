@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <map>
 #include <set>
 
 #include "common/core/error.hpp"
@@ -9,14 +10,22 @@
 namespace zomara::api {
 namespace {
 
-Json parse_flat_object(std::string_view text) {
-  std::set<std::string> keys;
+Json parse_flat_object(std::string_view text, bool has_object_arrays) {
+  constexpr int element_depth = 2;
+  constexpr int max_object_count = 1'000;
+  int object_count = 0;
+  std::map<int, std::set<std::string>> keys;  // By depth.
   const auto validate_event = [&](int depth, Json::parse_event_t event, const Json& value) {
-    if ((event == Json::parse_event_t::object_start && depth > 0) ||
-        (event == Json::parse_event_t::array_start && depth > 1)) {
+    if (event == Json::parse_event_t::object_start && depth == element_depth && has_object_arrays) {
+      keys.erase(depth + 1);
+      if (++object_count > max_object_count) {
+        throw InputError("the body has more than {} objects", max_object_count);
+      }
+    } else if ((event == Json::parse_event_t::object_start && depth > 0) ||
+               (event == Json::parse_event_t::array_start && depth > 1)) {
       throw InputError("the body is nested too deeply; values are scalars or arrays of scalars");
     }
-    if (event == Json::parse_event_t::key && !keys.insert(value.get<std::string>()).second) {
+    if (event == Json::parse_event_t::key && !keys[depth].insert(value.get<std::string>()).second) {
       throw InputError("key {} is repeated", value.dump());
     }
     return true;
@@ -35,8 +44,9 @@ Json parse_flat_object(std::string_view text) {
 
 }  // namespace
 
-RequestBody::RequestBody(const ApiRequest& request)
-    : feeder_names_(request.feeder_names), object_(parse_flat_object(request.body)) {}
+RequestBody::RequestBody(const ApiRequest& request, bool has_object_arrays)
+    : feeder_names_(request.feeder_names),
+      object_(parse_flat_object(request.body, has_object_arrays)) {}
 
 std::optional<Json> RequestBody::take_value(const std::string& key, std::string_view type_name) {
   const auto entry = object_.find(key);
@@ -98,6 +108,38 @@ std::optional<std::vector<FeederId>> RequestBody::take_feeders(const std::string
     feeders.insert(feeder_names_.get_feeder(name.get<std::string>()));
   }
   return std::vector(feeders.begin(), feeders.end());
+}
+
+std::optional<std::vector<std::uint32_t>> RequestBody::take_lines(const std::string& key,
+                                                                  const Grid& grid) {
+  const std::optional<Json> names = take_value(key, "array");
+  if (!names) {
+    return std::nullopt;
+  }
+  std::set<std::uint32_t> lines;
+  for (const Json& name : std::set<Json>(names->begin(), names->end())) {
+    const auto line =
+        find_by_name<std::uint32_t>(grid.lines, name.is_string() ? name.get<std::string>() : "");
+    if (!line) {
+      throw InputError("{} must contain names from lines.csv, got {}", key, name.dump());
+    }
+    lines.insert(*line);
+  }
+  return std::vector(lines.begin(), lines.end());
+}
+
+std::vector<RequestBody> RequestBody::take_objects(const std::string& key) {
+  Json objects = take_value(key, "array").value_or(Json::array());
+  RequestBody body = *this;
+  std::vector<RequestBody> bodies;
+  for (Json& object : objects) {
+    if (!object.is_object()) {
+      throw InputError("{} must contain objects, got {}", key, object.dump());
+    }
+    body.object_ = std::move(object);
+    bodies.push_back(body);
+  }
+  return bodies;
 }
 
 std::string RequestBody::require_key(const std::string& key) const {

@@ -12,7 +12,8 @@ namespace zomara::api {
 /// null as an error, never as absent. Every failure is an `InputError` that names the key.
 class RequestBody {
  public:
-  explicit RequestBody(const ApiRequest& request);
+  /// With `has_object_arrays`, an array may also hold objects of scalars.
+  explicit RequestBody(const ApiRequest& request, bool has_object_arrays = false);
 
   std::optional<double> take_number(const std::string& key);
   /// Parses seconds on the sample clock.
@@ -22,6 +23,10 @@ class RequestBody {
   std::optional<std::string> take_text(const std::string& key, std::size_t max_size);
   /// Returns each feeder once, in ascending order.
   std::optional<std::vector<FeederId>> take_feeders(const std::string& key);
+  /// Returns the index of each line once, in ascending order.
+  std::optional<std::vector<std::uint32_t>> take_lines(const std::string& key, const Grid& grid);
+  /// Returns one body for each object of an array; none if `key` is absent.
+  std::vector<RequestBody> take_objects(const std::string& key);
 
   /// Throws unless the body has `key`, and returns `key`.
   std::string require_key(const std::string& key) const;

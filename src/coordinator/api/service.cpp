@@ -116,6 +116,14 @@ void ApiService::serve_deferred_reads(Now now, ApiOutput& output) {
 void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output,
                                   ApiOutput& output) {
   serve_deferred_reads(now, output);
+  if (const auto pending = std::exchange(pending_telemetry_, {})) {
+    const bool is_valid = coordinator_.handle_telemetry(now, pending->second, coordinator_output);
+    send_response(pending->first,
+                  is_valid ? api::make_json_response({{"accepted", true}})
+                           : api::make_error_response(400, "invalid_request",
+                                                      "The telemetry has an invalid value."),
+                  output);
+  }
   for (PendingCommand& pending : pending_commands_) {
     if (pending.command && can_submit(pending)) {
       coordinator_.handle_command(now, *std::exchange(pending.command, {}), coordinator_output);
@@ -170,6 +178,10 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
                             .body = request.body};
     if (route.handle_read) {
       return serve_read(route, routed);
+    }
+    if (route.parse_telemetry) {
+      pending_telemetry_ = {id, route.parse_telemetry(routed)};
+      return std::nullopt;
     }
     if (pending_commands_.size() >= max_pending_command_count) {
       throw ApiError(429, "rate_limited",

@@ -69,6 +69,8 @@ class ApiService {
   FeederNames feeder_names_;
   std::vector<Route> routes_;
   std::vector<PendingCommand> pending_commands_;
+  std::optional<std::pair<std::uint64_t, wire::UnitTelemetry>>
+      pending_telemetry_;  ///< With its id.
   std::deque<DeferredRead> deferred_reads_;
   std::map<int, std::uint64_t> response_counts_;
   MonotonicTime read_budget_time_;  ///< When past reads will have been paid for at the rate limit.

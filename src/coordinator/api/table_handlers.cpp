@@ -79,6 +79,7 @@ Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::si
   row["table_age_s"] = encode_if(has_table, round_value(to_seconds(status.table_age)));
   row["is_sheddable"] = feeder.is_sheddable;
   row["is_protected"] = overrides.is_protected();
+  row["is_shadowed"] = ranking[index].shadow_state.has_value();
   row["inhibited_until_s"] = encode_inhibit(overrides, now);
   row["is_tagged"] = find_tag(request.coordinator.get_switching_state(), id) != nullptr;
   return row;

@@ -7,6 +7,7 @@
 #include "coordinator/node/capacity.hpp"
 #include "coordinator/node/coverage.hpp"
 #include "coordinator/node/last_known_positions.hpp"
+#include "coordinator/tables/shadow_settings.hpp"
 
 namespace zomara {
 namespace {
@@ -137,6 +138,15 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
   }
 }
 
+void add_shadow_alarm(GridTime now, const TableArchive& tables, std::vector<Alarm>& alarms) {
+  if (const std::vector<FeederId> feeders = list_shadowed_feeders(tables, now); !feeders.empty()) {
+    alarms.push_back(
+        {"shadow_mode", advisory,
+         fmt::format("Feeders in shadow mode, which cannot be shed: {}.", feeders.size()),
+         feeders});
+  }
+}
+
 void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
   const auto add_alarm = [&](Alarm alarm, auto has_condition) {
     for (std::size_t index = 0; index < node.fleet.get_feeders().size(); ++index) {
@@ -193,6 +203,8 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   if (node.fleet.is_current(now.grid)) {
     add_feeder_alarms(now.grid, node, alarms);
   }
+  add_shadow_alarm(now.grid, node.get_state().tables, alarms);
+  node.devices.add_alarms(now.grid, alarms);
   add_server_alarms(now, node, alarms);
   add_content_alarms(node.get_state(), alarms);
   return alarms;

@@ -40,11 +40,25 @@ struct TrimCommand {
   GridTime before;
 };
 
+/// Puts feeders in shadow mode, or arms them.
+struct ShadowCommand {
+  std::vector<FeederId> feeders;
+  bool is_shadowed = true;
+};
+
+/// Marks lines out of service, or removes the mark.
+struct LineCommand {
+  std::vector<std::uint32_t> lines;  ///< Indexes of `Grid::lines`, ascending.
+  bool is_out_of_service = true;
+};
+
 struct OperatorCommand {
   /// Chosen by the client. Repeating a request id returns the first outcome and changes nothing.
   std::string request_id;
   std::string operator_name;
-  std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand, TrimCommand> action;
+  std::variant<SettingsChange, AlarmAcknowledgement, SwitchingCommand, TrimCommand, ShadowCommand,
+               LineCommand>
+      action;
   /// When the client first sent it. Without one, it counts as issued when it is executed.
   std::optional<GridTime> issue_time;
 };

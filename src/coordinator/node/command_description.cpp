@@ -4,6 +4,7 @@
 
 #include "common/core/time_format.hpp"
 #include "common/protocol/keys.hpp"
+#include "coordinator/tables/line_status.hpp"
 
 namespace zomara {
 namespace {
@@ -38,6 +39,18 @@ struct DescriptionVisitor {
 
   Description operator()(const AlarmAcknowledgement& command) const {
     return {"Acknowledge alarm " + command.alarm_id};
+  }
+
+  Description operator()(const ShadowCommand& command) const {
+    return {command.is_shadowed ? "Enter shadow mode" : "Arm", command.feeders,
+            stored::COMMAND_SETTINGS};
+  }
+
+  Description operator()(const LineCommand& command) const {
+    return {fmt::format("Mark {} service: {}", command.is_out_of_service ? "out of" : "in",
+                        fmt::join(get_line_names(grid, command.lines), ", ")),
+            {},
+            stored::COMMAND_SETTINGS};
   }
 
   Description operator()(const TrimCommand& command) const {

@@ -11,6 +11,8 @@
 #include "coordinator/node/command_order.hpp"
 #include "coordinator/node/settings.hpp"
 #include "coordinator/switching/switching.hpp"
+#include "coordinator/tables/line_status.hpp"
+#include "coordinator/tables/shadow_settings.hpp"
 
 namespace zomara {
 namespace {
@@ -72,6 +74,25 @@ struct ActionVisitor {
     if (command.alarm_id == rollback_alarm_id) {
       effect.records.push_back({Stream::rollback, ""});
     }
+  }
+
+  void operator()(const ShadowCommand& command) const {
+    stored::Settings settings = node.get_state().settings;
+    set_shadow_mode(command.feeders, command.is_shadowed, settings);
+    set_outcome(effect.outcome, "",
+                command.is_shadowed
+                    ? "Shadow mode begins within 35 s. Until then these feeders can still open."
+                    : "These feeders are armed within 35 s.");
+    effect.records.push_back({Stream::settings, settings.SerializeAsString()});
+  }
+
+  void operator()(const LineCommand& command) const {
+    stored::Settings settings = node.get_state().settings;
+    mark_lines(*node.config.grid, command.lines, command.is_out_of_service, settings);
+    set_outcome(effect.outcome, "",
+                fmt::format("Lines out of service: {}.",
+                            list_out_of_service_lines(*node.config.grid, settings).size()));
+    effect.records.push_back({Stream::settings, settings.SerializeAsString()});
   }
 
   void operator()(const TrimCommand& command) const {

@@ -68,10 +68,29 @@ struct Coordinator::Implementation {
     return is_valid;
   }
 
+  bool answer_breaker_states(Now now, NodeId sender, const wire::Message& request,
+                             Outbox& outbox) const {
+    auto response = std::make_shared<wire::Message>(request);
+    if (!request.has_breaker_states() ||
+        !fill_breaker_states(node.get_state().log, node.fleet,
+                             *response->mutable_breaker_states())) {
+      return false;
+    }
+    if (node.replica.has_lease(now)) {
+      outbox.push_back({sender, std::move(response)});
+    }
+    return true;
+  }
+
   /// Returns false for an invalid message.
   bool dispatch_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
-    if (sender.role == Role::plant) {
+    if (sender.role == Role::plant || sender.role == Role::coordinator) {
       return node.add_telemetry(now.grid, message.unit_telemetry());
+    }
+    if (sender.role == Role::bus) {
+      return message.has_device_fault()
+                 ? node.devices.add_fault(now.grid, *node.config.grid, message.device_fault())
+                 : answer_breaker_states(now, sender, message, outbox);
     }
     if (sender.role != Role::concentrator ||
         sender.index >= node.config.server_counts.concentrator_count) {
@@ -87,6 +106,8 @@ struct Coordinator::Implementation {
         return true;
       case wire::Message::kLogAppend:
         return add_log_records(now.grid, message.log_append());
+      case wire::Message::kShadowTrip:
+        return node.add_shadow_trip(now.grid, message.shadow_trip());
       case wire::Message::kModelRequest:
         if (leader) {
           node.models.answer_request(sender, message.model_request(), outbox);
@@ -127,6 +148,21 @@ void Coordinator::handle_message(Now now, NodeId sender, const wire::Message& me
   if (!implementation_->dispatch_message(now, sender, message, output.messages)) {
     ++implementation_->node.counters.invalid_messages;
   }
+}
+
+bool Coordinator::handle_telemetry(Now now, const wire::UnitTelemetry& telemetry,
+                                   CoordinatorOutput& output) {
+  if (!implementation_->node.add_telemetry(now.grid, telemetry)) {
+    return false;
+  }
+  auto message = std::make_shared<wire::Message>();
+  *message->mutable_unit_telemetry() = telemetry;
+  for (std::uint32_t index = 0; index < get_config().server_counts.coordinator_count; ++index) {
+    if (index != get_config().index) {
+      output.messages.push_back({{Role::coordinator, index}, message});
+    }
+  }
+  return true;
 }
 
 void Coordinator::handle_store_response(Now now, const StoreResponse& response,

@@ -31,12 +31,26 @@ void add_inertia(const Observations& node, WriteBatch& batch) {
   }
 }
 
+/// A leader that missed the newest telemetry keeps the stored line status.
+void add_open_lines(const Observations& node, WriteBatch& batch) {
+  const Grid& grid = *node.config.grid;
+  if (node.open_lines_time >= node.units.get_state().measured_time &&
+      node.open_lines != find_lines(grid, node.get_state().settings.open_lines())) {
+    stored::Settings settings = node.get_state().settings;
+    *settings.mutable_open_lines() = get_line_names(grid, node.open_lines);
+    batch.push_back({Stream::settings, settings.SerializeAsString()});
+  }
+}
+
 /// Adds the records that can wait for a write that is due anyway.
 void add_deferred_records(GridTime now, const Observations& node, WriteBatch& batch) {
   const CommittedState& state = node.get_state();
   add_inertia(node, batch);
   if (const auto incident = node.incidents.find_uncommitted(state)) {
     batch.push_back({Stream::incident, incident->SerializeAsString()});
+  }
+  if (const auto trips = node.shadow_trips.list_uncommitted(state); trips.records_size() > 0) {
+    batch.push_back({Stream::shadow_trips, trips.SerializeAsString()});
   }
   if (const auto minute = state.load_history.summarize_next_minute(state.tables.rows, now)) {
     batch.push_back({Stream::load_history, minute->SerializeAsString()});
@@ -91,6 +105,7 @@ WriteBatch Leader::prepare_automatic_changes(GridTime now) {
     return batch;
   }
   switching_step_time_ = now;
+  add_open_lines(node_, batch);
   const stored::PendingRequests& requests = node_.get_state().pending_requests;
   if (is_switching_active(node_.switching) || !requests.entries().empty()) {
     const SwitchingContext context = node_.make_switching_context(now);

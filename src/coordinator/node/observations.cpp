@@ -65,6 +65,7 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
   for (const RankedFeeder& entry : state.tables.get_current_ranking(context.now)) {
     context.ranking.push_back(entry.feeder);
     SwitchingFeeder& feeder = context.feeders[to_index(entry.feeder)];
+    feeder.is_blocked = feeder.is_shadowed = entry.shadow_state.has_value();
     feeder.may_hold_old_table = !feeder.is_relay_reachable &&
                                 entry.state != wire::FEEDER_DISARMED &&
                                 fleet[entry.feeder].table_age < table_max_age;
@@ -93,8 +94,14 @@ bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::Freq
 }
 
 bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {
-  if (!units.add_telemetry(now, telemetry)) {
+  const auto is_line = [&](std::uint32_t index) { return index < config.grid->lines.size(); };
+  if (!std::ranges::all_of(telemetry.open_lines(), is_line) ||
+      !units.add_telemetry(now, telemetry)) {
     return false;
+  }
+  if (const GridTime time = to_grid_time(telemetry.measured_ns()); time > open_lines_time) {
+    open_lines.assign(telemetry.open_lines().begin(), telemetry.open_lines().end());
+    open_lines_time = time;
   }
   inertia.add_telemetry(telemetry);
   return true;
@@ -108,6 +115,14 @@ bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
   inertia.add_opening(record);
   log_queue.add_record(record, true);
   return true;
+}
+
+bool Observations::add_shadow_trip(GridTime now, const wire::LogRecord& record) {
+  const bool is_valid = is_valid_record(*config.grid, record, now);
+  if (is_valid) {
+    shadow_trips.add_record(record);
+  }
+  return is_valid;
 }
 
 void Observations::follow_store(std::vector<std::string>& log_lines) {

@@ -4,15 +4,18 @@
 
 #include "coordinator/inertia/inertia_estimator.hpp"
 #include "coordinator/node/alarm_monitor.hpp"
+#include "coordinator/node/device_monitor.hpp"
 #include "coordinator/node/driver.hpp"
 #include "coordinator/node/frequency_monitor.hpp"
 #include "coordinator/node/incident_recorder.hpp"
 #include "coordinator/node/log_queue.hpp"
 #include "coordinator/node/model_library.hpp"
+#include "coordinator/node/shadow_trip_queue.hpp"
 #include "coordinator/state/replica.hpp"
 #include "coordinator/switching/context.hpp"
 #include "coordinator/switching/switching.pb.h"
 #include "coordinator/tables/fleet_state.hpp"
+#include "coordinator/tables/line_status.hpp"
 #include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
@@ -28,10 +31,11 @@ struct CoordinatorCounters {
 struct Observations {
   explicit Observations(CoordinatorConfig coordinator_config);
 
-  // These three return false for an invalid message.
+  // These return false for an invalid message.
   bool add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace);
   bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
   bool add_log_record(GridTime now, const wire::LogRecord& record);
+  bool add_shadow_trip(GridTime now, const wire::LogRecord& record);
 
   /// Call after each store response.
   void follow_store(std::vector<std::string>& log_lines);
@@ -48,7 +52,11 @@ struct Observations {
   wire::SwitchingState switching;  ///< `get_state().switching`, parsed.
   FleetState fleet;
   LogQueue log_queue;
+  ShadowTripQueue shadow_trips;
+  DeviceMonitor devices;
   UnitTracker units;
+  LineIndexes open_lines;  ///< In the newest telemetry that this node has received.
+  GridTime open_lines_time;
   FrequencyMonitor frequency;
   ModelLibrary models;
   IncidentRecorder incidents;

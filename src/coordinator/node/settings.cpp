@@ -5,6 +5,7 @@
 
 #include "common/core/error.hpp"
 #include "coordinator/tables/ranking.hpp"
+#include "coordinator/tables/shadow_settings.hpp"
 
 namespace zomara {
 namespace {
@@ -112,11 +113,14 @@ SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
   const stored::TableRows& table = state.tables.rows.back();
   const GridTime activation_time = now + activation_delay;
   SettingsPreview preview{.settings = apply_change(state.settings, change, now)};
-  const stored::Order old_order = compute_order(grid, state.settings, activation_time);
-  const stored::Order new_order = compute_order(grid, preview.settings, activation_time);
+  stored::Order old_order = compute_order(grid, state.settings, activation_time);
+  add_shadowed_feeders(options, state.settings, old_order);
+  const Ranking old_ranking = build_ranking(table, old_order);
+  stored::Order new_order = compute_order(grid, preview.settings, activation_time);
+  const double unshadowed_mw = sum_armed_mw(build_ranking(table, new_order));
+  add_shadowed_feeders(options, preview.settings, new_order);
   preview.ranking = build_ranking(table, new_order);
-  preview.moved_feeder_count =
-      count_moved_feeders(build_ranking(table, old_order), preview.ranking);
+  preview.moved_feeder_count = count_moved_feeders(old_ranking, preview.ranking);
   wire::TableHeader header = table.header();
   header.set_reserve_credit(static_cast<float>(preview.settings.reserve_credit()));
   preview.coverage = compute_coverage(grid, options, header, preview.ranking);
@@ -125,7 +129,9 @@ SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
   // is offline. A change that blocks no further feeder cannot reduce coverage.
   const Unit& largest = *std::ranges::max_element(grid.units, {}, &Unit::max_mw);
   const double armed_mw = sum_armed_mw(preview.ranking);
-  if (armed_mw < largest.max_mw &&
+  // A fleet that is still being commissioned is checked as it will be once it is armed.
+  const bool is_commissioned = sum_armed_mw(old_ranking) >= largest.max_mw;
+  if ((is_commissioned ? armed_mw : unshadowed_mw) < largest.max_mw &&
       !std::ranges::includes(old_order.blocked_feeders(), new_order.blocked_feeders())) {
     preview.refusal_reason = "largest_unit_uncovered";
     preview.message = fmt::format("The change leaves {:.1f} MW armed, and {} can produce {:g} MW.",

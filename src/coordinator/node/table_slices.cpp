@@ -16,19 +16,33 @@ constexpr std::size_t row_overhead_size = 3;
 /// Each feeder's position in one order, by feeder.
 using Positions = std::vector<wire::RankPosition>;
 
-Positions compute_positions(const stored::TableRows& table, const stored::Order& order) {
+struct PrecedingLoad {
+  double total_mw = 0;
+  double silent_mw = 0;
+
+  void add_feeder(wire::FeederState state, double load_mw) {
+    total_mw += load_mw;
+    silent_mw += state == wire::FEEDER_SILENT ? load_mw : 0;
+  }
+};
+
+Positions compute_positions(const SystemOptions& options, const stored::TableRows& table,
+                            const stored::Order& order) {
   const Ranking ranking = build_ranking(table, order);
   Positions positions(table.rows_size());
   std::uint32_t rank = 0;
-  double preceding_mw = 0;
-  double preceding_silent_mw = 0;
+  PrecedingLoad armed;
+  PrecedingLoad armed_or_shadowed;
   for (const RankedFeeder& entry : ranking) {
+    const PrecedingLoad& preceding = entry.shadow_state ? armed_or_shadowed : armed;
     wire::RankPosition& position = positions[to_index(entry.feeder)];
     position.set_rank(++rank);
-    position.set_preceding_mw(static_cast<float>(preceding_mw));
-    position.set_preceding_silent_mw(static_cast<float>(preceding_silent_mw));
-    preceding_mw += entry.get_counted_mw();
-    preceding_silent_mw += entry.state == wire::FEEDER_SILENT ? entry.get_counted_mw() : 0;
+    position.set_preceding_mw(static_cast<float>(preceding.total_mw));
+    position.set_preceding_silent_mw(static_cast<float>(preceding.silent_mw));
+    position.set_is_shadowed(entry.shadow_state.has_value());
+    armed.add_feeder(entry.state, entry.get_counted_mw());
+    armed_or_shadowed.add_feeder(entry.shadow_state.value_or(entry.state),
+                                 entry.get_counted_mw() + entry.get_shadowed_mw());
   }
   for (const std::uint32_t feeder : order.blocked_feeders()) {
     positions[feeder].set_is_blocked(true);
@@ -37,6 +51,7 @@ Positions compute_positions(const stored::TableRows& table, const stored::Order&
   for (std::size_t index = ranking.size(); index < positions.size(); ++index) {
     positions[index].set_rank(++rank);
     positions[index].set_is_blocked(true);
+    positions[index].set_is_shadowed(options.start_in_shadow);
   }
   return positions;
 }
@@ -64,10 +79,11 @@ std::int64_t get_block_end_ns(const wire::TableHeader& header, const wire::Table
 /// Builds one row at a time in the same message, so a table needs no allocation for each feeder.
 class RowBuilder {
  public:
-  RowBuilder(const TableArchive& tables, const stored::Settings& settings)
-      : table_(tables.rows.back()), settings_(settings) {
+  RowBuilder(const SystemOptions& options, const CommittedState& state)
+      : table_(state.tables.rows.back()), state_(state) {
     for (const wire::OrderHeader& order : table_.header().orders()) {
-      orders_.push_back(compute_positions(table_, *tables.find_order(order.order_id())));
+      orders_.push_back(
+          compute_positions(options, table_, *state.tables.find_order(order.order_id())));
     }
   }
 
@@ -86,13 +102,14 @@ class RowBuilder {
     row_.set_echo_monotonic_ns(to_nanoseconds(report.relay_time));
     row_.set_oldest_input_lead_ms(
         std::chrono::ceil<std::chrono::milliseconds>(std::max(lead, Duration::zero())).count());
-    row_.set_blocked_until_ns(get_block_end_ns(table_.header(), row_, settings_));
+    row_.set_blocked_until_ns(get_block_end_ns(table_.header(), row_, state_.settings));
+    row_.set_shadow_trip_ns(to_nanoseconds(state_.shadow_trip_times[feeder]));
     return row_;
   }
 
  private:
   const stored::TableRows& table_;
-  const stored::Settings& settings_;
+  const CommittedState& state_;
   std::vector<Positions> orders_;
   wire::TableRow row_;
 };
@@ -110,12 +127,11 @@ void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, 
 
 }  // namespace
 
-void send_table(const CoordinatorConfig& config, const TableArchive& tables,
-                const stored::Settings& settings, const std::vector<FeederStatus>& reports,
-                const ModelSet& models, Outbox& outbox) {
-  RowBuilder builder(tables, settings);
+void send_table(const CoordinatorConfig& config, const CommittedState& state,
+                const std::vector<FeederStatus>& reports, const ModelSet& models, Outbox& outbox) {
+  RowBuilder builder(config.options, state);
   wire::TableSlice slice;
-  *slice.mutable_header() = tables.rows.back().header();
+  *slice.mutable_header() = state.tables.rows.back().header();
   for (const Substation& substation : config.grid->substations) {
     slice.set_model_hash(models.models[to_index(substation.bus)].get_hash());
     for (auto feeder = substation.feeders.begin(); feeder != substation.feeders.end();) {

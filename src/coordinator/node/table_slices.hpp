@@ -3,15 +3,14 @@
 #include <vector>
 
 #include "coordinator/node/driver.hpp"
-#include "coordinator/state/table_archive.hpp"
+#include "coordinator/state/committed_state.hpp"
 #include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
 
 /// Signs the newest table of `tables` in slices, and sends each to every concentrator. `reports` is
 /// the fleet as it was when that table was planned.
-void send_table(const CoordinatorConfig& config, const TableArchive& tables,
-                const stored::Settings& settings, const std::vector<FeederStatus>& reports,
-                const ModelSet& models, Outbox& outbox);
+void send_table(const CoordinatorConfig& config, const CommittedState& state,
+                const std::vector<FeederStatus>& reports, const ModelSet& models, Outbox& outbox);
 
 }  // namespace zomara

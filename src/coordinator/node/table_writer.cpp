@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/node/table_slices.hpp"
+#include "coordinator/tables/shadow_settings.hpp"
 
 namespace zomara {
 namespace {
@@ -16,21 +17,29 @@ constexpr std::uint64_t rollback_version_margin = 2'000;
 
 void add_order_header(const stored::Order& order, stored::TableRows& table) {
   double sheddable_mw = 0;
+  double shadowed_mw = 0;
   for (const RankedFeeder& entry : build_ranking(table, order)) {
     sheddable_mw += entry.get_counted_mw();
+    shadowed_mw += entry.get_shadowed_mw();
   }
   wire::OrderHeader& header = *table.mutable_header()->add_orders();
   header.set_order_id(order.order_id());
   header.set_activation_ns(order.activation_ns());
   header.set_sheddable_mw(static_cast<float>(sheddable_mw));
+  header.set_shadowed_mw(static_cast<float>(shadowed_mw));
   header.set_version(get_last_version(table.header()));
 }
 
-stored::TableRecord make_record(const stored::TableRows& table, GridTime previous_commit_time) {
+stored::TableRecord make_record(const stored::TableRows& table,
+                                const std::vector<FeederId>& shadowed_feeders,
+                                GridTime previous_commit_time) {
   stored::TableRecord record;
   *record.mutable_header() = table.header();
-  for (const std::int32_t row : table.rows()) {
-    const wire::FeederState state = decode_row(row).state;
+  for (int index = 0; index < table.rows_size(); ++index) {
+    if (std::ranges::binary_search(shadowed_feeders, to_id<FeederId>(index))) {
+      continue;
+    }
+    const wire::FeederState state = decode_row(table.rows(index)).state;
     record.set_armed_count(record.armed_count() + (state == wire::FEEDER_ARMED ? 1 : 0));
     record.set_silent_count(record.silent_count() + (state == wire::FEEDER_SILENT ? 1 : 0));
   }
@@ -108,12 +117,14 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   for (const stored::Order* order : list_live_orders(state.tables, now.grid)) {
     add_order_header(*order, table);
   }
-  if (const auto order = order_scheduler_.plan_order(*node_.config.grid, state, now.grid)) {
+  if (const auto order =
+          order_scheduler_.plan_order(*node_.config.grid, node_.config.options, state, now.grid)) {
     add_order_header(*order, table);
     batch.push_back({Stream::order, order->SerializeAsString()});
   }
-  batch.push_back(
-      {Stream::table_record, make_record(table, last_commit_time_).SerializeAsString()});
+  const std::vector<FeederId> shadowed_feeders = list_shadowed_feeders(state.tables, now.grid);
+  batch.push_back({Stream::table_record,
+                   make_record(table, shadowed_feeders, last_commit_time_).SerializeAsString()});
   batch.push_back({Stream::table_rows, table.SerializeAsString()});
   planned_reports_ = node_.fleet.get_feeders();
   is_in_flight_ = true;
@@ -131,8 +142,7 @@ void TableWriter::handle_commit(Now now, Outbox& outbox) {
   // A table that outlasted the lease is never sent, and its successor is already due.
   static_assert(table_period < lease_duration);
   if (node_.replica.has_lease(now)) {
-    send_table(node_.config, state.tables, state.settings, planned_reports_,
-               *node_.models.get_current_set(), outbox);
+    send_table(node_.config, state, planned_reports_, *node_.models.get_current_set(), outbox);
   }
 }
 

@@ -20,7 +20,13 @@ bool has_valid_feeders(const Items& items, std::size_t feeder_count, Projection 
 }
 
 bool is_valid(const stored::Settings& settings, std::size_t feeder_count) {
-  return has_valid_feeders(settings.feeders(), feeder_count, &stored::FeederSettings::feeder);
+  return has_valid_feeders(settings.feeders(), feeder_count, &stored::FeederSettings::feeder) &&
+         has_valid_feeders(settings.shadowed_feeders(), feeder_count) &&
+         has_valid_feeders(settings.armed_feeders(), feeder_count);
+}
+
+bool is_valid(const stored::ShadowTrips& trips, std::size_t feeder_count) {
+  return has_valid_feeders(trips.records(), feeder_count, &wire::LogRecord::feeder);
 }
 
 bool is_valid(const stored::Order& order, std::size_t feeder_count) {
@@ -29,7 +35,8 @@ bool is_valid(const stored::Order& order, std::size_t feeder_count) {
     priced_count += level.feeder_count();
   }
   return priced_count == order.feeders_size() && has_valid_feeders(order.feeders(), feeder_count) &&
-         has_valid_feeders(order.blocked_feeders(), feeder_count);
+         has_valid_feeders(order.blocked_feeders(), feeder_count) &&
+         has_valid_feeders(order.shadowed_feeders(), feeder_count);
 }
 
 bool is_valid(const stored::TableRecord& record, std::size_t /*feeder_count*/) {
@@ -119,6 +126,16 @@ bool append_table_record(const std::string& bytes, std::size_t feeder_count,
   return is_parsed;
 }
 
+bool append_shadow_trips(const std::string& bytes, CommittedState& state) {
+  if (!parse_record(bytes, state.feeder_count, state.shadow_trips)) {
+    return false;
+  }
+  for (const wire::LogRecord& record : state.shadow_trips.back().records()) {
+    state.shadow_trip_times[record.feeder()] = to_grid_time(record.command_ns());
+  }
+  return true;
+}
+
 }  // namespace
 
 bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
@@ -165,6 +182,8 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return parse_into(pending_requests);
     case Stream::rollback:
       return parse_into(rollback);
+    case Stream::shadow_trips:
+      return append_shadow_trips(bytes, *this);
   }
   return false;
 }
@@ -192,6 +211,8 @@ void CommittedState::trim_stream(Stream stream, std::size_t record_count) {
       return trim_records(alarm_history, record_count);
     case Stream::load_history:
       return trim_records(load_history.minutes, record_count);
+    case Stream::shadow_trips:
+      return trim_records(shadow_trips, record_count);
     default:
       return;  // A record of any other stream replaces the last.
   }

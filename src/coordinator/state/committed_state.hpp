@@ -14,7 +14,8 @@ namespace zomara {
 
 /// The parsed content of the store. Every coordinator holds a copy.
 struct CommittedState {
-  explicit CommittedState(std::size_t count) : feeder_count(count), log(count) {}
+  explicit CommittedState(std::size_t count)
+      : feeder_count(count), log(count), shadow_trip_times(count) {}
 
   /// Applies the next record of `stream`. Returns false if `bytes` is not a valid record.
   bool apply_record(Stream stream, const std::string& bytes);
@@ -36,6 +37,8 @@ struct CommittedState {
   std::optional<stored::Inertia> inertia;       ///< Empty until a trip has been recorded.
   std::deque<stored::Incident> incidents;       ///< Oldest first.
   LoadHistory load_history;
+  std::deque<stored::ShadowTrips> shadow_trips;  ///< Oldest first.
+  std::vector<GridTime> shadow_trip_times;       ///< Of each feeder's newest shadow trip.
 };
 
 }  // namespace zomara

@@ -27,6 +27,12 @@ wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogR
   return merged;
 }
 
+std::uint32_t EventLog::get_highest_count(FeederId feeder) const {
+  const auto first = entry_indexes_.upper_bound({to_index(feeder), get_contiguous_count(feeder)});
+  const auto end = entry_indexes_.lower_bound({to_index(feeder) + 1, 0});
+  return first == end ? get_contiguous_count(feeder) : std::prev(end)->first.second;
+}
+
 bool EventLog::contains_record(const wire::LogRecord& record) const {
   const LogEntry* entry = find_entry(FeederId{record.feeder()}, record.operation_count());
   return entry == nullptr ? is_trimmed(record)

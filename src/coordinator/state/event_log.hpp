@@ -69,6 +69,9 @@ class EventLog {
     return contiguous_counts_[to_index(feeder)];
   }
 
+  /// Returns the operation count of the newest committed opening of `feeder`, or 0.
+  std::uint32_t get_highest_count(FeederId feeder) const;
+
   /// Returns true if openings 1 to `operation_count` of `feeder` are all committed.
   bool is_complete(FeederId feeder, std::uint32_t operation_count) const {
     return get_contiguous_count(feeder) >= operation_count;

@@ -26,9 +26,10 @@ enum class Stream : std::uint8_t {
   pending_requests,
   rollback,
   alarm_history,
+  shadow_trips,
 };
 
-inline constexpr std::size_t stream_count = 15;
+inline constexpr std::size_t stream_count = 16;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

@@ -65,6 +65,9 @@ Ranking build_ranking(const stored::TableRows& rows, const stored::Order& order)
         row.state = wire::FEEDER_DISARMED;
       }
       ranking.push_back({FeederId{*feeder}, row.state, row.load_mw, level.continuity_price()});
+      if (std::ranges::binary_search(order.shadowed_feeders(), *feeder)) {
+        ranking.back().shadow_state = std::exchange(ranking.back().state, wire::FEEDER_DISARMED);
+      }
     }
   }
   return ranking;

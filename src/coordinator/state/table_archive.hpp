@@ -39,10 +39,18 @@ struct RankedFeeder {
   wire::FeederState state = wire::FEEDER_DISARMED;
   double load_mw = 0;
   double continuity_price = 0;
+  /// Set in shadow mode, where `state` is disarmed: the state that it would otherwise have.
+  std::optional<wire::FeederState> shadow_state;
 
   /// What this feeder adds to the thresholds of higher ranks.
   double get_counted_mw() const {
     return state != wire::FEEDER_DISARMED && load_mw > 0 ? load_mw : 0;
+  }
+
+  /// What shadow mode removes from `get_counted_mw`.
+  double get_shadowed_mw() const {
+    return RankedFeeder{feeder, shadow_state.value_or(wire::FEEDER_DISARMED), load_mw}
+        .get_counted_mw();
   }
 };
 

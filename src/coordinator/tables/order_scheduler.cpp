@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/tables/ranking.hpp"
+#include "coordinator/tables/shadow_settings.hpp"
 
 namespace zomara {
 namespace {
@@ -19,9 +20,11 @@ bool has_same_content(stored::Order order, const stored::Order& other) {
 }  // namespace
 
 std::optional<stored::Order> OrderScheduler::plan_order(const Grid& grid,
+                                                        const SystemOptions& options,
                                                         const CommittedState& state, GridTime now) {
   if (state.tables.orders.empty()) {
     stored::Order order = compute_order(grid, state.settings, now);
+    add_shadowed_feeders(options, state.settings, order);
     order.set_order_id(1);
     order.clear_activation_ns();
     return order;
@@ -37,6 +40,7 @@ std::optional<stored::Order> OrderScheduler::plan_order(const Grid& grid,
     return std::nullopt;
   }
   stored::Order order = compute_order(grid, state.settings, activation_time);
+  add_shadowed_feeders(options, state.settings, order);
   order.set_order_id(newest.order_id() + 1);
   return has_same_content(order, newest) ? std::nullopt : std::optional(std::move(order));
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/core/grid.hpp"
+#include "common/core/options.hpp"
 #include "coordinator/state/committed_state.hpp"
 
 namespace zomara {
@@ -18,8 +19,8 @@ class OrderScheduler {
  public:
   /// Returns the order that a table planned at `now` introduces, if one is due. The caller must
   /// commit it, or discard this scheduler.
-  std::optional<stored::Order> plan_order(const Grid& grid, const CommittedState& state,
-                                          GridTime now);
+  std::optional<stored::Order> plan_order(const Grid& grid, const SystemOptions& options,
+                                          const CommittedState& state, GridTime now);
 
  private:
   /// The settings revision, rotation and blocked feeders that the newest order reflects.

@@ -90,10 +90,11 @@ std::string format_coverage(const Json& coverage) { return format_units(coverage
 
 std::string format_ranked_table(const Json& page) {
   return format_fields("Table version {version}\n", page) +
-         format_page(page,
-                     {"rank", "feeder", "substation", "continuity_price", "load_mw",
-                      "cumulative_mw", "state", "breaker", "relay_mode", "table_age_s"},
-                     "No feeder matches.");
+         format_page(
+             page,
+             {"rank", "feeder", "substation", "continuity_price", "load_mw", "cumulative_mw",
+              "state", "is_shadowed", "breaker", "relay_mode", "table_age_s"},
+             "No feeder matches.");
 }
 
 std::string format_load_history(const Json& history) {
@@ -186,6 +187,27 @@ std::string format_tags(const Json& tags) {
 std::string format_field_checks(const Json& checks) {
   return format_page(checks, {"substation", "checked_s", "operator", "open_feeders"},
                      "No field check has been recorded.");
+}
+
+std::string format_shadow_mode(const Json& shadow) {
+  const std::size_t count = shadow.at("feeders").size();
+  std::string pattern = count == 0 ? "No feeder is in shadow mode.\n"
+                                   : fmt::format("In shadow mode ({}): {{feeders}}\n", count);
+  pattern +=
+      shadow.at("entering_feeders").empty() ? "" : "Entering it within 35 s: {entering_feeders}\n";
+  pattern += shadow.at("leaving_feeders").empty() ? "" : "Armed within 35 s: {leaving_feeders}\n";
+  return format_fields(pattern, shadow);
+}
+
+std::string format_shadow_trips(const Json& page) {
+  return format_page(page,
+                     {"decided_s", "feeder", "cause", "table_version", "estimate_mw", "load_mw"},
+                     "Shadow mode has suppressed no trip.");
+}
+
+std::string format_lines(const Json& lines) {
+  return format_page(lines, {"line", "from_substation", "to_substation", "is_marked", "is_open"},
+                     "Every line is in service.");
 }
 
 std::string format_outcome(const Json& outcome) {

@@ -23,6 +23,9 @@ std::string format_preview(const Json& preview);
 std::string format_restore(const Json& state);
 std::string format_tags(const Json& tags);
 std::string format_field_checks(const Json& checks);
+std::string format_shadow_mode(const Json& shadow);
+std::string format_shadow_trips(const Json& page);
+std::string format_lines(const Json& lines);
 std::string format_outcome(const Json& outcome);
 
 }  // namespace zomara::cli

@@ -20,22 +20,10 @@ wire::OpeningCause to_cause(TripMode mode) {
 
 }  // namespace
 
-void CommandTracker::add_command(GridTime now, const TripDecision& decision) {
-  if (!outstanding_ || outstanding_->decision.command.operation != decision.command.operation) {
-    outstanding_ = {decision, now, decision.command.expiry + max_travel_time};
-  }
-}
-
-wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count) const {
+wire::LogRecord describe_trip(GridTime command_time, const TripDecision& decision) {
   wire::LogRecord record;
-  if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
-      outstanding_->decision.command.operation_count != previous_count) {
-    record.set_cause(may_have_inherited_command_ ? wire::CAUSE_UNKNOWN : wire::CAUSE_EXTERNAL);
-    return record;
-  }
-  const TripDecision& decision = outstanding_->decision;
   record.set_cause(to_cause(decision.command.mode));
-  record.set_command_ns(to_nanoseconds(outstanding_->command_time));
+  record.set_command_ns(to_nanoseconds(command_time));
   record.set_table_version(to_index(decision.command.table_version));
   if (decision.estimate_mw) {
     record.set_estimate_mw(static_cast<float>(*decision.estimate_mw));
@@ -47,6 +35,22 @@ wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count) c
     *record.mutable_reason() = decision.reason;
   }
   return record;
+}
+
+void CommandTracker::add_command(GridTime now, const TripDecision& decision) {
+  if (!outstanding_ || outstanding_->decision.command.operation != decision.command.operation) {
+    outstanding_ = {decision, now, decision.command.expiry + max_travel_time};
+  }
+}
+
+wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count) const {
+  if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
+      outstanding_->decision.command.operation_count != previous_count) {
+    wire::LogRecord record;
+    record.set_cause(may_have_inherited_command_ ? wire::CAUSE_UNKNOWN : wire::CAUSE_EXTERNAL);
+    return record;
+  }
+  return describe_trip(outstanding_->command_time, outstanding_->decision);
 }
 
 std::optional<BreakerCommand> CommandTracker::get_unexpired_trip(GridTime now) const {

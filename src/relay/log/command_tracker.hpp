@@ -8,6 +8,9 @@
 
 namespace zomara {
 
+/// Returns the fields of a log record that follow from `decision`.
+wire::LogRecord describe_trip(GridTime command_time, const TripDecision& decision);
+
 /// Matches a relay's commands with the movements of its breaker. That gives each opening its
 /// cause, and detects a stuck breaker.
 class CommandTracker {

@@ -42,6 +42,7 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
   const bool is_first_sample = states_.empty();
   const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
   read_time_ = sample.time;
+  unknown_breakers_ = sample.unknown_breakers;
   states_.resize(logs_.size());
   if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
     for (std::size_t index = 0; index < logs_.size(); ++index) {
@@ -120,14 +121,16 @@ bool RelayEventLog::has_active_record() const {
 }
 
 std::optional<BreakerState> RelayEventLog::get_synced_state(std::size_t breaker_index) const {
-  if (states_.empty() || (has_entries_ && !logs_[breaker_index].is_synced())) {
+  if (states_.empty() || (unknown_breakers_ >> breaker_index & 1) != 0 ||
+      (has_entries_ && !logs_[breaker_index].is_synced())) {
     return std::nullopt;
   }
   return states_[breaker_index];
 }
 
 std::optional<std::uint16_t> RelayEventLog::count_synced_movements() const {
-  if (states_.empty() || (has_entries_ && !std::ranges::all_of(logs_, &BreakerLog::is_synced))) {
+  if (states_.empty() || unknown_breakers_ != 0 ||
+      (has_entries_ && !std::ranges::all_of(logs_, &BreakerLog::is_synced))) {
     return std::nullopt;
   }
   std::uint16_t movement_count = 0;

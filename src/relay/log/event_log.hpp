@@ -32,7 +32,7 @@ class RelayEventLog {
   /// `BreakerLog::has_active_record` for any breaker.
   bool has_active_record() const;
 
-  /// Returns nothing before the first sample, or while the breaker has an unsynced opening.
+  /// Returns nothing before the first sample, or while the breaker is unknown or unsynced.
   std::optional<BreakerState> get_synced_state(std::size_t breaker_index) const;
   /// Returns `Report::movement_count`.
   std::optional<std::uint16_t> count_synced_movements() const;
@@ -45,6 +45,7 @@ class RelayEventLog {
   bool has_entries_ = true;
   GridTime read_time_;
   std::uint64_t unsaved_counters_ = 0;
+  std::uint64_t unknown_breakers_ = 0;
   std::vector<BreakerState> states_;  ///< By breaker index; empty before the first sample.
   std::vector<BreakerLog> logs_;      ///< By breaker index.
 };

@@ -12,6 +12,7 @@
 #include "relay/node/model_fetcher.hpp"
 #include "relay/node/operator_block.hpp"
 #include "relay/node/pause_detector.hpp"
+#include "relay/node/shadow_mode.hpp"
 #include "relay/node/switch_order.hpp"
 #include "relay/node/table_holder.hpp"
 
@@ -72,7 +73,8 @@ class Relay::Implementation {
         load_filter_(config_.options.nominal_hz),
         steady_monitor_(config_.options),
         event_log_(config_.substation_feeders, breaker_index_, disk, disk_writer_),
-        block_(disk) {
+        block_(disk),
+        shadow_(config_.options.start_in_shadow, disk) {
     check_disk_format(disk);
   }
 
@@ -96,6 +98,7 @@ class Relay::Implementation {
     load_filter_.add_sample(sample, breaker_.is_open);
     steady_monitor_.add_sample(sample.time, sample.frequency_hz, sample.frequency_hz);
     advance_log(now, output);
+    shadow_.send_trip(now.monotonic, concentrators_, output.messages);
     model_fetcher_.request_chunks(now.monotonic, concentrators_, output.messages);
 
     const NodeId destination = get_report_destination(concentrators_, breaker_index_, sample.time);
@@ -176,13 +179,13 @@ class Relay::Implementation {
     }
     slice_signature_ = message.signature();
     block_.set_expiry(now, to_grid_time(row->blocked_until_ns()), disk_writer_);
+    shadow_.handle_table(now, slice_.header(), *row, disk_writer_);
     needs_model_ = config_.options.scheme == Scheme::adaptive && !slice_.model_hash().empty();
     if (needs_model_) {
       model_fetcher_.set_hash(slice_.model_hash());
     }
     if (table_.accept_table(now.monotonic, slice_.header(), *row)) {
-      protection_.set_table(std::make_shared<wire::TableHeader>(slice_.header()), *row,
-                            table_.get_expiry());
+      protection_.set_table(make_relay_header(slice_.header(), *row), *row, table_.get_expiry());
     }
     return true;
   }
@@ -215,7 +218,8 @@ class Relay::Implementation {
         .has_incident = protection_.has_incident(),
         .is_sizing_loss = protection_.is_sizing_loss(),
         .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid)};
-    if (const auto command = make_switch_command(now.grid, order, conditions)) {
+    const auto command = make_switch_command(now.grid, order, conditions);
+    if (command && !shadow_.is_active(now.grid)) {
       ProtectionOutput decision{.trip = TripDecision{.command = *command}};
       if (!order.is_close()) {
         protection_.handle_operator_opening(now, decision);
@@ -228,7 +232,8 @@ class Relay::Implementation {
   }
 
   void apply_decision(Now now, const ProtectionOutput& decision, RelayOutput& output) {
-    if (decision.signal) {
+    // Armed relays must not count on load that will stay connected.
+    if (decision.signal && !shadow_.is_active(now.grid)) {
       send_to_each(concentrators_, decision.signal, output.messages);
     }
     // An adaptive trip follows the ranking, in which a block takes effect for the fleet at once.
@@ -250,8 +255,20 @@ class Relay::Implementation {
   }
 
   void issue_command(Now now, const TripDecision& decision, RelayOutput& output) {
+    if (shadow_.overlaps(decision.onset.value_or(now.grid), now.grid)) {
+      return record_shadow_trip(now, decision);
+    }
     output.command = decision.command;
     commands_.add_command(now.grid, decision);
+  }
+
+  void record_shadow_trip(Now now, const TripDecision& decision) {
+    wire::LogRecord record = describe_trip(now.grid, decision);
+    record.set_feeder(to_index(config_.feeder));
+    record.set_reporter(record.feeder());
+    record.set_operation_count(breaker_.operation_count + 1);
+    record.set_load_mw(to_finite_float(load_filter_.get_load_mw()));
+    shadow_.add_trip(std::move(record));
   }
 
   /// A substation's relays take evenly spaced turns, and alternate between its concentrators.
@@ -322,6 +339,7 @@ class Relay::Implementation {
   RelayEventLog event_log_;
   ModelFetcher model_fetcher_;
   OperatorBlock block_;
+  ShadowMode shadow_;
   RelayCounters counters_;
 
   wire::TableSlice slice_;  ///< Reused, so that parsing a table allocates nothing.

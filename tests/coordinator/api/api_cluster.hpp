@@ -101,6 +101,27 @@ class ApiCluster {
     }
   }
 
+  Json make_telemetry() const {
+    Json units = Json::array();
+    for (std::size_t index = 0; index < output_mw.size(); ++index) {
+      units.push_back({{"unit", grid.units[index].name},
+                       {"is_online", output_mw[index] > 0},
+                       {"output_mw", output_mw[index]}});
+    }
+    return {{"units", units}};
+  }
+
+  void report_shadow_trip(FeederId feeder, GridTime command_time) {
+    wire::Message message;
+    wire::LogRecord& record = *message.mutable_shadow_trip();
+    record.set_feeder(to_index(feeder));
+    record.set_reporter(to_index(feeder));
+    record.set_operation_count(1);
+    record.set_cause(wire::CAUSE_FALLBACK);
+    record.set_command_ns(to_nanoseconds(command_time));
+    send_message(Role::concentrator, message);
+  }
+
   void signal_reopening() {
     wire::Message message;
     message.mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now.grid));
@@ -139,6 +160,7 @@ class ApiCluster {
   std::vector<double> output_mw;
   float frequency_hz = 50;
   bool is_fleet_connected = true;
+  bool has_plant = true;
   std::uint32_t reachable_concentrator_count = 2;  ///< Of 3, so one alarm is active.
   bool is_store_available = true;
   std::function<void(const Coordinator&)> observe_store_response;
@@ -238,6 +260,9 @@ class ApiCluster {
       trace.add_min_voltage_pu(1);
     }
     send_message(Role::concentrator, message);
+    if (!has_plant) {
+      return;
+    }
     wire::UnitTelemetry& telemetry = *message.mutable_unit_telemetry();
     telemetry.set_measured_ns(to_nanoseconds(now.grid - 1s));
     for (const double unit_mw : output_mw) {

@@ -34,9 +34,11 @@ struct OpenApi : testing::Test, ApiCluster {
   HttpResponse exercise_route(const Route& route) {
     SCOPED_TRACE(route.method + ' ' + route.path);
     const Json& operation = document.at("paths").at(route.path).at(to_lower_case(route.method));
-    HttpRequest request{route.method, targets.value(route.path, route.path), operator_token};
+    HttpRequest request{route.method, targets.value(route.path, route.path),
+                        route.access == Access::scada ? scada_token : operator_token};
     if (route.method == "POST") {
-      Json body = bodies.value(route.path, Json::object());
+      Json body =
+          route.parse_telemetry ? make_telemetry() : bodies.value(route.path, Json::object());
       if (route.parse_command) {
         body["request_id"] = route.path + std::to_string(to_nanoseconds(now.grid));
       }
@@ -69,6 +71,8 @@ struct OpenApi : testing::Test, ApiCluster {
     "/api/v1/restore": {"mw": 5, "feeders": ["F001"], "operator": "Ana"},
     "/api/v1/trim": {"before_s": 0},
     "/api/v1/shed": {"mw": 5},
+    "/api/v1/shadow": {"feeders": ["F011"], "is_shadowed": true},
+    "/api/v1/lines": {"lines": ["L02"], "is_out_of_service": true},
     "/api/v1/tags": {"feeders": ["F002"], "is_tagged": true, "note": "crew on the line"},
     "/api/v1/field-checks": {"substation": "S40", "open_feeders": ["F460"], "note": "crew 4"}
   })");
@@ -97,6 +101,7 @@ TEST_F(OpenApi, ListsExactlyTheRoutesAndTheirQueryParameters) {
 TEST_F(OpenApi, DescribesEveryResponse) {
   simulate_incident();
   open_breaker(FeederId{4}, wire::CAUSE_UNKNOWN);
+  report_shadow_trip(FeederId{10}, now.grid);
   advance_time(70s);
   breakers.pop_back();  // The last feeder is no longer reported.
   advance_time(60s);

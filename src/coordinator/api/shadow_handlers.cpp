@@ -1,0 +1,42 @@
+#include <algorithm>
+
+#include "coordinator/api/handlers.hpp"
+#include "coordinator/api/json.hpp"
+#include "coordinator/tables/shadow_settings.hpp"
+
+namespace zomara::api {
+
+HttpResponse get_shadow_mode(const ApiRequest& request) {
+  const TableArchive& tables = request.get_synchronized_state().tables;
+  const std::vector<FeederId> current = list_shadowed_feeders(tables, request.now.grid);
+  const std::vector<FeederId> scheduled = list_shadowed_feeders(tables, GridTime::max());
+  const auto encode_difference = [&](const auto& left, const auto& right) {
+    std::vector<FeederId> feeders;
+    std::ranges::set_difference(left, right, std::back_inserter(feeders));
+    return encode_feeders(request.grid, feeders);
+  };
+  return make_json_response({{"feeders", encode_feeders(request.grid, current)},
+                             {"entering_feeders", encode_difference(scheduled, current)},
+                             {"leaving_feeders", encode_difference(current, scheduled)}});
+}
+
+HttpResponse list_shadow_trips(const ApiRequest& request) {
+  std::vector<const wire::LogRecord*> records;
+  for (const stored::ShadowTrips& trips : request.get_synchronized_state().shadow_trips) {
+    records.insert(records.end(), trips.records().pointer_begin(), trips.records().pointer_end());
+  }
+  return make_json_response(encode_page(request, records.size(), [&](std::size_t index) -> Json {
+    const wire::LogRecord& record = *records[index];
+    const Feeder& feeder = request.grid.feeders[record.feeder()];
+    return {{"feeder", feeder.name},
+            {"substation", request.grid[feeder.substation].name},
+            {"decided_s", encode_time(record.command_ns())},
+            {"onset_s", encode_time(record.onset_ns())},
+            {"cause", get_cause_name(record.cause())},
+            {"table_version", encode_if(record.table_version() != 0, record.table_version())},
+            {"estimate_mw", encode_if(record.has_estimate_mw(), round_value(record.estimate_mw()))},
+            {"load_mw", round_value(record.load_mw())}};
+  }));
+}
+
+}  // namespace zomara::api

@@ -1,0 +1,84 @@
+#include "coordinator/node/device_monitor.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "common/protocol/report.hpp"
+
+namespace zomara {
+namespace {
+
+/// A bus node repeats a fault every 500 ms.
+constexpr Duration fault_lifetime = 2s;
+constexpr std::size_t max_description_count = 10'000;
+constexpr std::size_t max_displayed_count = 3;
+
+/// By `wire::DeviceKind`.
+constexpr std::array<const char*, wire::DeviceKind_ARRAYSIZE> alarm_ids = {
+    "stream_fault", "breaker_device_fault", "device_host_fault"};
+
+template <typename Key>
+std::vector<Key> list_unexpired_keys(const std::map<Key, GridTime>& expiries, GridTime now) {
+  std::vector<Key> keys;
+  for (const auto& [key, expiry] : expiries) {
+    if (now < expiry) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+}  // namespace
+
+bool DeviceMonitor::add_fault(GridTime now, const Grid& grid, const wire::DeviceFault& fault) {
+  if (!wire::DeviceKind_IsValid(fault.kind()) ||
+      std::ranges::any_of(fault.feeders(),
+                          [&](std::uint32_t feeder) { return feeder >= grid.feeders.size(); })) {
+    return false;
+  }
+  Faults& faults = faults_.at(fault.kind());
+  if (faults.descriptions.size() >= max_description_count) {
+    faults.descriptions.clear();
+  }
+  faults.descriptions[fault.description()] = now + fault_lifetime;
+  for (const std::uint32_t feeder : fault.feeders()) {
+    faults.feeders[FeederId{feeder}] = now + fault_lifetime;
+  }
+  return true;
+}
+
+void DeviceMonitor::add_alarms(GridTime now, std::vector<Alarm>& alarms) const {
+  for (std::size_t kind = 0; kind < faults_.size(); ++kind) {
+    std::vector<std::string> descriptions = list_unexpired_keys(faults_[kind].descriptions, now);
+    if (const std::size_t count = descriptions.size(); count > max_displayed_count) {
+      descriptions.resize(max_displayed_count);
+      descriptions.push_back(fmt::format("and {} more", count - max_displayed_count));
+    }
+    if (!descriptions.empty()) {
+      const std::vector<FeederId> feeders = list_unexpired_keys(faults_[kind].feeders, now);
+      alarms.push_back(
+          {alarm_ids[kind], AlarmSeverity::warning,
+           fmt::format("{}. Feeders affected: {}.", fmt::join(descriptions, "; "), feeders.size()),
+           feeders});
+    }
+  }
+}
+
+bool fill_breaker_states(const EventLog& log, const FleetState& fleet,
+                         wire::BreakerStates& states) {
+  for (wire::BreakerSummary& breaker : *states.mutable_breakers()) {
+    if (breaker.feeder() >= fleet.get_feeders().size()) {
+      return false;
+    }
+    const FeederId feeder{breaker.feeder()};
+    const std::uint32_t logged_count = log.get_highest_count(feeder);
+    const BreakerState newest = std::ranges::max(BreakerState{logged_count, logged_count > 0},
+                                                 fleet[feeder].breaker, {}, count_movements);
+    breaker.set_operation_count(newest.operation_count);
+    breaker.set_is_open(newest.is_open);
+  }
+  return true;
+}
+
+}  // namespace zomara

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/protocol/devices.pb.h"
+#include "coordinator/node/alarms.hpp"
+#include "coordinator/state/event_log.hpp"
+#include "coordinator/tables/fleet_state.hpp"
+
+namespace zomara {
+
+/// The device faults that bus nodes have lately reported.
+class DeviceMonitor {
+ public:
+  /// Returns false if `fault` is invalid.
+  bool add_fault(GridTime now, const Grid& grid, const wire::DeviceFault& fault);
+
+  /// Adds one alarm for each kind of device that has a fault.
+  void add_alarms(GridTime now, std::vector<Alarm>& alarms) const;
+
+ private:
+  /// The values are expiry times.
+  struct Faults {
+    std::map<std::string, GridTime> descriptions;
+    std::map<FeederId, GridTime> feeders;
+  };
+
+  std::array<Faults, wire::DeviceKind_ARRAYSIZE> faults_;
+};
+
+/// Fills `states` with the newest state of each breaker that `log` or `fleet` holds. Returns false
+/// if `states` names an unknown feeder.
+bool fill_breaker_states(const EventLog& log, const FleetState& fleet, wire::BreakerStates& states);
+
+}  // namespace zomara

@@ -1,0 +1,46 @@
+#include "coordinator/tables/line_status.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+namespace zomara {
+
+LineIndexes find_lines(const Grid& grid, const LineNames& names) {
+  LineIndexes lines;
+  for (const std::string& name : names) {
+    if (const auto line = find_by_name<std::uint32_t>(grid.lines, name)) {
+      lines.push_back(*line);
+    }
+  }
+  std::ranges::sort(lines);
+  return lines;
+}
+
+LineNames get_line_names(const Grid& grid, const LineIndexes& lines) {
+  LineNames names;
+  for (const std::uint32_t line : lines) {
+    *names.Add() = grid.lines.at(line).name;
+  }
+  return names;
+}
+
+LineIndexes list_out_of_service_lines(const Grid& grid, const stored::Settings& settings) {
+  LineIndexes lines;
+  std::ranges::set_union(find_lines(grid, settings.marked_lines()),
+                         find_lines(grid, settings.open_lines()), std::back_inserter(lines));
+  return lines;
+}
+
+void mark_lines(const Grid& grid, const LineIndexes& lines, bool is_out_of_service,
+                stored::Settings& settings) {
+  const LineIndexes previous = find_lines(grid, settings.marked_lines());
+  LineIndexes marked;
+  if (is_out_of_service) {
+    std::ranges::set_union(previous, lines, std::back_inserter(marked));
+  } else {
+    std::ranges::set_difference(previous, lines, std::back_inserter(marked));
+  }
+  *settings.mutable_marked_lines() = get_line_names(grid, marked);
+}
+
+}  // namespace zomara

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "coordinator/state/stored.pb.h"
+
+namespace zomara {
+
+/// Indexes of `Grid::lines`, ascending.
+using LineIndexes = std::vector<std::uint32_t>;
+using LineNames = google::protobuf::RepeatedPtrField<std::string>;
+
+/// A name that lines.csv no longer has is ignored.
+LineIndexes find_lines(const Grid& grid, const LineNames& names);
+LineNames get_line_names(const Grid& grid, const LineIndexes& lines);
+
+/// Returns the lines that an operator has marked or that telemetry shows open. Without them the
+/// network may be disconnected.
+LineIndexes list_out_of_service_lines(const Grid& grid, const stored::Settings& settings);
+
+/// Adds or removes the operator's mark on `lines`.
+void mark_lines(const Grid& grid, const LineIndexes& lines, bool is_out_of_service,
+                stored::Settings& settings);
+
+}  // namespace zomara
