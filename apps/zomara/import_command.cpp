@@ -1,0 +1,70 @@
+#include <fmt/core.h>
+
+#include "command.hpp"
+#include "common/core/error.hpp"
+#include "common/input/grid_files.hpp"
+#include "model/ac/system.hpp"
+#include "ops/matpower/grid_import.hpp"
+
+namespace zomara {
+namespace {
+
+struct ImportArguments {
+  std::string case_path;
+  std::string output_directory;
+  std::vector<std::string> type_assignments;
+  ImportOptions options;
+};
+
+int import_case(ImportArguments arguments) {
+  for (const std::string& text : arguments.type_assignments) {
+    const std::size_t separator = text.find('=');
+    if (separator == std::string::npos) {
+      throw InputError("--unit-type: expected UNIT=TYPE, got \"{}\"", text);
+    }
+    arguments.options.unit_types[text.substr(0, separator)] = text.substr(separator + 1);
+  }
+  const std::string defaults =
+      import_matpower(arguments.case_path, arguments.output_directory, arguments.options);
+  const Grid grid = load_grid(arguments.output_directory);
+  fmt::print("Wrote {} substations, {} lines, {} units and {} feeders to {}\nDefaulted:\n{}",
+             grid.buses.size(), grid.lines.size(), grid.units.size(), grid.feeders.size(),
+             arguments.output_directory, defaults);
+  try {
+    // The power flow does not depend on the nominal frequency.
+    const AcSystem system(make_typical_ac_parameters(grid, 50),
+                          make_operating_point(grid, grid.dispatches.front()));
+    fmt::print("The power flow balances at {:.1f}% of the case's load.\n",
+               100 * system.get_load_scale());
+    return exit_success;
+  } catch (const PowerFlowError& error) {
+    fmt::print(stderr, "The files need editing: {}\n", error.what());
+    return exit_failure;
+  }
+}
+
+void install_import_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<ImportArguments>();
+  CLI::App* command = app.add_subcommand(
+      "import-matpower", "Convert a MATPOWER case to grid files, and list what was defaulted");
+  command->add_option("case", arguments->case_path, "A .m file in case format 2")->required();
+  command->add_option("-o,--output", arguments->output_directory, "A new or empty directory")
+      ->required();
+  command->add_option("--feeder-mw", arguments->options.feeder_mw, "The mean size of a feeder")
+      ->check(CLI::Range(0.01, 500.0))
+      ->capture_default_str();
+  command
+      ->add_option("--unit-type", arguments->type_assignments,
+                   "Such as G3=wind,G4=hydro, where G3 is row 3 of mpc.gen")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("UNIT=TYPE");
+  command->footer(
+      "Exits 1 if the imported grid's power flow has no solution, and 2 for a bad file.");
+  command->callback([arguments, &exit_code] { exit_code = import_case(*arguments); });
+}
+
+const CommandRegistration registration("import-matpower", install_import_command);
+
+}  // namespace
+}  // namespace zomara

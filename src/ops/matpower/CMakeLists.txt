@@ -1,0 +1,1 @@
+zomara_add_library(matpower PUBLIC zomara::core PRIVATE zomara::input Eigen3::Eigen)

@@ -1,0 +1,210 @@
+#include <array>
+#include <cmath>
+#include <set>
+
+#include "common/core/error.hpp"
+#include "common/core/grid.hpp"
+#include "ops/matpower/grid_tables.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr double rated_power_factor = 0.85;
+/// Cases write this, or more, for a limit that they do not model.
+constexpr double placeholder_limit = 9999;
+
+struct UnitType {
+  std::string_view name;
+  std::string_view labels;  ///< Its `gentype` codes and `genfuel` names, between spaces.
+  double inertia_h_s = 0;   ///< 0 for an inverter.
+  double damping_pu = 0;
+  double servo_time_s = 0;
+  double turbine_time_s = 0;
+  double primary_response_share = 0;
+};
+
+/// Typical values, as in the built-in grid. The first type is the default.
+constexpr std::array<UnitType, 12> unit_types = {{
+    {"steam", " st coal oil rfo ", 3.4, 3, 0.3, 8, 0.08},
+    {"nuclear", " nb nh np nuclear ", 4, 3, 0.3, 8, 0},
+    {"combined_cycle", " ca cc cs ct ", 3.8, 5, 0.5, 6, 0.08},
+    {"gas_turbine", " gt je ce ng jetfuel ", 3.2, 4, 0.4, 2.5, 0.15},
+    {"diesel", " ic dfo ", 1.8, 2.7, 0.3, 1.5, 0.2},
+    {"hydro", " hy ps ha hb hk hydro hydrops ", 2.8, 3, 0.8, 7, 0.2},
+    {"geothermal", " bt geothermal ", 3, 4, 0.5, 8, 0},
+    {"biomass", " biomass wood refuse ", 2.8, 3, 0.5, 8, 0.05},
+    {"synchronous_condenser", " sc syncgen ", 1.5, 2},
+    {"solar", " pv solar "},
+    {"wind", " wt ws w1 w2 w3 w4 wind "},
+    {"battery", " ba es fw ess ", 0, 0, 0, 0, 1},
+}};
+
+const UnitType& get_unit_type(std::string_view name) {
+  const auto* match = std::ranges::find(unit_types, name, &UnitType::name);
+  if (match == unit_types.end()) {
+    std::array<std::string_view, unit_types.size()> names;
+    std::ranges::transform(unit_types, names.begin(), &UnitType::name);
+    throw InputError("--unit-type: expected one of {}, got \"{}\"", fmt::join(names, ", "), name);
+  }
+  return *match;
+}
+
+struct ImportedUnit : MatpowerGenerator {
+  std::string name;
+  const UnitType* unit_type = nullptr;
+
+  double get_min_mw() const { return unit_type->name == "battery" ? -max_mw : 0; }
+  bool is_dispatchable() const { return is_in_service && unit_type->turbine_time_s > 0; }
+};
+
+const UnitType& select_unit_type(const ImportedUnit& unit, ImportNotes& notes) {
+  if (unit.max_mw <= 0 && unit.output_mw <= 0) {
+    notes.add_note("Generators with a PMAX of 0 are synchronous condensers", unit.name);
+    return get_unit_type("synchronous_condenser");
+  }
+  // `gentype` takes precedence, except that these fuels are more specific than "ST".
+  const bool has_steam_fuel = unit.fuel == "nuclear" || unit.fuel == "geothermal";
+  for (const std::string& label : {has_steam_fuel ? unit.fuel : unit.type, unit.fuel}) {
+    for (const UnitType& type : unit_types) {
+      if (type.labels.find(" " + label + " ") != std::string_view::npos) {
+        return type;
+      }
+    }
+  }
+  notes.add_note("Generators with no known gentype or genfuel are steam units; see --unit-type",
+                 unit.name);
+  return unit_types.front();
+}
+
+void apply_output_limits(ImportedUnit& unit, ImportNotes& notes) {
+  const double case_output_mw = unit.is_in_service ? unit.output_mw : 0;
+  if (unit.unit_type->name == "synchronous_condenser") {
+    unit.max_mw = 0;
+  } else if (unit.max_mw >= placeholder_limit || unit.max_mw <= 0) {
+    notes.add_note("PMAX is not given, so max_mw is 1.2 times PG, and at least 1", unit.name);
+    unit.max_mw = std::max(1.2 * std::abs(unit.output_mw), 1.0);
+  }
+  unit.output_mw = std::clamp(case_output_mw, unit.get_min_mw(), unit.max_mw);
+  if (unit.output_mw != case_output_mw) {
+    notes.add_note("PG is outside the unit's range, and is limited to it", unit.name);
+  }
+}
+
+/// Feeder loads scale to generation, so an unsolved case would change them.
+void balance_dispatch(const MatpowerCase& source, std::vector<ImportedUnit>& units,
+                      ImportNotes& notes) {
+  constexpr double typical_loss_share = 0.02;
+  constexpr double tolerance = 0.05;
+  double demand_mw = 0;
+  for (const MatpowerBus& bus : source.buses) {
+    demand_mw += (1 + typical_loss_share) * bus.load_mw;
+  }
+  double shortfall_mw = demand_mw;
+  for (const ImportedUnit& unit : units) {
+    shortfall_mw -= unit.output_mw;
+  }
+  const auto get_margin_mw = [&](const ImportedUnit& unit) {
+    return unit.is_dispatchable() ? (shortfall_mw > 0 ? unit.max_mw : 0) - unit.output_mw : 0;
+  };
+  double margin_mw = 0;
+  for (const ImportedUnit& unit : units) {
+    margin_mw += get_margin_mw(unit);
+  }
+  if (std::abs(shortfall_mw) > tolerance * demand_mw) {
+    const double share = margin_mw == 0 ? 0 : std::min(shortfall_mw / margin_mw, 1.0);
+    for (ImportedUnit& unit : units) {
+      unit.output_mw += share * get_margin_mw(unit);
+    }
+    notes.add_note(fmt::format(
+        "PG sums to {:.1f} MW for {:.1f} MW of load and losses, so the units share a change of "
+        "{:+.1f} MW",
+        demand_mw - shortfall_mw, demand_mw, share * margin_mw));
+  }
+}
+
+double select_rating_mva(const MatpowerCase& source, const ImportedUnit& unit, ImportNotes& notes) {
+  if (unit.max_mw == 0) {
+    const bool has_limit = unit.max_mvar > 0 && unit.max_mvar < placeholder_limit;
+    notes.add_note(has_limit ? "rating_mva is the Mvar limit" : "rating_mva is baseMVA", unit.name);
+    return has_limit ? unit.max_mvar : source.base_mva;
+  }
+  if (unit.base_mva != source.base_mva && unit.base_mva >= unit.max_mw &&
+      unit.base_mva <= 2 * unit.max_mw) {
+    return unit.base_mva;
+  }
+  notes.add_note(
+      fmt::format("MBASE is not a rating, so rating_mva is max_mw / {}", rated_power_factor),
+      unit.name);
+  return unit.max_mw / rated_power_factor;
+}
+
+/// A bus with no load and one neighbour is behind the unit's step-up transformer.
+bool is_terminal_bus(const MatpowerCase& source, std::size_t bus) {
+  std::set<std::size_t> neighbours;
+  for (const MatpowerBranch& branch : source.branches) {
+    if (branch.from_bus == bus || branch.to_bus == bus) {
+      neighbours.insert(branch.from_bus == bus ? branch.to_bus : branch.from_bus);
+    }
+  }
+  return neighbours.size() == 1 && source.buses[bus].load_mw == 0;
+}
+
+std::vector<ImportedUnit> list_units(const MatpowerCase& source, const ImportOptions& options,
+                                     ImportNotes& notes) {
+  if (source.generators.size() > max_unit_count) {
+    throw InputError("{}: the case has {} generators, which exceeds the limit of {}",
+                     source.file_name, source.generators.size(), max_unit_count);
+  }
+  std::vector<ImportedUnit> units;
+  units.reserve(source.generators.size());
+  for (const MatpowerGenerator& generator : source.generators) {
+    units.push_back({generator, fmt::format("G{}", generator.row_number)});
+  }
+  for (const auto& [name, type] : options.unit_types) {
+    const auto index = find_by_name<std::size_t>(units, name);
+    if (!index) {
+      throw InputError("--unit-type: no unit is named \"{}\"; row 1 of mpc.gen is G1", name);
+    }
+    units[*index].unit_type = &get_unit_type(to_lower_case(type));
+  }
+  for (ImportedUnit& unit : units) {
+    if (unit.unit_type == nullptr) {
+      unit.unit_type = &select_unit_type(unit, notes);
+    }
+    apply_output_limits(unit, notes);
+  }
+  balance_dispatch(source, units, notes);
+  return units;
+}
+
+}  // namespace
+
+UnitTables format_units(const MatpowerCase& source, const ImportOptions& options,
+                        ImportNotes& notes) {
+  notes.add_note(
+      "Inertia, damping, governor, machine and exciter data are typical of each unit's type");
+  notes.add_note("Voltage setpoints and Mvar limits are replaced by the plant's own schedule");
+  UnitTables tables{
+      "unit,substation,type,max_mw,rating_mva,inertia_h_s,damping_pu,droop_pu,servo_time_s,"
+      "turbine_time_s,primary_response_mw,x_transformer_pu\n",
+      "dispatch,unit,output_mw,online\n"};
+  for (const ImportedUnit& unit : list_units(source, options, notes)) {
+    const UnitType& type = *unit.unit_type;
+    const bool has_transformer_branch = type.inertia_h_s > 0 && is_terminal_bus(source, unit.bus);
+    if (has_transformer_branch) {
+      notes.add_note("x_transformer_pu is 0 where the bus has no load and one neighbour",
+                     unit.name);
+    }
+    tables.units +=
+        fmt::format("{},B{},{},{:.3f},{:.3f},{},{},0.05,{},{},{:.3f},{}\n", unit.name,
+                    source.buses[unit.bus].number, type.name, unit.max_mw,
+                    select_rating_mva(source, unit, notes), type.inertia_h_s, type.damping_pu,
+                    type.servo_time_s, type.turbine_time_s,
+                    type.primary_response_share * unit.max_mw, has_transformer_branch ? "0" : "");
+    tables.dispatch +=
+        fmt::format("peak,{},{:.3f},{}\n", unit.name, unit.output_mw, unit.is_in_service);
+  }
+  return tables;
+}
+
+}  // namespace zomara

@@ -1,0 +1,1 @@
+zomara_add_test(matpower zomara::matpower zomara::input zomara::ac)
