@@ -17,7 +17,6 @@ namespace {
 struct SweepArguments {
   SystemUnderTest system;
   SweepSettings settings;
-  std::string failure_directory = "sweep-failures";
   std::string result_path;
   std::vector<std::string> merged_paths;
   bool prints_json = false;
@@ -57,13 +56,13 @@ SweepStatistics sweep_scenarios(const SweepArguments& arguments) {
   ProgressPrinter progress;
   run_sweep(base, arguments.settings, [&](const Scenario& scenario, const ScenarioResult& result) {
     append_result_line(format_result_line(result));
-    save_failure(arguments.failure_directory, scenario, result);
+    save_failure(arguments.settings.output_directory, scenario, result);
     statistics.add_result(result);
     progress.print_progress(statistics, arguments.settings.count);
   });
   if (statistics.get_broken_count() > 0) {
     fmt::print(stderr, "Each failure is saved as a scenario file under {}\n",
-               arguments.failure_directory);
+               arguments.settings.output_directory);
   }
   return statistics;
 }
@@ -101,7 +100,7 @@ void install_sweep_command(CLI::App& app, int& exit_code) {
       ->add_option("--jobs", arguments->settings.job_count, "Threads; default: one for each core")
       ->check(CLI::Range(1, 1024));
   command
-      ->add_option("-o,--output", arguments->failure_directory,
+      ->add_option("-o,--output", arguments->settings.output_directory,
                    "Directory for the scenario files of failures, by kind")
       ->capture_default_str();
   CLI::Option* results = command->add_option(
@@ -110,6 +109,10 @@ void install_sweep_command(CLI::App& app, int& exit_code) {
       ->add_option("--merge", arguments->merged_paths,
                    "Run nothing, and summarize these --results files")
       ->excludes(results);
+  command
+      ->add_option("--checker", arguments->settings.checker_program,
+                   "A program that judges each run record too; another exit status is a failure")
+      ->check(CLI::ExistingFile);
   command->add_flag("--json", arguments->prints_json, "Print the summary as JSON");
   command->add_flag("--print-scenario", arguments->prints_scenario,
                     "Run nothing, and print the scenario file of --seed");

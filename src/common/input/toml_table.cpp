@@ -16,15 +16,22 @@ namespace {
 
 constexpr std::size_t max_periods_per_line = 256;
 
+/// True if `suffix`, the text after a period, ends a number in an array or an inline table.
+bool is_fraction_of_number(std::string_view suffix) {
+  const std::size_t end = suffix.find_first_not_of("0123456789 \t");
+  return end != std::string_view::npos && (suffix[end] == ',' || suffix[end] == '}');
+}
+
 // toml++ limits the nesting of values but recurses without a limit over dotted keys.
 void check_key_nesting(std::string_view text, const std::string& file_name) {
   std::size_t line = 1;
   std::size_t period_count = 0;
-  for (const char character : text) {
-    if (character == '\n') {
+  for (; !text.empty(); text.remove_prefix(1)) {
+    if (text.front() == '\n') {
       ++line;
       period_count = 0;
-    } else if (character == '.' && ++period_count > max_periods_per_line) {
+    } else if (text.front() == '.' && !is_fraction_of_number(text.substr(1)) &&
+               ++period_count > max_periods_per_line) {
       throw InputError("{} line {}: a line may contain at most {} periods", file_name, line,
                        max_periods_per_line);
     }

@@ -17,6 +17,7 @@ constexpr Duration poll_period = 250ms;
 /// A view is at most 1.5 s old when it leaves, so one that arrives in time is under 2 s old.
 constexpr Duration view_timeout = 450ms;
 constexpr Duration table_poll_period = 60s;
+constexpr Duration table_delivery_time = 1s;
 /// A restore that can close nothing is refused after about 15 s.
 constexpr Duration command_deadline = 30s;
 constexpr Duration log_completion_timeout = 30s;
@@ -183,9 +184,33 @@ class OperatorClient::Implementation {
       }
       if (page.at("has_more")) {
         read_table_versions(deadline);
+      } else {
+        request_held_rankings();
       }
     };
     read_json(fmt::format("/tables?after={}", to_index(get_last_version())), record_page, deadline);
+  }
+
+  /// An isolated relay holds a version committed in the `table_delivery_time` before, or the one
+  /// before those. At time 0, every relay holds a version.
+  void request_held_rankings() {
+    const std::vector<TableCommitRow>& tables = record_.tables;
+    for (const double isolation_s : isolation_times_s_) {
+      const double delivered_s = std::max(0.0, isolation_s - to_seconds(table_delivery_time));
+      auto table = std::ranges::upper_bound(tables, isolation_s, {}, &TableCommitRow::committed_s);
+      while (table != tables.begin()) {
+        request_ranking((--table)->version);
+        if (table->committed_s <= delivered_s) {
+          break;
+        }
+      }
+    }
+  }
+
+  void request_ranking(TableVersion version) {
+    if (version != TableVersion{} && requested_versions_.insert(version).second) {
+      read_ranking(version);
+    }
   }
 
   void read_ranking(TableVersion version) {
@@ -235,6 +260,7 @@ class OperatorClient::Implementation {
   std::uint64_t arming_version_ = 0;  ///< The last version requested for `ranking_`.
   std::optional<std::vector<FeederId>> ranking_;
   std::set<TableVersion> requested_versions_;
+  std::set<double> isolation_times_s_;
 };
 
 OperatorClient::OperatorClient(const Grid& grid, std::uint32_t coordinator_count, std::string token,
@@ -292,9 +318,13 @@ void OperatorClient::request_price(GridTime now, const std::vector<FeederId>& fe
 }
 
 void OperatorClient::request_ranking(TableVersion version) {
-  if (version != TableVersion{} && implementation_->requested_versions_.insert(version).second) {
-    implementation_->read_ranking(version);
-  }
+  implementation_->request_ranking(version);
+}
+
+void OperatorClient::record_isolation(GridTime time) {
+  Implementation& client = *implementation_;
+  client.isolation_times_s_.insert(client.decoder_.to_scenario_seconds(time));
+  client.next_table_poll_time_ = std::min(client.next_table_poll_time_, time + table_delivery_time);
 }
 
 void OperatorClient::start_export(GridTime now) {

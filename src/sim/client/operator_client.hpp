@@ -53,6 +53,9 @@ class OperatorClient {
   /// because coordinators retain old tables for a limited time. A repeated call does nothing.
   void request_ranking(TableVersion version);
 
+  /// Reads into the record the rankings that a relay may hold if it is isolated from `time`.
+  void record_isolation(GridTime time);
+
   /// Stops polling views, waits up to 30 s for a complete log, and reads it into the record.
   void start_export(GridTime now);
   bool is_export_complete() const;

@@ -64,9 +64,15 @@ class RecordReader {
   }
 
  private:
-  std::vector<CsvRow> read_rows(std::string_view file_name) const {
+  std::vector<CsvRow> read_rows(std::string_view file_name,
+                                const std::vector<std::string_view>& optional_columns = {}) const {
     const std::filesystem::path path = directory_ / file_name;
-    return parse_csv(read_file(path, max_file_size), path.string(), list_record_columns(file_name));
+    std::vector<std::string_view> required_columns = list_record_columns(file_name);
+    for (const std::string_view column : optional_columns) {
+      std::erase(required_columns, column);
+    }
+    return parse_csv(read_file(path, max_file_size), path.string(), required_columns,
+                     optional_columns);
   }
 
   FeederId get_feeder(const CsvRow& row, std::string_view column = "feeder") const {
@@ -95,9 +101,11 @@ class RecordReader {
   }
 
   void read_plant_files() {
-    for (const CsvRow& row : read_rows("frequency.csv")) {
+    for (const CsvRow& row : read_rows("frequency.csv", {"capacity_mw", "headroom_mw"})) {
       record_.frequency.push_back({row.get_number("time_s"), row.get_number("coi_hz"),
-                                   row.get_number("min_hz"), row.get_number("max_hz")});
+                                   row.get_number("min_hz"), row.get_number("max_hz"),
+                                   get_optional_number(row, "capacity_mw").value_or(0),
+                                   get_optional_number(row, "headroom_mw").value_or(0)});
     }
     for (const CsvRow& row : read_rows("losses.csv")) {
       record_.losses.push_back(

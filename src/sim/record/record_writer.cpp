@@ -35,7 +35,8 @@ void append_row(std::string& text, const Cells&... cells) {
 
 void append_frequency(std::string& text, const RunRecord& record, const Grid& /*grid*/) {
   for (const FrequencyRow& row : record.frequency) {
-    append_row(text, row.time_s, row.coi_hz, row.min_hz, row.max_hz);
+    append_row(text, row.time_s, row.coi_hz, row.min_hz, row.max_hz, row.capacity_mw,
+               row.headroom_mw);
   }
 }
 
@@ -151,7 +152,7 @@ struct RecordFile {
 };
 
 constexpr std::array<RecordFile, 10> record_files = {{
-    {"frequency.csv", "time_s,coi_hz,min_hz,max_hz\n", append_frequency},
+    {"frequency.csv", "time_s,coi_hz,min_hz,max_hz,capacity_mw,headroom_mw\n", append_frequency},
     {"losses.csv", "time_s,source,mw\n", append_losses},
     {"breakers.csv",
      "time_s,command_time_s,feeder,operation,operation_count,mw,mode,table_version\n",
@@ -166,12 +167,13 @@ constexpr std::array<RecordFile, 10> record_files = {{
     {"client.jsonl", "", append_client},
 }};
 
-/// The header of frequency.csv identifies a record directory.
+/// The first columns of frequency.csv identify a record directory.
 bool contains_record(const std::filesystem::path& directory) {
+  constexpr std::string_view expected_prefix = "time_s,coi_hz,min_hz,max_hz";
   std::ifstream file(directory / record_files.front().name);
-  std::string header(record_files.front().header.size(), '\0');
-  file.read(header.data(), std::ssize(header));
-  return header == record_files.front().header;
+  std::string prefix(expected_prefix.size(), '\0');
+  file.read(prefix.data(), std::ssize(prefix));
+  return prefix == expected_prefix;
 }
 
 void reject_unrelated_files(const std::filesystem::path& directory,

@@ -17,6 +17,8 @@ struct FrequencyRow {
   double coi_hz = 0;
   double min_hz = 0;
   double max_hz = 0;
+  double capacity_mw = 0;  ///< Of the online units; 0 in a record that lacks the column.
+  double headroom_mw = 0;  ///< `capacity_mw` less the online units' mechanical power.
 };
 
 struct LossRow {

@@ -92,6 +92,7 @@ Scenario parse_scenario(std::string text, const std::filesystem::path& path,
   Scenario scenario{.text = std::move(text), .grid = std::move(loaded_grid)};
   scenario.seed = root.get_integer("seed", {}, 1);
   scenario.duration_s = root.get_number("duration_s", {0.1, max_scenario_duration_s});
+  scenario.family = root.get_string("family", "");
   scenario.report_capacity_per_s =
       root.get_number("report_capacity_per_s", {100, 1e9}, scenario.report_capacity_per_s);
   scenario.max_relay_lag_ms = root.get_number("max_relay_lag_ms", {0, 1000}, 0);

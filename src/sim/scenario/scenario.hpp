@@ -84,6 +84,7 @@ struct Scenario {
   std::string text;  ///< The file's content.
   std::uint64_t seed = 1;
   double duration_s = 0;
+  std::string family;  ///< A label by which a sweep groups its results.
   std::string dispatch;
   std::filesystem::path grid_directory;  ///< Absolute; empty for the built-in grid.
   std::size_t relay_count = 0;           ///< 0 for one relay for each row of feeders.csv.

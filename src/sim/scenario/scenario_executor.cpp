@@ -59,6 +59,8 @@ Duration get_observation_delay(const Scenario& scenario) {
   return from_seconds(delay_s);
 }
 
+}  // namespace
+
 void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& record) {
   for (const FrequencyRecord& row : plant.frequency) {
     if (row.time >= time_zero) {
@@ -75,8 +77,6 @@ void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& 
                                row.operation_count, row.mw, row.mode, row.table_version});
   }
 }
-
-}  // namespace
 
 class ScenarioExecutor::Implementation {
  public:
@@ -147,6 +147,9 @@ class ScenarioExecutor::Implementation {
     if (phase_ != RunPhase::finished) {
       FaultRow& row = record_.faults.at(action.fault_index);
       (action.is_fault_start ? row.start_s : row.end_s) = to_seconds(time - time_zero_.value());
+      if (action.is_fault_start && row.type == FaultType::isolate && row.node.role == Role::relay) {
+        client_.record_isolation(time);
+      }
     }
   }
 
@@ -214,6 +217,9 @@ class ScenarioExecutor::Implementation {
       client_.request_restore(now, requests_);
     } else {
       planner_.start_fault(event, relays, time_s, output);
+      if (event.type == EventType::isolate && !relays.empty()) {
+        client_.record_isolation(std::max(now, edge.time));
+      }
     }
     for (ExecutorAction& action : std::span(output).subspan(first_action)) {
       if (auto* control = std::get_if<ControlNode>(&action)) {

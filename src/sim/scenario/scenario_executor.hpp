@@ -35,6 +35,9 @@ struct RunProgress {
   std::optional<GridTime> time_zero;
 };
 
+/// Appends the rows of `plant` to `record`, in seconds from `time_zero`.
+void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& record);
+
 /// Executes one scenario for either runner, without I/O. It waits until every relay holds a table,
 /// injects the events, acts as the operator, heals every fault at the end, waits for a complete
 /// log and assembles the record.

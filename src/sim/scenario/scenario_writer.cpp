@@ -103,6 +103,9 @@ std::string format_scenario(const Scenario& scenario) {
   std::string text;
   append_value(text, "seed", scenario.seed);
   append_value(text, "duration_s", scenario.duration_s);
+  if (!scenario.family.empty()) {
+    append_string(text, "family", scenario.family);
+  }
   append_string(text, "dispatch", scenario.dispatch);
   if (!scenario.grid_directory.empty()) {
     append_string(text, "grid", scenario.grid_directory.string());

@@ -6,12 +6,18 @@
 #include "sim/plant/plant.hpp"
 #include "sim/scenario/plant_schedule.hpp"
 #include "sim/scenario/relay_selection.hpp"
+#include "sim/scenario/scenario_executor.hpp"
+#include "sim/verdict/net_deficit.hpp"
 
 namespace zomara {
 namespace {
 
 /// 250 ms less the slowest breaker's travel.
 constexpr Duration command_delay = 170ms;
+/// Load steps change the net deficit until 2 s after a loss.
+constexpr double max_follow_up_s = 2.1;
+/// The last feeder may pass the deficit by this much, which is inside every tolerance.
+constexpr double max_excess_mw = 0.8 * get_shed_tolerance_mw(0);
 
 std::vector<bool> find_inoperable_feeders(const RunRecord& record, double time_s) {
   std::vector<bool> is_inoperable(record.initial_ranking.size());
@@ -26,88 +32,107 @@ std::vector<bool> find_inoperable_feeders(const RunRecord& record, double time_s
 
 class Oracle {
  public:
-  Oracle(const Scenario& scenario, const RunRecord& record)
+  /// It sheds the losses plus `switched_load_share` of the lasting load steps.
+  Oracle(const Scenario& scenario, const RunRecord& record, double switched_load_share)
       : scenario_(scenario),
-        record_(record),
-        plant_(*scenario.grid, scenario.plant, GridTime()),
-        load_mw_(scenario.grid->feeders.size()) {
+        record_{.faults = record.faults,
+                .tables = record.tables,
+                .initial_ranking = record.initial_ranking},
+        switched_load_share_(switched_load_share),
+        plant_(*scenario.grid, scenario.plant, GridTime()) {
     const auto selections = select_relays(scenario, record.initial_ranking);
     for (SchedulePlantEvent& entry : make_plant_schedule(scenario, selections, GridTime())) {
       plant_.schedule_event(entry.time, std::move(entry.event));
     }
   }
 
-  bool run_scenario() {
-    std::size_t relieved_count = 0;
+  Verdict run_scenario() {
     while (plant_.get_time() < GridTime(from_seconds(scenario_.duration_s))) {
       plant_.advance_sample();
-      measure_loads();
       const std::vector<LossRecord>& losses = plant_.get_record().losses;
-      while (relieved_count < losses.size() &&
-             losses[relieved_count].time + command_delay < plant_.get_time() + sample_period) {
-        if (!relieve_loss(losses[relieved_count++])) {
-          return false;
-        }
+      while (loss_count_ < losses.size() &&
+             losses[loss_count_].time + command_delay < plant_.get_time() + sample_period) {
+        add_loss(losses[loss_count_++]);
       }
-      if (!losses.empty() && !is_frequency_within_limits(losses.back().time)) {
-        return false;
-      }
+      open_feeders(plant_.get_time());  // For load that was added, or a relay that has recovered.
     }
-    return true;
+    append_plant_rows(plant_.get_record(), GridTime(), record_);
+    return judge_shed(scenario_, record_);
   }
 
  private:
-  void measure_loads() {
-    const bool is_first_sample = plant_.get_time() == GridTime(sample_period);
-    for (std::size_t index = 0; index < load_mw_.size(); ++index) {
-      const Sample& sample = plant_.get_samples()[index];
-      if (is_first_sample || std::abs(sample.voltage_pu - 1) < 0.002) {
-        load_mw_[index] = sample.load_mw;
-      }
+  struct Incident {
+    double start_s = 0;
+    double last_loss_s = 0;
+    double remaining_mw = 0;  ///< The losses less the load that was commanded to open.
+  };
+
+  void add_loss(const LossRecord& loss) {
+    const double time_s = to_seconds(loss.time.time_since_epoch());
+    if (!incident_ || time_s - incident_->last_loss_s >= loss_recovery_s) {
+      incident_ = Incident{.start_s = time_s};
     }
+    incident_->last_loss_s = time_s;
+    incident_->remaining_mw += loss.mw;
+    open_feeders(loss.time + command_delay);
   }
 
-  /// Returns false if the operable load is more than 10% short of the loss.
-  bool relieve_loss(const LossRecord& loss) {
-    const GridTime time = loss.time + command_delay;
-    const auto is_inoperable =
-        find_inoperable_feeders(record_, to_seconds(time.time_since_epoch()));
-    remaining_mw_ += loss.mw;
+  void open_feeders(GridTime time) {
+    const double time_s = to_seconds(time.time_since_epoch());
+    if (!incident_ || time_s > incident_->last_loss_s + max_follow_up_s) {
+      return;
+    }
+    // It foresees load that will drop, but sheds for added load only after the step.
+    const auto get_switched_mw = [&](double until_s) {
+      return get_switched_load_mw(scenario_, incident_->start_s, incident_->last_loss_s, until_s);
+    };
+    const double switched_mw =
+        switched_load_share_ *
+        std::min(get_switched_mw(scenario_.duration_s), std::max(0.0, get_switched_mw(time_s)));
+    const std::vector<bool> is_inoperable = find_inoperable_feeders(record_, time_s);
     for (const FeederId id : record_.initial_ranking) {
       const Feeder& feeder = (*scenario_.grid)[id];
       const BreakerState breaker =
           plant_.get_samples()[to_index(id)].breakers[feeder.breaker_index];
-      const double mw = load_mw_[to_index(id)];
+      const Sample& sample = plant_.get_samples()[to_index(id)];
+      const double mw = sample.load_mw / sample.voltage_pu;
+      const double missing_mw = incident_->remaining_mw + switched_mw;
       if (feeder.is_sheddable && !breaker.is_open && !is_inoperable[to_index(id)] && mw > 0 &&
-          mw < 2 * remaining_mw_ && opened_.insert(id).second) {
-        remaining_mw_ -= mw;
+          mw - missing_mw < std::min(missing_mw, max_excess_mw) && opened_.insert(id).second) {
+        incident_->remaining_mw -= mw;
         plant_.command_breaker(
             time, {.feeder = id, .operation_count = breaker.operation_count, .expiry = time + 1s});
       }
     }
-    return remaining_mw_ <= get_shed_tolerance_mw(loss.mw);
-  }
-
-  bool is_frequency_within_limits(GridTime last_loss_time) const {
-    const SystemOptions& options = scenario_.options;
-    const FrequencyRecord& sample = plant_.get_record().frequency.back();
-    const bool must_be_steady = to_seconds(sample.time - last_loss_time) >= loss_recovery_s;
-    return sample.min_hz > (must_be_steady ? options.steady_minimum_hz : options.minimum_hz) &&
-           sample.max_hz < options.maximum_hz;
   }
 
   const Scenario& scenario_;
-  const RunRecord& record_;
+  RunRecord record_;
+  double switched_load_share_;
   Plant plant_;
-  std::vector<double> load_mw_;  ///< By feeder, as last read at nominal voltage.
   std::set<FeederId> opened_;
-  double remaining_mw_ = 0;
+  std::size_t loss_count_ = 0;
+  std::optional<Incident> incident_;
 };
 
 }  // namespace
 
-bool can_oracle_save(const Scenario& scenario, const RunRecord& record) {
-  return Oracle(scenario, record).run_scenario();
+Verdict run_oracle(const Scenario& scenario, const RunRecord& record) {
+  const auto get_severity = [](const Verdict& verdict) {
+    return std::pair(verdict.is_collapsed, verdict.violations.size());
+  };
+  Verdict best = Oracle(scenario, record, 1).run_scenario();
+  const bool has_switched_load =
+      std::ranges::any_of(best.incidents, [](const IncidentSummary& incident) {
+        return incident.net_deficit_mw != incident.deficit_mw;
+      });
+  for (const double share : {0.75, 0.5, 0.25, 0.0}) {
+    if (has_switched_load && !best.is_passed()) {
+      best =
+          std::ranges::min(best, Oracle(scenario, record, share).run_scenario(), {}, get_severity);
+    }
+  }
+  return best;
 }
 
 }  // namespace zomara

@@ -2,51 +2,114 @@
 
 #include <algorithm>
 
+#include <fmt/core.h>
+
+#include "sim/scenario/schema.hpp"
 #include "sim/sweep/oracle.hpp"
-#include "sim/verdict/verdict.hpp"
+#include "sim/sweep/plant_draws.hpp"
 
 namespace zomara {
 namespace {
 
-IncidentResult make_incident_result(const IncidentSummary& summary) {
+IncidentResult make_incident_result(const IncidentSummary& summary, const Scenario& scenario) {
   IncidentResult result{.deficit_mw = summary.deficit_mw,
+                        .net_deficit_mw = summary.net_deficit_mw,
                         .shed_mw = summary.shed_mw,
                         .nadir_hz = summary.nadir_hz,
+                        .peak_hz = summary.peak_hz,
                         .order_inversion_ms = summary.inversions.longest_ms,
                         .skipped_relay_count = summary.inversions.skipped_count,
                         .skipped_rank_distance = summary.inversions.skipped_rank_depth};
-  for (std::size_t index = 0; index < summary.loss_mw.size(); ++index) {
+  for (std::size_t index = 0; index < summary.losses.size(); ++index) {
+    const LossRow& loss = summary.losses[index];
     const std::optional<double>& relief_ms = summary.relief_ms[index];
-    result.losses.push_back({summary.loss_mw[index], relief_ms.has_value(), relief_ms.value_or(0)});
+    result.losses.push_back(
+        {.time_s = loss.time_s,
+         .source = loss.source,
+         .is_unit = find_by_name<UnitId>(scenario.grid->units, loss.source).has_value(),
+         .mw = loss.mw,
+         .is_relieved = relief_ms.has_value(),
+         .relief_ms = relief_ms.value_or(0)});
   }
   return result;
 }
 
-/// A grid that cannot be saved excuses the size and order of the cut, and nothing that the servers
-/// promise.
-bool is_excusable(const Violation& violation) {
-  return violation.promise == Promise::shed || violation.promise == Promise::order;
+/// For example "crash:store", "isolate:cheapest:inbound" or "sensor_fault:stuck".
+std::string format_tag(const ScenarioEvent& event) {
+  std::string tag(to_string(event.type));
+  if (event.type == EventType::sensor_fault) {
+    tag += fmt::format(":{}", sensor_state_names.at(to_index(event.state)));
+  }
+  if (const std::string& text = event.relays.text; event.is_node_fault() && !text.empty()) {
+    tag += ':' + (event.relays.first_rank == 1 ? "cheapest" : text.substr(0, text.find(':')));
+  }
+  for (const NodeSelector& node : event.nodes) {
+    tag += fmt::format(":{}{}", node.kind == NodeSelector::Kind::all ? "all_" : "",
+                       to_string(node.role));
+  }
+  if (event.direction != IsolationDirection::both) {
+    tag += fmt::format(":{}", direction_names.at(to_index(event.direction)));
+  }
+  return tag;
+}
+
+std::map<std::string, std::string> list_failures(const Verdict& verdict) {
+  std::map<std::string, std::string> failures;
+  for (const Violation& violation : verdict.violations) {
+    failures.emplace(violation.kind, violation.message);
+  }
+  if (verdict.is_collapsed) {
+    failures.emplace(collapse_kind, "a unit tripped on its own frequency protection");
+  }
+  return failures;
+}
+
+/// The oracle's failure excuses the size of the shed and the frequency. It excuses the order only
+/// if the oracle also fell to the fixed stages, and never anything that the servers promise.
+bool is_excluded(const Verdict& verdict, const Verdict& oracle) {
+  const bool excuses_order =
+      oracle.is_collapsed ||
+      std::ranges::count(oracle.violations, "under_frequency", &Violation::kind) > 0;
+  return !oracle.is_passed() && verdict.false_opening_count == 0 &&
+         (oracle.is_collapsed || !verdict.is_collapsed) &&
+         std::ranges::all_of(verdict.violations, [&](const Violation& violation) {
+           return violation.promise == Promise::shed ||
+                  (violation.promise == Promise::order && excuses_order);
+         });
 }
 
 }  // namespace
 
-ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const RunRecord& record) {
-  const Verdict verdict = judge_run(scenario, record);
+ScenarioResult describe_scenario(Profile profile, const Scenario& scenario) {
   ScenarioResult result{.profile = std::string(profile_names.at(to_index(profile))),
                         .seed = scenario.seed,
+                        .family = scenario.family,
+                        .tags = {"dispatch:" + scenario.dispatch},
                         .duration_s = scenario.duration_s,
-                        .false_opening_count = verdict.false_opening_count};
-  result.line_fault_count =
-      std::ranges::count(scenario.events, EventType::voltage_sag, &ScenarioEvent::type);
+                        .mw_scale = scale_mw(*scenario.grid, 1)};
+  for (const ScenarioEvent& event : scenario.events) {
+    result.tags.insert(format_tag(event));
+    result.line_fault_count += event.type == EventType::voltage_sag ? 1 : 0;
+  }
+  if (scenario.max_relay_lag_ms > 0) {
+    result.tags.insert("relay_lag");
+  }
+  return result;
+}
+
+ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const RunRecord& record) {
+  const Verdict verdict = judge_run(scenario, record);
+  ScenarioResult result = describe_scenario(profile, scenario);
+  result.false_opening_count = verdict.false_opening_count;
+  result.failures = list_failures(verdict);
   for (const IncidentSummary& summary : verdict.incidents) {
-    result.incidents.push_back(make_incident_result(summary));
+    result.incidents.push_back(make_incident_result(summary, scenario));
   }
-  for (const Violation& violation : verdict.violations) {
-    result.failures.emplace(violation.kind, violation.message);
+  if (std::ranges::count(verdict.violations, Promise::shed, &Violation::promise) > 0) {
+    const Verdict oracle = run_oracle(scenario, record);
+    result.oracle_failures = list_failures(oracle);
+    result.is_excluded = is_excluded(verdict, oracle);
   }
-  result.is_excluded = !verdict.is_passed() && verdict.false_opening_count == 0 &&
-                       std::ranges::all_of(verdict.violations, is_excusable) &&
-                       !can_oracle_save(scenario, record);
   return result;
 }
 

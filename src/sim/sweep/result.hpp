@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,9 @@
 namespace zomara {
 
 struct LossResult {
+  double time_s = 0;
+  std::string source;
+  bool is_unit = false;
   double mw = 0;
   bool is_relieved = false;
   double relief_ms = 0;
@@ -20,8 +24,10 @@ struct LossResult {
 struct IncidentResult {
   std::vector<LossResult> losses;
   double deficit_mw = 0;
+  double net_deficit_mw = 0;
   double shed_mw = 0;
   double nadir_hz = 0;
+  double peak_hz = 0;
   /// The longest time for which a running, armed relay opened after a higher-ranked one.
   double order_inversion_ms = 0;
   /// Running, armed relays that stayed closed below an opened one, and the largest rank distance.
@@ -29,21 +35,32 @@ struct IncidentResult {
   std::size_t skipped_rank_distance = 0;
 };
 
+/// The kind of failure of a run in which a unit's own protection tripped it.
+inline constexpr const char* collapse_kind = "collapse";
+
 /// What a sweep or benchmark keeps of one run.
 struct ScenarioResult {
   std::string profile;
   std::uint64_t seed = 0;
+  std::string family;          ///< The sequence of events, in a profile that has several.
+  std::set<std::string> tags;  ///< The dispatch and the kinds of event.
   double duration_s = 0;
+  double mw_scale = 1;  ///< The size of the grid's largest unit relative to the built-in grid's.
   std::size_t line_fault_count = 0;
   std::size_t false_opening_count = 0;
   std::map<std::string, std::string> failures;  ///< The first violation of each kind.
-  bool is_excluded = false;                     ///< The oracle could not save the grid either.
+  /// The same for the oracle, which runs only if the shed or the frequency failed.
+  std::map<std::string, std::string> oracle_failures;
+  bool is_excluded = false;  ///< The oracle's failures explain every failure.
   std::vector<IncidentResult> incidents;
   /// Further samples by name, such as a real run's CPU and memory use.
   std::map<std::string, std::vector<double>> measures;
 
   bool is_broken() const { return !failures.empty() && !is_excluded; }
 };
+
+/// Returns the fields that do not depend on a run.
+ScenarioResult describe_scenario(Profile profile, const Scenario& scenario);
 
 /// Checks every promise on `record`, and runs the oracle if the shed or the frequency failed.
 ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const RunRecord& record);

@@ -8,15 +8,17 @@
 
 namespace zomara {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossResult, mw, is_relieved, relief_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncidentResult, losses, deficit_mw, shed_mw, nadir_hz,
-                                   order_inversion_ms, skipped_relay_count, skipped_rank_distance)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScenarioResult, profile, seed, duration_s, line_fault_count,
-                                   false_opening_count, failures, is_excluded, incidents, measures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossResult, time_s, source, is_unit, mw, is_relieved, relief_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncidentResult, losses, deficit_mw, net_deficit_mw, shed_mw,
+                                   nadir_hz, peak_hz, order_inversion_ms, skipped_relay_count,
+                                   skipped_rank_distance)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScenarioResult, profile, seed, family, tags, duration_s,
+                                   mw_scale, line_fault_count, false_opening_count, failures,
+                                   oracle_failures, is_excluded, incidents, measures)
 
 namespace {
 
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 constexpr std::size_t max_result_file_size = std::size_t{1} << 30;
 
 ScenarioResult parse_result_line(const std::string& line) {

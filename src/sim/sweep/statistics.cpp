@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include <fmt/format.h>
+#include <boost/math/distributions/binomial.hpp>
 #include <nlohmann/json.hpp>
 
 #include "sim/verdict/verdict.hpp"
@@ -16,13 +17,71 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
+// The classes of loss, in MW of the built-in grid.
+constexpr double medium_loss_mw = 30;
 constexpr double large_loss_mw = 100;
+
 constexpr std::size_t max_printed_seed_count = 8;
 constexpr std::array<std::pair<const char*, double>, 6> quantiles = {
     {{"min", 0}, {"p1", 0.01}, {"p50", 0.5}, {"p90", 0.9}, {"p99", 0.99}, {"max", 1}}};
 
-struct Observations {
+struct FailureRate {
+  std::size_t count = 0;  ///< Without the excluded scenarios.
+  std::size_t broken_count = 0;
   std::size_t excluded_count = 0;
+
+  void add_result(const ScenarioResult& result) {
+    ++(result.is_excluded ? excluded_count : count);
+    broken_count += result.is_broken() ? 1 : 0;
+  }
+};
+
+/// The bound is the one-sided 95% Clopper-Pearson limit.
+void to_json(Json& json, const FailureRate& rate) {
+  const auto count = static_cast<double>(rate.count);
+  const auto broken_count = static_cast<double>(rate.broken_count);
+  json = {{"count", rate.count},
+          {"excluded", rate.excluded_count},
+          {"broken", rate.broken_count},
+          {"percent", 100 * broken_count / count},
+          {"bound", 100 * boost::math::binomial::find_upper_bound_on_p(count, broken_count, 0.05)}};
+}
+
+/// Classifies a scenario by its largest incident, and that by its largest loss.
+std::string classify_loss(const ScenarioResult& result) {
+  if (result.incidents.empty()) {
+    return "no_loss";
+  }
+  const IncidentResult& incident =
+      *std::ranges::max_element(result.incidents, {}, &IncidentResult::deficit_mw);
+  const auto largest = std::ranges::max_element(incident.losses, {}, &LossResult::mw);
+  const double deficit_mw = incident.deficit_mw / result.mw_scale;
+  const char* const smaller_size = deficit_mw < medium_loss_mw ? "0-30" : "30-100";
+  return fmt::format("{}/{}/{}",
+                     largest != incident.losses.end() && largest->is_unit ? "unit" : "unitless",
+                     incident.losses.size() > 1 ? "several" : "single",
+                     deficit_mw < large_loss_mw ? smaller_size : "from100");
+}
+
+bool exceeds_frequency_limit(const std::map<std::string, std::string>& failures) {
+  return failures.contains("under_frequency") || failures.contains("over_frequency");
+}
+
+void add_examples(std::map<std::string, Json>& examples,
+                  const std::map<std::string, std::string>& failures, std::uint64_t seed) {
+  for (const auto& [kind, message] : failures) {
+    examples[kind].emplace("example", message);
+    examples[kind]["seeds"].push_back(seed);
+  }
+}
+
+struct Observations {
+  FailureRate total_rate;
+  std::map<std::string, FailureRate> rates;  ///< By class of loss and by family.
+  std::size_t collapse_count = 0;
+  std::size_t avoidable_collapse_count = 0;
+  std::size_t avoidable_excursion_count = 0;
+  std::size_t within_tolerance_count = 0;
   std::size_t line_fault_count = 0;
   std::size_t false_opening_count = 0;
   double duration_s = 0;
@@ -33,7 +92,10 @@ struct Observations {
   std::vector<double> shed_absolute_error_percent;
   std::vector<double> shed_error_mw;
   std::vector<double> nadir_hz;
+  std::vector<double> peak_hz;
   std::vector<double> relief_ms;
+  std::vector<double> unit_relief_ms;
+  std::vector<double> unitless_relief_ms;
   std::vector<double> later_relief_ms;
   std::vector<double> relief_or_miss_ms;
   std::vector<double> later_relief_or_miss_ms;
@@ -42,28 +104,40 @@ struct Observations {
   std::vector<double> skipped_rank_distance;
   std::map<std::string, std::vector<double>> measures;
   std::map<std::string, Json> failures;
+  std::map<std::string, Json> exclusions;  ///< By the kind of the oracle's failure.
 
-  void add_incident(const IncidentResult& incident, bool is_broken) {
+  void add_shed(const IncidentResult& incident) {
+    // Any amount from the loss to the net deficit is right.
+    const double net_mw = std::max(0.0, incident.net_deficit_mw);
+    const double target_mw = std::clamp(incident.shed_mw, std::min(net_mw, incident.deficit_mw),
+                                        std::max(net_mw, incident.deficit_mw));
+    if (target_mw < optional_loss_mw) {
+      return;
+    }
+    deficit_mw += target_mw;
+    shed_mw += incident.shed_mw;
+    shed_error_mw.push_back(incident.shed_mw - target_mw);
+    shed_error_percent.push_back(100 * shed_error_mw.back() / target_mw);
+    shed_absolute_error_percent.push_back(std::abs(shed_error_percent.back()));
+    if (target_mw >= 15 && target_mw <= 30) {
+      small_shed_error_percent.push_back(shed_error_percent.back());
+    }
+  }
+
+  void add_incident(const IncidentResult& incident, const ScenarioResult& result) {
+    add_shed(incident);
     nadir_hz.push_back(incident.nadir_hz);
+    peak_hz.push_back(incident.peak_hz);
     order_inversion_ms.push_back(incident.order_inversion_ms);
     if (incident.skipped_relay_count > 0) {
       skipped_relay_count.push_back(incident.skipped_relay_count);
       skipped_rank_distance.push_back(incident.skipped_rank_distance);
     }
-    if (incident.deficit_mw >= optional_loss_mw) {
-      deficit_mw += incident.deficit_mw;
-      shed_mw += incident.shed_mw;
-      shed_error_mw.push_back(incident.shed_mw - incident.deficit_mw);
-      shed_error_percent.push_back(100 * shed_error_mw.back() / incident.deficit_mw);
-      shed_absolute_error_percent.push_back(std::abs(shed_error_percent.back()));
-    }
-    if (incident.deficit_mw >= 15 && incident.deficit_mw <= 30) {
-      small_shed_error_percent.push_back(shed_error_percent.back());
-    }
     for (const LossResult& loss : incident.losses) {
-      if (loss.mw >= large_loss_mw) {
+      if (loss.mw >= large_loss_mw * result.mw_scale) {
         relief_ms.push_back(loss.is_relieved ? loss.relief_ms : infinity);
-        relief_or_miss_ms.push_back(is_broken ? infinity : relief_ms.back());
+        (loss.is_unit ? unit_relief_ms : unitless_relief_ms).push_back(relief_ms.back());
+        relief_or_miss_ms.push_back(result.is_broken() ? infinity : relief_ms.back());
         if (&loss != &incident.losses.front()) {
           later_relief_ms.push_back(relief_ms.back());
           later_relief_or_miss_ms.push_back(relief_or_miss_ms.back());
@@ -73,23 +147,35 @@ struct Observations {
   }
 
   void add_result(const ScenarioResult& result) {
+    total_rate.add_result(result);
+    rates[classify_loss(result)].add_result(result);
+    if (!result.family.empty()) {
+      rates["family/" + result.family].add_result(result);
+    }
+    collapse_count += result.failures.count(collapse_kind);
+    avoidable_collapse_count +=
+        result.failures.count(collapse_kind) > result.oracle_failures.count(collapse_kind) ? 1 : 0;
+    avoidable_excursion_count +=
+        exceeds_frequency_limit(result.failures) && !exceeds_frequency_limit(result.oracle_failures)
+            ? 1
+            : 0;
     if (result.is_excluded) {
-      ++excluded_count;
+      add_examples(exclusions, result.oracle_failures, result.seed);
       return;
     }
+    const auto has_failure = [&](const char* kind) { return result.failures.contains(kind); };
+    within_tolerance_count +=
+        std::ranges::none_of(std::array{"over_shed", "under_shed", "error"}, has_failure) ? 1 : 0;
     duration_s += result.duration_s;
     line_fault_count += result.line_fault_count;
     false_opening_count += result.false_opening_count;
     for (const IncidentResult& incident : result.incidents) {
-      add_incident(incident, result.is_broken());
+      add_incident(incident, result);
     }
     for (const auto& [name, values] : result.measures) {
       measures[name].insert(measures[name].end(), values.begin(), values.end());
     }
-    for (const auto& [kind, message] : result.failures) {
-      failures[kind].emplace("example", message);
-      failures[kind]["seeds"].push_back(result.seed);
-    }
+    add_examples(failures, result.failures, result.seed);
   }
 };
 
@@ -122,7 +208,11 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
   const Json totals = {
       {"scenario_count", results.size()},
       {"broken_count", broken_count},
-      {"excluded_count", all.excluded_count},
+      {"excluded_count", all.total_rate.excluded_count},
+      {"collapse_count", all.collapse_count},
+      {"avoidable_collapse_count", all.avoidable_collapse_count},
+      {"avoidable_excursion_count", all.avoidable_excursion_count},
+      {"within_tolerance_percent", 100.0 * all.within_tolerance_count / all.total_rate.count},
       {"false_opening_count", all.false_opening_count},
       {"simulated_hours", all.duration_s / 3600},
       {"line_fault_count", all.line_fault_count},
@@ -136,7 +226,10 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
       {"shed_absolute_error_percent", summarize_distribution(all.shed_absolute_error_percent)},
       {"shed_error_mw", summarize_distribution(all.shed_error_mw)},
       {"nadir_hz", summarize_distribution(all.nadir_hz)},
+      {"peak_hz", summarize_distribution(all.peak_hz)},
       {"relief_ms", summarize_distribution(all.relief_ms)},
+      {"unit_relief_ms", summarize_distribution(all.unit_relief_ms)},
+      {"unitless_relief_ms", summarize_distribution(all.unitless_relief_ms)},
       {"later_loss_relief_ms", summarize_distribution(all.later_relief_ms)},
       {"relief_or_miss_ms", summarize_distribution(all.relief_or_miss_ms)},
       {"later_loss_relief_or_miss_ms", summarize_distribution(all.later_relief_or_miss_ms)},
@@ -146,7 +239,12 @@ Json summarize_results(const Results& results, std::size_t broken_count) {
   for (const auto& [name, values] : all.measures) {
     distributions[name] = summarize_distribution(values);
   }
-  return {{"totals", totals}, {"distributions", distributions}, {"failures", all.failures}};
+  all.rates["all"] = all.total_rate;
+  return {{"totals", totals},
+          {"distributions", distributions},
+          {"failure_rates", all.rates},
+          {"exclusions", all.exclusions},
+          {"failures", all.failures}};
 }
 
 std::string format_number(const Json& number) {
@@ -158,6 +256,29 @@ std::string format_number(const Json& number) {
     return fmt::format("{:.0f}", value);
   }
   return std::isnan(value) ? "-" : fmt::format("{:.5g}", std::round(value * 1000) / 1000);
+}
+
+std::string format_rows(const Json& rows) {
+  std::string text;
+  for (const auto& [name, row] : rows.items()) {
+    text += fmt::format("\n{:<32}", name);
+    for (const Json& value : row) {
+      text += fmt::format(" {:>8}", format_number(value));
+    }
+  }
+  return text;
+}
+
+std::string format_examples(std::string_view heading, const Json& examples) {
+  std::string text;
+  for (const auto& [kind, failure] : examples.items()) {
+    std::vector<std::uint64_t> seeds = failure["seeds"];
+    const std::size_t count = seeds.size();
+    seeds.resize(std::min(count, max_printed_seed_count));
+    text += fmt::format("\n{} {} in {} of the scenarios; first seeds: {}\n  {}\n", heading, kind,
+                        count, fmt::join(seeds, " "), failure["example"].get<std::string>());
+  }
+  return text;
 }
 
 }  // namespace
@@ -178,28 +299,23 @@ std::string SweepStatistics::format_text() const {
   for (const auto& [name, value] : summary["totals"].items()) {
     text += fmt::format("{:<36}{}\n", name, format_number(value));
   }
-  text += fmt::format("\n{:<28}{:>9}{:>9}", "", "count", "mean");
+  text += fmt::format("\n{:<32}{:>9}{:>9}", "", "count", "mean");
   for (const auto& [name, quantile] : quantiles) {
     text += fmt::format("{:>9}", name);
   }
-  for (const auto& [name, distribution] : summary["distributions"].items()) {
-    text += fmt::format("\n{:<28}", name);
-    for (const Json& value : distribution) {
-      text += fmt::format(" {:>8}", format_number(value));
-    }
-  }
+  text += format_rows(summary["distributions"]);
   text += fmt::format(
-      "\nRelief is for losses of {} MW or more; the or_miss rows count a broken promise as "
+      "\nRelief is for losses of {:.4g} MW or more; the or_miss rows count a broken promise as "
       "inf.\n",
-      large_loss_mw);
-  for (const auto& [kind, failure] : summary["failures"].items()) {
-    std::vector<std::uint64_t> seeds = failure["seeds"];
-    const std::size_t count = seeds.size();
-    seeds.resize(std::min(count, max_printed_seed_count));
-    text += fmt::format("\nBROKEN {} in {} of the scenarios; first seeds: {}\n  {}\n", kind, count,
-                        fmt::join(seeds, " "), failure["example"].get<std::string>());
+      large_loss_mw * (results_.empty() ? 1 : results_.begin()->second.mw_scale));
+  text += fmt::format("\n{:<32}", "");
+  for (const auto& [name, value] : summary["failure_rates"]["all"].items()) {
+    text += fmt::format("{:>9}", name);
   }
-  return text;
+  return text + format_rows(summary["failure_rates"]) +
+         "\nThe bound is the 95% upper confidence limit of the percentage broken.\n" +
+         format_examples("EXCLUDED for the oracle's", summary["exclusions"]) +
+         format_examples("BROKEN", summary["failures"]);
 }
 
 }  // namespace zomara

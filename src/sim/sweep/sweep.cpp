@@ -11,6 +11,7 @@
 #include "common/input/files.hpp"
 #include "sim/study/model_set_cache.hpp"
 #include "sim/study/study.hpp"
+#include "sim/sweep/external_checker.hpp"
 
 namespace zomara {
 namespace {
@@ -20,14 +21,22 @@ std::size_t get_available_core_count() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-ScenarioResult study_scenario(Profile profile, const Scenario& scenario, ModelSetCache& models) {
+ScenarioResult study_scenario(const SweepSettings& settings, const Scenario& scenario,
+                              ModelSetCache& models) {
+  RunRecord record;
+  ScenarioResult result = describe_scenario(settings.profile, scenario);
   try {
-    return evaluate_run(profile, scenario, run_study(scenario, models));
+    record = run_study(scenario, models);
+    result = evaluate_run(settings.profile, scenario, record);
   } catch (const std::exception& error) {
-    return {.profile = std::string(profile_names.at(to_index(profile))),
-            .seed = scenario.seed,
-            .failures = {{"error", error.what()}}};
+    result.failures["error"] = error.what();
+    return result;
   }
+  if (!settings.checker_program.empty()) {
+    compare_with_checker(settings.checker_program, settings.output_directory, scenario, record,
+                         result);
+  }
+  return result;
 }
 
 }  // namespace
@@ -42,7 +51,7 @@ void run_sweep(const Scenario& base, const SweepSettings& settings,
       for (std::size_t index = next_index++; index < settings.count; index = next_index++) {
         const Scenario scenario =
             generate_scenario(settings.profile, base, settings.first_seed + index);
-        const ScenarioResult result = study_scenario(settings.profile, scenario, models);
+        const ScenarioResult result = study_scenario(settings, scenario, models);
         const std::lock_guard lock(result_mutex);
         handle_result(scenario, result);
       }

@@ -13,6 +13,8 @@ struct SweepSettings {
   std::uint64_t first_seed = 1;  ///< Scenario i has seed `first_seed + i`.
   std::size_t count = 200;
   std::size_t job_count = 0;  ///< 0 uses every core that the process may run on.
+  std::string output_directory = "sweep-failures";
+  std::string checker_program;  ///< If set, it judges each record too: see `compare_with_checker`.
 };
 
 using ResultHandler = std::function<void(const Scenario&, const ScenarioResult&)>;

@@ -63,7 +63,7 @@ void check_trip_mode(const RecordIndex& run, const BreakerRow& opening, Violatio
     return;
   }
   const bool is_backstop = run.get_frequency_range(time_s - 1, time_s).min_hz <=
-                           run.scenario.options.minimum_hz + backstop_margin_hz;
+                           run.scenario.options.minimum_hz + run.scale_hz(backstop_margin_hz);
   if (!is_backstop && !run.may_lack_table(opening.feeder, time_s) &&
       !run.exceeds_server_budget(time_s, time_s) &&
       !run.has_sensor_fault(opening.feeder, time_s, time_s)) {
@@ -104,8 +104,8 @@ void check_fixed_stages(const RecordIndex& run, ViolationList& violations) {
   }
   for (const auto& [stage, feeders] : feeders_by_stage) {
     const auto [threshold_hz, delay_s] = stage;
-    const std::optional<RecordInterval> interval =
-        find_under_frequency(run.record, threshold_hz - stage_margin_hz, delay_s + stage_margin_s);
+    const std::optional<RecordInterval> interval = find_under_frequency(
+        run.record, threshold_hz - run.scale_hz(stage_margin_hz), delay_s + stage_margin_s);
     for (const FeederId feeder : feeders) {
       if (interval && must_use_stage(run, feeder, *interval) &&
           !run.is_open(feeder, interval->end_s + breaker_allowance_s)) {

@@ -31,6 +31,7 @@ bool is_loss_recorded(const RunRecord& record, const ScenarioEvent& event) {
 bool is_fault_recorded(const RunRecord& record, const ScenarioEvent& event) {
   const std::size_t row_count = std::ranges::count_if(record.faults, [&](const FaultRow& fault) {
     return fault.type == get_fault_type(event.type) &&
+           (fault.type != FaultType::isolate || fault.direction == event.direction) &&
            std::abs(fault.start_s - event.at_s) < fault_tolerance_s;
   });
   return row_count >= (event.relays.kind == RelaySelector::Kind::random ? event.relays.count : 1);

@@ -9,22 +9,12 @@ constexpr double steady_hold_s = 30;
 constexpr double start_deadline_s = 15;
 
 // The system measures what the record knows exactly, so each limit has a margin either way.
-constexpr double band_margin_hz = 0.01;
 constexpr double acceptance_margin_s = 0.2;
 constexpr double refusal_margin_s = 3;
 constexpr double closing_margin_s = 0.5;
 constexpr double failover_s = 5;
 
 using Requests = std::vector<CommandRow>;
-
-bool is_steady(const RecordIndex& run, double start_s, double end_s, double margin_hz) {
-  const FrequencyRange range = run.get_frequency_range(start_s, end_s);
-  return range.min_hz >= run.scenario.options.steady_minimum_hz - margin_hz &&
-         range.max_hz <= run.scenario.options.steady_maximum_hz + margin_hz &&
-         std::ranges::none_of(run.automatic_openings, [&](const BreakerRow* opening) {
-           return start_s <= opening->time_s && opening->time_s <= end_s;
-         });
-}
 
 bool is_log_complete(const RunRecord& record, const BreakerRows& openings, double time_s) {
   std::map<std::pair<FeederId, std::uint32_t>, double> commit_times_s;
@@ -91,8 +81,8 @@ void check_start(const RecordIndex& run, const CommandRow& request, const Breake
 void check_acceptance(const RecordIndex& run, const CommandRow& request,
                       const BreakerRows& openings, ViolationList& violations) {
   const std::string label = fmt::format("restore at {:.2f} s was accepted", request.sent_s);
-  if (!is_steady(run, request.received_s - steady_hold_s + acceptance_margin_s,
-                 request.sent_s - acceptance_margin_s, band_margin_hz)) {
+  if (!run.is_steady(request.received_s - steady_hold_s + acceptance_margin_s,
+                     request.sent_s - acceptance_margin_s, band_margin_hz)) {
     violations.add_violation("not_steady", "{} before frequency had been steady for {} s", label,
                              steady_hold_s);
   }
@@ -120,11 +110,6 @@ void check_acceptance(const RecordIndex& run, const CommandRow& request,
 
 bool may_refuse(const RecordIndex& run, const Requests& requests, const CommandRow& request,
                 const BreakerRows& openings, bool is_impossible) {
-  const auto is_unobservable = [&](const Substation& substation) {
-    return !substation.feeders.empty() && std::ranges::all_of(substation.feeders, [&](FeederId id) {
-      return run.has_fault(id, request.sent_s - refusal_margin_s, request.received_s);
-    });
-  };
   const bool is_repeated = std::ranges::any_of(requests, [&](const CommandRow& other) {
     return other.is_accepted.value_or(false) && openings.back()->time_s < other.sent_s &&
            other.sent_s < request.sent_s;
@@ -137,9 +122,10 @@ bool may_refuse(const RecordIndex& run, const Requests& requests, const CommandR
     return true;
   }
   return request.reason == "no_headroom" ||
-         std::ranges::any_of(run.grid.substations, is_unobservable) || server_fault_count > 1 ||
-         !is_steady(run, request.sent_s - steady_hold_s - refusal_margin_s, request.received_s,
-                    -band_margin_hz);
+         run.has_unobservable_substation(request.sent_s - refusal_margin_s, request.received_s) ||
+         server_fault_count > 1 ||
+         !run.is_steady(request.sent_s - steady_hold_s - refusal_margin_s, request.received_s,
+                        -band_margin_hz);
 }
 
 void check_request(const RecordIndex& run, const Requests& requests, const CommandRow& request,
@@ -196,6 +182,7 @@ void check_restore(const RecordIndex& run, ViolationList& violations) {
   for (const CommandRow& request : requests) {
     check_request(run, requests, request, violations);
   }
+  check_headroom(run, requests, violations);
   for (const BreakerRow& row : run.record.breakers) {
     if (row.operation == BreakerOperation::close && !is_authorized(run, requests, row) &&
         !run.is_local_switching(row)) {

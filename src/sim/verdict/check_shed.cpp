@@ -1,25 +1,44 @@
 #include <algorithm>
 
 #include "sim/verdict/checks.hpp"
+#include "sim/verdict/net_deficit.hpp"
 
 namespace zomara {
 namespace {
 
-// The limits with the whole fleet on fixed stages, from nominal frequency.
-constexpr double fallback_drop_hz = 2.0;
-constexpr double fallback_rise_hz = 1.5;
+// The limits with the whole fleet on fixed stages.
+constexpr double fallback_minimum_hz = 48.0;
+constexpr double fallback_maximum_hz = 51.5;
 
 constexpr double sensor_margin_hz = 0.02;
 constexpr double measurement_window_s = 0.04;
+
+/// False if only line faults, small switching and load that has returned precede `time_s`.
+bool may_have_deficit(const RecordIndex& run, double time_s) {
+  double switched_mw = 0;
+  for (const ScenarioEvent& event : run.scenario.events) {
+    if (event.at_s > time_s) {
+      break;
+    }
+    switched_mw += event.type == EventType::load_step ? event.mw : 0;
+    if (switched_mw > max_switching_mw || event.type == EventType::load_ramp) {
+      return true;
+    }
+  }
+  return (!run.incidents.empty() && run.incidents.front().start_s <= time_s) ||
+         run.get_closed_mw(0, time_s) > 0;
+}
 
 bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
   const double time_s = opening.time_s;
   const bool follows_loss = std::ranges::any_of(run.record.losses, [&](const LossRow& loss) {
     return time_s >= loss.time_s && time_s - loss.time_s <= loss_recovery_s;
   });
+  const bool is_under_frequency =
+      run.get_frequency_range(time_s - 1, time_s).min_hz <
+      run.scenario.options.steady_minimum_hz + run.scale_hz(sensor_margin_hz);
   return follows_loss || run.has_sensor_fault(opening.feeder, time_s, time_s) ||
-         run.get_frequency_range(time_s - 1, time_s).min_hz <
-             run.scenario.options.steady_minimum_hz + sensor_margin_hz;
+         (is_under_frequency && may_have_deficit(run, time_s));
 }
 
 void check_causes(const RecordIndex& run, ViolationList& violations) {
@@ -48,13 +67,15 @@ void check_causes(const RecordIndex& run, ViolationList& violations) {
 void check_limits(const RecordIndex& run, const RecordedIncident& incident, bool is_fallback,
                   ViolationList& violations) {
   const SystemOptions& options = run.scenario.options;
-  const double low_hz = is_fallback ? options.nominal_hz - fallback_drop_hz : options.minimum_hz;
-  const double high_hz = is_fallback ? options.nominal_hz + fallback_rise_hz : options.maximum_hz;
+  const double low_hz = is_fallback ? run.scale_hz(fallback_minimum_hz) : options.minimum_hz;
+  const double high_hz = is_fallback ? run.scale_hz(fallback_maximum_hz) : options.maximum_hz;
   const FrequencyRange range = run.get_frequency_range(incident.start_s, incident.end_s);
-  if (range.min_hz <= low_hz || range.max_hz >= high_hz) {
-    violations.add_violation(range.min_hz <= low_hz ? "under_frequency" : "over_frequency",
-                             "incident at {:.2f} s: frequency spanned {:.3f} to {:.3f} Hz",
-                             incident.start_s, range.min_hz, range.max_hz);
+  for (const auto& [kind, is_exceeded] : {std::pair("under_frequency", range.min_hz <= low_hz),
+                                          std::pair("over_frequency", range.max_hz >= high_hz)}) {
+    if (is_exceeded) {
+      violations.add_violation(kind, "incident at {:.2f} s: frequency spanned {:.3f} to {:.3f} Hz",
+                               incident.start_s, range.min_hz, range.max_hz);
+    }
   }
 }
 
@@ -70,24 +91,46 @@ void check_recovery(const RecordIndex& run, const RecordedIncident& incident,
   }
 }
 
+/// Returns the total shed before `until_s` if it ever exceeded `deficit_mw`, whose last loss is at
+/// `loss_s`. Added load excuses only the openings that follow it.
+std::optional<double> find_over_shed_mw(const RecordIndex& run, const RecordedIncident& incident,
+                                        double deficit_mw, double loss_s, double until_s) {
+  const double limit_mw = deficit_mw + get_shed_tolerance_mw(deficit_mw);
+  double shed_mw = 0;
+  for (const BreakerRow* opening : incident.openings) {
+    shed_mw += opening->mw;
+    if (opening->time_s < until_s && shed_mw > limit_mw &&
+        shed_mw > limit_mw + get_switched_load_mw(run.scenario, incident.start_s, loss_s,
+                                                  opening->time_s)) {
+      return incident.get_shed_mw(until_s);
+    }
+  }
+  return std::nullopt;
+}
+
 /// An over-shed counts after each loss, and an under-shed only after the last.
-void check_amount(const RecordedIncident& incident, ViolationList& violations) {
+void check_amount(const RecordIndex& run, const RecordedIncident& incident,
+                  ViolationList& violations) {
   double deficit_mw = 0;
   double optional_mw = 0;
-  for (std::size_t index = 0; index < incident.losses.size(); ++index) {
-    const double loss_mw = incident.losses[index].mw;
-    deficit_mw += loss_mw;
-    optional_mw += loss_mw < optional_loss_mw ? loss_mw : 0;
-    const bool is_last = index + 1 == incident.losses.size();
-    const double shed_mw =
-        incident.get_shed_mw(is_last ? incident.end_s : incident.losses[index + 1].time_s);
-    const double error_mw = shed_mw - deficit_mw;
-    const double tolerance_mw = get_shed_tolerance_mw(deficit_mw);
-    if (error_mw > tolerance_mw || (is_last && error_mw < -tolerance_mw - optional_mw)) {
-      violations.add_violation(error_mw > 0 ? "over_shed" : "under_shed",
-                               "incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",
-                               incident.start_s, shed_mw, deficit_mw);
+  const auto report_amount = [&](std::string_view kind, double shed_mw) {
+    violations.add_violation(kind,
+                             "incident at {:.2f} s: shed {:.1f} MW for a deficit of {:.1f} MW",
+                             incident.start_s, shed_mw, deficit_mw);
+  };
+  for (auto loss = incident.losses.begin(); loss != incident.losses.end(); ++loss) {
+    deficit_mw += loss->mw;
+    optional_mw += loss->mw < optional_loss_mw ? loss->mw : 0;
+    const double until_s = loss + 1 == incident.losses.end() ? incident.end_s : (loss + 1)->time_s;
+    if (const auto shed_mw = find_over_shed_mw(run, incident, deficit_mw, loss->time_s, until_s)) {
+      report_amount("over_shed", *shed_mw);
     }
+  }
+  optional_mw -= std::min(
+      0.0, get_switched_load_mw(run.scenario, incident.start_s, incident.get_last_loss_s()));
+  const double shed_mw = incident.get_shed_mw(incident.end_s);
+  if (shed_mw - deficit_mw < -get_shed_tolerance_mw(deficit_mw) - optional_mw) {
+    report_amount("under_shed", shed_mw);
   }
 }
 
@@ -108,7 +151,7 @@ void check_shed(const RecordIndex& run, ViolationList& violations) {
     if (!is_fallback &&
         !(needs_wide_area && run.is_wide_area_down(incident.start_s, incident.start_s + 1))) {
       check_recovery(run, incident, violations);
-      check_amount(incident, violations);
+      check_amount(run, incident, violations);
     }
   }
 }

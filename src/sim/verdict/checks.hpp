@@ -37,6 +37,10 @@ void check_views(const RecordIndex& run, ViolationList& violations);
 void check_restore(const RecordIndex& run, ViolationList& violations);
 void check_no_round_trip(const RecordIndex& run, ViolationList& violations);
 
+/// The part of `check_restore` that judges each `no_headroom` refusal and the amount restored.
+void check_headroom(const RecordIndex& run, const std::vector<CommandRow>& requests,
+                    ViolationList& violations);
+
 IncidentSummary summarize_incident(const RecordIndex& run, const RecordedIncident& incident);
 
 }  // namespace zomara

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "sim/verdict/checks.hpp"
+#include "sim/verdict/net_deficit.hpp"
 
 namespace zomara {
 namespace {
@@ -66,7 +67,10 @@ IncidentSummary summarize_incident(const RecordIndex& run, const RecordedInciden
   const FrequencyRange range = run.get_frequency_range(incident.start_s, incident.end_s);
   IncidentSummary summary{
       .start_s = incident.start_s,
+      .losses = incident.losses,
       .deficit_mw = incident.deficit_mw,
+      .net_deficit_mw = incident.deficit_mw + get_switched_load_mw(run.scenario, incident.start_s,
+                                                                   incident.get_last_loss_s()),
       .shed_mw = incident.get_shed_mw(incident.end_s),
       .opening_count = static_cast<std::uint32_t>(incident.openings.size()),
       .nadir_hz = range.min_hz,
@@ -80,7 +84,6 @@ IncidentSummary summarize_incident(const RecordIndex& run, const RecordedInciden
     deficit_mw += loss.mw;
     const double target_mw = std::min(incident.get_shed_mw(loss.time_s) + relief_share * loss.mw,
                                       relief_share * deficit_mw);
-    summary.loss_mw.push_back(loss.mw);
     summary.relief_ms.push_back(find_relief_ms(incident, loss, target_mw));
   }
   return summary;

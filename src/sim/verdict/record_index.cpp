@@ -163,6 +163,15 @@ FrequencyRange RecordIndex::get_frequency_range(double start_s, double end_s) co
   return range;
 }
 
+bool RecordIndex::is_steady(double start_s, double end_s, double margin_hz) const {
+  const FrequencyRange range = get_frequency_range(start_s, end_s);
+  return range.min_hz >= scenario.options.steady_minimum_hz - scale_hz(margin_hz) &&
+         range.max_hz <= scenario.options.steady_maximum_hz + scale_hz(margin_hz) &&
+         std::ranges::none_of(automatic_openings, [&](const BreakerRow* opening) {
+           return start_s <= opening->time_s && opening->time_s <= end_s;
+         });
+}
+
 bool RecordIndex::is_open(FeederId feeder, double time_s) const {
   const BreakerRows& rows = get_operations(feeder);
   const auto next = std::ranges::upper_bound(rows, time_s, {}, &BreakerRow::time_s);
@@ -175,6 +184,15 @@ bool RecordIndex::has_position(FeederId feeder, bool is_open_position, double st
          std::ranges::any_of(get_operations(feeder), [&](const BreakerRow* row) {
            return start_s < row->time_s && row->time_s <= end_s;
          });
+}
+
+double RecordIndex::get_closed_mw(double start_s, double end_s) const {
+  double closed_mw = 0;
+  for (auto row = std::ranges::lower_bound(record.breakers, start_s, {}, &BreakerRow::time_s);
+       row != record.breakers.end() && row->time_s <= end_s; ++row) {
+    closed_mw += row->operation == BreakerOperation::close ? row->mw : 0;
+  }
+  return closed_mw;
 }
 
 bool RecordIndex::is_local_switching(const BreakerRow& row) const {
@@ -217,6 +235,13 @@ bool RecordIndex::is_unreachable(const Substation& substation, double start_s, d
   };
   return !substation.feeders.empty() &&
          std::ranges::all_of(substation.feeders, is_relay_unreachable);
+}
+
+bool RecordIndex::has_unobservable_substation(double start_s, double end_s) const {
+  const auto is_faulty = [&](FeederId feeder) { return has_fault(feeder, start_s, end_s); };
+  return std::ranges::any_of(grid.substations, [&](const Substation& substation) {
+    return !substation.feeders.empty() && std::ranges::all_of(substation.feeders, is_faulty);
+  });
 }
 
 int RecordIndex::count_faulty_servers(Role role, double start_s, double end_s) const {

@@ -21,6 +21,10 @@ inline constexpr double rejoin_time_s = 2;
 /// Without the wide area, promise 1 covers losses from this size.
 inline constexpr double standalone_loss_mw = 40;
 
+/// The system measures the frequency that the record knows exactly, so the steady band has this
+/// margin either way.
+inline constexpr double band_margin_hz = 0.01;
+
 using BreakerRows = std::vector<const BreakerRow*>;
 
 /// Losses less than 10 s apart, and the automatic openings up to the next incident.
@@ -71,14 +75,24 @@ class RecordIndex {
   /// The intervals of the run that are longer than `limit_s` and contain none of `times_s`.
   std::vector<RecordInterval> find_gaps(std::vector<double> times_s, double limit_s) const;
 
+  /// Converts a frequency or a margin of a 50 Hz grid to the scenario's nominal frequency.
+  double scale_hz(double reference_hz) const {
+    return reference_hz * (scenario.options.nominal_hz / 50);
+  }
+
   /// The rows in [start_s, end_s).
   std::span<const FrequencyRow> get_frequency(double start_s, double end_s) const;
   FrequencyRange get_frequency_range(double start_s, double end_s) const;
+  /// True if frequency is in the steady band, widened by `margin_hz` at 50 Hz, and no feeder opens
+  /// automatically.
+  bool is_steady(double start_s, double end_s, double margin_hz) const;
 
   const BreakerRows& get_operations(FeederId feeder) const { return operations_[to_index(feeder)]; }
   bool is_open(FeederId feeder, double time_s) const;
   /// True if the breaker had that position at some instant of [start_s, end_s].
   bool has_position(FeederId feeder, bool is_open_position, double start_s, double end_s) const;
+  /// The load of the feeders that closed in [start_s, end_s].
+  double get_closed_mw(double start_s, double end_s) const;
   /// True if a `local_switching` event, and not a relay, caused `row`.
   bool is_local_switching(const BreakerRow& row) const;
 
@@ -89,6 +103,8 @@ class RecordIndex {
 
   /// True if each of the substation's relays is crashed, paused or cut off for the whole interval.
   bool is_unreachable(const Substation& substation, double start_s, double end_s) const;
+  /// True if every relay of some substation has a fault at some instant of the interval.
+  bool has_unobservable_substation(double start_s, double end_s) const;
 
   /// The largest number of servers of one role that are faulty at one instant of the interval.
   int count_server_faults(double start_s, double end_s) const;

@@ -13,6 +13,22 @@ constexpr std::array checks = {check_injection, check_shed,         check_fresh_
                                check_restore,   check_no_round_trip};
 static_assert(checks.size() == promise_names.size());
 
+std::string format_losses(const IncidentSummary& incident) {
+  constexpr std::size_t max_listed_count = 8;
+  if (incident.losses.size() > max_listed_count) {
+    return fmt::format("  loss    {:.1f} MW in {} steps\n", incident.deficit_mw,
+                       incident.losses.size());
+  }
+  std::string text;
+  for (std::size_t index = 0; index < incident.losses.size(); ++index) {
+    const std::optional<double>& relief_ms = incident.relief_ms[index];
+    text += fmt::format(
+        "  loss    {:.1f} MW, {}\n", incident.losses[index].mw,
+        relief_ms ? fmt::format("relief time {:.0f} ms", *relief_ms) : "less than 90% of it shed");
+  }
+  return text;
+}
+
 std::string format_incident(const IncidentSummary& incident) {
   std::string text = fmt::format("Incident at {:.2f} s", incident.start_s);
   if (incident.is_fleet_in_fallback) {
@@ -20,12 +36,9 @@ std::string format_incident(const IncidentSummary& incident) {
   } else if (incident.is_wide_area_down) {
     text += ", with the wide area down";
   }
-  text += '\n';
-  for (std::size_t index = 0; index < incident.loss_mw.size(); ++index) {
-    const std::optional<double>& relief_ms = incident.relief_ms[index];
-    text += fmt::format(
-        "  loss    {:.1f} MW, {}\n", incident.loss_mw[index],
-        relief_ms ? fmt::format("relief time {:.0f} ms", *relief_ms) : "less than 90% of it shed");
+  text += '\n' + format_losses(incident);
+  if (incident.net_deficit_mw != incident.deficit_mw) {
+    text += fmt::format("  net     {:.1f} MW after load steps\n", incident.net_deficit_mw);
   }
   text +=
       fmt::format("  shed    {:.1f} MW on {} feeders", incident.shed_mw, incident.opening_count);
@@ -54,21 +67,30 @@ std::string format_promise(const Verdict& verdict, Promise promise) {
   return fmt::format("  {:<22}{}\n", promise_names[to_index(promise)], result);
 }
 
-}  // namespace
-
-Verdict judge_run(const Scenario& scenario, const RunRecord& record) {
-  const RecordIndex run(scenario, record);
+Verdict judge_promises(const RecordIndex& run, Promise first, Promise last) {
   Verdict verdict;
   for (const RecordedIncident& incident : run.incidents) {
     verdict.incidents.push_back(summarize_incident(run, incident));
   }
-  for (std::size_t index = 0; index < checks.size(); ++index) {
+  for (std::size_t index = to_index(first); index <= to_index(last); ++index) {
     ViolationList violations(to_id<Promise>(index), verdict.violations);
     checks[index](run, violations);
   }
   verdict.false_opening_count =
       std::ranges::count(verdict.violations, false_opening_kind, &Violation::kind);
+  verdict.is_collapsed = std::ssize(run.record.losses) >
+                         std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss);
   return verdict;
+}
+
+}  // namespace
+
+Verdict judge_run(const Scenario& scenario, const RunRecord& record) {
+  return judge_promises(RecordIndex(scenario, record), Promise::injection, Promise::no_round_trip);
+}
+
+Verdict judge_shed(const Scenario& scenario, const RunRecord& record) {
+  return judge_promises(RecordIndex(scenario, record), Promise::shed, Promise::shed);
 }
 
 std::string format_verdict(const Verdict& verdict) {

@@ -45,9 +45,10 @@ struct OrderInversions {
 
 struct IncidentSummary {
   double start_s = 0;
-  std::vector<double> loss_mw;
+  std::vector<LossRow> losses;
   std::vector<std::optional<double>> relief_ms;  ///< By loss; empty if it was never relieved.
   double deficit_mw = 0;
+  double net_deficit_mw = 0;  ///< `deficit_mw` plus the lasting load steps.
   double shed_mw = 0;
   std::uint32_t opening_count = 0;
   double nadir_hz = 0;
@@ -62,12 +63,16 @@ struct Verdict {
   std::vector<Violation> violations;  ///< In order of `Promise`.
   /// Automatic openings with no loss and no under-frequency.
   std::uint32_t false_opening_count = 0;
+  bool is_collapsed = false;  ///< A unit's own protection tripped it.
 
   bool is_passed() const { return violations.empty(); }
 };
 
 /// Checks every promise against `record`.
 Verdict judge_run(const Scenario& scenario, const RunRecord& record);
+
+/// Checks only the promise of shed and frequency.
+Verdict judge_shed(const Scenario& scenario, const RunRecord& record);
 
 /// The lines that `run` and `study` print: each incident, then each promise.
 std::string format_verdict(const Verdict& verdict);

@@ -13,7 +13,7 @@ constexpr FeederId second_feeder{1};
 constexpr TableVersion version{7};
 
 RunRecord make_record() {
-  return {.frequency = {{0.02, 49.987654321012345, 49.9, 50.1}},
+  return {.frequency = {{0.02, 49.987654321012345, 49.9, 50.1, 890, 110.5}},
           .losses = {{1.5, "North, \"A\"", 20.125}},
           .breakers = {{1.7, 1.6, second_feeder, BreakerOperation::open, 1, 1e-7,
                         TripMode::adaptive, version},
@@ -56,6 +56,12 @@ TEST_F(RecordReaderTest, PreservesEveryValue) {
   for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
     EXPECT_EQ(read_file(copy.get_path() / entry.path().filename()), read_file(entry.path()));
   }
+}
+
+TEST_F(RecordReaderTest, ReadsFrequencyWithoutCapacityColumns) {
+  write_file(directory / "frequency.csv", "time_s,coi_hz,min_hz,max_hz\n0,50,49.9,50.1\n");
+  EXPECT_EQ(load_record().frequency.at(0).max_hz, 50.1);
+  EXPECT_EQ(load_record().frequency.at(0).capacity_mw, 0);
 }
 
 TEST_F(RecordReaderTest, SortsAppendedFaults) {

@@ -94,5 +94,13 @@ TEST(ScenarioParser, FeederSelectorNamesEveryPartOfASplitFeeder) {
   EXPECT_NEAR(peak_mw, 1.35, 1e-6);
 }
 
+TEST(ScenarioFormat, ReadsHundredsOfEventsFromOneLine) {
+  std::string text = "duration_s = 20\nevent = [";
+  for (int count = 0; count < 600; ++count) {
+    text += "{at_s = 5.25, type = 'generation_loss', substation = 'S20', mw = 0.125 }, ";
+  }
+  EXPECT_EQ(parse_scenario(text + "]", "case.toml").events.size(), 600);
+}
+
 }  // namespace
 }  // namespace zomara

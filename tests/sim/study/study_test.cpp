@@ -112,5 +112,17 @@ TEST(NaiveFailure, SharedQueueStarvesArming) {
   EXPECT_LT(reproduce_naive_failure("shared-queue.toml").nadir_hz, 48.8);
 }
 
+TEST(Study, RecordsTheRankingsThatAnIsolatedRelayMayHold) {
+  const RunRecord record = run_study(parse_scenario(
+      "duration_s = 5\nevent = [{at_s = 3.5, type = 'isolate', relays = 'rank:1-5'}]",
+      "case.toml"));
+  for (std::size_t index = 0; index + 1 < record.tables.size(); ++index) {
+    const TableCommitRow& table = record.tables[index];
+    const bool may_be_held = table.committed_s <= 3.5 && record.tables[index + 1].committed_s > 2.5;
+    EXPECT_EQ(record.rankings.contains(table.version), may_be_held) << table.committed_s;
+  }
+  EXPECT_GE(record.rankings.size(), 2);
+}
+
 }  // namespace
 }  // namespace zomara

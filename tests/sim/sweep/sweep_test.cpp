@@ -33,7 +33,9 @@ TEST(Sweep, QuietBreaksNoPromise) { expect_no_broken_promise(Profile::quiet, 1);
 
 ScenarioResult make_result(std::uint64_t seed) {
   const LossResult loss{.mw = 100, .is_relieved = true, .relief_ms = static_cast<double>(seed)};
-  return {.seed = seed, .incidents = {{.losses = {loss}, .deficit_mw = 100, .shed_mw = 95}}};
+  return {
+      .seed = seed,
+      .incidents = {{.losses = {loss}, .deficit_mw = 100, .net_deficit_mw = 100, .shed_mw = 95}}};
 }
 
 TEST(SweepStatistics, CountsABrokenPromiseAsAMissAndLeavesOutExcludedScenarios) {
@@ -61,19 +63,70 @@ TEST(ResultFile, RoundTripsAndRejectsAnUnknownVersion) {
   const std::string line = format_result_line(make_result(7));
   write_file(directory / "results.jsonl", line + '\n' + line);
   EXPECT_EQ(format_result_line(load_results(directory / "results.jsonl").at(1)), line);
-  write_file(directory / "results.jsonl", line + R"({"format_version": 2})");
-  EXPECT_INPUT_ERROR(load_results(directory / "results.jsonl"), "line 2: format_version must be 1");
+  write_file(directory / "results.jsonl", line + R"({"format_version": 3})");
+  EXPECT_INPUT_ERROR(load_results(directory / "results.jsonl"), "line 2: format_version must be 2");
 }
 
 TEST(Oracle, SavesTheLargestTripOnlyIfItCanOpenBreakers) {
   const Scenario scenario = parse_scenario(
       "duration_s = 12\nevent = [{at_s = 1.005, type = 'unit_trip', unit = 'G01'}]", "case.toml");
   RunRecord record{.initial_ranking = parse_relay_selector("all", *scenario.grid).feeders};
-  EXPECT_TRUE(can_oracle_save(scenario, record));
+  EXPECT_TRUE(run_oracle(scenario, record).is_passed());
   for (const FeederId feeder : record.initial_ranking) {
     record.faults.push_back({0, 12, to_node(feeder), FaultType::crash});
   }
-  EXPECT_FALSE(can_oracle_save(scenario, record));
+  EXPECT_FALSE(run_oracle(scenario, record).is_passed());
+}
+
+TEST(Oracle, ShedsTheNetDeficitAfterALoadLoss) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 12
+      event = [{at_s = 1, type = 'load_step', substation = 'S05', mw = -50},
+               {at_s = 1.5, type = 'unit_trip', unit = 'G02'}])",
+                                           "case.toml");
+  const Verdict verdict = run_oracle(
+      scenario, {.initial_ranking = parse_relay_selector("all", *scenario.grid).feeders});
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+  EXPECT_NEAR(verdict.incidents.at(0).shed_mw, 60, 3);
+}
+
+TEST(SweepStatistics, BoundsTheFailureRateOfEachClassAndCountsAvoidableCollapses) {
+  SweepStatistics statistics;
+  for (std::uint64_t seed = 1; seed <= 102; ++seed) {
+    ScenarioResult result = make_result(seed);
+    result.incidents[0].losses[0].is_unit = seed <= 100;
+    if (seed > 100) {
+      result.failures = {{collapse_kind, "message"}, {"under_frequency", "message"}};
+    }
+    if (seed == 102) {
+      result.oracle_failures = result.failures;
+      result.is_excluded = true;
+    }
+    statistics.add_result(result);
+  }
+  const auto summary = nlohmann::json::parse(statistics.format_json());
+  // With no failure in n trials, the bound is 1 - 0.05^(1/n).
+  EXPECT_NEAR(summary["failure_rates"]["unit/single/from100"]["bound"], 2.951, 0.001);
+  EXPECT_EQ(summary["failure_rates"]["unitless/single/from100"]["percent"], 100);
+  EXPECT_EQ(summary["totals"]["collapse_count"], 2);
+  EXPECT_EQ(summary["totals"]["avoidable_collapse_count"], 1);
+  EXPECT_EQ(summary["totals"]["avoidable_excursion_count"], 1);
+  EXPECT_EQ(summary["distributions"]["unitless_relief_ms"]["max"], 101);
+  EXPECT_EQ(summary["exclusions"][collapse_kind]["seeds"].dump(), "[102]");
+}
+
+TEST(Sweep, KeepsTheRecordOnlyIfTheCheckerDisagrees) {
+  const TemporaryDirectory directory;
+  for (const bool is_agreeing : {true, false}) {
+    run_sweep(make_base_scenario({}),
+              {.profile = Profile::steady,
+               .count = 1,
+               .output_directory = directory.get_path(),
+               .checker_program = is_agreeing ? "/bin/true" : "/bin/false"},
+              [&](const Scenario& /*scenario*/, const ScenarioResult& result) {
+                EXPECT_NE(result.failures.contains("checker_disagreement"), is_agreeing);
+              });
+    EXPECT_NE(std::filesystem::exists(directory / "records/steady-1/frequency.csv"), is_agreeing);
+  }
 }
 
 }  // namespace

@@ -10,6 +10,13 @@ class RestoreVerdictTest : public VerdictTest {
     record.commands.push_back({"restore", time_s, time_s + 0.1, is_accepted});
   }
 
+  void set_headroom(double headroom_mw) {
+    for (FrequencyRow& row : record.frequency) {
+      row.capacity_mw = 200;
+      row.headroom_mw = headroom_mw;
+    }
+  }
+
   void add_closing(double time_s) {
     record.breakers.push_back(
         {time_s, time_s, FeederId{3}, BreakerOperation::close, 1, 10, TripMode::operator_command});
@@ -159,6 +166,28 @@ TEST_F(RestoreVerdictTest, DetectsCloseWithoutAcceptedRestore) {
   add_restore(60, false);
   add_closing(76);
   EXPECT_EQ(list_violation_kinds(), Kinds{"unauthorized_close"});
+}
+
+TEST_F(RestoreVerdictTest, ChecksARefusalForNoHeadroom) {
+  add_restore(75, false);
+  record.commands.back().reason = "no_headroom";
+  set_headroom(24);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  set_headroom(26);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"wrong_no_headroom"});
+}
+
+TEST_F(RestoreVerdictTest, ChecksTheAmountRestored) {
+  add_restore(72, true);
+  add_closing(73);
+  set_headroom(17);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"over_restore"});
+  set_headroom(22);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  set_headroom(26);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_restore"});
+  set_frequency(74, 75, 50.21);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
 }  // namespace

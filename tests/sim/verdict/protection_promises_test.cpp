@@ -192,5 +192,76 @@ TEST_F(VerdictTest, RequiresCutOffRelayToAct) {
   EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
+TEST_F(VerdictTest, JudgesCutOffRelayOnTheTableThatItHolds) {
+  record.breakers[1].feeder = record.log[1].feeder = FeederId{4};
+  isolate_relays(1, 1, 30.5);
+  std::vector<RankingRow>& held_ranking = record.rankings[TableVersion{30}] = get_ranking();
+  std::swap(held_ranking[1].feeder, held_ranking[2].feeder);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  record.faults[0].direction = IsolationDirection::outbound;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"no_local_action"});
+  record.faults[0].direction = IsolationDirection::inbound;
+  held_ranking[0].mw = 13;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"no_local_action"});
+}
+
+TEST_F(VerdictTest, RequiresTheDirectionOfAnIsolation) {
+  scenario.events.push_back(
+      {.at_s = 60, .type = EventType::isolate, .direction = IsolationDirection::inbound});
+  isolate_relays(7, 7, 60);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"missing_event"});
+  record.faults[0].direction = IsolationDirection::inbound;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, AllowsAnyAmountFromTheNetDeficitToTheLoss) {
+  record.losses[0].mw = 70;
+  add_load_step(37.9, -30);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_shed"});
+  scenario.events[0].at_s = 38.1;
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  EXPECT_EQ(judge_run(scenario, record).incidents[0].net_deficit_mw, 40);
+  add_load_step(45, 30);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_shed"});
+}
+
+TEST_F(VerdictTest, AllowsShedForAddedLoadOnlyAfterItsStep) {
+  record.losses[0].mw = 25;
+  add_load_step(40.1, 15);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  scenario.events.back().at_s = 41;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"over_shed"});
+}
+
+TEST_F(VerdictTest, ForbidsOpeningForLoadThatDropsAndReturns) {
+  add_load_step(20, -30);
+  add_load_step(23, 30);
+  set_frequency(38, 40, 49.7);
+  add_opening(7, 39.5);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
+  add_load_step(23.5, 10);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+}
+
+TEST_F(VerdictTest, ScalesTheFallbackLimitsWithNominalFrequency) {
+  scenario.options = parse_scenario("duration_s = 1\nsystem.nominal_hz = 60", "case.toml").options;
+  set_frequency(0, 91, 60);
+  set_frequency(41, 42, 58.57);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  set_frequency(41, 42, 57.61);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"under_frequency"});
+  isolate_relays(0, 7, 5);
+  set_frequency(43, 44, 61.79);
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  set_frequency(43, 44, 61.81);
+  EXPECT_EQ(list_violation_kinds(), Kinds{"over_frequency"});
+}
+
+TEST_F(VerdictTest, ReportsAnUnscheduledTripAsACollapse) {
+  EXPECT_FALSE(judge_run(scenario, record).is_collapsed);
+  record.losses.push_back({43, "G2", 30});
+  EXPECT_TRUE(judge_run(scenario, record).is_collapsed);
+}
+
 }  // namespace
 }  // namespace zomara

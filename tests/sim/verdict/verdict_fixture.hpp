@@ -63,6 +63,11 @@ class VerdictTest : public testing::Test {
     }
   }
 
+  void add_load_step(double time_s, double mw) {
+    scenario.events.push_back({.at_s = time_s, .type = EventType::load_step, .mw = mw});
+    std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::at_s);
+  }
+
   std::vector<RankingRow>& get_ranking() { return record.rankings[used_version]; }
 
   /// Adds a correct view for each second, so that `record.views[i]` is received at i s.

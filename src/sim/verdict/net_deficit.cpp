@@ -1,0 +1,35 @@
+#include "sim/verdict/net_deficit.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace zomara {
+namespace {
+
+constexpr double switching_window_s = 2;
+
+double sum_load_steps_mw(const Scenario& scenario, double start_s, double end_s) {
+  double sum_mw = 0;
+  for (const ScenarioEvent& event : scenario.events) {
+    if (event.type == EventType::load_step && start_s <= event.at_s && event.at_s <= end_s) {
+      sum_mw += event.mw;
+    }
+  }
+  return sum_mw;
+}
+
+}  // namespace
+
+double get_switched_load_mw(const Scenario& scenario, double first_loss_s, double last_loss_s,
+                            double until_s) {
+  const double start_s = first_loss_s - switching_window_s;
+  const double end_s = std::min(last_loss_s + switching_window_s, until_s);
+  // A step that is reversed within `loss_recovery_s` of the window is not lasting.
+  const double net_mw =
+      sum_load_steps_mw(scenario, start_s - loss_recovery_s, end_s + loss_recovery_s);
+  const double lasting_mw = std::clamp(sum_load_steps_mw(scenario, start_s, end_s),
+                                       std::min(0.0, net_mw), std::max(0.0, net_mw));
+  return std::abs(lasting_mw) > max_switching_mw ? lasting_mw : 0;
+}
+
+}  // namespace zomara
