@@ -41,13 +41,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnitStart, unit, mw, duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRamp, feeders, factor, duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadStep, bus, mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoltageSag, bus, voltage_pu, phase_deg, duration_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SupplyInterruption, bus, decay_hz_per_s, duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BreakerStuck, feeders, is_stuck)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSwitching, feeder, is_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SensorFault, feeders, state, magnitude)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SchedulePlantEvent, time, event)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SchedulePlantEvents, events)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FrequencyRecord, time, coi_hz, min_hz, max_hz)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FrequencyRecord, time, coi_hz, min_hz, max_hz, capacity_mw,
+                                   headroom_mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossRecord, time, source, mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BreakerRecord, time, command_time, feeder, operation,
                                    operation_count, mw, mode, table_version)

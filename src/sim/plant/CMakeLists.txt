@@ -1,1 +1,1 @@
-zomara_add_library(plant PUBLIC zomara::core zomara::protocol zomara::dynamics)
+zomara_add_library(plant PUBLIC zomara::core zomara::protocol zomara::ac)

@@ -43,6 +43,13 @@ struct VoltageSag {
   double duration_s = 0;
 };
 
+/// The substation's measured voltage and frequency decay. At a rate of 0, both read 0 at once.
+struct SupplyInterruption {
+  BusId bus{};
+  double decay_hz_per_s = 0;
+  double duration_s = 0;
+};
+
 /// Starts or ends the fault.
 struct BreakerStuck {
   std::vector<FeederId> feeders;
@@ -55,10 +62,10 @@ struct LocalSwitching {
   bool is_open = true;
 };
 
-enum class SensorState : std::uint8_t { healthy, stuck, drifting, wild };
+enum class SensorState : std::uint8_t { healthy, stuck, drifting, noisy };
 
 /// A fault of the frequency sensor. `magnitude` is the offset in Hz at which it sticks, its drift
-/// in Hz/s, or the standard deviation in Hz of its wild readings.
+/// in Hz/s, or the standard deviation in Hz of its noise.
 struct SensorFault {
   std::vector<FeederId> feeders;
   SensorState state = SensorState::healthy;
@@ -66,7 +73,7 @@ struct SensorFault {
 };
 
 using PlantEvent = std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag,
-                                BreakerStuck, LocalSwitching, SensorFault>;
+                                BreakerStuck, LocalSwitching, SensorFault, SupplyInterruption>;
 
 /// Throws `InputError` if `event` names a unit, bus or feeder that `grid` lacks.
 void check_event_ids(const PlantEvent& event, const Grid& grid);

@@ -1,7 +1,6 @@
 #include "sim/plant/feeder_loads.hpp"
 
 #include <cmath>
-#include <numeric>
 
 namespace zomara {
 namespace {
@@ -22,12 +21,23 @@ FeederLoads::FeederLoads(const Grid& grid, const PlantSettings& settings)
     mean_mw_.push_back(feeder.peak_mw);
     wander_.push_back(wander_sigma_ * random_.draw_normal());
   }
-  const double scale = std::accumulate(settings.output_mw.begin(), settings.output_mw.end(), 0.0) /
-                       std::accumulate(mean_mw_.begin(), mean_mw_.end(), 0.0);
+  sum_bus_loads();
+}
+
+void FeederLoads::scale_demand(double factor) {
   for (double& mean_mw : mean_mw_) {
-    mean_mw *= scale;
+    mean_mw *= factor;
   }
   sum_bus_loads();
+}
+
+std::vector<double> FeederLoads::compute_mean_bus_loads_mw() const {
+  std::vector<double> loads_mw(grid_.buses.size());
+  for (std::size_t index = 0; index < mean_mw_.size(); ++index) {
+    const auto feeder = to_id<FeederId>(index);
+    loads_mw[to_index(grid_[feeder].bus)] += get_breaker(feeder).is_open ? 0 : mean_mw_[index];
+  }
+  return loads_mw;
 }
 
 void FeederLoads::start_ramp(GridTime time, const LoadRamp& ramp) {
@@ -66,7 +76,7 @@ void FeederLoads::set_breaker(FeederId feeder, BreakerState state) {
 }
 
 void FeederLoads::sum_bus_loads() {
-  bus_loads_mw_.setZero();
+  std::ranges::fill(bus_loads_mw_, 0);
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
     const Substation& substation = grid_.substations[index];
     double load_mw = 0;

@@ -3,8 +3,6 @@
 #include <map>
 #include <vector>
 
-#include <Eigen/Core>
-
 #include "common/core/process_bus.hpp"
 #include "sim/plant/events.hpp"
 #include "sim/plant/ramp.hpp"
@@ -15,8 +13,13 @@ namespace zomara {
 /// Each feeder's demand at nominal voltage and frequency, and its breaker.
 class FeederLoads {
  public:
-  /// Every breaker starts closed.
+  /// Every breaker starts closed, and every feeder at its `peak_mw`.
   FeederLoads(const Grid& grid, const PlantSettings& settings);
+
+  void scale_demand(double factor);
+
+  /// The connected demand of each bus, without wander.
+  std::vector<double> compute_mean_bus_loads_mw() const;
 
   /// Replaces any ramp that the feeders are on.
   void start_ramp(GridTime time, const LoadRamp& ramp);
@@ -42,7 +45,7 @@ class FeederLoads {
   }
 
   /// The connected demand of each bus.
-  const Eigen::VectorXd& get_bus_loads_mw() const { return bus_loads_mw_; }
+  const std::vector<double>& get_bus_loads_mw() const { return bus_loads_mw_; }
 
  private:
   void sum_bus_loads();
@@ -54,7 +57,7 @@ class FeederLoads {
   std::vector<double> wander_;
   std::map<FeederId, Ramp> ramps_;
   std::vector<std::vector<BreakerState>> breakers_;  ///< By substation.
-  Eigen::VectorXd bus_loads_mw_;
+  std::vector<double> bus_loads_mw_;
 };
 
 }  // namespace zomara

@@ -2,22 +2,46 @@
 
 #include <functional>
 #include <map>
+#include <numeric>
 
+#include "sim/plant/built_in_dynamics.hpp"
+#include "sim/plant/dispatcher.hpp"
 #include "sim/plant/sensors.hpp"
-#include "sim/plant/step_effects.hpp"
-#include "sim/plant/swing_model.hpp"
+#include "sim/plant/telemetry_source.hpp"
 
 namespace zomara {
 namespace {
 
+/// A change reaches the dynamics at the next multiple of `min_step`, which bounds the number of
+/// steps when thousands of breakers open.
+constexpr Duration min_step = 100us;
+constexpr Duration max_step = 5ms;
+
 constexpr Duration secondary_control_freeze = 10s;
-constexpr Duration telemetry_period = 1s;
-constexpr double telemetry_noise_ratio = 0.005;
 
 // A unit's own protection: 47.5 and 52 Hz on a 50 Hz grid.
 constexpr double unit_under_frequency_pu = -0.05;
 constexpr double unit_over_frequency_pu = 0.04;
 constexpr Duration unit_protection_delay = 200ms;
+
+GridTime round_up(GridTime time, Duration step) {
+  return time + (step - time.time_since_epoch() % step) % step;
+}
+
+double sum_values(const std::vector<double>& values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+/// A state in which every bus and unit has the same voltage and frequency.
+DynamicsOutputs make_uniform_state(const Grid& grid, double voltage_pu, double frequency_hz,
+                                   std::vector<double> unit_mw) {
+  return {.voltage_pu = std::vector(grid.buses.size(), voltage_pu),
+          .angle_rad = std::vector(grid.buses.size(), 0.0),
+          .frequency_hz = std::vector(grid.buses.size(), frequency_hz),
+          .unit_mw = std::move(unit_mw),
+          .unit_hz = std::vector(grid.units.size(), frequency_hz),
+          .coi_hz = frequency_hz};
+}
 
 }  // namespace
 
@@ -27,23 +51,26 @@ class Plant::Implementation {
                  const std::vector<BreakerState>& breakers)
       : grid_(grid),
         settings_(std::move(settings)),
-        parameters_(draw_true_parameters(grid, settings_)),
+        dynamics_(settings_.make_dynamics ? settings_.make_dynamics()
+                                          : std::make_unique<BuiltInDynamics>(settings_)),
+        state_(make_uniform_state(grid, 1, settings_.nominal_hz, settings_.output_mw)),
         loads_(grid, settings_),
-        swing_(parameters_, settings_, compute_initial_bus_loads_mw()),
-        steps_(parameters_.step_couplings, settings_.step_reference_mw),
-        sensors_(grid, settings_, parameters_, loads_),
-        telemetry_random_(make_plant_random(settings_, PlantStream::telemetry)),
+        dispatcher_(grid, settings_.get_unit_outputs()),
+        sensors_(grid, settings_, loads_, start_time),
+        telemetry_source_(settings_, start_time),
+        start_time_(start_time),
         time_(start_time),
+        state_time_(start_time),
         is_stuck_(grid.feeders.size()),
         is_travelling_(grid.feeders.size()),
         last_in_band_times_(grid.units.size(), start_time) {
-    for (std::size_t index = 0; index < breakers.size(); ++index) {
-      const auto feeder = to_id<FeederId>(index);
-      loads_.set_breaker(feeder, breakers[index]);
-      swing_.change_dispatch(breakers[index].is_open ? -loads_.get_demand_mw(feeder) : 0);
+    Random random = make_plant_random(settings_, PlantStream::breakers);
+    for (std::size_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+      breaker_times_.push_back(from_seconds(
+          random.draw_uniform(settings_.min_breaker_time_ms, settings_.max_breaker_time_ms) /
+          1000));
     }
-    // The plant was steady before the start, so a reading from then is already on its way.
-    delayed_telemetry_ = measure_units(start_time + sample_period - telemetry_period);
+    start_dynamics(breakers);
     take_samples();
   }
 
@@ -68,89 +95,90 @@ class Plant::Implementation {
     advance_dispatch();
     apply_unit_protection();
     take_samples();
-    telemetry_.reset();
-    if (time_ >= to_grid_time(delayed_telemetry_.measured_ns()) + telemetry_period) {
-      telemetry_ = std::exchange(delayed_telemetry_, measure_units(time_));
-    }
   }
 
  private:
   friend class Plant;
 
-  /// Without wander, so that the initial dispatch balances the mean load.
-  Eigen::VectorXd compute_initial_bus_loads_mw() const {
-    PlantSettings settings = settings_;
-    settings.has_load_noise = false;
-    return FeederLoads(grid_, settings).get_bus_loads_mw();
+  void start_dynamics(const std::vector<BreakerState>& breakers) {
+    inputs_.injection_mw = settings_.source_mw;
+    inputs_.injection_mw.resize(grid_.buses.size());
+    loads_.scale_demand((sum_values(settings_.output_mw) + sum_values(inputs_.injection_mw)) /
+                        sum_values(loads_.compute_mean_bus_loads_mw()));
+    double open_mw = 0;
+    for (std::size_t index = 0; index < breakers.size(); ++index) {
+      const auto feeder = to_id<FeederId>(index);
+      loads_.set_breaker(feeder, breakers[index]);
+      open_mw += breakers[index].is_open ? loads_.get_demand_mw(feeder) : 0;
+    }
+    dispatcher_.change_dispatch(-open_mw);
+    inputs_.load_mw = loads_.compute_mean_bus_loads_mw();
+    inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
+    loads_.scale_demand(
+        dynamics_->start_simulation(grid_, settings_.seed, settings_.nominal_hz, inputs_));
   }
 
   void integrate_until(GridTime end_time) {
-    if (end_time <= time_) {
-      return;
+    time_ = std::max(time_, end_time);
+    while (state_time_ < time_) {
+      // A short step after a loss shows the phasor filter the jump of the voltages.
+      const Duration step = std::exchange(has_power_step_, false) ? min_step : max_step;
+      state_time_ = std::min(round_up(time_, min_step), round_up(state_time_ + min_step, step));
+      if (dispatcher_.has_online_machine()) {
+        inputs_.load_mw = loads_.get_bus_loads_mw();
+        inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
+        state_ = dynamics_->step_until(to_seconds(state_time_ - start_time_), inputs_);
+      } else {
+        apply_blackout();
+      }
+      sensors_.record_voltages(state_time_, state_);
     }
-    const double duration_s = to_seconds(end_time - time_);
-    steps_.decay_voltage(duration_s / 2);
-    Eigen::VectorXd load_mw = loads_.get_bus_loads_mw();
-    for (std::size_t bus = 0; bus < grid_.buses.size(); ++bus) {
-      load_mw[bus] *= std::pow(steps_.get_voltage_pu(bus), parameters_.load_voltage_exponent);
+  }
+
+  /// Inverters follow the grid, so they stop with the last machine.
+  void apply_blackout() {
+    for (std::size_t unit = 0; unit < grid_.units.size(); ++unit) {
+      apply_event(UnitTrip{to_id<UnitId>(unit)});
     }
-    swing_.integrate(duration_s, load_mw);
-    steps_.decay_voltage(duration_s / 2);
-    time_ = end_time;
+    state_ = make_uniform_state(grid_, 0, 0, std::vector<double>(grid_.units.size()));
   }
 
   void advance_dispatch() {
-    swing_.change_dispatch(loads_.advance_sample(time_));
-    for (auto& [unit, ramp] : unit_ramps_) {
-      swing_.shift_dispatch(unit, ramp.take_increment_mw(time_));
-      if (ramp.is_finished()) {
-        swing_.release_unit(unit);
-      }
-    }
-    std::erase_if(unit_ramps_, [](const auto& entry) { return entry.second.is_finished(); });
+    dispatcher_.change_dispatch(loads_.advance_sample(time_));
+    dispatcher_.advance_ramps(time_);
     if (time_ >= secondary_control_resume_time_) {
-      swing_.apply_secondary_control(to_seconds(sample_period), loads_.get_bus_loads_mw().sum());
+      dispatcher_.apply_secondary_control(state_.coi_hz, settings_.nominal_hz,
+                                          sum_values(loads_.get_bus_loads_mw()));
     }
   }
 
   void apply_unit_protection() {
     for (std::size_t index = 0; index < grid_.units.size(); ++index) {
-      const auto unit = to_id<UnitId>(index);
-      const double deviation_pu = swing_.get_unit_deviation_hz(unit) / settings_.nominal_hz;
+      const double deviation_pu = state_.unit_hz[index] / settings_.nominal_hz - 1;
       if (deviation_pu >= unit_under_frequency_pu && deviation_pu <= unit_over_frequency_pu) {
         last_in_band_times_[index] = time_;
       } else if (time_ - last_in_band_times_[index] >= unit_protection_delay) {
-        apply_event(UnitTrip{unit});
+        apply_event(UnitTrip{to_id<UnitId>(index)});
       }
     }
   }
 
   void take_samples() {
-    const Eigen::VectorXd deviations_hz = swing_.get_bus_deviations_hz();
-    const bool is_energized = swing_.is_energized();
-    std::vector<BusState> buses(grid_.buses.size());
-    for (std::size_t bus = 0; bus < buses.size(); ++bus) {
-      buses[bus] = {deviations_hz[bus],
-                    swing_.get_bus_phases_cycles()[bus] + steps_.get_phase_cycles(bus),
-                    is_energized ? steps_.get_voltage_pu(bus) : 0};
-    }
-    sensors_.take_samples(time_, buses);
-    const double nominal_hz = settings_.nominal_hz;
-    record_.frequency.push_back({time_, nominal_hz + swing_.get_coi_deviation_hz(),
-                                 nominal_hz + deviations_hz.minCoeff(),
-                                 nominal_hz + deviations_hz.maxCoeff()});
-  }
-
-  wire::UnitTelemetry measure_units(GridTime time) {
-    wire::UnitTelemetry telemetry;
-    telemetry.set_measured_ns(to_nanoseconds(time));
+    sensors_.take_samples(time_, state_);
+    telemetry_ =
+        telemetry_source_.scan_units(time_, dispatcher_.get_setpoints_mw(), state_.unit_mw);
+    const auto [min_hz, max_hz] = std::ranges::minmax(state_.frequency_hz);
+    FrequencyRecord row{time_, state_.coi_hz, min_hz, max_hz};
     for (std::size_t index = 0; index < grid_.units.size(); ++index) {
-      const auto unit = to_id<UnitId>(index);
-      const double noise_factor = 1 + telemetry_noise_ratio * telemetry_random_.draw_normal();
-      telemetry.add_is_online(swing_.is_online(unit));
-      telemetry.add_output_mw(static_cast<float>(swing_.get_output_mw(unit) * noise_factor));
+      if (dispatcher_.is_online(to_id<UnitId>(index))) {
+        const Unit& unit = grid_.units[index];
+        const double capacity_mw =
+            unit.kind == UnitKind::inverter ? state_.unit_mw[index] : unit.max_mw;
+        row.capacity_mw += capacity_mw;
+        row.headroom_mw += capacity_mw - state_.unit_mw[index];
+      }
     }
-    return telemetry;
+    record_.frequency.push_back(row);
   }
 
   void receive_command(GridTime arrival_time, const BreakerCommand& command) {
@@ -165,7 +193,7 @@ class Plant::Implementation {
       return;
     }
     is_travelling_[index] = true;
-    actions_.emplace(arrival_time + parameters_.breaker_travel_times[index], [=, this] {
+    actions_.emplace(arrival_time + breaker_times_[index], [=, this] {
       is_travelling_[index] = false;
       operate_breaker(arrival_time, command);
     });
@@ -180,9 +208,8 @@ class Plant::Implementation {
     const std::uint32_t operation_count = previous.operation_count + (is_opening ? 1 : 0);
     const double mw = loads_.get_demand_mw(command.feeder);
     loads_.set_breaker(command.feeder, {operation_count, is_opening});
-    steps_.apply_step(is_opening ? -mw : mw);
     if (!is_opening) {
-      swing_.change_dispatch(mw);
+      dispatcher_.change_dispatch(mw);
     }
     record_.breakers.push_back({time_, command_time, command.feeder, command.operation,
                                 operation_count, mw, command.mode, command.table_version});
@@ -190,38 +217,52 @@ class Plant::Implementation {
 
   void record_loss(const std::string& source, double mw) {
     record_.losses.push_back({time_, source, mw});
-    steps_.apply_step(mw);
+    has_power_step_ = true;
     secondary_control_resume_time_ = time_ + secondary_control_freeze;
   }
 
   void apply_event(const UnitTrip& trip) {
-    if (swing_.is_online(trip.unit)) {
-      record_loss(grid_[trip.unit].name, swing_.get_output_mw(trip.unit));
-      swing_.trip_unit(trip.unit);
-      unit_ramps_.erase(trip.unit);
+    if (dispatcher_.is_online(trip.unit)) {
+      record_loss(grid_[trip.unit].name, state_.unit_mw[to_index(trip.unit)]);
+      dispatcher_.trip_unit(trip.unit);
     }
   }
 
   void apply_event(const GenerationLoss& loss) {
     record_loss(grid_[loss.bus].name, loss.mw);
-    swing_.add_constant_load(loss.bus, loss.mw);
+    inputs_.injection_mw[to_index(loss.bus)] -= loss.mw;
   }
 
   void apply_event(const UnitStart& start) {
-    if (!swing_.is_online(start.unit) && swing_.is_energized()) {
-      swing_.synchronize_unit(start.unit);
-      unit_ramps_.emplace(start.unit, Ramp(time_, start.duration_s, start.mw));
+    if (!dispatcher_.is_online(start.unit) && dispatcher_.has_online_machine()) {
+      dispatcher_.start_unit(time_, start);
     }
   }
 
   void apply_event(const LoadRamp& ramp) { loads_.start_ramp(time_, ramp); }
 
   void apply_event(const LoadStep& step) {
-    swing_.add_constant_load(step.bus, step.mw);
-    steps_.apply_step(step.mw);
+    inputs_.injection_mw[to_index(step.bus)] -= step.mw;
+    has_power_step_ = true;
   }
 
-  void apply_event(const VoltageSag& sag) { sensors_.start_sag(time_, sag); }
+  void apply_event(const VoltageSag& sag) {
+    sensors_.get_disturbances().start_sag(time_, sag);
+    record_disturbance_edges(sag.duration_s);
+  }
+
+  void apply_event(const SupplyInterruption& interruption) {
+    sensors_.get_disturbances().start_interruption(time_, interruption);
+    record_disturbance_edges(interruption.duration_s);
+  }
+
+  void record_disturbance_edges(double duration_s) {
+    sensors_.record_voltages(state_time_, state_);
+    actions_.emplace(time_ + from_seconds(duration_s), [this] {
+      sensors_.get_disturbances().remove_finished(time_);
+      sensors_.record_voltages(state_time_, state_);
+    });
+  }
 
   void apply_event(const BreakerStuck& fault) {
     for (const FeederId feeder : fault.feeders) {
@@ -239,20 +280,23 @@ class Plant::Implementation {
 
   const Grid& grid_;
   PlantSettings settings_;
-  TrueParameters parameters_;
+  std::unique_ptr<Dynamics> dynamics_;
+  DynamicsInputs inputs_;
+  DynamicsOutputs state_;
   FeederLoads loads_;
-  SwingModel swing_;
-  StepEffects steps_;
+  Dispatcher dispatcher_;
   Sensors sensors_;
-  Random telemetry_random_;
+  TelemetrySource telemetry_source_;
+  GridTime start_time_;
   GridTime time_;
+  GridTime state_time_;  ///< `time_`, rounded up to a multiple of `min_step`.
+  bool has_power_step_ = false;
   GridTime secondary_control_resume_time_ = GridTime::min();
   std::multimap<GridTime, std::function<void()>> actions_;
-  std::map<UnitId, Ramp> unit_ramps_;
+  std::vector<Duration> breaker_times_;
   std::vector<bool> is_stuck_;
   std::vector<bool> is_travelling_;
   std::vector<GridTime> last_in_band_times_;
-  wire::UnitTelemetry delayed_telemetry_;
   std::optional<wire::UnitTelemetry> telemetry_;
   PlantRecord record_;
 };
@@ -283,8 +327,16 @@ const std::optional<wire::UnitTelemetry>& Plant::get_telemetry() const {
   return implementation_->telemetry_;
 }
 
-const std::vector<bool>& Plant::get_online_units() const {
-  return implementation_->swing_.get_online_units();
+std::vector<bool> Plant::get_online_units() const {
+  std::vector<bool> is_online;
+  for (const std::optional<double>& setpoint_mw : implementation_->dispatcher_.get_setpoints_mw()) {
+    is_online.push_back(setpoint_mw.has_value());
+  }
+  return is_online;
+}
+
+double Plant::get_feeder_mw(FeederId feeder) const {
+  return implementation_->loads_.get_demand_mw(feeder);
 }
 
 const PlantRecord& Plant::get_record() const { return implementation_->record_; }

@@ -13,16 +13,17 @@
 
 namespace zomara {
 
-/// The simulated plant: physics, sensors, breakers and ground truth. It does no I/O.
+/// The simulated plant: physics, sensors, breakers and ground truth.
 class Plant {
  public:
   /// `start_time` is a multiple of `sample_period`. `grid` must outlive the plant.
   /// `breakers`, by feeder, resumes an earlier state; if it is empty, all are closed and unused.
+  /// Throws `InputError` if the dispatch has no steady state.
   Plant(const Grid& grid, const PlantSettings& settings, GridTime start_time,
         const std::vector<BreakerState>& breakers = {});
   ~Plant();
 
-  /// The event takes effect exactly at `time`, or at `get_time()` if that is later.
+  /// The event takes effect at `time`, or at `get_time()` if that is later.
   void schedule_event(GridTime time, PlantEvent event);
 
   void command_breaker(GridTime arrival_time, const BreakerCommand& command);
@@ -39,7 +40,10 @@ class Plant {
   /// Has a value at one sample in each second.
   const std::optional<wire::UnitTelemetry>& get_telemetry() const;
 
-  const std::vector<bool>& get_online_units() const;
+  std::vector<bool> get_online_units() const;
+
+  /// What the feeder draws when it is connected, at nominal voltage and frequency.
+  double get_feeder_mw(FeederId feeder) const;
 
   const PlantRecord& get_record() const;
 

@@ -12,6 +12,8 @@ struct FrequencyRecord {
   double coi_hz = 0;
   double min_hz = 0;
   double max_hz = 0;
+  double capacity_mw = 0;  ///< The online units' `max_mw`; for solar and wind, their output.
+  double headroom_mw = 0;  ///< `capacity_mw` less the units' mechanical power.
 };
 
 struct LossRecord {

@@ -1,32 +1,34 @@
 #include "sim/plant/sensors.hpp"
 
 #include <cmath>
+#include <numbers>
 
 namespace zomara {
 namespace {
 
-constexpr double frequency_window_s = to_seconds(2 * sample_period);
-constexpr double sag_decay_distance_km = 30;
 constexpr double load_noise_ratio = 0.01;
+/// Below this, a phasor is the filter's rounding error and has no angle.
+constexpr double min_voltage_pu = 1e-9;
 
 }  // namespace
 
-Sensors::Sensors(const Grid& grid, const PlantSettings& settings, const TrueParameters& parameters,
-                 const FeederLoads& loads)
+Sensors::Sensors(const Grid& grid, const PlantSettings& settings, const FeederLoads& loads,
+                 GridTime start_time)
     : grid_(grid),
       settings_(settings),
-      parameters_(parameters),
       loads_(loads),
       noise_random_(make_plant_random(settings, PlantStream::sensor_noise)),
       fault_random_(make_plant_random(settings, PlantStream::sensor_faults)),
+      disturbances_(grid, settings, start_time),
+      filter_(grid.buses.size(), start_time,
+              from_seconds(settings.filter_cycles / settings.nominal_hz),
+              from_seconds(settings.sample_delay_ms / 1000)),
       readings_(grid.buses.size()) {
+  const double max_gain_error = settings.has_voltage_errors ? 0.01 : 0;
   for (std::size_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
     samples_.push_back({.breakers = loads.get_substation_breakers(to_id<FeederId>(feeder))});
+    voltage_gains_.push_back(1 + noise_random_.draw_uniform(-max_gain_error, max_gain_error));
   }
-}
-
-void Sensors::start_sag(GridTime time, const VoltageSag& sag) {
-  sags_.push_back({sag, time + from_seconds(sag.duration_s)});
 }
 
 void Sensors::set_fault(GridTime time, const SensorFault& fault) {
@@ -35,46 +37,63 @@ void Sensors::set_fault(GridTime time, const SensorFault& fault) {
   }
 }
 
-void Sensors::read_bus(std::size_t bus, BusState state) {
-  const bool is_energized = state.voltage_pu > 0;
-  for (const auto& [sag, end_time] : sags_) {
-    const double distance_km = std::hypot(grid_.buses[bus].x_km - grid_[sag.bus].x_km,
-                                          grid_.buses[bus].y_km - grid_[sag.bus].y_km);
-    const double scale = std::exp(-distance_km / sag_decay_distance_km);
-    state.voltage_pu *= 1 - (1 - sag.voltage_pu) * scale;
-    state.phase_cycles += sag.phase_deg / 360 * scale;
+void Sensors::record_voltages(GridTime time, const DynamicsOutputs& state) {
+  disturbances_.update_factors(time);
+  std::vector<Complex>& voltages_pu = filter_.append_voltages(time);
+  for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) {
+    const auto& [fault, switching] = disturbances_.get_factors(bus);
+    voltages_pu[bus] =
+        state.voltage_pu[bus] * std::polar(1.0, state.angle_rad[bus]) * fault * switching;
   }
-  BusReading& reading = readings_[bus];
-  const double mean_deviation_hz =
-      (state.phase_cycles - reading.phases_cycles[0]) / frequency_window_s;
-  reading.phases_cycles = {reading.phases_cycles[1], state.phase_cycles};
-  reading.frequency_hz = is_energized ? settings_.nominal_hz + mean_deviation_hz : 0;
-  reading.voltage_pu = state.voltage_pu;
-  const double frequency_factor =
-      1 + parameters_.load_frequency_exponent * state.deviation_hz / settings_.nominal_hz;
-  const double voltage_factor = std::pow(state.voltage_pu, parameters_.load_voltage_exponent);
-  reading.load_factor = is_energized ? frequency_factor * voltage_factor : 0;
 }
 
-void Sensors::take_samples(GridTime time, const std::vector<BusState>& buses) {
-  std::erase_if(sags_, [&](const ActiveSag& sag) { return sag.end_time <= time; });
-  for (std::size_t bus = 0; bus < buses.size(); ++bus) {
-    read_bus(bus, buses[bus]);
+void Sensors::read_bus(std::size_t bus, Complex phasor_pu, const DynamicsOutputs& state) {
+  BusReading& reading = readings_[bus];
+  const double voltage_pu = std::sqrt(std::norm(phasor_pu));
+  const double fault_factor = std::sqrt(std::norm(disturbances_.get_factors(bus).fault));
+  if (voltage_pu < min_voltage_pu || fault_factor == 0) {
+    reading = {};
+    return;
+  }
+  const double angle_change_rad =
+      reading.voltage_pu > 0 ? std::arg(phasor_pu * std::conj(reading.phasor_pu)) : 0;
+  const double deviation_hz = angle_change_rad / (2 * std::numbers::pi * to_seconds(sample_period));
+  const double exponent = settings_.load_voltage_exponent;
+  const double load_factor = state.load_factor.empty()
+                                 ? std::pow(state.voltage_pu[bus], exponent) *
+                                       state.frequency_hz[bus] / settings_.nominal_hz
+                                 : state.load_factor[bus];
+  reading = {phasor_pu, settings_.nominal_hz + deviation_hz, voltage_pu,
+             load_factor * std::pow(fault_factor, exponent)};
+}
+
+void Sensors::read_feeder(std::size_t index) {
+  const Feeder& feeder = grid_.feeders[index];
+  const BusReading& reading = readings_[to_index(feeder.bus)];
+  double frequency_hz =
+      reading.frequency_hz + settings_.frequency_noise_hz * noise_random_.draw_normal();
+  if (const double resolution_hz = settings_.frequency_resolution_hz; resolution_hz > 0) {
+    frequency_hz -= std::remainder(frequency_hz, resolution_hz);
+  }
+  const double voltage_pu = reading.voltage_pu * voltage_gains_[index] +
+                            settings_.voltage_noise_pu * noise_random_.draw_normal();
+  const double load_mw = loads_.get_demand_mw(to_id<FeederId>(index)) * reading.load_factor *
+                         (1 + load_noise_ratio * noise_random_.draw_normal());
+  const bool is_energized = reading.voltage_pu > 0;
+  Sample& sample = samples_[index];
+  sample.frequency_hz = is_energized ? frequency_hz : 0;
+  sample.voltage_pu = is_energized ? std::max(0.0, voltage_pu) : 0;
+  sample.load_mw = sample.breakers[feeder.breaker_index].is_open ? 0 : load_mw;
+}
+
+void Sensors::take_samples(GridTime time, const DynamicsOutputs& state) {
+  const std::vector<Complex>& phasors_pu = filter_.compute_phasors();
+  for (std::size_t bus = 0; bus < phasors_pu.size(); ++bus) {
+    read_bus(bus, phasors_pu[bus], state);
   }
   for (std::size_t index = 0; index < samples_.size(); ++index) {
-    const Feeder& feeder = grid_.feeders[index];
-    const BusReading& reading = readings_[to_index(feeder.bus)];
-    Sample& sample = samples_[index];
-    sample.time = time;
-    sample.frequency_hz =
-        reading.frequency_hz + settings_.frequency_noise_hz * noise_random_.draw_normal();
-    sample.voltage_pu = reading.voltage_pu;
-    if (settings_.voltage_noise_pu > 0) {
-      sample.voltage_pu += settings_.voltage_noise_pu * fault_random_.draw_normal();
-    }
-    const double load_mw = loads_.get_demand_mw(to_id<FeederId>(index)) * reading.load_factor *
-                           (1 + load_noise_ratio * noise_random_.draw_normal());
-    sample.load_mw = sample.breakers[feeder.breaker_index].is_open ? 0 : load_mw;
+    samples_[index].time = time;
+    read_feeder(index);
   }
   apply_faults(time);
 }
@@ -91,7 +110,7 @@ void Sensors::apply_faults(GridTime time) {
       case SensorState::drifting:
         frequency_hz += fault.magnitude * to_seconds(time - fault.start_time);
         break;
-      case SensorState::wild:
+      case SensorState::noisy:
         frequency_hz += fault.magnitude * fault_random_.draw_normal();
         break;
     }

@@ -1,41 +1,33 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <vector>
 
 #include "sim/plant/feeder_loads.hpp"
+#include "sim/plant/phasor_filter.hpp"
+#include "sim/plant/voltage_disturbances.hpp"
 
 namespace zomara {
 
-/// The true state of one bus at a sample instant.
-struct BusState {
-  double deviation_hz = 0;
-  double phase_cycles = 0;
-  double voltage_pu = 1;  ///< 0 in a blackout.
-};
-
-/// Turns the true state into each relay's sample, with line faults, noise and sensor faults.
+/// Turns the true state into each relay's sample, with disturbances, noise and sensor faults.
 class Sensors {
  public:
   /// Every argument must outlive this object.
-  Sensors(const Grid& grid, const PlantSettings& settings, const TrueParameters& parameters,
-          const FeederLoads& loads);
+  Sensors(const Grid& grid, const PlantSettings& settings, const FeederLoads& loads,
+          GridTime start_time);
 
-  void start_sag(GridTime time, const VoltageSag& sag);
+  VoltageDisturbances& get_disturbances() { return disturbances_; }
   void set_fault(GridTime time, const SensorFault& fault);
 
-  /// Call once for each sample instant.
-  void take_samples(GridTime time, const std::vector<BusState>& buses);
+  /// Call after each step of the dynamics, and again after a disturbance starts or ends.
+  void record_voltages(GridTime time, const DynamicsOutputs& state);
+
+  /// Call once for each sample instant, after `record_voltages`.
+  void take_samples(GridTime time, const DynamicsOutputs& state);
 
   const std::vector<Sample>& get_samples() const { return samples_; }
 
  private:
-  struct ActiveSag {
-    VoltageSag sag;
-    GridTime end_time;
-  };
-
   struct ActiveFault {
     SensorState state;
     double magnitude;
@@ -43,25 +35,28 @@ class Sensors {
     double start_frequency_hz;
   };
 
+  /// Without noise. Every field is 0 for a dead bus.
   struct BusReading {
-    std::array<double, 2> phases_cycles{};  ///< At the two previous samples, oldest first.
+    Complex phasor_pu;
     double frequency_hz = 0;
     double voltage_pu = 0;
     double load_factor = 0;
   };
 
-  void read_bus(std::size_t bus, BusState state);
+  void read_bus(std::size_t bus, Complex phasor_pu, const DynamicsOutputs& state);
+  void read_feeder(std::size_t index);
   void apply_faults(GridTime time);
 
   const Grid& grid_;
   const PlantSettings& settings_;
-  const TrueParameters& parameters_;
   const FeederLoads& loads_;
   Random noise_random_;
   Random fault_random_;
-  std::vector<ActiveSag> sags_;
+  VoltageDisturbances disturbances_;
+  PhasorFilter filter_;
   std::map<FeederId, ActiveFault> faults_;
   std::vector<BusReading> readings_;
+  std::vector<double> voltage_gains_;
   std::vector<Sample> samples_;
 };
 

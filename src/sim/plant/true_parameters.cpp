@@ -8,29 +8,30 @@ Random make_plant_random(const PlantSettings& settings, PlantStream stream) {
   return Random(settings.seed, first_plant_stream + to_index(stream));
 }
 
-TrueParameters draw_true_parameters(const Grid& grid, const PlantSettings& settings) {
+AcParameters draw_true_parameters(const Grid& grid, const PlantSettings& settings) {
+  const AcParameterRanges ranges{.model_error = settings.model_error,
+                                 .load_voltage_exponent = settings.load_voltage_exponent,
+                                 .motor_share = {0, 0.5},
+                                 .power_factor = {0.92, 0.97},
+                                 .capacitor_share = {0, 0.6},
+                                 .exciter_gain = {100, 400},
+                                 .line_resistance_ratio = {0.05, 0.25},
+                                 .common_reactance_error = 0.2,
+                                 .load_dependence_error = 0.4,
+                                 .inertia_error = 0.1,
+                                 .line_reactance_error = 0.15,
+                                 .machine_reactance_error = 0.15,
+                                 .damping_error = 0.3,
+                                 .time_constant_error = 0.25,
+                                 .exciter_gain_error = 0.25,
+                                 .mvar_per_mw_error = 0.2};
   Random random = make_plant_random(settings, PlantStream::parameters);
-  const auto draw_factor = [&](double max_error) {
-    return 1 + settings.model_error * random.draw_uniform(-max_error, max_error);
-  };
-  TrueParameters parameters{grid.units, grid.lines};
+  AcParameters parameters = draw_ac_parameters(grid, settings.nominal_hz, ranges, random);
   for (Unit& unit : parameters.units) {
-    unit.inertia_h_s *= settings.inertia_scale * draw_factor(0.10);
-    unit.synchronizing_mw_per_rad *= draw_factor(0.15);
-    unit.damping_pu *= draw_factor(0.30);
-    unit.servo_time_s *= draw_factor(0.25);
-    unit.turbine_time_s *= draw_factor(0.25);
+    unit.inertia_h_s *= settings.inertia_scale;
   }
-  for (Line& line : parameters.lines) {
-    line.reactance_pu *= draw_factor(0.15);
-  }
-  parameters.load_frequency_exponent = draw_factor(0.40);
-  parameters.load_voltage_exponent = settings.load_voltage_exponent * draw_factor(0.40);
-  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
-    parameters.step_couplings.push_back(random.draw_uniform(0.3, 1.0));
-  }
-  for (std::size_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
-    parameters.breaker_travel_times.push_back(from_seconds(random.draw_uniform(0.050, 0.080)));
+  for (LineParameters& line : parameters.lines) {
+    line.reactance_pu *= settings.line_reactance_scale;
   }
   return parameters;
 }

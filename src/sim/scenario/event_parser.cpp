@@ -115,6 +115,10 @@ void check_unit_event(const ScenarioEvent& event, const TomlTable& table, const 
     table.throw_error("unit", fmt::format("unit {} is already {} at {} s", unit.name,
                                           is_start ? "online" : "offline", event.at_s));
   }
+  if (event.mw < unit.get_min_mw()) {
+    table.throw_error("mw", fmt::format("mw must be at least {} for {}, got {}", unit.get_min_mw(),
+                                        unit.name, event.mw));
+  }
   if (event.mw > unit.max_mw) {
     table.throw_error("mw", fmt::format("mw must be at most the max_mw of {} ({}), got {}",
                                         unit.name, unit.max_mw, event.mw));
@@ -128,7 +132,10 @@ void check_unit_event(const ScenarioEvent& event, const TomlTable& table, const 
 void check_event_sequence(const Scenario& scenario, const std::vector<TomlTable>& tables) {
   const std::vector<double>& output_mw = scenario.plant.output_mw;
   const double generation_mw = std::accumulate(output_mw.begin(), output_mw.end(), 0.0);
-  std::vector<bool> is_online(output_mw.begin(), output_mw.end());
+  std::vector<bool> is_online;
+  for (const std::optional<double>& output : scenario.plant.get_unit_outputs()) {
+    is_online.push_back(output.has_value());
+  }
   const auto selections = select_relays(scenario, {});
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const ScenarioEvent& event = scenario.events[index];
@@ -165,6 +172,12 @@ void parse_events(const TomlTable& root, Scenario& scenario) {
     tables.push_back(entry.second);
   }
   check_event_sequence(scenario, tables);
+  scenario.plant.source_mw.assign(scenario.grid->buses.size(), 0);
+  for (const ScenarioEvent& event : scenario.events) {
+    if (event.type == EventType::generation_loss) {
+      scenario.plant.source_mw[to_index(event.substation)] += event.mw;
+    }
+  }
 }
 
 }  // namespace zomara

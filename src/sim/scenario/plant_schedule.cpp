@@ -26,6 +26,10 @@ void append_plant_events(const ScenarioEvent& event, const std::vector<FeederId>
       schedule.push_back({start, VoltageSag{event.substation, event.voltage_pu, event.phase_deg,
                                             to_seconds(end - start)}});
       break;
+    case EventType::supply_interruption:
+      schedule.push_back({start, SupplyInterruption{event.substation, event.decay_hz_per_s,
+                                                    to_seconds(end - start)}});
+      break;
     case EventType::breaker_stuck:
       schedule.push_back({start, BreakerStuck{feeders, true}});
       schedule.push_back({end, BreakerStuck{feeders, false}});

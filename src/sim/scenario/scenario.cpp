@@ -43,6 +43,7 @@ void read_dispatch(const TomlTable& root, Scenario& scenario) {
   }
   std::vector<double>& output_mw = scenario.plant.output_mw;
   output_mw = grid.dispatches[*dispatch_index].output_mw;
+  scenario.plant.idle_units = grid.dispatches[*dispatch_index].idle_units;
   const TomlTable overrides = root.get_table("output_mw");
   std::set<UnitId> overridden_units;
   for (const std::string& name : overrides.get_keys()) {
@@ -51,17 +52,43 @@ void read_dispatch(const TomlTable& root, Scenario& scenario) {
       overrides.throw_error(name,
                             fmt::format("{} unit \"{}\"", unit ? "duplicate" : "unknown", name));
     }
-    output_mw[to_index(*unit)] = overrides.get_number(name, {0, grid[*unit].max_mw});
+    output_mw[to_index(*unit)] =
+        overrides.get_number(name, {grid[*unit].get_min_mw(), grid[*unit].max_mw});
+    std::erase(scenario.plant.idle_units, *unit);
   }
   if (std::ranges::max(output_mw) <= 0) {
     root.throw_error("output_mw", "output_mw leaves no unit online");
   }
 }
 
-void read_plant(const TomlTable& table, PlantSettings& plant) {
+template <typename Id, typename Item>
+std::vector<Id> read_names(const TomlTable& table, std::string_view key,
+                           const std::vector<Item>& items) {
+  std::vector<Id> ids;
+  for (const std::string& name : table.get_strings(key)) {
+    const std::optional<Id> id = find_by_name<Id>(items, name);
+    if (!id) {
+      table.throw_error(key, fmt::format("unknown name \"{}\" in {}", name, key));
+    }
+    ids.push_back(*id);
+  }
+  return ids;
+}
+
+void read_plant(const TomlTable& table, const Grid& grid, PlantSettings& plant) {
   visit_plant_keys(plant, [&](std::string_view key, double& value, NumberRange range) {
     value = table.get_number(key, range, value);
   });
+  if (plant.min_breaker_time_ms > plant.max_breaker_time_ms) {
+    table.throw_error(
+        "min_breaker_time_ms",
+        fmt::format("min_breaker_time_ms must be at most max_breaker_time_ms ({}), got {}",
+                    plant.max_breaker_time_ms, plant.min_breaker_time_ms));
+  }
+  plant.open_lines = read_names<std::size_t>(table, "open_lines", grid.lines);
+  if (table.contains("idle_units")) {
+    plant.idle_units = read_names<UnitId>(table, "idle_units", grid.units);
+  }
   table.reject_unknown_keys();
 }
 
@@ -103,7 +130,7 @@ Scenario parse_scenario(std::string text, const std::filesystem::path& path,
   scenario.plant.seed = scenario.seed;
   scenario.plant.nominal_hz = scenario.options.nominal_hz;
   read_dispatch(root, scenario);
-  read_plant(root.get_table("plant"), scenario.plant);
+  read_plant(root.get_table("plant"), *scenario.grid, scenario.plant);
   parse_events(root, scenario);
   root.reject_unknown_keys();
   return scenario;

@@ -29,6 +29,7 @@ enum class EventType : std::uint8_t {
   load_ramp,
   load_step,
   voltage_sag,
+  supply_interruption,
   crash,
   pause,
   isolate,
@@ -58,6 +59,7 @@ struct ScenarioEvent {
   double factor = 1;
   double voltage_pu = 1;
   double phase_deg = 0;
+  double decay_hz_per_s = 0;
   double loss_percent = 0;
   double duplicate_percent = 0;
   double delay_ms = 0;

@@ -75,10 +75,9 @@ class EventWriter {
   std::string& text_;
 };
 
-void append_output_overrides(std::string& text, const Scenario& scenario) {
+void append_output_overrides(std::string& text, const Scenario& scenario,
+                             const Dispatch& dispatch) {
   const Grid& grid = *scenario.grid;
-  const Dispatch& dispatch =
-      grid.dispatches[find_by_name<std::size_t>(grid.dispatches, scenario.dispatch).value()];
   if (scenario.plant.output_mw != dispatch.output_mw) {
     text += "\n[output_mw]\n";
   }
@@ -86,6 +85,34 @@ void append_output_overrides(std::string& text, const Scenario& scenario) {
     if (scenario.plant.output_mw[unit] != dispatch.output_mw[unit]) {
       append_value(text, quote_toml_string(grid.units[unit].name), scenario.plant.output_mw[unit]);
     }
+  }
+}
+
+template <typename Id, typename Item>
+void append_names(std::string& text, std::string_view key, const std::vector<Id>& ids,
+                  const std::vector<Item>& items) {
+  std::vector<std::string> names;
+  names.reserve(ids.size());
+  for (const Id id : ids) {
+    names.push_back(quote_toml_string(items[static_cast<std::size_t>(id)].name));
+  }
+  append_value(text, key, fmt::format("[{}]", fmt::join(names, ", ")));
+}
+
+void append_plant(std::string& text, const Scenario& scenario) {
+  const Grid& grid = *scenario.grid;
+  const Dispatch& dispatch =
+      grid.dispatches[find_by_name<std::size_t>(grid.dispatches, scenario.dispatch).value()];
+  append_output_overrides(text, scenario, dispatch);
+  text += "\n[plant]\n";
+  visit_plant_keys(scenario.plant, [&](std::string_view key, double value, NumberRange /*range*/) {
+    append_value(text, key, value);
+  });
+  if (!scenario.plant.open_lines.empty()) {
+    append_names(text, "open_lines", scenario.plant.open_lines, grid.lines);
+  }
+  if (scenario.plant.idle_units != dispatch.idle_units) {
+    append_names(text, "idle_units", scenario.plant.idle_units, grid.units);
   }
 }
 
@@ -124,11 +151,7 @@ std::string format_scenario(const Scenario& scenario) {
   if (servers != format_server_counts(get_default_server_counts(scenario.grid->feeders.size()))) {
     text += servers;
   }
-  append_output_overrides(text, scenario);
-  text += "\n[plant]\n";
-  visit_plant_keys(scenario.plant, [&](std::string_view key, double value, NumberRange /*range*/) {
-    append_value(text, key, value);
-  });
+  append_plant(text, scenario);
   for (const ScenarioEvent& event : scenario.events) {
     text += "\n[[event]]\n";
     append_value(text, "at_s", event.at_s);

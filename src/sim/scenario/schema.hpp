@@ -11,15 +11,16 @@
 namespace zomara {
 
 // Each array is indexed by its enum.
-inline constexpr std::array<std::string_view, 17> event_type_names = {
-    "unit_trip",    "generation_loss", "unit_start", "load_ramp",   "load_step",    "voltage_sag",
-    "crash",        "pause",           "isolate",    "network",     "report_storm", "breaker_stuck",
-    "sensor_fault", "local_switching", "set_price",  "manual_shed", "restore"};
+inline constexpr std::array<std::string_view, 18> event_type_names = {
+    "unit_trip",   "generation_loss",     "unit_start",    "load_ramp",    "load_step",
+    "voltage_sag", "supply_interruption", "crash",         "pause",        "isolate",
+    "network",     "report_storm",        "breaker_stuck", "sensor_fault", "local_switching",
+    "set_price",   "manual_shed",         "restore"};
 inline constexpr std::array<std::string_view, 3> restart_disk_names = {"keep", "old", "empty"};
 inline constexpr std::array<std::string_view, 4> sensor_state_names = {"healthy", "stuck",
                                                                        "drifting", "wild"};
 
-/// Calls `visit(key, field, range)` for each key of `[plant]`.
+/// Calls `visit(key, field, range)` for each numeric key of `[plant]`.
 template <typename Settings, typename Visitor>
 void visit_plant_keys(Settings& plant, Visitor&& visit) {
   visit("model_error", plant.model_error, NumberRange{0, 2.5});
@@ -27,7 +28,14 @@ void visit_plant_keys(Settings& plant, Visitor&& visit) {
   visit("load_voltage_exponent", plant.load_voltage_exponent, NumberRange{0, 5});
   visit("inertia_scale", plant.inertia_scale, NumberRange{0.25, 4});
   visit("voltage_noise_pu", plant.voltage_noise_pu, NumberRange{0, 0.1});
-  visit("step_reference_mw", plant.step_reference_mw, NumberRange{1, 1e6});
+  visit("line_reactance_scale", plant.line_reactance_scale, NumberRange{0.25, 4});
+  visit("filter_cycles", plant.filter_cycles, NumberRange{0.5, 20});
+  visit("sample_delay_ms", plant.sample_delay_ms, NumberRange{0, 1000});
+  visit("frequency_resolution_hz", plant.frequency_resolution_hz, NumberRange{0, 1});
+  visit("min_breaker_time_ms", plant.min_breaker_time_ms, NumberRange{20, 1000});
+  visit("max_breaker_time_ms", plant.max_breaker_time_ms, NumberRange{20, 1000});
+  visit("telemetry_period_s", plant.telemetry_period_s, NumberRange{0.1, 60});
+  visit("telemetry_delay_s", plant.telemetry_delay_s, NumberRange{0, 60});
 }
 
 /// Calls `visit(key, field, maximum)` for each key of `[servers]`.
@@ -54,7 +62,7 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       break;
     case EventType::unit_start:
       visitor.visit_unit();
-      visitor.visit_number("mw", event.mw, positive_mw);
+      visitor.visit_number("mw", event.mw, NumberRange{-1e6, 1e6});
       visitor.visit_ramp_duration();
       break;
     case EventType::load_ramp:
@@ -70,6 +78,11 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       visitor.visit_substation();
       visitor.visit_number("voltage_pu", event.voltage_pu, NumberRange{0, 1});
       visitor.visit_optional_number("phase_deg", event.phase_deg, NumberRange{-180, 180});
+      visitor.visit_fault_duration();
+      break;
+    case EventType::supply_interruption:
+      visitor.visit_substation();
+      visitor.visit_optional_number("decay_hz_per_s", event.decay_hz_per_s, NumberRange{0, 1000});
       visitor.visit_fault_duration();
       break;
     case EventType::crash:

@@ -132,7 +132,7 @@ void add_sensor_fault(ScenarioDraft& draft, double at_s) {
       draft.draw_choice({std::pair(SensorState::stuck, draft.draw_value(-3, 0.5)),
                          std::pair(SensorState::drifting, draft.draw_value(-0.05, 0.05)),
                          std::pair(SensorState::drifting, draft.draw_value(-2, -0.05)),
-                         std::pair(SensorState::wild, draft.draw_value(0.02, 2))});
+                         std::pair(SensorState::noisy, draft.draw_value(0.02, 2))});
   event.duration_s = draft.draw_value(5, 60);
 }
 

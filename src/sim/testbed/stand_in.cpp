@@ -34,8 +34,9 @@ void StandIn::trip_unit(const std::string& name) const {
 
 void StandIn::start_unit(const std::string& name, double mw, double duration_s) const {
   const UnitId unit = find_unit(name, false);
-  if (!(mw > 0 && mw <= grid_[unit].max_mw)) {
-    throw InputError("mw must be above 0 and at most {}, got {}", grid_[unit].max_mw, mw);
+  if (!(mw >= grid_[unit].get_min_mw() && mw <= grid_[unit].max_mw)) {
+    throw InputError("mw must be from {} to {}, got {}", grid_[unit].get_min_mw(),
+                     grid_[unit].max_mw, mw);
   }
   apply_event(UnitStart{unit, mw, duration_s});
 }

@@ -99,7 +99,7 @@ TEST(Rejection, ReportsFaultySensor) {
   const std::vector<std::tuple<SensorState, double, SensorHealth>> cases = {
       {SensorState::stuck, -0.8, SensorHealth::stuck},
       {SensorState::drifting, -0.05, SensorHealth::drifting},
-      {SensorState::wild, 0.3, SensorHealth::wild}};
+      {SensorState::noisy, 0.3, SensorHealth::wild}};
   for (const auto& [state, magnitude, expected] : cases) {
     EstimatorFixture fixture;
     fixture.schedule_event(3, SensorFault{{FeederId{0}}, state, magnitude});

@@ -22,7 +22,9 @@ class PlantFixture : public testing::Test {
   PlantSettings settings{.output_mw = grid.dispatches[0].output_mw,
                          .model_error = 0,
                          .frequency_noise_hz = 0,
-                         .has_load_noise = false};
+                         .voltage_noise_pu = 0,
+                         .has_load_noise = false,
+                         .has_voltage_errors = false};
 };
 
 }  // namespace zomara

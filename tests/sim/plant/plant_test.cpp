@@ -1,5 +1,4 @@
 #include "sim/plant/plant_fixture.hpp"
-#include "sim/plant/true_parameters.hpp"
 
 namespace zomara {
 namespace {
@@ -17,29 +16,25 @@ class PlantTest : public PlantFixture {
   }
 };
 
-TEST_F(PlantTest, LossGivesPhaseSpikeOfTwoSamplesAndDecayingVoltageDip) {
-  const double coupling = draw_true_parameters(grid, settings).step_couplings[0];
+TEST_F(PlantTest, SourceOfGenerationLossProducesFromTheStart) {
+  const double base_mw = Plant(grid, settings, start_time).get_feeder_mw(FeederId{0});
+  settings.source_mw = {0, 0, 0, 0, 0, 78};
   Plant plant(grid, settings, start_time);
-  plant.schedule_event(start_time + 19999us, GenerationLoss{BusId{20}, 170});
-  const Sample& sample = plant.get_samples()[0];
-  advance_until(plant, 20ms);
-  EXPECT_NEAR(sample.frequency_hz, 50 - 0.3472 * coupling, 1e-3);
-  EXPECT_NEAR(sample.voltage_pu, 1 - 0.03 * coupling, 1e-6);
-  advance_until(plant, 40ms);
-  EXPECT_LT(sample.frequency_hz, 50 - 0.3472 * coupling);
-  advance_until(plant, 60ms);
-  EXPECT_GT(sample.frequency_hz, 49.95);
-  advance_until(plant, 720ms);
-  EXPECT_NEAR(sample.voltage_pu, 1 - 0.03 * coupling * std::exp(-1), 1e-6);
+  advance_until(plant, 2s);
+  EXPECT_NEAR(plant.get_feeder_mw(FeederId{0}) / base_mw, 1.1, 0.015);
+  EXPECT_NEAR(get_frequency_hz(plant), 50, 1e-6);
 }
 
-TEST_F(PlantTest, StepReferenceScalesTheVoltageDip) {
-  settings.step_reference_mw = 680;
-  const double coupling = draw_true_parameters(grid, settings).step_couplings[0];
-  Plant plant(grid, settings, start_time);
-  plant.schedule_event(start_time + 19999us, GenerationLoss{BusId{20}, 170});
-  advance_until(plant, 20ms);
-  EXPECT_NEAR(plant.get_samples()[0].voltage_pu, 1 - 0.0075 * coupling, 1e-6);
+TEST_F(PlantTest, ResumesInSteadyStateWithOpenBreakers) {
+  const double base_mw = Plant(grid, settings, start_time).get_feeder_mw(FeederId{1});
+  std::vector<BreakerState> breakers(grid.feeders.size());
+  for (std::size_t feeder = 0; feeder < breakers.size(); feeder += 5) {
+    breakers[feeder] = {1, true};
+  }
+  Plant plant(grid, settings, start_time, breakers);
+  advance_until(plant, 2s);
+  EXPECT_NEAR(plant.get_feeder_mw(FeederId{1}) / base_mw, 1, 0.02);
+  EXPECT_NEAR(get_frequency_hz(plant), 50, 1e-6);
 }
 
 TEST_F(PlantTest, BreakerOpensOnceAfterItsTravelTime) {
@@ -51,7 +46,7 @@ TEST_F(PlantTest, BreakerOpensOnceAfterItsTravelTime) {
   const BreakerRecord& opening = plant.get_record().breakers[0];
   EXPECT_EQ(opening.command_time, start_time + 3ms);
   EXPECT_NEAR(to_seconds(opening.time - opening.command_time), 0.065, 0.015);
-  EXPECT_NEAR(opening.mw, 2.14, 1e-9);
+  EXPECT_NEAR(opening.mw, 2.14 * 0.9887, 1e-3);  // Line losses are 1.13% of generation.
   EXPECT_EQ(opening.table_version, TableVersion{7});
   EXPECT_EQ(plant.get_samples()[0].breakers[2], (BreakerState{1, true}));
   EXPECT_EQ(plant.get_samples()[2].load_mw, 0);
@@ -67,17 +62,6 @@ TEST_F(PlantTest, BreakerIgnoresCommandWhenStuckExpiredOrForAnotherCount) {
   plant.command_breaker(start_time + 1ms, make_command(2, BreakerOperation::close, 1));
   advance_until(plant, 12s);
   EXPECT_TRUE(plant.get_record().breakers.empty());
-}
-
-TEST_F(PlantTest, SagChangesMeasurementsOnly) {
-  Plant plant(grid, settings, start_time);
-  plant.schedule_event(start_time + 5ms, VoltageSag{BusId{0}, 0.6, -14.4, 0.1});
-  advance_until(plant, 20ms);
-  EXPECT_NEAR(plant.get_samples()[0].voltage_pu, 0.6, 1e-9);
-  EXPECT_NEAR(plant.get_samples()[0].frequency_hz, 49, 1e-6);
-  advance_until(plant, 120ms);
-  EXPECT_NEAR(plant.get_samples()[0].frequency_hz, 51, 1e-6);
-  EXPECT_NEAR(get_frequency_hz(plant), 50, 1e-9);
 }
 
 TEST_F(PlantTest, DispatchFollowsLoadRampAndUnitStart) {
@@ -120,7 +104,7 @@ TEST_F(PlantTest, TelemetryIsOneSecondLate) {
 TEST_F(PlantTest, GridCollapsesWithoutShedding) {
   Plant plant(grid, settings, start_time);
   plant.schedule_event(start_time, UnitTrip{UnitId{0}});
-  advance_until(plant, 5s);
+  advance_until(plant, 10s);
   EXPECT_EQ(plant.get_record().losses.size(), grid.units.size());
   EXPECT_EQ(get_frequency_hz(plant), 0);
   EXPECT_EQ(plant.get_samples()[0].voltage_pu, 0);
@@ -135,10 +119,11 @@ TEST_F(PlantTest, SensorNoiseHasTheStatedStandardDeviation) {
   for (std::size_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
     const Sample& sample = plant.get_samples()[feeder];
     frequency_variance += std::pow(sample.frequency_hz - 50, 2) / 460;
-    load_variance += std::pow(sample.load_mw / grid.feeders[feeder].peak_mw - 1, 2) / 460;
+    load_variance +=
+        std::pow(sample.load_mw / plant.get_feeder_mw(to_id<FeederId>(feeder)) - 1, 2) / 460;
   }
   EXPECT_NEAR(std::sqrt(frequency_variance), 0.003, 0.0003);
-  EXPECT_NEAR(std::sqrt(load_variance), std::hypot(0.01, 0.01), 0.0015);
+  EXPECT_NEAR(std::sqrt(load_variance), 0.01, 0.001);
 }
 
 }  // namespace

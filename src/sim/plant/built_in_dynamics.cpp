@@ -1,0 +1,60 @@
+#include "sim/plant/built_in_dynamics.hpp"
+
+#include "sim/plant/true_parameters.hpp"
+
+namespace zomara {
+
+double BuiltInDynamics::start_simulation(const Grid& grid, std::uint64_t seed, double nominal_hz,
+                                         const DynamicsInputs& inputs) {
+  settings_.seed = seed;
+  settings_.nominal_hz = nominal_hz;
+  system_ = std::make_unique<AcSystem>(draw_true_parameters(grid, settings_),
+                                       AcOperatingPoint{inputs.load_mw, inputs.injection_mw,
+                                                        inputs.setpoint_mw, settings_.open_lines});
+  previous_voltages_pu_.assign(grid.buses.size(), 1);
+  for (auto* values :
+       {&outputs_.voltage_pu, &outputs_.angle_rad, &outputs_.frequency_hz, &outputs_.load_factor}) {
+    values->resize(grid.buses.size());
+  }
+  outputs_.unit_mw.resize(grid.units.size());
+  outputs_.unit_hz.resize(grid.units.size());
+  return system_->get_load_scale();
+}
+
+void BuiltInDynamics::apply_inputs(const DynamicsInputs& inputs) {
+  for (std::size_t bus = 0; bus < inputs.load_mw.size(); ++bus) {
+    system_->set_load_mw(to_id<BusId>(bus), inputs.load_mw[bus]);
+    system_->set_injection_mw(to_id<BusId>(bus), inputs.injection_mw[bus]);
+  }
+  for (std::size_t index = 0; index < inputs.setpoint_mw.size(); ++index) {
+    const auto unit = to_id<UnitId>(index);
+    if (const std::optional<double>& setpoint_mw = inputs.setpoint_mw[index]) {
+      system_->synchronize_unit(unit);
+      system_->set_setpoint_mw(unit, *setpoint_mw);
+    } else if (system_->is_online(unit)) {
+      system_->trip_unit(unit);
+    }
+  }
+}
+
+const DynamicsOutputs& BuiltInDynamics::step_until(double until_s, const DynamicsInputs& inputs) {
+  apply_inputs(inputs);
+  system_->advance_time(until_s - std::exchange(time_s_, until_s));
+  for (std::size_t index = 0; index < previous_voltages_pu_.size(); ++index) {
+    const auto bus = to_id<BusId>(index);
+    const Complex voltage_pu = system_->get_voltage_pu(bus);
+    outputs_.voltage_pu[index] = std::sqrt(std::norm(voltage_pu));
+    outputs_.angle_rad[index] +=
+        std::arg(voltage_pu * std::conj(std::exchange(previous_voltages_pu_[index], voltage_pu)));
+    outputs_.frequency_hz[index] = system_->get_bus_frequency_hz(bus);
+    outputs_.load_factor[index] = system_->compute_load_factor(bus);
+  }
+  for (std::size_t unit = 0; unit < outputs_.unit_mw.size(); ++unit) {
+    outputs_.unit_mw[unit] = system_->get_unit_mw(to_id<UnitId>(unit));
+    outputs_.unit_hz[unit] = system_->get_unit_frequency_hz(to_id<UnitId>(unit));
+  }
+  outputs_.coi_hz = system_->get_coi_frequency_hz();
+  return outputs_;
+}
+
+}  // namespace zomara

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <deque>
+
+#include "common/core/time.hpp"
+#include "common/protocol/telemetry.pb.h"
+#include "sim/plant/true_parameters.hpp"
+
+namespace zomara {
+
+/// Periodic scans of each unit's status and output, delivered late and with noise.
+class TelemetrySource {
+ public:
+  TelemetrySource(const PlantSettings& settings, GridTime start_time);
+
+  /// Call once for each sample instant, from `start_time`. Returns the scan that is due, if any.
+  std::optional<wire::UnitTelemetry> scan_units(GridTime time, const UnitOutputs& setpoint_mw,
+                                                const std::vector<double>& unit_mw);
+
+ private:
+  Random random_;
+  Duration period_;
+  Duration delay_;
+  GridTime next_scan_time_;
+  std::deque<wire::UnitTelemetry> scans_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,83 @@
+#include "sim/plant/voltage_disturbances.hpp"
+
+#include <numbers>
+
+namespace zomara {
+namespace {
+
+constexpr double rad_per_deg = std::numbers::pi / 180;
+constexpr double sag_decay_distance_km = 30;
+constexpr double interruption_time_constant_s = 0.2;
+constexpr double mean_switching_interval_s = 60;
+constexpr double max_switching_step_pu = 0.01;
+constexpr double max_switching_step_deg = 0.3;
+/// A step that would take the sum of all steps beyond this is reversed, as a tap changer would.
+constexpr double max_switching_offset_pu = 0.02;
+
+}  // namespace
+
+VoltageDisturbances::VoltageDisturbances(const Grid& grid, const PlantSettings& settings,
+                                         GridTime start_time)
+    : grid_(grid),
+      random_(make_plant_random(settings, PlantStream::local_switching)),
+      next_switching_times_(grid.buses.size()),
+      factors_(grid.buses.size()) {
+  for (GridTime& time : next_switching_times_) {
+    time = settings.has_voltage_errors ? start_time + draw_switching_interval() : GridTime::max();
+  }
+}
+
+Duration VoltageDisturbances::draw_switching_interval() {
+  return from_seconds(-mean_switching_interval_s * std::log1p(-random_.draw_uniform()));
+}
+
+void VoltageDisturbances::apply_switching_step(Complex& factor) {
+  const double step_pu = max_switching_step_pu * random_.draw_uniform(-1, 1);
+  const double step_deg = max_switching_step_deg * random_.draw_uniform(-1, 1);
+  const bool is_reversed = std::abs(std::abs(factor) * (1 + step_pu) - 1) > max_switching_offset_pu;
+  factor *= std::polar(is_reversed ? 1 - step_pu : 1 + step_pu, step_deg * rad_per_deg);
+}
+
+void VoltageDisturbances::start_sag(GridTime time, const VoltageSag& sag) {
+  sags_.push_back({time + from_seconds(sag.duration_s)});
+  for (const Bus& bus : grid_.buses) {
+    const double distance_km =
+        std::hypot(bus.x_km - grid_[sag.bus].x_km, bus.y_km - grid_[sag.bus].y_km);
+    const double scale = std::exp(-distance_km / sag_decay_distance_km);
+    sags_.back().factors.push_back(
+        std::polar(1 - (1 - sag.voltage_pu) * scale, sag.phase_deg * rad_per_deg * scale));
+  }
+}
+
+void VoltageDisturbances::start_interruption(GridTime time,
+                                             const SupplyInterruption& interruption) {
+  interruptions_.push_back({time, time + from_seconds(interruption.duration_s), interruption});
+}
+
+void VoltageDisturbances::remove_finished(GridTime time) {
+  const auto is_finished = [&](const auto& disturbance) { return disturbance.end_time <= time; };
+  std::erase_if(sags_, is_finished);
+  std::erase_if(interruptions_, is_finished);
+}
+
+void VoltageDisturbances::update_factors(GridTime time) {
+  for (std::size_t bus = 0; bus < factors_.size(); ++bus) {
+    if (time >= next_switching_times_[bus]) {
+      apply_switching_step(factors_[bus].switching);
+      next_switching_times_[bus] += draw_switching_interval();
+    }
+    factors_[bus].fault = 1;
+    for (const ActiveSag& sag : sags_) {
+      factors_[bus].fault *= sag.factors[bus];
+    }
+  }
+  for (const auto& [start_time, end_time, event] : interruptions_) {
+    const double elapsed_s = to_seconds(time - start_time);
+    const double magnitude =
+        event.decay_hz_per_s > 0 ? std::exp(-elapsed_s / interruption_time_constant_s) : 0;
+    factors_[to_index(event.bus)].fault *=
+        std::polar(magnitude, -std::numbers::pi * event.decay_hz_per_s * elapsed_s * elapsed_s);
+  }
+}
+
+}  // namespace zomara
