@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
+#include "model/ac/phasor_filter.hpp"
 #include "sim/plant/feeder_loads.hpp"
-#include "sim/plant/phasor_filter.hpp"
 #include "sim/plant/voltage_disturbances.hpp"
 
 namespace zomara {

@@ -1,4 +1,4 @@
-#include "sim/plant/phasor_filter.hpp"
+#include "model/ac/phasor_filter.hpp"
 
 #include <algorithm>
 #include <utility>
