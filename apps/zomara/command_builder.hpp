@@ -16,8 +16,11 @@ struct Arguments {
   std::size_t limit = 50;
   std::string name;
   std::string state;
+  std::string breaker;
+  std::string relay_mode;
   double retained_days = 365;
   bool is_csv = false;
+  bool has_bom = false;
   bool is_preview = false;
   bool should_restore_all = false;
 };

@@ -24,10 +24,15 @@ void install_table(CLI::App& app, int& exit_code) {
   builder.command.add_option("search,--search", builder.arguments->name,
                              "Part of a feeder, substation or tariff name");
   builder.command.add_option("--state", builder.arguments->state, "armed, silent or disarmed");
+  builder.command.add_option("--breaker", builder.arguments->breaker, "open, closed or unknown");
+  builder.command.add_option("--relay-mode", builder.arguments->relay_mode,
+                             "adaptive, fallback or unreachable");
   builder.add_limit();
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
     const std::string path = "/table?search=" + encode_url_component(arguments.name) +
-                             "&state=" + encode_url_component(arguments.state);
+                             "&state=" + encode_url_component(arguments.state) +
+                             "&breaker=" + encode_url_component(arguments.breaker) +
+                             "&relay_mode=" + encode_url_component(arguments.relay_mode);
     session.print_response(session.get_client().get_pages(path, arguments.limit),
                            format_ranked_table);
   });
@@ -47,9 +52,14 @@ void install_log(CLI::App& app, int& exit_code) {
   builder.add_limit();
   builder.command.add_flag("--csv", builder.arguments->is_csv, "Print the whole log as CSV")
       ->excludes("--json", "--limit");
+  builder.command
+      .add_flag("--bom", builder.arguments->has_bom,
+                "Start with a byte-order mark, so that Excel keeps accents")
+      ->needs("--csv");
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
     if (arguments.is_csv) {
-      fmt::print("{}", session.get_client().get_text("/log.csv"));
+      fmt::print("{}", session.get_client().get_text(arguments.has_bom ? "/log.csv?bom=true"
+                                                                       : "/log.csv"));
     } else {
       session.print_newest("/log", arguments.limit, format_log);
     }
@@ -57,11 +67,12 @@ void install_log(CLI::App& app, int& exit_code) {
 }
 
 void install_listing(CLI::App& app, int& exit_code, const std::string& name,
-                     const std::string& description, Formatter format_text) {
+                     const std::string& path, const std::string& description,
+                     Formatter format_text) {
   CommandBuilder builder(app, name, description);
   builder.add_limit();
-  builder.set_action(exit_code, [name, format_text](Session& session, const Arguments& arguments) {
-    session.print_newest('/' + name, arguments.limit, format_text);
+  builder.set_action(exit_code, [path, format_text](Session& session, const Arguments& arguments) {
+    session.print_newest(path, arguments.limit, format_text);
   });
 }
 
@@ -215,8 +226,12 @@ void install_operator_commands(CLI::App& app, int& exit_code) {
         install_field_check, install_archive}) {
     install(app, exit_code);
   }
-  install_listing(app, exit_code, "incidents", "Show the newest incidents", format_incidents);
-  install_listing(app, exit_code, "audit", "Show the newest operator commands", format_audit);
+  install_listing(app, exit_code, "incidents", "/incidents", "Show the newest incidents",
+                  format_incidents);
+  install_listing(app, exit_code, "alarm-history", "/alarms/history",
+                  "Show the newest occurrences of alarms", format_alarm_history);
+  install_listing(app, exit_code, "audit", "/audit", "Show the newest operator commands",
+                  format_audit);
 }
 
 const CommandRegistration registration("operator", install_operator_commands);

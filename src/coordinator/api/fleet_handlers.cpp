@@ -7,20 +7,24 @@ namespace {
 
 constexpr Duration default_trace_duration = 10s;
 
-BreakerView get_current_view(const ApiRequest& request) {
-  std::optional<BreakerView> view = request.coordinator.get_fleet().get_view(request.now.grid);
-  if (!view) {
+template <typename Value>
+Value require_view(std::optional<Value> value) {
+  if (!value) {
     throw ApiError(503, "view_stale", "This coordinator has no current data from concentrators.");
   }
-  return std::move(*view);
+  return std::move(*value);
 }
 
 Json encode_totals(const FleetTotals& totals) {
   return {{"feeder_count", totals.feeder_count},
           {"reporting_count", totals.reporting_count},
           {"armed_count", totals.armed_count},
+          {"shadowed_count", totals.shadowed_count},
           {"open_count", totals.open_count},
           {"unknown_count", totals.unknown_count},
+          {"last_known_open_count", totals.last_known_open_count},
+          {"last_known_shed_mw", round_value(totals.last_known_shed_mw)},
+          {"last_known_s", encode_time(totals.last_known_time.value_or(GridTime()))},
           {"connected_mw", round_value(totals.connected_mw)},
           {"shed_mw", round_value(totals.shed_mw)},
           {"shed_customer_count", totals.shed_customer_count}};
@@ -54,7 +58,7 @@ Json encode_grid_feeder(const Grid& grid, const Feeder& feeder) {
 }  // namespace
 
 HttpResponse get_view(const ApiRequest& request) {
-  const BreakerView view = get_current_view(request);
+  const BreakerView view = require_view(request.coordinator.get_fleet().get_view(request.now.grid));
   if (!view.unknown.empty() &&
       !request.coordinator.get_fleet().has_concentrator_majority(request.now.grid)) {
     throw ApiError(503, "view_partial",
@@ -71,9 +75,11 @@ HttpResponse get_view(const ApiRequest& request) {
 
 HttpResponse get_status(const ApiRequest& request) {
   const Coordinator& coordinator = request.coordinator;
-  const SystemSummary summary = summarize_system(coordinator, request.now);
-  const CoordinatorStatus& status = summary.status;
-  const std::vector<Alarm> alarms = coordinator.get_alarms();
+  const SystemSummary& summary = request.get_summary();
+  const CoordinatorStatus status = coordinator.get_status(request.now);
+  const stored::TableRecord* table = find_newest_table(coordinator, request.now);
+  std::vector<Alarm> alarms = coordinator.get_latched_alarms();
+  const std::size_t cleared_alarm_count = std::erase_if(alarms, std::not_fn(&Alarm::is_active));
   const wire::SwitchingState& switching = coordinator.get_switching_state();
   return make_json_response(
       {{"time_s", encode_time(request.now.grid)},
@@ -90,13 +96,13 @@ HttpResponse get_status(const ApiRequest& request) {
         encode_if(summary.frequency_hz.has_value(), round_value(summary.frequency_hz.value_or(0)))},
        {"steady_duration_s", round_value(to_seconds(summary.steady_duration))},
        {"fleet", encode_totals(summary.fleet)},
-       {"table",
-        summary.table != nullptr ? encode_table(*summary.table, request.now.grid) : Json()},
+       {"table", table != nullptr ? encode_table(*table, request.now.grid) : Json()},
        {"log_entry_count", coordinator.get_state().log.get_entries().size()},
        {"is_log_complete", summary.is_log_complete},
        {"is_restoring", switching.restore().status() == wire::PROGRAM_RUNNING},
        {"is_shedding", switching.manual_shed().status() == wire::PROGRAM_RUNNING},
        {"alarm_count", alarms.size()},
+       {"cleared_alarm_count", cleared_alarm_count},
        {"unacknowledged_alarm_count",
         std::count_if(alarms.begin(), alarms.end(),
                       [](const Alarm& alarm) { return !alarm.is_acknowledged; })}});
@@ -120,26 +126,23 @@ HttpResponse get_grid(const ApiRequest& request) {
             {"max_mw", unit.max_mw}};
   };
   const auto encode_feeder = [&](const Feeder& feeder) { return encode_grid_feeder(grid, feeder); };
-  return make_json_response({{"scheme", scheme_names[to_index(options.scheme)]},
-                             {"nominal_hz", options.nominal_hz},
-                             {"minimum_hz", options.minimum_hz},
-                             {"maximum_hz", options.maximum_hz},
-                             {"steady_minimum_hz", options.steady_minimum_hz},
-                             {"steady_maximum_hz", options.steady_maximum_hz},
-                             {"buses", encode_array(grid.buses, encode_bus)},
-                             {"lines", encode_array(grid.lines, encode_line)},
-                             {"units", encode_array(grid.units, encode_unit)},
-                             {"feeders", encode_array(grid.feeders, encode_feeder)}});
+  return make_json_response(
+      {{"scheme", scheme_names[to_index(options.scheme)]},
+       {"nominal_hz", options.nominal_hz},
+       {"minimum_hz", options.minimum_hz},
+       {"maximum_hz", options.maximum_hz},
+       {"steady_minimum_hz", options.steady_minimum_hz},
+       {"steady_maximum_hz", options.steady_maximum_hz},
+       {"buses", encode_array(grid.buses, encode_bus)},
+       {"lines", encode_array(grid.lines, encode_line)},
+       {"units", encode_array(grid.units, encode_unit)},
+       {"feeders", encode_array(limit_feeders(request, grid.feeders), encode_feeder)}});
 }
 
 HttpResponse list_buses(const ApiRequest& request) {
   const Grid& grid = request.grid;
-  const GridTime as_of = get_current_view(request).as_of;
-  std::vector<FleetTotals> totals(grid.buses.size());
-  for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
-    totals[to_index(grid.feeders[index].bus)].add_feeder(request.coordinator,
-                                                         to_id<FeederId>(index), request.now.grid);
-  }
+  const GridTime as_of = require_view(request.get_summary().view_time);
+  const std::vector<FleetTotals>& totals = request.get_summary().buses;
   Json items = Json::array();
   for (std::size_t index = 0; index < totals.size(); ++index) {
     items.push_back({{"bus", grid.buses[index].name}, {"fleet", encode_totals(totals[index])}});
@@ -151,19 +154,6 @@ HttpResponse get_frequency(const ApiRequest& request) {
   const GridTime since =
       request.find_time("since_s").value_or(request.now.grid - default_trace_duration);
   return make_json_response(encode_trace(request.coordinator.get_frequency_trace(since)));
-}
-
-HttpResponse list_alarms(const ApiRequest& request) {
-  const auto encode_alarm = [&](const Alarm& alarm) -> Json {
-    return {{"id", alarm.id},
-            {"severity", to_string(alarm.severity)},
-            {"message", alarm.message},
-            {"feeders", encode_feeders(request.grid, alarm.feeders)},
-            {"raised_s", encode_time(alarm.raised_time)},
-            {"acknowledged_by", encode_if(alarm.is_acknowledged, alarm.acknowledged_by)}};
-  };
-  return make_json_response(
-      {{"items", encode_array(request.coordinator.get_alarms(), encode_alarm)}});
 }
 
 }  // namespace zomara::api

@@ -12,7 +12,10 @@ HttpResponse get_status(const ApiRequest& request);
 HttpResponse get_grid(const ApiRequest& request);
 HttpResponse list_buses(const ApiRequest& request);
 HttpResponse get_frequency(const ApiRequest& request);
+
+// alarm_handlers.cpp
 HttpResponse list_alarms(const ApiRequest& request);
+HttpResponse list_alarm_history(const ApiRequest& request);
 
 // table_handlers.cpp
 HttpResponse get_coverage(const ApiRequest& request);

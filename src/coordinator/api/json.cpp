@@ -29,6 +29,14 @@ Json encode_time(GridTime time) {
 
 double round_value(double value) { return std::round(value * 1e4) / 1e4; }
 
+std::optional<std::size_t> find_limit(const ApiRequest& request, std::string_view name) {
+  const std::optional<std::size_t> limit = request.find_integer(name);
+  if (limit > max_page_size) {
+    throw InputError("{} must be at most {}, got {}", name, max_page_size, *limit);
+  }
+  return limit;
+}
+
 Json encode_trace(const wire::FrequencyTrace& trace) {
   return {{"first_sample_s", encode_time(trace.first_sample_ns())},
           {"sample_period_s", to_seconds(sample_period)},
@@ -55,14 +63,8 @@ std::string_view get_cause_name(wire::OpeningCause cause) {
 Json encode_page(const ApiRequest& request, std::size_t total_count,
                  const std::function<Json(std::size_t)>& encode_item) {
   const std::size_t offset = request.find_integer("offset").value_or(0);
-  const std::size_t limit = request.find_integer("limit").value_or(default_page_size);
-  const std::string_view order = request.get_text("order");
-  if (limit > max_page_size) {
-    throw InputError("limit must be at most {}, got {}", max_page_size, limit);
-  }
-  if (!order.empty() && order != "oldest" && order != "newest") {
-    throw InputError("order must be oldest or newest, got \"{}\"", order);
-  }
+  const std::size_t limit = find_limit(request, "limit").value_or(default_page_size);
+  const std::string_view order = request.get_choice("order", {"oldest", "newest"});
   Json items = Json::array();
   for (std::size_t index = offset; index < std::min(offset + limit, total_count); ++index) {
     items.push_back(encode_item(order == "newest" ? total_count - 1 - index : index));

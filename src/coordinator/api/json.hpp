@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -51,6 +52,16 @@ template <typename Feeders>
 Json encode_feeders(const Grid& grid, const Feeders& feeders) {
   return encode_array(feeders,
                       [&](auto feeder) { return grid[static_cast<FeederId>(feeder)].name; });
+}
+
+/// Returns the value of the parameter `name`, which may not exceed `max_page_size`.
+std::optional<std::size_t> find_limit(const ApiRequest& request, std::string_view name);
+
+/// Returns as many of `feeders` as the request's "feeder_limit" allows.
+template <typename Item>
+std::span<const Item> limit_feeders(const ApiRequest& request, const std::vector<Item>& feeders) {
+  return {feeders.data(),
+          std::min(feeders.size(), find_limit(request, "feeder_limit").value_or(feeders.size()))};
 }
 
 Json encode_trace(const wire::FrequencyTrace& trace);

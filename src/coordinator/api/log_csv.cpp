@@ -28,7 +28,9 @@ std::string format_number_cell(bool has_value, Number value) {
 
 HttpResponse get_log_csv(const ApiRequest& request) {
   const Grid& grid = request.grid;
-  std::string text =
+  // Without a byte-order mark, Excel decodes a CSV file with the system's code page.
+  std::string text = request.get_choice("bom", {"true", "false"}) == "true" ? "\uFEFF" : "";
+  text +=
       "feeder,substation,tariff,customers,operation_count,opened_utc,committed_utc,cause,"
       "table_version,estimate_mw,load_mw,reporter,lost_fields\r\n";
   for (const auto& [record, committed_time, batch_number] :

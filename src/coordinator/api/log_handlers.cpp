@@ -52,14 +52,6 @@ Json encode_incident(const Grid& grid, const stored::Incident& incident,
           {"customer_count", customer_count}};
 }
 
-GridTime find_oldest_reading(const FleetState& fleet) {
-  GridTime oldest = GridTime::max();
-  for (const FeederStatus& feeder : fleet.get_feeders()) {
-    oldest = std::min(oldest, feeder.read_time);
-  }
-  return oldest;
-}
-
 }  // namespace
 
 std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record) {
@@ -85,15 +77,20 @@ HttpResponse list_log_entries(const ApiRequest& request) {
   Json page = encode_page(request, entries.size(), [&](std::size_t index) {
     return encode_log_entry(request.grid, entries[index]);
   });
-  page["is_complete"] = summarize_system(request.coordinator, request.now).is_log_complete;
-  page["oldest_reading_s"] = encode_time(find_oldest_reading(request.coordinator.get_fleet()));
+  page["is_complete"] = request.get_summary().is_log_complete;
+  page["oldest_reading_s"] = encode_time(
+      std::ranges::min(request.get_summary().context.feeders, {}, &SwitchingFeeder::read_time)
+          .read_time);
   return make_json_response(page);
 }
 
 HttpResponse list_audit_entries(const ApiRequest& request) {
   const auto& entries = request.get_synchronized_state().audit;
-  return make_json_response(encode_page(request, entries.size(), [&](std::size_t index) -> Json {
-    const stored::AuditEntry& entry = entries[index];
+  const std::string id(request.get_text("request_id"));
+  const stored::AuditEntry* match = id.empty() ? nullptr : find_request(entries, id);
+  const std::size_t count = id.empty() ? entries.size() : std::size_t{match != nullptr};
+  return make_json_response(encode_page(request, count, [&](std::size_t index) -> Json {
+    const stored::AuditEntry& entry = match != nullptr ? *match : entries[index];
     return {{"time_s", encode_time(entry.time_ns())},
             {"request_id", entry.request_id()},
             {"operator", entry.operator_name()},

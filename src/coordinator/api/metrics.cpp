@@ -47,7 +47,8 @@ void add_fleet_metrics(const SystemSummary& summary, GridTime now, Scrape& scrap
   scrape.add_gauge("view_age_seconds", "Age of the oldest reading in the view.",
                    to_seconds(now - *summary.view_time));
   for (const auto& [state, count] :
-       {std::pair<const char*, std::size_t>{"armed", fleet.armed_count},
+       {std::pair<const char*, std::size_t>{"armed", fleet.armed_count - fleet.shadowed_count},
+        {"shadowed", fleet.shadowed_count},
         {"fallback", fleet.reporting_count - fleet.armed_count},
         {"unreachable", fleet.feeder_count - fleet.reporting_count}}) {
     scrape.add_gauge("relays", "Relays by state.", count, {{"state", state}});
@@ -74,7 +75,7 @@ void add_table_metrics(const ApiRequest& request, const stored::TableRecord& tab
   scrape.add_gauge("sheddable_load_watts", "Armed and silent load.", order.sheddable_mw() * 1e6);
   scrape.add_gauge("kinetic_energy_joules", "Estimated kinetic energy of online units.",
                    table.header().kinetic_energy_mw_s() * 1e6);
-  for (const UnitCoverage& unit : request.coordinator.get_coverage(request.now)) {
+  for (const UnitCoverage& unit : request.get_summary().coverage) {
     const prometheus::Labels labels = {{"unit", request.grid[unit.unit].name}};
     scrape.add_gauge("unit_output_watts", "Output of an online unit.", unit.output_mw * 1e6,
                      labels);
@@ -104,16 +105,16 @@ void add_node_counters(const ApiRequest& request, Scrape& scrape) {
 }  // namespace
 
 HttpResponse get_metrics(const ApiRequest& request) {
-  const SystemSummary summary = summarize_system(request.coordinator, request.now);
+  const SystemSummary& summary = request.get_summary();
+  const CoordinatorStatus status = request.coordinator.get_status(request.now);
   Scrape scrape;
-  scrape.add_gauge("coordinator_leader", "1 on the leader.", summary.status.is_leader);
+  scrape.add_gauge("coordinator_leader", "1 on the leader.", status.is_leader);
   scrape.add_gauge("coordinator_synchronized",
-                   "1 if this coordinator has caught up with the store.",
-                   summary.status.is_synchronized);
+                   "1 if this coordinator has caught up with the store.", status.is_synchronized);
   scrape.add_gauge("view_available", "1 if this coordinator has a current view.",
                    summary.view_time.has_value());
   // A value that this coordinator cannot vouch for is absent, not stale.
-  if (summary.status.is_loaded) {
+  if (status.is_loaded) {
     scrape.add_gauge("log_entries", "Openings in the event log.",
                      request.coordinator.get_state().log.get_entries().size());
   }
@@ -123,8 +124,8 @@ HttpResponse get_metrics(const ApiRequest& request) {
   if (summary.frequency_hz) {
     scrape.add_gauge("frequency_hertz", "Mean measured frequency.", *summary.frequency_hz);
   }
-  if (summary.table != nullptr) {
-    add_table_metrics(request, *summary.table, scrape);
+  if (const stored::TableRecord* table = find_newest_table(request.coordinator, request.now)) {
+    add_table_metrics(request, *table, scrape);
   }
   for (const Alarm& alarm : request.coordinator.get_alarms()) {
     scrape.add_gauge("alarm_active", "1 for each active alarm.", 1,

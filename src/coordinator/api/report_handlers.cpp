@@ -145,7 +145,7 @@ PromiseResult judge_order(const IncidentReport& incident) {
 }
 
 PromiseResult judge_log(const ApiRequest& request) {
-  if (summarize_system(request.coordinator, request.now).is_log_complete) {
+  if (request.get_summary().is_log_complete) {
     return {"4 log", PromiseState::held, "Every breaker's operation count matches the log."};
   }
   return {"4 log", PromiseState::unknown, "The log is not yet confirmed complete."};

@@ -1,6 +1,9 @@
 #include "coordinator/api/route.hpp"
 
+#include <algorithm>
 #include <charconv>
+
+#include <fmt/format.h>
 
 #include "common/core/error.hpp"
 #include "coordinator/api/handlers.hpp"
@@ -56,6 +59,16 @@ std::optional<std::uint64_t> ApiRequest::find_integer(std::string_view name) con
   return find_number(parameters, name, std::uint64_t{1} << 53);
 }
 
+std::string_view ApiRequest::get_choice(std::string_view name,
+                                        std::initializer_list<std::string_view> choices) const {
+  const std::string_view text = get_text(name);
+  if (!text.empty() && std::ranges::count(choices, text) == 0) {
+    throw InputError("{} must be {} or {}, got \"{}\"", name,
+                     fmt::join(choices.begin(), choices.end() - 1, ", "), choices.end()[-1], text);
+  }
+  return text;
+}
+
 std::optional<GridTime> ApiRequest::find_time(std::string_view name) const {
   const std::optional<double> seconds = find_number(parameters, name, max_time_s);
   return seconds ? std::optional(GridTime(from_seconds(*seconds))) : std::nullopt;
@@ -75,6 +88,9 @@ const CommittedState& ApiRequest::get_synchronized_state() const {
 std::vector<Route> make_api_routes() {
   auto get_cached_grid = [cache =
                               std::optional<HttpResponse>()](const ApiRequest& request) mutable {
+    if (request.find_integer("feeder_limit")) {
+      return api::get_grid(request);
+    }
     return cache ? *cache : cache.emplace(api::get_grid(request));
   };
   return {
@@ -84,23 +100,29 @@ std::vector<Route> make_api_routes() {
        .is_rate_limited = false,
        .awaits_reopening = true},
       {.path = "/api/v1/status", .handle_read = api::get_status, .is_rate_limited = false},
-      {.path = "/api/v1/grid", .handle_read = get_cached_grid, .is_rate_limited = false},
+      {.path = "/api/v1/grid",
+       .query_names = {"feeder_limit"},
+       .handle_read = get_cached_grid,
+       .is_rate_limited = false},
       make_read("/buses", api::list_buses),
       make_read("/frequency", api::get_frequency, {"since_s"}),
       make_read("/coverage", api::get_coverage),
-      make_read("/table", api::get_table, {"search", "state", "offset", "limit"}),
+      make_read("/table", api::get_table,
+                {"search", "state", "breaker", "relay_mode", "is_shadowed", "substation", "offset",
+                 "limit"}),
       make_read("/tables", api::list_table_versions, {"after"}),
       make_read("/tables/{version}/ranking", api::get_ranking),
       make_read("/feeders/{feeder}/history", api::get_load_history, {"since_s", "until_s"}),
       make_read("/log", api::list_log_entries, {"order", "offset", "limit"}),
-      make_read("/log.csv", api::get_log_csv),
-      make_read("/audit", api::list_audit_entries, {"order", "offset", "limit"}),
+      make_read("/log.csv", api::get_log_csv, {"bom"}),
+      make_read("/audit", api::list_audit_entries, {"request_id", "order", "offset", "limit"}),
       make_command("/trim", api::parse_trim),
       make_read("/incidents", api::list_incidents, {"order", "offset", "limit"}),
       make_read("/incidents/{id}", api::get_incident),
       make_read("/incidents/{id}/report", api::get_incident_report),
       make_read("/incidents/{id}/comtrade", api::get_incident_comtrade),
-      make_read("/alarms", api::list_alarms),
+      make_read("/alarms", api::list_alarms, {"feeder_limit"}),
+      make_read("/alarms/history", api::list_alarm_history, {"order", "offset", "limit"}),
       make_command("/alarms/{id}/acknowledgement", api::parse_acknowledgement),
       make_read("/settings", api::get_settings, {"offset", "limit"}),
       make_command("/settings", api::parse_settings),
@@ -113,7 +135,7 @@ std::vector<Route> make_api_routes() {
       make_command("/tags", api::parse_tags),
       make_read("/field-checks", api::list_field_checks),
       make_command("/field-checks", api::parse_field_check),
-      make_read("/shadow", api::get_shadow_mode),
+      make_read("/shadow", api::get_shadow_mode, {"feeder_limit"}),
       make_command("/shadow", api::parse_shadow_mode),
       make_read("/shadow/trips", api::list_shadow_trips, {"order", "offset", "limit"}),
       make_read("/lines", api::list_lines),

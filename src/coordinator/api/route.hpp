@@ -12,6 +12,7 @@
 #include "common/core/feeder_names.hpp"
 #include "common/core/http_message.hpp"
 #include "common/protocol/account.hpp"
+#include "coordinator/api/system_summary.hpp"
 #include "coordinator/node/coordinator.hpp"
 
 namespace zomara {
@@ -41,6 +42,7 @@ struct ApiRequest {
   const FeederNames& feeder_names;
   const ApiSettings& settings;
   const std::map<int, std::uint64_t>& response_counts;  ///< By HTTP status.
+  api::SummaryCache& summary_cache;
   Account account;
   Parameters parameters;
   std::string_view body;
@@ -48,11 +50,17 @@ struct ApiRequest {
   /// Returns an empty string if the parameter is absent.
   std::string_view get_text(std::string_view name) const;
   std::optional<std::uint64_t> find_integer(std::string_view name) const;
+  /// Returns an empty string or one of `choices`.
+  std::string_view get_choice(std::string_view name,
+                              std::initializer_list<std::string_view> choices) const;
   /// Parses seconds on the sample clock.
   std::optional<GridTime> find_time(std::string_view name) const;
 
   /// Throws status 503 unless this coordinator has caught up with the store.
   const CommittedState& get_synchronized_state() const;
+  const api::SystemSummary& get_summary() const {
+    return summary_cache.get_summary(coordinator, now);
+  }
 };
 
 struct Route {

@@ -130,6 +130,7 @@ void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output
     }
   }
   for (const CommandResult& result : coordinator_output.command_results) {
+    summary_cache_.discard_summary();  // The next read shows the command's effect.
     const auto pending = std::find_if(
         pending_commands_.begin(), pending_commands_.end(),
         [&](const auto& other) { return !other.command && other.request_id == result.request_id; });
@@ -173,6 +174,7 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
                             .feeder_names = feeder_names_,
                             .settings = settings_,
                             .response_counts = response_counts_,
+                            .summary_cache = summary_cache_,
                             .account = account,
                             .parameters = std::move(*parameters),
                             .body = request.body};

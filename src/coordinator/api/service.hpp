@@ -68,6 +68,7 @@ class ApiService {
   ApiSettings settings_;
   FeederNames feeder_names_;
   std::vector<Route> routes_;
+  api::SummaryCache summary_cache_;
   std::vector<PendingCommand> pending_commands_;
   std::optional<std::pair<std::uint64_t, wire::UnitTelemetry>>
       pending_telemetry_;  ///< With its id.

@@ -10,14 +10,20 @@ HttpResponse get_shadow_mode(const ApiRequest& request) {
   const TableArchive& tables = request.get_synchronized_state().tables;
   const std::vector<FeederId> current = list_shadowed_feeders(tables, request.now.grid);
   const std::vector<FeederId> scheduled = list_shadowed_feeders(tables, GridTime::max());
-  const auto encode_difference = [&](const auto& left, const auto& right) {
+  const auto subtract_feeders = [](const auto& left, const auto& right) {
     std::vector<FeederId> feeders;
     std::ranges::set_difference(left, right, std::back_inserter(feeders));
-    return encode_feeders(request.grid, feeders);
+    return feeders;
   };
-  return make_json_response({{"feeders", encode_feeders(request.grid, current)},
-                             {"entering_feeders", encode_difference(scheduled, current)},
-                             {"leaving_feeders", encode_difference(current, scheduled)}});
+  Json body;
+  const auto add_list = [&](const std::string& prefix, const std::vector<FeederId>& feeders) {
+    body[prefix + "feeders"] = encode_feeders(request.grid, limit_feeders(request, feeders));
+    body[prefix + "feeder_count"] = feeders.size();
+  };
+  add_list("", current);
+  add_list("entering_", subtract_feeders(scheduled, current));
+  add_list("leaving_", subtract_feeders(current, scheduled));
+  return make_json_response(body);
 }
 
 HttpResponse list_shadow_trips(const ApiRequest& request) {

@@ -33,7 +33,7 @@ Json encode_program(const Grid& grid, const wire::SwitchingProgram& program) {
 HttpResponse get_restore(const ApiRequest& request) {
   request.get_synchronized_state();
   const Grid& grid = request.grid;
-  const SwitchingContext context = request.coordinator.make_switching_context(request.now);
+  const SwitchingContext& context = request.get_summary().context;
   const wire::SwitchingState& state = request.coordinator.get_switching_state();
   const std::vector<OpenFeeder> feeders = list_open_feeders(context, state);
   Json page = encode_page(request, feeders.size(), [&](std::size_t index) -> Json {
@@ -87,7 +87,16 @@ HttpResponse list_field_checks(const ApiRequest& request) {
             {"open_feeders", encode_feeders(request.grid, check.open_feeders())}};
   };
   const auto& checks = request.coordinator.get_switching_state().field_checks();
-  return make_json_response({{"items", encode_array(checks, encode_check)}});
+  const SwitchingContext& context = request.get_summary().context;
+  Json names = Json::array();
+  for (const Substation& substation : request.grid.substations) {
+    if (std::ranges::any_of(substation.feeders,
+                            [&](FeederId id) { return !context[id].is_known; })) {
+      names.push_back(substation.name);
+    }
+  }
+  return make_json_response({{"items", encode_array(checks, encode_check)},
+                             {"unreachable_substations", std::move(names)}});
 }
 
 }  // namespace zomara::api

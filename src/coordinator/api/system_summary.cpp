@@ -3,8 +3,71 @@
 #include "coordinator/switching/interlocks.hpp"
 
 namespace zomara::api {
+namespace {
 
-void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder, GridTime now) {
+constexpr Duration max_summary_age = 100ms;
+
+/// Without a report since this coordinator started, returns the load in the newest table.
+double get_last_load_mw(const Coordinator& coordinator, FeederId feeder) {
+  const FeederStatus& status = coordinator.get_fleet()[feeder];
+  const auto& tables = coordinator.get_state().tables.rows;
+  const auto index = static_cast<int>(to_index(feeder));
+  return status.report_time != GridTime() || tables.empty() || index >= tables.back().rows_size()
+             ? status.load_mw
+             : decode_row(tables.back().rows(index)).load_mw;
+}
+
+/// Returns the load before the last opening of `feeder` or, if no record has that, its peak.
+double get_shed_mw(const Coordinator& coordinator, FeederId feeder) {
+  const FeederStatus& status = coordinator.get_fleet()[feeder];
+  const EventLog& log = coordinator.get_state().log;
+  const LogEntry* entry = nullptr;
+  if (status.breaker.is_open || status.read_time == GridTime()) {
+    entry = log.find_entry(
+        feeder, std::max(status.breaker.operation_count, log.get_contiguous_count(feeder)));
+  }
+  if (entry != nullptr && entry->record.has_load_mw()) {
+    return entry->record.load_mw();
+  }
+  const double load_mw = get_last_load_mw(coordinator, feeder);
+  return load_mw != 0 ? load_mw : (*coordinator.get_config().grid)[feeder].peak_mw;
+}
+
+SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
+  const Grid& grid = *coordinator.get_config().grid;
+  SystemSummary summary{.buses = std::vector<FleetTotals>(grid.buses.size()),
+                        .positions = coordinator.get_last_known_positions(),
+                        .ranking = coordinator.get_current_ranking(now),
+                        .coverage = coordinator.get_coverage(now),
+                        .context = coordinator.make_switching_context(now)};
+  const SwitchingContext& context = summary.context;
+  summary.steady_duration = get_steady_duration(context);
+  if (const std::optional<BreakerView> view = coordinator.get_fleet().get_view(now.grid)) {
+    summary.view_time = view->as_of;
+    summary.is_log_complete =
+        check_log_complete(context, coordinator.get_switching_state()).is_satisfied;
+  }
+  std::vector<bool> is_shadowed(grid.feeders.size());
+  for (const RankedFeeder& row : summary.ranking) {
+    is_shadowed[to_index(row.feeder)] = row.shadow_state.has_value();
+  }
+  for (std::size_t index = 0; index < context.feeders.size(); ++index) {
+    for (FleetTotals* totals :
+         {&summary.fleet, &summary.buses[to_index(grid.feeders[index].bus)]}) {
+      totals->add_feeder(coordinator, to_id<FeederId>(index), summary.positions[index],
+                         is_shadowed[index], now.grid);
+    }
+  }
+  if (context.steady_since) {
+    summary.frequency_hz = context.frequency_hz;
+  }
+  return summary;
+}
+
+}  // namespace
+
+void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
+                             const LastKnownPosition& position, bool is_shadowed, GridTime now) {
   const CoordinatorConfig& config = coordinator.get_config();
   const FeederStatus& status = coordinator.get_fleet()[feeder];
   ++feeder_count;
@@ -14,42 +77,33 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder, Gr
                               : status.mode == wire::RELAY_ADAPTIVE;
     ++reporting_count;
     armed_count += is_armed ? 1 : 0;
+    shadowed_count += is_armed && is_shadowed ? 1 : 0;
   }
   if (!status.is_known(now)) {
     ++unknown_count;
-  } else if (status.breaker.is_open) {
-    ++open_count;
-    // A coordinator that started after the opening has never received the feeder's load.
-    const LogEntry* entry =
-        coordinator.get_state().log.find_entry(feeder, status.breaker.operation_count);
-    shed_mw +=
-        entry != nullptr && entry->record.has_load_mw() ? entry->record.load_mw() : status.load_mw;
+    last_known_time = std::min(last_known_time.value_or(position.time), position.time);
+  }
+  if (position.is_open) {
+    const double load_mw = get_shed_mw(coordinator, feeder);
+    ++(status.is_known(now) ? open_count : last_known_open_count);
+    shed_mw += load_mw;
+    last_known_shed_mw += status.is_known(now) ? 0 : load_mw;
     shed_customer_count += (*config.grid)[feeder].customer_count;
   } else {
-    connected_mw += status.load_mw;
+    connected_mw += get_last_load_mw(coordinator, feeder);
   }
 }
 
-SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
-  const SwitchingContext context = coordinator.make_switching_context(now);
-  SystemSummary summary{.status = coordinator.get_status(now),
-                        .steady_duration = get_steady_duration(context)};
-  if (const std::optional<BreakerView> view = coordinator.get_fleet().get_view(now.grid)) {
-    summary.view_time = view->as_of;
-    summary.is_log_complete =
-        check_log_complete(context, coordinator.get_switching_state()).is_satisfied;
+const SystemSummary& SummaryCache::get_summary(const Coordinator& coordinator, Now now) {
+  if (!summary_ || std::chrono::abs(now.grid - summary_->context.now) >= max_summary_age) {
+    summary_ = summarize_system(coordinator, now);
   }
-  for (std::size_t index = 0; index < context.feeders.size(); ++index) {
-    summary.fleet.add_feeder(coordinator, to_id<FeederId>(index), now.grid);
-  }
-  if (context.steady_since) {
-    summary.frequency_hz = context.frequency_hz;
-  }
-  if (const auto& records = coordinator.get_state().tables.records;
-      summary.status.is_loaded && !records.empty()) {
-    summary.table = &records.back();
-  }
-  return summary;
+  return *summary_;
+}
+
+const stored::TableRecord* find_newest_table(const Coordinator& coordinator, Now now) {
+  const auto& records = coordinator.get_state().tables.records;
+  return coordinator.get_status(now).is_loaded && !records.empty() ? &records.back() : nullptr;
 }
 
 }  // namespace zomara::api

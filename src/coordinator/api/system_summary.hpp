@@ -7,32 +7,53 @@
 
 namespace zomara::api {
 
-/// Sums over a set of feeders.
+/// Sums over a set of feeders. Loads and customers count an unknown breaker in its last known
+/// position.
 struct FleetTotals {
   std::size_t feeder_count = 0;
   std::size_t reporting_count = 0;
   /// Reporting relays that hold a committed table and all else that the scheme needs.
   std::size_t armed_count = 0;
+  std::size_t shadowed_count = 0;  ///< Of `armed_count`.
   std::size_t open_count = 0;
   std::size_t unknown_count = 0;
+  std::size_t last_known_open_count = 0;  ///< Of `unknown_count`.
   double connected_mw = 0;
   double shed_mw = 0;
   long shed_customer_count = 0;
+  double last_known_shed_mw = 0;            ///< Of `shed_mw`.
+  std::optional<GridTime> last_known_time;  ///< The oldest, over the unknown breakers.
 
-  void add_feeder(const Coordinator& coordinator, FeederId feeder, GridTime now);
+  void add_feeder(const Coordinator& coordinator, FeederId feeder,
+                  const LastKnownPosition& position, bool is_shadowed, GridTime now);
 };
 
-/// The figures behind both the status and the metrics.
+/// The figures that take a pass over the fleet. Reads share one, so that cost does not grow with
+/// the number of consoles.
 struct SystemSummary {
-  CoordinatorStatus status;
   std::optional<GridTime> view_time;  ///< Empty if this coordinator does not hear the fleet.
   FleetTotals fleet;
+  std::vector<FleetTotals> buses;
+  std::vector<LastKnownPosition> positions;
+  Ranking ranking;
+  std::vector<UnitCoverage> coverage;
+  SwitchingContext context;
   std::optional<double> frequency_hz;
   Duration steady_duration{};
   bool is_log_complete = false;
-  const stored::TableRecord* table = nullptr;  ///< The newest, if there is one.
 };
 
-SystemSummary summarize_system(const Coordinator& coordinator, Now now);
+/// Computes a summary on demand, at most once for each period of the concentrators' summaries.
+class SummaryCache {
+ public:
+  const SystemSummary& get_summary(const Coordinator& coordinator, Now now);
+  void discard_summary() { summary_.reset(); }
+
+ private:
+  std::optional<SystemSummary> summary_;
+};
+
+/// Returns null unless this coordinator has loaded a table.
+const stored::TableRecord* find_newest_table(const Coordinator& coordinator, Now now);
 
 }  // namespace zomara::api

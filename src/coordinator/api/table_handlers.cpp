@@ -59,6 +59,15 @@ Json encode_ranked_feeder(const Grid& grid, const Ranking& ranking, std::size_t 
           {"continuity_price", row.continuity_price}};
 }
 
+std::string_view get_position_name(bool is_open) { return is_open ? "open" : "closed"; }
+
+std::string_view get_mode_name(const FeederStatus& status, GridTime now) {
+  if (!status.is_reporting(now)) {
+    return "unreachable";
+  }
+  return status.mode == wire::RELAY_ADAPTIVE ? "adaptive" : "fallback";
+}
+
 Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::size_t index,
                       double cumulative_mw) {
   const GridTime now = request.now.grid;
@@ -67,15 +76,18 @@ Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::si
   const FeederStatus& status = request.coordinator.get_fleet()[id];
   const auto& overrides = get_overrides(request.coordinator.get_state().settings, id);
   const bool has_table = status.is_reporting(now) && status.table_version != TableVersion{};
-  const char* position = status.breaker.is_open ? "open" : "closed";
-  const char* mode = status.mode == wire::RELAY_ADAPTIVE ? "adaptive" : "fallback";
+  const LastKnownPosition& last_known = request.get_summary().positions[to_index(id)];
   Json row = encode_ranked_feeder(request.grid, ranking, index);
   row["cumulative_mw"] = round_value(cumulative_mw);
   row["substation"] = request.grid[feeder.substation].name;
   row["tariff"] = feeder.tariff;
   row["customer_count"] = feeder.customer_count;
-  row["breaker"] = status.is_known(now) ? position : "unknown";
-  row["relay_mode"] = status.is_reporting(now) ? mode : "unreachable";
+  row["breaker"] = status.is_known(now) ? get_position_name(status.breaker.is_open) : "unknown";
+  row["last_known_breaker"] =
+      encode_if(!status.is_known(now) && (last_known.is_open || last_known.time != GridTime()),
+                get_position_name(last_known.is_open));
+  row["read_s"] = encode_time(last_known.time);
+  row["relay_mode"] = get_mode_name(status, now);
   row["table_age_s"] = encode_if(has_table, round_value(to_seconds(status.table_age)));
   row["is_sheddable"] = feeder.is_sheddable;
   row["is_protected"] = overrides.is_protected();
@@ -97,6 +109,43 @@ bool matches_search(const Grid& grid, const Feeder& feeder, std::string_view sea
   return contains_search(feeder.name) || contains_search(grid[feeder.substation].name) ||
          contains_search(feeder.tariff);
 }
+
+/// The conditions in the query of a table request. An empty one matches every row.
+class RowFilter {
+ public:
+  explicit RowFilter(const ApiRequest& request) : request_(request) {}
+
+  bool matches_row(const RankedFeeder& row) const {
+    const Grid& grid = request_.grid;
+    const Feeder& feeder = grid[row.feeder];
+    return (state_.empty() || state_ == state_names.at(row.state)) &&
+           (is_shadowed_.empty() || (is_shadowed_ == "true") == row.shadow_state.has_value()) &&
+           (breaker_.empty() || matches_breaker(row.feeder)) &&
+           (mode_.empty() || mode_ == get_mode_name(fleet_[row.feeder], request_.now.grid)) &&
+           (substation_.empty() || substation_ == grid[feeder.substation].name) &&
+           (search_.empty() || matches_search(grid, feeder, search_));
+  }
+
+ private:
+  /// A breaker that was open when last known matches both "open" and "unknown".
+  bool matches_breaker(FeederId feeder) const {
+    if (fleet_[feeder].is_known(request_.now.grid)) {
+      return breaker_ == get_position_name(fleet_[feeder].breaker.is_open);
+    }
+    return breaker_ == "unknown" ||
+           (breaker_ == "open" && request_.get_summary().positions[to_index(feeder)].is_open);
+  }
+
+  const ApiRequest& request_;
+  const FleetState& fleet_ = request_.coordinator.get_fleet();
+  std::string search_ = to_lower_case(request_.get_text("search"));
+  std::string_view substation_ = request_.get_text("substation");
+  std::string_view state_ = request_.get_choice("state", {"armed", "silent", "disarmed"});
+  std::string_view breaker_ = request_.get_choice("breaker", {"open", "closed", "unknown"});
+  std::string_view mode_ =
+      request_.get_choice("relay_mode", {"adaptive", "fallback", "unreachable"});
+  std::string_view is_shadowed_ = request_.get_choice("is_shadowed", {"true", "false"});
+};
 
 /// Returns the first page of the feeders that `change` names, or of those that move if it names
 /// none.
@@ -126,24 +175,19 @@ Json encode_rank_changes(const ApiRequest& request, const SettingsChange& change
 HttpResponse get_coverage(const ApiRequest& request) {
   return make_json_response(
       {{"measured_s", encode_time(get_newest_table(request).header().measured_ns())},
-       {"items", encode_coverage(request.grid, request.coordinator.get_coverage(request.now))}});
+       {"items", encode_coverage(request.grid, request.get_summary().coverage)}});
 }
 
 HttpResponse get_table(const ApiRequest& request) {
-  const std::string search = to_lower_case(request.get_text("search"));
-  const std::string_view state = request.get_text("state");
-  if (!state.empty() && std::count(state_names.begin(), state_names.end(), state) == 0) {
-    throw InputError("state must be armed, silent or disarmed, got \"{}\"", state);
-  }
+  const RowFilter filter(request);
   const wire::TableHeader& header = get_newest_table(request).header();
-  const Ranking ranking = request.coordinator.get_current_ranking(request.now);
+  const Ranking& ranking = request.get_summary().ranking;
   std::vector<std::pair<std::size_t, double>> matches;
   double cumulative_mw = 0;
   for (std::size_t index = 0; index < ranking.size(); ++index) {
     const RankedFeeder& row = ranking[index];
     cumulative_mw += row.get_counted_mw();
-    if ((state.empty() || state == state_names.at(row.state)) &&
-        (search.empty() || matches_search(request.grid, request.grid[row.feeder], search))) {
+    if (filter.matches_row(row)) {
       matches.emplace_back(index, cumulative_mw);
     }
   }

@@ -153,6 +153,10 @@ AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& com
     const bool is_new = record != nullptr && is_raised_again(condition, *record);
     if (is_new && (record->acknowledged_ns() != 0 ||
                    condition.raised_time - to_grid_time(record->raised_ns()) > merge_interval)) {
+      if (record->cleared_ns() == 0) {
+        record->set_cleared_ns(
+            std::max(record->raised_ns(), to_nanoseconds(condition.raised_time)));
+      }
       *update.replaced.add_entries() = std::exchange(*record, {});
     }
     record = record != nullptr ? record : update.alarms.add_entries();

@@ -67,12 +67,21 @@ std::string format_status(const Json& status) {
         "Load         {connected_mw} MW connected, {shed_mw} MW shed ({shed_customer_count} "
         "customers)\n",
         status.at("fleet"));
+    if (status.at("fleet").at("unknown_count") != 0) {
+      text += format_fields(
+          "             LAST KNOWN for the unknown breakers: {last_known_open_count} open, "
+          "{last_known_shed_mw} MW\n",
+          status.at("fleet"));
+    }
   }
   if (const Json& table = status.at("table"); table.is_null()) {
     text += "Table        none committed\n";
   } else {
     text += format_fields("Table        version {version}, {sheddable_mw} MW sheddable, ", table);
     text += fmt::format("committed {:.1f} s ago\n", get_age_s(status, table.at("committed_s")));
+    if (table.at("shadowed_mw") != 0) {
+      text += format_fields("Shadow mode  {shadowed_mw} MW will NOT be shed\n", table);
+    }
   }
   std::string pattern = "Log          {log_entry_count} openings, ";
   pattern += status.at("is_log_complete") ? "complete\n" : "NOT confirmed complete\n";
@@ -131,8 +140,19 @@ std::string format_incidents(const Json& page) {
 }
 
 std::string format_alarms(const Json& alarms) {
-  return format_page(alarms, {"severity", "id", "acknowledged_by", "message", "feeders"},
-                     "No alarm is active.");
+  std::string text =
+      format_page(alarms, {"severity", "id", "raised_s", "acknowledged_by", "message", "feeders"},
+                  "No alarm is active.");
+  if (const Json& cleared = alarms.at("cleared"); !cleared.empty()) {
+    text += "\nCleared and unacknowledged:\n" +
+            format_table(cleared, {"severity", "id", "raised_s", "cleared_s", "message"}, "");
+  }
+  return text;
+}
+
+std::string format_alarm_history(const Json& page) {
+  return format_page(page, {"raised_s", "cleared_s", "severity", "acknowledged_by", "message"},
+                     "No alarm has been recorded.");
 }
 
 std::string format_settings(const Json& settings) {

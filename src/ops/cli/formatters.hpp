@@ -18,6 +18,7 @@ std::string format_log(const Json& page);
 std::string format_audit(const Json& page);
 std::string format_incidents(const Json& page);
 std::string format_alarms(const Json& alarms);
+std::string format_alarm_history(const Json& page);
 std::string format_settings(const Json& settings);
 std::string format_preview(const Json& preview);
 std::string format_restore(const Json& state);

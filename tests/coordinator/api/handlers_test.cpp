@@ -37,6 +37,75 @@ TEST_F(Handlers, StatusSumsTheShedLoadAndCustomers) {
   EXPECT_EQ(read_json("/buses")["items"][0]["fleet"]["open_count"], 3);
 }
 
+TEST_F(Handlers, UnknownBreakersKeepTheirLastKnownLoad) {
+  simulate_incident();
+  const Json before = read_json("/status")["fleet"];
+  breakers.clear();
+  advance_time(5s);
+  const Json fleet = read_json("/status")["fleet"];
+  for (const char* key : {"shed_mw", "shed_customer_count", "connected_mw"}) {
+    EXPECT_EQ(fleet[key], before[key]) << key;
+  }
+  EXPECT_EQ(fleet["last_known_open_count"], 3);
+  EXPECT_NEAR(fleet["last_known_s"], to_seconds(now.grid.time_since_epoch()) - 5, 0.2);
+  EXPECT_EQ(read_json("/table?breaker=open")["items"][2]["last_known_breaker"], "open");
+
+  restart_last_coordinator();
+  advance_time(5s);
+  const Json restarted =
+      Json::parse(wait_for_response(start_request(make_read("/status"), 1)).body);
+  EXPECT_EQ(restarted["fleet"]["last_known_shed_mw"], before["shed_mw"]);
+}
+
+TEST_F(Handlers, FeederThatAFieldCheckFoundOpenCountsAsShedUntilCorrected) {
+  breakers.pop_back();
+  advance_time(3s);
+  send_command("/field-checks", {{"substation", "S40"}, {"open_feeders", {"F460"}}});
+  EXPECT_NEAR(read_json("/status")["fleet"]["shed_mw"], grid.feeders.back().peak_mw, 1e-3);
+  advance_time(1s);
+  send_command("/field-checks", {{"substation", "S40"}, {"open_feeders", Json::array()}});
+  EXPECT_EQ(read_json("/status")["fleet"]["shed_mw"], 0);
+}
+
+TEST_F(Handlers, TableFiltersByBreakerRelayModeAndSubstation) {
+  open_breaker(FeederId{1});
+  breakers.pop_back();
+  advance_time(2s);
+  for (const auto& [query, feeder] : {std::pair<std::string, std::string>{"breaker=open", "F002"},
+                                      {"breaker=unknown", "F460"},
+                                      {"relay_mode=unreachable", "F460"}}) {
+    const Json page = read_json("/table?" + query);
+    EXPECT_EQ(page["total_count"], 1) << query;
+    EXPECT_EQ(page["items"][0]["feeder"], feeder) << query;
+  }
+  EXPECT_EQ(read_json("/table?substation=S01")["total_count"], grid.substations[0].feeders.size());
+  EXPECT_EQ(read_json("/table?breaker=x")["message"],
+            R"(breaker must be open, closed or unknown, got "x")");
+}
+
+TEST_F(Handlers, ClearedAlarmLeavesTheActiveListAndLimitsItsFeeders) {
+  simulate_incident();
+  std::ranges::for_each(breakers, [](BreakerState& breaker) { breaker.is_open = false; });
+  advance_time(1s);
+  const Json alarms = read_json("/alarms?feeder_limit=1");
+  EXPECT_THAT(alarms["items"].dump(), testing::Not(HasSubstr("load_shed")));
+  EXPECT_EQ(alarms["cleared"].at(0)["feeders"], Json::array({"F001"}));
+  EXPECT_EQ(alarms["cleared"].at(0)["feeder_count"], 3);
+}
+
+TEST_F(Handlers, AuditFindsOneRequest) {
+  const std::string id = send_command("/abort")["request_id"];
+  send_command("/abort");
+  EXPECT_EQ(read_json("/audit?order=newest&request_id=" + id)["items"][0]["request_id"], id);
+  EXPECT_EQ(read_json("/audit?request_id=other")["total_count"], 0);
+}
+
+TEST_F(Handlers, CsvHasAByteOrderMarkOnRequest) {
+  EXPECT_THAT(send_request(make_read("/log.csv")).body, testing::StartsWith("feeder,"));
+  EXPECT_THAT(send_request(make_read("/log.csv?bom=true")).body,
+              testing::StartsWith("\uFEFFfeeder,"));
+}
+
 TEST_F(Handlers, TableIsPagedAndSearchKeepsRanksAndSums) {
   const Json page = read_json("/table?offset=458&limit=5");
   EXPECT_EQ(page["total_count"], 460);

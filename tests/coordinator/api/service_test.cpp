@@ -211,7 +211,7 @@ TEST(RestartedCoordinator, ShowsNoOldTableWhileItReadsTheStore) {
   cluster.restart_last_coordinator();
   int table_count = 0;
   cluster.observe_store_response = [&](const Coordinator& coordinator) {
-    const auto* table = api::summarize_system(coordinator, cluster.now).table;
+    const auto* table = api::find_newest_table(coordinator, cluster.now);
     if (table != nullptr && coordinator.get_config().index == 1) {
       EXPECT_GE(table->header().version(), version);
       ++table_count;
