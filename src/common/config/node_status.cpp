@@ -24,9 +24,7 @@ fs::path get_status_path(const fs::path& runtime_directory, NodeId node) {
 
 bool uses_store(Role role) { return role == Role::store || role == Role::coordinator; }
 
-bool operates_devices(const NodeConfig& config) {
-  return config.self.id.role == Role::bus && fs::exists(config.grid_directory / "points.csv");
-}
+bool operates_devices(const NodeConfig& config) { return config.self.id.role == Role::devices; }
 
 std::set<fs::path> list_startup_files(const NodeConfig& config) {
   const Role role = config.self.id.role;

@@ -105,6 +105,8 @@ struct Feeder {
   std::string tariff;
   double continuity_price = 0;
   bool is_sheddable = true;
+  /// It has no relay and is not sheddable. The row remains, because records refer to its index.
+  bool is_retired = false;
 };
 
 /// MW by unit. An offline unit has no value.

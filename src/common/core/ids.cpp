@@ -9,8 +9,8 @@
 namespace zomara {
 namespace {
 
-constexpr std::array<std::string_view, 6> role_names = {"relay", "concentrator", "coordinator",
-                                                        "store", "plant",        "bus"};
+constexpr std::array<std::string_view, 7> role_names = {
+    "relay", "concentrator", "coordinator", "store", "plant", "bus", "devices"};
 
 }  // namespace
 

@@ -34,7 +34,8 @@ constexpr Id to_id(std::size_t index) {
 
 /// `plant` is the source of samples and unit telemetry. `bus` is one host's end of the process
 /// bus, and its index is the host's.
-enum class Role : std::uint8_t { relay, concentrator, coordinator, store, plant, bus };
+/// Without a plant, each host has one `devices` node, which is its source of samples and time.
+enum class Role : std::uint8_t { relay, concentrator, coordinator, store, plant, bus, devices };
 
 struct NodeId {
   Role role = Role::relay;

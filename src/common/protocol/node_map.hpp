@@ -8,7 +8,7 @@
 
 namespace zomara {
 
-inline constexpr std::size_t role_count = to_index(Role::bus) + 1;
+inline constexpr std::size_t role_count = to_index(Role::devices) + 1;
 
 /// A map that indexes arrays, because node indexes are dense. A lookup costs one cache miss.
 template <typename Value>

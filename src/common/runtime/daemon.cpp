@@ -28,6 +28,7 @@ ThreadPriority get_priority(Role role) {
   switch (role) {
     case Role::plant:
     case Role::bus:
+    case Role::devices:
       return ThreadPriority::process_bus;
     case Role::concentrator:
       return ThreadPriority::urgent;

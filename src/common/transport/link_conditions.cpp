@@ -19,8 +19,9 @@ struct LinkConditionsLayout {
   std::atomic<double> duplicate_probability;
   std::atomic<std::int64_t> delay_ns;
   std::atomic<std::int64_t> jitter_ns;
-  /// By node index, then role.
-  std::array<std::array<std::atomic<std::uint8_t>, role_count>, max_feeder_count> isolation_flags;
+  /// By node index, then role. A deployment with `Role::devices` has no fault injection.
+  std::array<std::array<std::atomic<std::uint8_t>, to_index(Role::devices)>, max_feeder_count>
+      isolation_flags;
 };
 
 namespace {

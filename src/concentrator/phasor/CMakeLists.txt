@@ -1,1 +1,1 @@
-zomara_add_library(phasor PUBLIC zomara::protocol PRIVATE Boost::boost Threads::Threads)
+zomara_add_library(phasor PUBLIC zomara::protocol zomara::synchrophasor PRIVATE Threads::Threads)

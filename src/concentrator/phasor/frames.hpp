@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/core/time.hpp"
+#include "common/synchrophasor/framing.hpp"
 
 // The frames of IEEE C37.118.2-2011. Each relay is one station.
 namespace zomara {
@@ -26,14 +27,6 @@ struct StationReading {
   bool is_adaptive = false;
   bool has_alarm = false;
   bool is_interpolated = false;
-};
-
-enum class PhasorRequest : std::uint16_t {
-  stop_data = 1,
-  start_data = 2,
-  send_header = 3,
-  send_configuration_1 = 4,
-  send_configuration_2 = 5,
 };
 
 struct PhasorCommand {

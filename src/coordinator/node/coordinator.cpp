@@ -87,7 +87,7 @@ struct Coordinator::Implementation {
     if (sender.role == Role::plant || sender.role == Role::coordinator) {
       return node.add_telemetry(now.grid, message.unit_telemetry());
     }
-    if (sender.role == Role::bus) {
+    if (sender.role == Role::devices) {
       return message.has_device_fault()
                  ? node.devices.add_fault(now.grid, *node.config.grid, message.device_fault())
                  : answer_breaker_states(now, sender, message, outbox);

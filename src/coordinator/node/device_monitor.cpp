@@ -9,7 +9,7 @@
 namespace zomara {
 namespace {
 
-/// A bus node repeats a fault every 500 ms.
+/// A host repeats a fault every 500 ms.
 constexpr Duration fault_lifetime = 2s;
 constexpr std::size_t max_description_count = 10'000;
 constexpr std::size_t max_displayed_count = 3;

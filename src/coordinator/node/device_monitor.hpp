@@ -12,7 +12,7 @@
 
 namespace zomara {
 
-/// The device faults that bus nodes have lately reported.
+/// The device faults that hosts have lately reported.
 class DeviceMonitor {
  public:
   /// Returns false if `fault` is invalid.

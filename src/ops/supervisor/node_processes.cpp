@@ -34,8 +34,8 @@ void NodeProcesses::start_all() {
     failures_.clear();
   }
   // The store takes longest to become ready.
-  for (const Role role :
-       {Role::store, Role::plant, Role::bus, Role::coordinator, Role::concentrator, Role::relay}) {
+  for (const Role role : {Role::store, Role::plant, Role::devices, Role::bus, Role::coordinator,
+                          Role::concentrator, Role::relay}) {
     for (auto& [id, node] : nodes_) {
       if (id.role == role) {
         const std::lock_guard lock(node.mutex);

@@ -42,7 +42,7 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
   const bool is_first_sample = states_.empty();
   const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
   read_time_ = sample.time;
-  unknown_breakers_ = sample.unknown_breakers;
+  const std::uint64_t untimed_breakers = std::exchange(unknown_breakers_, sample.unknown_breakers);
   states_.resize(logs_.size());
   if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
     for (std::size_t index = 0; index < logs_.size(); ++index) {
@@ -62,7 +62,7 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
         record = commands.describe_opening(previous_count);
         record.set_load_mw(static_cast<float>(load_mw));
       }
-      if (is_continuous) {
+      if (is_continuous && (untimed_breakers >> index & 1) == 0) {
         record.set_opened_ns(to_nanoseconds(sample.time));
       }
       record.set_operation_count(count);

@@ -86,9 +86,12 @@ class Relay::Implementation {
       return;
     }
     sample_time_ = sample.time;
-    breaker_ = sample.breakers[breaker_index_];
+    const BreakerState previous_breaker = std::exchange(breaker_, sample.breakers[breaker_index_]);
     event_log_.observe_breakers(now.monotonic, sample, commands_, load_filter_.get_load_mw());
-    commands_.observe_breaker(sample.time, breaker_);
+    // A breaker that cannot be read is not stuck, and its command may yet explain an opening.
+    if (breaker_ != previous_breaker || (sample.unknown_breakers >> breaker_index_ & 1) == 0) {
+      commands_.observe_breaker(sample.time, breaker_);
+    }
     output.command = commands_.get_unexpired_trip(now.grid);
 
     ProtectionOutput decision;

@@ -1,0 +1,1 @@
+zomara_add_program(zomara-devices zomara::device_daemon)

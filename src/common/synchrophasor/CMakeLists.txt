@@ -1,0 +1,1 @@
+zomara_add_library(synchrophasor PUBLIC zomara::core Boost::boost)

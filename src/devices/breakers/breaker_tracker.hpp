@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/core/process_bus.hpp"
+
+namespace zomara {
+
+/// One poll of a breaker whose contacts agree.
+struct BreakerReading {
+  bool is_open = false;
+  std::optional<std::uint16_t> counter;  ///< The device's own operation counter, if it has one.
+
+  bool operator==(const BreakerReading&) const = default;
+};
+
+/// Relates a device's counter to the operation count.
+struct CounterBaseline {
+  std::uint16_t counter = 0;
+  std::uint32_t operation_count = 0;
+
+  bool operator==(const CounterBaseline&) const = default;
+};
+
+/// What the host keeps on disk for one breaker.
+struct BreakerRecord {
+  std::uint32_t movement_count =
+      0;  ///< See `count_movements`. It is odd while the breaker is open.
+  std::optional<CounterBaseline> baseline;
+
+  bool operator==(const BreakerRecord&) const = default;
+};
+
+/// A breaker as the process bus shows it.
+struct BreakerStatus {
+  BreakerState state;
+  bool is_saved = true;  ///< See `Sample::unsaved_counters`.
+  bool is_known = true;  ///< See `Sample::unknown_breakers`.
+
+  bool operator==(const BreakerStatus&) const = default;
+};
+
+/// Derives the operation count, which keys the event log, from a breaker's position. A count is
+/// shown as saved only if no crash and no loss of the disk can give it to another opening.
+class BreakerTracker {
+ public:
+  explicit BreakerTracker(const BreakerRecord& saved);
+
+  void add_reading(GridTime now, const BreakerReading& reading);
+
+  /// Takes the newest state that the coordinators know. If it is ahead of the record from which the
+  /// tracker started, that record was old, and the count continues from `fleet_state`.
+  void confirm_state(const BreakerState& fleet_state);
+  bool is_confirmed() const { return is_confirmed_; }
+
+  const BreakerRecord& get_record() const { return record_; }
+  void mark_saved(const BreakerRecord& record);
+
+  bool is_reachable(GridTime now) const;
+  BreakerStatus get_status(GridTime sample_time, GridTime now) const;
+
+  /// False if `command` has expired, names another count, or would change nothing.
+  bool accepts_command(GridTime now, const BreakerCommand& command) const;
+
+ private:
+  void apply_counter(std::uint16_t counter);
+
+  BreakerRecord record_;
+  // These four count movements.
+  std::uint32_t initial_count_;
+  std::uint32_t saved_count_;
+  std::uint32_t previous_count_;  ///< Up to `change_time_`.
+  std::optional<std::uint32_t> first_read_count_;
+  GridTime change_time_;
+  bool is_confirmed_ = false;
+
+  std::optional<BreakerReading> reading_;
+  GridTime read_time_;
+  GridTime stable_since_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,47 @@
+#include "devices/breakers/counter_file.hpp"
+
+#include <fmt/format.h>
+
+#include "common/core/grid.hpp"
+#include "common/input/csv_table.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr int format_version = 1;
+constexpr NumberRange count_range{0, 1e9};
+
+std::vector<std::string_view> list_columns() {
+  return {"format_version", "feeder_index", "movement_count", "baseline_counter", "baseline_count"};
+}
+
+}  // namespace
+
+std::string format_counter_file(const BreakerRecords& records) {
+  std::string text = fmt::format("{}\n", fmt::join(list_columns(), ","));
+  for (const auto& [feeder, record] : records) {
+    const auto& baseline = record.baseline;
+    text += fmt::format(
+        "{},{},{},{}\n", format_version, to_index(feeder), record.movement_count,
+        baseline ? fmt::format("{},{}", baseline->counter, baseline->operation_count) : ",");
+  }
+  return text;
+}
+
+BreakerRecords parse_counter_file(std::string_view text, const std::string& file_name) {
+  BreakerRecords records;
+  for (const CsvRow& row : parse_csv(text, file_name, list_columns())) {
+    row.get_integer("format_version", {format_version, format_version});
+    BreakerRecord& record =
+        records[to_id<FeederId>(row.get_integer("feeder_index", {0, max_feeder_count}))];
+    record.movement_count = row.get_integer("movement_count", count_range);
+    if (row.has_value("baseline_counter")) {
+      CounterBaseline& baseline = record.baseline.emplace();
+      baseline.counter = row.get_integer("baseline_counter", {0, 65535});
+      baseline.operation_count = row.get_integer("baseline_count", count_range);
+    }
+  }
+  return records;
+}
+
+}  // namespace zomara

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "devices/breakers/counter_file.hpp"
+#include "devices/points/device_fault.hpp"
+
+namespace zomara {
+
+/// The trackers of a host's breakers, and the thread that saves their records. It is thread-safe,
+/// and no call waits for the disk.
+class BreakerBank {
+ public:
+  BreakerBank(const std::filesystem::path& data_directory, const std::vector<FeederId>& feeders);
+
+  void add_reading(FeederId feeder, GridTime now, const BreakerReading& reading);
+  /// Ignores a feeder of another host.
+  void confirm_state(FeederId feeder, const BreakerState& fleet_state);
+
+  /// Returns a copy.
+  BreakerTracker get_tracker(FeederId feeder) const;
+  std::vector<FeederId> list_unconfirmed_feeders() const;
+  /// Returns the cause if the last write failed, and otherwise an empty string.
+  std::string get_disk_error() const;
+
+ private:
+  BreakerRecords list_records() const;
+  void save_changes(const std::stop_token& stop, BreakerRecords saved_records);
+
+  std::filesystem::path path_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any change_condition_;
+  std::map<FeederId, BreakerTracker> trackers_;
+  std::string disk_error_;
+  std::jthread thread_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "devices/daemon/breaker_bank.hpp"
+#include "devices/daemon/modbus_connection.hpp"
+#include "devices/daemon/utc_clock.hpp"
+
+namespace zomara {
+
+/// Polls and operates the breakers of one Modbus device on its own thread, so that a device that
+/// fails delays no other. A command waits for at most the one request in flight.
+class BreakerDevice {
+ public:
+  /// Every row of `rows` names the same device. The other arguments must outlive this object.
+  BreakerDevice(std::vector<FeederPoints> rows, const Grid& grid, const UtcClock& clock,
+                BreakerBank& bank);
+
+  /// Replaces the feeder's queued command. `sample_time` is of the relay's newest sample.
+  void queue_command(const BreakerCommand& command, GridTime sample_time);
+
+  std::optional<DeviceFault> find_fault(GridTime now) const;
+
+ private:
+  struct QueuedCommand {
+    BreakerCommand command;
+    GridTime sample_time;
+  };
+
+  /// A coil that may be on.
+  struct Pulse {
+    GridTime end_time;
+    bool is_acknowledged = false;
+  };
+
+  void run_until_stopped(const std::stop_token& stop);
+  void serve_connection(const std::stop_token& stop, ModbusConnection& connection);
+  void poll_breakers(ModbusConnection& connection);
+  void send_commands(ModbusConnection& connection);
+  void send_command(ModbusConnection& connection, const QueuedCommand& queued);
+  void end_pulses(ModbusConnection& connection, GridTime time);
+  void set_fault_cause(std::string cause);
+
+  std::vector<FeederPoints> rows_;
+  const Grid& grid_;
+  const UtcClock& clock_;
+  BreakerBank& bank_;
+  std::vector<PollBlock> blocks_;
+  std::map<std::uint16_t, Pulse> pulses_;  ///< By coil.
+
+  mutable std::mutex mutex_;
+  std::condition_variable command_condition_;
+  std::map<FeederId, QueuedCommand> commands_;
+  std::string fault_cause_;
+  std::jthread thread_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,85 @@
+#include "devices/daemon/coordinator_link.hpp"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace zomara {
+namespace {
+
+// Together these keep a message, and the leader's response, within one datagram.
+constexpr std::size_t max_feeders_per_message = 64;
+constexpr std::size_t max_description_size = 400;
+
+/// Returns messages that together cover `feeders`. `add_feeder` adds one index to a message.
+template <typename Function>
+std::vector<std::shared_ptr<wire::Message>> make_messages(const std::vector<FeederId>& feeders,
+                                                          Function add_feeder) {
+  std::vector<std::shared_ptr<wire::Message>> messages = {std::make_shared<wire::Message>()};
+  for (std::size_t index = 0; index < feeders.size(); ++index) {
+    if (index > 0 && index % max_feeders_per_message == 0) {
+      messages.push_back(std::make_shared<wire::Message>());
+    }
+    add_feeder(*messages.back(), to_index(feeders[index]));
+  }
+  return messages;
+}
+
+}  // namespace
+
+CoordinatorLink::CoordinatorLink(const NodeConfig& config, GridTime now, BreakerBank& bank)
+    : bank_(bank), control_(config, now) {
+  for (std::uint32_t index = 0; index < config.server_counts.coordinator_count; ++index) {
+    coordinators_.push_back({Role::coordinator, index});
+  }
+}
+
+void CoordinatorLink::add_fault(wire::DeviceKind kind, DeviceFault fault) {
+  // A description can quote names that a device sent.
+  std::string& description = fault.description;
+  description.resize(std::min(description.size(), max_description_size));
+  std::ranges::replace_if(
+      description, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  const auto add_feeder = [](wire::Message& message, std::uint32_t feeder) {
+    message.mutable_device_fault()->add_feeders(feeder);
+  };
+  for (const auto& message : make_messages(fault.feeders, add_feeder)) {
+    message->mutable_device_fault()->set_kind(kind);
+    message->mutable_device_fault()->set_description(description);
+    send_to_each(coordinators_, message, outbox_);
+  }
+  if (previous_descriptions_.erase(description) == 0) {
+    spdlog::warn("{}", description);
+  }
+  descriptions_.insert(std::move(description));
+}
+
+void CoordinatorLink::send_report(Now now) {
+  for (const std::string& description : previous_descriptions_) {
+    spdlog::info("cleared: {}", description);
+  }
+  previous_descriptions_ = std::exchange(descriptions_, {});
+  if (const std::vector<FeederId> feeders = bank_.list_unconfirmed_feeders(); !feeders.empty()) {
+    const auto add_feeder = [](wire::Message& message, std::uint32_t feeder) {
+      message.mutable_breaker_states()->add_breakers()->set_feeder(feeder);
+    };
+    for (const auto& message : make_messages(feeders, add_feeder)) {
+      send_to_each(coordinators_, message, outbox_);
+    }
+  }
+  control_.send_messages(now, outbox_);
+}
+
+void CoordinatorLink::receive_confirmations(Now now) {
+  control_.receive_messages(now, [this](NodeId sender, const wire::Message& message) {
+    if (sender.role != Role::coordinator) {
+      return;
+    }
+    for (const wire::BreakerSummary& breaker : message.breaker_states().breakers()) {
+      bank_.confirm_state(FeederId{breaker.feeder()},
+                          {breaker.operation_count(), breaker.is_open()});
+    }
+  });
+}
+
+}  // namespace zomara

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+
+#include "common/transport/control_channel.hpp"
+#include "devices/daemon/breaker_bank.hpp"
+
+namespace zomara {
+
+/// Reports device faults to the coordinators, and has the leader confirm the operation counts.
+class CoordinatorLink {
+ public:
+  static constexpr Duration report_period = 500ms;
+
+  CoordinatorLink(const NodeConfig& config, GridTime now, BreakerBank& bank);
+
+  /// Adds `fault` to the next report.
+  void add_fault(wire::DeviceKind kind, DeviceFault fault);
+  /// Sends the added faults and the requests for confirmation. Logs each fault's start and end.
+  void send_report(Now now);
+  void receive_confirmations(Now now);
+
+ private:
+  BreakerBank& bank_;
+  ControlChannel control_;
+  std::vector<NodeId> coordinators_;
+  Outbox outbox_;
+  std::set<std::string> descriptions_;
+  std::set<std::string> previous_descriptions_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "common/bus/layout.hpp"
+#include "devices/daemon/breaker_bank.hpp"
+#include "devices/streams/measurement.hpp"
+
+namespace zomara {
+
+/// Writes each stream's samples to the process bus as they arrive, so no stream waits for another.
+class SamplePublisher {
+ public:
+  SamplePublisher(BusLayout& layout, const BreakerBank& bank) : layout_(layout), bank_(bank) {}
+
+  /// Returns the stream's index.
+  std::size_t add_stream(std::vector<FeederId> feeders, GridTime now);
+
+  void publish_sample(std::size_t stream_index, const StreamSample& sample, GridTime now);
+
+  /// Publishes invalid samples for the instants that can no longer arrive. The relays of a lost
+  /// stream thus keep reporting and logging their breakers.
+  void fill_missing_samples(GridTime now);
+
+  bool has_unannounced_samples() const { return has_unannounced_samples_; }
+  /// True once no stream lacks only the newest sample.
+  bool is_newest_sample_complete() const;
+  /// Wakes the relays if there are unannounced samples.
+  void announce_samples();
+
+ private:
+  struct Stream {
+    std::vector<FeederId> feeders;
+    GridTime published_time;
+  };
+
+  BusLayout& layout_;
+  const BreakerBank& bank_;
+  std::vector<Stream> streams_;
+  GridTime newest_time_;
+  bool has_unannounced_samples_ = false;
+};
+
+}  // namespace zomara

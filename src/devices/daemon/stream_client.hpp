@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+
+#include "devices/daemon/utc_clock.hpp"
+#include "devices/streams/stream_session.hpp"
+
+namespace zomara {
+
+/// Drives one `StreamSession` over TCP or UDP. It never blocks. Use it only on `context`'s thread.
+class StreamClient {
+ public:
+  using SampleHandler = std::function<void(const StreamSample&)>;
+
+  StreamClient(boost::asio::io_context& context, const UtcClock& clock, StreamSession session,
+               SampleHandler handle_sample);
+
+  /// Call it periodically. It opens the first connection, and replaces one that has failed.
+  void maintain_connection();
+
+  const StreamSession& get_session() const { return session_; }
+
+ private:
+  using ErrorCode = boost::system::error_code;
+
+  void connect_tcp();
+  void open_udp();
+  void receive_bytes();
+  void perform_output();
+  /// Returns false after an error, or if `connection_number` has been replaced.
+  bool check_completion(const ErrorCode& error, std::uint64_t connection_number);
+
+  const UtcClock& clock_;
+  StreamSession session_;
+  SampleHandler handle_sample_;
+  StreamOutput output_;
+  bool is_tcp_;
+  boost::asio::ip::udp::endpoint device_;
+  boost::asio::ip::udp::endpoint sender_;
+  boost::asio::ip::tcp::socket tcp_socket_;
+  boost::asio::ip::udp::socket udp_socket_;
+  std::uint64_t connection_number_ = 0;
+  std::vector<char> buffer_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,1 @@
+zomara_add_library(points PUBLIC zomara::core PRIVATE zomara::input)

@@ -1,0 +1,54 @@
+#include "devices/points/host_points.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "common/core/error.hpp"
+
+namespace zomara {
+namespace {
+
+/// libmodbus waits with `select`, which takes only descriptors below 1,024.
+constexpr std::size_t max_connection_count = 950;
+
+}  // namespace
+
+PointGroups group_points(const std::vector<FeederPoints>& rows,
+                         DeviceAddress FeederPoints::*device) {
+  PointGroups groups;
+  for (const FeederPoints& row : rows) {
+    groups[row.*device].push_back(row);
+  }
+  return groups;
+}
+
+std::vector<FeederId> list_feeders(const std::vector<FeederPoints>& rows) {
+  std::vector<FeederId> feeders(rows.size());
+  std::ranges::transform(rows, feeders.begin(), &FeederPoints::feeder);
+  return feeders;
+}
+
+std::vector<FeederPoints> select_host_points(const std::vector<FeederPoints>& rows,
+                                             const std::vector<NodeId>& nodes) {
+  const std::set<NodeId> host_nodes(nodes.begin(), nodes.end());
+  std::vector<FeederPoints> selected;
+  std::ranges::copy_if(rows, std::back_inserter(selected), [&](const FeederPoints& row) {
+    return host_nodes.contains(to_node(row.feeder));
+  });
+  const PointGroups streams = group_points(selected, &FeederPoints::stream);
+  const std::size_t count =
+      streams.size() + group_points(selected, &FeederPoints::breaker_device).size();
+  if (count > max_connection_count) {
+    throw InputError("the host has {} streams and Modbus devices; the limit is {}", count,
+                     max_connection_count);
+  }
+  std::set<std::uint16_t> local_ports;
+  for (const auto& [stream, group] : streams) {
+    if (stream.local_port != 0 && !local_ports.insert(stream.local_port).second) {
+      throw InputError("two of the host's streams have local_port={}", stream.local_port);
+    }
+  }
+  return selected;
+}
+
+}  // namespace zomara

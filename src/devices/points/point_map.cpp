@@ -1,0 +1,188 @@
+#include "devices/points/point_map.hpp"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <map>
+#include <regex>
+
+#include "common/core/error.hpp"
+#include "common/core/feeder_names.hpp"
+#include "common/input/csv_table.hpp"
+
+namespace zomara {
+namespace {
+
+/// Indexed by `ModbusTable`.
+constexpr std::array<std::string_view, 4> table_names = {"coil", "discrete", "holding", "input"};
+
+/// Returns 0 for a group that did not match.
+int get_group_integer(const std::smatch& match, int index) {
+  return match[index].matched ? std::stoi(match[index]) : 0;
+}
+
+bool is_valid_id(std::string_view scheme, int id) {
+  return scheme == "modbus" ? id <= 247 || id == 255 : id >= 1 && id <= 65534;
+}
+
+DeviceAddress read_address(const CsvRow& row, std::string_view column, bool is_modbus) {
+  static const std::regex pattern(
+      R"((tcp|udp|modbus)://([\d.]+):(\d{1,5})/(\d{1,5})(?:\?local_port=(\d{1,5}))?)");
+  const std::string text = to_lower_case(row.get_text(column));
+  std::smatch match;
+  in_addr address{};
+  if (std::regex_match(text, match, pattern) &&
+      ::inet_pton(AF_INET, match.str(2).c_str(), &address) == 1) {
+    const std::string scheme = match[1];
+    const int port = get_group_integer(match, 3);
+    const int id = get_group_integer(match, 4);
+    const int local_port = get_group_integer(match, 5);
+    if ((scheme == "modbus") == is_modbus && port >= 1 && std::max(port, local_port) <= 65535 &&
+        is_valid_id(scheme, id) && (local_port == 0 || scheme == "udp")) {
+      return {scheme, match[2], static_cast<std::uint16_t>(port), static_cast<std::uint16_t>(id),
+              static_cast<std::uint16_t>(local_port)};
+    }
+  }
+  row.throw_error(
+      fmt::format("{} must be {}, got \"{}\"", column,
+                  is_modbus ? "modbus://IPV4:PORT/UNIT with a unit of 0 to 247 or 255"
+                            : "tcp://IPV4:PORT/IDCODE or udp://IPV4:PORT/IDCODE[?local_port=PORT]",
+                  row.get_text(column)));
+}
+
+ModbusPoint read_point(const CsvRow& row, std::string_view column) {
+  static const std::regex pattern(R"((coil|discrete|holding|input):(\d{1,5})(?::(\d|1[0-5]))?)");
+  const std::string text = to_lower_case(row.get_text(column));
+  std::smatch match;
+  if (std::regex_match(text, match, pattern) && get_group_integer(match, 2) <= 65535) {
+    ModbusPoint point{
+        to_id<ModbusTable>(std::ranges::find(table_names, match.str(1)) - table_names.begin()),
+        static_cast<std::uint16_t>(get_group_integer(match, 2))};
+    if (!match[3].matched) {
+      return point;
+    }
+    if (point.table >= ModbusTable::holding) {
+      point.mask = 1 << get_group_integer(match, 3);
+      return point;
+    }
+  }
+  row.throw_error(
+      fmt::format("{} must be coil:ADDRESS, discrete:ADDRESS, holding:ADDRESS[:BIT] or "
+                  "input:ADDRESS[:BIT], got \"{}\"",
+                  column, row.get_text(column)));
+}
+
+MeasurementPoints read_measurement_points(const CsvRow& row) {
+  MeasurementPoints points{
+      .station = row.has_value("station") ? row.get_text("station") : "",
+      .voltage_channel = row.get_text("voltage_channel"),
+      .nominal_kv = row.get_number("nominal_kv", {0.05, 1500}),
+      .load_channel = row.get_text("load_channel"),
+      .load_scale = row.has_value("load_scale") ? row.get_number("load_scale", {-1e9, 1e9}) : 1};
+  if (points.load_scale == 0) {
+    row.throw_error("load_scale must not be 0");
+  }
+  return points;
+}
+
+BreakerPoints read_breaker_points(const CsvRow& row, bool is_sheddable) {
+  BreakerPoints points{.closed = read_point(row, "closed_point")};
+  if (row.has_value("open_point")) {
+    points.open = read_point(row, "open_point");
+  }
+  if (row.has_value("counter_point")) {
+    points.counter = read_point(row, "counter_point");
+    if (points.counter->table < ModbusTable::holding || points.counter->mask != 0xffff) {
+      row.throw_error(fmt::format("counter_point must be a whole register, got \"{}\"",
+                                  row.get_text("counter_point")));
+    }
+  }
+  if (is_sheddable) {
+    points.trip_coil = row.get_integer("trip_coil", {0, 65535});
+    points.close_coil = row.get_integer("close_coil", {0, 65535});
+  }
+  return points;
+}
+
+/// Names what `points` must not share. A copied row would otherwise operate another feeder's
+/// breaker.
+std::vector<std::string> list_exclusive_resources(const FeederPoints& points, const Grid& grid) {
+  const MeasurementPoints& measurement = points.measurement;
+  std::vector<std::string> names = {
+      "feeder " + grid[points.feeder].name,
+      to_lower_case(fmt::format(R"(channel "{}" of station "{}" of {})", measurement.load_channel,
+                                measurement.station, to_string(points.stream)))};
+  const auto add_point = [&](const ModbusPoint& point) {
+    names.push_back(
+        fmt::format("{}:{}{} of {}", table_names[to_index(point.table)], point.address,
+                    point.mask == 0xffff ? "" : fmt::format(":{}", std::countr_zero(point.mask)),
+                    to_string(points.breaker_device)));
+  };
+  std::ranges::for_each(points.breaker.list_inputs(), add_point);
+  for (const auto& coil : {points.breaker.trip_coil, points.breaker.close_coil}) {
+    if (coil) {
+      add_point({ModbusTable::coil, *coil});
+    }
+  }
+  return names;
+}
+
+FeederId read_feeder(const CsvRow& row, const FeederNames& names) {
+  const std::string& name = row.get_text("feeder");
+  try {
+    return names.get_feeder(name);
+  } catch (const InputError& error) {
+    row.throw_error(error.what());
+  }
+}
+
+}  // namespace
+
+std::string to_string(const DeviceAddress& device) {
+  return fmt::format("{}://{}:{}/{}", device.scheme, device.address, device.port, device.id);
+}
+
+std::vector<ModbusPoint> BreakerPoints::list_inputs() const {
+  std::vector<ModbusPoint> points = {closed};
+  for (const auto& point : {open, counter}) {
+    if (point) {
+      points.push_back(*point);
+    }
+  }
+  return points;
+}
+
+std::vector<FeederPoints> parse_point_map(std::string_view text, const std::string& file_name,
+                                          const Grid& grid) {
+  const FeederNames names(grid);
+  std::vector<FeederPoints> rows;
+  std::map<std::string, std::size_t> resource_lines;
+  for (const CsvRow& row :
+       parse_csv(text, file_name,
+                 {"feeder", "stream", "voltage_channel", "nominal_kv", "load_channel",
+                  "breaker_device", "closed_point", "trip_coil", "close_coil"},
+                 {"station", "load_scale", "open_point", "counter_point"})) {
+    const FeederId feeder = read_feeder(row, names);
+    if (grid[feeder].is_retired) {
+      continue;
+    }
+    rows.push_back({feeder, read_address(row, "stream", false), read_measurement_points(row),
+                    read_address(row, "breaker_device", true),
+                    read_breaker_points(row, grid[feeder].is_sheddable)});
+    for (const std::string& name : list_exclusive_resources(rows.back(), grid)) {
+      if (const auto [entry, is_new] = resource_lines.emplace(name, row.line); !is_new) {
+        row.throw_error(fmt::format("{} is already used on line {}", name, entry->second));
+      }
+    }
+  }
+  for (const Feeder& feeder : grid.feeders) {
+    if (!feeder.is_retired && !resource_lines.contains("feeder " + feeder.name)) {
+      throw InputError("{}: feeder {} has no row", file_name, feeder.name);
+    }
+  }
+  return rows;
+}
+
+}  // namespace zomara

@@ -1,0 +1,1 @@
+zomara_add_library(streams PUBLIC zomara::points zomara::synchrophasor)

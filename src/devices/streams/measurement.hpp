@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cmath>
+#include <limits>
+#include <vector>
+
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+constexpr GridTime floor_to_sample(GridTime time) {
+  return time - time.time_since_epoch() % sample_period;
+}
+
+/// One feeder at one instant. The default is invalid, which blocks every element of its relay.
+struct Measurement {
+  double frequency_hz = std::numeric_limits<double>::quiet_NaN();
+  double voltage_pu = std::numeric_limits<double>::quiet_NaN();
+  double load_mw = std::numeric_limits<double>::quiet_NaN();
+
+  bool is_valid() const { return std::isfinite(frequency_hz + voltage_pu + load_mw); }
+};
+
+/// The measurements of one stream's feeders, in the order of their points.
+struct StreamSample {
+  GridTime time;
+  std::vector<Measurement> measurements;
+};
+
+}  // namespace zomara

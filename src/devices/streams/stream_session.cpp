@@ -1,0 +1,113 @@
+#include "devices/streams/stream_session.hpp"
+
+#include <utility>
+
+#include "common/core/error.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr Duration reconnection_timeout = 1s;
+/// Allows for the error of the host's clock.
+constexpr Duration max_frame_lead = 10ms;
+
+}  // namespace
+
+StreamSession::StreamSession(const std::vector<FeederPoints>& rows, double nominal_hz, GridTime now)
+    : address_(rows.front().stream), nominal_hz_(nominal_hz), valid_times_(rows.size(), now) {
+  for (const FeederPoints& row : rows) {
+    feeders_.push_back(row.feeder);
+    points_.push_back(row.measurement);
+  }
+}
+
+void StreamSession::start_connection(StreamTime now, StreamOutput& output) {
+  buffer_.clear();
+  activity_time_ = now.grid;
+  // A PMU in spontaneous mode ignores requests, and repeats its configuration only once a minute.
+  if (address_.local_port == 0) {
+    decoder_.reset();
+  }
+  send_request(now, PhasorRequest::send_configuration_2, output);
+}
+
+void StreamSession::handle_bytes(StreamTime now, std::string_view bytes, StreamOutput& output) {
+  buffer_ += bytes;
+  std::string_view remainder = buffer_;
+  try {
+    while (const std::optional<PhasorFrame> frame = take_phasor_frame(remainder)) {
+      handle_frame(now, *frame, output);
+    }
+  } catch (const InputError& error) {
+    // The next read normally starts with a frame. If none does, the connection is replaced.
+    fault_cause_ = error.what();
+    remainder = {};
+  }
+  buffer_.erase(0, buffer_.size() - (address_.scheme == "tcp" ? remainder.size() : 0));
+}
+
+void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output) {
+  if (frame.stream_id != address_.id) {
+    fault_cause_ = fmt::format("a frame has IDCODE {}", frame.stream_id);
+  } else if (frame.type == PhasorFrameType::configuration_2) {
+    decoder_.reset();
+    decoder_.emplace(parse_configuration(frame.body), points_, nominal_hz_);
+    fault_cause_.clear();
+    send_request(now, PhasorRequest::start_data, output);
+  } else if (frame.type == PhasorFrameType::data && decoder_) {
+    handle_data_frame(now, frame, output);
+  }
+}
+
+void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
+                                      StreamOutput& output) {
+  DecodedFrame decoded = decoder_->decode_frame(frame);
+  // The flag falls at a change in the 2011 edition, and rises at it in the 2005 edition.
+  if (std::exchange(has_configuration_flag_, decoded.has_configuration_flag) !=
+      decoded.has_configuration_flag) {
+    decoder_.reset();
+    fault_cause_ = "the configuration changed, and no CFG-2 frame has followed";
+    return send_request(now, PhasorRequest::send_configuration_2, output);
+  }
+  const Duration age = now.utc - decoded.utc_time;
+  if (age > max_frame_age || age < -max_frame_lead) {
+    fault_cause_ = age > 0s ? fmt::format("frames arrive more than {} ms after their time stamps",
+                                          max_frame_age / 1ms)
+                            : "time stamps are ahead of the host's clock";
+    return;
+  }
+  activity_time_ = now.grid;
+  fault_cause_ = decoded.invalid_cause;
+  for (std::size_t index = 0; index < valid_times_.size(); ++index) {
+    if (decoded.measurements[index].is_valid()) {
+      valid_times_[index] = now.grid;
+    }
+  }
+  resampler_.add_frame({now.grid - age, std::move(decoded.measurements)},
+                       decoder_->get_frame_period(), output.samples);
+}
+
+void StreamSession::send_request(StreamTime now, PhasorRequest request,
+                                 StreamOutput& output) const {
+  std::string body;
+  append_integer(body, to_index(request));
+  output.command_frames.push_back(
+      encode_phasor_frame(PhasorFrameType::command, address_.id, GridTime(now.utc), body));
+}
+
+bool StreamSession::needs_reconnection(GridTime now) const {
+  return now - activity_time_ >= reconnection_timeout;
+}
+
+std::optional<DeviceFault> StreamSession::find_fault(GridTime now) const {
+  DeviceFault fault{fmt::format("Stream {}: {}", to_string(address_),
+                                fault_cause_.empty() ? "no frames arrive" : fault_cause_)};
+  for (std::size_t index = 0; index < feeders_.size(); ++index) {
+    if (now - valid_times_[index] > device_timeout) {
+      fault.feeders.push_back(feeders_[index]);
+    }
+  }
+  return fault.feeders.empty() ? std::nullopt : std::optional(std::move(fault));
+}
+
+}  // namespace zomara

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "devices/points/device_fault.hpp"
+#include "devices/streams/frame_decoder.hpp"
+#include "devices/streams/resampler.hpp"
+
+namespace zomara {
+
+/// A frame that arrives later than this after its time stamp is dropped. The standard allows a
+/// P-class PMU two frame periods, which is 80 ms at the lowest rate.
+inline constexpr Duration max_frame_age = 100ms;
+
+/// The sample clock and the host's UTC at one instant.
+struct StreamTime {
+  GridTime grid;
+  Duration utc{};  ///< Since the Unix epoch.
+};
+
+struct StreamOutput {
+  std::vector<std::string> command_frames;
+  std::vector<StreamSample> samples;
+};
+
+/// The client side of one IEEE C37.118.2 stream, without I/O. It outlasts its connections.
+class StreamSession {
+ public:
+  /// Every row of `rows` names the same stream.
+  StreamSession(const std::vector<FeederPoints>& rows, double nominal_hz, GridTime now);
+
+  /// Call it when a connection attempt begins. Send `output` once the connection is open.
+  void start_connection(StreamTime now, StreamOutput& output);
+
+  /// `bytes` is one datagram, or any part of a TCP stream.
+  void handle_bytes(StreamTime now, std::string_view bytes, StreamOutput& output);
+
+  void set_fault_cause(std::string cause) { fault_cause_ = std::move(cause); }
+
+  /// True if the connection has delivered no timely data frame for a second.
+  bool needs_reconnection(GridTime now) const;
+
+  /// Returns the feeders that have had no valid measurement for half a second, if there are any.
+  std::optional<DeviceFault> find_fault(GridTime now) const;
+
+  const DeviceAddress& get_address() const { return address_; }
+
+ private:
+  void handle_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
+  void handle_data_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
+  void send_request(StreamTime now, PhasorRequest request, StreamOutput& output) const;
+
+  DeviceAddress address_;
+  double nominal_hz_;
+  std::vector<FeederId> feeders_;
+  std::vector<MeasurementPoints> points_;
+  std::vector<GridTime> valid_times_;  ///< Of each feeder's newest valid measurement.
+
+  std::string buffer_;  ///< An incomplete frame.
+  std::optional<FrameDecoder> decoder_;
+  bool has_configuration_flag_ = false;
+  Resampler resampler_;
+  GridTime activity_time_;
+  std::string fault_cause_;
+};
+
+}  // namespace zomara
