@@ -42,7 +42,7 @@ class RelayChannels {
   RelayChannels(const Peer& bus_node, Peer concentrator, Channel channel, bool is_bundled)
       : concentrator_(std::move(concentrator)),
         channel_(channel),
-        socket_(bus_node.id, get_gateway_endpoint(bus_node, channel),
+        socket_(bus_node.id, bus_node.get_endpoint(gateway_port_offset + to_index(channel)),
                 std::array{NodeRoute{concentrator_id, get_channel_endpoint(concentrator_, channel),
                                      is_bundled}},
                 {.use_send_offload = false}, counters_) {}
@@ -56,7 +56,7 @@ class RelayChannels {
     envelope_.resize(payload.size() + envelope_overhead);
     authenticators_[to_index(sender) % relays_per_host].seal_envelope(now, concentrator_id, payload,
                                                                       envelope_);
-    socket_.queue_envelope(concentrator_id, envelope_);
+    socket_.queue_envelope({concentrator_id, envelope_});
   }
 
   void flush_payloads() { socket_.flush_envelopes(); }
@@ -82,7 +82,7 @@ class RelayHost {
     }
     // Envelope keys depend on the node's id too, so they still differ for each relay.
     const KeyPair keys = derive_key_pair(generate_key_seed());
-    const Endpoint endpoint = get_gateway_endpoint(bus_node, Channel::control);
+    const Endpoint endpoint = bus_node.get_endpoint(gateway_port_offset);
     for (std::uint32_t index = first_index_; index < first_index_ + relays_per_host; ++index) {
       const NodeId id{Role::relay, index};
       concentrator.peers.push_back(

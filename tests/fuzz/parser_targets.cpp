@@ -44,16 +44,16 @@ bool run_envelope(std::string_view input) {
 }
 
 bool run_bundle(std::string_view input) {
-  return unpack_bundle(input, [](NodeId destination, std::string_view envelope) {
-    check_property(BundleWriter().add_envelope(destination, envelope),
+  return unpack_bundle(input, [](const RoutedEnvelope& envelope) {
+    check_property(BundleWriter().add_envelope(envelope),
                    "an unpacked envelope fits an empty bundle");
   });
 }
 
 Seeds make_bundle_seeds() {
   BundleWriter writer;
-  writer.add_envelope({Role::relay, 1}, get_sealed_datagram().bytes);
-  writer.add_envelope({Role::relay, 2}, get_sealed_datagram().bytes);
+  writer.add_envelope({{Role::relay, 1}, get_sealed_datagram().bytes});
+  writer.add_envelope({{Role::relay, 2}, get_sealed_datagram().bytes});
   return {std::string(writer.get_bytes())};
 }
 

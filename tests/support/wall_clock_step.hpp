@@ -20,10 +20,14 @@ class WallClockStep {
   static inline std::atomic<time_t> step_s = 0;
 };
 
+/// Added to CLOCK_BOOTTIME but not to CLOCK_MONOTONIC, as the time in a suspend is.
+inline std::atomic<time_t> suspended_s = 0;
+
 }  // namespace zomara
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const auto status = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
   time->tv_sec += clock == CLOCK_REALTIME ? zomara::WallClockStep::step_s.load() : 0;
+  time->tv_sec += clock == CLOCK_BOOTTIME ? zomara::suspended_s.load() : 0;
   return status;
 }

@@ -20,6 +20,7 @@ constexpr Duration command_batching_delay = 200us;
 
 BusBridge::BusBridge(const NodeConfig& config)
     : layout_(map_bus_layout(config.runtime_directory)),
+      lane_(BusNodes(config).get_lane(config.self)),
       clock_(config.runtime_directory),
       clock_filter_(generate_boot_id()),
       clock_channel_(config, Channel::clock, {}),
@@ -52,7 +53,7 @@ void BusBridge::receive_from_plant(const std::stop_token& stop) {
 void BusBridge::request_clock() {
   const Now now = clock_.get_now();
   const ClockExchange request = clock_filter_.make_request(
-      now.monotonic, clock_.is_synchronized() ? std::optional(now.grid) : std::nullopt);
+      get_boot_time(), clock_.is_synchronized() ? std::optional(now.grid) : std::nullopt);
   clock_channel_.queue_payload(now, plant_node, view_bytes(request));
   clock_channel_.flush_payloads(now);
 }
@@ -62,7 +63,7 @@ bool BusBridge::handle_clock_response(NodeId sender, std::string_view payload) {
   if (sender != plant_node || !response) {
     return false;
   }
-  const auto offset = clock_filter_.add_response(clock_.get_now().monotonic, *response);
+  const auto offset = clock_filter_.add_response(get_boot_time(), *response);
   if (!offset) {
     return false;
   }
@@ -92,7 +93,7 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
   }
   const GridTime time = to_grid_time(part->header.sample_ns);
   for (const FrameEntry& entry : part->entries) {
-    layout_->write_reading(entry.feeder, time, entry.reading);
+    layout_->write_reading(entry.feeder, time, entry.reading, lane_);
   }
   // Relays wake for the last part, and again for a part that it overtook. If the last part is lost,
   // they read the others from the ring at the next sample.
@@ -106,7 +107,7 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
 void BusBridge::forward_commands(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::process_bus);
   while (!stop.stop_requested()) {
-    const std::vector<PackedCommand> commands = layout_->take_commands(sample_period);
+    const std::vector<PackedCommand> commands = layout_->take_commands(sample_period, lane_);
     if (!commands.empty()) {
       send_commands(commands);
       std::this_thread::sleep_for(command_batching_delay);

@@ -14,7 +14,8 @@ namespace zomara {
 inline constexpr Duration clock_request_period = 100ms;
 
 /// Extends the process bus to a host other than the plant's: frames and the clock go into shared
-/// memory, and commands go to the plant. It runs on its own threads until it is destroyed.
+/// memory, and commands go to the plant. Each lane's bridge does all of this by itself.
+/// It runs on its own threads until it is destroyed.
 class BusBridge {
  public:
   explicit BusBridge(const NodeConfig& config);
@@ -31,6 +32,7 @@ class BusBridge {
   void send_commands(const std::vector<PackedCommand>& commands);
 
   std::shared_ptr<BusLayout> layout_;
+  std::size_t lane_;
   HostClock clock_;
   ClockFilter clock_filter_;
   SecureChannel clock_channel_;

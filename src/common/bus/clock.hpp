@@ -10,8 +10,11 @@ namespace zomara {
 
 struct BusLayout;
 
+/// The time since the host booted. Unlike the monotonic clock, it counts a suspend.
+MonotonicTime get_boot_time();
+
 /// Gives any process of a host both clocks. It is thread-safe and makes no system call. The sample
-/// clock runs on from the monotonic clock while the plant or the bridge is down.
+/// clock runs on from `get_boot_time` while the plant or the bridge is down.
 class HostClock {
  public:
   explicit HostClock(const std::filesystem::path& runtime_directory);
@@ -21,6 +24,8 @@ class HostClock {
 
   /// `grid` never decreases. It has no meaning unless `is_synchronized()`.
   Now get_now() const;
+
+  GridTime get_grid_time(MonotonicTime boot_time) const;
 
  private:
   std::shared_ptr<const BusLayout> layout_;

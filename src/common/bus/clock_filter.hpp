@@ -8,7 +8,7 @@
 
 namespace zomara {
 
-/// Estimates the sample clock's offset from the monotonic clock as NTP's clock filter does: of the
+/// Estimates the sample clock's offset from the local clock as NTP's clock filter does: of the
 /// recent exchanges, the one with the shortest round trip has the smallest error bound.
 class ClockFilter {
  public:
@@ -31,6 +31,10 @@ class ClockFilter {
     }
     const Duration round_trip = now - request_time;
     const Duration offset(response.grid_ns - to_nanoseconds(now - round_trip / 2));
+    // A disjoint error interval is from before a step, as when a virtual machine was frozen.
+    std::erase_if(measurements_, [&](const Measurement& older) {
+      return std::chrono::abs(older.offset - offset) > (older.round_trip + round_trip) / 2;
+    });
     if (measurements_.size() == window_size) {
       measurements_.pop_front();
     }

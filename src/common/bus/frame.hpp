@@ -67,6 +67,8 @@ struct PackedCommand {
   std::uint64_t table_version;
   std::int64_t expiry_ns;
   std::int64_t sample_ns;  ///< The newest sample that the relay had read.
+
+  bool operator==(const PackedCommand&) const = default;
 };
 
 PackedCommand pack_command(const BreakerCommand& command, GridTime sample_time);

@@ -18,10 +18,11 @@ std::size_t get_reading_index(FeederId feeder, GridTime time) {
          to_index(feeder) % block_size;
 }
 
-std::vector<PackedCommand> collect_commands(BusLayout& layout) {
+std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane) {
+  auto& posted_bits = layout.lanes.at(lane).posted_command_bits;
   std::vector<PackedCommand> commands;
-  for (std::size_t word_index = 0; word_index < layout.posted_command_bits.size(); ++word_index) {
-    auto& word = layout.posted_command_bits[word_index];
+  for (std::size_t word_index = 0; word_index < posted_bits.size(); ++word_index) {
+    auto& word = posted_bits[word_index];
     for (std::uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
       const std::size_t feeder = word_index * BusLayout::bits_per_word + std::countr_zero(bits);
       if (feeder >= max_feeder_count) {
@@ -39,17 +40,30 @@ std::vector<PackedCommand> collect_commands(BusLayout& layout) {
 
 }  // namespace
 
-void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading) {
-  readings.at(get_reading_index(feeder, time)).write_value(to_nanoseconds(time), reading);
+void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading,
+                              std::size_t lane) {
+  lanes.at(lane)
+      .readings.at(get_reading_index(feeder, time))
+      .write_value(to_nanoseconds(time), reading);
 }
 
 std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) const {
-  return readings.at(get_reading_index(feeder, time)).read_value(to_nanoseconds(time));
+  const std::size_t index = get_reading_index(feeder, time);
+  for (const Lane& lane : lanes) {
+    if (const auto reading = lane.readings.at(index).read_value(to_nanoseconds(time))) {
+      return reading;
+    }
+  }
+  return std::nullopt;
 }
 
 void BusLayout::announce_sample(GridTime time) {
-  announcement_ns = to_nanoseconds(std::chrono::steady_clock::now());
-  newest_sample_ns = to_nanoseconds(time);
+  if (newest_sample_ns < to_nanoseconds(time)) {
+    announcement_ns = to_nanoseconds(std::chrono::steady_clock::now());
+  }
+  if (store_maximum(newest_sample_ns, to_nanoseconds(time)) > to_nanoseconds(time)) {
+    return;
+  }
   for (WakeTree& tree : wake_trees) {
     tree.wake_members(get_wake_bit(time));
   }
@@ -58,18 +72,61 @@ void BusLayout::announce_sample(GridTime time) {
 void BusLayout::post_command(const PackedCommand& command) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   commands.at(command.feeder).write_value(to_nanoseconds(now), command);
-  posted_command_bits[command.feeder / bits_per_word] |= 1ULL << (command.feeder % bits_per_word);
+  for (Lane& lane : lanes) {
+    lane.posted_command_bits[command.feeder / bits_per_word] |= 1ULL
+                                                                << (command.feeder % bits_per_word);
+  }
   command_futex.wake_waiters();
 }
 
-std::vector<PackedCommand> BusLayout::take_commands(Duration timeout) {
+std::vector<PackedCommand> BusLayout::take_commands(Duration timeout, std::size_t lane) {
   const std::uint32_t count = command_futex.get_count();
-  std::vector<PackedCommand> posted = collect_commands(*this);
+  std::vector<PackedCommand> posted = collect_commands(*this, lane);
   if (!posted.empty()) {
     return posted;
   }
   command_futex.wait_for_change(count, timeout);
-  return collect_commands(*this);
+  return collect_commands(*this, lane);
+}
+
+bool BusLayout::publish_broadcast(std::size_t lane, std::uint32_t concentrator_index,
+                                  GridTime stamp, std::string_view payload) {
+  if (concentrator_index >= max_concentrator_count || payload.size() > max_message_size) {
+    return false;
+  }
+  const std::int64_t stamp_ns = to_nanoseconds(stamp);
+  std::atomic<std::int64_t>& newest_ns = newest_broadcast_ns[concentrator_index];
+  if (stamp_ns > newest_ns) {
+    Broadcast broadcast{stamp, static_cast<std::uint32_t>(payload.size())};
+    payload.copy(broadcast.bytes.data(), payload.size());
+    lanes.at(lane).broadcasts[concentrator_index].write_value(stamp_ns, broadcast);
+    if (store_maximum(newest_ns, stamp_ns) < stamp_ns) {
+      wake_trees[to_index(WakeClass::urgent)].wake_directly(get_broadcast_bit(concentrator_index));
+    }
+  }
+  return true;
+}
+
+std::optional<Broadcast> BusLayout::read_broadcast(std::uint32_t concentrator_index,
+                                                   GridTime after) const {
+  std::optional<Broadcast> newest;
+  for (const Lane& lane : lanes) {
+    const SharedSlot<Broadcast>& slot = lane.broadcasts.at(concentrator_index);
+    const std::int64_t stamp_ns = slot.get_stamp();
+    if (stamp_ns > to_nanoseconds(newest ? newest->stamp : after)) {
+      if (const std::optional<Broadcast> broadcast = slot.read_value(stamp_ns)) {
+        newest = broadcast;
+      }
+    }
+  }
+  return newest;
+}
+
+void BusLayout::notify_gateway() {
+  if (!is_gateway_notified.exchange(true)) {
+    gateway_futex.increment_count();
+    gateway_futex.wake_sleepers(1);
+  }
 }
 
 std::shared_ptr<BusLayout> map_bus_layout(const std::filesystem::path& runtime_directory) {

@@ -11,44 +11,93 @@
 #include "common/bus/shared_slot.hpp"
 #include "common/bus/wake_tree.hpp"
 #include "common/core/grid.hpp"
+#include "common/transport/routes.hpp"
 
 namespace zomara {
 
-/// A host's process bus in shared memory. The source (the plant or the bridge) writes the clock and
-/// readings, and each relay its own command slot. Every operation is wait-free.
-struct BusLayout {
-  static constexpr std::uint64_t current_version = 2;
-  static constexpr std::size_t ring_size = 16;
-  static constexpr std::size_t bits_per_word = 64;
+/// A concentrator's newest message for all the relays of its shard.
+struct Broadcast {
+  GridTime stamp;
+  std::uint32_t size;
+  std::array<char, max_message_size> bytes;
 
-  void write_reading(FeederId feeder, GridTime time, const Reading& reading);
-  std::optional<Reading> read_reading(FeederId feeder, GridTime time) const;
-
-  /// Wakes the relays, after the readings of `time` are written.
-  void announce_sample(GridTime time);
-
-  /// Replaces the feeder's previous command if the source has not taken it.
-  void post_command(const PackedCommand& command);
-
-  /// Takes the posted commands. If there are none, it first waits up to `timeout` for one.
-  std::vector<PackedCommand> take_commands(Duration timeout);
-
-  std::atomic<std::uint64_t> version;
-  std::atomic<std::int64_t> clock_offset_ns;  ///< Sample clock less monotonic clock; 0 if unset.
-  std::atomic<std::int64_t> newest_sample_ns;
-  std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
-  std::array<WakeTree, 2> wake_trees;         ///< By `WakeClass`.
-  /// How long recent samples waited for their relays. A lost update is harmless.
-  alignas(cache_line_size) std::atomic<std::int64_t> mean_lag_ns;
-  alignas(cache_line_size) Futex command_futex;
-  std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1> posted_command_bits;
-  std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;
-  std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
+  std::string_view get_payload() const {
+    return std::string_view(bytes.data(), bytes.size()).substr(0, size);
+  }
 };
 
-/// Samples take turns over the bits of the futex mask, so a relay can choose which ones wake it.
+/// A host's process bus in shared memory. Each source (the plant, or a bridge for each lane) writes
+/// the clock and its own lane's readings, and each relay its own command slot. Nothing blocks.
+struct BusLayout {
+  static constexpr std::uint64_t current_version = 3;
+  static constexpr std::size_t ring_size = 16;
+  static constexpr std::size_t bits_per_word = 64;
+  static constexpr std::size_t max_concentrator_count = 32;
+
+  void write_reading(FeederId feeder, GridTime time, const Reading& reading, std::size_t lane = 0);
+
+  /// Returns the reading from any lane that has it.
+  std::optional<Reading> read_reading(FeederId feeder, GridTime time) const;
+
+  /// Wakes the relays, after the readings of `time` are written. An older sample than the newest
+  /// is ignored.
+  void announce_sample(GridTime time);
+
+  /// Replaces the feeder's previous command if a source has not taken it.
+  void post_command(const PackedCommand& command);
+
+  /// Takes the commands that `lane` has not taken. If there are none, it first waits up to
+  /// `timeout` for one.
+  std::vector<PackedCommand> take_commands(Duration timeout, std::size_t lane = 0);
+
+  /// Wakes the urgent relays that wait for it, unless the other lane has. Returns false if
+  /// `concentrator_index` or the size of `payload` is out of range.
+  bool publish_broadcast(std::size_t lane, std::uint32_t concentrator_index, GridTime stamp,
+                         std::string_view payload);
+
+  bool has_broadcast(std::uint32_t concentrator_index, GridTime after) const {
+    return newest_broadcast_ns.at(concentrator_index) > to_nanoseconds(after);
+  }
+
+  /// Returns the concentrator's newest broadcast, if its stamp is later than `after`.
+  std::optional<Broadcast> read_broadcast(std::uint32_t concentrator_index, GridTime after) const;
+
+  /// Wakes one gateway, unless one has been woken and has not yet read the relays' queues.
+  void notify_gateway();
+
+  std::atomic<std::uint64_t> version;
+  std::atomic<std::int64_t> clock_offset_ns;  ///< Sample clock less `get_boot_time`; 0 if unset.
+  std::atomic<std::int64_t> newest_sample_ns;
+  std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
+  std::array<std::atomic<std::int64_t>, max_concentrator_count> newest_broadcast_ns;
+  std::array<WakeTree, 2> wake_trees;  ///< By `WakeClass`.
+  /// How long recent samples waited for their relays. A lost update is harmless.
+  alignas(cache_line_size) std::atomic<std::int64_t> mean_lag_ns;
+  alignas(cache_line_size) Futex gateway_futex;
+  std::atomic<bool> is_gateway_notified;
+  alignas(cache_line_size) Futex command_futex;
+  std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;
+
+  /// Each lane has one process, so its slots have one writer.
+  struct Lane {
+    std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1>
+        posted_command_bits;
+    std::array<SharedSlot<Broadcast>, max_concentrator_count> broadcasts;
+    std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
+  };
+  std::array<Lane, lane_count> lanes;
+};
+
+/// Samples take turns over the low half of the futex mask, and concentrators share the high half,
+/// so a relay can choose what wakes it.
+inline constexpr std::uint32_t sample_wake_mask = 0xffff;
+
 constexpr std::uint32_t get_wake_bit(GridTime sample_time) {
-  return 1U << (sample_time.time_since_epoch() / sample_period % 32);
+  return 1U << (sample_time.time_since_epoch() / sample_period % 16);
+}
+
+constexpr std::uint32_t get_broadcast_bit(std::uint32_t concentrator_index) {
+  return 1U << (16 + concentrator_index % 16);
 }
 
 std::shared_ptr<BusLayout> map_bus_layout(const std::filesystem::path& runtime_directory);

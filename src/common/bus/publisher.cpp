@@ -79,16 +79,20 @@ class BusPublisher::Implementation {
 
   // This is the system's only use of the wall clock, apart from log lines.
   void start_clock(GridTime minimum_time) {
-    const Duration monotonic = clock_.get_now().monotonic.time_since_epoch();
+    const auto get_offset = [](auto time) -> Duration {
+      return time.time_since_epoch() - get_boot_time().time_since_epoch();
+    };
     Duration offset(layout_->clock_offset_ns.load());
-    if (!clock_.is_synchronized()) {
-      offset = std::chrono::system_clock::now().time_since_epoch() - monotonic;
-      if (remote_hosts_) {
-        offset = std::max(offset, remote_hosts_->recover_clock_offset());
-      }
+    if (offset == 0s && remote_hosts_) {
+      offset = remote_hosts_->recover_clock_offset();
     }
-    layout_->clock_offset_ns =
-        std::max(offset, minimum_time.time_since_epoch() - monotonic).count();
+    // An earlier clock is not the one on which `minimum_time` was saved.
+    if (offset == 0s || offset < get_offset(minimum_time - saved_time_lead)) {
+      offset = get_offset(std::chrono::system_clock::now());
+      std::this_thread::sleep_for(std::min(get_offset(minimum_time) - offset, saved_time_lead));
+      offset = std::max(offset, get_offset(minimum_time));
+    }
+    layout_->clock_offset_ns = offset.count();
   }
 
   void receive_local_commands(const std::stop_token& stop) {

@@ -19,12 +19,17 @@ struct ReceivedCommand {
   bool is_sample_decision = false;
 };
 
+/// A source saves a time at most this far ahead of its samples, and passes it as `minimum_time` at
+/// its next start, so that the sample clock never repeats.
+inline constexpr Duration saved_time_lead = 2s;
+
 /// The plant's end of the process bus: shared memory on its own host, and datagrams to and from
 /// each `Role::bus` peer on another host. It is also the source of the sample clock.
 class BusPublisher {
  public:
-  /// Starts the sample clock. It continues from an earlier plant process on this host, or else
-  /// starts from the wall clock; in both cases it starts no earlier than `minimum_time`.
+  /// Starts the sample clock. It continues the clock that this host or a bridge has kept. With
+  /// none, it starts from the wall clock and no earlier than `minimum_time`, for which it waits up
+  /// to `saved_time_lead`, so restarts never move the clock ahead of real time.
   BusPublisher(const NodeConfig& config, const Grid& grid, GridTime minimum_time = {});
   ~BusPublisher();
 

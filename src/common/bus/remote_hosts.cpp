@@ -19,30 +19,32 @@ RemoteHosts::RemoteHosts(const NodeConfig& config, const Grid& grid, const HostC
     : substations_(grid.substations),
       config_updates_(config),
       clock_(clock),
-      bridge_by_feeder_(grid.feeders.size()),
+      bridges_(config),
+      last_command_by_feeder_(grid.feeders.size()),
       clock_channel_(config, Channel::clock, {}),
       frame_channel_(config, Channel::process_bus, GridTime::max()) {
   plan_frames(config);
 }
 
 void RemoteHosts::plan_frames(const NodeConfig& config) {
-  std::fill(bridge_by_feeder_.begin(), bridge_by_feeder_.end(), std::nullopt);
+  bridges_ = BusNodes(config);
+  host_by_feeder_.assign(last_command_by_feeder_.size(), std::nullopt);
   for (const Peer& peer : config.peers) {
     if (peer.id.role == Role::relay && peer.host_index != config.self.host_index &&
-        peer.id.index < bridge_by_feeder_.size()) {
-      bridge_by_feeder_[peer.id.index] = NodeId{Role::bus, peer.host_index};
+        peer.id.index < host_by_feeder_.size()) {
+      host_by_feeder_[peer.id.index] = peer.host_index;
     }
   }
-  frame_by_bridge_.clear();
+  frame_by_host_.clear();
   for (const Substation& substation : substations_) {
-    std::set<NodeId> bridges;
+    std::set<std::uint32_t> hosts;
     for (const FeederId feeder : substation.feeders) {
-      if (const auto& bridge = bridge_by_feeder_[to_index(feeder)]) {
-        bridges.insert(*bridge);
+      if (const auto& host = host_by_feeder_[to_index(feeder)]) {
+        hosts.insert(*host);
       }
     }
-    for (const NodeId bridge : bridges) {
-      std::vector<FramePart>& parts = frame_by_bridge_[bridge];
+    for (const std::uint32_t host : hosts) {
+      std::vector<FramePart>& parts = frame_by_host_[host];
       if (parts.empty() ||
           parts.back().entries.size() + substation.feeders.size() > max_frame_entry_count) {
         parts.emplace_back();
@@ -62,8 +64,7 @@ Duration RemoteHosts::recover_clock_offset() {
     clock_channel_.receive_payloads({}, [&](NodeId, std::string_view payload) {
       const auto request = parse_struct<ClockExchange>(payload);
       if (request && request->grid_ns > 0) {
-        const Duration monotonic = clock_.get_now().monotonic.time_since_epoch();
-        offset = std::max(offset, Duration(request->grid_ns) - monotonic);
+        offset = std::max(offset, Duration(request->grid_ns) - get_boot_time().time_since_epoch());
       }
       return request.has_value();
     });
@@ -79,7 +80,7 @@ void RemoteHosts::send_frames(GridTime time, std::span<const Reading> readings) 
     plan_frames(*config);
   }
   const Now now = clock_.get_now();
-  for (auto& [bridge, parts] : frame_by_bridge_) {
+  for (auto& [host, parts] : frame_by_host_) {
     const auto part_count = static_cast<std::uint32_t>(parts.size());
     for (std::uint32_t part_index = 0; part_index < part_count; ++part_index) {
       FramePart& part = parts[part_index];
@@ -87,11 +88,14 @@ void RemoteHosts::send_frames(GridTime time, std::span<const Reading> readings) 
       for (FrameEntry& entry : part.entries) {
         const std::size_t feeder = to_index(entry.feeder);
         // Of a neighbour on another host, a relay sees only the breaker.
-        entry.reading = bridge_by_feeder_[feeder] == bridge
+        entry.reading = host_by_feeder_[feeder] == host
                             ? readings[feeder]
                             : Reading{.breaker = readings[feeder].breaker};
       }
-      frame_channel_.queue_payload(now, bridge, encode_frame_part(part));
+      const std::string payload = encode_frame_part(part);
+      for (const Peer& bridge : bridges_.get_nodes(host)) {
+        frame_channel_.queue_payload(now, bridge.id, payload);
+      }
     }
   }
   frame_channel_.flush_payloads(now);
@@ -116,11 +120,18 @@ void RemoteHosts::receive_from_bridges(Duration timeout, const CommandHandler& h
     // One relay's invalid command must not discard the others in the batch.
     bool are_all_valid = !commands.empty();
     for (const PackedCommand& command : commands) {
-      are_all_valid &= command.feeder < bridge_by_feeder_.size() &&
-                       bridge_by_feeder_[command.feeder] == sender && handle_command(command);
+      are_all_valid &=
+          is_bridge_of(sender, command.feeder) &&
+          (std::exchange(last_command_by_feeder_[command.feeder], command) == command ||
+           handle_command(command));
     }
     return are_all_valid;
   });
+}
+
+bool RemoteHosts::is_bridge_of(NodeId sender, std::uint32_t feeder) const {
+  return feeder < host_by_feeder_.size() && host_by_feeder_[feeder] &&
+         std::ranges::count(bridges_.get_nodes(*host_by_feeder_[feeder]), sender, &Peer::id) > 0;
 }
 
 void RemoteHosts::add_counters(CounterTotals& totals) const {

@@ -25,7 +25,7 @@ class RemoteHosts {
   RemoteHosts(const NodeConfig& config, const Grid& grid, const HostClock& clock);
 
   /// Listens for a few request periods, and returns the latest sample clock that any host kept, as
-  /// an offset from the monotonic clock; 0 if there is none. Call it before `start_receiving`.
+  /// an offset from `get_boot_time`; 0 if there is none. Call it before `start_receiving`.
   Duration recover_clock_offset();
 
   /// Call once the sample clock is set.
@@ -35,19 +35,22 @@ class RemoteHosts {
   void send_frames(GridTime time, std::span<const Reading> readings);
 
   /// Waits up to `timeout`, answers clock requests, and passes on commands for each bridge's own
-  /// relays. `handle_command` returns false for a malformed one.
+  /// relays, once for both lanes. `handle_command` returns false for a malformed one.
   void receive_from_bridges(Duration timeout, const CommandHandler& handle_command);
 
   void add_counters(CounterTotals& totals) const;
 
  private:
   void plan_frames(const NodeConfig& config);
+  bool is_bridge_of(NodeId sender, std::uint32_t feeder) const;
 
   std::vector<Substation> substations_;
   ConfigSubscription config_updates_;
   const HostClock& clock_;
-  std::vector<std::optional<NodeId>> bridge_by_feeder_;
-  std::map<NodeId, std::vector<FramePart>> frame_by_bridge_;
+  BusNodes bridges_;
+  std::vector<std::optional<std::uint32_t>> host_by_feeder_;  ///< Empty for the plant's host.
+  std::map<std::uint32_t, std::vector<FramePart>> frame_by_host_;
+  std::vector<std::optional<PackedCommand>> last_command_by_feeder_;
   SecureChannel clock_channel_;
   std::mutex frame_channel_mutex_;
   SecureChannel frame_channel_;

@@ -8,6 +8,14 @@
 
 namespace zomara {
 
+/// Raises `target` to `value` if it is lower, and returns its previous value.
+inline std::int64_t store_maximum(std::atomic<std::int64_t>& target, std::int64_t value) {
+  std::int64_t previous = target;
+  while (previous < value && !target.compare_exchange_weak(previous, value)) {
+  }
+  return previous;
+}
+
 /// A sequence lock for one writer in shared memory. Nobody waits: a writer that stops halfway
 /// leaves the slot empty until its next write.
 template <typename Value>

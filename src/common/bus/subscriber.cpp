@@ -56,7 +56,8 @@ std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
   for (std::size_t index = 0; index < breakers_.size(); ++index) {
     const auto reading = find_recent_reading(*layout_, substation_feeders_[index], time);
     if (!reading) {
-      return std::nullopt;
+      sample.unknown_breakers |= std::uint64_t{1} << index;
+      continue;
     }
     breakers_[index] = unpack_breaker(reading->breaker);
     sample.unsaved_counters |= std::uint64_t{(reading->breaker & unsaved_counter_flag) != 0}
@@ -80,7 +81,7 @@ Futex& BusSubscriber::join_wake_class(WakeClass wake_class) {
 
 std::uint32_t BusSubscriber::defer_samples(GridTime due_time) {
   due_time_ = due_time;
-  std::uint32_t mask = Futex::full_mask;
+  std::uint32_t mask = sample_wake_mask;
   for (GridTime time = last_read_time_; time < due_time; time += sample_period) {
     mask &= ~get_wake_bit(time);
   }

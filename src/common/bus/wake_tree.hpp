@@ -34,6 +34,14 @@ class WakeTree {
     }
   }
 
+  /// Wakes every group from the calling thread. It does not disturb a concurrent `wake_members`.
+  void wake_directly(std::uint32_t mask) {
+    for (Group& group : groups_) {
+      group.futex.increment_count();
+      group.futex.wake_sleepers(Futex::all_sleepers, mask);
+    }
+  }
+
   /// Each member calls it first after every wait.
   void propagate_wake(std::size_t member) {
     Group& group = groups_[member % group_count];

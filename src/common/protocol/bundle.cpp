@@ -1,6 +1,6 @@
 #include "common/protocol/bundle.hpp"
 
-#include <array>
+#include <algorithm>
 
 #include "common/protocol/envelope.hpp"
 #include "common/protocol/outbox.hpp"
@@ -9,48 +9,99 @@
 namespace zomara {
 namespace {
 
-/// The first byte: format version 1, with the high bit set.
-constexpr char bundle_marker = '\x81';
+/// The first byte: format version 2, with the high bit set.
+constexpr char bundle_marker = '\x82';
 
-/// The envelope's header, `payload_size` bytes of payload and the envelope's tag follow it.
-struct EntryHeader {
-  std::uint32_t destination_index;
-  Role destination_role;
-  std::uint8_t repeats_payload;  ///< If not 0, the payload is the previous entry's and is omitted.
-  std::uint16_t payload_size;
-};
+/// One mask byte covers this many bytes of a record.
+constexpr std::size_t word_size = 8;
+constexpr std::size_t max_envelope_size = envelope_overhead + max_message_size;
 
-constexpr std::size_t entry_overhead = sizeof(EntryHeader) + envelope_overhead;
+static_assert(sizeof(RecordHeader) == word_size && sizeof(RecordBuffer) % word_size == 0);
+static_assert(sizeof(RecordBuffer) == max_datagram_size);
+static_assert(sizeof bundle_marker + sizeof(RecordHeader) + max_envelope_size <= max_datagram_size);
 
-static_assert(sizeof(EntryHeader) == 8);
-static_assert(sizeof bundle_marker + entry_overhead + max_message_size <= max_datagram_size);
+/// Returns the end of the output, which needs space for 2 bytes for each byte of `record`.
+char* encode_difference(std::string_view record, const RecordBuffer& previous, char* output) {
+  char* run_length = nullptr;
+  for (std::size_t offset = 0; offset < record.size(); offset += word_size) {
+    const std::string_view word = record.substr(offset, word_size);
+    unsigned mask = 0;
+    char* end = output + 1;
+    for (std::size_t index = 0; index < word.size(); ++index) {
+      const auto differs = static_cast<unsigned>(word[index] != previous[offset + index]);
+      *end = word[index];
+      end += differs;
+      mask |= differs << index;
+    }
+    if (mask == 0 && run_length != nullptr) {
+      *run_length = static_cast<char>(*run_length + 1);
+      continue;
+    }
+    *output = static_cast<char>(mask);
+    *end = 0;
+    run_length = mask == 0 ? end++ : nullptr;
+    output = end;
+  }
+  return output;
+}
+
+/// Applies the difference at the start of `input` to `record`. Returns false if it is truncated.
+bool consume_difference(std::string_view& input, RecordBuffer& record) {
+  std::size_t record_size = sizeof(RecordHeader);
+  for (std::size_t offset = 0; offset < record_size; offset += word_size) {
+    if (input.size() < 2) {
+      return false;
+    }
+    unsigned mask = *consume_struct<std::uint8_t>(input);
+    if (mask == 0) {
+      offset += *consume_struct<std::uint8_t>(input) * word_size;
+    }
+    for (; mask != 0; mask &= mask - 1) {
+      if (input.empty()) {
+        return false;
+      }
+      record[offset + std::countr_zero(mask)] = *consume_struct<char>(input);
+    }
+    const auto header = *parse_struct<RecordHeader>({record.data(), sizeof(RecordHeader)});
+    record_size = std::min(sizeof header + header.envelope_size, record.size());
+  }
+  return true;
+}
 
 }  // namespace
 
-bool BundleWriter::add_envelope(NodeId destination, std::string_view envelope) {
-  const std::string_view payload =
-      envelope.substr(envelope_header_size, envelope.size() - envelope_overhead);
-  const bool repeats_payload =
-      !bytes_.empty() && payload == get_bytes().substr(payload_offset_, payload_size_);
-  const std::size_t stored_size = repeats_payload ? 0 : payload.size();
+std::optional<RoutedEnvelope> parse_record(std::string_view bytes) {
+  const auto header = consume_struct<RecordHeader>(bytes);
+  if (!header || header->envelope_size < envelope_overhead ||
+      header->envelope_size > std::min(max_envelope_size, bytes.size())) {
+    return std::nullopt;
+  }
+  return RoutedEnvelope{{header->destination_role, header->destination_index},
+                        bytes.substr(0, header->envelope_size),
+                        header->is_deferrable != 0};
+}
+
+bool BundleWriter::add_envelope(const RoutedEnvelope& envelope) {
+  RecordBuffer buffer;
+  const RecordHeader header = RecordHeader::describe_envelope(envelope);
+  char* header_end = std::ranges::copy(view_bytes(header), buffer.data()).out;
+  const std::string_view record(buffer.data(), std::ranges::copy(envelope.bytes, header_end).out);
   if (bytes_.empty()) {
-    bytes_.push_back(bundle_marker);
+    bytes_.append(1, bundle_marker).append(record);
+    record_count_ = 0;
+    previous_record_ = {};
+  } else {
+    std::array<char, 2 * sizeof buffer> encoded;
+    const std::string_view difference(encoded.data(),
+                                      encode_difference(record, previous_record_, encoded.data()));
+    if (record_count_ == max_record_count ||
+        bytes_.size() + difference.size() > max_datagram_size) {
+      return false;
+    }
+    bytes_.append(difference);
   }
-  if (bytes_.size() + entry_overhead + stored_size > max_datagram_size) {
-    return false;
-  }
-  const EntryHeader header{.destination_index = destination.index,
-                           .destination_role = destination.role,
-                           .repeats_payload = static_cast<std::uint8_t>(repeats_payload),
-                           .payload_size = static_cast<std::uint16_t>(stored_size)};
-  bytes_.append(view_bytes(header));
-  bytes_.append(envelope.substr(0, envelope_header_size));
-  if (!repeats_payload) {
-    payload_offset_ = bytes_.size();
-    payload_size_ = payload.size();
-    bytes_.append(payload);
-  }
-  bytes_.append(envelope.substr(envelope_header_size + payload.size()));
+  ++record_count_;
+  std::ranges::copy(record, previous_record_.data());
   return true;
 }
 
@@ -61,26 +112,22 @@ bool unpack_bundle(std::string_view datagram, const EnvelopeHandler& handle_enve
     return false;
   }
   datagram.remove_prefix(sizeof bundle_marker);
-  // A repeated payload stays in this buffer, and only the header and the tag are replaced.
-  std::array<char, max_datagram_size> envelope;
-  std::size_t payload_size = 0;
-  while (!datagram.empty()) {
-    const auto header = consume_struct<EntryHeader>(datagram);
-    if (!header || header->payload_size > (header->repeats_payload != 0 ? 0 : max_message_size) ||
-        datagram.size() < envelope_overhead + header->payload_size) {
-      return false;
-    }
-    if (header->repeats_payload == 0) {
-      payload_size = header->payload_size;
-    }
-    datagram.remove_prefix(
-        datagram.copy(envelope.data(), envelope_header_size + header->payload_size));
-    datagram.remove_prefix(
-        datagram.copy(&envelope[envelope_header_size + payload_size], envelope_tag_size));
-    handle_envelope({header->destination_role, header->destination_index},
-                    {envelope.data(), envelope_overhead + payload_size});
+  std::optional<RoutedEnvelope> envelope = parse_record(datagram);
+  if (!envelope) {
+    return false;
   }
-  return true;
+  RecordBuffer record{};
+  datagram.remove_prefix(
+      datagram.copy(record.data(), sizeof(RecordHeader) + envelope->bytes.size()));
+  for (std::size_t count = 0; envelope && count < BundleWriter::max_record_count; ++count) {
+    handle_envelope(*envelope);
+    if (datagram.empty()) {
+      return true;
+    }
+    envelope =
+        consume_difference(datagram, record) ? parse_record(view_bytes(record)) : std::nullopt;
+  }
+  return false;
 }
 
 }  // namespace zomara

@@ -155,8 +155,8 @@ OpenedEnvelope Authenticator::open_envelope(GridTime now, std::string_view datag
         has_valid_tag(session->alternate_keys))) {
     return {EnvelopeStatus::forged};
   }
+  const GridTime stamp = to_grid_time(header.stamp_ns);
   if (channel_ != Channel::clock) {
-    const GridTime stamp = to_grid_time(header.stamp_ns);
     if (stamp < std::max(start_time_, now - max_stamp_error) || stamp > now + max_stamp_error) {
       return {EnvelopeStatus::stale};
     }
@@ -164,7 +164,7 @@ OpenedEnvelope Authenticator::open_envelope(GridTime now, std::string_view datag
       return {EnvelopeStatus::replayed};
     }
   }
-  return {EnvelopeStatus::accepted, sender, payload};
+  return {EnvelopeStatus::accepted, sender, payload, stamp};
 }
 
 Authenticator::Session* Authenticator::find_session(NodeId peer) {

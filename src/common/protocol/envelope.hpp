@@ -50,6 +50,7 @@ struct OpenedEnvelope {
   EnvelopeStatus status = EnvelopeStatus::truncated;
   NodeId sender;             ///< Set only if accepted.
   std::string_view payload;  ///< Set only if accepted. It points into the datagram.
+  GridTime stamp;            ///< Set only if accepted.
 };
 
 /// The role in the header of `datagram`, not authenticated. It serves only fault injection.

@@ -31,4 +31,14 @@ std::vector<SubstationId> list_served_substations(const Grid& grid, NodeId conce
   return served;
 }
 
+std::vector<std::uint8_t> list_pair_indexes(const Grid& grid, NodeId concentrator,
+                                            std::uint32_t concentrator_count) {
+  std::vector<std::uint8_t> indexes;
+  for (const Feeder& feeder : grid.feeders) {
+    const ConcentratorPair pair = get_concentrators(grid[feeder.substation], concentrator_count);
+    indexes.push_back(pair[1] == concentrator ? 1 : 0);
+  }
+  return indexes;
+}
+
 }  // namespace zomara

@@ -22,6 +22,11 @@ ConcentratorPair get_concentrators(const Substation& substation, std::uint32_t c
 std::vector<SubstationId> list_served_substations(const Grid& grid, NodeId concentrator,
                                                   std::uint32_t concentrator_count);
 
+/// By feeder: the index of `concentrator` in the feeder's pair, or 0 if it is not in it. It selects
+/// a gateway, so the two concentrators of a relay reach it through different processes.
+std::vector<std::uint8_t> list_pair_indexes(const Grid& grid, NodeId concentrator,
+                                            std::uint32_t concentrator_count);
+
 /// A relay alternates between its concentrators, and adjacent breakers are in antiphase. Each
 /// concentrator therefore receives every relay at 25 Hz and every substation at 50 Hz.
 constexpr NodeId get_report_destination(const ConcentratorPair& concentrators,

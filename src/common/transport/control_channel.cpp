@@ -4,12 +4,63 @@
 #include <utility>
 
 namespace zomara {
+namespace {
+
+enum class Delivery : std::uint8_t {
+  immediate,
+  deferrable,  ///< It may wait up to one sample period, and wakes no process on a relay's host.
+  /// The same message for every relay of the sender's shard, which replaces the previous one. It
+  /// travels once to each bus node.
+  broadcast,
+};
+
+Delivery get_delivery(const wire::Message& message) {
+  switch (message.body_case()) {
+    case wire::Message::kIncidentStatus:
+      return Delivery::broadcast;
+    case wire::Message::kTableSlice:
+      return Delivery::deferrable;
+    case wire::Message::kRelayStatus:
+      return message.relay_status().is_reopening() ? Delivery::immediate : Delivery::deferrable;
+    default:
+      return Delivery::immediate;
+  }
+}
+
+}  // namespace
+
+ControlChannel::ControlChannel(const NodeConfig& config, GridTime start_time,
+                               const SocketOptions& options,
+                               std::span<const std::uint8_t> lane_by_feeder)
+    : SecureChannel(config, Channel::control, start_time, options, lane_by_feeder),
+      host_updates_(config) {
+  set_hosts(config);
+}
+
+void ControlChannel::set_hosts(const NodeConfig& config) {
+  if (config.self.id.role != Role::concentrator) {
+    return;
+  }
+  hosts_.clear();
+  host_by_relay_ = {};
+  for (const Peer& peer : config.peers) {
+    hosts_.resize(std::max<std::size_t>(hosts_.size(), peer.host_index + 1));
+    if (peer.id.role == Role::bus) {
+      hosts_[peer.host_index].bus_nodes.push_back(peer.id);
+    } else if (peer.id.role == Role::relay) {
+      host_by_relay_.add_value(peer.id) = peer.host_index;
+    }
+  }
+}
 
 void ControlChannel::send_messages(Now now, Outbox& outbox) {
+  if (const auto config = host_updates_.take_update()) {
+    set_hosts(*config);
+  }
   const wire::Message* previous_message = nullptr;
   std::optional<Role> previous_role;
   for (const OutgoingMessage& outgoing : outbox) {
-    // Incomplete bundles of notices must not wait for the messages to servers that follow them.
+    // Incomplete bundles for relays must not wait for the messages to servers that follow them.
     const Role role = outgoing.destination.role;
     if (std::exchange(previous_role, role) == Role::relay && role != Role::relay) {
       flush_payloads(now);
@@ -17,21 +68,53 @@ void ControlChannel::send_messages(Now now, Outbox& outbox) {
     if (outgoing.message.get() != previous_message) {
       outgoing.message->SerializeToString(&serialized_message_);
       previous_message = outgoing.message.get();
+      ++message_number_;
     }
-    queue_payload(now, outgoing.destination, serialized_message_);
+    const Delivery delivery = get_delivery(*outgoing.message);
+    if (delivery == Delivery::broadcast) {
+      queue_broadcast(now, outgoing.destination);
+    } else {
+      queue_payload(now, outgoing.destination, serialized_message_,
+                    delivery == Delivery::deferrable);
+    }
   }
   flush_payloads(now);
   outbox.clear();
 }
 
+void ControlChannel::queue_broadcast(Now now, NodeId destination) {
+  const std::uint32_t* host_index = host_by_relay_.find_value(destination);
+  if (host_index == nullptr || hosts_[*host_index].bus_nodes.empty()) {
+    return queue_payload(now, destination, serialized_message_);
+  }
+  BroadcastHost& host = hosts_[*host_index];
+  if (std::exchange(host.last_message_number, message_number_) != message_number_) {
+    for (const NodeId bus_node : host.bus_nodes) {
+      queue_payload(now, bus_node, serialized_message_);
+    }
+  }
+}
+
 bool ControlChannel::receive_messages(Now now, const Handler& handle_message) {
   return receive_payloads(now, [&](NodeId sender, std::string_view payload) {
-    if (!received_message_.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-      return false;
-    }
-    handle_message(sender, received_message_);
-    return true;
+    return deliver_payload(handle_message, sender, payload);
   });
+}
+
+void ControlChannel::deliver_envelope(Now now, std::string_view envelope,
+                                      const Handler& handle_message) {
+  deliver_datagram(now, envelope, [&](NodeId sender, std::string_view payload) {
+    return deliver_payload(handle_message, sender, payload);
+  });
+}
+
+bool ControlChannel::deliver_payload(const Handler& handle_message, NodeId sender,
+                                     std::string_view payload) {
+  if (!received_message_.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return false;
+  }
+  handle_message(sender, received_message_);
+  return true;
 }
 
 }  // namespace zomara

@@ -14,8 +14,9 @@ class ControlChannel : private SecureChannel {
   using Handler = std::function<void(NodeId sender, const wire::Message& message)>;
 
   /// `start_time` is the sample clock now. Throws `InputError` if the port cannot be bound.
-  ControlChannel(const NodeConfig& config, GridTime start_time, const SocketOptions& options = {})
-      : SecureChannel(config, Channel::control, start_time, options) {}
+  /// `list_node_routes` describes `lane_by_feeder`.
+  ControlChannel(const NodeConfig& config, GridTime start_time, const SocketOptions& options = {},
+                 std::span<const std::uint8_t> lane_by_feeder = {});
 
   /// Sends and clears `outbox`. Consecutive entries that share a message serialize it once.
   void send_messages(Now now, Outbox& outbox);
@@ -23,11 +24,32 @@ class ControlChannel : private SecureChannel {
   /// Receives one batch. Returns true if more may be waiting.
   bool receive_messages(Now now, const Handler& handle_message);
 
+  /// Authenticates and parses an envelope that arrived by another path than the socket.
+  void deliver_envelope(Now now, std::string_view envelope, const Handler& handle_message);
+
+  /// Parses an authenticated payload. Returns false if it is malformed.
+  bool deliver_payload(const Handler& handle_message, NodeId sender, std::string_view payload);
+
   using SecureChannel::get_counters;
   using SecureChannel::get_descriptor;
   using SecureChannel::get_next_release_time;
+  using SecureChannel::get_received_stamp;
+  using SecureChannel::receive_payloads;
+  using SecureChannel::set_bypass;
 
  private:
+  struct BroadcastHost {
+    std::vector<NodeId> bus_nodes;
+    std::uint64_t last_message_number = 0;
+  };
+
+  void set_hosts(const NodeConfig& config);
+  void queue_broadcast(Now now, NodeId destination);
+
+  ConfigSubscription host_updates_;
+  std::vector<BroadcastHost> hosts_;  ///< By host index. Only a concentrator has any.
+  NodeMap<std::uint32_t> host_by_relay_;
+  std::uint64_t message_number_ = 0;  ///< Of `serialized_message_`.
   std::string serialized_message_;
   wire::Message received_message_;
 };

@@ -34,20 +34,20 @@ void RoutedSocket::add_route(const NodeRoute& route) {
   }
 }
 
-void RoutedSocket::queue_envelope(NodeId destination, std::string_view envelope) {
-  const NextHop* hop = next_hops_.find_value(destination);
+void RoutedSocket::queue_envelope(const RoutedEnvelope& envelope) {
+  const NextHop* hop = next_hops_.find_value(envelope.destination);
   if (hop == nullptr) {
     counters_.send_failed.add_events();
     return;
   }
   if (!hop->bundle_index) {
-    socket_.queue_datagram(hop->address, envelope);
+    socket_.queue_datagram(hop->address, envelope.bytes);
     return;
   }
   PendingBundle& bundle = bundles_[*hop->bundle_index];
-  if (!bundle.writer.add_envelope(destination, envelope)) {
+  if (!bundle.writer.add_envelope(envelope)) {
     queue_bundle(bundle);
-    bundle.writer.add_envelope(destination, envelope);
+    bundle.writer.add_envelope(envelope);
   }
 }
 
@@ -68,7 +68,7 @@ void RoutedSocket::flush_envelopes() {
 bool RoutedSocket::receive_envelopes(const EnvelopeHandler& handle_envelope) {
   return socket_.receive_datagrams([&](std::string_view datagram) {
     if (!is_bundle(datagram)) {
-      handle_envelope(self_, datagram);
+      handle_envelope({self_, datagram});
     } else if (!unpack_bundle(datagram, handle_envelope)) {
       counters_.malformed.add_events();
     }

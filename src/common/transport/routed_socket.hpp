@@ -24,7 +24,7 @@ class RoutedSocket {
 
   /// The envelope leaves no later than the next `flush_envelopes`. One whose `destination` has no
   /// route counts as a failed send.
-  void queue_envelope(NodeId destination, std::string_view envelope);
+  void queue_envelope(const RoutedEnvelope& envelope);
   void flush_envelopes();
 
   /// Receives one batch of datagrams. The destination of one that is not a bundle is `self`.

@@ -1,17 +1,27 @@
 #include "common/transport/routes.hpp"
 
+#include <algorithm>
 #include <array>
-#include <map>
 
 namespace zomara {
-namespace {
 
-bool is_remote_relay_link(const Peer& relay, const Peer& concentrator) {
-  return relay.id.role == Role::relay && concentrator.id.role == Role::concentrator &&
-         relay.host_index != concentrator.host_index;
+BusNodes::BusNodes(const NodeConfig& config) {
+  for (const Peer& peer : config.peers) {
+    if (peer.id.role == Role::bus && get_nodes(peer.host_index).size() < lane_count) {
+      nodes_by_host_[peer.host_index].push_back(peer);
+    }
+  }
 }
 
-}  // namespace
+std::span<const Peer> BusNodes::get_nodes(std::uint32_t host_index) const {
+  const auto entry = nodes_by_host_.find(host_index);
+  return entry == nodes_by_host_.end() ? std::span<const Peer>() : entry->second;
+}
+
+std::size_t BusNodes::get_lane(const Peer& bus_node) const {
+  const std::span<const Peer> nodes = get_nodes(bus_node.host_index);
+  return std::ranges::find(nodes, bus_node.id, &Peer::id) - nodes.begin();
+}
 
 Endpoint get_channel_endpoint(const Peer& peer, Channel channel) {
   if (channel == Channel::report && peer.id.role != Role::concentrator) {
@@ -22,41 +32,20 @@ Endpoint get_channel_endpoint(const Peer& peer, Channel channel) {
   return peer.get_endpoint(port_offsets[to_index(channel)]);
 }
 
-Endpoint get_gateway_endpoint(const Peer& bus_node, Channel channel) {
-  return bus_node.get_endpoint(channel == Channel::control ? control_gateway_port_offset
-                                                           : report_gateway_port_offset);
-}
-
-std::vector<NodeRoute> list_node_routes(const NodeConfig& config, Channel channel) {
-  std::map<std::uint32_t, Endpoint> gateway_by_host;
-  for (const Peer& peer : config.peers) {
-    if (is_on_process_bus(peer.id.role)) {
-      gateway_by_host[peer.host_index] = get_gateway_endpoint(peer, channel);
-    }
-  }
-  const Peer& self = config.self;
+std::vector<NodeRoute> list_node_routes(const NodeConfig& config, Channel channel,
+                                        std::span<const std::uint8_t> lane_by_feeder) {
+  const BusNodes bus_nodes(config);
   std::vector<NodeRoute> routes;
   for (const Peer& peer : config.peers) {
-    const auto gateway =
-        gateway_by_host.find((self.id.role == Role::relay ? self : peer).host_index);
-    if (gateway != gateway_by_host.end() &&
-        (is_remote_relay_link(self, peer) || is_remote_relay_link(peer, self))) {
-      routes.push_back({peer.id, gateway->second, true});
-    } else if (uses_channel(peer.id.role, channel)) {
+    const std::span<const Peer> gateways = bus_nodes.get_nodes(peer.host_index);
+    if (config.self.id.role == Role::concentrator && peer.id.role == Role::relay &&
+        !gateways.empty()) {
+      const std::size_t lane =
+          peer.id.index < lane_by_feeder.size() ? lane_by_feeder[peer.id.index] : 0;
+      routes.push_back(
+          {peer.id, gateways[lane % gateways.size()].get_endpoint(gateway_port_offset), true});
+    } else if (uses_channel(config.self.id.role, peer.id.role, channel)) {
       routes.push_back({peer.id, get_channel_endpoint(peer, channel)});
-    }
-  }
-  return routes;
-}
-
-std::vector<NodeRoute> list_gateway_routes(const NodeConfig& config, Channel channel) {
-  std::vector<NodeRoute> routes;
-  for (const Peer& peer : config.peers) {
-    const bool is_concentrator = peer.id.role == Role::concentrator;
-    const bool is_local_relay =
-        peer.id.role == Role::relay && peer.host_index == config.self.host_index;
-    if (is_concentrator || (is_local_relay && channel == Channel::control)) {
-      routes.push_back({peer.id, get_channel_endpoint(peer, channel), is_concentrator});
     }
   }
   return routes;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <span>
 #include <vector>
 
 #include "common/config/node_config.hpp"
@@ -9,9 +11,26 @@ namespace zomara {
 
 /// UDP, on the plant and on bus nodes. Bus nodes also use `bus_port_offset`.
 inline constexpr std::uint16_t clock_port_offset = 5;
-/// UDP, on the same nodes: the host's gateways.
-inline constexpr std::uint16_t control_gateway_port_offset = 6;
-inline constexpr std::uint16_t report_gateway_port_offset = 7;
+/// UDP, on bus nodes: the concentrators' bundles for the host's relays.
+inline constexpr std::uint16_t gateway_port_offset = 6;
+
+/// A host with relays runs one bus node for each lane. The lanes are redundant paths for samples,
+/// commands and wide-area traffic. Both are always active, so a failure needs no detection.
+inline constexpr std::size_t lane_count = 2;
+
+/// The bus nodes among a node's peers.
+class BusNodes {
+ public:
+  explicit BusNodes(const NodeConfig& config);
+
+  /// The result is by lane.
+  std::span<const Peer> get_nodes(std::uint32_t host_index) const;
+
+  std::size_t get_lane(const Peer& bus_node) const;
+
+ private:
+  std::map<std::uint32_t, std::vector<Peer>> nodes_by_host_;
+};
 
 /// Where a node sends the envelopes for `destination`.
 struct NodeRoute {
@@ -24,27 +43,20 @@ constexpr bool is_wide_area(Channel channel) {
   return channel == Channel::control || channel == Channel::report;
 }
 
-/// Each host has exactly one such node, which also runs the host's gateways.
 constexpr bool is_on_process_bus(Role role) { return role == Role::plant || role == Role::bus; }
 
-/// Whether nodes of `role` send or receive on `channel`.
-constexpr bool uses_channel(Role role, Channel channel) {
-  return is_wide_area(channel) || is_on_process_bus(role);
+/// Whether a node of the role `self` exchanges envelopes with one of the role `peer` on `channel`.
+constexpr bool uses_channel(Role self, Role peer, Channel channel) {
+  return self == Role::relay ? !is_on_process_bus(peer)
+                             : is_wide_area(channel) || is_on_process_bus(peer);
 }
 
 /// Where `peer` receives `channel`. The port is 0 if its role only sends on that channel.
 Endpoint get_channel_endpoint(const Peer& peer, Channel channel);
 
-/// Where the gateway in `bus_node` receives the wide-area `channel`.
-Endpoint get_gateway_endpoint(const Peer& bus_node, Channel channel);
-
-/// A node's routes to its peers. Between a relay and a concentrator on another host, both
-/// directions pass the gateway of the relay's host, if `config` lists its node. All others
-/// are direct.
-std::vector<NodeRoute> list_node_routes(const NodeConfig& config, Channel channel);
-
-/// The routes of the gateway in the bus node `config.self`: to its host's relays, and bundled to
-/// the concentrators. It has no others, so it cannot be made to send anywhere else.
-std::vector<NodeRoute> list_gateway_routes(const NodeConfig& config, Channel channel);
+/// A node's routes to its peers. A concentrator reaches a relay through a gateway of the relay's
+/// host, if it has one: that of the relay's lane in `lane_by_feeder`. All other routes are direct.
+std::vector<NodeRoute> list_node_routes(const NodeConfig& config, Channel channel,
+                                        std::span<const std::uint8_t> lane_by_feeder);
 
 }  // namespace zomara

@@ -8,23 +8,25 @@
 namespace zomara {
 
 SecureChannel::SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
-                             const SocketOptions& options)
+                             const SocketOptions& options,
+                             std::span<const std::uint8_t> lane_by_feeder)
     : self_(config.self.id),
       channel_(channel),
       config_updates_(config),
+      lane_by_feeder_(lane_by_feeder.begin(), lane_by_feeder.end()),
       authenticator_(self_, config.keys, channel, start_time),
       conditions_(config),
       inbound_link_(to_index(generate_boot_id()), counters_.overflowed),
       outbound_link_(to_index(generate_boot_id()), counters_.overflowed),
-      socket_(self_, get_channel_endpoint(config.self, channel), list_node_routes(config, channel),
-              options, counters_) {
+      socket_(self_, get_channel_endpoint(config.self, channel),
+              list_node_routes(config, channel, lane_by_feeder), options, counters_) {
   set_keys(config);
 }
 
 void SecureChannel::set_keys(const NodeConfig& config) {
   std::vector<PeerKeys> peers;
   for (const Peer& peer : config.peers) {
-    if (uses_channel(peer.id.role, channel_)) {
+    if (uses_channel(self_.role, peer.id.role, channel_)) {
       peers.push_back({peer.id, peer.public_key, peer.alternate_public_key});
     }
   }
@@ -34,11 +36,12 @@ void SecureChannel::set_keys(const NodeConfig& config) {
 void SecureChannel::apply_config_update() {
   if (const auto config = config_updates_.take_update()) {
     set_keys(*config);
-    socket_.set_routes(list_node_routes(*config, channel_));
+    socket_.set_routes(list_node_routes(*config, channel_, lane_by_feeder_));
   }
 }
 
-void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view payload) {
+void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view payload,
+                                  bool is_deferrable) {
   apply_config_update();
   std::array<char, max_datagram_size> buffer;
   const std::size_t size = payload.size() + envelope_overhead;
@@ -50,18 +53,22 @@ void SecureChannel::queue_payload(Now now, NodeId destination, std::string_view 
   if (get_isolation().is_outbound_blocked) {
     return;
   }
-  const std::string_view datagram(buffer.data(), size);
+  const RoutedEnvelope envelope{destination, {buffer.data(), size}, is_deferrable};
   const Impairment impairment = get_relay_impairment();
   if (impairment != Impairment{} && destination.role == Role::relay) {
-    outbound_link_.add_datagram(now.monotonic, impairment, destination, datagram);
-  } else {
-    socket_.queue_envelope(destination, datagram);
+    outbound_link_.add_datagram(now.monotonic, impairment, destination, envelope.bytes);
+  } else if (impairment.delay > 0s && destination.role == Role::bus) {
+    // Each relay applies the rest of the impairment to its own copy of a broadcast.
+    outbound_link_.add_datagram(now.monotonic, {.delay = impairment.delay}, destination,
+                                envelope.bytes);
+  } else if (!bypass_ || !bypass_(envelope)) {
+    socket_.queue_envelope(envelope);
   }
 }
 
 void SecureChannel::flush_payloads(Now now) {
   outbound_link_.release_datagrams(now.monotonic, [&](NodeId destination, std::string_view bytes) {
-    socket_.queue_envelope(destination, bytes);
+    socket_.queue_envelope({destination, bytes});
   });
   socket_.flush_envelopes();
 }
@@ -70,7 +77,8 @@ bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
   apply_config_update();
   const Impairment impairment = get_relay_impairment();
   const bool is_impaired = impairment != Impairment{};
-  const auto handle_datagram = [&](NodeId /*destination*/, std::string_view datagram) {
+  const auto handle_datagram = [&](const RoutedEnvelope& envelope) {
+    const std::string_view datagram = envelope.bytes;
     if (is_impaired && get_claimed_role(datagram) == Role::relay) {
       inbound_link_.add_datagram(now.monotonic, impairment, self_, datagram);
     } else {
@@ -98,10 +106,12 @@ Impairment SecureChannel::get_relay_impairment() const {
 
 void SecureChannel::deliver_datagram(Now now, std::string_view datagram,
                                      const Handler& handle_payload) {
+  apply_config_update();
   if (get_isolation().is_inbound_blocked) {
     return;
   }
   const OpenedEnvelope envelope = authenticator_.open_envelope(now.grid, datagram);
+  received_stamp_ = envelope.stamp;
   if (envelope.status == EnvelopeStatus::accepted &&
       !handle_payload(envelope.sender, envelope.payload)) {
     counters_.malformed.add_events();

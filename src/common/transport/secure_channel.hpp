@@ -20,19 +20,33 @@ class SecureChannel {
   using Handler = std::function<bool(NodeId sender, std::string_view payload)>;
 
   /// `start_time` is the sample clock now. Throws `InputError` if the port cannot be bound.
+  /// `list_node_routes` describes `lane_by_feeder`.
   SecureChannel(const NodeConfig& config, Channel channel, GridTime start_time,
-                const SocketOptions& options = {});
+                const SocketOptions& options = {},
+                std::span<const std::uint8_t> lane_by_feeder = {});
+
+  /// Offers each outgoing envelope to `bypass` first. The socket sends it if that returns false.
+  void set_bypass(std::function<bool(const RoutedEnvelope&)> bypass) {
+    bypass_ = std::move(bypass);
+  }
 
   /// For a node that opens the channel with `GridTime::max()` because it has no clock yet.
   void set_start_time(GridTime start_time) { authenticator_.set_start_time(start_time); }
 
   /// `payload` has at most `max_message_size` bytes. It leaves no later than the next
   /// `flush_payloads`.
-  void queue_payload(Now now, NodeId destination, std::string_view payload);
+  void queue_payload(Now now, NodeId destination, std::string_view payload,
+                     bool is_deferrable = false);
   void flush_payloads(Now now);
 
   /// Receives one batch. Returns true if more may be waiting.
   bool receive_payloads(Now now, const Handler& handle_payload);
+
+  /// Authenticates one envelope, which may have arrived by another path than the socket.
+  void deliver_datagram(Now now, std::string_view datagram, const Handler& handle_payload);
+
+  /// Inside a `Handler`: the sender's sample clock when it sealed the payload.
+  GridTime get_received_stamp() const { return received_stamp_; }
 
   /// Readable when a datagram is waiting.
   int get_descriptor() const { return socket_.get_descriptor(); }
@@ -48,11 +62,13 @@ class SecureChannel {
   void apply_config_update();
   Isolation get_isolation() const;
   Impairment get_relay_impairment() const;
-  void deliver_datagram(Now now, std::string_view datagram, const Handler& handle_payload);
 
   NodeId self_;
   Channel channel_;
   ConfigSubscription config_updates_;
+  std::vector<std::uint8_t> lane_by_feeder_;
+  std::function<bool(const RoutedEnvelope&)> bypass_;
+  GridTime received_stamp_;
   ChannelCounters counters_;
   Authenticator authenticator_;
   LinkConditions conditions_;

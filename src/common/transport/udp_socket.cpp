@@ -130,6 +130,9 @@ bool UdpSocket::can_extend_burst(const sockaddr_in& destination, std::size_t dat
 }
 
 void UdpSocket::flush_datagrams() {
+  if (bursts_.empty()) {
+    return;
+  }
   if (bursts_.size() == 1 && bursts_.front().datagram_count == 1) {
     send_without_offload(bursts_.front());  // For one datagram, sendto is the shorter path.
   } else {

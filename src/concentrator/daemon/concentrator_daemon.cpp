@@ -31,7 +31,8 @@ class ConcentratorDaemon {
       : config_(config),
         clock_(clock),
         concentrator_(grid, config.options, config.server_counts, config.self.id.index),
-        control_(config, clock.get_now().grid),
+        control_(config, clock.get_now().grid, {},
+                 list_pair_indexes(grid, config.self.id, config.server_counts.concentrator_count)),
         reports_(config, grid.feeders.size(), clock.get_now().grid),
         phasors_(
             {grid,

@@ -11,6 +11,7 @@
 #include "common/input/fleet.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
+#include "common/transport/routes.hpp"
 
 namespace zomara {
 namespace {
@@ -70,6 +71,7 @@ class DeploymentReader {
     root_.reject_unknown_keys();
     check_server_counts();
     assign_relays();
+    add_bus_nodes();
     check_ports();
     return std::move(deployment_);
   }
@@ -157,9 +159,6 @@ class DeploymentReader {
         sharing_hosts_.push_back(host_index);
       }
     }
-    if (std::ranges::count(nodes, Role::plant, &NodeId::role) == 0) {
-      nodes.push_back({Role::bus, host_index});
-    }
     for (const std::string& name : substations) {
       const auto bus = find_by_name<std::size_t>(deployment_.grid->buses, name);
       if (!bus || bus_hosts_[*bus]) {
@@ -206,6 +205,21 @@ class DeploymentReader {
       }
       for (const FeederId feeder : substation.feeders) {
         deployment_.hosts[*host_index].nodes.push_back(to_node(feeder));
+      }
+    }
+  }
+
+  /// A host without relays needs only the sample clock, from the plant or one bus node.
+  void add_bus_nodes() {
+    for (std::uint32_t index = 0; index < deployment_.hosts.size(); ++index) {
+      HostPlan& host = deployment_.hosts[index];
+      const auto has_role = [&](Role role) {
+        return std::ranges::count(host.nodes, role, &NodeId::role) > 0;
+      };
+      const std::size_t clock_node_count = has_role(Role::plant) ? 0 : 1;
+      const std::size_t node_count = has_role(Role::relay) ? lane_count : clock_node_count;
+      for (std::uint32_t lane = 0; lane < node_count; ++lane) {
+        host.nodes.push_back({Role::bus, lane * std::uint32_t{max_host_count} + index});
       }
     }
   }

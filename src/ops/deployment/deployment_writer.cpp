@@ -144,8 +144,11 @@ class DeploymentWriter {
   void configure_relay(NodeConfig& config) const {
     const Feeder& feeder = deployment_.grid->feeders[config.self.id.index];
     config.peers = relay_peers_;
-    const NodeId bus_node{Role::bus, config.self.host_index};
-    config.peers.push_back(get_peer(keys_.contains(bus_node) ? bus_node : NodeId{Role::plant, 0}));
+    for (const NodeId node : deployment_.hosts[config.self.host_index].nodes) {
+      if (node.role == Role::bus) {
+        config.peers.push_back(get_peer(node));
+      }
+    }
     config.substation_feeders = (*deployment_.grid)[feeder.substation].feeders;
     config.is_sheddable = feeder.is_sheddable;
     if (const auto& stage = stages_[config.self.id.index]) {

@@ -5,6 +5,7 @@
 #include "common/core/error.hpp"
 #include "common/core/file_descriptor.hpp"
 #include "common/protocol/keys.hpp"
+#include "common/transport/routes.hpp"
 
 namespace zomara {
 namespace {
@@ -45,6 +46,7 @@ HostPlan plan_local_host(const std::string& address, const Grid& grid, const Ser
   add_nodes(Role::store, counts.store_count);
   add_nodes(Role::plant, 1);
   add_nodes(Role::relay, grid.feeders.size());
+  add_nodes(Role::bus, lane_count);
   host.first_port = find_free_ports(address, host.count_ports());
   return host;
 }

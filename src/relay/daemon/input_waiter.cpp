@@ -54,8 +54,8 @@ InputWaiter::~InputWaiter() {
   waited_futex = nullptr;
 }
 
-void InputWaiter::wait_for_input(std::uint32_t sample_mask) {
-  sample_futex_.wait_for_change(observed_count_, wait_timeout, sample_mask);
+void InputWaiter::wait_for_input(std::uint32_t mask, std::optional<Duration> timeout) {
+  sample_futex_.wait_for_change(observed_count_, timeout ? timeout : wait_timeout, mask);
   observed_count_ = sample_futex_.get_count();
 }
 

@@ -19,7 +19,8 @@ class InputWaiter {
   ~InputWaiter();
 
   /// Returns at once if anything happened since the previous call returned.
-  void wait_for_input(std::uint32_t sample_mask = Futex::full_mask);
+  void wait_for_input(std::uint32_t mask = Futex::full_mask,
+                      std::optional<Duration> timeout = std::nullopt);
 
   /// True if a datagram may have arrived since the previous call.
   static bool consume_socket_signal();

@@ -6,19 +6,14 @@
 
 namespace zomara {
 
-/// Keeps a host with few cores out of saturation. Waking and sending cost more than a sample's
-/// arithmetic, so relays work in batches while the host lags. Only if that is not enough do they
-/// report less often. See journal/two-core-cluster.md.
+/// Keeps a host with few cores out of saturation. Waking costs more than a sample's arithmetic, so
+/// relays that no shed can reach read their samples in batches while the host lags. See
+/// journal/two-core-cluster.md.
 class OverloadControl {
  public:
   static constexpr Duration batching_lag = 4ms;
   static constexpr Duration batching_duration = 1s;
   static constexpr std::int64_t batch_size = 4;
-
-  static constexpr Duration throttling_lag = 30ms;
-  static constexpr Duration throttling_duration = 300ms;
-  /// Odd, so that the remaining reports still alternate between concentrators.
-  static constexpr std::int64_t samples_per_throttled_report = 5;
 
   /// Relays with consecutive values of `phase` take their turns at different samples.
   explicit OverloadControl(std::uint32_t phase) : phase_(phase) {}
@@ -28,14 +23,6 @@ class OverloadControl {
     if (host_lag > batching_lag) {
       batching_until_ = now + batching_duration;
     }
-    if (host_lag > throttling_lag) {
-      throttling_until_ = now + throttling_duration;
-    }
-  }
-
-  bool should_report(GridTime sample_time) const {
-    return sample_time >= throttling_until_ ||
-           get_turn_index(sample_time) % samples_per_throttled_report == 0;
   }
 
   /// The last sample of the batch that holds `sample_time`: that sample itself, if not batching.
@@ -54,7 +41,6 @@ class OverloadControl {
 
   std::uint32_t phase_;
   GridTime batching_until_;
-  GridTime throttling_until_;
 };
 
 }  // namespace zomara

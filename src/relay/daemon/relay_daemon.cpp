@@ -4,18 +4,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/bus/node_clock.hpp"
+#include "common/bus/relay_network.hpp"
 #include "common/bus/subscriber.hpp"
-#include "common/protocol/routing.hpp"
 #include "common/runtime/config_reloader.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
 #include "common/runtime/periodic_timer.hpp"
-#include "common/transport/control_channel.hpp"
 #include "common/transport/scheduling.hpp"
 #include "relay/daemon/disk_thread.hpp"
 #include "relay/daemon/input_waiter.hpp"
 #include "relay/daemon/overload_control.hpp"
-#include "relay/daemon/report_sender.hpp"
 #include "relay/estimation/response_model.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
@@ -24,7 +23,6 @@ namespace zomara {
 namespace {
 
 constexpr Duration disk_load_timeout = 1s;
-constexpr SocketOptions socket_options{.receive_batch_size = 8};
 /// A flood of datagrams delays a sample by at most this many batches.
 constexpr int max_batches_per_iteration = 8;
 /// A relay that has tripped stays urgent this long, because its signals let others top up the cut.
@@ -73,8 +71,7 @@ class RelayDaemon {
       : config_(config),
         clock_(clock),
         bus_(config),
-        control_(config, clock.get_now().grid, socket_options),
-        reports_(config, clock.get_now().grid, control_),
+        network_(config, clock.get_now().grid),
         disk_(config.data_directory, InputWaiter::interrupt_wait),
         relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
                disk_.load_contents(disk_load_timeout)) {}
@@ -97,7 +94,7 @@ class RelayDaemon {
  private:
   void run_until_class_changes() {
     const WakeClass wake_class = wake_class_;
-    InputWaiter waiter(bus_.join_wake_class(wake_class), control_.get_descriptor());
+    InputWaiter waiter(bus_.join_wake_class(wake_class), network_.get_descriptor());
     while (!is_stop_requested()) {
       const Now wake_time = clock_.get_now();
       handle_inputs(wake_time);
@@ -112,8 +109,13 @@ class RelayDaemon {
       }
       const GridTime next_time = bus_.get_last_read_time() + sample_period;
       const bool may_batch = !is_urgent && wake_class == WakeClass::deferred;
-      waiter.wait_for_input(
-          bus_.defer_samples(may_batch ? overload_.get_batch_end(next_time) : next_time));
+      const std::uint32_t sample_mask =
+          bus_.defer_samples(may_batch ? overload_.get_batch_end(next_time) : next_time);
+      const MonotonicTime release_time = network_.get_next_release_time();
+      waiter.wait_for_input(sample_mask | (is_urgent ? network_.get_broadcast_mask() : 0),
+                            release_time == MonotonicTime::max()
+                                ? std::nullopt
+                                : std::optional(release_time - wake_time.monotonic));
     }
   }
 
@@ -128,12 +130,12 @@ class RelayDaemon {
   }
 
   void handle_inputs(Now wake_time) {
-    overload_.record_lag(wake_time.grid, bus_.update_host_lag(wake_time.monotonic));
+    overload_.record_lag(wake_time.grid, bus_.update_host_lag(std::chrono::steady_clock::now()));
     // Older samples precede messages, since a relay follows a notice only on its own evidence.
     // The newest follows them, so that its decision uses the newest incident status.
     while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
     }
-    receive_messages();
+    receive_messages(wake_time);
     while (read_sample()) {
     }
     if (const std::optional<bool> is_durable = disk_.take_completion()) {
@@ -141,21 +143,19 @@ class RelayDaemon {
       relay_.handle_write_completion(now, *is_durable, output_);
       perform_output(now);
     }
-    const std::optional<GridTime> report_time = reports_.get_oldest_time();
-    if (report_time && overload_.get_batch_end(*report_time) <= bus_.get_last_read_time()) {
-      reports_.flush_reports(clock_.get_now());
-    }
   }
 
-  void receive_messages() {
+  void receive_messages(Now wake_time) {
+    const ControlChannel::Handler handle_message = [this](NodeId sender,
+                                                          const wire::Message& message) {
+      const Now now = clock_.get_now();
+      relay_.handle_message(now, sender, message, output_);
+      perform_output(now);
+    };
+    network_.receive_shared_messages(wake_time, handle_message);
     is_socket_readable_ |= InputWaiter::consume_socket_signal();
     for (int batch = 0; is_socket_readable_ && batch < max_batches_per_iteration; ++batch) {
-      is_socket_readable_ = control_.receive_messages(
-          clock_.get_now(), [this](NodeId sender, const wire::Message& message) {
-            const Now now = clock_.get_now();
-            relay_.handle_message(now, sender, message, output_);
-            perform_output(now);
-          });
+      is_socket_readable_ = network_.receive_datagrams(clock_.get_now(), handle_message);
     }
   }
 
@@ -167,7 +167,8 @@ class RelayDaemon {
     }
     relay_.handle_sample(now, *sample, output_);
     if (drop_report_timer_.consume_expiry(now)) {
-      report_drops();
+      append_drop_report(network_.get_drop_counts(), network_.get_concentrators().front(),
+                         output_.messages);
     }
     perform_output(now, output_.command && output_.command->expiry != command_expiry_);
     return true;
@@ -175,14 +176,14 @@ class RelayDaemon {
 
   void perform_output(Now now, bool is_sample_decision = false) {
     if (!output_.messages.empty()) {
-      control_.send_messages(now, output_.messages);
+      network_.send_messages(now, output_.messages);
     }
     if (output_.command) {
       bus_.send_command(*output_.command, is_sample_decision);
       command_expiry_ = output_.command->expiry;
     }
-    if (output_.report && overload_.should_report(output_.report->report.sample_time)) {
-      reports_.queue_report(*output_.report);
+    if (output_.report) {
+      network_.send_report(now, output_.report->destination, output_.report->report);
     }
     if (output_.report &&
         (output_.report->report.is_adaptive || config_.options.scheme == Scheme::fixed_stages)) {
@@ -194,23 +195,10 @@ class RelayDaemon {
     output_.clear();
   }
 
-  void report_drops() {
-    if (!control_.get_counters().has_drops() && !reports_.get_counters().has_drops()) {
-      return;
-    }
-    CounterTotals totals;
-    control_.get_counters().add_drops_to(totals);
-    reports_.get_counters().add_drops_to(totals);
-    const ConcentratorPair concentrators = get_concentrators(
-        config_.substation_feeders.front(), config_.server_counts.concentrator_count);
-    append_drop_report(totals, concentrators.front(), output_.messages);
-  }
-
   const NodeConfig& config_;
-  const HostClock& clock_;
+  NodeClock clock_;
   BusSubscriber bus_;
-  ControlChannel control_;
-  ReportSender reports_;
+  RelayNetwork network_;
   DiskThread disk_;
   Relay relay_;
   RelayOutput output_;

@@ -9,7 +9,6 @@
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
 #include "common/transport/control_channel.hpp"
-#include "common/transport/gateway.hpp"
 #include "common/transport/scheduling.hpp"
 #include "sim/control/control_router.hpp"
 #include "sim/plant/plant.hpp"
@@ -44,7 +43,6 @@ class PlantDaemon {
         saver_(config.data_directory / "state.toml", *grid_),
         bus_(config, *grid_, saver_.get_saved_state().time),
         channel_(config, bus_.get_now().grid),
-        gateways_(config),
         plant_(*grid_, load_plant_settings(config, grid_), round_up_to_sample(bus_.get_now().grid),
                saver_.get_saved_state().breakers) {
     if (config.has_fault_injection) {
@@ -124,9 +122,7 @@ class PlantDaemon {
     for (std::uint32_t index = 0; index < config_.server_counts.coordinator_count; ++index) {
       outbox.push_back({{Role::coordinator, index}, message});
     }
-    CounterTotals totals = bus_.get_counters();
-    gateways_.add_drops_to(totals);
-    append_drop_report(totals, {Role::concentrator, 0}, outbox);
+    append_drop_report(bus_.get_counters(), {Role::concentrator, 0}, outbox);
     channel_.send_messages(bus_.get_now(), outbox);
   }
 
@@ -135,7 +131,6 @@ class PlantDaemon {
   PlantStateSaver saver_;
   BusPublisher bus_;
   ControlChannel channel_;
-  HostGateways gateways_;
   /// Excludes the server's thread, which changes neither the samples nor the telemetry.
   std::mutex mutex_;
   Plant plant_;

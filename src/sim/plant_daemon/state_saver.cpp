@@ -2,15 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/bus/publisher.hpp"
 #include "common/transport/scheduling.hpp"
 
 namespace zomara {
-namespace {
-
-/// The saved time is this far ahead, so the sample clock never repeats after a power loss.
-constexpr Duration saved_time_lead = 10s;
-
-}  // namespace
 
 PlantStateSaver::PlantStateSaver(std::filesystem::path path, const Grid& grid)
     : path_(std::move(path)),

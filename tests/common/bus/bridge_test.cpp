@@ -64,6 +64,21 @@ TEST_F(BridgeRealTime, SurvivesARestartOfEitherEnd) {
   EXPECT_TRUE(publish_until_received());
 }
 
+TEST_F(BridgeRealTime, EitherLaneCarriesSamplesAndCommandsAndThePlantTakesEachCommandOnce) {
+  const BusBridge second_bridge(nodes.make_config(second_bridge_id));
+  ASSERT_TRUE(publish_until_received());
+  subscriber.send_command({.feeder = FeederId{last_feeder}});
+  EXPECT_EQ(wait_for_commands().size(), 1);
+
+  bridge.reset();
+  breakers[0] = {2, true};
+  EXPECT_EQ(publish_until_received().value().breakers[0], breakers[0]);
+  subscriber.send_command({.feeder = FeederId{last_feeder}, .operation_count = 1});
+  const std::vector<ReceivedCommand> commands = wait_for_commands();
+  ASSERT_EQ(commands.size(), 1);
+  EXPECT_EQ(commands[0].command.operation_count, 1);
+}
+
 TEST_F(BridgeRealTime, RebootedPlantHostAdoptsTheClockThatBridgesKept) {
   const GridTime ahead_of_wall_clock = sample_time + 1h;
   start_publisher(ahead_of_wall_clock);

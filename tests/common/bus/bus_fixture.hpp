@@ -14,11 +14,13 @@ class BusFixture : public testing::Test {
  protected:
   static constexpr NodeId plant_id{Role::plant, 0};
   static constexpr NodeId bridge_id{Role::bus, 1};
+  static constexpr NodeId second_bridge_id{Role::bus, 2};
   static constexpr std::uint32_t last_feeder = 3 * max_feeders_per_substation - 1;
 
   BusFixture() {
     nodes.add_node(plant_id);
     nodes.add_node(bridge_id, 1);
+    nodes.add_node(second_bridge_id, 1);
     for (std::uint32_t feeder = 0; feeder <= last_feeder; ++feeder) {
       nodes.add_node({Role::relay, feeder}, feeder == 0 ? 0 : 1);
     }

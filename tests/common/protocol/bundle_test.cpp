@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "common/core/random.hpp"
 #include "common/protocol/envelope.hpp"
 #include "common/protocol/outbox.hpp"
-#include "common/protocol/report.hpp"
 
 namespace zomara {
 namespace {
@@ -21,38 +21,53 @@ std::string make_envelope(char filler, const std::string& payload) {
 std::string pack_entries(const Entries& entries) {
   BundleWriter writer;
   for (const auto& [destination, envelope] : entries) {
-    EXPECT_TRUE(writer.add_envelope(destination, envelope));
+    EXPECT_TRUE(writer.add_envelope({destination, envelope}));
   }
   return std::string(writer.get_bytes());
 }
 
 std::optional<Entries> unpack_entries(std::string_view bundle) {
   Entries entries;
-  const bool is_valid = unpack_bundle(bundle, [&](NodeId destination, std::string_view envelope) {
-    entries.emplace_back(destination, envelope);
+  const bool is_valid = unpack_bundle(bundle, [&](const RoutedEnvelope& envelope) {
+    entries.emplace_back(envelope.destination, envelope.bytes);
   });
   return is_valid ? std::optional(entries) : std::nullopt;
 }
 
-/// Returns how many envelopes fit one bundle.
-int count_fitting_envelopes(std::size_t payload_size, bool are_payloads_equal) {
-  BundleWriter writer;
-  int count = 0;
-  std::string payload(payload_size, 'a');
-  for (; writer.add_envelope({}, make_envelope('e', payload)); ++count) {
-    payload[0] = static_cast<char>(are_payloads_equal ? 'a' : count);
-  }
-  EXPECT_LE(writer.get_bytes().size(), max_datagram_size);
-  EXPECT_THAT(unpack_entries(writer.get_bytes()), testing::Optional(testing::SizeIs(count)));
-  return count;
-}
+/// The marker, and a record for relay 7 with an envelope of 50 bytes.
+const std::string first_record = "\x82\x07\0\0\0\0\0\x32\0"s + make_envelope('a', "xy");
 
 TEST(Bundle, MatchesTheDocumentedLayout) {
-  const std::string expected = "\x81\x07\0\0\0\0\0\x02\0"s + make_envelope('a', "xy") +
-                               "\x02\0\0\0\x01\x01\0\0"s + make_envelope('b', "");
+  // Two bytes of the record's header, 4 equal words, one byte of the payload, and 2 equal words.
+  const std::string expected = first_record + "\x11\x02\x01\0\x03\x02z\0\x01"s;
   EXPECT_EQ(pack_entries({{{Role::relay, 7}, make_envelope('a', "xy")},
-                          {{Role::concentrator, 2}, make_envelope('b', "xy")}}),
+                          {{Role::concentrator, 2}, make_envelope('a', "xz")}}),
             expected);
+}
+
+TEST(Bundle, RestoresRandomEnvelopesUntilTheDatagramIsFull) {
+  Random random(1);
+  const auto draw_size = [&](double limit) {
+    return static_cast<std::size_t>(random.draw_uniform(0, limit));
+  };
+  for (int trial = 0; trial < 300; ++trial) {
+    const double change_probability = std::pow(random.draw_uniform(), 4);
+    const double size_limit = random.draw_uniform(1, max_message_size + 1);
+    BundleWriter writer;
+    Entries expected;
+    while (true) {
+      std::string envelope(envelope_overhead + draw_size(size_limit), '\0');
+      for (char& byte : envelope) {
+        byte = static_cast<char>(random.draw_bernoulli(change_probability) ? draw_size(256) : 0);
+      }
+      const NodeId destination{Role::relay, static_cast<std::uint32_t>(draw_size(2))};
+      if (!writer.add_envelope({destination, envelope})) {
+        break;
+      }
+      expected.emplace_back(destination, envelope);
+    }
+    ASSERT_EQ(unpack_entries(writer.get_bytes()), expected) << "trial " << trial;
+  }
 }
 
 TEST(Bundle, RestoresRepeatedAndDistinctPayloads) {
@@ -65,28 +80,25 @@ TEST(Bundle, RestoresRepeatedAndDistinctPayloads) {
   EXPECT_EQ(unpack_entries(pack_entries(expected)), expected);
 }
 
-TEST(Bundle, FillsOneDatagram) {
-  EXPECT_EQ(count_fitting_envelopes(encoded_report_size, false), 11);
-  EXPECT_EQ(count_fitting_envelopes(800, true), 10);
-  EXPECT_EQ(count_fitting_envelopes(max_message_size, true), 1);
-}
-
-TEST(Bundle, RejectsEveryTruncatedEntry) {
-  const std::string bundle = pack_entries({{{}, make_envelope('a', "payload")}});
-  for (std::size_t size = 2; size < bundle.size(); ++size) {
-    EXPECT_FALSE(unpack_entries(bundle.substr(0, size))) << "size " << size;
+TEST(Bundle, RejectsEveryTruncatedRecord) {
+  const std::string bundle =
+      pack_entries({{{}, make_envelope('a', "xy")}, {{}, make_envelope('b', "payload")}});
+  for (std::size_t size = 0; size < bundle.size(); ++size) {
+    EXPECT_EQ(unpack_entries(bundle.substr(0, size)).has_value(), size == first_record.size())
+        << "size " << size;
   }
 }
 
-TEST(Bundle, RejectsOversizedAndInconsistentEntries) {
-  const std::string destination = "\x81\0\0\0\0\0"s;
-  EXPECT_TRUE(
-      unpack_entries(destination + "\0\x3c\x05"s + make_envelope('a', std::string(1340, 'p'))));
-  EXPECT_FALSE(
-      unpack_entries(destination + "\0\x3d\x05"s + make_envelope('a', std::string(1341, 'p'))));
-  EXPECT_FALSE(unpack_entries(destination + "\x01\x01\0"s + make_envelope('a', "p")));
-  EXPECT_FALSE(unpack_entries("\x81" + std::string(25 * (8 + envelope_overhead), '\0')));
+TEST(Bundle, RejectsSizesAndCountsPastItsLimits) {
+  const std::string destination = "\x82\0\0\0\0\0\0"s;
+  EXPECT_TRUE(unpack_entries(destination + "\x6c\x05" + std::string(1388, 'p')));
+  EXPECT_FALSE(unpack_entries(destination + "\x6d\x05" + std::string(1389, 'p')));
+  EXPECT_FALSE(unpack_entries(first_record + "\x80\xff\0\xff"s));
   EXPECT_FALSE(unpack_entries(make_envelope('\x01', "")));
+  const std::string full =
+      pack_entries(Entries(BundleWriter::max_record_count, {{}, make_envelope('a', "")}));
+  EXPECT_TRUE(unpack_entries(full));
+  EXPECT_FALSE(unpack_entries(full + "\0\x06"s));
 }
 
 }  // namespace

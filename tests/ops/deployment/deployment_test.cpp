@@ -43,7 +43,7 @@ TEST_F(DeploymentTest, AssignsEveryRelayOnce) {
   const Deployment deployment = load_edited();
   EXPECT_EQ(deployment.count_nodes(Role::relay), 460);
   EXPECT_EQ(std::ranges::count(deployment.hosts[0].nodes, Role::relay, &NodeId::role), 12);
-  EXPECT_EQ(deployment.count_nodes(Role::bus), 1);
+  EXPECT_EQ(deployment.count_nodes(Role::bus), 4);
   EXPECT_FALSE(deployment.has_fault_injection);
 }
 

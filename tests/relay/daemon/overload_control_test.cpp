@@ -21,21 +21,6 @@ TEST(OverloadControl, RelayBatchesOnlyForAWhileAfterTheHostLags) {
   EXPECT_EQ(control.get_batch_end(later_time), later_time);
 }
 
-int count_reports_in_one_second(Duration host_lag) {
-  OverloadControl control(0);
-  int count = 0;
-  for (GridTime time = start_time; time < start_time + 1s; time += sample_period) {
-    control.record_lag(time, host_lag);
-    count += control.should_report(time) ? 1 : 0;
-  }
-  return count;
-}
-
-TEST(OverloadControl, OverloadedRelayReportsLessButNeverFallsSilent) {
-  EXPECT_EQ(count_reports_in_one_second(OverloadControl::throttling_lag), 50);
-  EXPECT_EQ(count_reports_in_one_second(100ms), 10);
-}
-
 TEST(OverloadControl, RelaysEndTheirBatchesInTurn) {
   std::set<GridTime> batch_ends;
   for (std::uint32_t phase = 0; phase < OverloadControl::batch_size; ++phase) {

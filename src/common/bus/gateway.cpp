@@ -1,0 +1,147 @@
+#include "common/bus/gateway.hpp"
+
+#include <thread>
+
+#include "common/bus/layout.hpp"
+#include "common/transport/scheduling.hpp"
+#include "common/transport/wait.hpp"
+
+namespace zomara {
+namespace {
+
+/// The pause after sending notices, in which the next bundles accumulate.
+constexpr Duration batching_delay = 400us;
+/// Each lane takes deferrable envelopes at this period, and the lanes are in antiphase.
+constexpr Duration poll_period = 10ms;
+constexpr Duration stop_poll_period = 50ms;
+
+Duration get_time_until_poll(std::size_t lane) {
+  const Duration phase = poll_period * static_cast<int>(lane) / int{lane_count};
+  return poll_period - (std::chrono::steady_clock::now().time_since_epoch() + phase) % poll_period;
+}
+
+/// A gateway has no other routes, so it cannot be made to send anywhere else.
+std::vector<NodeRoute> list_routes(const NodeConfig& config, Channel channel, Role role) {
+  const bool is_bundled = role == Role::concentrator;
+  std::vector<NodeRoute> routes;
+  for (const Peer& peer : config.peers) {
+    if (peer.id.role == role && (is_bundled || peer.host_index == config.self.host_index)) {
+      routes.push_back({peer.id, get_channel_endpoint(peer, channel), is_bundled});
+    }
+  }
+  return routes;
+}
+
+}  // namespace
+
+Gateway::Port::Port(const NodeConfig& config, Channel port_channel, Role destination_role)
+    : channel(port_channel),
+      role(destination_role),
+      config_updates(config),
+      socket(config.self.id,
+             role == Role::relay ? config.self.get_endpoint(gateway_port_offset)
+                                 : Endpoint{config.self.address, 0},
+             {}, {}, counters) {
+  set_peers(config);
+}
+
+void Gateway::Port::set_peers(const NodeConfig& config) {
+  socket.set_routes(list_routes(config, channel, role));
+  queues.clear();
+  for (const NodeRoute& route : list_routes(config, channel, Role::relay)) {
+    if (queues_by_relay.find_value(route.destination) == nullptr) {
+      queues_by_relay.add_value(route.destination) =
+          map_relay_queues(config.runtime_directory, route.destination);
+    }
+    queues.push_back(*queues_by_relay.find_value(route.destination));
+  }
+}
+
+void Gateway::Port::apply_config_update() {
+  if (const auto config = config_updates.take_update()) {
+    set_peers(*config);
+  }
+}
+
+Gateway::Gateway(const NodeConfig& config)
+    : lane_(BusNodes(config).get_lane(config.self)),
+      layout_(map_bus_layout(config.runtime_directory)),
+      inbound_(config, Channel::control, Role::relay),
+      notices_(config, Channel::control, Role::concentrator),
+      reports_(config, Channel::report, Role::concentrator) {}
+
+void Gateway::forward_outbound(Channel channel) {
+  Port& port = channel == Channel::report ? reports_ : notices_;
+  port.apply_config_update();
+  const EnvelopeHandler queue_envelope = [&](const RoutedEnvelope& envelope) {
+    port.socket.queue_envelope(envelope);
+  };
+  for (const std::shared_ptr<RelayQueues>& queues : port.queues) {
+    if (EnvelopeQueue queue = queues->get_outbound_queue(channel); !queue.is_empty()) {
+      queue.take_envelopes(queue_envelope);
+    }
+  }
+  port.socket.flush_envelopes();
+}
+
+bool Gateway::forward_inbound() {
+  inbound_.apply_config_update();
+  const bool has_more = inbound_.socket.receive_envelopes([this](const RoutedEnvelope& envelope) {
+    const auto* queues = inbound_.queues_by_relay.find_value(envelope.destination);
+    if (!envelope.is_deferrable || queues == nullptr ||
+        !(*queues)->get_inbound_queue(lane_).push_envelope(envelope)) {
+      inbound_.socket.queue_envelope(envelope);
+    }
+  });
+  inbound_.socket.flush_envelopes();
+  return has_more;
+}
+
+void Gateway::serve_notices(const std::stop_token& stop) {
+  set_thread_priority(ThreadPriority::urgent);
+  while (!stop.stop_requested()) {
+    const std::uint32_t count = layout_->gateway_futex.get_count();
+    const bool was_notified = layout_->is_gateway_notified.exchange(false);
+    forward_outbound(Channel::control);
+    if (was_notified) {
+      std::this_thread::sleep_for(batching_delay);
+    }
+    layout_->gateway_futex.wait_for_change(count, get_time_until_poll(lane_));
+  }
+}
+
+void Gateway::serve_reports(const std::stop_token& stop) {
+  set_thread_priority(ThreadPriority::server);
+  while (!stop.stop_requested()) {
+    forward_outbound(Channel::report);
+    std::this_thread::sleep_for(get_time_until_poll(lane_));
+  }
+}
+
+void Gateway::serve_inbound(const std::stop_token& stop) {
+  set_thread_priority(ThreadPriority::urgent);
+  while (!stop.stop_requested()) {
+    if (forward_inbound()) {
+      // In the real-time class, a flood would keep the core from relays.
+      std::this_thread::yield();
+    } else {
+      wait_until_readable({inbound_.socket.get_descriptor()},
+                          std::chrono::steady_clock::now() + stop_poll_period);
+    }
+  }
+}
+
+void Gateway::add_counters(CounterTotals& totals) const {
+  for (const Port* port : {&inbound_, &notices_, &reports_}) {
+    port->counters.add_to(totals);
+  }
+}
+
+void Gateway::forward_broadcasts(Now now, ControlChannel& channel) const {
+  channel.receive_payloads(now, [&](NodeId sender, std::string_view payload) {
+    return sender.role == Role::concentrator &&
+           layout_->publish_broadcast(lane_, sender.index, channel.get_received_stamp(), payload);
+  });
+}
+
+}  // namespace zomara

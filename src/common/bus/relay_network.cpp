@@ -1,0 +1,105 @@
+#include "common/bus/relay_network.hpp"
+
+#include "common/bus/layout.hpp"
+#include "common/protocol/packing.hpp"
+
+namespace zomara {
+
+RelayNetwork::RelayNetwork(const NodeConfig& config, GridTime start_time)
+    : layout_(map_bus_layout(config.runtime_directory)),
+      concentrators_(zomara::get_concentrators(config.substation_feeders.front(),
+                                               config.server_counts.concentrator_count)),
+      broadcast_stamps_{start_time, start_time},
+      self_(config.self.id),
+      reports_use_control_channel_(config.options.naive_shared_queue),
+      conditions_(config),
+      broadcast_link_(to_index(generate_boot_id()), broadcast_overflow_counter_),
+      reports_(config, Channel::report, start_time, {.receive_batch_size = 1}),
+      control_(config, start_time, {.receive_batch_size = 8}) {
+  if (!BusNodes(config).get_nodes(config.self.host_index).empty()) {
+    queues_ = map_relay_queues(config.runtime_directory, self_);
+    reports_.set_bypass(std::bind_front(&RelayNetwork::push_envelope, this, Channel::report));
+    control_.set_bypass(std::bind_front(&RelayNetwork::push_envelope, this, Channel::control));
+  }
+}
+
+bool RelayNetwork::push_envelope(Channel channel, const RoutedEnvelope& envelope) {
+  has_urgent_envelope_ |= channel == Channel::control && !envelope.is_deferrable;
+  return queues_->get_outbound_queue(channel).push_envelope(envelope);
+}
+
+void RelayNetwork::send_messages(Now now, Outbox& outbox) {
+  control_.send_messages(now, outbox);
+  if (std::exchange(has_urgent_envelope_, false)) {
+    layout_->notify_gateway();
+  }
+}
+
+void RelayNetwork::send_report(Now now, NodeId destination, const Report& report) {
+  copy_credit_ += conditions_.get_storm_factor();
+  const auto copy_count = static_cast<std::size_t>(copy_credit_);
+  copy_credit_ -= static_cast<double>(copy_count);
+
+  const EncodedReport encoded = encode_report(report);
+  if (reports_use_control_channel_) {
+    const auto message = std::make_shared<wire::Message>();
+    message->set_report(encoded.data(), encoded.size());
+    Outbox outbox(copy_count, {destination, message});
+    return send_messages(now, outbox);
+  }
+  for (std::size_t copy = 0; copy < copy_count; ++copy) {
+    reports_.queue_payload(now, destination, view_bytes(encoded));
+  }
+  reports_.flush_payloads(now);
+}
+
+void RelayNetwork::receive_shared_messages(Now now, const ControlChannel::Handler& handle_message) {
+  if (!queues_) {
+    return;
+  }
+  receive_broadcasts(now, handle_message);
+  for (std::size_t lane = 0; lane < lane_count; ++lane) {
+    if (EnvelopeQueue queue = queues_->get_inbound_queue(lane); !queue.is_empty()) {
+      queue.take_envelopes([&](const RoutedEnvelope& envelope) {
+        control_.deliver_envelope(now, envelope.bytes, handle_message);
+      });
+    }
+  }
+}
+
+void RelayNetwork::receive_broadcasts(Now now, const ControlChannel::Handler& handle_message) {
+  for (std::size_t index = 0; index < concentrators_.size(); ++index) {
+    const NodeId sender = concentrators_[index];
+    const GridTime after = std::max(broadcast_stamps_[index], now.grid - max_stamp_error);
+    if (!layout_->has_broadcast(sender.index, after)) {
+      continue;
+    }
+    if (const std::optional<Broadcast> broadcast = layout_->read_broadcast(sender.index, after)) {
+      broadcast_stamps_[index] = broadcast->stamp;
+      // Injected loss and jitter are independent for each relay. The sender has applied the delay.
+      Impairment impairment = conditions_.get_impairment();
+      impairment.delay = {};
+      broadcast_link_.add_datagram(now.monotonic, impairment, sender, broadcast->get_payload());
+    }
+  }
+  broadcast_link_.release_datagrams(now.monotonic, [&](NodeId sender, std::string_view payload) {
+    if (!conditions_.get_isolation(self_).is_inbound_blocked) {
+      control_.deliver_payload(handle_message, sender, payload);
+    }
+  });
+}
+
+std::uint32_t RelayNetwork::get_broadcast_mask() const {
+  return get_broadcast_bit(concentrators_[0].index) | get_broadcast_bit(concentrators_[1].index);
+}
+
+CounterTotals RelayNetwork::get_drop_counts() const {
+  CounterTotals totals;
+  if (control_.get_counters().has_drops() || reports_.get_counters().has_drops()) {
+    control_.get_counters().add_drops_to(totals);
+    reports_.get_counters().add_drops_to(totals);
+  }
+  return totals;
+}
+
+}  // namespace zomara
