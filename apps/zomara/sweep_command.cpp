@@ -10,6 +10,7 @@
 #include "draw_options.hpp"
 #include "sim/sweep/statistics.hpp"
 #include "sim/sweep/sweep.hpp"
+#include "simulator_option.hpp"
 
 namespace zomara {
 namespace {
@@ -96,6 +97,7 @@ void install_sweep_command(CLI::App& app, int& exit_code) {
   CLI::App* command = app.add_subcommand(
       "sweep", "Study seeded random scenarios on all cores and report broken promises");
   add_draw_options(*command, arguments->system, arguments->settings);
+  add_simulator_option(*command, arguments->settings.simulator);
   command
       ->add_option("--jobs", arguments->settings.job_count, "Threads; default: one for each core")
       ->check(CLI::Range(1, 1024));

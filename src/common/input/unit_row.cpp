@@ -114,4 +114,26 @@ Unit parse_unit_row(const CsvRow& row) {
   return unit;
 }
 
+std::vector<std::pair<std::string_view, double>> list_unit_numbers(Unit unit) {
+  std::vector<std::pair<std::string_view, double>> numbers = {
+      {"max_mw", unit.max_mw},
+      {"rating_mva", unit.rating_mva},
+      {"inertia_h_s", unit.inertia_h_s},
+      {"synchronizing_mw_per_rad", unit.synchronizing_mw_per_rad},
+      {"damping_pu", unit.damping_pu},
+      {"droop_pu", unit.droop_pu},
+      {"servo_time_s", unit.servo_time_s},
+      {"turbine_time_s", unit.turbine_time_s},
+      {"primary_response_mw", unit.primary_response_mw}};
+  if (unit.is_synchronous()) {
+    for (const MachineColumn& column : bind_machine_columns(unit.machine)) {
+      numbers.emplace_back(column.name, *column.value);
+    }
+    if (unit.machine.exciter_gain) {
+      numbers.emplace_back("exciter_gain", *unit.machine.exciter_gain);
+    }
+  }
+  return numbers;
+}
+
 }  // namespace zomara

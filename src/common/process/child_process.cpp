@@ -26,6 +26,12 @@ namespace {
     ::dup2(options.output_descriptor, STDOUT_FILENO);
     ::dup2(options.output_descriptor, STDERR_FILENO);
   }
+  if (options.stdin_descriptor >= 0) {
+    ::dup2(options.stdin_descriptor, STDIN_FILENO);
+  }
+  if (options.stdout_descriptor >= 0) {
+    ::dup2(options.stdout_descriptor, STDOUT_FILENO);
+  }
   ::close_range(STDERR_FILENO + 1, ~0U, 0);
   if (::getppid() == parent_pid) {
     ::execv(arguments[0], arguments);

@@ -18,6 +18,8 @@ struct SpawnOptions {
   int output_descriptor = -1;  ///< For stdout and stderr; a negative value inherits them.
   /// If false, the child stays in the caller's process group, and "group" below is the child alone.
   bool leads_process_group = true;
+  int stdin_descriptor = -1;
+  int stdout_descriptor = -1;  ///< Takes precedence over `output_descriptor`.
 };
 
 /// A program that leads its own process group. Destruction kills the group.

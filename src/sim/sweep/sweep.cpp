@@ -9,6 +9,7 @@
 #include <fmt/core.h>
 
 #include "common/input/files.hpp"
+#include "sim/simulator/external_dynamics.hpp"
 #include "sim/study/model_set_cache.hpp"
 #include "sim/study/study.hpp"
 #include "sim/sweep/external_checker.hpp"
@@ -28,6 +29,8 @@ ScenarioResult study_scenario(const SweepSettings& settings, const Scenario& sce
   try {
     record = run_study(scenario, models);
     result = evaluate_run(settings.profile, scenario, record);
+  } catch (const SimulatorError&) {
+    throw;
   } catch (const std::exception& error) {
     result.failures["error"] = error.what();
     return result;
@@ -49,8 +52,8 @@ void run_sweep(const Scenario& base, const SweepSettings& settings,
   const auto run_job = [&] {
     try {
       for (std::size_t index = next_index++; index < settings.count; index = next_index++) {
-        const Scenario scenario =
-            generate_scenario(settings.profile, base, settings.first_seed + index);
+        Scenario scenario = generate_scenario(settings.profile, base, settings.first_seed + index);
+        use_simulator(scenario.plant, settings.simulator);
         const ScenarioResult result = study_scenario(settings, scenario, models);
         const std::lock_guard lock(result_mutex);
         handle_result(scenario, result);

@@ -15,6 +15,8 @@ struct SweepSettings {
   std::size_t job_count = 0;  ///< 0 uses every core that the process may run on.
   std::string output_directory = "sweep-failures";
   std::string checker_program;  ///< If set, it judges each record too: see `compare_with_checker`.
+  /// If it is not empty, studies and the oracle use it. Its failure stops the sweep.
+  std::filesystem::path simulator;
 };
 
 using ResultHandler = std::function<void(const Scenario&, const ScenarioResult&)>;

@@ -1,0 +1,54 @@
+#include <numbers>
+
+#include "command.hpp"
+#include "common/input/grid_files.hpp"
+#include "sim/simulator/comparison.hpp"
+#include "simulator_option.hpp"
+
+namespace zomara {
+namespace {
+
+struct CompareArguments {
+  std::filesystem::path simulator;
+  std::string grid_directory;
+  double nominal_hz = 50;
+};
+
+void print_comparisons(const CompareArguments& arguments) {
+  const Grid grid = load_grid(arguments.grid_directory);
+  fmt::print(
+      "                                  Nadir, Hz       Largest difference\n"
+      "dispatch   unit        loss MW  built-in simulator  COI mHz  bus mHz  voltage pu  "
+      "degrees\n");
+  for (const Dispatch& dispatch : grid.dispatches) {
+    for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
+      if (dispatch.output_mw[unit] > 0) {
+        const auto [built_in_nadir_hz, external_nadir_hz, difference] = compare_trip(
+            arguments.simulator, grid, dispatch, arguments.nominal_hz, to_id<UnitId>(unit));
+        fmt::print("{:<10} {:<10} {:8.1f} {:9.3f} {:9.3f} {:8.2f} {:8.2f} {:11.5f} {:8.2f}\n",
+                   dispatch.name, grid.units[unit].name, dispatch.output_mw[unit],
+                   built_in_nadir_hz, external_nadir_hz, 1000 * difference.coi_hz,
+                   1000 * difference.frequency_hz, difference.voltage_pu,
+                   difference.angle_rad * 180 / std::numbers::pi);
+      }
+    }
+  }
+}
+
+void install_compare_command(CLI::App& app, int& /*exit_code*/) {
+  const auto arguments = std::make_shared<CompareArguments>();
+  CLI::App* command = app.add_subcommand(
+      "compare-plant", "Trip each unit in the built-in plant and in a simulator, with no relays");
+  add_simulator_option(*command, arguments->simulator)->required();
+  command->add_option("--grid", arguments->grid_directory,
+                      "Directory of grid files; default: the built-in grid");
+  command->add_option("--nominal-hz", arguments->nominal_hz, "Nominal frequency")
+      ->check(CLI::Range(40.0, 70.0))
+      ->capture_default_str();
+  command->callback([arguments] { print_comparisons(*arguments); });
+}
+
+const CommandRegistration registration("compare-plant", install_compare_command);
+
+}  // namespace
+}  // namespace zomara
