@@ -25,7 +25,7 @@ BreakerState to_breaker_state(std::uint32_t movement_count) {
 
 }  // namespace
 
-BreakerTracker::BreakerTracker(const BreakerRecord& saved)
+BreakerTracker::BreakerTracker(const CounterRecord& saved)
     : record_(saved),
       initial_count_(saved.movement_count),
       saved_count_(saved.movement_count),
@@ -74,7 +74,7 @@ void BreakerTracker::confirm_state(const BreakerState& fleet_state) {
   saved_count_ = fleet_count;
 }
 
-void BreakerTracker::mark_saved(const BreakerRecord& record) {
+void BreakerTracker::mark_saved(const CounterRecord& record) {
   saved_count_ = std::max(saved_count_, record.movement_count);
 }
 

@@ -24,12 +24,12 @@ struct CounterBaseline {
 };
 
 /// What the host keeps on disk for one breaker.
-struct BreakerRecord {
+struct CounterRecord {
   std::uint32_t movement_count =
       0;  ///< See `count_movements`. It is odd while the breaker is open.
   std::optional<CounterBaseline> baseline;
 
-  bool operator==(const BreakerRecord&) const = default;
+  bool operator==(const CounterRecord&) const = default;
 };
 
 /// A breaker as the process bus shows it.
@@ -45,7 +45,7 @@ struct BreakerStatus {
 /// shown as saved only if no crash and no loss of the disk can give it to another opening.
 class BreakerTracker {
  public:
-  explicit BreakerTracker(const BreakerRecord& saved);
+  explicit BreakerTracker(const CounterRecord& saved);
 
   void add_reading(GridTime now, const BreakerReading& reading);
 
@@ -54,8 +54,8 @@ class BreakerTracker {
   void confirm_state(const BreakerState& fleet_state);
   bool is_confirmed() const { return is_confirmed_; }
 
-  const BreakerRecord& get_record() const { return record_; }
-  void mark_saved(const BreakerRecord& record);
+  const CounterRecord& get_record() const { return record_; }
+  void mark_saved(const CounterRecord& record);
 
   bool is_reachable(GridTime now) const;
   BreakerStatus get_status(GridTime sample_time, GridTime now) const;
@@ -66,7 +66,7 @@ class BreakerTracker {
  private:
   void apply_counter(std::uint16_t counter);
 
-  BreakerRecord record_;
+  CounterRecord record_;
   // These four count movements.
   std::uint32_t initial_count_;
   std::uint32_t saved_count_;

@@ -17,7 +17,7 @@ std::vector<std::string_view> list_columns() {
 
 }  // namespace
 
-std::string format_counter_file(const BreakerRecords& records) {
+std::string format_counter_file(const CounterRecords& records) {
   std::string text = fmt::format("{}\n", fmt::join(list_columns(), ","));
   for (const auto& [feeder, record] : records) {
     const auto& baseline = record.baseline;
@@ -28,11 +28,11 @@ std::string format_counter_file(const BreakerRecords& records) {
   return text;
 }
 
-BreakerRecords parse_counter_file(std::string_view text, const std::string& file_name) {
-  BreakerRecords records;
+CounterRecords parse_counter_file(std::string_view text, const std::string& file_name) {
+  CounterRecords records;
   for (const CsvRow& row : parse_csv(text, file_name, list_columns())) {
     row.get_integer("format_version", {format_version, format_version});
-    BreakerRecord& record =
+    CounterRecord& record =
         records[to_id<FeederId>(row.get_integer("feeder_index", {0, max_feeder_count}))];
     record.movement_count = row.get_integer("movement_count", count_range);
     if (row.has_value("baseline_counter")) {

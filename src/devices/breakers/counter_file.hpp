@@ -8,11 +8,11 @@
 
 namespace zomara {
 
-using BreakerRecords = std::map<FeederId, BreakerRecord>;
+using CounterRecords = std::map<FeederId, CounterRecord>;
 
-std::string format_counter_file(const BreakerRecords& records);
+std::string format_counter_file(const CounterRecords& records);
 
 /// Throws `InputError` for a damaged file or another format version.
-BreakerRecords parse_counter_file(std::string_view text, const std::string& file_name);
+CounterRecords parse_counter_file(std::string_view text, const std::string& file_name);
 
 }  // namespace zomara

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration retry_interval = 200ms;
 
-BreakerRecords load_records(const std::filesystem::path& path) {
+CounterRecords load_records(const std::filesystem::path& path) {
   try {
     return parse_counter_file(read_file(path), path);
   } catch (const InputError& error) {
@@ -22,7 +22,7 @@ BreakerRecords load_records(const std::filesystem::path& path) {
 }
 
 /// Returns the cause of a failure, or an empty string.
-std::string save_records(const std::filesystem::path& path, const BreakerRecords& records) {
+std::string save_records(const std::filesystem::path& path, const CounterRecords& records) {
   try {
     std::filesystem::create_directories(path.parent_path());
     write_durable_file(path, format_counter_file(records));
@@ -37,7 +37,7 @@ std::string save_records(const std::filesystem::path& path, const BreakerRecords
 BreakerBank::BreakerBank(const std::filesystem::path& data_directory,
                          const std::vector<FeederId>& feeders)
     : path_(data_directory / "breaker-counters.csv") {
-  BreakerRecords records = feeders.empty() ? BreakerRecords() : load_records(path_);
+  CounterRecords records = feeders.empty() ? CounterRecords() : load_records(path_);
   for (const FeederId feeder : feeders) {
     trackers_.emplace(feeder, records[feeder]);
   }
@@ -47,7 +47,7 @@ BreakerBank::BreakerBank(const std::filesystem::path& data_directory,
 void BreakerBank::add_reading(FeederId feeder, GridTime now, const BreakerReading& reading) {
   const std::scoped_lock lock(mutex_);
   BreakerTracker& tracker = trackers_.at(feeder);
-  const BreakerRecord previous = tracker.get_record();
+  const CounterRecord previous = tracker.get_record();
   tracker.add_reading(now, reading);
   if (tracker.get_record() != previous) {
     change_condition_.notify_one();
@@ -83,18 +83,18 @@ std::string BreakerBank::get_disk_error() const {
   return disk_error_;
 }
 
-BreakerRecords BreakerBank::list_records() const {
-  BreakerRecords records;
+CounterRecords BreakerBank::list_records() const {
+  CounterRecords records;
   for (const auto& [feeder, tracker] : trackers_) {
     records.emplace_hint(records.end(), feeder, tracker.get_record());
   }
   return records;
 }
 
-void BreakerBank::save_changes(const std::stop_token& stop, BreakerRecords saved_records) {
+void BreakerBank::save_changes(const std::stop_token& stop, CounterRecords saved_records) {
   std::unique_lock lock(mutex_);
   while (change_condition_.wait(lock, stop, [&] { return list_records() != saved_records; })) {
-    BreakerRecords records = list_records();
+    CounterRecords records = list_records();
     lock.unlock();
     std::string error = save_records(path_, records);
     lock.lock();

@@ -27,8 +27,8 @@ class BreakerBank {
   std::string get_disk_error() const;
 
  private:
-  BreakerRecords list_records() const;
-  void save_changes(const std::stop_token& stop, BreakerRecords saved_records);
+  CounterRecords list_records() const;
+  void save_changes(const std::stop_token& stop, CounterRecords saved_records);
 
   std::filesystem::path path_;
   mutable std::mutex mutex_;

@@ -161,7 +161,8 @@ class ApiCluster {
   float frequency_hz = 50;
   bool is_fleet_connected = true;
   bool has_plant = true;
-  std::uint32_t reachable_concentrator_count = 2;  ///< Of 3, so one alarm is active.
+  std::map<std::uint32_t, wire::TableRow> table_rows;  ///< The newest that was sent, by feeder.
+  std::uint32_t reachable_concentrator_count = 2;      ///< Of 3, so one alarm is active.
   bool is_store_available = true;
   std::function<void(const Coordinator&)> observe_store_response;
 
@@ -188,11 +189,27 @@ class ApiCluster {
     }
   }
 
+  void deliver_messages(const Node& sender, const Outbox& outbox) {
+    for (const auto& [destination, message] : outbox) {
+      if (destination.role == Role::coordinator && destination.index < nodes_.size()) {
+        Node& node = nodes_[destination.index];
+        node.coordinator.handle_message(
+            now, {Role::coordinator, sender.coordinator.get_config().index}, *message, node.output);
+      } else if (wire::TableSlice slice;
+                 destination.index == 0 && slice.ParseFromString(message->table_slice().slice())) {
+        for (const wire::TableRow& row : slice.rows()) {
+          table_rows[row.feeder()] = row;
+        }
+      }
+    }
+  }
+
   void perform_output(Node& node) {
     while (true) {
       node.service.advance_commands(now, node.output, api_output_);
       const CoordinatorOutput output = std::exchange(node.output, {});
       obey_close_orders(output.messages);
+      deliver_messages(node, output.messages);
       if (output.store_requests.empty() && output.model_jobs.empty()) {
         break;
       }

@@ -46,6 +46,7 @@ class RelayFixture : public testing::Test {
   double frequency_hz = 50;
   std::vector<BreakerState> breakers{4};
   std::uint64_t unsaved_counters = 0;
+  std::uint64_t unknown_breakers = 0;
   DiskContents disk;
   DiskMode disk_mode = DiskMode::working;
   std::optional<DiskWrite> write_in_flight;

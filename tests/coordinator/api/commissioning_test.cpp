@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+
+#include "api_cluster.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::HasSubstr;
+
+struct Commissioning : testing::Test, ApiCluster {
+  HttpResponse post_telemetry(const Json& body) {
+    advance_time(200ms);
+    HttpResponse response = wait_for_response(
+        start_request({"POST", "/api/v1/telemetry", scada_token, body.dump()}, 1 - get_leader()));
+    advance_time(1200ms);
+    return response;
+  }
+
+  std::vector<std::string> list_lines() {
+    const Json items = read_json("/lines").at("items");
+    std::vector<std::string> names;
+    for (const Json& item : items) {
+      names.push_back(item.at("line"));
+    }
+    return names;
+  }
+};
+
+TEST_F(Commissioning, ShadowedLoadCountsOnlyForShadowedRelays) {
+  const Json rows = read_json("/table?state=armed").at("items");
+  const Json selection = {rows[0]["feeder"], rows[1]["feeder"]};
+  const auto get_position = [&](int index) {
+    return table_rows
+        .at(*find_by_name<std::uint32_t>(grid.feeders, rows[index].value("feeder", "")))
+        .positions(0);
+  };
+  const float preceding_mw = get_position(1).preceding_mw();
+  const double sheddable_mw = read_json("/status")["table"]["sheddable_mw"];
+  ASSERT_EQ(send_command("/shadow", {{"feeders", selection}, {"is_shadowed", true}})["accepted"],
+            true);
+  advance_time(29s);
+  EXPECT_EQ(read_json("/shadow")["entering_feeders"].size(), 2);
+  EXPECT_FALSE(get_position(0).is_shadowed());
+  advance_time(6s);
+  EXPECT_EQ(read_json("/table?state=armed")["items"][0]["feeder"], rows[2]["feeder"]);
+  EXPECT_NEAR(read_json("/status")["table"].value("sheddable_mw", 0.0),
+              sheddable_mw - rows[1].value("cumulative_mw", 0.0), 1e-3);
+  EXPECT_TRUE(get_position(1).is_shadowed());
+  EXPECT_EQ(get_position(1).preceding_mw(), preceding_mw);
+  EXPECT_EQ(get_position(2).preceding_mw(), 0);
+}
+
+TEST_F(Commissioning, ShadowedFleetCoversNothingAndAcceptsSettings) {
+  EXPECT_EQ(send_command("/shadow", {{"is_shadowed", true}})["reason"], "invalid_request");
+  for (const bool is_shadowed : {true, false}) {
+    send_command("/shadow", {{"is_whole_fleet", true}, {"is_shadowed", is_shadowed}});
+    advance_time(35s);
+    EXPECT_EQ(read_json("/coverage")["items"][0]["is_covered"], !is_shadowed);
+    EXPECT_EQ(read_json("/status")["table"]["armed_count"] == 0, is_shadowed);
+    EXPECT_EQ(
+        send_command("/settings", {{"feeders", {"F009"}}, {"is_protected", true}})["accepted"],
+        true);
+    EXPECT_EQ(send_command("/shed", {{"mw", 5}})["accepted"], !is_shadowed);
+  }
+}
+
+TEST_F(Commissioning, ShadowTripIsCommittedOnceAndApartFromTheLog) {
+  const GridTime command_time = now.grid;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    report_shadow_trip(FeederId{2}, command_time);
+    advance_time(2s);
+    restart_last_coordinator();
+    advance_time(5s);
+  }
+  EXPECT_EQ(read_json("/shadow/trips")["total_count"], 1);
+  EXPECT_EQ(read_json("/log")["total_count"], 0);
+}
+
+TEST_F(Commissioning, TelemetryPostedToAFollowerReachesTheTable) {
+  has_plant = false;
+  output_mw[0] = 123;
+  EXPECT_EQ(post_telemetry(make_telemetry()).status, 200);
+  EXPECT_EQ(read_json("/coverage")["items"][0]["output_mw"], 123);
+}
+
+TEST_F(Commissioning, MergesMarkedAndOpenLines) {
+  has_plant = false;
+  Json telemetry = make_telemetry();
+  telemetry["open_lines"] = {"L09", "l02"};
+  post_telemetry(telemetry);
+  send_command("/lines", {{"lines", {"L05", "L02"}}, {"is_out_of_service", true}});
+  EXPECT_THAT(list_lines(), testing::ElementsAre("L02", "L05", "L09"));
+  send_command("/lines", {{"lines", {"L05", "L09"}}, {"is_out_of_service", false}});
+  EXPECT_THAT(list_lines(), testing::ElementsAre("L02", "L09"));
+  post_telemetry(make_telemetry());
+  EXPECT_THAT(list_lines(), testing::ElementsAre("L02"));
+}
+
+TEST_F(Commissioning, RefusesBadTelemetryAsAWhole) {
+  has_plant = false;
+  for (const auto& [path, value, expected] :
+       std::vector<std::tuple<std::string, Json, std::string>>{
+           {"/units/1/unit", "G01", "2 entries for G01"},
+           {"/units/1/unit", "G99", "unknown unit"},
+           {"/units/1/output_mw", 110'000, "output_mw of G02 must be from"},
+           {"/units/1/is_online", 1, "must have type boolean"},
+           {"/units/1/mvar", 1, "unknown key"},
+           {"/units/1", "G02", "must contain objects"},
+           {"/open_lines/1", "L99", "names from lines.csv"},
+           {"/measured_s", 5, "measured_s must be within"}}) {
+    Json telemetry = make_telemetry();
+    telemetry["open_lines"] = {"L01"};
+    telemetry[Json::json_pointer(path)] = value;
+    const HttpResponse response = post_telemetry(telemetry);
+    EXPECT_EQ(response.status, 400);
+    EXPECT_THAT(response.body, HasSubstr(expected));
+  }
+  EXPECT_THAT(list_lines(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace zomara

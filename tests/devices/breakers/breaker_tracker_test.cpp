@@ -1,0 +1,126 @@
+#include <random>
+
+#include <gmock/gmock.h>
+
+#include "devices/breakers/counter_file.hpp"
+
+namespace zomara {
+namespace {
+
+struct BreakerTrackerTest : testing::Test {
+  void poll_for(Duration duration, bool is_open, std::optional<std::uint16_t> counter = {}) {
+    for (const GridTime end = now + duration; now < end;) {
+      tracker.add_reading(now += sample_period, {is_open, counter});
+    }
+  }
+
+  void save_record() {
+    disk = format_counter_file({{FeederId{3}, tracker.get_record()}});
+    tracker.mark_saved(tracker.get_record());
+  }
+
+  void restart_tracker() {
+    tracker = BreakerTracker(disk.empty() ? CounterRecord()
+                                          : parse_counter_file(disk, "disk").at(FeederId{3}));
+  }
+
+  BreakerStatus get_status() const { return tracker.get_status(now, now); }
+
+  GridTime now{1000s};
+  BreakerTracker tracker{CounterRecord()};
+  std::string disk;
+};
+
+TEST_F(BreakerTrackerTest, ShowsAnOpeningAtOnceAndAClosingOnceSaved) {
+  tracker.confirm_state({});
+  poll_for(20ms, true);
+  EXPECT_EQ(get_status(), (BreakerStatus{{1, true}, false, true}));
+  save_record();
+  poll_for(20ms, false);
+  EXPECT_EQ(get_status(), (BreakerStatus{{1, true}, true, false}));
+  save_record();
+  EXPECT_EQ(get_status(), (BreakerStatus{{1, false}}));
+}
+
+TEST_F(BreakerTrackerTest, GivesADelayedSampleThePositionOfItsOwnTime) {
+  poll_for(100ms, false);
+  poll_for(20ms, true);
+  EXPECT_FALSE(tracker.get_status(now - 20ms, now).state.is_open);
+  EXPECT_TRUE(get_status().state.is_open);
+}
+
+TEST_F(BreakerTrackerTest, IsUnknownUntilConfirmedAndWhileUnread) {
+  poll_for(20ms, false);
+  EXPECT_FALSE(get_status().is_known);
+  tracker.confirm_state({});
+  EXPECT_TRUE(get_status().is_known);
+  now += 520ms;
+  EXPECT_FALSE(get_status().is_known);
+}
+
+TEST_F(BreakerTrackerTest, TripsWithoutDiskOrNetworkButRefusesStaleCommands) {
+  poll_for(20ms, false);
+  EXPECT_TRUE(tracker.accepts_command(now, {.expiry = now}));
+  EXPECT_FALSE(tracker.accepts_command(now, {.expiry = now - 1ms}));
+  EXPECT_FALSE(tracker.accepts_command(now, {.operation_count = 1, .expiry = now}));
+  poll_for(20ms, true);
+  const BreakerCommand close{
+      .operation = BreakerOperation::close, .operation_count = 1, .expiry = now};
+  tracker.confirm_state({});
+  EXPECT_FALSE(tracker.accepts_command(now, close));
+  save_record();
+  EXPECT_TRUE(tracker.accepts_command(now, close));
+}
+
+// The breaker moves at most once between two states that the fleet records.
+TEST_F(BreakerTrackerTest, CountsEachOpeningOnceThroughCrashesAndOldOrEmptyDisks) {
+  std::mt19937 random(1);
+  const auto draw_boolean = [&] { return random() % 2 == 0; };
+  BreakerState truth;
+  std::vector<std::string> backups = {""};
+  for (int round = 0; round < 2000; ++round) {
+    const BreakerState fleet_state = truth;
+    const std::uint32_t movement_step = random() % 5;
+    for (std::uint32_t step = 0; step < 4; ++step) {
+      if (step == movement_step) {
+        truth = {truth.operation_count + (truth.is_open ? 0 : 1), !truth.is_open};
+      }
+      if (draw_boolean()) {
+        disk = draw_boolean() ? disk : backups[random() % backups.size()];
+        restart_tracker();
+      }
+      if (draw_boolean()) {
+        tracker.confirm_state(fleet_state);
+      }
+      poll_for(20ms, truth.is_open);
+      if (draw_boolean()) {
+        save_record();
+      }
+    }
+    tracker.confirm_state(fleet_state);
+    save_record();
+    backups.push_back(disk);
+    ASSERT_EQ(get_status(), BreakerStatus{truth}) << round;
+  }
+}
+
+TEST_F(BreakerTrackerTest, DeviceCounterAddsOnlyOpeningsThatNoPollSaw) {
+  tracker.confirm_state({});
+  poll_for(1s, false, 65534);
+  poll_for(100ms, false, 65535);  // The counter leads the contacts.
+  poll_for(1s, true, 65535);
+  poll_for(1s, false, 65535);
+  poll_for(2s, true, 65535);  // The counter lags them, and wraps.
+  poll_for(1s, true, 0);
+  save_record();
+  EXPECT_EQ(get_status().state, (BreakerState{2, true}));
+  restart_tracker();
+  tracker.confirm_state({2, true});
+  poll_for(1s, false, 3);
+  poll_for(1s, false, 0);  // The counter is reset.
+  save_record();
+  EXPECT_EQ(get_status().state, (BreakerState{5, false}));
+}
+
+}  // namespace
+}  // namespace zomara

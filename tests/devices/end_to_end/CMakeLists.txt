@@ -1,0 +1,10 @@
+add_executable(plant_pipe plant_pipe.cpp)
+target_link_libraries(plant_pipe PRIVATE zomara_options zomara::input zomara::plant)
+set_target_properties(plant_pipe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+# Debian installs pymodbus for its own interpreter.
+add_test(NAME DevicesRealTime.Commissioning
+         COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_commissioning.py
+                 --programs ${PROJECT_BINARY_DIR} --plant $<TARGET_FILE:plant_pipe>
+                 --grid ${PROJECT_SOURCE_DIR}/examples/small-island --nominal-hz 60)
+set_tests_properties(DevicesRealTime.Commissioning PROPERTIES LABELS real_time RUN_SERIAL TRUE)

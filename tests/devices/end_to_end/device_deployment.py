@@ -1,0 +1,125 @@
+"""A deployment of three hosts on loopback, and the simulated devices that it is connected to."""
+
+import asyncio
+import contextlib
+import json
+import multiprocessing
+import os
+import random
+import subprocess
+import threading
+import time
+import tomllib
+import urllib.request
+
+from breaker_server import BreakerServer
+from pmu_server import NOMINAL_KV, PmuServer
+from simulated_grid import SimulatedGrid
+
+HOST_ROLES = {"centre": ["store", "coordinator", "concentrator"] * 3,
+              "north": ["relay"], "south": ["relay"]}
+
+
+def wait_until(description, get_result, timeout_s=10):
+    deadline = time.monotonic() + timeout_s
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
+        time.sleep(0.2)
+    return result
+
+
+def serve_devices(servers):
+    async def serve_all():
+        await asyncio.gather(*(server.serve_forever() for server in servers))
+    asyncio.run(serve_all())
+
+
+class DeviceDeployment(contextlib.ExitStack):
+    def __init__(self, options, directory):
+        super().__init__()
+        self.options = options
+        self.directory = directory
+        self.grid = SimulatedGrid(options)
+        groups = self.grid.substations.values()
+        self.pmus = [PmuServer(self.grid, index, feeders) for index, feeders in enumerate(groups)]
+        self.breaker_servers = [BreakerServer(self.grid, feeders) for feeders in groups]
+        self.trip_times_s = {}
+        self.hosts = {}
+
+    def start_process(self, target, *arguments):
+        process = multiprocessing.Process(target=target, args=arguments)
+        process.start()
+        self.callback(process.kill)
+
+    def start_devices(self):
+        self.start_process(self.grid.run_forever)
+        wait_until("the plant runs", lambda: self.grid.newest_index.value)
+        process_count = min(len(self.pmus), max(1, len(os.sched_getaffinity(0)) // 4))
+        for servers in (self.pmus, self.breaker_servers):
+            for index in range(process_count):
+                self.start_process(serve_devices, servers[index::process_count])
+
+    def write_files(self):
+        text = ("feeder,stream,voltage_channel,nominal_kv,load_channel,"
+                "breaker_device,closed_point,open_point,trip_coil,close_coil\n")
+        for pmu, breakers in zip(self.pmus, self.breaker_servers):
+            for index, feeder in enumerate(pmu.feeders):
+                name, first, second = self.grid.feeders[feeder], 2 * index, 2 * index + 1
+                text += (f"{name},{pmu.url},V1,{NOMINAL_KV},I1 {name},{breakers.url},"
+                         f"discrete:{first},discrete:{second},{first},{second}\n")
+        (self.directory / "points.csv").write_text(text)
+        text = (f'grid = "{self.options.grid}"\npoints = "points.csv"\n'
+                f"[system]\nnominal_hz = {self.options.nominal_hz}\n")
+        first_port = random.randrange(10_000, 29_000)
+        for index, (name, roles) in enumerate(HOST_ROLES.items()):
+            text += (f'[[host]]\nname = "{name}"\naddress = "127.0.0.1"\n'
+                     f"first_port = {first_port + 1000 * index}\nroles = {json.dumps(roles)}\n")
+        for name, role in (("ana", "operator"), ("ems", "scada")):
+            text += f'[[account]]\nname = "{name}"\nrole = "{role}"\n'
+        (self.directory / "deployment.toml").write_text(text)
+
+    def start_hosts(self):
+        self.write_files()
+        self.run_command("init", "deployment.toml", "--output", "fleet")
+        for name in HOST_ROLES:
+            log = self.enter_context(open(self.directory / f"{name}.log", "w"))
+            self.hosts[name] = self.enter_context(subprocess.Popen(
+                [self.options.programs / "zomara", "up", self.directory / "fleet" / name],
+                stdout=log, stderr=log))
+            self.callback(self.hosts[name].terminate)
+        stop_event = threading.Event()
+        self.callback(stop_event.set)
+        threading.Thread(target=self.post_telemetry, args=(stop_event,)).start()
+
+    def post_telemetry(self, stop_event):
+        """Acts as SCADA: once a second and one second late, to any one coordinator."""
+        config = tomllib.loads((self.directory / "fleet/client/ems.toml").read_text())
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        while not stop_event.wait(1):
+            body = {"measured_s": time.time() - 1, "units": []}
+            for unit, output_mw in self.grid.unit_mw.items():
+                is_online = output_mw > 0 and body["measured_s"] < self.trip_times_s.get(unit, 9e9)
+                body["units"].append(
+                    {"unit": unit, "is_online": is_online, "output_mw": output_mw * is_online})
+            request = urllib.request.Request(
+                f"http://{random.choice(config['coordinators'])}/api/v1/telemetry",
+                json.dumps(body).encode(), {"Authorization": f"Bearer {config['token']}"})
+            with contextlib.suppress(OSError):
+                opener.open(request, timeout=1).close()
+
+    def run_command(self, *arguments, must_succeed=True):
+        """Returns the output of a `zomara` command, or None if it failed."""
+        result = subprocess.run([self.options.programs / "zomara", *arguments], cwd=self.directory,
+                                env={**os.environ, "ZOMARA_CONFIG": "fleet/client/ana.toml"},
+                                capture_output=True, text=True)
+        assert result.returncode == 0 or not must_succeed, result
+        return result.stdout if result.returncode == 0 else None
+
+    def read_json(self, *arguments):
+        return json.loads(self.run_command(*arguments, "--json"))
+
+    def list_items(self, command):
+        return self.read_json(command, "--limit", "0")["items"]
+
+    def read_logs(self):
+        return "".join(path.read_text() for path in sorted(self.directory.rglob("*.log")))

@@ -1,0 +1,148 @@
+"""One substation's PMU. It shares no code with the product's IEEE C37.118.2 decoder."""
+
+import asyncio
+import binascii
+import cmath
+import enum
+import math
+import multiprocessing
+import socket
+import struct
+import time
+
+from simulated_grid import SAMPLE_NS
+
+NOMINAL_KV = 33
+BASE_VOLTS = NOMINAL_KV * 1000 / math.sqrt(3)
+VOLTS_PER_COUNT = 0.75
+AMPERES_PER_COUNT = 0.02
+TIME_BASE = 0xFFFFFF
+REPORTING_LATENCY_NS = 25_000_000
+SEND_TIME_COUNT = 8192
+DATA, CONFIGURATION_2 = 0, 3
+START_DATA, SEND_CONFIGURATION_2 = 2, 5
+StreamFault = enum.IntEnum("StreamFault", "NONE SILENT LATE BAD_CHECKSUM UNSYNCHRONIZED", start=0)
+
+
+def encode_name(name):
+    return name.ljust(16).encode()
+
+
+class PmuServer:
+    """Consecutive values of `index` vary the rate, the transport and the number formats."""
+
+    def __init__(self, grid, index, feeders):
+        self.grid = grid
+        self.feeders = feeders
+        self.stream_id = index + 1
+        self.rate = grid.options.frame_rates[index % len(grid.options.frame_rates)]
+        self.is_tcp = index % 2 == 0
+        self.is_float = index % 4 < 2
+        self.is_polar = index % 3 == 0
+        self.socket = socket.socket(type=socket.SOCK_STREAM if self.is_tcp else socket.SOCK_DGRAM)
+        self.socket.bind(("127.0.0.1", 0))
+        self.socket.setblocking(False)
+        self.url = "{}://{}:{}/{}".format("tcp" if self.is_tcp else "udp",
+                                          *self.socket.getsockname(), self.stream_id)
+        self.fault = multiprocessing.RawValue("i", StreamFault.NONE)
+        self.send_times_ns = multiprocessing.RawArray("q", SEND_TIME_COUNT)
+        self.last_command = multiprocessing.RawArray("c", 18)
+        self.send_data = None
+
+    def get_send_time_ns(self, sample_index):
+        """Returns when the frame that completed a sample was sent."""
+        return self.send_times_ns[sample_index % SEND_TIME_COUNT]
+
+    def encode_frame(self, frame_type, time_ns, body):
+        second, fraction = divmod(round(time_ns % 10**9 * TIME_BASE / 10**9), TIME_BASE)
+        frame = struct.pack(">HHHII", 0xAA02 | frame_type << 4, len(body) + 16, self.stream_id,
+                            time_ns // 10**9 + second, fraction) + body
+        return frame + struct.pack(">H", binascii.crc_hqx(frame, 0xFFFF))
+
+    def encode_configuration(self):
+        names = ["V1"] + [f"I1 {self.grid.feeders[feeder]}" for feeder in self.feeders]
+        body = struct.pack(">IH", TIME_BASE, 1) + encode_name("PMU")
+        body += struct.pack(">5H", self.stream_id, 14 * self.is_float + self.is_polar,
+                            len(names), 0, 0)
+        body += b"".join(map(encode_name, names)) + struct.pack(">I", round(VOLTS_PER_COUNT * 1e5))
+        body += struct.pack(">I", 1 << 24 | round(AMPERES_PER_COUNT * 1e5)) * len(self.feeders)
+        body += struct.pack(">3H", self.grid.options.nominal_hz == 50, 0, self.rate)
+        return self.encode_frame(CONFIGURATION_2, time.time_ns(), body)
+
+    def encode_phasor(self, value, scale):
+        if self.is_float:
+            parts = cmath.polar(value) if self.is_polar else (value.real, value.imag)
+            return struct.pack(">ff", *parts)
+        if self.is_polar:
+            return struct.pack(">Hh", round(abs(value) / scale), round(cmath.phase(value) * 1e4))
+        return struct.pack(">hh", round(value.real / scale), round(value.imag / scale))
+
+    def interpolate_sample(self, feeder, time_ns):
+        index, remainder_ns = divmod(time_ns, SAMPLE_NS)
+        before = self.grid.get_sample(feeder, index)[:3]
+        after = self.grid.get_sample(feeder, index + 1) if remainder_ns else before
+        return [first + (second - first) * remainder_ns / SAMPLE_NS
+                for first, second in zip(before, after)]
+
+    def encode_data(self, time_ns):
+        frequency_hz, voltage_pu, _ = self.interpolate_sample(self.feeders[0], time_ns)
+        volts = cmath.rect(voltage_pu * BASE_VOLTS, time_ns / 1e9 % math.tau)
+        body = struct.pack(">H", 0x2000 if self.fault.value == StreamFault.UNSYNCHRONIZED else 0)
+        body += self.encode_phasor(volts, VOLTS_PER_COUNT)
+        for feeder in self.feeders:
+            power_va = self.interpolate_sample(feeder, time_ns)[2] * 1e6 * (1 + 0.3j)
+            body += self.encode_phasor((power_va / 3 / volts).conjugate(), AMPERES_PER_COUNT)
+        deviation_mhz = round(1000 * (frequency_hz - self.grid.options.nominal_hz))
+        body += (struct.pack(">ff", frequency_hz, 0) if self.is_float
+                 else struct.pack(">hh", deviation_mhz, 0))
+        return self.encode_frame(DATA, time_ns, body)
+
+    def handle_command(self, frame, send_frame):
+        self.last_command.raw = frame
+        stream_id, command = struct.unpack(">4xH8xH2x", frame)
+        assert stream_id == self.stream_id and binascii.crc_hqx(frame, 0xFFFF) == 0
+        if command == SEND_CONFIGURATION_2:
+            self.send_data = None
+            send_frame(self.encode_configuration())
+        elif command == START_DATA:
+            self.send_data = send_frame
+
+    async def serve_connection(self, reader, writer):
+        writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        try:
+            while True:
+                self.handle_command(await reader.readexactly(18), writer.write)
+        except (asyncio.IncompleteReadError, ConnectionError):
+            if self.send_data == writer.write:
+                self.send_data = None
+            writer.close()
+
+    async def serve_commands(self):
+        if self.is_tcp:
+            server = await asyncio.start_server(self.serve_connection, sock=self.socket)
+            await server.serve_forever()
+        while True:
+            frame, client = await asyncio.get_running_loop().sock_recvfrom(self.socket, 18)
+            self.handle_command(frame, lambda data, client=client: self.socket.sendto(data, client))
+
+    async def send_frames(self):
+        frame_index = time.time_ns() * self.rate // 10**9
+        completed_index = frame_index * 10**9 // self.rate // SAMPLE_NS
+        while True:
+            frame_index += 1
+            time_ns = frame_index * 10**9 // self.rate
+            await asyncio.sleep((time_ns + REPORTING_LATENCY_NS - time.time_ns()) / 1e9)
+            while self.grid.newest_index.value * SAMPLE_NS < time_ns:
+                await asyncio.sleep(0.001)
+            fault = self.fault.value
+            frame = self.encode_data(time_ns - (200_000_000 if fault == StreamFault.LATE else 0))
+            if fault == StreamFault.BAD_CHECKSUM:
+                frame = frame[:-1] + bytes([frame[-1] ^ 1])
+            while completed_index < time_ns // SAMPLE_NS:
+                completed_index += 1
+                self.send_times_ns[completed_index % SEND_TIME_COUNT] = time.time_ns()
+            if self.send_data and fault != StreamFault.SILENT:
+                self.send_data(frame)
+
+    async def serve_forever(self):
+        await asyncio.gather(self.serve_commands(), self.send_frames())

@@ -1,0 +1,184 @@
+"""Follows docs/commissioning.md on simulated devices, and prints the latency from frame to coil."""
+
+import argparse
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from device_deployment import DeviceDeployment, wait_until
+from pmu_server import StreamFault
+from simulated_grid import SAMPLE_NS
+
+
+def get_names(deployment, feeders):
+    return {deployment.grid.feeders[feeder] for feeder in feeders}
+
+
+def list_alarm_feeders(deployment, alarm_id):
+    return {feeder for alarm in deployment.read_json("alarms")["items"]
+            if alarm["id"] == alarm_id and alarm["cleared_s"] is None
+            for feeder in alarm["feeders"]}
+
+
+def list_log_keys(deployment):
+    return sorted((entry["feeder"], entry["operation_count"])
+                  for entry in deployment.list_items("log"))
+
+
+def trip_largest_unit(deployment):
+    unit_mw = deployment.grid.unit_mw
+    unit = max(unit_mw, key=unit_mw.get)
+    deployment.trip_times_s[unit] = time.time()
+    deployment.grid.send_command("trip_unit", list(unit_mw).index(unit))
+    return unit_mw[unit]
+
+
+def check_points(deployment):
+    def has_fresh_tables():
+        table = deployment.run_command("table", "--limit", "0", must_succeed=False) or ""
+        return table.count(" adaptive") == table.count(" closed") == len(deployment.grid.feeders)
+    wait_until("every relay has a table", has_fresh_tables, 60)
+    for row in deployment.list_items("table"):
+        sample = deployment.grid.get_sample(deployment.grid.feeders.index(row["feeder"]))
+        assert abs(row["load_mw"] / sample.connected_mw - 1) < 0.1, (row, sample)
+        assert row["is_shadowed"] and row["state"] == "disarmed", row
+    assert not any(unit["is_covered"] for unit in deployment.read_json("coverage")["items"])
+
+
+def check_frames_with_tshark(deployment):
+    """An independent decoder accepts the product's commands, and the frames that it is given."""
+    time_ns = deployment.grid.newest_index.value * SAMPLE_NS
+    frames = [frame for pmu in deployment.pmus for frame in
+              (pmu.last_command.raw, pmu.encode_configuration(), pmu.encode_data(time_ns))]
+    capture = deployment.directory / "frames.pcap"
+    subprocess.run(["text2pcap", "-u", "4713,4713", "-", capture], check=True, capture_output=True,
+                   input="".join(f"0000 {frame.hex(' ')}\n" for frame in frames).encode())
+    text = subprocess.run(["tshark", "-n", "-r", capture, "-O", "synphasor"], check=True,
+                          capture_output=True, text=True).stdout
+    assert text.count("Checksum Status: Good") == len(frames) and "Malformed" not in text, text
+    voltages = [float(value) for value in re.findall(r'"V1 *", +([\d.]+)V', text)]
+    assert len(voltages) == len(deployment.pmus), text
+    assert all(17_000 < volts < 21_000 for volts in voltages), voltages
+
+
+def check_shadow_mode(deployment):
+    # Arming takes 30 s, during which this check and the next run.
+    deployment.run_command("arm", "--all")
+    loss_mw = trip_largest_unit(deployment)
+    time.sleep(1)
+    deployment.trip_times_s.clear()
+    deployment.grid.send_command("reset")
+    wait_until("shadow trips cover the loss", lambda: 0.8 * loss_mw <= sum(
+        trip["load_mw"] for trip in deployment.list_items("shadow-log")
+        if trip["cause"] == "adaptive"))
+    assert deployment.run_command("shed", "5", must_succeed=False) is None
+    assert not any(server.write_count.value for server in deployment.breaker_servers)
+    assert list_log_keys(deployment) == []
+
+
+def check_device_faults(deployment):
+    def wait_for_alarm(alarm_id, feeders):
+        expected = get_names(deployment, feeders)
+        wait_until(f"{alarm_id} lists {sorted(expected)}",
+                   lambda: list_alarm_feeders(deployment, alarm_id) == expected)
+
+    for pmu, fault, cause in zip(deployment.pmus, list(StreamFault)[1:],
+                                 ("no frames", "after their time stamps", "checksum", "lost")):
+        pmu.fault.value = fault
+        wait_for_alarm("stream_fault", pmu.feeders)
+        assert cause in deployment.run_command("alarms")
+        pmu.fault.value = StreamFault.NONE
+    server = deployment.breaker_servers[0]
+    server.is_silent.value = True
+    wait_for_alarm("breaker_device_fault", server.feeders)
+    wait_for_alarm("breaker_unknown", server.feeders)
+    server.is_silent.value = False
+    for alarm_id in ("stream_fault", "breaker_device_fault", "breaker_unknown"):
+        wait_for_alarm(alarm_id, [])
+
+
+def check_unit_trip(deployment):
+    grid, nominal_hz = deployment.grid, deployment.options.nominal_hz
+    wait_until("the fleet is armed", lambda: not deployment.read_json("shadow")["feeders"], 40)
+    time.sleep(1)
+    ranking = [row["feeder"] for row in deployment.list_items("table") if row["state"] == "armed"]
+    loss_mw = trip_largest_unit(deployment)
+    time.sleep(10)
+    opened = get_names(deployment, grid.list_open_feeders())
+    shed_mw = sum(grid.get_sample(feeder).connected_mw for feeder in grid.list_open_feeders())
+    print(f"loss {loss_mw:.1f} MW, shed {shed_mw:.1f} MW on {len(opened)} feeders, nadir "
+          f"{grid.nadir_hz.value:.2f} Hz, {grid.get_frequency_hz():.2f} Hz after 10 s")
+    print_latency(deployment)
+    assert abs(shed_mw / loss_mw - 1) <= 0.1
+    assert grid.nadir_hz.value > 0.976 * nominal_hz
+    assert grid.get_frequency_hz() > 0.996 * nominal_hz
+    assert opened == set(ranking[:len(opened)])
+    assert list_log_keys(deployment) == sorted((feeder, 1) for feeder in opened)
+    assert {entry["cause"] for entry in deployment.list_items("log")} == {"adaptive"}
+    assert not any(any(server.coils) for server in deployment.breaker_servers)
+
+
+def print_latency(deployment):
+    sample_times_s = dict(re.findall(r"(\S+): open command sent .* after sample ([\d.]+)",
+                                     deployment.read_logs()))
+    latencies_ms, pulse_times_ns = [], []
+    for pmu, server in zip(deployment.pmus, deployment.breaker_servers):
+        for feeder, pulse_ns in zip(server.feeders, server.pulse_times_ns[::2]):
+            if pulse_ns:
+                sample_s = float(sample_times_s[deployment.grid.feeders[feeder]])
+                send_ns = pmu.get_send_time_ns(round(sample_s * 1e9 / SAMPLE_NS))
+                latencies_ms.append((pulse_ns - send_ns) / 1e6)
+                pulse_times_ns.append(pulse_ns)
+    loss_ms = 1000 * max(deployment.trip_times_s.values())
+    for name, values in (("frame", sorted(latencies_ms)),
+                         ("loss", sorted(time_ns / 1e6 - loss_ms for time_ns in pulse_times_ns))):
+        print(f"{name} to coil: p50 {values[len(values) // 2]:.2f} ms, "
+              f"p99 {values[len(values) * 99 // 100]:.2f} ms, maximum {values[-1]:.2f} ms")
+
+
+def check_restore_after_disk_loss(deployment):
+    grid = deployment.grid
+    feeder = grid.list_open_feeders()[0]
+    expected_keys = sorted(list_log_keys(deployment) + [(grid.feeders[feeder], 2)])
+    process_id = int(subprocess.check_output(
+        ["pgrep", "--parent", str(deployment.hosts["north"].pid), "zomara-devices"]))
+    shutil.rmtree(next(deployment.directory.glob("fleet/north/data/devices-*")))
+    os.kill(process_id, signal.SIGKILL)
+    wait_until("the counters are saved again",
+               lambda: list(deployment.directory.glob("fleet/north/data/devices-*/*.csv")))
+    wait_until("the restore is accepted", lambda: deployment.run_command(
+        "restore", "--feeders", grid.feeders[feeder], must_succeed=False), 30)
+    wait_until("the breaker closes", lambda: feeder not in grid.list_open_feeders())
+    time.sleep(0.5)
+    grid.send_command("open_locally", feeder)
+    wait_until("the opening is logged once", lambda: list_log_keys(deployment) == expected_keys)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name in ("--programs", "--plant", "--grid"):
+        parser.add_argument(name, type=lambda text: Path(text).resolve(), required=True)
+    parser.add_argument("--nominal-hz", type=int, default=50)
+    parser.add_argument("--frame-rates", type=int, nargs="+", default=[50, 120, 25, 60, 100, 30])
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(tempfile.mkdtemp(prefix="zomara-devices-"))
+    print(f"A failure leaves its files in {directory}")
+    with DeviceDeployment(options, directory) as deployment:
+        deployment.start_devices()
+        deployment.start_hosts()
+        for check in (check_points, check_frames_with_tshark, check_shadow_mode,
+                      check_device_faults, check_unit_trip, check_restore_after_disk_loss):
+            check(deployment)
+            print(f"{check.__name__}: passed", flush=True)
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

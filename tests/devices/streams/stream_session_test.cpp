@@ -1,0 +1,242 @@
+#include "devices/streams/stream_session.hpp"
+
+#include <complex>
+#include <numbers>
+#include <random>
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+namespace zomara {
+namespace {
+
+using testing::HasSubstr;
+
+/// A stream of two stations. The first feeder has a current phasor, and the second an analog in kW.
+struct StreamSessionTest : testing::Test {
+  static void append_words(std::string& body, std::initializer_list<int> words) {
+    for (const int word : words) {
+      append_integer<std::uint16_t>(body, word);
+    }
+  }
+
+  void append_value(std::string& body, int format_bit, double value, double integer_value) const {
+    if ((format & format_bit) != 0) {
+      append_integer(body, std::bit_cast<std::uint32_t>(static_cast<float>(value)));
+    } else {
+      append_integer<std::uint16_t>(body, std::lround(integer_value));
+    }
+  }
+
+  void append_phasor(std::string& body, std::complex<double> value, double scale) const {
+    const bool is_polar = (format & 1) != 0;
+    const double first = is_polar ? std::abs(value) : value.real();
+    const double second = is_polar ? std::arg(value) : value.imag();
+    append_value(body, 2, first, first / scale);
+    append_value(body, 2, second, is_polar ? second * 1e4 : second / scale);
+  }
+
+  std::string make_configuration() const {
+    std::string body;
+    append_integer<std::uint32_t>(body, 1'000'000);
+    append_words(body, {2});
+    for (const char* station : {"North", "South"}) {
+      body += fmt::format("{:16}", station);
+      append_words(body, {1, format, 2, 1, 1});
+      body += fmt::format("{:16}{:16}{:16}{:256}", "V1", "I1", "P", "");
+      append_words(body, {0, 60'000, 0x100, 1'000, 0, 1, 0, 0, 1, 0});
+    }
+    append_words(body, {rate});
+    return body;
+  }
+
+  std::string make_data(double frequency_hz = 49.9, int first_status = 0) const {
+    std::string body;
+    for (const int status : {first_status, 0}) {
+      append_words(body, {status});
+      append_phasor(body, std::polar(20'000.0, -2.0), 0.6);
+      append_phasor(body, std::polar(100.0, -2.0 - std::numbers::pi / 3), 0.01);
+      append_value(body, 8, frequency_hz, 1000 * (frequency_hz - 50));
+      append_value(body, 8, 0, 0);
+      append_value(body, 4, -1500, -1500);
+      append_words(body, {0});
+    }
+    return body;
+  }
+
+  void deliver_bytes(std::string_view bytes) {
+    session->handle_bytes({now, now.time_since_epoch() + utc_step}, bytes, output);
+  }
+
+  void deliver_frame(PhasorFrameType type, const std::string& body, Duration age = {}) {
+    deliver_bytes(encode_phasor_frame(type, 7, now + utc_step - age, body));
+  }
+
+  void deliver_data(const std::string& body, Duration age = {}) {
+    now += sample_period;
+    deliver_frame(PhasorFrameType::data, body, age);
+  }
+
+  void start_session() {
+    session.emplace(rows, nominal_hz, now);
+    output = {};
+    session->start_connection({now}, output);
+    deliver_frame(PhasorFrameType::configuration_2, make_configuration());
+  }
+
+  std::string get_fault_description() const {
+    return session->find_fault(now + 1s).value().description;
+  }
+
+  int format = 15;
+  int rate = 50;
+  double nominal_hz = 50;
+  std::vector<FeederPoints> rows = {
+      {FeederId{4}, {"tcp", "10.0.0.5", 4712, 7}, {"north", "v1", 33, "i1"}},
+      {FeederId{5}, {"tcp", "10.0.0.5", 4712, 7}, {"South", "V1", 33, "P", -0.001}}};
+  GridTime now{1'800'000'000s};
+  Duration utc_step{};
+  std::optional<StreamSession> session;
+  StreamOutput output;
+};
+
+TEST_F(StreamSessionTest, DecodesEveryNumberFormat) {
+  for (format = 0; format < 16; ++format) {
+    SCOPED_TRACE(format);
+    start_session();
+    deliver_data(make_data());
+    const std::vector<Measurement>& measurements = output.samples.at(0).measurements;
+    EXPECT_NEAR(measurements[1].frequency_hz, 49.9, 1e-5);
+    EXPECT_NEAR(measurements[0].voltage_pu, 1.0497, 1e-4);
+    EXPECT_NEAR(measurements[0].load_mw, 3, 1e-3);
+    EXPECT_NEAR(measurements[1].load_mw, 1.5, 1e-9);
+  }
+}
+
+TEST_F(StreamSessionTest, ResamplesARampFromEveryRate) {
+  for (const int frame_rate : {25, 30, 50, 60, 100, 120}) {
+    rate = frame_rate;
+    start_session();
+    const GridTime start = now;
+    for (int index = 0; index <= rate; ++index) {
+      now = start + Duration(1s) * index / rate;
+      deliver_frame(PhasorFrameType::data, make_data(50 - to_seconds(now - start)));
+    }
+    ASSERT_EQ(output.samples.size(), 51) << rate;
+    for (int index = 0; index <= 50; ++index) {
+      EXPECT_EQ(output.samples[index].time, start + index * sample_period);
+      EXPECT_NEAR(output.samples[index].measurements[0].frequency_hz, 50 - 0.02 * index, 1e-5);
+    }
+  }
+}
+
+TEST_F(StreamSessionTest, ProducesNoSampleFromALostOrRepeatedFrame) {
+  start_session();
+  deliver_data(make_data());
+  deliver_data(make_data(), sample_period);
+  deliver_data(make_data());
+  ASSERT_EQ(output.samples.size(), 2);
+  EXPECT_EQ(output.samples[1].time - output.samples[0].time, 2 * sample_period);
+}
+
+TEST_F(StreamSessionTest, StatusFlagsBlockOnlyTheirStation) {
+  for (const int status : {0x8000, 0x4000, 0x2000, 0x1000, 6 << 6, 7 << 6}) {
+    start_session();
+    now += 600ms;
+    deliver_data(make_data(48, status));
+    EXPECT_TRUE(std::isnan(output.samples.at(0).measurements[0].frequency_hz));
+    EXPECT_TRUE(std::isnan(output.samples[0].measurements[0].voltage_pu));
+    EXPECT_TRUE(output.samples[0].measurements[1].is_valid());
+    EXPECT_EQ(session->find_fault(now).value().feeders, std::vector{FeederId{4}});
+  }
+}
+
+TEST_F(StreamSessionTest, TimeQualityMustBeWithinOneMillisecond) {
+  const FrameDecoder decoder(parse_configuration(make_configuration()), {rows[0].measurement}, 50);
+  EXPECT_TRUE(
+      decoder.decode_frame({.time_quality = 0x17, .body = make_data()}).measurements[0].is_valid());
+  EXPECT_FALSE(
+      decoder.decode_frame({.time_quality = 8, .body = make_data()}).measurements[0].is_valid());
+}
+
+TEST_F(StreamSessionTest, DropsLateAndEarlyFramesAndThenReconnects) {
+  start_session();
+  deliver_data(make_data(), -20ms);
+  EXPECT_THAT(get_fault_description(), HasSubstr("ahead of the host's clock"));
+  EXPECT_FALSE(session->needs_reconnection(now));
+  now += 1s;
+  deliver_data(make_data(), 120ms);
+  EXPECT_THAT(get_fault_description(), HasSubstr("more than 100 ms"));
+  EXPECT_TRUE(session->needs_reconnection(now));
+  EXPECT_TRUE(output.samples.empty());
+}
+
+TEST_F(StreamSessionTest, ContinuesThroughALeapSecond) {
+  start_session();
+  deliver_data(make_data());
+  utc_step = -1s;
+  deliver_data(make_data());
+  EXPECT_EQ(output.samples.at(1).time, now);
+}
+
+TEST_F(StreamSessionTest, ReassemblesFramesAndRecoversFromACorruptOne) {
+  start_session();
+  const std::string frame = encode_phasor_frame(PhasorFrameType::data, 7, now, make_data());
+  deliver_bytes(frame.substr(0, 20) + "junk" + frame.substr(24));
+  EXPECT_THAT(get_fault_description(), HasSubstr("checksum"));
+  for (const char byte : frame) {
+    EXPECT_TRUE(output.samples.empty());
+    deliver_bytes({&byte, 1});
+  }
+  EXPECT_EQ(output.samples.size(), 1);
+}
+
+TEST_F(StreamSessionTest, UsesNoDataUntilAChangedConfigurationIsRead) {
+  start_session();
+  deliver_data(make_data(50, 0x400));
+  deliver_data(make_data(50, 0x400));
+  EXPECT_TRUE(output.samples.empty());
+  EXPECT_EQ(output.command_frames.at(2)[15], 5);
+  format = 0;
+  deliver_frame(PhasorFrameType::configuration_2, make_configuration());
+  deliver_data(make_data(50, 0x400));
+  EXPECT_EQ(output.samples.size(), 1);
+}
+
+TEST_F(StreamSessionTest, NamesWhatAConfigurationLacks) {
+  const auto expect_refusal = [&](const std::string& expected) {
+    start_session();
+    deliver_data(make_data());
+    EXPECT_THAT(get_fault_description(), HasSubstr(expected));
+    EXPECT_TRUE(output.samples.empty());
+  };
+  rows[0].measurement.voltage_channel = "I1";
+  expect_refusal("not a voltage phasor");
+  rows[0].measurement.load_channel = "I9";
+  expect_refusal("load_channel \"I9\" has 0 matches among: V1, I1, P");
+  nominal_hz = 60;
+  expect_refusal("FNOM is 50 Hz, and nominal_hz is 60");
+  rows[0].measurement.station.clear();
+  expect_refusal("2 matches among: North, South");
+  rate = 10;
+  expect_refusal("DATA_RATE must be from 25 to 120, got 10");
+}
+
+TEST_F(StreamSessionTest, RecoversFromMutatedFramesWithValidChecksums) {
+  std::mt19937 random(1);
+  const auto mutate_body = [&](std::string body) {
+    body[random() % body.size()] = static_cast<char>(random());
+    return random() % 8 == 0 ? body.substr(0, random() % body.size()) : body;
+  };
+  start_session();
+  for (int round = 0; round < 5000; ++round) {
+    deliver_frame(PhasorFrameType::configuration_2, mutate_body(make_configuration()));
+    deliver_data(mutate_body(make_data()));
+  }
+  deliver_frame(PhasorFrameType::configuration_2, make_configuration());
+  deliver_data(make_data());
+  EXPECT_EQ(output.samples.back().time, now);
+}
+
+}  // namespace
+}  // namespace zomara
