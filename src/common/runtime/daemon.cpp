@@ -112,7 +112,7 @@ bool wait_for_sample_clock(const HostClock& clock) {
   constexpr Duration warning_delay = 5s;
   for (Duration waited{}; !clock.is_synchronized(); waited += poll_period) {
     if (waited == warning_delay) {
-      spdlog::warn("waiting for the sample clock from the plant or this host's zomara-bus");
+      spdlog::warn("waiting for the sample clock from the plant, zomara-bus or zomara-devices");
     }
     if (wait_for_stop(poll_period)) {
       return false;

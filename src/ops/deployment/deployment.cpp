@@ -8,10 +8,12 @@
 #include "common/config/fields.hpp"
 #include "common/config/node_config.hpp"
 #include "common/core/error.hpp"
+#include "common/input/files.hpp"
 #include "common/input/fleet.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
 #include "common/transport/routes.hpp"
+#include "devices/points/host_points.hpp"
 
 namespace zomara {
 namespace {
@@ -56,6 +58,7 @@ class DeploymentReader {
   explicit DeploymentReader(const std::filesystem::path& path)
       : root_(TomlTable::load(path)), tables_(root_.get_tables("host")) {
     deployment_.grid_directory = read_path_field(root_, "grid", path);
+    point_map_path_ = read_path_field(root_, "points", path);
   }
 
   Deployment read_deployment() && {
@@ -71,6 +74,9 @@ class DeploymentReader {
     root_.reject_unknown_keys();
     check_server_counts();
     assign_relays();
+    if (!point_map_path_.empty()) {
+      connect_devices();
+    }
     add_bus_nodes();
     check_ports();
     return std::move(deployment_);
@@ -148,7 +154,7 @@ class DeploymentReader {
     const std::vector<std::string> substations = table.get_strings("substations");
     for (const std::string& name : table.get_strings("roles")) {
       const std::optional<Role> role = parse_role(to_lower_case(name));
-      if (!role || role == Role::bus) {
+      if (!role || role == Role::bus || role == Role::devices) {
         table.throw_error("roles", fmt::format("a role must be plant, store, coordinator, "
                                                "concentrator or relay, got \"{}\"",
                                                name));
@@ -178,7 +184,9 @@ class DeploymentReader {
       }
     };
     const std::uint32_t store_count = deployment_.count_nodes(Role::store);
-    check_count(Role::plant, deployment_.count_nodes(Role::plant) == 1, "once");
+    check_count(Role::plant,
+                deployment_.count_nodes(Role::plant) == (point_map_path_.empty() ? 1 : 0),
+                "once without the key points, and never with it");
     check_count(Role::store, store_count == 3 || store_count == 5, "3 or 5 times");
     for (const Role role : {Role::coordinator, Role::concentrator}) {
       const std::uint32_t count = deployment_.count_nodes(role);
@@ -224,6 +232,27 @@ class DeploymentReader {
     }
   }
 
+  void connect_devices() {
+    for (const char* key : {"testbed", "fault_injection", "relay_count", "dispatch"}) {
+      if (root_.contains(key)) {
+        root_.throw_error(key,
+                          fmt::format("{} is for the simulated plant, and excludes points", key));
+      }
+    }
+    deployment_.options.start_in_shadow = true;
+    deployment_.point_map = read_file(point_map_path_);
+    const auto rows = parse_point_map(deployment_.point_map, point_map_path_, *deployment_.grid);
+    for (std::uint32_t index = 0; index < deployment_.hosts.size(); ++index) {
+      std::vector<NodeId>& nodes = deployment_.hosts[index].nodes;
+      try {
+        select_host_points(rows, nodes);
+      } catch (const InputError& error) {
+        tables_[index].throw_error("name", error.what());
+      }
+      nodes.push_back({Role::devices, index});
+    }
+  }
+
   void check_ports() const {
     for (std::size_t index = 0; index < tables_.size(); ++index) {
       const HostPlan& host = deployment_.hosts[index];
@@ -244,6 +273,7 @@ class DeploymentReader {
   TomlTable root_;
   std::vector<TomlTable> tables_;
   Deployment deployment_;
+  std::filesystem::path point_map_path_;
   std::vector<std::optional<std::uint32_t>> bus_hosts_;
   std::vector<std::uint32_t> sharing_hosts_;
 };

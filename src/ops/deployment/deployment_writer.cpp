@@ -14,6 +14,7 @@
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
+#include "devices/points/point_map.hpp"
 #include "ops/deployment/certificate_authority.hpp"
 #include "relay/decision/fixed_stages.hpp"
 #include "store/etcd/bootstrap.hpp"
@@ -83,6 +84,9 @@ class DeploymentWriter {
     create_private_directory(directory / "nodes");
     authority_.write_certificate(directory / authority_file_name);
     copy_grid_files(deployment_.grid_directory, directory / "grid");
+    if (!deployment_.point_map.empty()) {
+      write_file(directory / "grid" / point_map_file_name, deployment_.point_map);
+    }
     if (uses_https_ && host.has_fault_injection) {
       host.tls = {directory / authority_file_name, directory / "host.pem", directory / "host.key"};
       authority_.issue_certificate(plan.name, plan, *host.tls);
@@ -170,7 +174,7 @@ class DeploymentWriter {
     // On a testbed, the scenario runner finds the store's leader with the plant's certificate.
     const bool uses_store = node.role == Role::store || node.role == Role::coordinator ||
                             (node.role == Role::plant && host.is_testbed);
-    if (uses_store || (uses_https_ && node.role != Role::bus)) {
+    if (uses_store || (uses_https_ && node.role != Role::bus && node.role != Role::devices)) {
       config.tls = {host.directory / authority_file_name, host.get_node_file(node, ".pem"),
                     host.get_node_file(node, ".key")};
       authority_.issue_certificate(to_string(node), deployment_.hosts[host.host_index],
