@@ -4,6 +4,8 @@
 
 #include "common/bus/layout.hpp"
 
+#include "common/core/missing_sample.hpp"
+
 namespace zomara {
 namespace {
 
@@ -49,7 +51,7 @@ std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
 
 std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
   const std::optional<Reading> own = layout_->read_reading(feeder_, time);
-  if (!own) {
+  if (!own || own->frequency_hz == missing_sample_hz) {
     return std::nullopt;
   }
   Sample sample{time, own->frequency_hz, own->voltage_pu, own->load_mw, breakers_};

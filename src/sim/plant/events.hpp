@@ -41,6 +41,16 @@ struct VoltageSag {
   double voltage_pu = 1;
   double phase_deg = 0;
   double duration_s = 0;
+  /// Unless it is 0, part of the sag outlasts the fault and decays with this time constant.
+  double recovery_s = 0;
+};
+
+/// Measured frequency and voltage oscillate, most of all at `bus`.
+struct ForcedOscillation {
+  BusId bus{};
+  double amplitude_hz = 0;
+  double period_s = 1;
+  double duration_s = 0;
 };
 
 /// The substation's measured voltage and frequency decay. At a rate of 0, both read 0 at once.
@@ -62,18 +72,32 @@ struct LocalSwitching {
   bool is_open = true;
 };
 
-enum class SensorState : std::uint8_t { healthy, stuck, drifting, noisy };
+enum class SensorState : std::uint8_t {
+  healthy,
+  stuck,
+  drifting,
+  noisy,
+  fuse_failure,
+  zeros,
+  repeated,
+  nan,
+  missing,
+};
 
-/// A fault of the frequency sensor. `magnitude` is the offset in Hz at which it sticks, its drift
-/// in Hz/s, or the standard deviation in Hz of its noise.
+/// True for the faults that a relay can tell from its own samples alone.
+constexpr bool is_detectable(SensorState state) { return state >= SensorState::fuse_failure; }
+
+/// A fault of the frequency sensor. `magnitude` is the offset in Hz at which it sticks or loses its
+/// fuse, its drift in Hz/s, or the standard deviation in Hz of its noise.
 struct SensorFault {
   std::vector<FeederId> feeders;
   SensorState state = SensorState::healthy;
   double magnitude = 0;
 };
 
-using PlantEvent = std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag,
-                                BreakerStuck, LocalSwitching, SensorFault, SupplyInterruption>;
+using PlantEvent =
+    std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag, BreakerStuck,
+                 LocalSwitching, SensorFault, SupplyInterruption, ForcedOscillation>;
 
 /// Throws `InputError` if `event` names a unit, bus or feeder that `grid` lacks.
 void check_event_ids(const PlantEvent& event, const Grid& grid);

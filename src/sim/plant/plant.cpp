@@ -256,6 +256,10 @@ class Plant::Implementation {
     record_disturbance_edges(interruption.duration_s);
   }
 
+  void apply_event(const ForcedOscillation& oscillation) {
+    sensors_.get_disturbances().start_oscillation(time_, oscillation);
+  }
+
   void record_disturbance_edges(double duration_s) {
     sensors_.record_voltages(state_time_, state_);
     actions_.emplace(time_ + from_seconds(duration_s), [this] {

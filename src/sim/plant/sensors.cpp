@@ -3,10 +3,13 @@
 #include <cmath>
 #include <numbers>
 
+#include "common/core/missing_sample.hpp"
+
 namespace zomara {
 namespace {
 
 constexpr double load_noise_ratio = 0.01;
+constexpr double open_fuse_gain = 0.002;
 /// Below this, a phasor is the filter's rounding error and has no angle.
 constexpr double min_voltage_pu = 1e-9;
 
@@ -33,7 +36,7 @@ Sensors::Sensors(const Grid& grid, const PlantSettings& settings, const FeederLo
 
 void Sensors::set_fault(GridTime time, const SensorFault& fault) {
   for (const FeederId feeder : fault.feeders) {
-    faults_[feeder] = {fault.state, fault.magnitude, time, samples_[to_index(feeder)].frequency_hz};
+    faults_[feeder] = {fault.state, fault.magnitude, time, samples_[to_index(feeder)]};
   }
 }
 
@@ -100,18 +103,37 @@ void Sensors::take_samples(GridTime time, const DynamicsOutputs& state) {
 
 void Sensors::apply_faults(GridTime time) {
   for (const auto& [feeder, fault] : faults_) {
-    double& frequency_hz = samples_[to_index(feeder)].frequency_hz;
+    Sample& sample = samples_[to_index(feeder)];
+    double& frequency_hz = sample.frequency_hz;
     switch (fault.state) {
       case SensorState::healthy:
         break;
       case SensorState::stuck:
-        frequency_hz = fault.start_frequency_hz + fault.magnitude;
+        frequency_hz = fault.start_sample.frequency_hz + fault.magnitude;
         break;
       case SensorState::drifting:
         frequency_hz += fault.magnitude * to_seconds(time - fault.start_time);
         break;
       case SensorState::noisy:
         frequency_hz += fault.magnitude * fault_random_.draw_normal();
+        break;
+      case SensorState::fuse_failure:
+        frequency_hz = settings_.nominal_hz + fault.magnitude;
+        sample.voltage_pu *= open_fuse_gain;
+        break;
+      case SensorState::zeros:
+        frequency_hz = sample.voltage_pu = sample.load_mw = 0;
+        break;
+      case SensorState::repeated:
+        frequency_hz = fault.start_sample.frequency_hz;
+        sample.voltage_pu = fault.start_sample.voltage_pu;
+        sample.load_mw = fault.start_sample.load_mw;
+        break;
+      case SensorState::nan:
+        frequency_hz = sample.voltage_pu = sample.load_mw = std::nan("");
+        break;
+      case SensorState::missing:
+        frequency_hz = missing_sample_hz;
         break;
     }
   }

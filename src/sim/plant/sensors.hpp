@@ -32,7 +32,7 @@ class Sensors {
     SensorState state;
     double magnitude;
     GridTime start_time;
-    double start_frequency_hz;
+    Sample start_sample;
   };
 
   /// Without noise. Every field is 0 for a dead bus.

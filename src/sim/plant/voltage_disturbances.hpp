@@ -1,15 +1,17 @@
 #pragma once
 
+#include <functional>
+
 #include "sim/plant/events.hpp"
 #include "sim/plant/true_parameters.hpp"
 
 namespace zomara {
 
-/// What line faults, supply interruptions and local switching do to each bus's measured voltage.
+/// What line faults, interruptions, oscillations and switching do to each bus's measured voltage.
 class VoltageDisturbances {
  public:
   struct BusFactors {
-    Complex fault = 1;  ///< Of sags and interruptions.
+    Complex fault = 1;  ///< Of sags, interruptions and oscillations.
     Complex switching = 1;
   };
 
@@ -18,6 +20,7 @@ class VoltageDisturbances {
 
   void start_sag(GridTime time, const VoltageSag& sag);
   void start_interruption(GridTime time, const SupplyInterruption& interruption);
+  void start_oscillation(GridTime time, const ForcedOscillation& oscillation);
 
   /// Removes the sags and interruptions that end at or before `time`.
   void remove_finished(GridTime time);
@@ -28,6 +31,7 @@ class VoltageDisturbances {
  private:
   struct ActiveSag {
     GridTime end_time;
+    VoltageSag event;
     std::vector<Complex> factors;
   };
 
@@ -37,6 +41,17 @@ class VoltageDisturbances {
     SupplyInterruption event;
   };
 
+  /// A disturbance that varies smoothly from `start_time` on.
+  struct ActiveWaveform {
+    GridTime start_time;
+    GridTime end_time;
+    std::vector<double> scales;  ///< By bus.
+    /// From the elapsed seconds to the change of magnitude in pu and of angle in radians.
+    std::function<std::pair<double, double>(double)> get_change;
+  };
+
+  std::vector<double> compute_distance_scales(BusId origin, double decay_distance_km) const;
+  void start_recovery(GridTime time, const VoltageSag& sag);
   Duration draw_switching_interval();
   void apply_switching_step(Complex& factor);
 
@@ -44,6 +59,7 @@ class VoltageDisturbances {
   Random random_;
   std::vector<ActiveSag> sags_;
   std::vector<ActiveInterruption> interruptions_;
+  std::vector<ActiveWaveform> waveforms_;
   std::vector<GridTime> next_switching_times_;
   std::vector<BusFactors> factors_;
 };

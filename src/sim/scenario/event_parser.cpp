@@ -4,6 +4,8 @@
 #include <map>
 #include <numeric>
 
+#include <fmt/format.h>
+
 #include "common/core/error.hpp"
 #include "sim/scenario/relay_selection.hpp"
 #include "sim/scenario/schema.hpp"
@@ -95,7 +97,9 @@ ScenarioEvent parse_event(const TomlTable& table, const Scenario& scenario) {
   visit_event_keys(event, reader);
   table.reject_unknown_keys();
   if (event.type == EventType::sensor_fault && event.state == SensorState::healthy) {
-    table.throw_error("state", "state must be one of stuck, drifting, wild");
+    table.throw_error("state",
+                      fmt::format("state must be one of {}",
+                                  fmt::join(std::span(sensor_state_names).subspan(1), ", ")));
   }
   constexpr double rounding_s = 1e-9;
   if (event.is_loss() && event.at_s + loss_recovery_s > scenario.duration_s + rounding_s) {

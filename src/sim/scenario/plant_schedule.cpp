@@ -24,7 +24,11 @@ void append_plant_events(const ScenarioEvent& event, const std::vector<FeederId>
       break;
     case EventType::voltage_sag:
       schedule.push_back({start, VoltageSag{event.substation, event.voltage_pu, event.phase_deg,
-                                            to_seconds(end - start)}});
+                                            to_seconds(end - start), event.recovery_s}});
+      break;
+    case EventType::forced_oscillation:
+      schedule.push_back({start, ForcedOscillation{event.substation, event.amplitude_hz,
+                                                   event.period_s, to_seconds(end - start)}});
       break;
     case EventType::supply_interruption:
       schedule.push_back({start, SupplyInterruption{event.substation, event.decay_hz_per_s,

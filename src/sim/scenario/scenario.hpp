@@ -30,6 +30,7 @@ enum class EventType : std::uint8_t {
   load_step,
   voltage_sag,
   supply_interruption,
+  forced_oscillation,
   crash,
   pause,
   isolate,
@@ -59,7 +60,10 @@ struct ScenarioEvent {
   double factor = 1;
   double voltage_pu = 1;
   double phase_deg = 0;
+  double recovery_s = 0;
   double decay_hz_per_s = 0;
+  double amplitude_hz = 0;
+  double period_s = 0;
   double loss_percent = 0;
   double duplicate_percent = 0;
   double delay_ms = 0;

@@ -64,8 +64,8 @@ Duration get_observation_delay(const Scenario& scenario) {
 void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& record) {
   for (const FrequencyRecord& row : plant.frequency) {
     if (row.time >= time_zero) {
-      record.frequency.push_back(
-          {to_seconds(row.time - time_zero), row.coi_hz, row.min_hz, row.max_hz});
+      record.frequency.push_back({to_seconds(row.time - time_zero), row.coi_hz, row.min_hz,
+                                  row.max_hz, row.capacity_mw, row.headroom_mw});
     }
   }
   for (const LossRecord& row : plant.losses) {

@@ -11,14 +11,28 @@
 namespace zomara {
 
 // Each array is indexed by its enum.
-inline constexpr std::array<std::string_view, 18> event_type_names = {
-    "unit_trip",   "generation_loss",     "unit_start",    "load_ramp",    "load_step",
-    "voltage_sag", "supply_interruption", "crash",         "pause",        "isolate",
-    "network",     "report_storm",        "breaker_stuck", "sensor_fault", "local_switching",
-    "set_price",   "manual_shed",         "restore"};
+inline constexpr std::array<std::string_view, 19> event_type_names = {"unit_trip",
+                                                                      "generation_loss",
+                                                                      "unit_start",
+                                                                      "load_ramp",
+                                                                      "load_step",
+                                                                      "voltage_sag",
+                                                                      "supply_interruption",
+                                                                      "forced_oscillation",
+                                                                      "crash",
+                                                                      "pause",
+                                                                      "isolate",
+                                                                      "network",
+                                                                      "report_storm",
+                                                                      "breaker_stuck",
+                                                                      "sensor_fault",
+                                                                      "local_switching",
+                                                                      "set_price",
+                                                                      "manual_shed",
+                                                                      "restore"};
 inline constexpr std::array<std::string_view, 3> restart_disk_names = {"keep", "old", "empty"};
-inline constexpr std::array<std::string_view, 4> sensor_state_names = {"healthy", "stuck",
-                                                                       "drifting", "wild"};
+inline constexpr std::array<std::string_view, 9> sensor_state_names = {
+    "healthy", "stuck", "drifting", "wild", "fuse_failure", "zeros", "repeated", "nan", "missing"};
 
 /// Calls `visit(key, field, range)` for each numeric key of `[plant]`.
 template <typename Settings, typename Visitor>
@@ -78,6 +92,13 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       visitor.visit_substation();
       visitor.visit_number("voltage_pu", event.voltage_pu, NumberRange{0, 1});
       visitor.visit_optional_number("phase_deg", event.phase_deg, NumberRange{-180, 180});
+      visitor.visit_optional_number("recovery_s", event.recovery_s, NumberRange{0, 600});
+      visitor.visit_fault_duration();
+      break;
+    case EventType::forced_oscillation:
+      visitor.visit_substation();
+      visitor.visit_number("amplitude_hz", event.amplitude_hz, NumberRange{0, 5});
+      visitor.visit_number("period_s", event.period_s, NumberRange{0.05, 600});
       visitor.visit_fault_duration();
       break;
     case EventType::supply_interruption:
@@ -117,7 +138,11 @@ void visit_event_keys(Event& event, Visitor& visitor) {
     case EventType::sensor_fault:
       visitor.visit_relays();
       visitor.visit_choice("state", event.state, sensor_state_names);
-      visitor.visit_number("magnitude", event.magnitude, NumberRange{-50, 50});
+      if (is_detectable(event.state)) {
+        visitor.visit_optional_number("magnitude", event.magnitude, NumberRange{-50, 50});
+      } else {
+        visitor.visit_number("magnitude", event.magnitude, NumberRange{-50, 50});
+      }
       visitor.visit_fault_duration();
       break;
     case EventType::local_switching:

@@ -1,5 +1,7 @@
 #include "sim/study/virtual_bus.hpp"
 
+#include "common/core/missing_sample.hpp"
+
 namespace zomara {
 namespace {
 
@@ -49,6 +51,9 @@ void VirtualBus::deliver_samples(const std::vector<Sample>& samples, std::size_t
                                  std::size_t stride) {
   prefetch_lists_.resize(samples.size() + 2 * lag_group_count);
   for (std::size_t index = first_index; index < samples.size(); index += stride) {
+    if (samples[index].frequency_hz == missing_sample_hz) {
+      continue;
+    }
     prefetch_object(prefetch_lists_[index + 2 * stride]);
     prefetch_lists_[index + stride].prefetch_ranges();
     prefetch_lists_[index].record_ranges([&] {

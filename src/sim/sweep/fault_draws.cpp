@@ -105,6 +105,16 @@ ScenarioEvent& add_power_loss(ScenarioDraft& draft, double at_s) {
   return event;
 }
 
+void add_blackout(ScenarioDraft& draft, double at_s) {
+  add_random_relay_fault(draft, EventType::crash, at_s - draft.draw_value(0, 0.2),
+                         get_fault_budget(draft.get_grid()));
+  if (draft.draw_bernoulli(0.5)) {
+    draft.add_event(EventType::isolate, at_s).relays.text = "all";
+  } else {
+    add_power_loss(draft, at_s);
+  }
+}
+
 void add_lossy_network(ScenarioDraft& draft, double at_s) {
   ScenarioEvent& event = draft.add_event(EventType::network, at_s);
   event.loss_percent = draft.draw_choice({max_loss_percent, draft.draw_value(0, max_loss_percent)});

@@ -33,6 +33,9 @@ void add_repeated_server_faults(ScenarioDraft& draft, double start_s, double end
 /// Crashes every server.
 ScenarioEvent& add_power_loss(ScenarioDraft& draft, double at_s);
 
+/// Crashes a random tenth of the relays, and then isolates every relay or crashes every server.
+void add_blackout(ScenarioDraft& draft, double at_s);
+
 /// The largest loss and delay in the fault budget.
 void add_worst_network(ScenarioDraft& draft, double at_s);
 

@@ -6,7 +6,11 @@
 
 #include "common/core/error.hpp"
 #include "common/input/toml_table.hpp"
+#include "sim/plant/plant.hpp"
+#include "sim/sweep/corner_cases_profile.hpp"
+#include "sim/sweep/events_profile.hpp"
 #include "sim/sweep/fault_draws.hpp"
+#include "sim/sweep/measurement_draws.hpp"
 #include "sim/sweep/plant_draws.hpp"
 #include "sim/sweep/scripted_profile.hpp"
 #include "sim/sweep/stress_profile.hpp"
@@ -92,25 +96,24 @@ void draw_blackout(ScenarioDraft& draft) {
   draw_dispatch(draft, draft.draw_choice({0.0, 0.15}));
   draw_plant_settings(draft);
   const double loss_s = draft.draw_value(2, 4);
-  add_loss(
-      draft, loss_s,
-      {.minimum_mw = scale_mw(draft.get_grid(), blackout_loss_mw), .look_alike_probability = 0.2});
+  add_loss(draft, loss_s,
+           {.minimum_mw = get_blackout_loss_mw(draft.get_grid()), .look_alike_probability = 0.2});
   draft.end_after_loss(loss_s);
   add_load_swings(draft, 0, 0);
-  const double blackout_s = loss_s - draft.draw_value(0.01, 0.5);
-  add_random_relay_fault(draft, EventType::crash, blackout_s - draft.draw_value(0, 0.2),
-                         get_fault_budget(draft.get_grid()));
-  if (draft.draw_bernoulli(0.5)) {
-    draft.add_event(EventType::isolate, blackout_s).relays.text = "all";
-  } else {
-    add_power_loss(draft, blackout_s);
+  add_blackout(draft, loss_s - draft.draw_value(0.01, 0.5));
+}
+
+void draw_line_outage(ScenarioDraft& draft) {
+  draw_protection(draft);
+  if (const std::size_t line_count = draft.get_grid().lines.size(); line_count > 0) {
+    draft.scenario.plant.open_lines.push_back(draft.random.draw_index(line_count));
   }
 }
 
 void draw_quiet(ScenarioDraft& draft) {
   constexpr double duration_s = 300;
   constexpr int line_fault_count = 4;
-  const double max_step_mw = scale_mw(draft.get_grid(), 5);
+  const double max_step_mw = get_max_switching_mw(draft.get_grid());
   draft.scenario.duration_s = duration_s;
   draw_dispatch(draft, draft.draw_choice({0.0, 0.15}));
   draw_plant_settings(draft);
@@ -126,7 +129,11 @@ void draw_quiet(ScenarioDraft& draft) {
               draft.draw_choice({max_step_mw, draft.draw_value(0, max_step_mw)});
     switched_mw += step.mw;
     at_s += draft.draw_value(10, 30);
+    if (at_s < duration_s - 10 && draft.draw_bernoulli(0.15)) {
+      at_s = add_autoreclose(draft, at_s) + 10;
+    }
   }
+  add_measurement_disturbances(draft);
   if (draft.draw_bernoulli(0.5)) {
     add_sensor_fault(draft, draft.draw_value(0, duration_s - 60));
   }
@@ -152,7 +159,7 @@ void draw_faults(ScenarioDraft& draft) {
   const bool has_restore = draft.draw_bernoulli(0.5);
   const double duration_s = std::ceil(loss_s + (has_restore ? 58 : 12));
   draft.scenario.duration_s = duration_s;
-  add_loss(draft, loss_s, {scale_mw(draft.get_grid(), blackout_loss_mw)});
+  add_loss(draft, loss_s, {get_blackout_loss_mw(draft.get_grid())});
   add_background_conditions(draft, loss_s);
   if (draft.draw_bernoulli(0.4)) {
     add_report_storm(draft, draft.draw_value(0, loss_s));
@@ -174,25 +181,24 @@ void draw_faults(ScenarioDraft& draft) {
   }
 }
 
-void draw_relief(ScenarioDraft& draft, Profile profile) {
+void add_relief_relay_faults(ScenarioDraft& draft, Profile profile, double loss_s) {
   const std::size_t budget = get_fault_budget(draft.get_grid());
-  const LossDistribution distribution{scale_mw(draft.get_grid(), relief_loss_mw)};
-  draw_dispatch(draft, 0);
-  const double loss_s = draft.draw_value(1.5, 2.5);
-  add_loss(draft, loss_s, distribution);
-  draft.end_after_loss(loss_s);
-  if (profile == Profile::relief_second) {
-    add_loss(draft, loss_s + 2, distribution);
-    draft.end_after_loss(loss_s + 2);
-  }
-  add_load_swings(draft, 0, 0);
   if (profile == Profile::relief_cheapest && budget > 0) {
     draft.add_event(EventType::crash, loss_s).relays.text = fmt::format("rank:1-{}", budget);
-    return;
+  } else if (profile == Profile::relief_pause && budget > 0) {
+    ScenarioEvent& pause = draft.add_event(EventType::pause, loss_s + draft.draw_value(0.03, 0.12));
+    pause.relays.text = fmt::format("random:{}", budget);
+    pause.duration_s = draft.draw_value(0.2, 5);
+  } else if (profile == Profile::relief_blackout) {
+    add_blackout(draft, loss_s - draft.draw_value(0.01, 0.5));
+  } else {
+    add_random_relay_fault(draft, EventType::crash, loss_s, (budget + 2) / 3);
+    add_random_relay_fault(draft, EventType::pause, loss_s, (budget + 1) / 3);
+    add_random_relay_fault(draft, EventType::isolate, loss_s, budget / 3);
   }
-  add_random_relay_fault(draft, EventType::crash, loss_s, (budget + 2) / 3);
-  add_random_relay_fault(draft, EventType::pause, loss_s, (budget + 1) / 3);
-  add_random_relay_fault(draft, EventType::isolate, loss_s, budget / 3);
+}
+
+void add_relief_wide_area_faults(ScenarioDraft& draft, Profile profile, double loss_s) {
   if (profile == Profile::relief_storm || profile == Profile::relief_servers) {
     add_report_storm(draft, 0);
   }
@@ -203,7 +209,28 @@ void draw_relief(ScenarioDraft& draft, Profile profile) {
         {Role::store, NodeSelector::Kind::leader},
         {Role::coordinator, NodeSelector::Kind::leader},
         {Role::concentrator, NodeSelector::Kind::index, concentrator}};
+  } else if (profile == Profile::relief_lossy) {
+    ScenarioEvent& network = draft.add_event(EventType::network, 0);
+    network.loss_percent = 5;
+    network.delay_ms = 20;
+  } else if (profile == Profile::relief_latency) {
+    draft.add_event(EventType::network, 0).delay_ms = 50;
   }
+}
+
+void draw_relief(ScenarioDraft& draft, Profile profile) {
+  const LossDistribution distribution{scale_mw(draft.get_grid(), relief_loss_mw)};
+  draw_dispatch(draft, 0);
+  const double loss_s = draft.draw_value(1.5, 2.5);
+  add_loss(draft, loss_s, distribution);
+  draft.end_after_loss(loss_s);
+  if (profile == Profile::relief_second) {
+    add_loss(draft, loss_s + 2, distribution);
+    draft.end_after_loss(loss_s + 2);
+  }
+  add_load_swings(draft, 0, 0);
+  add_relief_relay_faults(draft, profile, loss_s);
+  add_relief_wide_area_faults(draft, profile, loss_s);
 }
 
 void draw_steady(ScenarioDraft& draft) {
@@ -228,6 +255,14 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_stress(draft);
     case Profile::scripted:
       return draw_scripted(draft);
+    case Profile::events:
+      return draw_events(draft);
+    case Profile::events_faults:
+      return draw_events_with_faults(draft);
+    case Profile::corner_cases:
+      return draw_corner_case(draft);
+    case Profile::line_outage:
+      return draw_line_outage(draft);
     default:
       return draw_relief(draft, profile);
   }
@@ -270,12 +305,25 @@ Scenario make_base_scenario(const SystemUnderTest& system) {
 
 Scenario generate_scenario(Profile profile, const Scenario& base, std::uint64_t seed) {
   constexpr std::uint64_t first_stream = 0x53ee9;
-  ScenarioDraft draft{base, Random(seed, first_stream + to_index(profile))};
-  draft.scenario.seed = seed;
-  draw_profile(draft, profile);
-  // Parsing the text makes the result exactly what a saved copy of it gives.
+  constexpr int max_draw_count = 100;
   const std::string name = fmt::format("{}-{}.toml", profile_names.at(to_index(profile)), seed);
-  return parse_scenario(format_scenario(draft.scenario), name, base.grid);
+  ScenarioDraft draft{base, Random(seed, first_stream + to_index(profile))};
+  for (int draw_count = 1;; ++draw_count) {
+    draft.scenario = base;
+    draft.scenario.seed = seed;
+    draw_profile(draft, profile);
+    // Parsing the text makes the result exactly what a saved copy of it gives.
+    Scenario scenario = parse_scenario(format_scenario(draft.scenario), name, base.grid);
+    try {
+      const Plant plant(*scenario.grid, scenario.plant, GridTime());
+      return scenario;
+    } catch (const InputError& error) {
+      if (draw_count == max_draw_count) {
+        throw InputError("{}: none of {} draws has a steady state: {}", name, max_draw_count,
+                         error.what());
+      }
+    }
+  }
 }
 
 }  // namespace zomara

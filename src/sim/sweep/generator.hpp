@@ -25,12 +25,22 @@ enum class Profile : std::uint8_t {
   stress,
   scripted,
   relief_storm,
+  relief_pause,
+  relief_lossy,
+  relief_latency,
+  relief_blackout,
+  events,
+  events_faults,
+  corner_cases,
+  line_outage,
 };
 
 /// Indexed by `Profile`.
-inline constexpr std::array<std::string_view, 12> profile_names = {
-    "protection",      "blackout",      "quiet",  "faults", "relief",   "relief_servers",
-    "relief_cheapest", "relief_second", "steady", "stress", "scripted", "relief_storm"};
+inline constexpr std::array<std::string_view, 20> profile_names = {
+    "protection",      "blackout",        "quiet",         "faults",       "relief",
+    "relief_servers",  "relief_cheapest", "relief_second", "steady",       "stress",
+    "scripted",        "relief_storm",    "relief_pause",  "relief_lossy", "relief_latency",
+    "relief_blackout", "events",          "events_faults", "corner_cases", "line_outage"};
 
 /// Throws `InputError` for an unknown name.
 Profile parse_profile(std::string_view name);
@@ -49,6 +59,7 @@ Scenario make_base_scenario(const SystemUnderTest& system);
 
 /// Returns `base` with a dispatch, plant and events drawn from `seed`, and with its `text`. The
 /// draws do not depend on the scheme or the options, so those can be compared on the same seeds.
+/// A draw whose grid has no steady state is repeated.
 Scenario generate_scenario(Profile profile, const Scenario& base, std::uint64_t seed);
 
 }  // namespace zomara

@@ -94,8 +94,7 @@ class Oracle {
       const Feeder& feeder = (*scenario_.grid)[id];
       const BreakerState breaker =
           plant_.get_samples()[to_index(id)].breakers[feeder.breaker_index];
-      const Sample& sample = plant_.get_samples()[to_index(id)];
-      const double mw = sample.load_mw / sample.voltage_pu;
+      const double mw = plant_.get_feeder_mw(id);
       const double missing_mw = incident_->remaining_mw + switched_mw;
       if (feeder.is_sheddable && !breaker.is_open && !is_inoperable[to_index(id)] && mw > 0 &&
           mw - missing_mw < std::min(missing_mw, max_excess_mw) && opened_.insert(id).second) {

@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "sim/verdict/net_deficit.hpp"
+
 namespace zomara {
 namespace {
 
@@ -14,12 +16,17 @@ bool has_unit_event(const Scenario& scenario, std::size_t unit) {
   });
 }
 
+/// The `max_mw` of an imported slack unit may be far above any output that the network carries.
+double get_max_output_mw(const Grid& grid, std::size_t unit) {
+  return std::min(grid.units[unit].max_mw, get_largest_unit_mw(grid));
+}
+
 /// Draws a unit that no event names yet and that can produce `minimum_mw`.
 std::optional<std::size_t> draw_unused_unit(ScenarioDraft& draft, double minimum_mw) {
   std::vector<std::size_t> units;
   for (std::size_t unit = 0; unit < draft.get_grid().units.size(); ++unit) {
-    if (draft.get_grid().units[unit].max_mw >= minimum_mw &&
-        !has_unit_event(draft.scenario, unit)) {
+    const double max_mw = get_max_output_mw(draft.get_grid(), unit);
+    if (max_mw > 0 && max_mw >= minimum_mw && !has_unit_event(draft.scenario, unit)) {
       units.push_back(unit);
     }
   }
@@ -29,15 +36,17 @@ std::optional<std::size_t> draw_unused_unit(ScenarioDraft& draft, double minimum
   return units[draft.random.draw_index(units.size())];
 }
 
-bool has_other_online_unit(const Scenario& scenario, std::size_t tripped_unit) {
-  return std::ranges::any_of(get_remaining_units(scenario),
-                             [&](UnitId unit) { return to_index(unit) != tripped_unit; });
+bool has_other_online_machine(const Scenario& scenario, std::size_t tripped_unit) {
+  return std::ranges::any_of(get_remaining_units(scenario), [&](UnitId unit) {
+    return to_index(unit) != tripped_unit && (*scenario.grid)[unit].is_synchronous();
+  });
 }
 
 double add_unitless_loss(ScenarioDraft& draft, double at_s, const LossDistribution& distribution) {
   const double maximum_mw =
       std::min(distribution.maximum_mw, get_largest_unit_mw(draft.get_grid()));
-  const double minimum_mw = std::max(distribution.minimum_mw, scale_mw(draft.get_grid(), 10));
+  const double minimum_mw =
+      std::max(distribution.minimum_mw, scale_mw(draft.get_grid(), optional_loss_mw));
   ScenarioEvent& event = draft.add_event(EventType::generation_loss, at_s);
   event.substation = draft.draw_bus();
   event.mw =
@@ -77,7 +86,31 @@ double estimate_selected_mw(const Scenario& scenario, const std::string& text) {
 }  // namespace
 
 double get_largest_unit_mw(const Grid& grid) {
-  return std::ranges::max_element(grid.units, {}, &Unit::max_mw)->max_mw;
+  double largest_mw = 0;
+  for (const Dispatch& dispatch : grid.dispatches) {
+    largest_mw = std::max(largest_mw, std::ranges::max(dispatch.output_mw));
+  }
+  return largest_mw;
+}
+
+double get_blackout_loss_mw(const Grid& grid) {
+  // The 2 MW above the promised 40 allow for dispatch following the load.
+  constexpr double promised_mw = 42;
+  return std::max(scale_mw(grid, promised_mw),
+                  std::min(promised_mw, 0.7 * get_largest_unit_mw(grid)));
+}
+
+double get_max_switching_mw(const Grid& grid) {
+  return std::min(max_switching_mw, ScenarioDraft::round_value(scale_mw(grid, max_switching_mw)));
+}
+
+double get_kinetic_energy_mw_s(const Scenario& scenario) {
+  const UnitOutputs outputs = scenario.plant.get_unit_outputs();
+  double energy_mw_s = 0;
+  for (std::size_t unit = 0; unit < outputs.size(); ++unit) {
+    energy_mw_s += outputs[unit] ? scenario.grid->units[unit].get_kinetic_energy_mw_s() : 0;
+  }
+  return energy_mw_s;
 }
 
 double get_generation_mw(const Scenario& scenario) {
@@ -102,29 +135,38 @@ std::vector<UnitId> get_remaining_units(const Scenario& scenario) {
 double get_headroom_mw(const Scenario& scenario) {
   double headroom_mw = 0;
   for (const UnitId unit : get_remaining_units(scenario)) {
-    headroom_mw += (*scenario.grid)[unit].max_mw - scenario.plant.output_mw[to_index(unit)];
+    if ((*scenario.grid)[unit].kind != UnitKind::inverter) {
+      headroom_mw += (*scenario.grid)[unit].max_mw - scenario.plant.output_mw[to_index(unit)];
+    }
   }
   return headroom_mw;
+}
+
+void set_dispatch(Scenario& scenario, const Dispatch& dispatch) {
+  scenario.dispatch = dispatch.name;
+  scenario.plant.output_mw = dispatch.output_mw;
+  scenario.plant.idle_units = dispatch.idle_units;
 }
 
 void draw_dispatch(ScenarioDraft& draft, double change_probability) {
   const Grid& grid = draft.get_grid();
   const Dispatch& dispatch = grid.dispatches[draft.random.draw_index(grid.dispatches.size())];
   std::vector<double>& output_mw = draft.scenario.plant.output_mw;
-  draft.scenario.dispatch = dispatch.name;
-  output_mw = dispatch.output_mw;
+  set_dispatch(draft.scenario, dispatch);
   const double minimum_generation_mw = 0.75 * get_generation_mw(draft.scenario);
+  const double minimum_energy_mw_s = 0.6 * get_kinetic_energy_mw_s(draft.scenario);
   do {
     output_mw = dispatch.output_mw;
     for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
-      const bool was_online = output_mw[unit] > 0;
+      const bool was_online = output_mw[unit] != 0;
       if (was_online == draft.draw_bernoulli(change_probability)) {
         output_mw[unit] = 0;
       } else if (!was_online || draft.draw_bernoulli(change_probability)) {
-        output_mw[unit] = draft.draw_value(0.3, 1) * grid.units[unit].max_mw;
+        output_mw[unit] = draft.draw_value(0.3, 1) * get_max_output_mw(grid, unit);
       }
     }
-  } while (get_generation_mw(draft.scenario) < minimum_generation_mw);
+  } while (get_generation_mw(draft.scenario) < minimum_generation_mw ||
+           get_kinetic_energy_mw_s(draft.scenario) < minimum_energy_mw_s);
 }
 
 void set_if_default(PlantSettings& plant, double PlantSettings::*setting, double value) {
@@ -137,17 +179,21 @@ void draw_plant_settings(ScenarioDraft& draft) {
   PlantSettings& plant = draft.scenario.plant;
   set_if_default(plant, &PlantSettings::frequency_noise_hz, draft.draw_value(0.5, 3) / 1000);
   set_if_default(plant, &PlantSettings::load_voltage_exponent, draft.draw_value(0.5, 2));
+  set_if_default(
+      plant, &PlantSettings::voltage_noise_pu,
+      draft.draw_choice({0.0, 1.0, draft.draw_value(0, 1), draft.draw_value(0, 1)}) / 1000);
 }
 
 double add_loss(ScenarioDraft& draft, double at_s, const LossDistribution& distribution) {
   const std::optional<std::size_t> unit = draw_unused_unit(draft, distribution.minimum_mw);
   if (draft.draw_bernoulli(distribution.unitless_probability) || !unit ||
-      !has_other_online_unit(draft.scenario, *unit)) {
+      !has_other_online_machine(draft.scenario, *unit)) {
     return add_unitless_loss(draft, at_s, distribution);
   }
   draft.add_event(EventType::unit_trip, at_s).unit = to_id<UnitId>(*unit);
   std::vector<double>& output_mw = draft.scenario.plant.output_mw;
-  const double max_mw = std::min(draft.get_grid().units[*unit].max_mw, distribution.maximum_mw);
+  const double max_mw =
+      std::min(get_max_output_mw(draft.get_grid(), *unit), distribution.maximum_mw);
   const double minimum_mw = std::max(distribution.minimum_mw, 0.1 * max_mw);
   double mw = output_mw[*unit] >= minimum_mw ? output_mw[*unit] : max_mw;
   if (draft.draw_bernoulli(0.5)) {
@@ -155,6 +201,7 @@ double add_loss(ScenarioDraft& draft, double at_s, const LossDistribution& distr
   }
   if (draft.draw_bernoulli(distribution.recent_start_probability)) {
     output_mw[*unit] = 0;
+    std::erase(draft.scenario.plant.idle_units, to_id<UnitId>(*unit));
     return add_recent_start(draft, *unit, mw, at_s);
   }
   output_mw[*unit] = mw;
@@ -193,7 +240,7 @@ void add_exporting_feeders(ScenarioDraft& draft, double end_s) {
   ramp.duration_s = ScenarioDraft::round_value(end_s);
 }
 
-void add_line_fault(ScenarioDraft& draft, double at_s) {
+ScenarioEvent& add_line_fault(ScenarioDraft& draft, double at_s) {
   const double duration_s = draft.draw_value(0.06, 0.4);
   ScenarioEvent& sag =
       draft.add_event(EventType::voltage_sag, at_s - draft.draw_value(0, duration_s));
@@ -201,6 +248,7 @@ void add_line_fault(ScenarioDraft& draft, double at_s) {
   sag.voltage_pu = draft.draw_value(0.2, 0.95);
   sag.phase_deg = draft.draw_value(-30, 30);
   sag.duration_s = duration_s;
+  return sag;
 }
 
 }  // namespace zomara

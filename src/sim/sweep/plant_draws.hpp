@@ -6,10 +6,6 @@
 
 namespace zomara {
 
-/// The smallest loss that is promised with no wide-area network, in MW of the built-in grid. The
-/// 2 MW above 40 allow for dispatch following the load.
-inline constexpr double blackout_loss_mw = 42;
-
 struct LossDistribution {
   double minimum_mw = 0;
   double maximum_mw = std::numeric_limits<double>::infinity();
@@ -18,8 +14,17 @@ struct LossDistribution {
   double look_alike_probability = 0;    ///< Another unit runs at the same output.
 };
 
+/// The largest output of a unit in any dispatch.
 double get_largest_unit_mw(const Grid& grid);
+
+/// The smallest loss to draw with no wide-area network.
+double get_blackout_loss_mw(const Grid& grid);
+
+/// The largest load step to draw as ordinary switching.
+double get_max_switching_mw(const Grid& grid);
+
 double get_generation_mw(const Scenario& scenario);
+double get_kinetic_energy_mw_s(const Scenario& scenario);
 
 /// Converts MW of the built-in grid to `grid`, in proportion to their largest units.
 double scale_mw(const Grid& grid, double reference_mw);
@@ -29,6 +34,8 @@ std::vector<UnitId> get_remaining_units(const Scenario& scenario);
 
 /// The spare capacity of the remaining units.
 double get_headroom_mw(const Scenario& scenario);
+
+void set_dispatch(Scenario& scenario, const Dispatch& dispatch);
 
 /// Draws a named dispatch, then changes each unit's commitment and output with
 /// `change_probability` each.
@@ -51,6 +58,6 @@ void add_load_swings(ScenarioDraft& draft, double start_s, double end_s, bool is
 void add_exporting_feeders(ScenarioDraft& draft, double end_s);
 
 /// Adds a line fault that is in progress at `at_s`.
-void add_line_fault(ScenarioDraft& draft, double at_s);
+ScenarioEvent& add_line_fault(ScenarioDraft& draft, double at_s);
 
 }  // namespace zomara

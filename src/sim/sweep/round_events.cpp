@@ -1,6 +1,9 @@
 #include "sim/sweep/round_events.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include <fmt/core.h>
 
 #include "sim/sweep/fault_draws.hpp"
 #include "sim/sweep/plant_draws.hpp"
@@ -70,6 +73,44 @@ void add_loss_with_faults(ScenarioDraft& draft, double loss_s, double fault_s) {
 
 void add_loss_with_faults(ScenarioDraft& draft, double loss_s) {
   add_loss_with_faults(draft, loss_s, loss_s + draw_fault_offset_s(draft));
+}
+
+void add_largest_trips(ScenarioDraft& draft, double start_s, double interval_s, std::size_t count) {
+  std::vector<UnitId> units = get_remaining_units(draft.scenario);
+  const std::vector<double>& output_mw = draft.scenario.plant.output_mw;
+  std::ranges::stable_sort(units, std::greater(),
+                           [&](UnitId unit) { return output_mw[to_index(unit)]; });
+  for (std::size_t index = 0; index < std::min(count, (units.size() + 2) / 3); ++index) {
+    const double trip_s = start_s + static_cast<double>(index) * interval_s;
+    draft.add_event(EventType::unit_trip, trip_s).unit = units[index];
+    draft.end_after_loss(trip_s);
+  }
+}
+
+void add_unit_start(ScenarioDraft& draft, double at_s) {
+  // Without the unit, generation must still exceed any loss.
+  const double max_mw = get_generation_mw(draft.scenario) - get_largest_unit_mw(draft.get_grid());
+  std::vector<UnitId> units = get_remaining_units(draft.scenario);
+  std::erase_if(
+      units, [&](UnitId unit) { return draft.scenario.plant.output_mw[to_index(unit)] >= max_mw; });
+  if (units.size() > 1) {
+    ScenarioEvent& start = draft.add_event(EventType::unit_start, at_s);
+    start.unit = units[draft.random.draw_index(units.size())];
+    start.mw = std::exchange(draft.scenario.plant.output_mw[to_index(start.unit)], 0);
+    std::erase(draft.scenario.plant.idle_units, start.unit);
+    start.duration_s = draft.draw_choice({2, 5, 10});
+  }
+}
+
+void add_cheapest_load_ramp(ScenarioDraft& draft, double at_s, double duration_s, double factor) {
+  constexpr double ramped_share = 0.28;
+  const double available_share =
+      get_headroom_mw(draft.scenario) / 2 / (ramped_share * get_generation_mw(draft.scenario));
+  ScenarioEvent& ramp = draft.add_event(EventType::load_ramp, at_s);
+  ramp.relays.text =
+      fmt::format("rank:1-{:.0f}", std::ceil(ramped_share * draft.get_grid().feeders.size()));
+  ramp.factor = ScenarioDraft::round_value(std::min(factor, 1 + available_share));
+  ramp.duration_s = duration_s;
 }
 
 void add_round_manual_shed(ScenarioDraft& draft, double at_s) {

@@ -49,4 +49,17 @@ struct ScenarioDraft {
   }
 };
 
+/// A named sequence of events. The function adds it from about `start_s` on.
+struct ScenarioFamily {
+  std::string_view name;
+  void (*add_events)(ScenarioDraft& draft, double start_s);
+};
+
+/// Adds the events of one of `families`, and labels the scenario with its name.
+inline void draw_family(ScenarioDraft& draft, std::initializer_list<ScenarioFamily> families) {
+  const ScenarioFamily family = draft.draw_choice(families);
+  draft.scenario.family = family.name;
+  family.add_events(draft, draft.draw_value(2, 4));
+}
+
 }  // namespace zomara

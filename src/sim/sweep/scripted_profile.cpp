@@ -41,17 +41,8 @@ void add_cascade(ScenarioDraft& draft, double start_s) {
 
 /// Little inertia is left, so the governors overshoot and frequency swings for tens of seconds.
 void add_trips_of_largest_units(ScenarioDraft& draft, double start_s) {
-  std::vector<UnitId> units = get_remaining_units(draft.scenario);
-  const std::vector<double>& output_mw = draft.scenario.plant.output_mw;
-  std::ranges::stable_sort(units, std::greater(),
-                           [&](UnitId unit) { return output_mw[to_index(unit)]; });
   const double interval_s = draft.draw_choice({0.5, 1.0, 2.0});
-  const std::size_t trip_count = std::min(draft.draw_count(2, 3), (units.size() + 2) / 3);
-  for (std::size_t index = 0; index < trip_count; ++index) {
-    const double trip_s = start_s + static_cast<double>(index) * interval_s;
-    draft.add_event(EventType::unit_trip, trip_s).unit = units[index];
-    draft.end_after_loss(trip_s);
-  }
+  add_largest_trips(draft, start_s, interval_s, draft.draw_count(2, 3));
   add_faults(draft, start_s, get_largest_unit_mw(draft.get_grid()), start_s);
 }
 
@@ -104,7 +95,7 @@ void add_loss_in_blackout(ScenarioDraft& draft, double start_s) {
     outage.duration_s =
         ScenarioDraft::round_value(loss_s - start_s + draft.draw_choice({0.2, 0.5, 1.0, 2.0, 5.0}));
   }
-  const double minimum_mw = scale_mw(draft.get_grid(), blackout_loss_mw);
+  const double minimum_mw = get_blackout_loss_mw(draft.get_grid());
   add_round_loss(draft, loss_s, minimum_mw);
   if (draft.draw_bernoulli(0.2)) {
     add_round_loss(draft, loss_s + 2, minimum_mw);
@@ -140,34 +131,15 @@ void add_loss_during_restore(ScenarioDraft& draft, double start_s) {
       draft.draw_bernoulli(0.3) ? restore_s + 1 : loss_s + draw_fault_offset_s(draft));
 }
 
-/// The cheapest feeders change by up to 35%, within half of the headroom.
 void add_loss_after_load_ramp(ScenarioDraft& draft, double start_s) {
-  constexpr double ramped_share = 0.28;
   const double duration_s = draft.draw_choice({10, 20, 30});
   add_loss_with_faults(draft, start_s + duration_s + draft.draw_choice({-5.0, 0.0, 0.5}));
-  const double available_share =
-      get_headroom_mw(draft.scenario) / 2 / (ramped_share * get_generation_mw(draft.scenario));
-  ScenarioEvent& ramp = draft.add_event(EventType::load_ramp, start_s);
-  ramp.relays.text =
-      fmt::format("rank:1-{:.0f}", std::ceil(ramped_share * draft.get_grid().feeders.size()));
-  ramp.factor =
-      draft.draw_choice({0.7, ScenarioDraft::round_value(1 + std::min(0.35, available_share))});
-  ramp.duration_s = duration_s;
+  add_cheapest_load_ramp(draft, start_s, duration_s, draft.draw_choice({0.7, 1.35}));
 }
 
 void add_loss_after_unit_start(ScenarioDraft& draft, double start_s) {
   add_loss_with_faults(draft, start_s + draft.draw_choice({0, 1, 2, 5, 10, 12}));
-  // Without the unit, generation must still exceed any loss.
-  const double max_mw = get_generation_mw(draft.scenario) - get_largest_unit_mw(draft.get_grid());
-  std::vector<UnitId> units = get_remaining_units(draft.scenario);
-  std::erase_if(
-      units, [&](UnitId unit) { return draft.scenario.plant.output_mw[to_index(unit)] >= max_mw; });
-  if (units.size() > 1) {
-    ScenarioEvent& start = draft.add_event(EventType::unit_start, start_s);
-    start.unit = units[draft.random.draw_index(units.size())];
-    start.mw = std::exchange(draft.scenario.plant.output_mw[to_index(start.unit)], 0);
-    start.duration_s = draft.draw_choice({2, 5, 10});
-  }
+  add_unit_start(draft, start_s);
 }
 
 void add_loss_near_line_fault(ScenarioDraft& draft, double start_s) {
@@ -187,7 +159,7 @@ void add_disturbances_without_loss(ScenarioDraft& draft, double start_s) {
   ScenarioEvent& step =
       draft.add_event(EventType::load_step, start_s + draft.draw_choice({0, 1, 2}));
   step.substation = draft.draw_bus();
-  step.mw = scale_mw(draft.get_grid(), draft.draw_choice({-5, 2, 5}));
+  step.mw = get_max_switching_mw(draft.get_grid()) * draft.draw_choice({-1.0, 0.4, 1.0});
   draft.scenario.duration_s = std::ceil(start_s + line_fault_count * interval_s + 4);
 }
 
@@ -212,6 +184,7 @@ void draw_extreme_plant(ScenarioDraft& draft) {
   set_if_default(plant, &PlantSettings::load_voltage_exponent,
                  draft.draw_choice({0.5, 1.0, 1.5, 2.0}));
   set_if_default(plant, &PlantSettings::model_error, draft.draw_choice({0, 1, 1, 1}));
+  set_if_default(plant, &PlantSettings::voltage_noise_pu, draft.draw_choice({0.0, 0.001}));
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "common/core/missing_sample.hpp"
 #include "sim/plant/plant_fixture.hpp"
 
 namespace zomara {
@@ -73,6 +74,29 @@ TEST_F(SensorsTest, LocalSwitchingStepsAboutOnceAMinuteAndStaysBounded) {
     }
   }
   EXPECT_NEAR(step_count, 5 * 40, 45);
+}
+
+TEST_F(SensorsTest, DelayedRecoveryDecaysAfterTheFaultClears) {
+  const Sample sample = measure_after(VoltageSag{BusId{0}, 0.5, -18, 0.1, 0.8}, 920ms);
+  EXPECT_NEAR(sample.voltage_pu, 1 - 0.4 * 0.5 * std::exp(-1), 0.001);
+  EXPECT_NEAR(sample.frequency_hz, 50 + 0.4 * 18 / 360 / 0.8 * std::exp(-1), 0.0005);
+}
+
+TEST_F(SensorsTest, ForcedOscillationHasItsAmplitudeAndPeriod) {
+  const ForcedOscillation oscillation{BusId{0}, 0.05, 0.3, 10};
+  EXPECT_NEAR(measure_after(oscillation, 630ms).frequency_hz, 50.05, 0.002);
+  EXPECT_NEAR(measure_after(oscillation, 780ms).frequency_hz, 49.95, 0.002);
+}
+
+TEST_F(SensorsTest, DetectableFaultsReplaceTheReadings) {
+  const auto measure_fault = [&](SensorState state) {
+    return measure_after(SensorFault{grid.substations[0].feeders, state, -10}, 100ms);
+  };
+  EXPECT_EQ(measure_fault(SensorState::fuse_failure).frequency_hz, 40);
+  EXPECT_LT(measure_fault(SensorState::fuse_failure).voltage_pu, 0.01);
+  EXPECT_EQ(measure_fault(SensorState::zeros).frequency_hz, 0);
+  EXPECT_TRUE(std::isnan(measure_fault(SensorState::nan).voltage_pu));
+  EXPECT_EQ(measure_fault(SensorState::missing).frequency_hz, missing_sample_hz);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "common/core/error.hpp"
+#include "sim/plant/plant.hpp"
 #include "sim/scenario/relay_selection.hpp"
 
 namespace zomara {
@@ -102,6 +103,18 @@ TEST(Generator, RejectsBadOptions) {
   EXPECT_THROW(make_base_scenario({.assignments = {"unknown=1"}}), InputError);
   EXPECT_THROW(make_base_scenario({.assignments = {"plant.model_error=9"}}), InputError);
   EXPECT_THROW(parse_profile("unknown"), InputError);
+}
+
+TEST(Generator, LineOutageNeverSplitsTheNetwork) {
+  const Scenario base = make_base_scenario({});
+  std::set<std::size_t> lines;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    const Scenario scenario = generate_scenario(Profile::line_outage, base, seed);
+    ASSERT_EQ(scenario.plant.open_lines.size(), 1);
+    ASSERT_NO_THROW(Plant(*scenario.grid, scenario.plant, GridTime())) << scenario.text;
+    lines.insert(scenario.plant.open_lines.front());
+  }
+  EXPECT_GT(lines.size(), 15);
 }
 
 }  // namespace

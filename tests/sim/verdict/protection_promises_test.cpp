@@ -65,6 +65,12 @@ TEST_F(VerdictTest, DetectsFalseOpeningUnlessOwnSensorFailed) {
   EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
   EXPECT_EQ(judge_run(scenario, record).false_opening_count, 1);
   record.sensor_faults.push_back({39, 41, FeederId{7}});
+  scenario.events.push_back({.at_s = 39,
+                             .type = EventType::sensor_fault,
+                             .relays = {.feeders = {FeederId{7}}},
+                             .state = SensorState::zeros});
+  EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
+  scenario.events.back().state = SensorState::drifting;
   EXPECT_EQ(list_violation_kinds(), Kinds{});
   record.breakers[0].mode = TripMode::operator_command;
   grid->feeders[7].is_sheddable = false;
