@@ -7,8 +7,6 @@
 namespace zomara {
 namespace {
 
-constexpr std::string_view host_file_name = "host.toml";
-
 std::string get_file_stem(NodeId node) {
   return fmt::format("{}-{}", to_string(node.role), node.index);
 }
@@ -32,6 +30,8 @@ HostConfig load_host_config(const std::filesystem::path& directory) {
       .nodes = read_nodes_field(root, "nodes"),
       .runtime_directory = root.get_string("runtime_directory"),
       .console_urls = root.get_strings("console_urls"),
+      .revision = static_cast<std::uint32_t>(root.get_integer("revision", {1, INT32_MAX}, 1)),
+      .key_step = static_cast<std::uint32_t>(root.get_integer("key_step", {0, INT32_MAX}, 0)),
       .has_fault_injection = root.get_boolean("fault_injection"),
       .is_testbed = root.get_boolean("testbed"),
       .is_temporary = root.get_boolean("temporary"),
@@ -55,6 +55,7 @@ void save_host_config(const HostConfig& config) {
   text += fmt::format("fault_injection = {}\ntestbed = {}\ntemporary = {}\nhost_index = {}\n",
                       config.has_fault_injection, config.is_testbed, config.is_temporary,
                       config.host_index);
+  text += fmt::format("revision = {}\nkey_step = {}\n", config.revision, config.key_step);
   text += format_tls_fields(config.tls, path);
   text += format_string_field("control_token", config.control_token);
   text += format_nodes_field("nodes", config.nodes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -10,6 +11,13 @@
 
 namespace zomara {
 
+inline constexpr std::string_view host_file_name = "host.toml";
+
+/// The store takes longest to become ready.
+inline constexpr std::array role_start_order = {Role::store, Role::plant,       Role::devices,
+                                                Role::bus,   Role::coordinator, Role::concentrator,
+                                                Role::relay};
+
 /// One host's directory, as `zomara init` writes it, and its file host.toml.
 struct HostConfig {
   std::filesystem::path directory;
@@ -17,6 +25,9 @@ struct HostConfig {
   std::vector<NodeId> nodes;
   std::filesystem::path runtime_directory;
   std::vector<std::string> console_urls;
+  std::uint32_t revision = 1;
+  /// Counts the steps of all key rotations. Hosts that differ by more than 1 cannot communicate.
+  std::uint32_t key_step = 0;
 
   /// The host accepts requests to crash, pause and isolate its nodes.
   bool has_fault_injection = false;

@@ -121,6 +121,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
 NodeConfig load_node_identity(const std::filesystem::path& path) {
   const TomlTable root = load_private_config(path);
   NodeConfig config{.self = read_peer(root)};
+  config.relay_count = root.get_integer("relay_count", {0, max_feeder_count});
   read_secret_keys(root, config);
   return config;
 }

@@ -85,7 +85,7 @@ struct NodeConfig {
 /// Throws `InputError` for a bad file, or for a secret that other users can read.
 NodeConfig load_node_config(const std::filesystem::path& path);
 
-/// Reads only `self`, `keys` and `alternate_keys`.
+/// Reads only `self`, the keys and `relay_count`, so it accepts another release's settings.
 NodeConfig load_node_identity(const std::filesystem::path& path);
 
 /// Returns the fields that `save_node_config` writes to `path`.

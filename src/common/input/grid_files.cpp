@@ -153,10 +153,12 @@ class GridReader {
     NameIndex names("feeder", max_feeder_count);
     std::vector<std::size_t> feeder_counts(grid_.buses.size());
     double total_mw = 0;
-    for (const CsvRow& row :
-         read_rows(feeders_file, {"feeder", "substation", "peak_mw", "customers", "tariff",
-                                  "continuity_price", "sheddable"})) {
+    for (const CsvRow& row : read_rows(feeders_file,
+                                       {"feeder", "substation", "peak_mw", "customers", "tariff",
+                                        "continuity_price", "sheddable"},
+                                       {"retired"})) {
       const std::string& name = names.define_name(row);
+      const bool is_retired = row.has_value("retired") && row.get_boolean("retired");
       const Feeder& feeder = grid_.feeders.emplace_back(Feeder{
           .name = name,
           .original_name = name,
@@ -165,7 +167,8 @@ class GridReader {
           .customer_count = row.get_integer("customers", {0, 1e6}),
           .tariff = to_lower_case(row.get_text("tariff")),
           .continuity_price = row.get_number("continuity_price", {0, 1e9}),
-          .is_sheddable = row.get_boolean("sheddable"),
+          .is_sheddable = row.get_boolean("sheddable") && !is_retired,
+          .is_retired = is_retired,
       });
       total_mw += feeder.peak_mw;
       if (++feeder_counts[to_index(feeder.bus)] > max_feeders_per_substation) {

@@ -24,8 +24,10 @@ Shard::Shard(const Grid& grid, std::uint32_t concentrator_index, std::uint32_t c
       substations_(list_served_substations(grid, {Role::concentrator, concentrator_index},
                                            concentrator_count)),
       slots_(grid.feeders.size(), std::numeric_limits<std::uint32_t>::max()),
-      confirmed_times_(grid.substations.size(), GridTime::min()) {
+      confirmed_times_(grid.substations.size(), GridTime::min()),
+      breaker_counts_(grid.substations.size()) {
   for (const SubstationId substation : substations_) {
+    breaker_counts_[to_index(substation)] = grid[substation].feeders.size();
     for (const FeederId feeder : grid[substation].feeders) {
       slots_[to_index(feeder)] = feeders_.size();
       feeders_.emplace_back().report.feeder = feeder;
@@ -63,7 +65,8 @@ void Shard::confirm_readings(SubstationId substation, GridTime read_time,
   if (read_time <= confirmed_time) {
     return;
   }
-  const std::span<ServedFeeder> feeders = get_feeders(substation);
+  const std::span<ServedFeeder> feeders =
+      get_feeders(substation).first(breaker_counts_[to_index(substation)]);
   std::uint16_t known_count = 0;
   for (const ServedFeeder& feeder : feeders) {
     if (feeder.breaker_read_time > read_time) {
@@ -82,10 +85,14 @@ void Shard::confirm_readings(SubstationId substation, GridTime read_time,
 bool Shard::add_status(GridTime now, FeederId sender, const wire::RelayStatus& status) {
   const std::span<ServedFeeder> feeders = get_feeders(grid_[sender].substation);
   const GridTime read_time = to_grid_time(status.read_ns());
-  if (status.operation_counts_size() != std::ssize(feeders) || read_time > now + max_clock_lead) {
+  if (read_time > now + max_clock_lead) {
     return false;
   }
-  for (int index = 0; index < status.operation_counts_size(); ++index) {
+  // While a feeder is being added, relays list fewer or more breakers than this node does.
+  const int breaker_count =
+      std::min(status.operation_counts_size(), static_cast<int>(feeders.size()));
+  breaker_counts_[to_index(grid_[sender].substation)] = breaker_count;
+  for (int index = 0; index < breaker_count; ++index) {
     if ((status.synced_mask() >> index & 1) != 0) {
       update_breaker(feeders[index], read_time,
                      {status.operation_counts(index), (status.open_mask() >> index & 1) != 0});

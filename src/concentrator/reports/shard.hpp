@@ -54,6 +54,7 @@ class Shard {
   std::vector<ServedFeeder> feeders_;      ///< Grouped by substation.
   std::vector<std::uint32_t> slots_;       ///< By feeder: its index in `feeders_`, if it is served.
   std::vector<GridTime> confirmed_times_;  ///< By substation.
+  std::vector<std::size_t> breaker_counts_;  ///< By substation: how many its relays read.
 };
 
 }  // namespace zomara

@@ -151,7 +151,7 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
   const auto add_alarm = [&](Alarm alarm, auto has_condition) {
     for (std::size_t index = 0; index < node.fleet.get_feeders().size(); ++index) {
       const auto feeder = to_id<FeederId>(index);
-      if (has_condition(feeder, node.fleet[feeder])) {
+      if (!(*node.config.grid)[feeder].is_retired && has_condition(feeder, node.fleet[feeder])) {
         alarm.feeders.push_back(feeder);
       }
     }

@@ -80,7 +80,7 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
 Observations::Observations(CoordinatorConfig coordinator_config)
     : config(std::move(coordinator_config)),
       replica(*config.grid, config.index, config.boot_id),
-      fleet(config.grid->feeders.size(), config.server_counts.concentrator_count),
+      fleet(*config.grid, config.server_counts.concentrator_count),
       units(*config.grid),
       frequency(config.options, config.server_counts.concentrator_count),
       inertia(*config.grid, config.options, config.server_counts) {}

@@ -17,6 +17,10 @@ constexpr Duration synchronization_timeout = 1500ms;
 /// After a store outage the leader gets this long to write before a follower replaces it.
 constexpr Duration recovery_timeout = 300ms;
 
+/// While coordinators are updated in turn, those on the previous grid lead for as long as one runs.
+/// Otherwise the first to be updated would leave the others unable to replace it.
+constexpr Duration extended_grid_timeout = election_timeout + 2 * poll_period;
+
 }  // namespace
 
 ReplicaEvent Replica::advance_protocol(Now now, bool is_eligible,
@@ -46,6 +50,10 @@ void Replica::handle_peer_exit(std::uint32_t index) {
 
 bool Replica::should_campaign(Now now) const {
   if (!available_since_ || !mirror_.is_caught_up() || !is_synchronized(now)) {
+    return false;
+  }
+  if (!mirror_.is_store_empty() && mirror_.would_add_names() &&
+      request_time_ - std::max(head_change_time_, *available_since_) < extended_grid_timeout) {
     return false;
   }
   // The head was unchanged when the last read was sent, so a pause since then is not counted.

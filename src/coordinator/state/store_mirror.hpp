@@ -44,6 +44,11 @@ class StoreMirror {
   /// True if the state holds every record of the last head that was read.
   bool is_caught_up() const;
   bool is_store_empty() const { return !head_bytes_; }
+  /// True if a write would add feeders or units, which a coordinator without them cannot read.
+  bool would_add_names() const {
+    return head_.feeders().count() < grid_->feeders.size() ||
+           head_.units().count() < grid_->units.size();
+  }
   const stored::Head& get_head() const { return head_; }
   const CommittedState& get_state() const { return state_; }
   CommittedState& get_state() { return state_; }

@@ -32,6 +32,19 @@ void add_reading(FeederStatus& feeder, GridTime read_time, const BreakerState& b
 
 }  // namespace
 
+FleetState::FleetState(const Grid& grid, std::size_t concentrator_count)
+    : feeders_(grid.feeders.size()), concentrators_(concentrator_count) {
+  for (std::uint32_t index = 0; index < feeders_.size(); ++index) {
+    if (grid.feeders[index].is_retired) {
+      retired_feeders_.push_back(index);
+    }
+  }
+}
+
+bool FleetState::is_retired(std::uint32_t feeder) const {
+  return std::ranges::binary_search(retired_feeders_, feeder);
+}
+
 bool FleetState::add_summary(GridTime now, std::uint32_t concentrator,
                              const wire::FleetSummary& summary) {
   if (!is_valid_timestamp(summary.sent_ns(), now)) {
@@ -45,6 +58,9 @@ bool FleetState::add_summary(GridTime now, std::uint32_t concentrator,
   newest_summary_time_ = std::max(newest_summary_time_, sent_time);
   GridTime& summary_time = concentrators_.at(concentrator).summary_time;
   summary_time = std::max(summary_time, sent_time);
+  for (const std::uint32_t feeder : retired_feeders_) {
+    feeders_[feeder].read_time = newest_summary_time_;
+  }
 
   bool is_valid = true;
   for (const wire::RelaySummary& relay : summary.relays()) {
@@ -91,12 +107,18 @@ bool FleetState::add_breaker(GridTime now, const wire::BreakerSummary& breaker) 
   if (breaker.feeder() >= feeders_.size() || !is_valid_timestamp(breaker.read_ns(), now)) {
     return false;
   }
+  if (is_retired(breaker.feeder())) {
+    return true;
+  }
   add_reading(feeders_[breaker.feeder()], to_grid_time(breaker.read_ns()),
               {breaker.operation_count(), breaker.is_open()});
   return true;
 }
 
 void FleetState::add_opening(const wire::LogRecord& record) {
+  if (is_retired(record.feeder())) {
+    return;
+  }
   add_reading(feeders_[record.feeder()], to_grid_time(record.opened_ns()),
               {record.operation_count(), true});
   last_trip_time_ = std::max(last_trip_time_, to_grid_time(record.opened_ns()));

@@ -68,8 +68,7 @@ struct BreakerView {
 /// Merges the concentrators' summaries. It needs no store, so views survive a store election.
 class FleetState {
  public:
-  FleetState(std::size_t feeder_count, std::size_t concentrator_count)
-      : feeders_(feeder_count), concentrators_(concentrator_count) {}
+  FleetState(const Grid& grid, std::size_t concentrator_count);
 
   /// Returns false if any entry was invalid. Valid entries apply in either case.
   bool add_summary(GridTime now, std::uint32_t concentrator, const wire::FleetSummary& summary);
@@ -97,10 +96,13 @@ class FleetState {
   const std::vector<ConcentratorStatus>& get_concentrators() const { return concentrators_; }
 
  private:
+  bool is_retired(std::uint32_t feeder) const;
   bool add_relay(GridTime now, const wire::RelaySummary& relay);
   bool add_breaker(GridTime now, const wire::BreakerSummary& breaker);
 
   std::vector<FeederStatus> feeders_;
+  /// Ascending. They count as read and never operated, so they block no view and no restore.
+  std::vector<std::uint32_t> retired_feeders_;
   GridTime last_trip_time_;
   std::vector<ConcentratorStatus> concentrators_;
   GridTime newest_summary_time_;

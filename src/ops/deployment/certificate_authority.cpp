@@ -8,7 +8,9 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include "common/core/error.hpp"
 #include "common/input/files.hpp"
+#include "common/protocol/token.hpp"
 
 namespace zomara {
 namespace {
@@ -72,21 +74,63 @@ std::string encode_certificate(const X509* certificate) {
   return encode_pem([&](BIO* buffer) { return PEM_write_bio_X509(buffer, certificate); });
 }
 
+void write_private_key(const std::filesystem::path& path, const EVP_PKEY* key) {
+  write_private_file(path, encode_pem([&](BIO* buffer) {
+                       return PEM_write_bio_PrivateKey(buffer, key, nullptr, nullptr, 0, nullptr,
+                                                       nullptr);
+                     }));
+}
+
+template <typename Object>
+std::shared_ptr<Object> read_pem(const std::filesystem::path& path,
+                                 Object* (*read_object)(BIO*, Object**, pem_password_cb*, void*),
+                                 void (*free_object)(Object*)) {
+  const std::string text = read_file(path);
+  const std::shared_ptr<BIO> buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())),
+                                    BIO_free);
+  std::shared_ptr<Object> object(read_object(buffer.get(), nullptr, nullptr, nullptr), free_object);
+  if (!object) {
+    throw InputError("{}: cannot load the PEM file", path.string());
+  }
+  return object;
+}
+
 }  // namespace
 
 CertificateAuthority::CertificateAuthority()
     : key_(generate_key()),
-      certificate_(make_certificate("Zomara deployment authority", key_.get(), nullptr, key_.get(),
+      certificate_(make_certificate("Zomara deployment authority " + generate_token(4), key_.get(),
+                                    nullptr, key_.get(),
                                     {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                      {NID_key_usage, "critical,keyCertSign"},
                                      {NID_subject_key_identifier, "hash"}})) {}
 
-void CertificateAuthority::write_certificate(const std::filesystem::path& path) const {
-  write_file(path, encode_certificate(certificate_.get()));
+CertificateAuthority::CertificateAuthority(const TlsFiles& files)
+    : certificate_(read_pem(files.certificate, PEM_read_bio_X509, X509_free)) {
+  if (std::filesystem::exists(files.private_key)) {
+    key_ = read_pem(files.private_key, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+  }
+}
+
+void CertificateAuthority::save_files(const TlsFiles& files) const {
+  write_file(files.certificate, get_certificate_pem());
+  if (key_) {
+    write_private_key(files.private_key, key_.get());
+  }
+}
+
+std::string CertificateAuthority::get_certificate_pem() const {
+  return encode_certificate(certificate_.get());
 }
 
 void CertificateAuthority::issue_certificate(const std::string& name, const HostPlan& host,
                                              const TlsFiles& files) const {
+  if (!key_) {
+    throw InputError(
+        "{} needs a certificate, and the previous revision has no authority/current.key; complete "
+        "a rotation with --rotate-keys first",
+        name);
+  }
   const std::string addresses = fmt::format("IP:{},IP:127.0.0.1{}{}", host.address,
                                             host.dns_name.empty() ? "" : ",DNS:", host.dns_name);
   const std::shared_ptr<EVP_PKEY> key = generate_key();
@@ -98,10 +142,7 @@ void CertificateAuthority::issue_certificate(const std::string& name, const Host
                         {NID_authority_key_identifier, "keyid"},
                         {NID_subject_alt_name, addresses}});
   write_file(files.certificate, encode_certificate(certificate.get()));
-  write_private_file(files.private_key, encode_pem([&](BIO* buffer) {
-                       return PEM_write_bio_PrivateKey(buffer, key.get(), nullptr, nullptr, 0,
-                                                       nullptr, nullptr);
-                     }));
+  write_private_key(files.private_key, key.get());
 }
 
 }  // namespace zomara

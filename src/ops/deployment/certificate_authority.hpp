@@ -10,12 +10,17 @@
 
 namespace zomara {
 
-/// A deployment's own authority. Its private key is never stored, so it issues nothing later.
+/// A deployment's own authority.
 class CertificateAuthority {
  public:
   CertificateAuthority();
 
-  void write_certificate(const std::filesystem::path& path) const;
+  /// Loads one that was saved. Without the file `private_key` it cannot issue certificates.
+  explicit CertificateAuthority(const TlsFiles& files);
+
+  void save_files(const TlsFiles& files) const;
+
+  std::string get_certificate_pem() const;
 
   /// Writes a new key and a server and client certificate for `host`'s addresses and 127.0.0.1.
   void issue_certificate(const std::string& name, const HostPlan& host,

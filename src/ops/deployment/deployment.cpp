@@ -14,6 +14,7 @@
 #include "common/input/system_options.hpp"
 #include "common/transport/routes.hpp"
 #include "devices/points/host_points.hpp"
+#include "ops/deployment/revision.hpp"
 
 namespace zomara {
 namespace {
@@ -55,8 +56,8 @@ std::string read_unique_name(const TomlTable& table, const std::vector<Item>& ot
 
 class DeploymentReader {
  public:
-  explicit DeploymentReader(const std::filesystem::path& path)
-      : root_(TomlTable::load(path)), tables_(root_.get_tables("host")) {
+  DeploymentReader(const std::filesystem::path& path, const Deployment& previous)
+      : previous_(previous), root_(TomlTable::load(path)), tables_(root_.get_tables("host")) {
     deployment_.grid_directory = read_path_field(root_, "grid", path);
     point_map_path_ = read_path_field(root_, "points", path);
   }
@@ -73,11 +74,14 @@ class DeploymentReader {
     read_accounts();
     root_.reject_unknown_keys();
     check_server_counts();
+    keep_shared_substations();
     assign_relays();
+    keep_indexes(previous_, deployment_);
     if (!point_map_path_.empty()) {
       connect_devices();
     }
     add_bus_nodes();
+    keep_ports(previous_, deployment_);
     check_ports();
     return std::move(deployment_);
   }
@@ -195,6 +199,19 @@ class DeploymentReader {
     }
   }
 
+  void keep_shared_substations() {
+    const std::vector<Feeder>& feeders = deployment_.grid->feeders;
+    for (const std::uint32_t host_index : sharing_hosts_) {
+      const HostPlan* host = previous_.find_host(deployment_.hosts[host_index].name);
+      for (const NodeId node : host != nullptr ? host->nodes : std::vector<NodeId>()) {
+        if (node.role == Role::relay && node.index < feeders.size()) {
+          auto& bus_host = bus_hosts_[to_index(feeders[node.index].bus)];
+          bus_host = bus_host.value_or(host_index);
+        }
+      }
+    }
+  }
+
   /// Substations that no host names go to the other relay hosts, in equal consecutive shares.
   void assign_relays() {
     const Grid& grid = *deployment_.grid;
@@ -202,6 +219,10 @@ class DeploymentReader {
         grid.feeders, [&](const Feeder& feeder) { return !bus_hosts_[to_index(feeder.bus)]; });
     std::size_t assigned_count = 0;
     for (const Substation& substation : grid.substations) {
+      if (std::ranges::all_of(substation.feeders,
+                              [&](FeederId feeder) { return grid[feeder].is_retired; })) {
+        continue;
+      }
       std::optional<std::uint32_t> host_index = bus_hosts_[to_index(substation.bus)];
       if (!host_index) {
         if (sharing_hosts_.empty()) {
@@ -212,22 +233,23 @@ class DeploymentReader {
         assigned_count += substation.feeders.size();
       }
       for (const FeederId feeder : substation.feeders) {
-        deployment_.hosts[*host_index].nodes.push_back(to_node(feeder));
+        if (!grid[feeder].is_retired) {
+          deployment_.hosts[*host_index].nodes.push_back(to_node(feeder));
+        }
       }
     }
   }
 
   /// A host without relays needs only the sample clock, from the plant or one bus node.
   void add_bus_nodes() {
-    for (std::uint32_t index = 0; index < deployment_.hosts.size(); ++index) {
-      HostPlan& host = deployment_.hosts[index];
+    for (HostPlan& host : deployment_.hosts) {
       const auto has_role = [&](Role role) {
         return std::ranges::count(host.nodes, role, &NodeId::role) > 0;
       };
       const std::size_t clock_node_count = has_role(Role::plant) ? 0 : 1;
       const std::size_t node_count = has_role(Role::relay) ? lane_count : clock_node_count;
       for (std::uint32_t lane = 0; lane < node_count; ++lane) {
-        host.nodes.push_back({Role::bus, lane * std::uint32_t{max_host_count} + index});
+        host.nodes.push_back({Role::bus, lane * std::uint32_t{max_host_count} + host.index});
       }
     }
   }
@@ -249,7 +271,7 @@ class DeploymentReader {
       } catch (const InputError& error) {
         tables_[index].throw_error("name", error.what());
       }
-      nodes.push_back({Role::devices, index});
+      nodes.push_back({Role::devices, deployment_.hosts[index].index});
     }
   }
 
@@ -270,6 +292,7 @@ class DeploymentReader {
     }
   }
 
+  const Deployment& previous_;
   TomlTable root_;
   std::vector<TomlTable> tables_;
   Deployment deployment_;
@@ -282,12 +305,38 @@ class DeploymentReader {
 
 std::uint16_t get_port_count(Role role) { return role == Role::relay ? 1 : server_port_count; }
 
-std::size_t HostPlan::count_ports() const {
-  std::size_t count = 1;
-  for (const NodeId node : nodes) {
-    count += get_port_count(node.role);
+std::map<NodeId, std::size_t> HostPlan::assign_ports() const {
+  std::map<NodeId, std::size_t> ports(kept_ports.begin(), kept_ports.end());
+  std::map<std::size_t, std::size_t> kept_ranges;
+  for (const auto& [node, port] : kept_ports) {
+    kept_ranges[port] = port + get_port_count(node.role);
   }
-  return count;
+  auto range = kept_ranges.begin();
+  std::size_t port = first_port + 1;
+  for (const NodeId node : nodes) {
+    if (kept_ports.contains(node)) {
+      continue;
+    }
+    for (; range != kept_ranges.end() && range->first < port + get_port_count(node.role); ++range) {
+      port = range->second;
+    }
+    ports[node] = port;
+    port += get_port_count(node.role);
+  }
+  return ports;
+}
+
+std::size_t HostPlan::count_ports() const {
+  std::size_t end_port = first_port + 1;
+  for (const auto& [node, port] : assign_ports()) {
+    end_port = std::max(end_port, port + get_port_count(node.role));
+  }
+  return end_port - first_port;
+}
+
+const HostPlan* Deployment::find_host(std::string_view name) const {
+  const auto host = std::ranges::find(hosts, name, &HostPlan::name);
+  return host != hosts.end() ? &*host : nullptr;
 }
 
 std::uint32_t Deployment::count_nodes(Role role) const {
@@ -298,8 +347,8 @@ std::uint32_t Deployment::count_nodes(Role role) const {
   return count;
 }
 
-Deployment load_deployment(const std::filesystem::path& path) {
-  return DeploymentReader(path).read_deployment();
+Deployment load_deployment(const std::filesystem::path& path, const Deployment& previous) {
+  return DeploymentReader(path, previous).read_deployment();
 }
 
 }  // namespace zomara

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -17,10 +18,14 @@ struct HostPlan {
   std::string name;
   std::string address;
   std::string dns_name;  ///< Empty if the deployment file gives the address itself.
-  /// The supervisor's port. The nodes' ports follow it, in the order of `nodes`.
+  /// The supervisor's port.
   std::uint16_t first_port = default_first_port;
   std::vector<NodeId> nodes;
+  std::uint32_t index = 0;  ///< `Peer::host_index`. It stays the same when other hosts are removed.
+  std::map<NodeId, std::uint16_t> kept_ports;  ///< From the previous revision.
 
+  /// Returns each node's first port. New nodes take the free ports above `first_port`, in order.
+  std::map<NodeId, std::size_t> assign_ports() const;
   std::size_t count_ports() const;
 };
 
@@ -48,11 +53,13 @@ struct Deployment {
                                        {"viewer", Access::viewer}};
 
   std::uint32_t count_nodes(Role role) const;
+  const HostPlan* find_host(std::string_view name) const;
 };
 
 std::uint16_t get_port_count(Role role);
 
-/// Throws `InputError` with the file, line and cause.
-Deployment load_deployment(const std::filesystem::path& path);
+/// Throws `InputError` with the file, line and cause. Nodes of `previous` keep their hosts,
+/// indexes and ports, unless the file moves them.
+Deployment load_deployment(const std::filesystem::path& path, const Deployment& previous = {});
 
 }  // namespace zomara

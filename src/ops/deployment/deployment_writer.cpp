@@ -24,8 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view authority_file_name = "authority.pem";
-
 void create_private_directory(const fs::path& directory) {
   fs::create_directories(directory);
   fs::permissions(directory, fs::perms::owner_all);
@@ -33,26 +31,26 @@ void create_private_directory(const fs::path& directory) {
 
 class DeploymentWriter {
  public:
-  DeploymentWriter(const Deployment& deployment, DeploymentData data)
+  DeploymentWriter(const Deployment& deployment, DeploymentData data,
+                   const DeploymentSecrets& secrets)
       : deployment_(deployment),
+        secrets_(secrets),
         data_(data),
         uses_https_(!Endpoint{deployment.hosts[0].address}.is_loopback()),
         stages_(assign_fixed_stages(*deployment.grid, deployment.options)),
         server_counts_{deployment.count_nodes(Role::concentrator),
                        deployment.count_nodes(Role::coordinator),
                        deployment.count_nodes(Role::store)} {
-    for (std::uint32_t host_index = 0; host_index < deployment.hosts.size(); ++host_index) {
-      const HostPlan& host = deployment.hosts[host_index];
+    for (const HostPlan& host : deployment.hosts) {
       control_endpoints_.push_back({host.address, host.first_port});
-      std::uint16_t port = host.first_port + 1;
-      for (const NodeId node : host.nodes) {
-        keys_[node] = derive_key_pair(generate_key_seed());
-        peers_.push_back({node, keys_[node].public_key, host_index, host.address, port});
-        port += get_port_count(node.role);
+      for (const auto& [node, port] : host.assign_ports()) {
+        const auto& [keys, alternate_keys] = secrets.hosts.at(host.name).nodes.at(node);
+        peers_.push_back(
+            {node, keys.public_key, host.index, host.address, static_cast<std::uint16_t>(port)});
+        if (alternate_keys) {
+          peers_.back().alternate_public_key = alternate_keys->public_key;
+        }
       }
-    }
-    for (const AccountPlan& account : deployment.accounts) {
-      tokens_[account.name] = generate_token();
     }
     std::ranges::sort(peers_, {}, &Peer::id);
     for (const Peer& peer : peers_) {
@@ -70,26 +68,28 @@ class DeploymentWriter {
     HostConfig host{.directory = directory,
                     .name = plan.name,
                     .nodes = plan.nodes,
-                    .runtime_directory = "/dev/shm/zomara-" + generate_token(8),
+                    .runtime_directory = secrets_.hosts.at(plan.name).runtime_directory,
+                    .revision = secrets_.revision,
+                    .key_step = secrets_.key_step,
                     .has_fault_injection = deployment_.has_fault_injection,
                     .is_testbed = deployment_.is_testbed,
                     .is_temporary = deployment_.is_temporary,
                     .host_index = host_index,
                     .control_endpoints = control_endpoints_,
-                    .control_token = deployment_.has_fault_injection ? control_token_ : ""};
+                    .control_token = deployment_.has_fault_injection ? secrets_.control_token : ""};
     for (const Endpoint& endpoint : api_endpoints_) {
       host.console_urls.push_back(format_api_url(endpoint));
     }
     create_private_directory(directory);
     create_private_directory(directory / "nodes");
-    authority_.write_certificate(directory / authority_file_name);
+    write_trusted_authorities(directory);
     copy_grid_files(deployment_.grid_directory, directory / "grid");
     if (!deployment_.point_map.empty()) {
       write_file(directory / "grid" / point_map_file_name, deployment_.point_map);
     }
     if (uses_https_ && host.has_fault_injection) {
       host.tls = {directory / authority_file_name, directory / "host.pem", directory / "host.key"};
-      authority_.issue_certificate(plan.name, plan, *host.tls);
+      write_certificate(plan.name, host, *host.tls);
     }
     for (const NodeId node : plan.nodes) {
       write_node(node, host);
@@ -105,14 +105,36 @@ class DeploymentWriter {
   void write_client(const fs::path& directory) const {
     create_private_directory(directory);
     if (uses_https_) {
-      authority_.write_certificate(directory / authority_file_name);
+      write_trusted_authorities(directory);
     }
-    for (const auto& [name, token] : tokens_) {
+    for (const auto& [name, token] : secrets_.tokens) {
       write_client_file(directory / (name + ".toml"), token);
     }
   }
 
  private:
+  void write_trusted_authorities(const fs::path& directory) const {
+    const auto& alternate = secrets_.alternate_authority;
+    write_file(directory / authority_file_name,
+               secrets_.authority.get_certificate_pem() +
+                   (alternate ? alternate->get_certificate_pem() : ""));
+  }
+
+  /// Keeps the previous revision's certificate, because a new one restarts the node.
+  void write_certificate(const std::string& name, const HostConfig& host,
+                         const TlsFiles& files) const {
+    const auto get_previous_path = [&](const fs::path& path) {
+      return secrets_.certificate_directory / host.name / path.lexically_relative(host.directory);
+    };
+    if (secrets_.certificate_directory.empty() ||
+        !fs::exists(get_previous_path(files.certificate))) {
+      return secrets_.authority.issue_certificate(name, deployment_.hosts[host.host_index], files);
+    }
+    for (const fs::path& path : {files.certificate, files.private_key}) {
+      fs::copy_file(get_previous_path(path), path);
+    }
+  }
+
   void write_client_file(const fs::path& path, const std::string& token) const {
     ClientConfig client{.coordinators = api_endpoints_, .token = token};
     if (uses_https_) {
@@ -126,29 +148,32 @@ class DeploymentWriter {
   }
 
   void write_node(NodeId node, const HostConfig& host) const {
+    const NodeSecrets& secrets = secrets_.hosts.at(host.name).nodes.at(node);
     NodeConfig config{.self = get_peer(node),
-                      .keys = keys_.at(node),
+                      .keys = secrets.keys,
+                      .alternate_keys = secrets.alternate_keys,
                       .server_counts = server_counts_,
                       .options = deployment_.options,
                       .data_directory = host.get_data_directory(node),
                       .runtime_directory = host.runtime_directory,
                       .has_fault_injection = host.has_fault_injection};
     if (node.role == Role::relay) {
-      configure_relay(config);
+      configure_relay(config, host);
     } else {
       configure_server(config, host);
     }
     save_node_config(config, host.get_node_file(node));
     // The scenario runner and `zomara fail` work from the plant's host.
     if (node.role == Role::plant && host.has_fault_injection) {
-      write_client_file(host.directory / operator_file_name, tokens_.at(default_operator_name));
+      write_client_file(host.directory / operator_file_name,
+                        secrets_.tokens.at(default_operator_name));
     }
   }
 
-  void configure_relay(NodeConfig& config) const {
+  void configure_relay(NodeConfig& config, const HostConfig& host) const {
     const Feeder& feeder = deployment_.grid->feeders[config.self.id.index];
     config.peers = relay_peers_;
-    for (const NodeId node : deployment_.hosts[config.self.host_index].nodes) {
+    for (const NodeId node : host.nodes) {
       if (node.role == Role::bus) {
         config.peers.push_back(get_peer(node));
       }
@@ -167,7 +192,8 @@ class DeploymentWriter {
     // there would grow with the square of the fleet.
     const bool lists_all_relays = node.role == Role::concentrator || node.role == Role::plant;
     std::ranges::copy_if(peers_, std::back_inserter(config.peers), [&](const Peer& peer) {
-      return lists_all_relays || peer.id.role != Role::relay || peer.host_index == host.host_index;
+      return lists_all_relays || peer.id.role != Role::relay ||
+             peer.host_index == config.self.host_index;
     });
     config.grid_directory = host.directory / "grid";
     config.relay_count = deployment_.relay_count;
@@ -177,27 +203,23 @@ class DeploymentWriter {
     if (uses_store || (uses_https_ && node.role != Role::bus && node.role != Role::devices)) {
       config.tls = {host.directory / authority_file_name, host.get_node_file(node, ".pem"),
                     host.get_node_file(node, ".key")};
-      authority_.issue_certificate(to_string(node), deployment_.hosts[host.host_index],
-                                   *config.tls);
+      write_certificate(to_string(node), host, *config.tls);
     }
     if (node.role == Role::coordinator) {
       for (const auto& [name, role] : deployment_.accounts) {
-        config.accounts.push_back(make_account(name, role, tokens_.at(name)));
+        config.accounts.push_back(make_account(name, role, secrets_.tokens.at(name)));
       }
     } else if (node.role == Role::plant) {
-      config.control_token = control_token_;
+      config.control_token = host.control_token;
     }
   }
 
   const Deployment& deployment_;
+  const DeploymentSecrets& secrets_;
   DeploymentData data_;
   bool uses_https_;
   std::vector<std::optional<FixedStage>> stages_;
   ServerCounts server_counts_;
-  CertificateAuthority authority_;
-  std::map<std::string, std::string> tokens_;
-  std::string control_token_ = generate_token();
-  std::map<NodeId, KeyPair> keys_;
   std::vector<Peer> peers_;  ///< Sorted by id.
   std::vector<Peer> relay_peers_;
   std::vector<Endpoint> control_endpoints_;
@@ -225,12 +247,8 @@ void create_host_data(const HostConfig& host, std::string_view plant_settings) {
   }
 }
 
-std::string generate_token(std::size_t byte_count) {
-  return encode_hex(generate_key_seed()).substr(0, 2 * byte_count);
-}
-
 void write_deployment(const Deployment& deployment, const fs::path& output_directory,
-                      DeploymentData data) {
+                      DeploymentData data, DeploymentSecrets secrets) {
   if (fs::exists(output_directory) && !fs::is_empty(output_directory)) {
     throw InputError("{}: the output directory is not empty", output_directory.string());
   }
@@ -239,7 +257,8 @@ void write_deployment(const Deployment& deployment, const fs::path& output_direc
   const fs::path staging_directory = target.string() + '.' + generate_token(4);
   try {
     create_private_directory(staging_directory);
-    const DeploymentWriter writer(deployment, data);
+    secrets.match_deployment(deployment);
+    const DeploymentWriter writer(deployment, data, secrets);
     if (deployment.is_temporary) {
       // The host removes its own directory, so that directory must be the whole deployment.
       writer.write_host(0, staging_directory);
@@ -248,6 +267,7 @@ void write_deployment(const Deployment& deployment, const fs::path& output_direc
         writer.write_host(index, staging_directory / deployment.hosts[index].name);
       }
       writer.write_client(staging_directory / "client");
+      secrets.save_authorities(staging_directory);
       sync_file_system(staging_directory);
     }
     fs::rename(staging_directory, target);

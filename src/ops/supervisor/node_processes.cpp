@@ -23,9 +23,16 @@ void NodeProcesses::Node::send_signal(int signal) const {
 }
 
 NodeProcesses::NodeProcesses(const HostConfig& config) : config_(config) {
+  auto nodes = std::make_shared<Nodes>();
   for (const NodeId id : config.nodes) {
-    nodes_.try_emplace(id);
+    (*nodes)[id] = std::make_shared<Node>();
   }
+  nodes_ = nodes;
+}
+
+std::shared_ptr<const NodeProcesses::Nodes> NodeProcesses::get_nodes() const {
+  const std::lock_guard lock(nodes_mutex_);
+  return nodes_;
 }
 
 void NodeProcesses::start_all() {
@@ -33,93 +40,114 @@ void NodeProcesses::start_all() {
     const std::lock_guard lock(failures_mutex_);
     failures_.clear();
   }
-  // The store takes longest to become ready.
-  for (const Role role : {Role::store, Role::plant, Role::devices, Role::bus, Role::coordinator,
-                          Role::concentrator, Role::relay}) {
-    for (auto& [id, node] : nodes_) {
+  for (const Role role : role_start_order) {
+    for (const auto nodes = get_nodes(); const auto& [id, node] : *nodes) {
       if (id.role == role) {
-        const std::lock_guard lock(node.mutex);
-        start_process(id, node);
+        const std::lock_guard lock(node->mutex);
+        start_process(id, *node);
       }
     }
   }
 }
 
-void NodeProcesses::stop_all(Duration timeout) {
+void NodeProcesses::replace_nodes(const std::vector<NodeId>& ids, Duration timeout) {
+  Nodes removed_nodes = *get_nodes();
+  Nodes added_nodes;
+  auto nodes = std::make_shared<Nodes>();
+  for (const NodeId id : ids) {
+    nodes->insert(removed_nodes.extract(id));
+    if (!nodes->contains(id)) {
+      (*nodes)[id] = added_nodes[id] = std::make_shared<Node>();
+    }
+  }
+  {
+    const std::lock_guard lock(nodes_mutex_);
+    nodes_ = nodes;
+  }
+  stop_nodes(removed_nodes, timeout);  // A new node may use their ports.
+  for (const auto& [id, node] : added_nodes) {
+    const std::lock_guard lock(node->mutex);
+    start_process(id, *node);
+  }
+}
+
+void NodeProcesses::stop_all(Duration timeout) { stop_nodes(*get_nodes(), timeout); }
+
+void NodeProcesses::stop_nodes(const Nodes& nodes, Duration timeout) {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
-  for (auto& [id, node] : nodes_) {
-    const std::lock_guard lock(node.mutex);
-    node.state = State::stopped;
-    node.restart_delay = {};
-    if (node.process) {
-      node.process->request_stop();
+  for (const auto& [id, node] : nodes) {
+    const std::lock_guard lock(node->mutex);
+    node->state = State::stopped;
+    node->restart_delay = {};
+    if (node->process) {
+      node->process->request_stop();
     }
   }
-  for (auto& [id, node] : nodes_) {
-    const std::lock_guard lock(node.mutex);
-    if (node.process) {
-      node.process->wait_for_exit(deadline);
+  for (const auto& [id, node] : nodes) {
+    const std::lock_guard lock(node->mutex);
+    if (node->process) {
+      node->process->wait_for_exit(deadline);
     }
-    node.send_signal(SIGKILL);
+    node->send_signal(SIGKILL);
   }
-  for (auto& [id, node] : nodes_) {
-    const std::lock_guard lock(node.mutex);
-    node.process.reset();
+  for (const auto& [id, node] : nodes) {
+    const std::lock_guard lock(node->mutex);
+    node->process.reset();
   }
 }
 
 void NodeProcesses::restart_failed_nodes() {
-  for (auto& [id, node] : nodes_) {
-    const std::lock_guard lock(node.mutex);
-    if (node.state != State::supervised) {
+  for (const auto nodes = get_nodes(); const auto& [id, node] : *nodes) {
+    const std::lock_guard lock(node->mutex);
+    if (node->state != State::supervised) {
       continue;
     }
-    if (const auto status = node.process ? node.process->poll_exit_status() : std::nullopt) {
-      schedule_restart(id, node, *status);
-    } else if (!node.process && std::chrono::steady_clock::now() >= node.start_time) {
-      start_process(id, node);
+    if (const auto status = node->process ? node->process->poll_exit_status() : std::nullopt) {
+      schedule_restart(id, *node, *status);
+    } else if (!node->process && std::chrono::steady_clock::now() >= node->start_time) {
+      start_process(id, *node);
     }
   }
 }
 
 void NodeProcesses::set_paused(NodeId id, bool is_paused) {
-  Node& node = nodes_.at(id);
-  const std::lock_guard lock(node.mutex);
-  node.is_paused = is_paused;
-  node.send_signal(is_paused ? SIGSTOP : SIGCONT);
+  const std::shared_ptr<Node> node = get_nodes()->at(id);
+  const std::lock_guard lock(node->mutex);
+  node->is_paused = is_paused;
+  node->send_signal(is_paused ? SIGSTOP : SIGCONT);
 }
 
 void NodeProcesses::kill_node(NodeId id) {
-  Node& node = nodes_.at(id);
-  const std::lock_guard lock(node.mutex);
-  if (node.state != State::stopped) {
-    node.send_signal(SIGKILL);
-    node.state = State::killed;
-    node.is_paused = false;
-    ++node.kill_count;
+  const std::shared_ptr<Node> node = get_nodes()->at(id);
+  const std::lock_guard lock(node->mutex);
+  if (node->state != State::stopped) {
+    node->send_signal(SIGKILL);
+    node->state = State::killed;
+    node->is_paused = false;
+    ++node->kill_count;
   }
 }
 
 std::uint64_t NodeProcesses::get_kill_count(NodeId id) {
-  Node& node = nodes_.at(id);
-  const std::lock_guard lock(node.mutex);
-  return node.kill_count;
+  const std::shared_ptr<Node> node = get_nodes()->at(id);
+  const std::lock_guard lock(node->mutex);
+  return node->kill_count;
 }
 
 bool NodeProcesses::reap_killed_node(NodeId id) {
-  Node& node = nodes_.at(id);
-  const std::lock_guard lock(node.mutex);
-  if (node.state == State::killed) {
-    node.process.reset();
+  const std::shared_ptr<Node> node = get_nodes()->at(id);
+  const std::lock_guard lock(node->mutex);
+  if (node->state == State::killed) {
+    node->process.reset();
   }
-  return node.state == State::killed;
+  return node->state == State::killed;
 }
 
 void NodeProcesses::restart_killed_node(NodeId id, std::uint64_t kill_count) {
-  Node& node = nodes_.at(id);
-  const std::lock_guard lock(node.mutex);
-  if (node.state == State::killed && node.kill_count == kill_count) {
-    start_process(id, node);
+  const std::shared_ptr<Node> node = get_nodes()->at(id);
+  const std::lock_guard lock(node->mutex);
+  if (node->state == State::killed && node->kill_count == kill_count) {
+    start_process(id, *node);
   }
 }
 
@@ -133,10 +161,10 @@ void NodeProcesses::report_failure(const std::string& message) {
 
 HostUsage NodeProcesses::read_usage(bool includes_memory) {
   HostUsage usage{.sent_byte_count = read_sent_byte_count()};
-  for (auto& [id, node] : nodes_) {
-    std::unique_lock lock(node.mutex);
-    if (node.process) {
-      const pid_t pid = node.process->get_pid();
+  for (const auto nodes = get_nodes(); const auto& [id, node] : *nodes) {
+    std::unique_lock lock(node->mutex);
+    if (node->process) {
+      const pid_t pid = node->process->get_pid();
       lock.unlock();
       usage.roles[id.role] += read_resource_usage(pid, includes_memory);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 
@@ -25,7 +26,10 @@ class NodeProcesses {
   /// Restarts each node that ended by itself, with a delay that doubles while it keeps failing.
   void restart_failed_nodes();
 
-  bool contains(NodeId id) const { return nodes_.contains(id); }
+  /// Starts the nodes that are new in `ids`, and stops those that it lacks, as `stop_all` does.
+  void replace_nodes(const std::vector<NodeId>& ids, Duration timeout);
+
+  bool contains(NodeId id) const { return get_nodes()->contains(id); }
 
   /// A node that is down stops as soon as it starts.
   void set_paused(NodeId id, bool is_paused);
@@ -60,12 +64,18 @@ class NodeProcesses {
     void send_signal(int signal) const;
   };
 
+  using Nodes = std::map<NodeId, std::shared_ptr<Node>>;
+
+  std::shared_ptr<const Nodes> get_nodes() const;
+  static void stop_nodes(const Nodes& nodes, Duration timeout);
+
   // The caller of these two holds `node.mutex`.
   void start_process(NodeId id, Node& node);
   void schedule_restart(NodeId id, Node& node, int exit_status);
 
   const HostConfig& config_;
-  std::map<NodeId, Node> nodes_;  ///< The keys never change.
+  mutable std::mutex nodes_mutex_;
+  std::shared_ptr<const Nodes> nodes_;
   std::mutex failures_mutex_;
   std::vector<std::string> failures_;
 };

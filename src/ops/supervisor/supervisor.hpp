@@ -15,15 +15,18 @@ class HostSupervisor {
 
   NodeProcesses& get_processes() { return processes_; }
 
-  /// Restarts nodes that exit, until SIGTERM or SIGINT.
+  /// Restarts nodes that exit, and follows the list of nodes in host.toml, until SIGTERM or SIGINT.
   void supervise_until_signal();
 
   void stop_nodes();
 
  private:
+  void reload_node_list();
+
   const HostConfig& config_;
   HostDirectories directories_;
   NodeProcesses processes_;
+  std::filesystem::file_time_type host_file_time_;
 };
 
 /// Starts a host's nodes, calls `announce_start`, and keeps them running until SIGTERM or SIGINT.

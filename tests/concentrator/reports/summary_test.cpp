@@ -68,6 +68,20 @@ TEST_F(SummaryTest, ShowsOnlySyncedReadingsOfNeighbour) {
   EXPECT_FALSE(relays.contains(0));
 }
 
+TEST_F(SummaryTest, RelaysThatLackAnAddedFeederReadOnlyTheOtherBreakers) {
+  const std::vector<FeederId>& feeders = grid.substations[0].feeders;
+  filter_report = [&](Report& report) {
+    report.movement_count = 0;
+    return report.feeder != feeders.front() && report.feeder != feeders.back();
+  };
+  wire::Message message;
+  message.mutable_relay_status()->mutable_operation_counts()->Resize(std::ssize(feeders) - 1, 0);
+  concentrator.handle_message(now, {Role::relay, 2}, message, outbox);
+  collect_summaries(200ms);
+  EXPECT_TRUE(breakers.contains(to_index(feeders.front())));
+  EXPECT_FALSE(breakers.contains(to_index(feeders.back())));
+}
+
 TEST_F(SummaryTest, UnchangedMovementCountRereadsTheBreakerOfAFailedRelay) {
   std::uint16_t movement_count = 0;
   filter_report = [&](Report& report) {

@@ -181,6 +181,39 @@ TEST_F(Leadership, ArmsAnAppendedFeederWithTheNextOrder) {
   EXPECT_EQ(rows[12].positions(0).rank(), 4);
 }
 
+TEST_F(Leadership, CoordinatorsGainAFeederInTurnAndEachCanAlwaysReadTheStore) {
+  Grid extended_grid = grid;
+  extended_grid.substations[0].feeders.push_back(FeederId{12});
+  extended_grid.feeders.push_back({"F12", "F12", SubstationId{0}, 4, BusId{0}, 5, 1, "new", 0.5});
+  rows.resize(extended_grid.feeders.size());
+  for (std::size_t count = 1; count <= nodes.size(); ++count) {
+    const std::size_t index = get_leader_index();
+    restart_node(index, &extended_grid);
+    report_exit(index);
+    ASSERT_TRUE(run_until([&] { return find_leader_index().has_value(); }, 3s));
+    run_for(3s);
+    EXPECT_EQ(get_leader().get_config().grid == &extended_grid, count == nodes.size());
+    for (const TestNode& node : nodes) {
+      EXPECT_TRUE(node.coordinator->get_status(now).is_synchronized);
+    }
+  }
+}
+
+TEST_F(Leadership, RetiredFeederKeepsItsLogAndIsNeitherArmedNorUnknown) {
+  deliver_records({open_breaker(0)});
+  run_for(2s);
+  grid.feeders[0].is_retired = true;
+  grid.feeders[0].is_sheddable = feeders[0].is_reporting = feeders[0].is_read = false;
+  restart_all_nodes();
+  run_for(40s);
+  EXPECT_NE(get_leader().get_state().log.find_entry(FeederId{0}, 1), nullptr);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+  EXPECT_TRUE(get_leader().get_fleet().get_view(now.grid).value().unknown.empty());
+  for (const Alarm& alarm : get_leader().get_alarms()) {
+    EXPECT_EQ(alarm.id, "load_shed");  // It is listed until it is acknowledged.
+  }
+}
+
 TEST_F(Leadership, FollowsAStoreRestoredFromABackup) {
   const MemoryStore backup = store;
   deliver_records({open_breaker(0)});

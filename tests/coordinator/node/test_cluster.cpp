@@ -55,11 +55,11 @@ TestCluster::TestCluster(Grid cluster_grid, SystemOptions system_options)
   }
 }
 
-void TestCluster::restart_node(std::size_t index) {
+void TestCluster::restart_node(std::size_t index, const Grid* node_grid) {
   nodes[index] = {std::make_unique<Coordinator>(CoordinatorConfig{
       .index = static_cast<std::uint32_t>(index),
       .boot_id = BootId{++last_id_},
-      .grid = &grid,
+      .grid = node_grid != nullptr ? node_grid : &grid,
       .options = options,
       .sign = [](SignatureKind, std::string_view) { return std::string(64, 's'); }})};
 }
@@ -287,7 +287,7 @@ void TestCluster::record_message(const wire::Message& message) {
     slice.ParseFromString(message.table_slice().slice());
     header = slice.header();
     model_hash = slice.model_hash();
-    rows.resize(feeders.size());
+    rows.resize(std::max(rows.size(), feeders.size()));
     for (const wire::TableRow& row : slice.rows()) {
       rows.at(row.feeder()) = row;
     }

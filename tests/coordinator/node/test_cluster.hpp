@@ -49,7 +49,8 @@ class TestCluster {
  public:
   explicit TestCluster(Grid cluster_grid = make_small_grid(), SystemOptions system_options = {});
 
-  void restart_node(std::size_t index);
+  /// A null `node_grid` means `grid`.
+  void restart_node(std::size_t index, const Grid* node_grid = nullptr);
   /// Tells every running node that the process of node `index` has exited.
   void report_exit(std::size_t index);
   void run_step();

@@ -1,0 +1,1 @@
+zomara_add_library(update PUBLIC zomara::config PRIVATE zomara::bus zomara::etcd spdlog::spdlog)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "common/config/host_config.hpp"
+#include "common/core/options.hpp"
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+struct BusLayout;
+
+/// Reads the host's process bus. Every relay that restarts during an incident counts as faulty for
+/// all of it, so further restarts would exceed the fault budget.
+class DisturbanceMonitor {
+ public:
+  DisturbanceMonitor(const HostConfig& host, const SystemOptions& options);
+
+  /// Returns true for 10 s after a breaker of the host has moved, or most of its energized relays
+  /// have measured a frequency outside the steady band.
+  bool poll_disturbance(MonotonicTime now);
+
+ private:
+  std::shared_ptr<const BusLayout> bus_;
+  SystemOptions options_;
+  std::vector<std::pair<FeederId, std::optional<std::uint32_t>>> movement_counts_;
+  MonotonicTime end_time_;
+};
+
+}  // namespace zomara

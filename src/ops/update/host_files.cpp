@@ -1,0 +1,89 @@
+#include "ops/update/host_files.hpp"
+
+#include "common/config/node_status.hpp"
+#include "common/core/error.hpp"
+#include "common/input/files.hpp"
+#include "common/input/grid_files.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool accepts_key(const Peer& node, const PublicKey& key) {
+  return node.public_key == key || node.alternate_public_key == key;
+}
+
+void check_revision(const HostConfig& installed, const HostConfig& next) {
+  const std::string source = next.directory.string();
+  if (next.name != installed.name) {
+    throw InputError("{}: these files are for host \"{}\", expected \"{}\"", source, next.name,
+                     installed.name);
+  }
+  if (next.runtime_directory != installed.runtime_directory) {
+    throw InputError(
+        "{}: these files are of another deployment; write them with `zomara init --from`", source);
+  }
+  if (next.revision < installed.revision) {
+    throw InputError(
+        "{}: revision {} is older than the host's revision {}; to undo a change, write a new "
+        "revision",
+        source, next.revision, installed.revision);
+  }
+  load_grid(next.directory / "grid");
+  for (const NodeId node : next.nodes) {
+    const NodeConfig config = load_node_config(next.get_node_file(node));
+    hash_startup_settings(config);  // It reads every file that the node needs.
+    if (!fs::exists(installed.get_node_file(node))) {
+      continue;
+    }
+    const Peer current = load_node_identity(installed.get_node_file(node)).self;
+    if (!accepts_key(current, config.self.public_key) ||
+        !accepts_key(config.self, current.public_key)) {
+      throw InputError(
+          "{}: the keys of {} do not follow those of the host's revision {}; apply each step of a "
+          "key rotation in turn",
+          source, to_string(node), installed.revision);
+    }
+  }
+}
+
+void install_file(const fs::path& path, const std::string& content) {
+  if (!fs::exists(path) || read_file(path) != content) {
+    write_durable_file(path, content);
+  }
+}
+
+}  // namespace
+
+HostFiles read_next_revision(const HostConfig& installed, const fs::path& directory) {
+  check_revision(installed, load_host_config(directory));
+  HostFiles files;
+  for (const char* subdirectory : {"", "nodes", "grid"}) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory / subdirectory)) {
+      if (entry.is_regular_file()) {
+        files[subdirectory / entry.path().filename()] = read_file(entry.path());
+      }
+    }
+  }
+  return files;
+}
+
+void install_host_files(const HostFiles& files, const fs::path& directory) {
+  for (const auto& [path, content] : files) {
+    if (path != host_file_name) {
+      install_file(directory / path, content);
+    }
+  }
+  // This is last, because the supervisor then starts the new nodes.
+  install_file(directory / host_file_name, files.at(host_file_name));
+  for (const char* subdirectory : {"nodes", "grid"}) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory / subdirectory)) {
+      if (!files.contains(subdirectory / entry.path().filename())) {
+        fs::remove(entry.path());
+      }
+    }
+  }
+}
+
+}  // namespace zomara

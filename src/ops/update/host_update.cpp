@@ -1,0 +1,134 @@
+#include "ops/update/host_update.hpp"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include <spdlog/spdlog.h>
+
+#include "common/core/error.hpp"
+#include "common/core/file_descriptor.hpp"
+#include "common/input/grid_files.hpp"
+#include "ops/update/disturbance_monitor.hpp"
+#include "ops/update/host_files.hpp"
+#include "ops/update/node_monitor.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration poll_period = 100ms;
+/// In each poll. A reload parses a file and derives keys, beside the relays' own work.
+constexpr std::size_t max_reload_count = 16;
+
+/// Returns an invalid descriptor if another process holds the lock.
+FileDescriptor lock_directory(const fs::path& directory) {
+  FileDescriptor file(::open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(file) : FileDescriptor(-1);
+}
+
+/// The nodes must be able to read the new files, which have mode 0600.
+void become_owner(const fs::path& directory) {
+  struct stat status = {};
+  if (::stat(directory.c_str(), &status) != 0 ||
+      (status.st_uid != ::geteuid() &&
+       (::setgid(status.st_gid) != 0 || ::setuid(status.st_uid) != 0))) {
+    throw InputError("{}: run this as root or as the directory's owner", directory.string());
+  }
+}
+
+/// Half of a host's relays keep running, to read and log the others' breakers.
+std::size_t get_max_relay_count(const HostConfig& host, const NodeConfig& server,
+                                double restart_percent) {
+  const std::size_t fleet_size = std::ranges::count(
+      load_grid(server.grid_directory, server.relay_count).feeders, false, &Feeder::is_retired);
+  const std::size_t local_count = std::ranges::count(host.nodes, Role::relay, &NodeId::role);
+  return std::max<std::size_t>(
+      1, std::min(local_count / 2, static_cast<std::size_t>(fleet_size * restart_percent / 100)));
+}
+
+std::string join_names(const std::vector<NodeObservation>& nodes) {
+  std::string text;
+  for (const NodeObservation& node : nodes) {
+    text += ' ' + to_string(node.id);
+  }
+  return text;
+}
+
+void request_reloads(const std::vector<NodeObservation>& nodes) {
+  std::size_t count = 0;
+  for (const NodeObservation& node : nodes) {
+    if (node.needs_reload && ++count <= max_reload_count) {
+      ::kill(node.pid, SIGHUP);
+    }
+  }
+}
+
+bool update_nodes(const HostConfig& host, const UpdateOptions& options) {
+  // Every host has a bus node or the plant, and relays sort first.
+  const NodeConfig server = load_node_config(host.get_node_file(std::ranges::max(host.nodes)));
+  const std::size_t max_relay_count = get_max_relay_count(host, server, options.restart_percent);
+  NodeMonitor monitor(host);
+  DisturbanceMonitor disturbances(host, server.options);
+  MonotonicTime progress_time = std::chrono::steady_clock::now();
+  std::size_t min_pending_count = host.nodes.size();
+  for (bool was_held = false;; std::this_thread::sleep_for(poll_period)) {
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    std::vector<NodeObservation> nodes = monitor.observe_nodes(now);
+    const std::vector<NodeObservation> restarts = select_restarts(nodes, max_relay_count);
+    const bool is_held = disturbances.poll_disturbance(now) && !restarts.empty();
+    if (!std::exchange(was_held, is_held) && is_held) {
+      spdlog::info("waiting until frequency and breakers are steady");
+    }
+    if (!is_held && !restarts.empty()) {
+      spdlog::info("restarting{}", join_names(restarts));
+      std::ranges::for_each(restarts, std::bind_front(&NodeMonitor::restart_node, &monitor));
+    }
+    request_reloads(nodes);
+    std::erase_if(nodes, std::mem_fn(&NodeObservation::is_updated));
+    if (nodes.empty()) {
+      spdlog::info("all {} nodes run revision {}", host.nodes.size(), host.revision);
+      return true;
+    }
+    if (!restarts.empty() || nodes.size() < min_pending_count) {
+      min_pending_count = nodes.size();
+      progress_time = now;
+    } else if (now - progress_time > from_seconds(options.timeout_s)) {
+      std::erase_if(nodes,
+                    [](const auto& node) { return node.is_in_service && !node.needs_reload; });
+      spdlog::error(
+          "not in service on revision {} after {} s:{}. See the host's log, `zomara alarms` and "
+          "`zomara store status`, then repeat this command",
+          host.revision, options.timeout_s, join_names(nodes));
+      return false;
+    }
+  }
+}
+
+}  // namespace
+
+bool update_host(const UpdateOptions& options) {
+  const HostConfig installed = load_host_config(options.host_directory);
+  const FileDescriptor lock = lock_directory(installed.directory / "nodes");
+  if (!lock.is_valid()) {
+    throw InputError("{}: another `zomara apply` is updating this host",
+                     installed.directory.string());
+  }
+  if (!options.revision_directory.empty()) {
+    const HostFiles files = read_next_revision(installed, options.revision_directory);
+    become_owner(installed.directory);
+    install_host_files(files, installed.directory);
+  }
+  const HostConfig host = load_host_config(installed.directory);
+  if (lock_directory(host.directory).is_valid()) {
+    spdlog::info("revision {} is installed, and the host is not running", host.revision);
+    return true;
+  }
+  return update_nodes(host, options);
+}
+
+}  // namespace zomara

@@ -1,0 +1,100 @@
+#include "ops/update/node_monitor.hpp"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+#include "store/etcd/client.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The promises count a relay as armed this long after its fault. It also exposes a node that
+/// fails just after it starts.
+constexpr Duration settling_time = 2s;
+
+struct NodeProcess {
+  pid_t pid = 0;
+  bool is_program_replaced = false;
+};
+
+/// Returns this user's daemons by the canonical path of their node file.
+std::map<fs::path, NodeProcess> list_node_processes() {
+  std::map<fs::path, NodeProcess> processes;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+    std::error_code error;  // A process can exit at any time.
+    const std::string program = fs::read_symlink(entry.path() / "exe", error).filename();
+    if (!program.starts_with("zomara-")) {
+      continue;
+    }
+    std::ifstream command_line(entry.path() / "cmdline");
+    std::string node_file;
+    std::getline(command_line.ignore(PATH_MAX, '\0'), node_file, '\0');
+    processes[fs::canonical(node_file, error)] = {std::stoi(entry.path().filename()),
+                                                  program.ends_with(" (deleted)")};
+  }
+  return processes;
+}
+
+std::size_t get_restart_order(const NodeConfig& config) {
+  const auto& feeders = config.substation_feeders;
+  return (std::ranges::find(role_start_order, config.self.id.role) - role_start_order.begin()) +
+         (std::ranges::find(feeders, to_id<FeederId>(config.self.id.index)) - feeders.begin());
+}
+
+}  // namespace
+
+NodeMonitor::NodeMonitor(const HostConfig& host) : runtime_directory_(host.runtime_directory) {
+  for (const NodeId id : host.nodes) {
+    const fs::path file = fs::canonical(host.get_node_file(id));
+    const NodeConfig config = load_node_config(file);
+    nodes_.push_back(
+        {id,
+         file,
+         {.settings_hash = hash_startup_settings(config), .file_hash = hash_node_file(file)},
+         get_restart_order(config)});
+    if (id.role == Role::store && !store_) {
+      store_ = std::make_unique<EtcdClient>(config);
+      store_count_ = config.server_counts.store_count;
+    }
+  }
+  std::ranges::stable_sort(nodes_, {}, &Node::restart_order);
+}
+
+NodeMonitor::~NodeMonitor() = default;
+
+std::vector<NodeObservation> NodeMonitor::observe_nodes(MonotonicTime now) {
+  const bool is_store_complete = store_ && store_->count_serving_members() == store_count_;
+  std::map<fs::path, NodeProcess> processes = list_node_processes();
+  std::vector<NodeObservation> observations;
+  for (Node& node : nodes_) {
+    NodeObservation& observation = observations.emplace_back(NodeObservation{node.id});
+    const auto [pid, is_program_replaced] = processes[node.file];
+    bool is_ready = false;
+    if (pid != 0 && pid != node.stopped_pid) {
+      observation.pid = pid;
+      observation.needs_restart = is_program_replaced;
+      is_ready = is_program_replaced;  // Another release may write no status that this one reads.
+      if (const auto status = load_node_status(runtime_directory_, node.id, pid)) {
+        observation.needs_restart |= status->settings_hash != node.expected_status.settings_hash;
+        observation.needs_reload =
+            !is_program_replaced && status->file_hash != node.expected_status.file_hash;
+        is_ready = status->is_ready;
+      }
+    }
+    if (!is_ready || (node.id.role == Role::store && !is_store_complete)) {
+      node.in_service_time = now + settling_time;
+    }
+    observation.is_in_service = now >= node.in_service_time;
+  }
+  return observations;
+}
+
+void NodeMonitor::restart_node(const NodeObservation& node) {
+  std::ranges::find(nodes_, node.id, &Node::id)->stopped_pid = node.pid;
+  ::kill(node.pid, SIGTERM);
+}
+
+}  // namespace zomara

@@ -1,0 +1,40 @@
+#include "ops/update/restart_plan.hpp"
+
+#include <algorithm>
+
+namespace zomara {
+namespace {
+
+std::vector<NodeObservation> select_within_limit(const std::vector<NodeObservation>& nodes,
+                                                 std::size_t max_count) {
+  // The revision may be what repairs a node that is out of service, so that one goes first. A store
+  // member is out of service while any member is, and the store would not survive its restart.
+  std::vector<NodeObservation> selected;
+  std::ranges::copy_if(nodes, std::back_inserter(selected), [](const NodeObservation& node) {
+    return node.needs_restart && !node.is_in_service && node.id.role != Role::store;
+  });
+  const std::size_t unavailable_count =
+      std::ranges::count(nodes, false, &NodeObservation::is_in_service);
+  const std::size_t waiting_count = unavailable_count - selected.size();
+  std::ranges::copy_if(nodes, std::back_inserter(selected), [](const NodeObservation& node) {
+    return node.needs_restart && node.is_in_service;
+  });
+  selected.resize(std::min(selected.size(), max_count - std::min(max_count, waiting_count)));
+  return selected;
+}
+
+}  // namespace
+
+std::vector<NodeObservation> select_restarts(std::span<const NodeObservation> nodes,
+                                             std::size_t max_relay_count) {
+  std::vector<NodeObservation> relays;
+  std::vector<NodeObservation> servers;
+  for (const NodeObservation& node : nodes) {
+    (node.id.role == Role::relay ? relays : servers).push_back(node);
+  }
+  return std::ranges::all_of(servers, &NodeObservation::is_updated)
+             ? select_within_limit(relays, max_relay_count)
+             : select_within_limit(servers, 1);
+}
+
+}  // namespace zomara

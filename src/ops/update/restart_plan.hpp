@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+#include <vector>
+
+#include "common/core/ids.hpp"
+
+namespace zomara {
+
+struct NodeObservation {
+  NodeId id;
+  pid_t pid = 0;  ///< 0 if the node has no process.
+  bool needs_restart = false;
+  bool needs_reload = false;
+  bool is_in_service = false;
+
+  bool is_updated() const { return is_in_service && !needs_restart && !needs_reload; }
+};
+
+/// Returns the nodes to restart now, in the order of `nodes`: one server at a time, and then as
+/// many relays as keep at most `max_relay_count` out of service. So a revision that breaks the
+/// nodes that run it spreads no further.
+std::vector<NodeObservation> select_restarts(std::span<const NodeObservation> nodes,
+                                             std::size_t max_relay_count);
+
+}  // namespace zomara

@@ -1,0 +1,1 @@
+zomara_add_test(update zomara::update zomara::bus zomara::deployment)

@@ -1,0 +1,30 @@
+#include "ops/update/disturbance_monitor.hpp"
+
+#include <gtest/gtest.h>
+
+#include "common/bus/layout.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace zomara {
+namespace {
+
+TEST(DisturbanceMonitor, HoldsForTenSecondsAfterAnExcursionOrAnOpening) {
+  const TemporaryDirectory directory;
+  const HostConfig host{.nodes = {{Role::relay, 0}}, .runtime_directory = directory / "runtime"};
+  DisturbanceMonitor monitor(host, {});
+  const auto bus = map_bus_layout(host.runtime_directory);
+  const auto poll_reading = [&](Duration time, const Reading& reading) {
+    bus->write_reading(FeederId{0}, GridTime(time), reading);
+    bus->announce_sample(GridTime(time));
+    return monitor.poll_disturbance(MonotonicTime(time));
+  };
+  EXPECT_FALSE(poll_reading(1s, {50, 1, 1, pack_breaker({4, false})}));
+  EXPECT_FALSE(poll_reading(2s, {0, 0, 0, pack_breaker({4, false})}));
+  EXPECT_TRUE(poll_reading(3s, {49.7F, 1, 1, pack_breaker({4, false})}));
+  EXPECT_TRUE(poll_reading(5s, {50, 1, 0, pack_breaker({5, true})}));
+  EXPECT_TRUE(poll_reading(14s, {50, 1, 0, pack_breaker({5, true})}));
+  EXPECT_FALSE(poll_reading(15s, {50, 1, 0, pack_breaker({5, true})}));
+}
+
+}  // namespace
+}  // namespace zomara

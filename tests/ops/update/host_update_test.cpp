@@ -1,0 +1,51 @@
+#include "ops/update/host_update.hpp"
+
+#include "ops/deployment/deployment_fixture.hpp"
+#include "support/input_error.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+
+class StoppedHostUpdate : public RevisionFixture {
+ protected:
+  StoppedHostUpdate() {
+    fs::copy(directory / "1/field", host_directory, fs::copy_options::recursive);
+  }
+
+  bool apply_revision(const std::string& path) const {
+    return update_host({host_directory, directory / path});
+  }
+
+  const fs::path host_directory = directory / "host";
+};
+
+TEST_F(StoppedHostUpdate, RetiredRelayLosesItsKeyAndKeepsItsData) {
+  write_file(host_directory / "data/relay-0/log", "opening");
+  edit_file("grid/feeders.csv", "true,false", "true,true");
+  write_revision();
+  EXPECT_TRUE(apply_revision("2/field"));
+  EXPECT_TRUE(apply_revision("2/field"));
+  EXPECT_EQ(load_host_config(host_directory).revision, 2);
+  EXPECT_FALSE(fs::exists(host_directory / "nodes/relay-0.toml"));
+  EXPECT_EQ(read_file(host_directory / "data/relay-0/log"), "opening");
+  EXPECT_INPUT_ERROR(apply_revision("1/field"), "revision 1 is older");
+}
+
+TEST_F(StoppedHostUpdate, RefusesWrongFilesAndChangesNothing) {
+  write_revision(true);
+  write_revision(true);
+  write_deployment(load_deployment(directory / "island.toml"), directory / "other");
+  fs::remove(directory / "2/field/nodes/concentrator-2.key");
+  EXPECT_INPUT_ERROR(apply_revision("2/centre"), "for host \"centre\", expected \"field\"");
+  EXPECT_INPUT_ERROR(apply_revision("other/field"), "another deployment");
+  EXPECT_INPUT_ERROR(apply_revision("3/field"), "each step of a key rotation");
+  EXPECT_INPUT_ERROR(apply_revision("2/field"), "concentrator-2.key: cannot read");
+  for (const char* path : {"host.toml", "nodes/relay-0.toml", "nodes/concentrator-0.toml"}) {
+    EXPECT_EQ(read_file(host_directory / path), read_file(directory / "1/field" / path));
+  }
+}
+
+}  // namespace
+}  // namespace zomara

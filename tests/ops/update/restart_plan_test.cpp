@@ -1,0 +1,59 @@
+#include "ops/update/restart_plan.hpp"
+
+#include <gmock/gmock.h>
+
+namespace zomara {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RestartPlan : public testing::Test {
+ protected:
+  RestartPlan() {
+    for (const Role role :
+         {Role::store, Role::coordinator, Role::relay, Role::relay, Role::relay, Role::relay}) {
+      nodes.push_back({.id = {role, static_cast<std::uint32_t>(nodes.size())},
+                       .needs_restart = true,
+                       .is_in_service = true});
+    }
+  }
+
+  std::vector<std::uint32_t> restart_selected() {
+    std::vector<std::uint32_t> indexes;
+    for (const NodeObservation& node : select_restarts(nodes, 2)) {
+      indexes.push_back(node.id.index);
+      nodes[node.id.index] = {node.id};
+    }
+    return indexes;
+  }
+
+  std::vector<NodeObservation> nodes;
+};
+
+TEST_F(RestartPlan, EachRestartWaitsForAnEarlierOneToReturnToService) {
+  EXPECT_THAT(restart_selected(), ElementsAre(0));
+  EXPECT_THAT(restart_selected(), IsEmpty());
+  nodes[0].is_in_service = true;
+  EXPECT_THAT(restart_selected(), ElementsAre(1));
+  EXPECT_THAT(restart_selected(), IsEmpty());
+  nodes[1].is_in_service = true;
+  EXPECT_THAT(restart_selected(), ElementsAre(2, 3));
+  EXPECT_THAT(restart_selected(), IsEmpty());
+  nodes[3].is_in_service = true;
+  EXPECT_THAT(restart_selected(), ElementsAre(4));
+}
+
+TEST_F(RestartPlan, NothingRestartsWhileTheStoreLacksAMember) {
+  nodes[0].is_in_service = false;
+  EXPECT_THAT(restart_selected(), IsEmpty());
+}
+
+TEST_F(RestartPlan, FailedRelayRestartsFirstAndCountsTowardTheLimit) {
+  nodes[0].needs_restart = nodes[1].needs_restart = false;
+  nodes[5].is_in_service = false;
+  EXPECT_THAT(restart_selected(), ElementsAre(5, 2));
+}
+
+}  // namespace
+}  // namespace zomara
