@@ -9,14 +9,14 @@ namespace {
 
 constexpr int slew_divisor = 1000;
 
-/// Returns UTC less the monotonic clock. A preemption between two readings can only raise the
+/// Returns UTC less `get_boot_time`. A preemption between two readings can only raise the
 /// difference, so the lowest of three is the best.
 Duration measure_utc_offset() {
   Duration offset = Duration::max();
   for (int attempt = 0; attempt < 3; ++attempt) {
-    const Duration monotonic = std::chrono::steady_clock::now().time_since_epoch();
+    const Duration boot_time = get_boot_time().time_since_epoch();
     offset =
-        std::min<Duration>(offset, std::chrono::system_clock::now().time_since_epoch() - monotonic);
+        std::min<Duration>(offset, std::chrono::system_clock::now().time_since_epoch() - boot_time);
   }
   return offset;
 }

@@ -1,5 +1,6 @@
 """One substation's breakers behind a pymodbus server. They have no operation counter."""
 
+import logging
 import multiprocessing
 import socket
 import time
@@ -47,6 +48,7 @@ class BreakerServer(ModbusSlaveContext):
         return response, False
 
     async def serve_forever(self):
+        logging.disable(logging.ERROR)  # pymodbus logs each disconnection as an error.
         await ModbusTcpServer(ModbusServerContext(self), address=self.socket.getsockname(),
                               allow_reuse_address=True,
                               response_manipulator=self.filter_response).serve_forever()

@@ -84,8 +84,8 @@ class DeviceDeployment(contextlib.ExitStack):
         for name in HOST_ROLES:
             log = self.enter_context(open(self.directory / f"{name}.log", "w"))
             self.hosts[name] = self.enter_context(subprocess.Popen(
-                [self.options.programs / "zomara", "up", self.directory / "fleet" / name],
-                stdout=log, stderr=log))
+                [self.options.programs / "zomara", "up", "--config", f"fleet/{name}"],
+                cwd=self.directory, stdout=log, stderr=log))
             self.callback(self.hosts[name].terminate)
         stop_event = threading.Event()
         self.callback(stop_event.set)
@@ -101,8 +101,9 @@ class DeviceDeployment(contextlib.ExitStack):
                 is_online = output_mw > 0 and body["measured_s"] < self.trip_times_s.get(unit, 9e9)
                 body["units"].append(
                     {"unit": unit, "is_online": is_online, "output_mw": output_mw * is_online})
+            coordinator = random.choice(config["coordinator"])
             request = urllib.request.Request(
-                f"http://{random.choice(config['coordinators'])}/api/v1/telemetry",
+                "http://{address}:{port}/api/v1/telemetry".format(**coordinator),
                 json.dumps(body).encode(), {"Authorization": f"Bearer {config['token']}"})
             with contextlib.suppress(OSError):
                 opener.open(request, timeout=1).close()

@@ -69,6 +69,7 @@ def check_frames_with_tshark(deployment):
 def check_shadow_mode(deployment):
     # Arming takes 30 s, during which this check and the next run.
     deployment.run_command("arm", "--all")
+    time.sleep(3)
     loss_mw = trip_largest_unit(deployment)
     time.sleep(1)
     deployment.trip_times_s.clear()
