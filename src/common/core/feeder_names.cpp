@@ -18,4 +18,14 @@ FeederId FeederNames::get_feeder(std::string_view name) const {
   return feeder->second;
 }
 
+std::string make_ascii_label(std::string_view name, std::size_t row_index, std::size_t max_size) {
+  std::string label(name);
+  std::erase_if(label, [](unsigned char byte) { return byte < ' ' || byte >= '~' || byte == ','; });
+  if (label == name && label.size() <= max_size) {
+    return label;
+  }
+  const std::string suffix = '~' + std::to_string(row_index + 1);
+  return label.substr(0, max_size - suffix.size()) + suffix;
+}
+
 }  // namespace zomara

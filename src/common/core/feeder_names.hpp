@@ -20,4 +20,8 @@ class FeederNames {
   std::unordered_map<std::string, FeederId> feeders_;
 };
 
+/// Returns `name` for a format that takes `max_size` ASCII characters. A name that has to change
+/// ends in "~" and its row number, `row_index` plus 1, so different rows never share a label.
+std::string make_ascii_label(std::string_view name, std::size_t row_index, std::size_t max_size);
+
 }  // namespace zomara

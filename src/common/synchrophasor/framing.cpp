@@ -12,13 +12,13 @@ constexpr std::uint16_t version_2011 = 2;
 constexpr std::size_t prefix_size = 14;
 constexpr std::size_t checksum_size = 2;
 
+}  // namespace
+
 std::uint16_t compute_checksum(std::string_view bytes) {
   boost::crc_ccitt_false_t crc;
   crc.process_bytes(bytes.data(), bytes.size());
   return crc.checksum();
 }
-
-}  // namespace
 
 std::string_view FieldReader::read_bytes(std::size_t size) {
   if (size > bytes_.size()) {
@@ -30,13 +30,13 @@ std::string_view FieldReader::read_bytes(std::size_t size) {
 }
 
 std::string encode_phasor_frame(PhasorFrameType type, std::uint16_t stream_id, GridTime time,
-                                std::string_view body) {
+                                std::string_view body, std::uint8_t time_quality) {
   std::string bytes;
   append_integer<std::uint16_t>(bytes, sync_byte << 8 | static_cast<int>(type) << 4 | version_2011);
   append_integer<std::uint16_t>(bytes, prefix_size + body.size() + checksum_size);
   append_integer(bytes, stream_id);
   append_integer<std::uint32_t>(bytes, time.time_since_epoch() / 1s);
-  append_integer<std::uint32_t>(bytes, time.time_since_epoch() % 1s / 1us);
+  append_integer<std::uint32_t>(bytes, time_quality << 24 | (time.time_since_epoch() % 1s / 1us));
   bytes += body;
   append_integer(bytes, compute_checksum(bytes));
   return bytes;

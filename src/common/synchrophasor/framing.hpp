@@ -70,9 +70,12 @@ class FieldReader {
   std::string_view bytes_;
 };
 
+/// CRC-CCITT, as in the CHK field.
+std::uint16_t compute_checksum(std::string_view bytes);
+
 /// `time` is encoded with a TIME_BASE of 1,000,000.
 std::string encode_phasor_frame(PhasorFrameType type, std::uint16_t stream_id, GridTime time,
-                                std::string_view body);
+                                std::string_view body, std::uint8_t time_quality = 0);
 
 /// Removes the first frame from `bytes`, or returns nothing if it is incomplete. Throws
 /// `InputError` for a wrong SYNC, FRAMESIZE or CHK field.

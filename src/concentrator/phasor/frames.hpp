@@ -18,6 +18,14 @@ inline constexpr std::size_t max_stations_per_stream = (65'535 - 24) / 330;
 /// Extended command frames are longer, and are not supported.
 inline constexpr std::size_t command_frame_size = 18;
 
+struct Station {
+  std::string name;
+  std::size_t feeder_index = 0;
+
+  /// Returns the name in configuration frames, which is unique and at most 16 ASCII characters.
+  std::string get_label() const;
+};
+
 struct StationReading {
   float frequency_hz = 0;
   float rocof_hz_per_s = 0;
@@ -39,10 +47,10 @@ std::optional<PhasorCommand> decode_command_frame(std::string_view bytes);
 
 std::string encode_header_frame(std::uint16_t stream_id, GridTime time, std::string_view text);
 
-/// Returns CFG-1 or CFG-2, whichever `command` requests. Names are cut to 16 ASCII characters.
+/// Returns CFG-1 or CFG-2, whichever `command` requests.
 std::string encode_configuration_frame(const PhasorCommand& command, GridTime time,
-                                       std::span<const std::string> station_names,
-                                       double nominal_hz, Duration frame_period);
+                                       std::span<const Station> stations, double nominal_hz,
+                                       Duration frame_period);
 
 std::string encode_data_frame(std::uint16_t stream_id, GridTime time,
                               std::span<const std::optional<StationReading>> readings);

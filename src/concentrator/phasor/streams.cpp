@@ -15,6 +15,18 @@ std::span<const Item> select_stream(const std::vector<Item>& stations, std::uint
   return rest.first(std::min(rest.size(), max_stations_per_stream));
 }
 
+/// Returns a line for each station whose label is not its name.
+std::string list_full_names(std::span<const Station> stations) {
+  constexpr std::size_t max_name_size = 300;  // A whole stream's names then fit one frame.
+  std::string text;
+  for (const Station& station : stations) {
+    if (station.get_label() != station.name) {
+      text += fmt::format("\n{} = {}", station.get_label(), station.name.substr(0, max_name_size));
+    }
+  }
+  return text;
+}
+
 std::size_t get_frame_index(GridTime time) {
   return time.time_since_epoch() / PhasorStreams::frame_period;
 }
@@ -26,15 +38,15 @@ PhasorStreams::PhasorStreams(const Grid& grid, const std::vector<SubstationId>& 
     : nominal_hz_(nominal_hz) {
   for (const SubstationId substation : substations) {
     for (const FeederId feeder : grid[substation].feeders) {
-      station_indexes_[feeder] = names_.size();
-      names_.push_back(grid[feeder].name);
+      station_indexes_[feeder] = stations_.size();
+      stations_.push_back({grid[feeder].name, to_index(feeder)});
     }
   }
-  histories_.resize(names_.size());
+  histories_.resize(stations_.size());
 }
 
 std::size_t PhasorStreams::get_stream_count() const {
-  return (names_.size() + max_stations_per_stream - 1) / max_stations_per_stream;
+  return (stations_.size() + max_stations_per_stream - 1) / max_stations_per_stream;
 }
 
 void PhasorStreams::add_report(const Report& report) {
@@ -47,12 +59,14 @@ void PhasorStreams::add_report(const Report& report) {
 std::string PhasorStreams::make_response(const PhasorCommand& command, GridTime now) const {
   switch (command.request) {
     case PhasorRequest::send_header:
-      return encode_header_frame(command.stream_id, now,
-                                 fmt::format("Zomara concentrator, stream {} of {}",
-                                             command.stream_id, get_stream_count()));
+      return encode_header_frame(
+          command.stream_id, now,
+          fmt::format("Zomara concentrator, stream {} of {}{}", command.stream_id,
+                      get_stream_count(),
+                      list_full_names(select_stream(stations_, command.stream_id))));
     case PhasorRequest::send_configuration_1:
     case PhasorRequest::send_configuration_2:
-      return encode_configuration_frame(command, now, select_stream(names_, command.stream_id),
+      return encode_configuration_frame(command, now, select_stream(stations_, command.stream_id),
                                         nominal_hz_, frame_period);
     default:
       return {};

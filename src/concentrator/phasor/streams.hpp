@@ -38,7 +38,7 @@ class PhasorStreams {
 
   double nominal_hz_;
   std::unordered_map<FeederId, std::size_t> station_indexes_;
-  std::vector<std::string> names_;
+  std::vector<Station> stations_;
   std::vector<History> histories_;
 };
 

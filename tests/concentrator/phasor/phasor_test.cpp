@@ -98,7 +98,7 @@ TEST(PhasorTest, TsharkDecodesEveryStream) {
        {"Number of PMU blocks included in the frame: 198",
         "Number of PMU blocks included in the frame: 64", "F460", "Actual frequency value: 49.5",
         "Actual frequency value: 49.125", "Rate of change of frequency: -6.25", "2.250",
-        "Checksum Status: Good"}) {
+        "Checksum Status: Good", "Clock failure, time not reliable", "Synchronization lost"}) {
     EXPECT_NE(text.find(expected), std::string::npos) << expected;
   }
   for (const char* unexpected : {"Malformed", "Checksum Status: Bad", "incorrect"}) {
@@ -113,9 +113,30 @@ TEST(PhasorTest, FlagsMissingAndInterpolatedReadings) {
     streams.add_report(report);
   }
   const std::string frame = streams.make_data_frame(1, frame_time);
-  EXPECT_EQ(frame[14], '\x00');
-  EXPECT_EQ(frame[34], '\x02');
-  EXPECT_EQ(frame[54], '\x80');
+  EXPECT_EQ(frame[14], '\x21');
+  EXPECT_EQ(frame[34], '\x23');
+  EXPECT_EQ(frame[54], '\xa1');
+}
+
+TEST(PhasorTest, StationLabelsAreUniqueAscii) {
+  std::vector<std::string> labels;
+  for (const char* name :
+       {"Harbour industrial 1", "Harbour industrial 2", "Север", "Запад", "~3", "F006"}) {
+    labels.push_back(Station{name, labels.size()}.get_label());
+  }
+  EXPECT_THAT(labels, testing::ElementsAre("Harbour indust~1", "Harbour indust~2", "~3", "~4",
+                                           "3~5", "F006"));
+}
+
+TEST(PhasorTest, ConfigurationCountChangesOnlyWithTheConfiguration) {
+  const auto get_count = [](const std::string& name, double nominal_hz, GridTime time) {
+    const std::string frame =
+        encode_configuration_frame({1}, time, std::array{Station{name}}, nominal_hz, 40ms);
+    return frame.substr(frame.size() - 6, 2);
+  };
+  EXPECT_EQ(get_count("Север", 50, {}), get_count("Север", 50, frame_time));
+  EXPECT_NE(get_count("Север", 50, {}), get_count("Запад", 50, {}));
+  EXPECT_NE(get_count("Север", 50, {}), get_count("Север", 60, {}));
 }
 
 TEST(PhasorTest, RejectsEveryCorruptedOrTruncatedCommand) {
