@@ -66,6 +66,19 @@ void install_log(CLI::App& app, int& exit_code) {
   });
 }
 
+void install_incidents(CLI::App& app, int& exit_code) {
+  CommandBuilder builder(app, "incidents", "Show the newest incidents, or why each feeder opened");
+  builder.add_field<std::uint64_t>("id", "id", "One incident, to show with its openings");
+  builder.add_limit();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
+    if (arguments.body.empty()) {
+      return session.print_newest("/incidents", arguments.limit, format_incidents);
+    }
+    const std::string path = "/incidents/" + arguments.body.at("id").dump();
+    session.print_response(session.get_client().get_json(path), format_incident);
+  });
+}
+
 void install_listing(CLI::App& app, int& exit_code, const std::string& name,
                      const std::string& path, const std::string& description,
                      Formatter format_text) {
@@ -98,6 +111,11 @@ void install_settings(CLI::App& app, int& exit_code) {
       .add_field<double>("--price", "continuity_price",
                          "Their continuity price; lowest sheds first")
       ->needs(feeders);
+  builder
+      .add_constant("--reset-price", "should_reset_price", true,
+                    "Return to the price in feeders.csv")
+      ->needs(feeders)
+      ->excludes("--price");
   builder.add_constant("--protect", "is_protected", true, "Never shed them")->needs(feeders);
   builder.add_constant("--unprotect", "is_protected", false, "Let them be shed again")
       ->needs(feeders)
@@ -130,8 +148,18 @@ void install_settings(CLI::App& app, int& exit_code) {
 void install_shed(CLI::App& app, int& exit_code) {
   CommandBuilder builder(app, "shed", "Shed load by hand, in rank order", CommandKind::write);
   builder.add_field<double>("mw,--mw", "mw", "The MW to shed")->required();
-  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
-    return session.run_command("/shed", arguments.body);
+  builder.command.add_flag("--preview", builder.arguments->is_preview,
+                           "Show the feeders, tariffs and customers, and change nothing");
+  builder.add_limit();
+  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) -> bool {
+    if (!arguments.is_preview) {
+      return session.run_command("/shed", arguments.body);
+    }
+    const Json preview = session.get_client().get_pages(
+        "/shed/preview?mw=" + encode_url_component(arguments.body.at("mw").dump()),
+        arguments.limit);
+    session.print_response(preview, format_shed_preview);
+    return preview.at("is_acceptable");
   });
 }
 
@@ -167,7 +195,12 @@ void install_tag(CLI::App& app, int& exit_code) {
   CommandBuilder builder(app, "tag", "Show, add or remove do-not-close tags", CommandKind::write);
   builder.arguments->body["is_tagged"] = true;
   CLI::Option* feeders = builder.add_feeders("feeders", "feeders", "The feeders to tag");
-  builder.add_constant("--remove", "is_tagged", false, "Remove their tags")->needs(feeders);
+  builder.add_constant("--remove", "is_tagged", false, "Remove a tag of each")->needs(feeders);
+  builder
+      .add_field<std::vector<std::uint64_t>>(
+          "--id", "tag_ids", "The tags to remove; needed unless a feeder's only tag is yours")
+      ->delimiter(',')
+      ->needs("--remove");
   builder.add_field<std::string>("--note", "note", "The reason")->needs(feeders);
   builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
     if (arguments.body.contains("feeders")) {
@@ -222,12 +255,10 @@ void install_archive(CLI::App& app, int& exit_code) {
 void install_operator_commands(CLI::App& app, int& exit_code) {
   for (const CommandInstaller install :
        {install_status, install_coverage, install_table, install_history, install_log,
-        install_alarms, install_settings, install_shed, install_restore, install_abort, install_tag,
-        install_field_check, install_archive}) {
+        install_incidents, install_alarms, install_settings, install_shed, install_restore,
+        install_abort, install_tag, install_field_check, install_archive}) {
     install(app, exit_code);
   }
-  install_listing(app, exit_code, "incidents", "/incidents", "Show the newest incidents",
-                  format_incidents);
   install_listing(app, exit_code, "alarm-history", "/alarms/history",
                   "Show the newest occurrences of alarms", format_alarm_history);
   install_listing(app, exit_code, "audit", "/audit", "Show the newest operator commands",

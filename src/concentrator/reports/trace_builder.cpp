@@ -16,6 +16,9 @@ constexpr std::size_t points_per_message = 3 * (TraceBuilder::period / sample_pe
 constexpr std::uint32_t min_robust_reading_count = 3;
 constexpr Duration max_report_age = 500ms;
 
+/// Below this voltage a bus measures a fault or its motors' run-down, not the grid's frequency.
+constexpr float min_energized_voltage_pu = 0.7F;
+
 std::optional<GridTime> find_median_steady_since(GridTime now, const Shard& shard) {
   std::vector<GridTime> times;
   times.reserve(shard.get_feeders().size());
@@ -93,19 +96,28 @@ TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
               .max_hz = -infinity,
               .min_voltage_pu = infinity};
   int bus_count = 0;
+  int energized_count = 0;
   for (BusReadings& bus : frame.buses) {
-    if (bus.count >= required_count) {
-      const float frequency_hz = select_median(std::span(bus.frequency_hz).first(bus.count));
-      const float voltage_pu = select_median(std::span(bus.voltage_pu).first(bus.count));
+    if (bus.count < required_count) {
+      continue;
+    }
+    const float frequency_hz = select_median(std::span(bus.frequency_hz).first(bus.count));
+    const float voltage_pu = select_median(std::span(bus.voltage_pu).first(bus.count));
+    point.mean_voltage_pu += voltage_pu;
+    point.min_voltage_pu = std::min(point.min_voltage_pu, voltage_pu);
+    ++bus_count;
+    if (voltage_pu >= min_energized_voltage_pu && frequency_hz > 0) {
       point.mean_hz += frequency_hz;
       point.min_hz = std::min(point.min_hz, frequency_hz);
       point.max_hz = std::max(point.max_hz, frequency_hz);
-      point.mean_voltage_pu += voltage_pu;
-      point.min_voltage_pu = std::min(point.min_voltage_pu, voltage_pu);
-      ++bus_count;
+      ++energized_count;
     }
   }
-  point.mean_hz /= bus_count;
+  if (energized_count > 0) {
+    point.mean_hz /= energized_count;
+  } else {
+    point.min_hz = point.max_hz = 0;
+  }
   point.mean_voltage_pu /= bus_count;
   if (frame.filtered_load_mw > 0) {
     point.load_ratio = frame.sampled_load_mw / frame.filtered_load_mw;

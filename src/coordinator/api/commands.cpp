@@ -6,6 +6,8 @@ namespace zomara::api {
 namespace {
 
 constexpr std::size_t max_name_size = 256;
+/// The audit entry lists each id.
+constexpr std::size_t max_tag_id_count = 100;
 
 OperatorCommand finish_command(RequestBody& body, decltype(OperatorCommand::action) action) {
   OperatorCommand command{
@@ -44,7 +46,8 @@ SettingsChange take_settings_change(RequestBody& body) {
           .inhibit_duration_s = body.take_number("inhibit_duration_s"),
           .should_rotate = body.take_boolean("should_rotate").value_or(false),
           .rotation_period_s = body.take_number("rotation_period_s"),
-          .reserve_credit = body.take_number("reserve_credit")};
+          .reserve_credit = body.take_number("reserve_credit"),
+          .should_reset_price = body.take_boolean("should_reset_price").value_or(false)};
 }
 
 }  // namespace
@@ -98,7 +101,8 @@ OperatorCommand parse_tags(const ApiRequest& request) {
   return finish_command(body,
                         TagCommand{.feeders = take_selection(body),
                                    .is_tagged = *body.take_boolean(body.require_key("is_tagged")),
-                                   .note = body.take_text("note", max_note_size).value_or("")});
+                                   .note = body.take_text("note", max_note_size).value_or(""),
+                                   .tag_ids = body.take_ids("tag_ids", max_tag_id_count)});
 }
 
 OperatorCommand parse_field_check(const ApiRequest& request) {

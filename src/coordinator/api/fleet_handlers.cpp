@@ -15,6 +15,17 @@ Value require_view(std::optional<Value> value) {
   return std::move(*value);
 }
 
+std::string_view get_frequency_state(const FrequencyMonitor& frequency, GridTime now) {
+  if (!frequency.get_steady_since(now)) {
+    return frequency.is_deenergized(now) ? "no_voltage" : "unknown";
+  }
+  if (frequency.describe_nominal_mismatch()) {
+    return "wrong_nominal";
+  }
+  return frequency.get_last_excursion() >= now - SteadyMonitor::max_sample_gap ? "abnormal"
+                                                                               : "steady";
+}
+
 Json encode_totals(const FleetTotals& totals) {
   return {{"feeder_count", totals.feeder_count},
           {"reporting_count", totals.reporting_count},
@@ -94,6 +105,8 @@ HttpResponse get_status(const ApiRequest& request) {
        {"storage_error", encode_if(!status.storage_error.empty(), status.storage_error)},
        {"frequency_hz",
         encode_if(summary.frequency_hz.has_value(), round_value(summary.frequency_hz.value_or(0)))},
+       {"frequency_state",
+        get_frequency_state(coordinator.get_frequency_monitor(), summary.context.now)},
        {"steady_duration_s", round_value(to_seconds(summary.steady_duration))},
        {"fleet", encode_totals(summary.fleet)},
        {"table", table != nullptr ? encode_table(*table, request.now.grid) : Json()},

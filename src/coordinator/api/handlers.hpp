@@ -33,9 +33,6 @@ HttpResponse list_incidents(const ApiRequest& request);
 HttpResponse get_incident(const ApiRequest& request);
 /// Returns the incident that the path parameter "id" names, or throws status 404.
 const stored::Incident& get_requested_incident(const ApiRequest& request);
-/// Returns the openings that `incident` caused, in time order.
-std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
-                                                    const stored::Incident& incident);
 
 /// Returns the names of the fields of `record` that were lost with its relay.
 std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record);
@@ -45,6 +42,7 @@ HttpResponse get_log_csv(const ApiRequest& request);
 
 // switching_handlers.cpp
 HttpResponse get_restore(const ApiRequest& request);
+HttpResponse get_shed_preview(const ApiRequest& request);
 HttpResponse list_tags(const ApiRequest& request);
 HttpResponse list_field_checks(const ApiRequest& request);
 

@@ -3,6 +3,7 @@
 #include "common/core/time_format.hpp"
 #include "common/input/csv_cell.hpp"
 #include "coordinator/api/handlers.hpp"
+#include "coordinator/api/incident_description.hpp"
 #include "coordinator/api/json.hpp"
 
 namespace zomara::api {
@@ -24,6 +25,17 @@ std::string format_number_cell(bool has_value, Number value) {
   return has_value ? fmt::to_string(value) : "";
 }
 
+std::string format_reason_cells(const std::optional<ReportedReason>& recorded_reason) {
+  const ReportedReason reason = recorded_reason.value_or(ReportedReason());
+  if (reason.rank == 0) {
+    return reason.rule + ",,,,,";
+  }
+  return fmt::format("{},{},{},{},{},{}", reason.rule,
+                     reason.unit.empty() ? "" : format_text_cell(reason.unit),
+                     round_value(reason.bound_mw), reason.rank, round_value(reason.preceding_mw),
+                     round_value(reason.unavailable_mw));
+}
+
 }  // namespace
 
 HttpResponse get_log_csv(const ApiRequest& request) {
@@ -32,7 +44,8 @@ HttpResponse get_log_csv(const ApiRequest& request) {
   std::string text = request.get_choice("bom", {"true", "false"}) == "true" ? "\uFEFF" : "";
   text +=
       "feeder,substation,tariff,customers,operation_count,opened_utc,committed_utc,cause,"
-      "table_version,estimate_mw,load_mw,reporter,lost_fields\r\n";
+      "table_version,estimate_mw,load_mw,reporter,lost_fields,rule,unit,bound_mw,rank,preceding_mw,"
+      "unavailable_mw\r\n";
   for (const auto& [record, committed_time, batch_number] :
        request.get_synchronized_state().log.get_entries()) {
     const Feeder& feeder = grid.feeders.at(record.feeder());
@@ -49,7 +62,8 @@ HttpResponse get_log_csv(const ApiRequest& request) {
         format_number_cell(record.has_estimate_mw(), round_value(record.estimate_mw())),
         format_number_cell(record.has_load_mw(), round_value(record.load_mw())),
         format_text_cell(grid.feeders.at(record.reporter()).name),
-        fmt::format("{}", fmt::join(list_lost_fields(record), " "))};
+        fmt::format("{}", fmt::join(list_lost_fields(record), " ")),
+        format_reason_cells(describe_reason(grid, record))};
     text += fmt::format("{}\r\n", fmt::join(cells, ","));
   }
   return {.body = std::move(text),

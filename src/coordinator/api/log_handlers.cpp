@@ -1,16 +1,30 @@
 #include <algorithm>
+#include <cmath>
 
 #include <fmt/core.h>
 
 #include "coordinator/api/handlers.hpp"
+#include "coordinator/api/incident_description.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/api/system_summary.hpp"
+#include "coordinator/state/incidents.hpp"
+#include "coordinator/switching/annotations.hpp"
 
 namespace zomara::api {
 namespace {
 
-/// A coordinator dates an onset from filtered frequency, which can lag the first opening.
-constexpr Duration onset_tolerance = 1s;
+Json encode_reason(const std::optional<ReportedReason>& reason) {
+  if (!reason) {
+    return {};
+  }
+  const bool has_position = reason->rank != 0;
+  return {{"rule", reason->rule},
+          {"unit", encode_if(!reason->unit.empty(), reason->unit)},
+          {"bound_mw", encode_if(has_position, round_value(reason->bound_mw))},
+          {"rank", encode_if(has_position, reason->rank)},
+          {"preceding_mw", encode_if(has_position, round_value(reason->preceding_mw))},
+          {"unavailable_mw", encode_if(has_position, round_value(reason->unavailable_mw))}};
+}
 
 Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
   const wire::LogRecord& record = entry.record;
@@ -24,17 +38,20 @@ Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
           {"table_version", encode_if(record.has_table_version(), record.table_version())},
           {"estimate_mw", encode_if(record.has_estimate_mw(), round_value(record.estimate_mw()))},
           {"load_mw", encode_if(record.has_load_mw(), round_value(record.load_mw()))},
+          {"reason", encode_reason(describe_reason(grid, record))},
           {"reporter", grid.feeders.at(record.reporter()).name},
           {"lost_fields", list_lost_fields(record)}};
 }
 
-Json encode_incident(const Grid& grid, const stored::Incident& incident,
-                     const std::vector<const LogEntry*>& openings) {
-  double shed_mw = 0;
+Json encode_incident(const ApiRequest& request, const stored::Incident& incident,
+                     GridTime log_confirmation_time) {
+  const Grid& grid = request.grid;
+  const IncidentReport report = summarize_incident(request, incident);
+  const ShedTotal shed = report.sum_shed_load();
+  const TraceSummary trace = summarize_trace(incident);
   long customer_count = 0;
-  for (const LogEntry* opening : openings) {
-    shed_mw += opening->record.load_mw();
-    customer_count += grid.feeders.at(opening->record.feeder()).customer_count;
+  for (const ReportedOpening& opening : report.openings) {
+    customer_count += grid[opening.feeder].customer_count;
   }
   const auto encode_loss = [&](const stored::UnitLoss& loss) -> Json {
     return {{"unit", grid.units.at(loss.unit()).name},
@@ -44,11 +61,16 @@ Json encode_incident(const Grid& grid, const stored::Incident& incident,
           {"onset_s", encode_time(incident.onset_ns())},
           {"end_s", encode_time(incident.end_ns())},
           {"table_version", incident.table_version()},
-          {"nadir_hz", round_value(incident.nadir_hz())},
-          {"peak_hz", round_value(incident.peak_hz())},
+          {"nadir_hz", round_value(trace.nadir_hz.value_or(NAN))},
+          {"peak_hz", round_value(trace.peak_hz.value_or(NAN))},
+          {"is_ongoing", &incident == &request.coordinator.get_state().open_incident},
+          {"is_trace_complete", trace.is_complete},
+          {"is_log_complete", log_confirmation_time >= to_grid_time(incident.end_ns())},
           {"losses", encode_array(incident.losses(), encode_loss)},
-          {"opening_count", openings.size()},
-          {"shed_mw", round_value(shed_mw)},
+          {"opening_count", report.openings.size()},
+          {"shed_mw", round_value(shed.mw)},
+          {"estimated_count", shed.estimated_count},
+          {"unknown_count", shed.unknown_count},
           {"customer_count", customer_count}};
 }
 
@@ -78,6 +100,9 @@ HttpResponse list_log_entries(const ApiRequest& request) {
     return encode_log_entry(request.grid, entries[index]);
   });
   page["is_complete"] = request.get_summary().is_log_complete;
+  page["unconfirmed_feeders"] = encode_feeders(
+      request.grid, list_unconfirmed_openings(request.get_summary().context,
+                                              request.coordinator.get_switching_state()));
   page["oldest_reading_s"] = encode_time(
       std::ranges::min(request.get_summary().context.feeders, {}, &SwitchingFeeder::read_time)
           .read_time);
@@ -102,40 +127,21 @@ HttpResponse list_audit_entries(const ApiRequest& request) {
   }));
 }
 
-std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
-                                                    const stored::Incident& incident) {
-  const GridTime begin = to_grid_time(incident.onset_ns()) - onset_tolerance;
-  const GridTime end = to_grid_time(incident.end_ns());
-  std::vector<const LogEntry*> openings;
-  for (const LogEntry& entry : log.get_entries()) {
-    const GridTime time = entry.get_opening_time();
-    const wire::OpeningCause cause = entry.record.cause();
-    if (begin <= time && time <= end && cause != wire::CAUSE_OPERATOR &&
-        cause != wire::CAUSE_EXTERNAL) {
-      openings.push_back(&entry);
-    }
-  }
-  std::stable_sort(openings.begin(), openings.end(), [](const auto* left, const auto* right) {
-    return left->get_opening_time() < right->get_opening_time();
-  });
-  return openings;
-}
-
 const stored::Incident& get_requested_incident(const ApiRequest& request) {
   const std::uint64_t id = request.find_integer("id").value_or(0);
-  for (const stored::Incident& incident : request.get_synchronized_state().incidents) {
-    if (incident.id() == id) {
-      return incident;
+  for (const stored::Incident* incident : list_stored_incidents(request.get_synchronized_state())) {
+    if (incident->id() == id) {
+      return *incident;
     }
   }
   throw ApiError(404, "not_found", fmt::format("No retained incident has id {}.", id));
 }
 
 HttpResponse list_incidents(const ApiRequest& request) {
-  const CommittedState& state = request.get_synchronized_state();
-  return make_json_response(encode_page(request, state.incidents.size(), [&](std::size_t index) {
-    const stored::Incident& incident = state.incidents[index];
-    return encode_incident(request.grid, incident, list_incident_openings(state.log, incident));
+  const auto incidents = list_stored_incidents(request.get_synchronized_state());
+  const GridTime log_confirmation_time = find_log_confirmation_time(request);
+  return make_json_response(encode_page(request, incidents.size(), [&](std::size_t index) {
+    return encode_incident(request, *incidents[index], log_confirmation_time);
   }));
 }
 
@@ -145,9 +151,12 @@ HttpResponse get_incident(const ApiRequest& request) {
   const auto encode_opening = [&](const LogEntry* entry) {
     return encode_log_entry(request.grid, *entry);
   };
-  return make_json_response({{"incident", encode_incident(request.grid, incident, openings)},
-                             {"trace", encode_trace(incident.trace())},
-                             {"openings", encode_array(openings, encode_opening)}});
+  return make_json_response(
+      {{"incident", encode_incident(request, incident, find_log_confirmation_time(request))},
+       {"next_rank",
+        encode_optional(describe_incident(request, incident).explain_next_rank(request.grid))},
+       {"trace", encode_trace(incident.trace())},
+       {"openings", encode_array(openings, encode_opening)}});
 }
 
 }  // namespace zomara::api

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 
 #include "common/core/promises.hpp"
 #include "coordinator/api/handlers.hpp"
-#include "coordinator/api/json.hpp"
-#include "coordinator/api/system_summary.hpp"
-#include "coordinator/reports/report.hpp"
+#include "coordinator/api/incident_description.hpp"
+#include "coordinator/state/incidents.hpp"
 
 namespace zomara::api {
 namespace {
@@ -17,101 +16,77 @@ namespace {
 /// A phase jump corrupts at most this many consecutive samples.
 constexpr int max_spike_sample_count = 3;
 
-std::optional<double> select_value(bool has_value, double value) {
-  return has_value ? std::optional(value) : std::nullopt;
-}
-
 PromiseState to_state(bool is_held) { return is_held ? PromiseState::held : PromiseState::broken; }
 
-IncidentReport describe_incident(const ApiRequest& request, const stored::Incident& stored) {
-  const CommittedState& state = request.coordinator.get_state();
-  const auto to_elapsed_s = [&](std::int64_t time_ns) {
-    return to_seconds(Duration(time_ns - stored.onset_ns()));
-  };
-  IncidentReport incident{fmt::format("Onset at {:%Y-%m-%d %H:%M:%S} UTC",
-                                      fmt::gmtime(Duration(stored.onset_ns()) / 1s)),
-                          stored.nadir_hz()};
-  for (const stored::UnitLoss& loss : stored.losses()) {
-    // Telemetry dates a loss only to the second.
-    const Duration delay(loss.reported_ns() - stored.losses(0).reported_ns());
-    incident.losses.push_back(
-        {to_seconds(delay), request.grid.units.at(loss.unit()).name, loss.output_mw()});
-  }
-  const wire::FrequencyTrace& trace = stored.trace();
-  for (int index = 0; index < trace.mean_hz_size(); ++index) {
-    incident.trace.push_back({to_elapsed_s(trace.first_sample_ns() + index * sample_period.count()),
-                              trace.mean_hz(index), trace.min_hz(index), trace.max_hz(index)});
-  }
-  for (const LogEntry* entry : list_incident_openings(state.log, stored)) {
-    const wire::LogRecord& record = entry->record;
-    incident.openings.push_back(
-        {to_id<FeederId>(record.feeder()), to_elapsed_s(to_nanoseconds(entry->get_opening_time())),
-         std::string(get_cause_name(record.cause())),
-         select_value(record.has_command_ns(), to_elapsed_s(record.command_ns())),
-         select_value(record.has_load_mw(), record.load_mw()),
-         select_value(record.has_estimate_mw(), record.estimate_mw())});
-    if (incident.ranking.empty() && record.has_table_version()) {
-      for (const RankedFeeder& row :
-           state.tables.find_ranking(TableVersion{record.table_version()}).value_or(Ranking())) {
-        incident.ranking.push_back({row.feeder, row.state != wire::FEEDER_DISARMED});
-        if (row.state == wire::FEEDER_SILENT) {
-          incident.known_faults[row.feeder] = "silent before the onset";
-        }
-      }
-    }
-  }
-  return incident;
-}
-
 PromiseResult judge_shed(const IncidentReport& incident) {
-  PromiseResult result{"1 shed"};
-  const double loss_mw = incident.sum_loss_mw();
   if (incident.losses.empty()) {
-    result.detail = "No unit tripped, so telemetry does not give the deficit.";
-  } else if (std::ranges::any_of(incident.openings, [](const auto& row) { return !row.load_mw; })) {
-    result.detail = "The MW of some openings was lost with their relays.";
-  } else {
-    const double error_mw = incident.sum_shed_mw() - loss_mw;
-    const double tolerance_mw = get_shed_tolerance_mw(loss_mw);
-    result.state = to_state(error_mw <= tolerance_mw &&
-                            (error_mw >= -tolerance_mw || loss_mw < optional_loss_mw));
-    result.detail = fmt::format("{:.1f} MW shed for {:.1f} MW of tripped units.",
-                                incident.sum_shed_mw(), loss_mw);
+    return {"1 shed", PromiseState::unknown,
+            "No unit tripped, so telemetry does not give the deficit."};
+  }
+  const double loss_mw = incident.sum_loss_mw();
+  const ShedTotal shed = incident.sum_shed_load();
+  const double error_mw = shed.mw - loss_mw;
+  const double tolerance_mw = get_shed_tolerance_mw(loss_mw);
+  const bool is_held =
+      error_mw <= tolerance_mw && (error_mw >= -tolerance_mw || loss_mw < optional_loss_mw);
+  PromiseResult result{
+      "1 shed", shed.unknown_count > 0 ? PromiseState::unknown : to_state(is_held),
+      fmt::format("Shed {} MW for {:.1f} MW of tripped units.", format_total_mw(shed), loss_mw)};
+  if (const std::size_t lost_count = shed.estimated_count + shed.unknown_count; lost_count > 0) {
+    result.detail += fmt::format(
+        " The loads of {} openings were lost with their relays; the table gives {} of them.",
+        lost_count, shed.estimated_count);
   }
   return result;
 }
 
-/// Returns the time from the last known loss until frequency last rose into the steady band.
+/// Returns the time from the onset until frequency last rose into the steady band.
 Duration measure_recovery_time(const stored::Incident& incident, const SystemOptions& options) {
-  std::int64_t loss_ns = incident.onset_ns();
-  for (const stored::UnitLoss& loss : incident.losses()) {
-    loss_ns = std::max(loss_ns, loss.reported_ns());
-  }
   const wire::FrequencyTrace& trace = incident.trace();
   Duration recovery_time{};
   int low_count = 0;
   for (int index = 0; index < trace.min_hz_size(); ++index) {
     low_count = trace.min_hz(index) < options.steady_minimum_hz ? low_count + 1 : 0;
     if (low_count > max_spike_sample_count) {
-      recovery_time = Duration(trace.first_sample_ns() - loss_ns) + index * sample_period;
+      recovery_time =
+          Duration(trace.first_sample_ns() - incident.onset_ns()) + index * sample_period;
     }
   }
   return std::max(recovery_time, Duration::zero());
 }
 
+/// Returns the earliest and the latest time of the last loss, from the onset. The onset dates the
+/// loss that caused it, and any other lies between two scans of telemetry.
+std::pair<Duration, Duration> find_last_loss_interval(const stored::Incident& incident) {
+  const auto& losses = incident.losses();
+  if (losses.empty() || (losses.size() == 1 && losses[0].online_ns() <= incident.onset_ns())) {
+    return {};
+  }
+  return {std::max(Duration(losses.rbegin()->online_ns() - incident.onset_ns()), Duration::zero()),
+          Duration(losses.rbegin()->reported_ns() - incident.onset_ns())};
+}
+
 PromiseResult judge_frequency(const stored::Incident& incident, const SystemOptions& options) {
-  const double final_hz = *incident.trace().min_hz().rbegin();
-  // The record extends past the last excursion, so `final_hz` alone cannot show a slow recovery.
   const Duration recovery_time = measure_recovery_time(incident, options);
-  const bool is_broken =
-      incident.nadir_hz() <= options.minimum_hz || incident.peak_hz() >= options.maximum_hz ||
-      final_hz < options.steady_minimum_hz || recovery_time > from_seconds(loss_recovery_s);
-  return {"1 frequency",
-          std::isnan(final_hz) && !is_broken ? PromiseState::unknown : to_state(!is_broken),
-          fmt::format("From {:.3f} to {:.3f} Hz, below {:g} Hz until {:.1f} s after the last known "
-                      "loss, and {:.3f} Hz at the end of the record.",
-                      incident.nadir_hz(), incident.peak_hz(), options.steady_minimum_hz,
-                      to_seconds(recovery_time), final_hz)};
+  const auto [earliest_loss, latest_loss] = find_last_loss_interval(incident);
+  const Duration limit = from_seconds(loss_recovery_s);
+  const bool is_complete = summarize_trace(incident).is_complete;
+  const bool is_broken = incident.nadir_hz() <= options.minimum_hz ||
+                         incident.peak_hz() >= options.maximum_hz ||
+                         recovery_time > latest_loss + limit;
+  if (!is_broken && !is_complete) {
+    return {"1 frequency", PromiseState::unknown, "Samples of the incident are missing."};
+  }
+  std::string detail = fmt::format(
+      "{} {:.3f} to {:.3f} Hz, and below {:g} Hz until {:.1f} s after the onset.",
+      is_complete ? "From" : "Samples are missing. The others are from", incident.nadir_hz(),
+      incident.peak_hz(), options.steady_minimum_hz, to_seconds(recovery_time));
+  if (latest_loss > 0s) {
+    detail += fmt::format(" The last loss was {:.1f} to {:.1f} s after the onset.",
+                          to_seconds(earliest_loss), to_seconds(latest_loss));
+  }
+  const bool is_decided = is_broken || recovery_time <= earliest_loss + limit;
+  return {"1 frequency", is_decided ? to_state(!is_broken) : PromiseState::unknown, detail};
 }
 
 PromiseResult judge_table_age(const CommittedState& state, const stored::Incident& incident) {
@@ -134,6 +109,9 @@ PromiseResult judge_table_age(const CommittedState& state, const stored::Inciden
 }
 
 PromiseResult judge_order(const IncidentReport& incident) {
+  if (incident.ranking.empty() && !incident.openings.empty()) {
+    return {"3 order", PromiseState::unknown, "No opening names a retained table."};
+  }
   const std::size_t count = incident.list_skipped_ranks().size();
   if (count == 0) {
     return {"3 order", PromiseState::held, "Every armed feeder inside the cut opened."};
@@ -144,11 +122,27 @@ PromiseResult judge_order(const IncidentReport& incident) {
                       count)};
 }
 
-PromiseResult judge_log(const ApiRequest& request) {
-  if (request.get_summary().is_log_complete) {
-    return {"4 log", PromiseState::held, "Every breaker's operation count matches the log."};
+std::vector<PromiseResult> judge_promises(const ApiRequest& request, const stored::Incident& stored,
+                                          const IncidentReport& incident) {
+  const CommittedState& state = request.coordinator.get_state();
+  std::string reservation;
+  if (&stored == &state.open_incident) {
+    reservation = " The incident is in progress.";
+  } else if (find_log_confirmation_time(request) < to_grid_time(stored.end_ns())) {
+    reservation = " The log may lack openings.";
   }
-  return {"4 log", PromiseState::unknown, "The log is not yet confirmed complete."};
+  const auto require_all_openings = [&](const PromiseResult& result) {
+    return PromiseResult{result.name, reservation.empty() ? result.state : PromiseState::unknown,
+                         result.detail + reservation};
+  };
+  return {require_all_openings(judge_shed(incident)),
+          judge_frequency(stored, request.coordinator.get_config().options),
+          require_all_openings(judge_table_age(state, stored)),
+          require_all_openings(judge_order(incident)),
+          require_all_openings({"4 log", PromiseState::held,
+                                "The log was compared with the breakers' operation counts."}),
+          {"5 views and restore", PromiseState::unknown,
+           "Only a client can time its views. The audit log lists each restore request."}};
 }
 
 HttpResponse make_download(std::string body, const std::string& content_type, std::uint64_t id,
@@ -170,13 +164,7 @@ HttpResponse get_incident_report(const ApiRequest& request) {
       fmt::format("Load-shedding incident {}", stored.id()),
       "From the relays' measurements, unit telemetry and the event log. Measured frequency "
       "includes the 40 ms spikes of phase jumps; the nadir excludes them.",
-      {judge_shed(incident),
-       judge_frequency(stored, options),
-       judge_table_age(request.coordinator.get_state(), stored),
-       judge_order(incident),
-       judge_log(request),
-       {"5 views and restore", PromiseState::unknown,
-        "Only a client can time its views. The audit log lists each restore request."}},
+      judge_promises(request, stored, incident),
       {incident}};
   return make_download(format_html_report(report, request.grid, options),
                        "text/html; charset=utf-8", stored.id(), "html");
@@ -184,6 +172,10 @@ HttpResponse get_incident_report(const ApiRequest& request) {
 
 HttpResponse get_incident_comtrade(const ApiRequest& request) {
   const stored::Incident& stored = get_requested_incident(request);
+  if (stored.trace().mean_hz().empty()) {
+    throw ApiError(404, "not_found",
+                   fmt::format("Incident {} has no frequency samples.", stored.id()));
+  }
   return make_download(
       format_comtrade(describe_incident(request, stored), to_grid_time(stored.onset_ns()),
                       request.grid, request.coordinator.get_config().options.nominal_hz),

@@ -128,6 +128,19 @@ std::optional<std::vector<std::uint32_t>> RequestBody::take_lines(const std::str
   return std::vector(lines.begin(), lines.end());
 }
 
+std::vector<std::uint64_t> RequestBody::take_ids(const std::string& key, std::size_t max_count) {
+  const std::optional<Json> values = take_value(key, "array");
+  if (!values) {
+    return {};
+  }
+  if (values->empty() || values->size() > max_count ||
+      !std::all_of(values->begin(), values->end(), std::mem_fn(&Json::is_number_unsigned))) {
+    throw InputError("{} must contain 1 to {} integer ids, got {}", key, max_count, values->dump());
+  }
+  const auto ids = values->get<std::set<std::uint64_t>>();
+  return {ids.begin(), ids.end()};
+}
+
 std::vector<RequestBody> RequestBody::take_objects(const std::string& key) {
   Json objects = take_value(key, "array").value_or(Json::array());
   RequestBody body = *this;

@@ -59,6 +59,10 @@ std::optional<std::uint64_t> ApiRequest::find_integer(std::string_view name) con
   return find_number(parameters, name, std::uint64_t{1} << 53);
 }
 
+std::optional<double> ApiRequest::find_decimal(std::string_view name) const {
+  return find_number(parameters, name, 1e9);
+}
+
 std::string_view ApiRequest::get_choice(std::string_view name,
                                         std::initializer_list<std::string_view> choices) const {
   const std::string_view text = get_text(name);
@@ -130,6 +134,7 @@ std::vector<Route> make_api_routes() {
       make_read("/restore", api::get_restore, {"offset", "limit"}),
       make_command("/restore", api::parse_restore),
       make_command("/shed", api::parse_manual_shed),
+      make_read("/shed/preview", api::get_shed_preview, {"mw", "offset", "limit"}),
       make_command("/abort", api::parse_abort),
       make_read("/tags", api::list_tags),
       make_command("/tags", api::parse_tags),

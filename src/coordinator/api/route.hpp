@@ -50,6 +50,7 @@ struct ApiRequest {
   /// Returns an empty string if the parameter is absent.
   std::string_view get_text(std::string_view name) const;
   std::optional<std::uint64_t> find_integer(std::string_view name) const;
+  std::optional<double> find_decimal(std::string_view name) const;
   /// Returns an empty string or one of `choices`.
   std::string_view get_choice(std::string_view name,
                               std::initializer_list<std::string_view> choices) const;

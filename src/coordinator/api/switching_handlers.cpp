@@ -1,9 +1,14 @@
 #include <algorithm>
 #include <array>
+#include <map>
 
+#include "common/core/error.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/json.hpp"
+#include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/manual_shed.hpp"
 #include "coordinator/switching/restore.hpp"
+#include "coordinator/switching/restore_steps.hpp"
 
 namespace zomara::api {
 namespace {
@@ -12,13 +17,26 @@ namespace {
 constexpr std::array<std::string_view, 5> program_status_names = {"none", "running", "completed",
                                                                   "stopped", "aborted"};
 
-Json encode_program(const Grid& grid, const wire::SwitchingProgram& program) {
+Json encode_wait(const Grid& grid, const std::optional<ProgramWait>& wait) {
+  if (!wait) {
+    return {};
+  }
+  return {{"reason", wait->reason},
+          {"message", wait->message},
+          {"feeders", encode_feeders(grid, wait->feeders)}};
+}
+
+Json encode_program(const wire::SwitchingProgram& program, decltype(find_restore_wait)& find_wait,
+                    const SwitchingContext& context, const wire::SwitchingState& state) {
+  const Grid& grid = *context.grid;
   if (program.status() == wire::PROGRAM_NONE) {
     return {};
   }
+  const bool is_between_steps = program.status() == wire::PROGRAM_RUNNING && !program.has_step();
   const auto get_name = [&](const auto& target) { return grid.feeders[target.feeder()].name; };
   return {{"status", program_status_names.at(program.status())},
           {"stop_reason", encode_if(!program.stop_reason().empty(), program.stop_reason())},
+          {"waiting", is_between_steps ? encode_wait(grid, find_wait(context, state)) : Json()},
           {"operator", program.operator_name()},
           {"started_s", encode_time(program.started_ns())},
           {"requested_mw", encode_if(program.has_requested_mw(), program.requested_mw())},
@@ -28,7 +46,86 @@ Json encode_program(const Grid& grid, const wire::SwitchingProgram& program) {
           {"failed_feeders", encode_feeders(grid, program.failed_feeders())}};
 }
 
+Json encode_feeder_load(const SwitchingContext& context, FeederId id) {
+  const Grid& grid = *context.grid;
+  return {{"feeder", grid[id].name},
+          {"substation", grid[grid[id].substation].name},
+          {"tariff", grid[id].tariff},
+          {"customer_count", grid[id].customer_count},
+          {"load_mw", round_value(context[id].load_mw)}};
+}
+
+struct LoadTotals {
+  std::size_t feeder_count = 0;
+  double load_mw = 0;
+  long customer_count = 0;
+
+  void add_feeder(const SwitchingContext& context, FeederId feeder) {
+    ++feeder_count;
+    load_mw += context[feeder].load_mw;
+    customer_count += (*context.grid)[feeder].customer_count;
+  }
+};
+
+/// Returns the totals of each tariff, in the order in which `feeders` reaches them.
+Json encode_tariffs(const SwitchingContext& context, const std::vector<FeederId>& feeders) {
+  std::vector<std::string_view> names;
+  std::map<std::string_view, LoadTotals> totals;
+  for (const FeederId feeder : feeders) {
+    const std::string_view name = (*context.grid)[feeder].tariff;
+    if (!totals.contains(name)) {
+      names.push_back(name);
+    }
+    totals[name].add_feeder(context, feeder);
+  }
+  return encode_array(names, [&](std::string_view name) -> Json {
+    return {{"tariff", name},
+            {"feeder_count", totals[name].feeder_count},
+            {"load_mw", round_value(totals[name].load_mw)},
+            {"customer_count", totals[name].customer_count}};
+  });
+}
+
+/// Returns the online units for whose loss too little load would stay armed after `shed_mw`.
+Json encode_uncovered_units(const ApiRequest& request, double shed_mw) {
+  const double armed_mw = sum_armed_mw(request.get_summary().ranking);
+  Json names = Json::array();
+  for (const UnitCoverage& unit : request.get_summary().coverage) {
+    if (armed_mw - shed_mw < min_shed_share * unit.output_mw) {
+      names.push_back(request.grid[unit.unit].name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
+
+HttpResponse get_shed_preview(const ApiRequest& request) {
+  const double mw = request.find_decimal("mw").value_or(0);
+  if (mw == 0) {
+    throw InputError("mw must be given, and be positive");
+  }
+  request.get_synchronized_state();
+  const SwitchingContext& context = request.get_summary().context;
+  const SwitchingResult result =
+      preview_manual_shed({mw}, context, request.coordinator.get_switching_state());
+  LoadTotals shed;
+  for (const FeederId feeder : result.feeders) {
+    shed.add_feeder(context, feeder);
+  }
+  Json page = encode_page(request, result.feeders.size(), [&](std::size_t index) {
+    return encode_feeder_load(context, result.feeders[index]);
+  });
+  page["is_acceptable"] = result.is_accepted;
+  page["reason"] = encode_if(!result.is_accepted, result.reason);
+  page["message"] = result.message;
+  page["shed_mw"] = round_value(shed.load_mw);
+  page["connected_mw"] = round_value(sum_connected_load_mw(context.ranking, context));
+  page["customer_count"] = shed.customer_count;
+  page["tariffs"] = encode_tariffs(context, result.feeders);
+  page["uncovered_units"] = encode_uncovered_units(request, shed.load_mw);
+  return make_json_response(page);
+}
 
 HttpResponse get_restore(const ApiRequest& request) {
   request.get_synchronized_state();
@@ -38,38 +135,41 @@ HttpResponse get_restore(const ApiRequest& request) {
   const std::vector<OpenFeeder> feeders = list_open_feeders(context, state);
   Json page = encode_page(request, feeders.size(), [&](std::size_t index) -> Json {
     const FeederId feeder = feeders[index].feeder;
-    return {{"feeder", grid[feeder].name},
-            {"substation", grid[grid[feeder].substation].name},
-            {"tariff", grid[feeder].tariff},
-            {"customer_count", grid[feeder].customer_count},
-            {"load_mw", round_value(context[feeder].load_mw)},
-            {"cause", get_cause_name(context[feeder].cause)},
-            {"exclusion", restore_exclusion_names[to_index(feeders[index].exclusion)]}};
+    Json item = encode_feeder_load(context, feeder);
+    item["cause"] = get_cause_name(context[feeder].cause);
+    item["exclusion"] = restore_exclusion_names[to_index(feeders[index].exclusion)];
+    item["is_protected"] = context[feeder].is_blocked && !context[feeder].is_shadowed;
+    return item;
   });
   const auto next = std::find_if(feeders.begin(), feeders.end(), [](const OpenFeeder& feeder) {
     return feeder.exclusion == RestoreExclusion::none;
   });
   const double next_load_mw = next == feeders.end() ? 0 : context[next->feeder].load_mw;
-  page["interlocks"] = encode_array(check_restore_interlocks(context, state, next_load_mw),
-                                    [&](const Interlock& interlock) -> Json {
-                                      return {{"name", interlock.name},
-                                              {"is_satisfied", interlock.is_satisfied},
-                                              {"message", interlock.message},
-                                              {"feeders", encode_feeders(grid, interlock.feeders)}};
-                                    });
+  const auto get_substation_name = [&](SubstationId substation) { return grid[substation].name; };
+  page["interlocks"] = encode_array(
+      check_restore_interlocks(context, state, next_load_mw),
+      [&](const Interlock& interlock) -> Json {
+        return {{"name", interlock.name},
+                {"is_satisfied", interlock.is_satisfied},
+                {"message", interlock.message},
+                {"substations", encode_array(interlock.substations, get_substation_name)},
+                {"feeders", encode_feeders(grid, interlock.feeders)}};
+      });
   page["steady_duration_s"] = round_value(to_seconds(get_steady_duration(context)));
   page["required_steady_duration_s"] = to_seconds(steady_hold_time);
+  page["unconfirmed_feeders"] = encode_feeders(grid, list_unconfirmed_openings(context, state));
   page["headroom_mw"] = round_value(get_headroom_mw(context, state));
   page["spinning_reserve_mw"] = round_value(get_spinning_reserve_mw(context));
-  page["restore"] = encode_program(grid, state.restore());
-  page["manual_shed"] = encode_program(grid, state.manual_shed());
+  page["restore"] = encode_program(state.restore(), find_restore_wait, context, state);
+  page["manual_shed"] = encode_program(state.manual_shed(), find_manual_shed_wait, context, state);
   return make_json_response(page);
 }
 
 HttpResponse list_tags(const ApiRequest& request) {
   request.get_synchronized_state();
   const auto encode_tag = [&](const wire::DoNotCloseTag& tag) -> Json {
-    return {{"feeder", request.grid.feeders[tag.feeder()].name},
+    return {{"id", tag.id()},
+            {"feeder", request.grid.feeders[tag.feeder()].name},
             {"operator", tag.operator_name()},
             {"note", tag.note()},
             {"created_s", encode_time(tag.created_ns())}};

@@ -1,5 +1,6 @@
 #include "coordinator/api/system_summary.hpp"
 
+#include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/interlocks.hpp"
 
 namespace zomara::api {
@@ -26,8 +27,9 @@ double get_shed_mw(const Coordinator& coordinator, FeederId feeder) {
     entry = log.find_entry(
         feeder, std::max(status.breaker.operation_count, log.get_contiguous_count(feeder)));
   }
-  if (entry != nullptr && entry->record.has_load_mw()) {
-    return entry->record.load_mw();
+  if (const auto load = entry != nullptr ? find_opening_load(coordinator.get_state().tables, *entry)
+                                         : std::nullopt) {
+    return load->mw;
   }
   const double load_mw = get_last_load_mw(coordinator, feeder);
   return load_mw != 0 ? load_mw : (*coordinator.get_config().grid)[feeder].peak_mw;
@@ -56,6 +58,12 @@ SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
          {&summary.fleet, &summary.buses[to_index(grid.feeders[index].bus)]}) {
       totals->add_feeder(coordinator, to_id<FeederId>(index), summary.positions[index],
                          is_shadowed[index], now.grid);
+    }
+  }
+  if (coordinator.get_frequency_monitor().describe_nominal_mismatch()) {
+    summary.fleet.armed_count = summary.fleet.shadowed_count = 0;
+    for (FleetTotals& totals : summary.buses) {
+      totals.armed_count = totals.shadowed_count = 0;
     }
   }
   if (context.steady_since) {

@@ -37,6 +37,13 @@ Json encode_inhibit(const stored::FeederSettings& overrides, GridTime now) {
   return encode_if(until > now, encode_time(until));
 }
 
+std::string_view get_block_state_name(const ApiRequest& request, FeederId feeder) {
+  const Coordinator& coordinator = request.coordinator;
+  return block_state_names.at(
+      to_index(get_block_state(coordinator.get_state(), feeder,
+                               coordinator.get_fleet()[feeder].table_version, request.now.grid)));
+}
+
 Json encode_coverage(const Grid& grid, const std::vector<UnitCoverage>& coverage) {
   return encode_array(coverage, [&](const UnitCoverage& unit) -> Json {
     return {{"unit", grid[unit.unit].name},
@@ -93,6 +100,7 @@ Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::si
   row["is_protected"] = overrides.is_protected();
   row["is_shadowed"] = ranking[index].shadow_state.has_value();
   row["inhibited_until_s"] = encode_inhibit(overrides, now);
+  row["block_state"] = get_block_state_name(request, id);
   row["is_tagged"] = find_tag(request.coordinator.get_switching_state(), id) != nullptr;
   return row;
 }
@@ -175,6 +183,8 @@ Json encode_rank_changes(const ApiRequest& request, const SettingsChange& change
 HttpResponse get_coverage(const ApiRequest& request) {
   return make_json_response(
       {{"measured_s", encode_time(get_newest_table(request).header().measured_ns())},
+       {"disarmed_reason",
+        encode_optional(request.coordinator.get_frequency_monitor().describe_nominal_mismatch())},
        {"items", encode_coverage(request.grid, request.get_summary().coverage)}});
 }
 
@@ -254,11 +264,17 @@ HttpResponse get_load_history(const ApiRequest& request) {
 HttpResponse get_settings(const ApiRequest& request) {
   const CommittedState& state = request.get_synchronized_state();
   const stored::Settings& settings = state.settings;
+  std::vector<std::optional<double>> active_prices(request.grid.feeders.size());
+  for (const RankedFeeder& row : request.get_summary().ranking) {
+    active_prices[to_index(row.feeder)] = row.continuity_price;
+  }
   Json page = encode_page(request, settings.feeders().size(), [&](std::size_t index) -> Json {
     const stored::FeederSettings& overrides = settings.feeders(static_cast<int>(index));
     return {{"feeder", request.grid.feeders[overrides.feeder()].name},
             {"continuity_price",
              encode_if(overrides.has_continuity_price(), overrides.continuity_price())},
+            {"active_price", encode_optional(active_prices[overrides.feeder()])},
+            {"block_state", get_block_state_name(request, FeederId{overrides.feeder()})},
             {"is_protected", overrides.is_protected()},
             {"inhibited_until_s", encode_inhibit(overrides, request.now.grid)}};
   });

@@ -29,6 +29,8 @@ struct SettingsChange {
   bool should_rotate = false;               ///< Rotates the feeders of each price once.
   std::optional<double> rotation_period_s;  ///< 0 ends periodic rotation.
   std::optional<double> reserve_credit;     ///< From 0 to 1.
+
+  bool should_reset_price = false;  ///< Returns `feeders` to their prices in feeders.csv.
 };
 
 struct AlarmAcknowledgement {

@@ -30,6 +30,9 @@ struct DescriptionVisitor {
     add_field("inhibit_duration_s", change.inhibit_duration_s);
     add_field("rotation_period_s", change.rotation_period_s);
     add_field("reserve_credit", change.reserve_credit);
+    if (change.should_reset_price) {
+      fields.emplace_back("reset continuity_price");
+    }
     if (change.should_rotate) {
       fields.emplace_back("rotate");
     }
@@ -78,9 +81,15 @@ struct DescriptionVisitor {
   }
 
   Description operator()(const TagCommand& command) const {
+    if (!command.tag_ids.empty()) {
+      return {fmt::format("Remove do-not-close tag {}{}", fmt::join(command.tag_ids, ", "),
+                          format_note(command.note)),
+              command.feeders};
+    }
     return {fmt::format("{} do-not-close tag{}", command.is_tagged ? "Add" : "Remove",
                         format_note(command.note)),
-            command.feeders, stored::COMMAND_TAG};
+            command.feeders,
+            command.is_tagged ? stored::COMMAND_TAG : stored::COMMAND_TAG_REMOVAL_WITHOUT_ID};
   }
 
   Description operator()(const FieldCheckCommand& command) const {

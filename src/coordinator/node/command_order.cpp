@@ -24,8 +24,9 @@ bool has_conflict(const stored::AuditEntry& earlier, const stored::AuditEntry& l
     case stored::COMMAND_MANUAL_SHED:
       return later.kind() == stored::COMMAND_ABORT || later.kind() == stored::COMMAND_RESTORE;
     case stored::COMMAND_SETTINGS:
-    case stored::COMMAND_TAG:
       return later.kind() == earlier.kind() && has_common_subject(earlier, later);
+    case stored::COMMAND_TAG_REMOVAL_WITHOUT_ID:
+      return later.kind() == stored::COMMAND_TAG && has_common_subject(earlier, later);
     default:
       return false;
   }

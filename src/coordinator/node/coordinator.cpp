@@ -24,7 +24,7 @@ struct Coordinator::Implementation {
   /// concentrators. One that was elected without telemetry stays, so an outage of the telemetry
   /// itself costs one election.
   void resign_if_telemetry_stopped(Now now) {
-    const bool has_telemetry = node.units.is_current(now.grid);
+    const bool has_telemetry = !node.units.has_stopped(now.grid);
     if (std::exchange(had_telemetry, has_telemetry) && !has_telemetry && leader) {
       abstention_end = now.monotonic + abstention_duration;
     }
@@ -211,6 +211,10 @@ CoordinatorStatus Coordinator::get_status(Now now) const {
 const CommittedState& Coordinator::get_state() const { return implementation_->node.get_state(); }
 
 const FleetState& Coordinator::get_fleet() const { return implementation_->node.fleet; }
+
+const FrequencyMonitor& Coordinator::get_frequency_monitor() const {
+  return implementation_->node.frequency;
+}
 
 const wire::SwitchingState& Coordinator::get_switching_state() const {
   return implementation_->node.switching;

@@ -11,6 +11,7 @@
 #include "coordinator/node/command.hpp"
 #include "coordinator/node/coverage.hpp"
 #include "coordinator/node/driver.hpp"
+#include "coordinator/node/frequency_monitor.hpp"
 #include "coordinator/node/last_known_positions.hpp"
 #include "coordinator/state/committed_state.hpp"
 #include "coordinator/switching/context.hpp"
@@ -58,6 +59,7 @@ class Coordinator {
   /// Tables, the event log, settings, the audit trail, incidents and load history.
   const CommittedState& get_state() const;
   const FleetState& get_fleet() const;
+  const FrequencyMonitor& get_frequency_monitor() const;
   const wire::SwitchingState& get_switching_state() const;
   SwitchingContext make_switching_context(Now now) const;
 

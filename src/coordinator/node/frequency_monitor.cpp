@@ -5,10 +5,19 @@
 #include <cmath>
 #include <limits>
 
+#include <fmt/core.h>
+
 #include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
 namespace {
+
+/// Generators disconnect within 6% of nominal, and 50 and 60 Hz differ by 17% or more.
+constexpr double max_plausible_deviation_share = 0.08;
+/// Longer than a phase jump, or than the end of a collapse.
+constexpr Duration mismatch_delay = 2s;
+
+constexpr Duration rocof_window = 500ms;
 
 bool is_valid_trace(const wire::FrequencyTrace& trace, GridTime now) {
   const int count = trace.mean_hz_size();
@@ -34,6 +43,13 @@ bool FrequencyMonitor::add_trace(GridTime now, std::uint32_t concentrator,
   GridTime time;
   for (int index = 0; index < trace.mean_hz_size(); ++index) {
     time = to_grid_time(trace.first_sample_ns()) + index * sample_period;
+    if (trace.mean_hz(index) == 0) {
+      deenergized_time_ = std::max(deenergized_time_, time);
+      continue;
+    }
+    if (std::abs(trace.mean_hz(index) / nominal_hz_ - 1) <= max_plausible_deviation_share) {
+      plausible_time_ = std::max(plausible_time_, time);
+    }
     monitor.add_sample(time, trace.min_hz(index), trace.max_hz(index));
     merge_point({time.time_since_epoch() / sample_period, std::uint64_t{1} << concentrator % 64,
                  trace.mean_hz(index), trace.min_hz(index), trace.max_hz(index),
@@ -83,6 +99,28 @@ wire::FrequencyTrace FrequencyMonitor::get_trace(GridTime begin, GridTime end) c
     trace.add_min_voltage_pu(point.min_voltage_pu);
   }
   return trace;
+}
+
+double FrequencyMonitor::get_rocof_hz_per_s() const {
+  const std::int64_t sample = newest_sample_ - rocof_window / sample_period;
+  if (sample <= 0 || get_point(sample).sample != sample) {
+    return 0;
+  }
+  return (get_newest_hz() - get_point(sample).mean_hz) / to_seconds(rocof_window);
+}
+
+bool FrequencyMonitor::is_deenergized(GridTime now) const {
+  return now - deenergized_time_ <= SteadyMonitor::max_sample_gap && !get_steady_since(now);
+}
+
+std::optional<std::string> FrequencyMonitor::describe_nominal_mismatch() const {
+  if (GridTime(newest_sample_ * sample_period) - plausible_time_ <= mismatch_delay) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "Relays measure {:.1f} Hz and nominal_hz is {:g}, so no feeder is armed. Correct nominal_hz "
+      "under [system] in the deployment file.",
+      get_newest_hz(), nominal_hz_);
 }
 
 std::optional<GridTime> FrequencyMonitor::get_steady_since(GridTime now) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "common/core/steady_monitor.hpp"
@@ -15,7 +16,8 @@ inline constexpr Duration trace_retention = 120s;
 class FrequencyMonitor {
  public:
   FrequencyMonitor(const SystemOptions& options, std::size_t concentrator_count)
-      : steady_monitors_(concentrator_count, SteadyMonitor(options)),
+      : nominal_hz_(options.nominal_hz),
+        steady_monitors_(concentrator_count, SteadyMonitor(options)),
         points_(trace_retention / sample_period) {}
 
   /// Returns false, and ignores `trace`, if it is invalid.
@@ -26,6 +28,12 @@ class FrequencyMonitor {
 
   /// Returns 0 before the first sample.
   double get_newest_hz() const { return get_point(newest_sample_).mean_hz; }
+  /// Returns the slope of mean frequency over the last 500 ms, or 0 if samples are missing.
+  double get_rocof_hz_per_s() const;
+  /// True while relays report and none of them measures a supply voltage.
+  bool is_deenergized(GridTime now) const;
+  /// Returns a message if no grid with the configured nominal frequency runs at the measured one.
+  std::optional<std::string> describe_nominal_mismatch() const;
   /// Returns nothing without a current trace.
   std::optional<GridTime> get_steady_since(GridTime now) const;
   std::optional<GridTime> get_last_excursion() const;
@@ -44,11 +52,14 @@ class FrequencyMonitor {
   const Point& get_point(std::int64_t sample) const { return points_[sample % points_.size()]; }
   void merge_point(const Point& point);
 
+  double nominal_hz_;
   /// One for each concentrator, so that an excursion counts as soon as any of them reports it.
   std::vector<SteadyMonitor> steady_monitors_;
   std::vector<Point> points_;  ///< A ring, by sample.
   std::int64_t first_sample_ = 0;
   std::int64_t newest_sample_ = 0;
+  GridTime deenergized_time_;  ///< Of the newest sample in which no bus had a frequency.
+  GridTime plausible_time_;    ///< Of the newest sample that agreed with `nominal_hz_`.
 };
 
 }  // namespace zomara

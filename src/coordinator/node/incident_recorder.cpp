@@ -1,138 +1,193 @@
 #include "coordinator/node/incident_recorder.hpp"
 
 #include <algorithm>
-#include <cmath>
+
+#include "coordinator/node/incident_trace.hpp"
+#include "coordinator/state/incidents.hpp"
 
 namespace zomara {
 namespace {
 
 constexpr Duration lead_duration = 5s;
-constexpr Duration tail_duration = 10s;
 constexpr Duration max_duration = 60s;
 /// The time for the last samples to arrive.
 constexpr Duration trace_delay = 500ms;
+/// After an outage, relays deliver their log records within this time of each other.
+constexpr Duration log_delay = 2s;
 constexpr std::size_t max_finished_count = 8;
+
+/// Each write repeats the whole trace, so the interval grows to a tenth of the incident's age.
+constexpr Duration min_write_interval = 500ms;
+constexpr int writes_per_age = 10;
 
 /// A unit that goes offline below this output was shut down.
 constexpr double min_loss_mw = 1;
-constexpr double onset_fall_hz = 0.02;
-constexpr int onset_sample_count = 5;
 
-/// Returns the last sample before frequency first falls by `onset_fall_hz` within
-/// `onset_sample_count` samples, or `trigger_time` if that is earlier.
-GridTime find_onset(const wire::FrequencyTrace& trace, GridTime trigger_time) {
-  for (int index = onset_sample_count; index < trace.mean_hz_size(); ++index) {
-    if (trace.mean_hz(index - onset_sample_count) - trace.mean_hz(index) > onset_fall_hz) {
-      return std::min(trigger_time,
-                      to_grid_time(trace.first_sample_ns()) + (index - 1) * sample_period);
-    }
-  }
-  return trigger_time;
+const stored::Incident& get_newest(const std::deque<stored::Incident>& incidents) {
+  return incidents.empty() ? stored::Incident::default_instance() : incidents.back();
 }
 
-/// Returns the running medians of `values`, which are free of the 40 ms phase spikes.
-std::vector<float> remove_spikes(const google::protobuf::RepeatedField<float>& values) {
-  std::array<float, 7> window{};
-  std::vector<float> medians;
-  std::size_t count = 0;
-  for (const float value : values) {
-    if (std::isfinite(value)) {
-      window[count++ % window.size()] = value;
-    }
-    if (count >= window.size()) {
-      auto sorted = window;
-      std::ranges::sort(sorted);
-      medians.push_back(sorted[window.size() / 2]);
-    }
-  }
-  return medians;
+GridTime get_last_trigger(const stored::Incident& incident) {
+  return to_grid_time(incident.end_ns()) - incident_tail_duration;
 }
 
 }  // namespace
 
-void IncidentRecorder::advance_time(GridTime now, const FrequencyMonitor& frequency,
-                                    const UnitState& units, const CommittedState& state) {
-  if (current_ && now > to_grid_time(current_->end_ns()) + trace_delay) {
-    finish_incident(frequency, state.tables);
+void IncidentRecorder::advance_time(GridTime now) {
+  // Telemetry can arrive before the store is loaded, which would hide a trip during an outage.
+  if (previous_units_.output_mw.empty() && !state_.tables.records.empty()) {
+    previous_units_ = read_unit_state(state_.tables.records.back().header());
   }
-  if (const std::optional<GridTime> excursion = frequency.get_last_excursion()) {
+  add_openings(now);
+  if (const std::optional<GridTime> excursion = frequency_.get_last_excursion()) {
     add_trigger(now, *excursion);
   }
-  const std::vector<LogEntry>& entries = state.log.get_entries();
+  if (units_.get_state().measured_time != previous_units_.measured_time) {
+    add_unit_losses(now);
+    previous_units_ = units_.get_state();
+  }
+  if (current_ && now > to_grid_time(current_->end_ns()) + trace_delay) {
+    const bool has_telemetry = previous_units_.measured_time >= get_last_trigger(*current_);
+    if (now - change_time_ > (has_telemetry ? log_delay : max_telemetry_age)) {
+      finish_incident();
+    }
+  }
+}
+
+void IncidentRecorder::add_trigger(GridTime now, GridTime time) {
+  const std::int64_t time_ns = to_nanoseconds(time);
+  if (time_ns <= std::max(get_newest(finished_).end_ns(), get_newest(state_.incidents).end_ns()) ||
+      (current_ && time < to_grid_time(current_->end_ns()) - max_duration)) {
+    return;
+  }
+  if (current_ && time_ns > current_->end_ns()) {
+    finish_incident();
+  }
+  stored::Incident& incident = current_ ? *current_ : current_.emplace();
+  if (incident.onset_ns() == 0 || time_ns < incident.onset_ns()) {
+    incident.set_onset_ns(time_ns);
+  }
+  const GridTime end_time =
+      std::min(time + incident_tail_duration, to_grid_time(incident.onset_ns()) + max_duration);
+  if (end_time > to_grid_time(incident.end_ns())) {
+    incident.set_end_ns(to_nanoseconds(end_time));
+    change_time_ = now;
+  }
+}
+
+void IncidentRecorder::add_openings(GridTime now) {
+  const std::vector<LogEntry>& entries = state_.log.get_entries();
+  std::vector<GridTime> times;
   for (std::size_t index = next_log_index_; index < entries.size(); ++index) {
     const wire::OpeningCause cause = entries[index].record.cause();
     if (cause == wire::CAUSE_ADAPTIVE || cause == wire::CAUSE_FALLBACK) {
-      add_trigger(now, to_grid_time(entries[index].record.opened_ns()));
+      times.push_back(to_grid_time(entries[index].record.opened_ns()));
     }
   }
   next_log_index_ = entries.size();
-  if (units.measured_time != previous_units_.measured_time) {
-    add_unit_losses(now, units);
-    previous_units_ = units;
+  std::ranges::sort(times);
+  for (const GridTime time : times) {
+    add_trigger(now, time);
   }
 }
 
-bool IncidentRecorder::add_trigger(GridTime now, GridTime time) {
-  const std::int64_t time_ns = to_nanoseconds(time);
-  if (now - time > tail_duration || (!finished_.empty() && time_ns <= finished_.back().end_ns())) {
-    return false;
+void IncidentRecorder::add_unit_losses(GridTime now) {
+  const UnitState& units = units_.get_state();
+  const GridTime online_time = previous_units_.measured_time;
+  if (units.measured_time - online_time > trace_retention) {
+    return;  // The unit may have been ramped down meanwhile.
   }
-  if (!current_) {
-    current_.emplace().set_onset_ns(time_ns);
-  }
-  current_->set_onset_ns(std::min(current_->onset_ns(), time_ns));
-  const GridTime end_time =
-      std::min(time + tail_duration, to_grid_time(current_->onset_ns()) + max_duration);
-  current_->set_end_ns(std::max(current_->end_ns(), to_nanoseconds(end_time)));
-  return true;
-}
-
-void IncidentRecorder::add_unit_losses(GridTime now, const UnitState& units) {
   for (std::size_t unit = 0; unit < previous_units_.output_mw.size(); ++unit) {
-    if (previous_units_.output_mw[unit] >= min_loss_mw &&
-        !contains_unit(units.online_units, unit) && add_trigger(now, units.measured_time)) {
+    if (previous_units_.output_mw[unit] < min_loss_mw || contains_unit(units.online_units, unit)) {
+      continue;
+    }
+    // Telemetry dates a loss only to one scan, so any other trigger within the scan is preferred.
+    if (!current_ || get_last_trigger(*current_) < online_time) {
+      add_trigger(now, find_onset(frequency_.get_trace(online_time, units.measured_time))
+                           .value_or(units.measured_time));
+    }
+    if (current_) {
       stored::UnitLoss& loss = *current_->add_losses();
       loss.set_unit(unit);
       loss.set_output_mw(static_cast<float>(previous_units_.output_mw[unit]));
+      loss.set_online_ns(to_nanoseconds(online_time));
       loss.set_reported_ns(to_nanoseconds(units.measured_time));
     }
   }
 }
 
-void IncidentRecorder::finish_incident(const FrequencyMonitor& frequency,
-                                       const TableArchive& tables) {
-  stored::Incident incident = *std::exchange(current_, std::nullopt);
-  const GridTime trigger_time = to_grid_time(incident.onset_ns());
-  *incident.mutable_trace() =
-      frequency.get_trace(trigger_time - lead_duration, to_grid_time(incident.end_ns()));
-  const std::vector<float> minimums_hz = remove_spikes(incident.trace().min_hz());
-  if (minimums_hz.empty()) {
-    return;  // This node heard no concentrator. The event log still has the openings.
+void IncidentRecorder::finish_incident() {
+  if (const auto incident = std::exchange(current_, std::nullopt)) {
+    finished_.push_back(complete_record(*incident));
   }
-  incident.set_nadir_hz(std::ranges::min(minimums_hz));
-  incident.set_peak_hz(std::ranges::max(remove_spikes(incident.trace().max_hz())));
-  const GridTime onset = find_onset(incident.trace(), trigger_time);
-  incident.set_onset_ns(
-      std::max(to_nanoseconds(onset), finished_.empty() ? 0 : finished_.back().end_ns() + 1));
-  incident.set_table_version(to_index(tables.find_version(onset)));
-  finished_.push_back(std::move(incident));
   if (finished_.size() > max_finished_count) {
     finished_.pop_front();
   }
+  next_write_time_ = {};
 }
 
-std::optional<stored::Incident> IncidentRecorder::find_uncommitted(
-    const CommittedState& state) const {
-  const stored::Incident& last =
-      state.incidents.empty() ? stored::Incident::default_instance() : state.incidents.back();
-  for (const stored::Incident& finished : finished_) {
-    if (finished.onset_ns() > last.end_ns()) {
-      stored::Incident incident = finished;
-      incident.set_id(last.id() + 1);
-      return incident;
-    }
+void IncidentRecorder::add_retained_samples(stored::Incident& incident) const {
+  add_samples(frequency_.get_trace(get_earliest_onset(incident) - lead_duration,
+                                   to_grid_time(incident.end_ns())),
+              incident);
+}
+
+/// Adds the trace, and the onset and the table version that follow from it.
+stored::Incident IncidentRecorder::complete_record(stored::Incident incident) const {
+  add_retained_samples(incident);
+  const GridTime trigger_time = to_grid_time(incident.onset_ns());
+  const GridTime begin =
+      std::max(trigger_time - lead_duration, to_grid_time(get_newest(finished_).end_ns()));
+  const GridTime onset =
+      find_onset(frequency_.get_trace(begin, trigger_time)).value_or(trigger_time);
+  incident.set_onset_ns(to_nanoseconds(onset));
+  incident.set_table_version(to_index(state_.tables.find_version(onset)));
+  return incident;
+}
+
+/// Returns this node's oldest incident that the store has not ended or passed over.
+std::optional<stored::Incident> IncidentRecorder::find_uncommitted() const {
+  const auto is_uncommitted = [&](const stored::Incident& incident) {
+    return get_last_trigger(incident) > to_grid_time(get_newest(state_.incidents).end_ns()) &&
+           incident.end_ns() >= state_.open_incident.onset_ns();
+  };
+  if (const auto match = std::ranges::find_if(finished_, is_uncommitted);
+      match != finished_.end()) {
+    return *match;
+  }
+  if (current_ && is_uncommitted(*current_)) {
+    return complete_record(*current_);
   }
   return std::nullopt;
+}
+
+void IncidentRecorder::prepare_write(GridTime now, WriteBatch& batch) {
+  if (now < next_write_time_) {
+    return;
+  }
+  std::optional<stored::Incident> incident = find_uncommitted();
+  if (const stored::Incident& open = state_.open_incident; open.id() != 0) {
+    if (incident && incident->onset_ns() <= open.end_ns()) {
+      merge_incident(open, *incident);
+    } else {
+      add_retained_samples(incident.emplace(open));
+    }
+  }
+  if (!incident) {
+    return;
+  }
+  const stored::Incident& previous = get_newest(state_.incidents);
+  incident->set_id(previous.id() + 1);
+  incident->set_onset_ns(std::max(incident->onset_ns(), previous.end_ns() + 1));
+  const bool is_current = current_ && current_->onset_ns() <= incident->end_ns();
+  if (is_current || now <= to_grid_time(incident->end_ns()) + trace_delay) {
+    const Duration age = std::min(now - to_grid_time(incident->onset_ns()), max_duration);
+    next_write_time_ = now + std::max(min_write_interval, age / writes_per_age);
+    batch.push_back({Stream::open_incident, incident->SerializeAsString()});
+  } else {
+    batch.push_back({Stream::incident, incident->SerializeAsString()});
+    batch.push_back({Stream::open_incident, ""});
+  }
 }
 
 }  // namespace zomara

@@ -4,33 +4,48 @@
 #include <optional>
 
 #include "coordinator/node/frequency_monitor.hpp"
-#include "coordinator/state/committed_state.hpp"
+#include "coordinator/state/store_mirror.hpp"
 #include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
 
 /// Extracts incidents from the frequency trace. A frequency excursion, an automatic opening or the
-/// loss of a loaded unit starts or extends one, and it ends 10 s after the last of these.
+/// loss of a loaded unit starts or extends one, and it ends 10 s after the last of these triggers.
 class IncidentRecorder {
  public:
-  void advance_time(GridTime now, const FrequencyMonitor& frequency, const UnitState& units,
-                    const CommittedState& state);
+  /// The arguments must outlive the recorder.
+  IncidentRecorder(const FrequencyMonitor& frequency, const UnitTracker& units,
+                   const CommittedState& state)
+      : frequency_(frequency), units_(units), state_(state) {}
 
-  /// Returns the oldest finished incident that `state` lacks, with its id.
-  std::optional<stored::Incident> find_uncommitted(const CommittedState& state) const;
+  /// Call it only once the committed state has been loaded.
+  void advance_time(GridTime now);
+
+  /// For the leader: adds the oldest incident that the store lacks. One that is in progress is
+  /// written repeatedly, so that it survives the loss of every coordinator.
+  void prepare_write(GridTime now, WriteBatch& batch);
 
   /// Returns the incident in progress, without its trace.
   const std::optional<stored::Incident>& get_current_incident() const { return current_; }
 
  private:
-  bool add_trigger(GridTime now, GridTime time);
-  void add_unit_losses(GridTime now, const UnitState& units);
-  void finish_incident(const FrequencyMonitor& frequency, const TableArchive& tables);
+  void add_trigger(GridTime now, GridTime time);
+  void add_openings(GridTime now);
+  void add_unit_losses(GridTime now);
+  void finish_incident();
+  void add_retained_samples(stored::Incident& incident) const;
+  stored::Incident complete_record(stored::Incident incident) const;
+  std::optional<stored::Incident> find_uncommitted() const;
 
-  std::optional<stored::Incident> current_;
+  const FrequencyMonitor& frequency_;
+  const UnitTracker& units_;
+  const CommittedState& state_;
+  std::optional<stored::Incident> current_;  ///< Its `onset_ns` is its first trigger.
+  GridTime change_time_;                     ///< When a trigger last extended `current_`.
   std::deque<stored::Incident> finished_;
   UnitState previous_units_;
   std::size_t next_log_index_ = 0;
+  GridTime next_write_time_;
 };
 
 }  // namespace zomara

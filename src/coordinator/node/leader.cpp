@@ -43,15 +43,13 @@ void add_open_lines(const Observations& node, WriteBatch& batch) {
 }
 
 /// Adds the records that can wait for a write that is due anyway.
-void add_deferred_records(GridTime now, const Observations& node, WriteBatch& batch) {
+void add_deferred_records(GridTime now, Observations& node, WriteBatch& batch) {
   const CommittedState& state = node.get_state();
   add_inertia(node, batch);
-  if (const auto incident = node.incidents.find_uncommitted(state)) {
-    batch.push_back({Stream::incident, incident->SerializeAsString()});
-  }
   if (const auto trips = node.shadow_trips.list_uncommitted(state); trips.records_size() > 0) {
     batch.push_back({Stream::shadow_trips, trips.SerializeAsString()});
   }
+  node.incidents.prepare_write(now, batch);
   if (const auto minute = state.load_history.summarize_next_minute(state.tables.rows, now)) {
     batch.push_back({Stream::load_history, minute->SerializeAsString()});
   }

@@ -6,6 +6,12 @@
 
 namespace zomara {
 
+bool is_valid_reason(const Grid& grid, const wire::TripReason& reason) {
+  return wire::TripRule_IsValid(reason.rule()) && reason.unit() < grid.units.size() &&
+         std::isfinite(reason.bound_mw()) && std::isfinite(reason.preceding_mw()) &&
+         std::isfinite(reason.unavailable_mw());
+}
+
 bool is_valid_record(const Grid& grid, const wire::LogRecord& record, GridTime now) {
   const auto is_valid_time = [&](std::int64_t time_ns) {
     return time_ns == 0 || is_valid_timestamp(time_ns, now);

@@ -11,6 +11,8 @@ namespace zomara {
 /// Checks the ids, the cause and the values of `record`, and that its reporter can see the breaker.
 bool is_valid_record(const Grid& grid, const wire::LogRecord& record, GridTime now);
 
+bool is_valid_reason(const Grid& grid, const wire::TripReason& reason);
+
 struct QueuedRecord {
   wire::LogRecord record;
   std::set<std::uint32_t> reporters;  ///< The relays that await its acknowledgement.

@@ -14,12 +14,19 @@ constexpr Duration recovery_period = 10s;
 /// A larger difference between a breaker's counter and the log is a faulty counter.
 constexpr std::uint32_t max_recovered_count = 1'000;
 
+/// An opening whose load was lost with its relay takes it from the table of that time.
+TableVersion get_version_to_pin(const TableArchive& tables, const LogEntry& entry) {
+  return entry.record.has_table_version() || entry.record.has_load_mw()
+             ? TableVersion{entry.record.table_version()}
+             : tables.find_version(entry.get_opening_time());
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Observations& node) : node_(node) {
   // The previous leader may have failed between an entry and the pinning of its table.
   for (const LogEntry& entry : node.get_state().log.get_entries()) {
-    versions_to_pin_.insert(TableVersion{entry.record.table_version()});
+    versions_to_pin_.insert(get_version_to_pin(node.get_state().tables, entry));
   }
 }
 
@@ -63,7 +70,8 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
       continue;
     }
     *records.add_records() = pending.record;
-    versions_to_pin_.insert(TableVersion{pending.record.table_version()});
+    versions_to_pin_.insert(
+        get_version_to_pin(node_.get_state().tables, {pending.record, now.grid}));
     in_flight_.push_back(std::move(pending));
   }
   // A batch without records still gives followers the commit time of the previous one.

@@ -10,7 +10,7 @@ namespace zomara {
 /// The leader's side of the event log. Records that arrive during one write share the next.
 class LogWriter {
  public:
-  /// About 330 kB, well under etcd's request limit of 1.5 MB.
+  /// At most 460 kB, well under etcd's request limit of 1.5 MB.
   static constexpr std::size_t max_batch_count = 4'000;
 
   explicit LogWriter(Observations& node);

@@ -4,6 +4,7 @@
 
 #include "common/core/error.hpp"
 #include "common/protocol/table_limits.hpp"
+#include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/attribution.hpp"
 #include "coordinator/switching/switching.hpp"
 #include "coordinator/tables/ranking.hpp"
@@ -23,8 +24,9 @@ bool has_missed_table(const FeederStatus& status, const stored::TableRecord* tab
 }
 
 /// Adds the committed record of the last opening of `feeder` to `context`.
-void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLog& log,
+void add_last_opening(FeederId feeder, const FeederStatus& status, const CommittedState& state,
                       SwitchingContext& context) {
+  const EventLog& log = state.log;
   SwitchingFeeder& result = context.feeders[to_index(feeder)];
   result.is_logged = log.is_complete(feeder, status.breaker.operation_count);
   result.opening_time = status.inferred_opening_time;
@@ -36,8 +38,9 @@ void add_last_opening(FeederId feeder, const FeederStatus& status, const EventLo
     } else if (entry->record.has_command_ns()) {
       result.opening_time = to_grid_time(entry->record.command_ns()) + max_opening_delay;
     }
-    if (status.breaker.is_open && entry->record.has_load_mw()) {
-      result.load_mw = entry->record.load_mw();
+    if (status.breaker.is_open) {
+      result.load_mw =
+          find_opening_load(state.tables, *entry).value_or(OpeningLoad{status.load_mw}).mw;
     }
   }
   if (status.breaker.is_open && result.load_mw == 0) {
@@ -59,7 +62,7 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
                                .load_mw = status.load_mw,
                                .is_stuck = (status.alarms & wire::RELAY_ALARM_BREAKER_STUCK) != 0});
     if (status.breaker.operation_count > 0) {
-      add_last_opening(feeder, status, state.log, context);
+      add_last_opening(feeder, status, state, context);
     }
   }
   for (const RankedFeeder& entry : state.tables.get_current_ranking(context.now)) {
@@ -83,6 +86,7 @@ Observations::Observations(CoordinatorConfig coordinator_config)
       fleet(*config.grid, config.server_counts.concentrator_count),
       units(*config.grid),
       frequency(config.options, config.server_counts.concentrator_count),
+      incidents(frequency, units, replica.get_state()),
       inertia(*config.grid, config.options, config.server_counts) {}
 
 bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace) {
@@ -113,7 +117,12 @@ bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
   }
   fleet.add_opening(record);
   inertia.add_opening(record);
-  log_queue.add_record(record, true);
+  // An invalid reason must not keep the opening out of the log.
+  wire::LogRecord queued = record;
+  if (!is_valid_reason(*config.grid, record.reason())) {
+    queued.clear_reason();
+  }
+  log_queue.add_record(queued, true);
   return true;
 }
 
@@ -163,7 +172,9 @@ void Observations::advance_time(Now now, CoordinatorOutput& output) {
   if (const std::optional<InertiaMeasurement> measurement = inertia.poll_measurement(now.grid)) {
     inertia_measurement = measurement;
   }
-  incidents.advance_time(now.grid, frequency, units.get_state(), get_state());
+  if (replica.is_loaded()) {
+    incidents.advance_time(now.grid);
+  }
 }
 
 bool Observations::is_eligible(GridTime now) const {
@@ -177,6 +188,7 @@ const std::string& Observations::get_storage_error() const {
 SwitchingContext Observations::make_switching_context(GridTime now) const {
   SwitchingContext context{.grid = config.grid, .options = config.options, .now = now};
   context.frequency_hz = frequency.get_newest_hz();
+  context.rocof_hz_per_s = frequency.get_rocof_hz_per_s();
   context.steady_since = frequency.get_steady_since(now);
   context.last_incident = frequency.get_last_excursion();
   context.is_store_rolled_back = get_state().rollback.fleet_version() != 0;
@@ -184,9 +196,11 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   attribute_openings(switching, context);
   const UnitState& unit_state = units.get_state();
   context.telemetry_time = unit_state.measured_time;
+  context.max_telemetry_age = units.get_max_age();
   for (std::size_t unit = 0; unit < unit_state.output_mw.size(); ++unit) {
     if (contains_unit(unit_state.online_units, unit)) {
       context.online_capacity_mw += config.grid->units[unit].max_mw;
+      context.kinetic_energy_mw_s += config.grid->units[unit].get_kinetic_energy_mw_s();
       context.generation_mw += unit_state.output_mw[unit];
     }
   }

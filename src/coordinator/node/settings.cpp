@@ -29,12 +29,15 @@ void validate_change(const Grid& grid, const SettingsChange& change) {
   validate_range("inhibit_duration_s", change.inhibit_duration_s, min_period_s, max_period_s);
   validate_range("rotation_period_s", change.rotation_period_s, min_period_s, max_period_s);
   validate_range("reserve_credit", change.reserve_credit, 0, 1);
-  const bool has_feeder_field =
-      change.continuity_price || change.is_protected || change.inhibit_duration_s;
+  if (change.continuity_price && change.should_reset_price) {
+    throw InputError("continuity_price and should_reset_price exclude each other");
+  }
+  const bool has_feeder_field = change.continuity_price || change.should_reset_price ||
+                                change.is_protected || change.inhibit_duration_s;
   if (has_feeder_field == change.feeders.empty()) {
     throw InputError(
-        "feeders must be given with, and only with, continuity_price, is_protected or "
-        "inhibit_duration_s");
+        "feeders must be given with, and only with, continuity_price, should_reset_price, "
+        "is_protected or inhibit_duration_s");
   }
   if (!has_feeder_field && !change.should_rotate && !change.rotation_period_s &&
       !change.reserve_credit) {
@@ -52,6 +55,9 @@ void apply_feeder_fields(const SettingsChange& change, GridTime now,
                          stored::FeederSettings& settings) {
   if (change.continuity_price) {
     settings.set_continuity_price(*change.continuity_price);
+  }
+  if (change.should_reset_price) {
+    settings.clear_continuity_price();
   }
   if (change.is_protected) {
     settings.set_is_protected(*change.is_protected);
@@ -97,7 +103,47 @@ std::size_t count_moved_feeders(const Ranking& before, const Ranking& after) {
   return moved_count;
 }
 
+bool is_blocked_by(const stored::Order* order, FeederId feeder) {
+  return order != nullptr && std::ranges::binary_search(order->blocked_feeders(), to_index(feeder));
+}
+
+/// A relay blocks its fixed stage only on a table that was planned while the block was active.
+bool has_relay_received_block(const TableArchive& tables, FeederId feeder, TableVersion version) {
+  const stored::TableRows* table = tables.find_recent_rows(version);
+  if (table == nullptr) {
+    return false;
+  }
+  const GridTime planned_time = to_grid_time(table->header().planned_ns());
+  return is_blocked_by(
+      tables.find_order(get_active_order(table->header(), planned_time).order_id()), feeder);
+}
+
 }  // namespace
+
+BlockState get_block_state(const CommittedState& state, FeederId feeder, TableVersion relay_version,
+                           GridTime now) {
+  const stored::FeederSettings& overrides = get_overrides(state.settings, feeder);
+  // Unless the active order and every later one block it, the feeder can still be shed.
+  bool is_blocked_now = false;
+  bool stays_blocked = true;
+  for (auto order = state.tables.orders.rbegin(); order != state.tables.orders.rend(); ++order) {
+    is_blocked_now = is_blocked_by(&*order, feeder);
+    stays_blocked = stays_blocked && is_blocked_now;
+    if (to_grid_time(order->activation_ns()) <= now) {
+      break;
+    }
+  }
+  if (!overrides.is_protected() && to_grid_time(overrides.inhibited_until_ns()) <= now) {
+    return is_blocked_now ? BlockState::ending : BlockState::none;
+  }
+  const bool expires_soon = !overrides.is_protected() &&
+                            to_grid_time(overrides.inhibited_until_ns()) <= now + activation_delay;
+  if (!is_blocked_now || !(stays_blocked || expires_soon)) {
+    return BlockState::pending;
+  }
+  return has_relay_received_block(state.tables, feeder, relay_version) ? BlockState::active
+                                                                       : BlockState::unconfirmed;
+}
 
 SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
                                  const CommittedState& state, const SettingsChange& change,

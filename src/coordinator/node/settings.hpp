@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "coordinator/node/command.hpp"
@@ -8,6 +10,23 @@
 #include "coordinator/state/committed_state.hpp"
 
 namespace zomara {
+
+/// Whether an operator's protection or inhibit of a feeder is in force.
+enum class BlockState : std::uint8_t {
+  none,
+  pending,      ///< Requested, and the feeder can be shed until the next order activates.
+  unconfirmed,  ///< In force, but the feeder's relay has not reported a table that says so.
+  active,
+  ending,  ///< Removed, and in force until the next order activates.
+};
+
+/// Indexed by `BlockState`.
+inline constexpr std::array<std::string_view, 5> block_state_names = {
+    "none", "pending", "unconfirmed", "active", "ending"};
+
+/// `relay_version` is the table that the feeder's relay last reported.
+BlockState get_block_state(const CommittedState& state, FeederId feeder, TableVersion relay_version,
+                           GridTime now);
 
 /// The effect that a `SettingsChange` would have at the newest table's loads.
 struct SettingsPreview {

@@ -30,6 +30,15 @@ void add_order_header(const stored::Order& order, stored::TableRows& table) {
   header.set_version(get_last_version(table.header()));
 }
 
+void disarm_rows(stored::TableRows& table) {
+  for (std::int32_t& encoded : *table.mutable_rows()) {
+    FeederRow row = decode_row(encoded);
+    row.state = wire::FEEDER_DISARMED;
+    encoded = encode_row(row);
+  }
+  table.clear_silent_remaining_ms();
+}
+
 stored::TableRecord make_record(const stored::TableRows& table,
                                 const std::vector<FeederId>& shadowed_feeders,
                                 GridTime previous_commit_time) {
@@ -109,6 +118,9 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   }
   const CommittedState& state = node_.get_state();
   stored::TableRows table = row_planner_.plan_rows(node_.fleet, state, now.grid);
+  if (node_.frequency.describe_nominal_mismatch()) {
+    disarm_rows(table);
+  }
   wire::TableHeader& header = *table.mutable_header();
   header.set_version(choose_version(state.tables, node_.fleet, batch));
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));

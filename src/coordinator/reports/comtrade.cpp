@@ -3,6 +3,7 @@
 
 #include <fmt/chrono.h>
 
+#include "common/core/feeder_names.hpp"
 #include "coordinator/reports/report.hpp"
 
 namespace zomara {
@@ -13,10 +14,12 @@ constexpr long max_count = 99'998;
 constexpr long missing_count = 99'999;
 constexpr std::array channel_names = {"Frequency mean", "Frequency minimum", "Frequency maximum"};
 
-/// The format cannot quote a comma.
-std::string make_field(std::string text) {
-  std::ranges::replace(text, ',', ' ');
-  return text;
+/// The format cannot quote a comma, and limits a name to 64 characters.
+std::string make_field(const std::string& name, std::size_t row_index) {
+  constexpr std::size_t max_size = 64;
+  return name.size() <= max_size && name.find_first_of(",~\r\n") == std::string::npos
+             ? name
+             : make_ascii_label(name, row_index, max_size);
 }
 
 std::string format_timestamp(GridTime time) {
@@ -35,13 +38,17 @@ std::string format_configuration(const IncidentReport& incident, GridTime onset,
                         hz_per_count, nominal_hz, -max_count, max_count);
   }
   for (std::size_t index = 0; index < status_count; ++index) {
-    const Feeder& feeder = grid[incident.openings[index].feeder];
-    text += fmt::format("{},{} open,,{},0\r\n", index + 1, make_field(feeder.name),
-                        make_field(grid[feeder.substation].name));
+    const ReportedOpening& opening = incident.openings[index];
+    const Feeder& feeder = grid[opening.feeder];
+    text += fmt::format("{},{} {},,{},0\r\n", index + 1,
+                        make_field(feeder.name, to_index(opening.feeder)),
+                        opening.is_timed ? "open" : "logged as open",
+                        make_field(grid[feeder.substation].name, to_index(feeder.substation)));
   }
   const GridTime start_time = onset + from_seconds(incident.trace.at(0).time_s);
-  // The last two lines say: times are UTC, the clock is locked, and it knows no leap seconds.
-  return text + fmt::format("{}\r\n1\r\n{},{}\r\n{}\r\n{}\r\nASCII\r\n1\r\n0,0\r\n0,3\r\n",
+  // The last two lines say: times are UTC, the clock is not traceable to UTC (quality code F),
+  // and it knows no leap seconds.
+  return text + fmt::format("{}\r\n1\r\n{},{}\r\n{}\r\n{}\r\nASCII\r\n1\r\n0,0\r\nF,3\r\n",
                             nominal_hz, 1s / sample_period, incident.trace.size(),
                             format_timestamp(start_time), format_timestamp(onset));
 }

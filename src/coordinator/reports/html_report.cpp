@@ -49,7 +49,7 @@ std::string format_promises(const std::vector<PromiseResult>& promises) {
 
 std::string format_frequency_chart(const IncidentReport& incident, const SystemOptions& options) {
   if (incident.trace.empty()) {
-    return {};
+    return "<p>No samples were recorded.</p>";
   }
   std::vector<ChartSeries> series = {{"Lowest and highest substation", secondary_colour},
                                      {"", secondary_colour},
@@ -102,19 +102,19 @@ std::string format_estimate_chart(const IncidentReport& incident) {
 std::string format_tariffs(const IncidentReport& incident, const Grid& grid) {
   struct Totals {
     int feeder_count = 0;
-    double mw = 0;
+    ShedTotal shed;
     std::int64_t customer_count = 0;
   };
   std::map<std::string, Totals> tariffs;
   for (const ReportedOpening& opening : incident.openings) {
     Totals& totals = tariffs[grid[opening.feeder].tariff];
     ++totals.feeder_count;
-    totals.mw += opening.load_mw.value_or(0);
+    totals.shed.add_opening(opening);
     totals.customer_count += grid[opening.feeder].customer_count;
   }
   std::string rows;
   for (const auto& [tariff, totals] : tariffs) {
-    rows += format_row({tariff, std::to_string(totals.feeder_count), format_mw(totals.mw),
+    rows += format_row({tariff, std::to_string(totals.feeder_count), format_total_mw(totals.shed),
                         std::to_string(totals.customer_count)});
   }
   return format_table({"Tariff", "Feeders", "MW", "Customers"}, rows);
@@ -139,12 +139,35 @@ std::string format_openings(const IncidentReport& incident, const Grid& grid) {
   std::string rows;
   for (const ReportedOpening& opening : incident.openings) {
     const Feeder& feeder = grid[opening.feeder];
-    rows += format_row({fmt::format("{:.3f}", opening.time_s), ranks[to_index(opening.feeder)],
-                        feeder.name, grid[feeder.substation].name, feeder.tariff,
-                        format_mw(opening.load_mw), opening.cause, format_mw(opening.estimate_mw)});
+    rows += format_row({fmt::format("{}{:.3f}", opening.is_timed ? "" : "before ", opening.time_s),
+                        ranks[to_index(opening.feeder)], feeder.name, grid[feeder.substation].name,
+                        feeder.tariff,
+                        (opening.is_load_estimated ? "about " : "") + format_mw(opening.load_mw),
+                        opening.cause, format_mw(opening.estimate_mw)});
   }
   return format_table(
       {"Seconds", "Rank", "Feeder", "Substation", "Tariff", "MW", "Cause", "Estimate, MW"}, rows);
+}
+
+std::string format_reasons(const IncidentReport& incident, const Grid& grid) {
+  std::string rows;
+  for (const ReportedOpening& opening : incident.openings) {
+    const ReportedReason reason = opening.reason.value_or(ReportedReason{"not recorded"});
+    Cells cells = {grid[opening.feeder].name, reason.rule};
+    if (reason.rank != 0) {
+      cells.insert(cells.end(),
+                   {reason.unit.empty() ? "none" : reason.unit, format_mw(reason.bound_mw),
+                    std::to_string(reason.rank), format_mw(reason.preceding_mw),
+                    format_mw(reason.unavailable_mw), std::to_string(opening.table_version)});
+    }
+    rows += format_row(cells);
+  }
+  return "<p>A relay opens when its bound reaches the MW ranked before it, less the MW known not "
+         "to "
+         "open, plus half of its own load.</p>" +
+         format_table({"Feeder", "Rule", "Identified unit", "Bound, MW", "Rank",
+                       "Ranked before, MW", "Not opening, MW", "Table version"},
+                      rows);
 }
 
 std::string format_incident(const IncidentReport& incident, const Grid& grid,
@@ -154,13 +177,17 @@ std::string format_incident(const IncidentReport& incident, const Grid& grid,
     losses += fmt::format("{} lost {:.1f} MW. ", loss.source, loss.mw);
   }
   return fmt::format(
-      "<h2>{}</h2>\n<p>{}{} feeders opened and shed {:.1f} MW. The nadir was {:.3f} Hz.</p>\n"
+      "<h2>{}</h2>\n<p>{}{} feeders opened and shed {} MW. The nadir was {}.</p>\n"
       "<h3>Frequency</h3>{}\n<h3>Estimates and shed load</h3>{}\n<h3>Shed by tariff</h3>{}\n"
-      "<h3>Relays that failed to act</h3>{}\n<h3>Sequence of openings</h3>{}\n",
+      "<h3>Relays that failed to act</h3>{}\n<h3>Sequence of openings</h3>{}\n"
+      "<h3>Why each feeder opened</h3>{}\n<h3>Why the next rank stayed closed</h3><p>{}</p>\n",
       escape_html(incident.title), escape_html(losses), incident.openings.size(),
-      incident.sum_shed_mw(), incident.nadir_hz, format_frequency_chart(incident, options),
-      format_estimate_chart(incident), format_tariffs(incident, grid),
-      format_skipped_relays(incident, grid), format_openings(incident, grid));
+      format_total_mw(incident.sum_shed_load()),
+      incident.nadir_hz ? fmt::format("{:.3f} Hz", *incident.nadir_hz) : "not recorded",
+      format_frequency_chart(incident, options), format_estimate_chart(incident),
+      format_tariffs(incident, grid), format_skipped_relays(incident, grid),
+      format_openings(incident, grid), format_reasons(incident, grid),
+      escape_html(incident.explain_next_rank(grid).value_or("No opening has a recorded bound.")));
 }
 
 }  // namespace

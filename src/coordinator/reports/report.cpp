@@ -1,6 +1,52 @@
 #include "coordinator/reports/report.hpp"
 
+#include <algorithm>
+
+#include <fmt/core.h>
+
 namespace zomara {
+namespace {
+
+/// Returns the reason of the highest rank, with the largest bound among the openings on its table.
+/// A later table omits the feeders that are already open, so its bounds have another origin.
+ReportedReason find_last_reason(const std::vector<ReportedOpening>& openings) {
+  ReportedReason last;
+  std::uint64_t table_version = 0;
+  for (const ReportedOpening& opening : openings) {
+    if (opening.reason && opening.reason->rank > last.rank) {
+      last = *opening.reason;
+      table_version = opening.table_version;
+    }
+  }
+  for (const ReportedOpening& opening : openings) {
+    if (opening.reason && opening.table_version == table_version) {
+      last.bound_mw = std::max(last.bound_mw, opening.reason->bound_mw);
+    }
+  }
+  return last;
+}
+
+std::string compare_with_bound(double preceding_mw, double load_mw, const ReportedReason& last) {
+  const double threshold_mw = preceding_mw - last.unavailable_mw + load_mw / 2;
+  return fmt::format(
+      "opens at a bound of {:.2f} MW: {:.2f} MW ranked before it, less {:.2f} MW known not to "
+      "open, plus half of its own {:.2f} MW. The largest recorded bound was {:.2f} MW{}.",
+      threshold_mw, preceding_mw, last.unavailable_mw, load_mw, last.bound_mw,
+      last.bound_mw < threshold_mw ? "" : ", so its relay had a lower bound or a fault");
+}
+
+}  // namespace
+
+void ShedTotal::add_opening(const ReportedOpening& opening) {
+  mw += opening.load_mw.value_or(0);
+  estimated_count += opening.is_load_estimated ? 1 : 0;
+  unknown_count += opening.load_mw ? 0 : 1;
+}
+
+std::string format_total_mw(const ShedTotal& total) {
+  const char* qualifier = total.estimated_count > 0 ? "about " : "";
+  return fmt::format("{}{:.2f}", total.unknown_count > 0 ? "at least " : qualifier, total.mw);
+}
 
 double IncidentReport::sum_loss_mw() const {
   double sum_mw = 0;
@@ -10,12 +56,12 @@ double IncidentReport::sum_loss_mw() const {
   return sum_mw;
 }
 
-double IncidentReport::sum_shed_mw() const {
-  double sum_mw = 0;
+ShedTotal IncidentReport::sum_shed_load() const {
+  ShedTotal total;
   for (const ReportedOpening& opening : openings) {
-    sum_mw += opening.load_mw.value_or(0);
+    total.add_opening(opening);
   }
-  return sum_mw;
+  return total;
 }
 
 std::vector<std::size_t> IncidentReport::list_skipped_ranks() const {
@@ -35,6 +81,37 @@ std::vector<std::size_t> IncidentReport::list_skipped_ranks() const {
   }
   ranks.resize(skipped_count);
   return ranks;
+}
+
+std::optional<std::string> IncidentReport::explain_next_rank(const Grid& grid) const {
+  const ReportedReason last = find_last_reason(openings);
+  if (last.rank == 0 || last.rank > ranking.size()) {
+    return std::nullopt;
+  }
+  const auto last_row = ranking.begin() + static_cast<std::ptrdiff_t>(last.rank) - 1;
+  const auto next = std::find_if(last_row + 1, ranking.end(), [&](const ReportedRank& row) {
+    return row.was_armed && std::ranges::count(openings, row.feeder, &ReportedOpening::feeder) == 0;
+  });
+  if (next == ranking.end()) {
+    return fmt::format("No armed feeder above rank {} stayed closed.", last.rank);
+  }
+  std::string text;
+  double preceding_mw = last.preceding_mw + last_row->load_mw;
+  for (auto row = last_row + 1; row <= next; ++row) {
+    text += fmt::format("Rank {} ({}) ", row - ranking.begin() + 1, grid[row->feeder].name);
+    if (row == next) {
+      text += compare_with_bound(preceding_mw, row->load_mw, last);
+    } else if (row->was_armed) {
+      text += "opened with no recorded bound. ";
+      preceding_mw += std::max(row->load_mw, 0.0);
+    } else {
+      text += "was disarmed. ";
+    }
+  }
+  if (const auto fault = known_faults.find(next->feeder); fault != known_faults.end()) {
+    text += fmt::format(" Its known fault: {}.", fault->second);
+  }
+  return text;
 }
 
 }  // namespace zomara

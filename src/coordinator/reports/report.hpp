@@ -26,6 +26,16 @@ struct ReportedLoss {
   double mw = 0;
 };
 
+/// The fields of `wire::TripReason`. Those after `unit` are 0 for a fixed stage.
+struct ReportedReason {
+  std::string rule;
+  std::string unit;  ///< Empty if the relay identified none.
+  double bound_mw = 0;
+  std::size_t rank = 0;
+  double preceding_mw = 0;
+  double unavailable_mw = 0;
+};
+
 /// An empty field was lost with the relay, or does not apply to the cause.
 struct ReportedOpening {
   FeederId feeder{};
@@ -34,16 +44,33 @@ struct ReportedOpening {
   std::optional<double> command_time_s;
   std::optional<double> load_mw;
   std::optional<double> estimate_mw;
+  std::uint64_t table_version = 0;
+  std::optional<ReportedReason> reason;
+  bool is_load_estimated = false;
+  bool is_timed = true;  ///< Otherwise `time_s` is when it was logged, which is later.
 };
+
+/// A sum of openings' loads that keeps count of those that were not measured.
+struct ShedTotal {
+  double mw = 0;
+  std::size_t estimated_count = 0;  ///< Included in `mw`.
+  std::size_t unknown_count = 0;    ///< Not included.
+
+  void add_opening(const ReportedOpening& opening);
+};
+
+/// Returns text such as "3.25", "about 3.25" or "at least 3.25".
+std::string format_total_mw(const ShedTotal& total);
 
 struct ReportedRank {
   FeederId feeder{};
   bool was_armed = false;  ///< Armed or silent.
+  double load_mw = 0;
 };
 
 struct IncidentReport {
   std::string title;
-  double nadir_hz = 0;
+  std::optional<double> nadir_hz;
   std::vector<ReportedLoss> losses;
   std::vector<FrequencyPoint> trace;      ///< One for each sample period.
   std::vector<ReportedOpening> openings;  ///< In time order.
@@ -51,10 +78,13 @@ struct IncidentReport {
   std::map<FeederId, std::string> known_faults;
 
   double sum_loss_mw() const;
-  double sum_shed_mw() const;
+  ShedTotal sum_shed_load() const;
 
   /// Returns the ranks of armed feeders that stayed closed below one that opened adaptively.
   std::vector<std::size_t> list_skipped_ranks() const;
+
+  /// Says why the rank above the highest one with a recorded reason stayed closed.
+  std::optional<std::string> explain_next_rank(const Grid& grid) const;
 };
 
 enum class PromiseState : std::uint8_t { held, broken, unknown };
@@ -77,7 +107,7 @@ std::string format_html_report(const ReportDocument& report, const Grid& grid,
                                const SystemOptions& options);
 
 /// Returns a single-file COMTRADE record (IEEE C37.111-2013, .cff, ASCII data): three frequency
-/// channels, and a status channel for each feeder that opened.
+/// channels, and a status channel for each feeder that opened. The trace must not be empty.
 std::string format_comtrade(const IncidentReport& incident, GridTime onset, const Grid& grid,
                             double nominal_hz);
 

@@ -184,6 +184,8 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return parse_into(rollback);
     case Stream::shadow_trips:
       return append_shadow_trips(bytes, *this);
+    case Stream::open_incident:
+      return parse_into(open_incident);
   }
   return false;
 }

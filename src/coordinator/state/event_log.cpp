@@ -9,7 +9,8 @@ namespace {
 auto get_detail_level(const wire::LogRecord& record) {
   const int field_count = int{record.has_opened_ns()} + int{record.has_table_version()} +
                           int{record.has_estimate_mw()} + int{record.has_load_mw()} +
-                          int{record.has_command_ns()} + int{record.has_onset_ns()};
+                          int{record.has_command_ns()} + int{record.has_onset_ns()} +
+                          int{record.has_reason()};
   return std::tuple(record.cause() != wire::CAUSE_UNKNOWN, field_count);
 }
 

@@ -27,9 +27,10 @@ enum class Stream : std::uint8_t {
   rollback,
   alarm_history,
   shadow_trips,
+  open_incident,
 };
 
-inline constexpr std::size_t stream_count = 16;
+inline constexpr std::size_t stream_count = 17;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

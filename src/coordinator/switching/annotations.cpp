@@ -1,7 +1,6 @@
 #include "coordinator/switching/annotations.hpp"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include <fmt/core.h>
@@ -10,19 +9,6 @@
 
 namespace zomara {
 namespace {
-
-/// Returns the names of `feeders` for a message; a whole substation's always fit.
-std::string join_names(const Grid& grid, const std::set<FeederId>& feeders) {
-  std::string text;
-  std::size_t count = 0;
-  for (const FeederId feeder : feeders) {
-    if (count == max_feeders_per_substation) {
-      return fmt::format("{} and {} more", text, feeders.size() - count);
-    }
-    text += (count++ == 0 ? "" : ", ") + grid[feeder].name;
-  }
-  return feeders.empty() ? "none" : text;
-}
 
 std::string format_note(const std::string& note) { return note.empty() ? "" : " Note: " + note; }
 
@@ -38,51 +24,118 @@ std::vector<FeederId> find_closing_feeders(const std::set<FeederId>& feeders,
   return closing;
 }
 
+auto get_feeder_tags(const wire::SwitchingState& state, FeederId feeder) {
+  return std::ranges::equal_range(state.tags(), to_index(feeder), {}, &wire::DoNotCloseTag::feeder);
+}
+
+/// Returns, for a message, the tags that satisfy `is_selected`.
+template <typename Predicate>
+std::string describe_tags(const Grid& grid, const wire::SwitchingState& state,
+                          Predicate is_selected) {
+  std::vector<std::string> items;
+  for (const wire::DoNotCloseTag& tag : state.tags()) {
+    if (is_selected(tag)) {
+      items.push_back(fmt::format("tag {} on {} by {}", tag.id(), grid.feeders[tag.feeder()].name,
+                                  tag.operator_name()));
+    }
+  }
+  return join_items(std::move(items));
+}
+
+/// Returns a refusal unless `command` identifies a tag of each feeder that has one.
+std::optional<SwitchingResult> check_removal(const TagCommand& command,
+                                             const std::string& operator_name, const Grid& grid,
+                                             const wire::SwitchingState& state) {
+  std::set<std::uint64_t> unmatched_ids(command.tag_ids.begin(), command.tag_ids.end());
+  for (const FeederId feeder : command.feeders) {
+    const auto tags = get_feeder_tags(state, feeder);
+    for (const wire::DoNotCloseTag& tag : tags) {
+      unmatched_ids.erase(tag.id());
+      if (command.tag_ids.empty() && (tags.size() > 1 || tag.operator_name() != operator_name)) {
+        const auto is_on_feeder = [&](const auto& other) { return other.feeder() == tag.feeder(); };
+        return make_refusal("tag_id_required",
+                            fmt::format("Give the id of the tag to remove. Present: {}.",
+                                        describe_tags(grid, state, is_on_feeder)),
+                            {feeder});
+      }
+    }
+  }
+  if (unmatched_ids.empty()) {
+    return std::nullopt;
+  }
+  return make_refusal("tag_not_found",
+                      fmt::format("None of the named feeders has tag {}.", *unmatched_ids.begin()));
+}
+
 }  // namespace
 
 const wire::DoNotCloseTag* find_tag(const wire::SwitchingState& state, FeederId feeder) {
-  const auto tag = std::partition_point(
-      state.tags().begin(), state.tags().end(),
-      [&](const wire::DoNotCloseTag& other) { return other.feeder() < to_index(feeder); });
-  return tag != state.tags().end() && tag->feeder() == to_index(feeder) ? &*tag : nullptr;
+  const auto tags = get_feeder_tags(state, feeder);
+  return tags.empty() ? nullptr : &tags.front();
 }
 
-SwitchingResult apply_tags(const TagCommand& command, const std::string& operator_name,
-                           const SwitchingContext& context, wire::SwitchingState& state) {
+void assign_tag_ids(wire::SwitchingState& state) {
+  for (wire::DoNotCloseTag& tag : *state.mutable_tags()) {
+    if (tag.id() == 0) {
+      state.set_last_tag_id(state.last_tag_id() + 1);
+      tag.set_id(state.last_tag_id());
+    }
+  }
+}
+
+SwitchingResult add_tags(const TagCommand& command, const std::string& operator_name,
+                         const SwitchingContext& context, wire::SwitchingState& state) {
   const std::set<FeederId> feeders(command.feeders.begin(), command.feeders.end());
   // A crew relies on an accepted tag, and an order that has been sent cannot be recalled.
-  if (auto closing = find_closing_feeders(feeders, state); command.is_tagged && !closing.empty()) {
+  if (auto closing = find_closing_feeders(feeders, state); !closing.empty()) {
     return make_refusal(
         "close_in_progress",
         "A restore is closing these feeders now. Abort it and check their positions.",
         std::move(closing));
   }
-  std::map<std::uint32_t, wire::DoNotCloseTag> tags;
-  for (const wire::DoNotCloseTag& tag : state.tags()) {
-    tags[tag.feeder()] = tag;
+  if (const std::size_t count = state.tags_size() + feeders.size(); count > max_tag_count) {
+    return make_refusal("too_many_tags", fmt::format("There would be {} tags; the limit is {}.",
+                                                     count, max_tag_count));
   }
+  auto& tags = *state.mutable_tags();
   for (const FeederId feeder : feeders) {
-    if (!command.is_tagged) {
-      tags.erase(to_index(feeder));
-      continue;
-    }
-    wire::DoNotCloseTag& tag = tags[to_index(feeder)];
+    wire::DoNotCloseTag& tag = *tags.Add();
     tag.set_feeder(to_index(feeder));
     tag.set_operator_name(operator_name);
     tag.set_note(command.note);
     tag.set_created_ns(to_nanoseconds(context.now));
   }
-  if (tags.size() > max_tag_count) {
-    return make_refusal("too_many_tags", fmt::format("{} feeders would be tagged; the limit is {}.",
-                                                     tags.size(), max_tag_count));
+  std::stable_sort(
+      tags.pointer_begin(), tags.pointer_end(),
+      [](const auto* left, const auto* right) { return left->feeder() < right->feeder(); });
+  const auto is_new = [last_id = state.last_tag_id()](const auto& tag) {
+    return tag.id() > last_id;
+  };
+  assign_tag_ids(state);
+  return make_acceptance(fmt::format("Added: {}.{}", describe_tags(*context.grid, state, is_new),
+                                     format_note(command.note)));
+}
+
+SwitchingResult remove_tags(const TagCommand& command, const std::string& operator_name,
+                            const SwitchingContext& context, wire::SwitchingState& state) {
+  const Grid& grid = *context.grid;
+  if (auto refusal = check_removal(command, operator_name, grid, state)) {
+    return *refusal;
   }
-  state.clear_tags();
-  for (auto& [feeder, tag] : tags) {
-    *state.add_tags() = std::move(tag);
-  }
-  return make_acceptance(
-      fmt::format("Do-not-close tag {} {}.{}", command.is_tagged ? "added to" : "removed from",
-                  join_names(*context.grid, feeders), format_note(command.note)));
+  const std::set<FeederId> feeders(command.feeders.begin(), command.feeders.end());
+  const std::set<std::uint64_t> ids(command.tag_ids.begin(), command.tag_ids.end());
+  const auto is_on_feeders = [&](const wire::DoNotCloseTag& tag) {
+    return feeders.contains(FeederId{tag.feeder()});
+  };
+  const auto is_removed = [&](const wire::DoNotCloseTag& tag) {
+    return ids.empty() ? is_on_feeders(tag) : ids.contains(tag.id());
+  };
+  const std::string removed = describe_tags(grid, state, is_removed);
+  auto& tags = *state.mutable_tags();
+  tags.erase(std::remove_if(tags.begin(), tags.end(), is_removed), tags.end());
+  return make_acceptance(fmt::format("Removed: {}. Remaining on these feeders: {}.{}", removed,
+                                     describe_tags(grid, state, is_on_feeders),
+                                     format_note(command.note)));
 }
 
 SwitchingResult record_field_check(const FieldCheckCommand& command, const CommandOrigin& origin,
@@ -94,33 +147,53 @@ SwitchingResult record_field_check(const FieldCheckCommand& command, const Comma
     return make_refusal("substation_reachable",
                         fmt::format("Relays are reading every breaker of {}.", substation.name));
   }
-  SwitchingResult result = make_acceptance(
-      fmt::format("Field check of {} recorded. Open breakers: {}.{}", substation.name,
-                  join_names(*context.grid, open_feeders), format_note(command.note)));
-  wire::FieldCheck check;
+  auto& checks = *state.mutable_field_checks();
+  const auto previous =
+      std::ranges::find(checks, to_index(command.substation), &wire::FieldCheck::substation);
+  if (previous != checks.end() && to_grid_time(previous->checked_ns()) > origin.issue_time) {
+    return make_refusal("superseded", fmt::format("{} has a later field check, by {}.",
+                                                  substation.name, previous->operator_name()));
+  }
+  wire::FieldCheck& check = previous == checks.end() ? *checks.Add() : *previous;
   check.set_substation(to_index(command.substation));
   check.set_checked_ns(to_nanoseconds(origin.issue_time));
   check.set_operator_name(origin.operator_name);
+  check.clear_open_feeders();
+  std::vector<std::string> names;
+  for (const FeederId id : open_feeders) {
+    check.add_open_feeders(to_index(id));
+    names.push_back((*context.grid)[id].name);
+  }
+  SwitchingResult result = make_acceptance(
+      fmt::format("Field check of {} recorded. Open breakers: {}.{}", substation.name,
+                  join_items(std::move(names)), format_note(command.note)));
   for (const FeederId id : substation.feeders) {
-    const SwitchingFeeder& feeder = context[id];
-    const bool has_opened_unseen = open_feeders.contains(id) && !feeder.breaker.is_open;
-    if (open_feeders.contains(id)) {
-      check.add_open_feeders(to_index(id));
-    }
-    if (has_opened_unseen || !feeder.is_logged) {
-      // The key is the one that the relay will use, so its return adds no duplicate.
+    // A relay has read this count, and became unreachable before it delivered the record.
+    if (!context[id].is_logged) {
       wire::LogRecord& record = result.log_records.emplace_back();
       record.set_feeder(to_index(id));
       record.set_reporter(to_index(id));
-      record.set_operation_count(feeder.breaker.operation_count + (has_opened_unseen ? 1 : 0));
+      record.set_operation_count(context[id].breaker.operation_count);
     }
   }
-  auto& checks = *state.mutable_field_checks();
-  const auto earlier = std::find_if(
-      checks.begin(), checks.end(),
-      [&](const wire::FieldCheck& other) { return other.substation() == check.substation(); });
-  (earlier == checks.end() ? *checks.Add() : *earlier) = std::move(check);
   return result;
+}
+
+std::vector<FeederId> list_unconfirmed_openings(const SwitchingContext& context,
+                                                const wire::SwitchingState& state) {
+  std::vector<FeederId> feeders;
+  for (const wire::FieldCheck& check : state.field_checks()) {
+    // A restarted coordinator has no reading, so the last complete log also ends a field check.
+    const GridTime confirmed_time = to_grid_time(state.log_confirmed_ns());
+    for (const std::uint32_t index : check.open_feeders()) {
+      const SwitchingFeeder& feeder = context.feeders[index];
+      if (!feeder.breaker.is_open &&
+          std::max(feeder.read_time, confirmed_time) < to_grid_time(check.checked_ns())) {
+        feeders.push_back(FeederId{index});
+      }
+    }
+  }
+  return feeders;
 }
 
 }  // namespace zomara

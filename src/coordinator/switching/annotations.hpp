@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "coordinator/switching/switching.hpp"
 
@@ -8,13 +9,26 @@
 
 namespace zomara {
 
-/// Returns null if `feeder` has no tag.
+/// Returns the oldest tag of `feeder`, or null.
 const wire::DoNotCloseTag* find_tag(const wire::SwitchingState& state, FeederId feeder);
 
-SwitchingResult apply_tags(const TagCommand& command, const std::string& operator_name,
-                           const SwitchingContext& context, wire::SwitchingState& state);
+/// Gives the next id to each tag that has none.
+void assign_tag_ids(wire::SwitchingState& state);
 
+SwitchingResult add_tags(const TagCommand& command, const std::string& operator_name,
+                         const SwitchingContext& context, wire::SwitchingState& state);
+
+SwitchingResult remove_tags(const TagCommand& command, const std::string& operator_name,
+                            const SwitchingContext& context, wire::SwitchingState& state);
+
+/// Replaces the substation's previous field check.
 SwitchingResult record_field_check(const FieldCheckCommand& command, const CommandOrigin& origin,
                                    const SwitchingContext& context, wire::SwitchingState& state);
+
+/// Returns the feeders that a field check found open and that a relay last read as closed. They
+/// enter the log only once a relay reads their counters, because a field check can be corrected and
+/// a log entry cannot.
+std::vector<FeederId> list_unconfirmed_openings(const SwitchingContext& context,
+                                                const wire::SwitchingState& state);
 
 }  // namespace zomara

@@ -32,11 +32,13 @@ struct ManualShedCommand {
   double mw = 0;
 };
 
-/// Adds or removes do-not-close tags.
+/// Adds a do-not-close tag to each of `feeders`, beside any that it has, or removes tags.
 struct TagCommand {
   std::vector<FeederId> feeders;
   bool is_tagged = true;
   std::string note;
+  /// The tags to remove. If empty, each feeder's only tag, which the same operator must have added.
+  std::vector<std::uint64_t> tag_ids;
 };
 
 /// States that every breaker of an unreachable substation was inspected on site.

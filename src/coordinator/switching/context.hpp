@@ -43,9 +43,12 @@ struct SwitchingContext {
 
   double online_capacity_mw = 0;  ///< The sum of `Unit::max_mw` over online units.
   double generation_mw = 0;
-  GridTime telemetry_time;  ///< When those two were measured.
+  double kinetic_energy_mw_s = 0;
+  GridTime telemetry_time;  ///< When those three were measured.
+  Duration max_telemetry_age{};
 
   double frequency_hz = 0;               ///< The newest mean frequency.
+  double rocof_hz_per_s = 0;             ///< Over the last half second.
   std::optional<GridTime> steady_since;  ///< `SteadyMonitor::get_steady_since(now)`.
   /// The newest opening, committed or only seen, that may have been automatic.
   std::optional<GridTime> last_automatic_opening;

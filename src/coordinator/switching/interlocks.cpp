@@ -1,19 +1,18 @@
 #include "coordinator/switching/interlocks.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include <fmt/core.h>
 
 #include "coordinator/switching/attribution.hpp"
+#include "coordinator/switching/program.hpp"
 
 namespace zomara {
 namespace {
 
 /// The share of online capacity that a restore leaves unloaded.
 constexpr double spinning_reserve_share = 0.05;
-
-/// Telemetry arrives once a second and 1 s late, so this allows three lost messages.
-constexpr Duration max_telemetry_age = 5s;
 
 /// Unit outputs are averaged over up to 8 s, so a small change takes that long to show in full.
 constexpr Duration telemetry_settling_time = 8s;
@@ -30,6 +29,22 @@ std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::Swit
         to_grid_time(std::max(check.checked_ns(), state.log_confirmed_ns()));
   }
   return times;
+}
+
+/// Names the substations in which no relay reads one of `interlock.feeders`.
+void add_unreachable_substations(const SwitchingContext& context, Interlock& interlock) {
+  std::set<SubstationId> substations;
+  std::vector<std::string> names;
+  for (const FeederId feeder : interlock.feeders) {
+    const SubstationId substation = (*context.grid)[feeder].substation;
+    if (!context[feeder].is_known && substations.insert(substation).second) {
+      names.push_back((*context.grid)[substation].name);
+    }
+  }
+  interlock.substations.assign(substations.begin(), substations.end());
+  if (!names.empty()) {
+    interlock.message += " Substations that need a field check: " + join_items(names) + '.';
+  }
 }
 
 }  // namespace
@@ -91,6 +106,7 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
                 "Breakers not read since the last incident: {}. Breakers with an uncommitted "
                 "opening: {}.",
                 unread_count, unlogged_count);
+  add_unreachable_substations(context, interlock);
   return interlock;
 }
 
@@ -114,13 +130,13 @@ Interlock check_tags_intact(const SwitchingContext& context) {
 }
 
 Interlock check_telemetry_fresh(const SwitchingContext& context) {
-  const bool is_fresh = context.now - context.telemetry_time <= max_telemetry_age;
-  return {
-      .name = "telemetry_fresh",
-      .refusal_reason = "no_telemetry",
-      .is_satisfied = is_fresh,
-      .message = fmt::format("Unit telemetry is {} {:g} s old.", is_fresh ? "at most" : "more than",
-                             to_seconds(max_telemetry_age))};
+  const bool is_fresh = context.now - context.telemetry_time <= context.max_telemetry_age;
+  return {.name = "telemetry_fresh",
+          .refusal_reason = "no_telemetry",
+          .is_satisfied = is_fresh,
+          .message =
+              fmt::format("Unit telemetry is {} {:.0f} s old.", is_fresh ? "at most" : "more than",
+                          to_seconds(context.max_telemetry_age))};
 }
 
 double get_spinning_reserve_mw(const SwitchingContext& context) {

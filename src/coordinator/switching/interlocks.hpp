@@ -24,8 +24,9 @@ struct Interlock {
   std::string_view refusal_reason;  ///< The reason that a restore gets while it is not satisfied.
   bool is_satisfied = false;
   std::string message;
-  std::vector<FeederId> feeders;  ///< Those that keep it from being satisfied.
-  bool is_transient = false;      ///< It lacks only messages that are in transit.
+  std::vector<FeederId> feeders;          ///< Those that keep it from being satisfied.
+  bool is_transient = false;              ///< It lacks only messages that are in transit.
+  std::vector<SubstationId> substations;  ///< Those that need a field check.
 };
 
 /// Frequency has stayed in the steady band, with no automatic opening, for `steady_hold_time`.

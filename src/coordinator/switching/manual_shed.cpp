@@ -1,5 +1,7 @@
 #include "coordinator/switching/manual_shed.hpp"
 
+#include <algorithm>
+
 #include <fmt/core.h>
 
 #include "coordinator/switching/attribution.hpp"
@@ -8,10 +10,19 @@
 namespace zomara {
 namespace {
 
-/// A step's share of the connected load. Shedding a balanced grid raises its frequency, so a large
-/// request is split and each step waits for the governors.
+/// A step's largest share of the connected load.
 constexpr double max_step_share = 0.01;
-constexpr Duration step_interval = 500ms;
+
+/// Long enough for `SwitchingContext::rocof_hz_per_s` to show the previous step in full.
+constexpr Duration step_interval = 700ms;
+
+/// Governors arrest a rise of frequency within about 4 s, over which its rate falls to zero. The
+/// rise is therefore at most the initial rate for half of that time.
+constexpr double rise_duration_s = 2;
+
+/// The share of the steady band's upper half that steps may use. The rest is for substations'
+/// swings and for changes of load.
+constexpr double usable_band_share = 0.75;
 
 /// Returns the feeders that can be opened now, cheapest first.
 std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
@@ -28,6 +39,50 @@ std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
   return candidates;
 }
 
+/// Returns the feeders that would complete `program`, cheapest first.
+std::vector<FeederId> list_remaining_feeders(const wire::SwitchingProgram& program,
+                                             const SwitchingContext& context) {
+  double remaining_mw = program.requested_mw() - program.switched_mw();
+  std::vector<FeederId> feeders;
+  for (const FeederId feeder : list_candidates(program, context)) {
+    // The relays' own rule: a feeder opens if the amount covers half of it. Any request opens one.
+    const bool is_first = feeders.empty() && program.switched_count() == 0;
+    if (!is_first && context[feeder].load_mw / 2 > remaining_mw) {
+      break;
+    }
+    remaining_mw -= context[feeder].load_mw;
+    feeders.push_back(feeder);
+  }
+  return feeders;
+}
+
+/// Returns the longest prefix of `feeders` that the swing equation keeps inside the steady band. A
+/// feeder too large for that opens alone, once frequency is near nominal.
+std::vector<FeederId> select_step(const std::vector<FeederId>& feeders,
+                                  const SwitchingContext& context) {
+  const SystemOptions& options = context.options;
+  const double band_hz = options.steady_maximum_hz - options.nominal_hz;
+  const double expected_deviation_hz = context.frequency_hz - options.nominal_hz +
+                                       std::max(context.rocof_hz_per_s, 0.0) * rise_duration_s;
+  const double mw_per_hz = 2 * context.kinetic_energy_mw_s / options.nominal_hz / rise_duration_s;
+  const double limit_mw =
+      std::min((usable_band_share * band_hz - expected_deviation_hz) * mw_per_hz,
+               max_step_share * sum_connected_load_mw(context.ranking, context));
+  const bool is_near_nominal = expected_deviation_hz <= (1 - usable_band_share) * band_hz;
+  double step_mw = 0;
+  std::vector<FeederId> step;
+  for (const FeederId feeder : feeders) {
+    step_mw += context[feeder].load_mw;
+    if (step_mw > limit_mw && !(step.empty() && is_near_nominal)) {
+      break;
+    }
+    step.push_back(feeder);
+  }
+  return step;
+}
+
+}  // namespace
+
 double sum_connected_load_mw(const std::vector<FeederId>& feeders,
                              const SwitchingContext& context) {
   double total_mw = 0;
@@ -36,8 +91,6 @@ double sum_connected_load_mw(const std::vector<FeederId>& feeders,
   }
   return total_mw;
 }
-
-}  // namespace
 
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
@@ -60,6 +113,15 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   return make_acceptance(fmt::format("Shedding {:g} MW in rank order.", command.mw));
 }
 
+SwitchingResult preview_manual_shed(const ManualShedCommand& command,
+                                    const SwitchingContext& context, wire::SwitchingState state) {
+  SwitchingResult result = start_manual_shed(command, {}, context, state);
+  if (result.is_accepted) {
+    result.feeders = list_remaining_feeders(state.manual_shed(), context);
+  }
+  return result;
+}
+
 bool is_manual_shed_suspended(const SwitchingContext& context) {
   return context.last_automatic_opening > context.now - incident_hold_time;
 }
@@ -68,38 +130,42 @@ bool cancel_suspended_step(const SwitchingContext& context, wire::SwitchingState
   return is_manual_shed_suspended(context) && cancel_step(*state.mutable_manual_shed());
 }
 
+std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context,
+                                                 const wire::SwitchingState& state) {
+  if (is_manual_shed_suspended(context)) {
+    return ProgramWait{"incident", "Waiting for automatic shedding to end."};
+  }
+  if (!context.steady_since) {
+    return ProgramWait{"no_frequency", "Waiting for a frequency measurement."};
+  }
+  const std::vector<FeederId> feeders = list_remaining_feeders(state.manual_shed(), context);
+  if (!feeders.empty() && select_step(feeders, context).empty()) {
+    return ProgramWait{"frequency",
+                       fmt::format("Waiting for generation to follow: the next step could raise "
+                                   "frequency from {:.3f} to over {:g} Hz.",
+                                   context.frequency_hz, context.options.steady_maximum_hz)};
+  }
+  if (context.now < to_grid_time(state.manual_shed().last_step_ns()) + step_interval) {
+    return ProgramWait{"step_interval", "Waiting to measure the effect of the last step."};
+  }
+  return std::nullopt;
+}
+
 bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state) {
   wire::SwitchingProgram& program = *state.mutable_manual_shed();
-  const std::vector<FeederId> candidates = list_candidates(program, context);
-  const double limit_mw = max_step_share * sum_connected_load_mw(context.ranking, context);
-  const double remaining_mw = program.requested_mw() - program.switched_mw();
-  if (candidates.empty() && remaining_mw > 0) {
+  if (list_candidates(program, context).empty() && program.requested_mw() > program.switched_mw()) {
     end_program(program, wire::PROGRAM_STOPPED, "insufficient_load");
     return true;
   }
-  double step_mw = 0;
-  std::vector<FeederId> step;
-  for (const FeederId feeder : candidates) {
-    // The relays' own rule: a feeder opens if the cut covers half of it. Any request opens one.
-    const double load_mw = context[feeder].load_mw;
-    const bool is_first = step.empty() && program.switched_count() == 0;
-    if ((!is_first && step_mw + load_mw / 2 > remaining_mw) || step_mw >= limit_mw) {
-      break;
-    }
-    step_mw += load_mw;
-    step.push_back(feeder);
-  }
-  if (step.empty()) {
+  const std::vector<FeederId> feeders = list_remaining_feeders(program, context);
+  if (feeders.empty()) {
     end_program(program, wire::PROGRAM_COMPLETED);
     return true;
   }
-  const double maximum_hz = (context.options.nominal_hz + context.options.steady_maximum_hz) / 2;
-  const bool has_frequency = context.steady_since.has_value();
-  if (context.now < to_grid_time(program.last_step_ns()) + step_interval ||
-      is_manual_shed_suspended(context) || !has_frequency || context.frequency_hz > maximum_hz) {
+  if (find_manual_shed_wait(context, state)) {
     return false;
   }
-  start_step(program, step, context);
+  start_step(program, select_step(feeders, context), context);
   return true;
 }
 

@@ -6,10 +6,17 @@
 
 namespace zomara {
 
+double sum_connected_load_mw(const std::vector<FeederId>& feeders, const SwitchingContext& context);
+
 /// Starts a manual shed, or adds `command.mw` to the running one. It stops a running restore.
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
                                   wire::SwitchingState& state);
+
+/// Returns the answer that `command` would get now. If that is an acceptance, its `feeders` are
+/// those that would open, including the remainder of a running shed.
+SwitchingResult preview_manual_shed(const ManualShedCommand& command,
+                                    const SwitchingContext& context, wire::SwitchingState state);
 
 /// True within `incident_hold_time` of an automatic opening. A manual shed then orders nothing.
 bool is_manual_shed_suspended(const SwitchingContext& context);
@@ -17,6 +24,10 @@ bool is_manual_shed_suspended(const SwitchingContext& context);
 /// Cancels the shed's step during an incident. Its feeders are planned again afterward. Returns
 /// true if `state` changed.
 bool cancel_suspended_step(const SwitchingContext& context, wire::SwitchingState& state);
+
+/// Returns what keeps the running shed from its next step.
+std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context,
+                                                 const wire::SwitchingState& state);
 
 /// Starts the running shed's next step, or ends the shed. Returns true if `state` changed.
 bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <fmt/format.h>
+
 namespace zomara {
 namespace {
 
@@ -27,6 +29,14 @@ SwitchingResult make_refusal(std::string_view reason, std::string message,
                              std::vector<FeederId> feeders) {
   return {
       .reason = std::string(reason), .message = std::move(message), .feeders = std::move(feeders)};
+}
+
+std::string join_items(std::vector<std::string> items) {
+  if (const std::size_t count = items.size(); count > max_feeders_per_substation) {
+    items.resize(max_feeders_per_substation);
+    items.push_back(fmt::format("and {} more", count - items.size()));
+  }
+  return items.empty() ? "none" : fmt::format("{}", fmt::join(items, ", "));
 }
 
 wire::SwitchingProgram make_program(const std::string& operator_name, GridTime now) {

@@ -14,6 +14,9 @@ SwitchingResult make_acceptance(std::string message);
 SwitchingResult make_refusal(std::string_view reason, std::string message,
                              std::vector<FeederId> feeders = {});
 
+/// Joins `items` for a message. A whole substation's feeders always fit.
+std::string join_items(std::vector<std::string> items);
+
 inline bool is_running(const wire::SwitchingProgram& program) {
   return program.status() == wire::PROGRAM_RUNNING;
 }

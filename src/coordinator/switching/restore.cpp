@@ -1,5 +1,7 @@
 #include "coordinator/switching/restore.hpp"
 
+#include <algorithm>
+
 #include "coordinator/switching/annotations.hpp"
 #include "coordinator/switching/program.hpp"
 
@@ -21,6 +23,9 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
   if (feeder.cause == wire::CAUSE_EXTERNAL || !(*context.grid)[id].is_sheddable) {
     return RestoreExclusion::opened_externally;
   }
+  if (feeder.is_shadowed) {
+    return RestoreExclusion::shadowed;
+  }
   if (!feeder.is_known || !feeder.is_relay_reachable) {
     return RestoreExclusion::relay_unreachable;
   }
@@ -35,6 +40,8 @@ std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
       feeders.push_back({*feeder, find_exclusion(*feeder, context, state)});
     }
   }
+  std::ranges::stable_partition(
+      feeders, [&](const OpenFeeder& open) { return context[open.feeder].is_blocked; });
   return feeders;
 }
 

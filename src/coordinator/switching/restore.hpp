@@ -21,17 +21,20 @@ enum class RestoreExclusion : std::uint8_t {
   opened_externally,
   relay_unreachable,
   cause_unknown,  ///< An operator can still restore the feeder by name.
+  shadowed,       ///< Its relay is in shadow mode, and refuses every order.
 };
 
 /// Indexed by `RestoreExclusion`.
-inline constexpr std::array<std::string_view, 5> restore_exclusion_names = {
-    "none", "tagged", "opened_externally", "relay_unreachable", "cause_unknown"};
+inline constexpr std::array<std::string_view, 6> restore_exclusion_names = {
+    "none", "tagged", "opened_externally", "relay_unreachable", "cause_unknown", "shadowed"};
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
                                 const wire::SwitchingState& state);
 
 constexpr bool is_closing_forbidden(RestoreExclusion exclusion) {
-  return exclusion == RestoreExclusion::tagged || exclusion == RestoreExclusion::opened_externally;
+  return exclusion == RestoreExclusion::tagged ||
+         exclusion == RestoreExclusion::opened_externally ||
+         exclusion == RestoreExclusion::shadowed;
 }
 
 struct OpenFeeder {
@@ -39,7 +42,8 @@ struct OpenFeeder {
   RestoreExclusion exclusion = RestoreExclusion::none;
 };
 
-/// Returns the open feeders in the order of restoration: the highest price first.
+/// Returns the open feeders in the order of restoration: protected and inhibited ones first, and
+/// then the highest price first.
 std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
                                           const wire::SwitchingState& state);
 

@@ -5,6 +5,8 @@
 #include <limits>
 #include <optional>
 
+#include <fmt/core.h>
+
 #include "common/protocol/table_limits.hpp"
 #include "coordinator/switching/program.hpp"
 #include "coordinator/switching/restore.hpp"
@@ -107,13 +109,25 @@ std::vector<FeederId> select_step(const std::vector<FeederId>& candidates,
   return step;
 }
 
-/// True after `step_interval` and `reclose_dead_time`, once frequency is in the inner half of the
-/// band, which leaves room for the next step's dip. The first step needs no such margin.
-bool has_settled(const wire::SwitchingProgram& program, const SwitchingContext& context) {
+/// A step follows `step_interval` and `reclose_dead_time`, once frequency is in the inner half of
+/// the band, which leaves room for its dip. The first step needs no such margin.
+std::optional<ProgramWait> find_settling_wait(const wire::SwitchingProgram& program,
+                                              const SwitchingContext& context) {
   const double minimum_hz = (context.options.nominal_hz + context.options.steady_minimum_hz) / 2;
-  return context.now >= to_grid_time(program.last_switched_ns()) + step_interval &&
-         context.now >= context.last_incident.value_or(GridTime()) + reclose_dead_time &&
-         (program.switched_count() == 0 || context.frequency_hz >= minimum_hz);
+  if (context.now < context.last_incident.value_or(GridTime()) + reclose_dead_time) {
+    return ProgramWait{"dead_time", fmt::format("Waiting until {} s after the last opening.",
+                                                reclose_dead_time / 1s)};
+  }
+  if (program.switched_count() > 0 && context.frequency_hz < minimum_hz) {
+    return ProgramWait{"frequency",
+                       fmt::format("Waiting for frequency to rise from {:.3f} to {:g} Hz.",
+                                   context.frequency_hz, minimum_hz)};
+  }
+  if (context.now < to_grid_time(program.last_switched_ns()) + step_interval) {
+    return ProgramWait{"step_interval",
+                       fmt::format("Waiting {} s between steps.", step_interval / 1s)};
+  }
+  return std::nullopt;
 }
 
 /// A breaker can open just before the request, while its report is still in transit.
@@ -126,12 +140,22 @@ bool has_reread_breakers(const wire::SwitchingProgram& program, const SwitchingC
 /// A cut-off relay's threshold omits the load restored since its table, so it would open out of
 /// order at the next loss. The step that answers a request does not wait, and no step waits for
 /// longer than one table lasts.
-bool must_await_old_tables(const wire::SwitchingProgram& program, const SwitchingContext& context) {
-  return has_closed_since(program, to_grid_time(program.last_requested_ns())) &&
-         context.now < to_grid_time(program.last_switched_ns()) + table_max_age &&
-         std::ranges::any_of(context.feeders, [](const SwitchingFeeder& feeder) {
-           return feeder.may_hold_old_table && !feeder.breaker.is_open;
-         });
+std::optional<ProgramWait> find_old_table_wait(const wire::SwitchingProgram& program,
+                                               const SwitchingContext& context) {
+  const Duration remaining = to_grid_time(program.last_switched_ns()) + table_max_age - context.now;
+  std::vector<FeederId> feeders;
+  std::ranges::copy_if(context.ranking, std::back_inserter(feeders), [&](FeederId feeder) {
+    return context[feeder].may_hold_old_table && !context[feeder].breaker.is_open;
+  });
+  if (feeders.empty() || remaining <= 0s ||
+      !has_closed_since(program, to_grid_time(program.last_requested_ns()))) {
+    return std::nullopt;
+  }
+  return ProgramWait{"old_tables",
+                     fmt::format("Waiting up to {:.0f} s for unreachable relays to return, or for "
+                                 "their tables to expire.",
+                                 std::ceil(to_seconds(remaining))),
+                     std::move(feeders)};
 }
 
 void record_pickup(double pickup_mw, const SwitchingContext& context, wire::SwitchingState& state) {
@@ -142,22 +166,6 @@ void record_pickup(double pickup_mw, const SwitchingContext& context, wire::Swit
   wire::RecentPickup& pickup = *pickups.Add();
   pickup.set_time_ns(to_nanoseconds(context.now));
   pickup.set_pickup_mw(pickup_mw);
-}
-
-/// Starts `step` if it has headroom. Returns true if `state` changed.
-bool start_step_within_headroom(const std::vector<FeederId>& step, const SwitchingContext& context,
-                                wire::SwitchingState& state) {
-  const std::optional<Interlock> failed = find_failed_interlock(context, state, step);
-  if (!failed) {
-    record_log_confirmation(context, state);
-    start_step(*state.mutable_restore(), step, context);
-  } else if (state.recent_pickups().empty() ||
-             is_in_telemetry(*state.recent_pickups().rbegin(), context)) {
-    end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, failed->refusal_reason);
-  } else {
-    return false;  // Recent steps count twice in part, so the headroom may still grow.
-  }
-  return true;
 }
 
 /// Returns why the restore must stop for lack of progress, or an empty string.
@@ -226,18 +234,44 @@ bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& st
   return !reason.empty();
 }
 
-bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
-  wire::SwitchingProgram& program = *state.mutable_restore();
+std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
+                                             const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
   // Missing measurements only delay a step: a new leader may still be catching up.
-  if (!has_settled(program, context) || !has_reread_breakers(program, context) ||
-      must_await_old_tables(program, context) || find_failed_interlock(context, state, {})) {
-    return false;
+  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
+    return ProgramWait{failed->refusal_reason, "Waiting for an interlock. " + failed->message,
+                       failed->feeders};
+  }
+  for (const auto find_wait : {find_old_table_wait, find_settling_wait}) {
+    if (auto wait = find_wait(program, context)) {
+      return wait;
+    }
+  }
+  if (!has_reread_breakers(program, context)) {
+    return ProgramWait{"breaker_readings", "Waiting for a new reading of every breaker."};
   }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   const std::vector<FeederId> candidates = order_candidates(feeders, program, context);
   if (candidates.empty() && !feeders.all.empty()) {
+    return ProgramWait{"feeders_unavailable",
+                       "Waiting for the remaining feeders' relays to return.", feeders.all};
+  }
+  // Recent steps count twice in part, so the headroom may still grow.
+  if (!state.recent_pickups().empty() &&
+      !is_in_telemetry(*state.recent_pickups().rbegin(), context) &&
+      find_failed_interlock(context, state, select_step(candidates, program, context, state))) {
+    return ProgramWait{"telemetry", "Waiting for unit telemetry to show the remaining headroom."};
+  }
+  return std::nullopt;
+}
+
+bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (find_restore_wait(context, state)) {
     return false;
   }
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  const std::vector<FeederId> candidates = order_candidates(feeders, program, context);
   const std::vector<FeederId> step = select_step(candidates, program, context, state);
   if (step.empty()) {
     end_program(program, wire::PROGRAM_COMPLETED);
@@ -246,7 +280,13 @@ bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& st
   if (feeders.available.empty()) {
     program.set_retry_count(program.retry_count() + step.size());
   }
-  return start_step_within_headroom(step, context, state);
+  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, step)) {
+    end_program(program, wire::PROGRAM_STOPPED, failed->refusal_reason);
+  } else {
+    record_log_confirmation(context, state);
+    start_step(program, step, context);
+  }
+  return true;
 }
 
 }  // namespace zomara

@@ -14,6 +14,10 @@ bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_ti
 /// Stops a restore that has closed nothing for too long. Returns true if it did.
 bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state);
 
+/// Returns what keeps the running restore from its next step.
+std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
+                                             const wire::SwitchingState& state);
+
 /// Starts the running restore's next step, or ends the restore. Returns true if `state` changed.
 bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state);
 

@@ -15,7 +15,7 @@
 namespace zomara {
 namespace {
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 2;
 
 void validate_mw(double mw) {
   if (!std::isfinite(mw) || mw <= 0) {
@@ -86,7 +86,11 @@ struct CommandVisitor {
     }
     validate_feeders(command.feeders, *context.grid);
     validate_note(command.note);
-    return apply_tags(command, origin.operator_name, context, state);
+    if (command.is_tagged && !command.tag_ids.empty()) {
+      throw InputError("tag_ids is valid only with is_tagged = false");
+    }
+    return (command.is_tagged ? add_tags : remove_tags)(command, origin.operator_name, context,
+                                                        state);
   }
 
   SwitchingResult operator()(const FieldCheckCommand& command) const {
@@ -189,8 +193,10 @@ wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& g
   if (!state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw InputError("the stored switching state is corrupt");
   }
-  if (state.format_version() != format_version) {
-    throw InputError("the stored switching state has format version {}; expected {}",
+  if (state.format_version() == 1) {
+    assign_tag_ids(state);
+  } else if (state.format_version() != format_version) {
+    throw InputError("the stored switching state has format version {}; expected 1 to {}",
                      state.format_version(), format_version);
   }
   for (const wire::SwitchingProgram* program : {&state.restore(), &state.manual_shed()}) {

@@ -17,10 +17,17 @@ struct SwitchingResult {
   std::string reason;             ///< For a refusal, a code such as "frequency_not_steady".
   std::string message;            ///< One sentence for the operator and the audit trail.
   std::vector<FeederId> feeders;  ///< Those that caused a refusal.
-  /// Openings that a field check found. They belong in the event log.
+  /// Counted openings whose records a field check replaces. They belong in the event log.
   std::vector<wire::LogRecord> log_records;
   /// A restore has passed its interlocks. Its answer comes from `find_restore_outcome`.
   bool is_pending = false;
+};
+
+/// Why a running restore or manual shed is not starting its next step.
+struct ProgramWait {
+  std::string_view reason;  ///< A code such as "frequency".
+  std::string message;
+  std::vector<FeederId> feeders;  ///< Those that cause the wait.
 };
 
 /// Validates `command` and applies it to `state`. A refusal leaves `state` unchanged.

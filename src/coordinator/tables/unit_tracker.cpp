@@ -9,7 +9,9 @@ namespace zomara {
 namespace {
 
 constexpr std::size_t max_sample_count = 8;
-constexpr Duration max_sample_age = 10s;
+constexpr Duration max_sample_age = 8s;
+constexpr Duration min_scan_timeout = 5s;
+constexpr Duration max_scan_timeout = 2min;
 constexpr double relative_noise = 0.005;
 constexpr double confidence_sigmas = 1.5;
 constexpr double nameplate_relative_sigma = 0.03;
@@ -19,6 +21,12 @@ constexpr double nameplate_relative_sigma = 0.03;
 constexpr double dependable_band_share = 0.375;
 
 }  // namespace
+
+UnitState read_unit_state(const wire::TableHeader& header) {
+  return {to_grid_time(header.telemetry_ns()),
+          header.online_units(),
+          {header.unit_output_mw().begin(), header.unit_output_mw().end()}};
+}
 
 stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia) {
   stored::Inertia prior;
@@ -65,6 +73,7 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
   if (time <= state_.measured_time) {
     return true;
   }
+  record_arrival(now);
   samples_.push_front(telemetry);
   while (samples_.size() > max_sample_count ||
          time - to_grid_time(samples_.back().measured_ns()) > max_sample_age) {
@@ -104,11 +113,24 @@ double UnitTracker::filter_output_mw(int unit) const {
   return estimate_mw;
 }
 
+void UnitTracker::record_arrival(GridTime now) {
+  if (state_.measured_time != GridTime()) {
+    replacement_ages_.push_front(now - state_.measured_time);
+    replacement_ages_.resize(std::min(replacement_ages_.size(), max_sample_count));
+  }
+}
+
+/// Twice the usual age allows for at least one lost scan.
+Duration UnitTracker::get_scan_timeout() const {
+  return replacement_ages_.empty() ? max_telemetry_age
+                                   : std::clamp(2 * std::ranges::max(replacement_ages_),
+                                                min_scan_timeout, max_scan_timeout);
+}
+
 void UnitTracker::adopt_table(const wire::TableHeader& header) {
   if (to_grid_time(header.telemetry_ns()) > state_.measured_time) {
-    state_ = {to_grid_time(header.telemetry_ns()),
-              header.online_units(),
-              {header.unit_output_mw().begin(), header.unit_output_mw().end()}};
+    record_arrival(to_grid_time(header.planned_ns()));
+    state_ = read_unit_state(header);
     state_.output_mw.resize(grid_->units.size());
   }
 }

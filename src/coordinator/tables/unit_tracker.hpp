@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -13,12 +14,17 @@
 
 namespace zomara {
 
+/// Restore needs 30 s without an incident, so telemetry of this age still follows the last one.
+inline constexpr Duration max_telemetry_age = 30s;
+
 /// Every unit's status and output at `measured_time`.
 struct UnitState {
   GridTime measured_time;
   UnitSet online_units = 0;
   std::vector<double> output_mw;
 };
+
+UnitState read_unit_state(const wire::TableHeader& header);
 
 /// Returns the committed inertia estimate, or the nameplate prior if there is none.
 stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia);
@@ -40,16 +46,22 @@ class UnitTracker {
   void adopt_table(const wire::TableHeader& header);
 
   const UnitState& get_state() const { return state_; }
-  bool is_current(GridTime now) const { return now - state_.measured_time <= max_telemetry_gap; }
+  /// Returns the age up to which the state is current. It follows the scans' period and delay.
+  Duration get_max_age() const { return std::min(get_scan_timeout(), max_telemetry_age); }
+  bool is_current(GridTime now) const { return now - state_.measured_time <= get_max_age(); }
+  /// Unlike `!is_current`, this is false for scans that are regular but too slow.
+  bool has_stopped(GridTime now) const { return now - state_.measured_time > get_scan_timeout(); }
 
  private:
-  static constexpr Duration max_telemetry_gap = 5s;
-
+  void record_arrival(GridTime now);
+  Duration get_scan_timeout() const;
   double filter_output_mw(int unit) const;
 
   const Grid* grid_;
   std::deque<wire::UnitTelemetry> samples_;  ///< Newest first.
   UnitState state_;
+  /// The age of each recent scan when the next arrived: the scan period plus the delay.
+  std::deque<Duration> replacement_ages_;
 };
 
 }  // namespace zomara

@@ -1,5 +1,7 @@
 #include "ops/cli/formatters.hpp"
 
+#include <map>
+
 #include <fmt/args.h>
 
 #include "ops/cli/text_table.hpp"
@@ -43,7 +45,56 @@ std::string format_program(const std::string& name, const Json& program) {
   pattern += program.at("stop_reason").is_null() ? "" : " ({stop_reason})";
   pattern += ", {switched_mw} MW on {switched_count} feeders";
   pattern += program.at("failed_feeders").empty() ? "" : "; did not obey: {failed_feeders}";
-  return name + format_fields(pattern + '\n', program);
+  std::string text = name + format_fields(pattern + '\n', program);
+  if (const Json& wait = program.at("waiting"); !wait.is_null()) {
+    text += format_fields(
+        wait.at("feeders").empty() ? "{message}\n" : "{message} Feeders: {feeders}\n", wait);
+  }
+  return text;
+}
+
+std::string format_frequency(const Json& status) {
+  static const std::map<std::string, std::string> patterns = {
+      {"steady", "{frequency_hz} Hz, steady for {steady_duration_s} s"},
+      {"abnormal", "{frequency_hz} Hz, OUTSIDE the steady band"},
+      {"no_voltage", "none: NO VOLTAGE at any reachable substation"},
+      {"wrong_nominal", "{frequency_hz} Hz, which CONTRADICTS nominal_hz; no feeder is armed"},
+      {"unknown", "unknown"}};
+  return format_fields("Frequency    " + patterns.at(status.at("frequency_state")) + '\n', status);
+}
+
+/// Moves the fields of each log entry's reason into the entry.
+Json flatten_reasons(Json entries) {
+  for (Json& entry : entries) {
+    for (const char* key : {"rule", "unit", "bound_mw", "rank", "preceding_mw", "unavailable_mw"}) {
+      entry[key] = entry["reason"][key];
+    }
+  }
+  return entries;
+}
+
+std::string format_unconfirmed_feeders(const Json& page) {
+  return page.at("unconfirmed_feeders").empty()
+             ? ""
+             : format_fields(
+                   "Found open on site, and not yet read by a relay: {unconfirmed_feeders}\n",
+                   page);
+}
+
+/// Returns what is provisional or missing in the figures of `incident`.
+Json list_reservations(const Json& incident) {
+  Json notes = Json::array();
+  for (const auto& [applies, pattern] :
+       {std::pair<bool, const char*>{incident.at("is_ongoing"), "in progress"},
+        {!incident.at("is_ongoing") && !incident.at("is_trace_complete"), "samples missing"},
+        {!incident.at("is_log_complete"), "log incomplete"},
+        {incident.at("estimated_count") != 0, "{estimated_count} loads estimated"},
+        {incident.at("unknown_count") != 0, "{unknown_count} loads unknown"}}) {
+    if (applies) {
+      notes.push_back(format_fields(pattern, incident));
+    }
+  }
+  return notes;
 }
 
 double get_age_s(const Json& status, const Json& time) {
@@ -58,8 +109,7 @@ std::string format_status(const Json& status) {
     text += "View         STALE: no current data from the concentrators\n";
   } else {
     text += fmt::format("View         {:.2f} s old\n", get_age_s(status, status.at("as_of_s")));
-    text +=
-        format_fields("Frequency    {frequency_hz} Hz, steady for {steady_duration_s} s\n", status);
+    text += format_frequency(status);
     text += format_fields(
         "Relays       {reporting_count} of {feeder_count} reporting, {armed_count} with a fresh "
         "table\n"
@@ -95,7 +145,11 @@ std::string format_status(const Json& status) {
   return text + format_fields(pattern, status);
 }
 
-std::string format_coverage(const Json& coverage) { return format_units(coverage.at("items")); }
+std::string format_coverage(const Json& coverage) {
+  return format_fields(coverage.at("disarmed_reason").is_null() ? "" : "{disarmed_reason}\n",
+                       coverage) +
+         format_units(coverage.at("items"));
+}
 
 std::string format_ranked_table(const Json& page) {
   return format_fields("Table version {version}\n", page) +
@@ -112,10 +166,13 @@ std::string format_load_history(const Json& history) {
 }
 
 std::string format_log(const Json& page) {
-  return format_page(page,
+  Json flat_page = page;
+  flat_page["items"] = flatten_reasons(page.at("items"));
+  return format_page(flat_page,
                      {"opened_s", "feeder", "operation_count", "cause", "table_version",
-                      "estimate_mw", "load_mw", "lost_fields"},
+                      "estimate_mw", "load_mw", "rule", "unit", "bound_mw", "rank", "lost_fields"},
                      "No breaker has opened.") +
+         format_unconfirmed_feeders(page) +
          (page.at("is_complete") ? ""
                                  : "The log is NOT confirmed complete; see `zomara restore`.\n");
 }
@@ -133,10 +190,21 @@ std::string format_incidents(const Json& page) {
       units.push_back(loss.at("unit"));
     }
     incident["units"] = std::move(units);
+    incident["notes"] = list_reservations(incident);
   }
   return format_page(
-      named, {"id", "onset_s", "units", "nadir_hz", "opening_count", "shed_mw", "customer_count"},
+      named,
+      {"id", "onset_s", "units", "nadir_hz", "opening_count", "shed_mw", "customer_count", "notes"},
       "No incident has been recorded.");
+}
+
+std::string format_incident(const Json& detail) {
+  return format_incidents({{"items", Json::array({detail.at("incident")})}}) + '\n' +
+         format_table(flatten_reasons(detail.at("openings")),
+                      {"opened_s", "feeder", "load_mw", "rule", "unit", "bound_mw", "rank",
+                       "preceding_mw", "unavailable_mw", "table_version"},
+                      "No feeder opened.") +
+         format_fields(detail.at("next_rank").is_null() ? "" : "\n{next_rank}\n", detail);
 }
 
 std::string format_alarms(const Json& alarms) {
@@ -162,8 +230,16 @@ std::string format_settings(const Json& settings) {
   pattern += settings.at("rotation_period_s") == 0 ? "Rotation period  off\n"
                                                    : "Rotation period  {rotation_period_s} s\n";
   pattern += settings.at("activation_s").is_null() ? "" : "New order from   {activation_s}\n";
+  Json page = settings;
+  for (Json& feeder : page.at("items")) {
+    if (feeder.at("is_protected") && feeder.at("block_state") != "active") {
+      feeder["is_protected"] = "NOT YET";
+    }
+  }
   return format_fields(pattern + '\n', settings) +
-         format_page(settings, {"feeder", "continuity_price", "is_protected", "inhibited_until_s"},
+         format_page(page,
+                     {"feeder", "continuity_price", "is_protected", "inhibited_until_s",
+                      "block_state", "active_price"},
                      "No feeder has an override.");
 }
 
@@ -181,6 +257,23 @@ std::string format_preview(const Json& preview) {
   return text;
 }
 
+std::string format_shed_preview(const Json& preview) {
+  if (!preview.at("is_acceptable")) {
+    return format_fields("Would be refused ({reason}): {message}\n", preview);
+  }
+  std::string pattern =
+      "Would shed {shed_mw} of {connected_mw} MW: {total_count} feeders, {customer_count} "
+      "customers.\n";
+  pattern += preview.at("uncovered_units").empty()
+                 ? ""
+                 : "Too little load would stay armed for the loss of {uncovered_units}.\n";
+  return format_fields(pattern + '\n', preview) +
+         format_table(preview.at("tariffs"),
+                      {"tariff", "feeder_count", "load_mw", "customer_count"}, "") +
+         '\n' +
+         format_page(preview, {"feeder", "substation", "tariff", "load_mw", "customer_count"}, "");
+}
+
 std::string format_restore(const Json& state) {
   std::string text;
   for (const Json& interlock : state.at("interlocks")) {
@@ -194,6 +287,7 @@ std::string format_restore(const Json& state) {
   text +=
       '\n' + format_page(state, {"feeder", "substation", "tariff", "load_mw", "cause", "exclusion"},
                          "No feeder is open.");
+  text += format_unconfirmed_feeders(state);
   if (!state.at("items").empty()) {
     text += "\nThis command changed nothing. To restore, add --all, --mw or --feeders.\n";
   }
@@ -201,7 +295,8 @@ std::string format_restore(const Json& state) {
 }
 
 std::string format_tags(const Json& tags) {
-  return format_page(tags, {"feeder", "created_s", "operator", "note"}, "No feeder is tagged.");
+  return format_page(tags, {"id", "feeder", "created_s", "operator", "note"},
+                     "No feeder is tagged.");
 }
 
 std::string format_field_checks(const Json& checks) {

@@ -108,7 +108,7 @@ TEST_F(ForwardingTest, BatchesRecordsWithinOneTimerPeriod) {
   }
   run_for(Concentrator::timer_period);
   EXPECT_EQ(count_forwarded_records(), 100);
-  EXPECT_EQ(list_sent(leader, wire::Message::kLogAppend).size(), 7);
+  EXPECT_EQ(list_sent(leader, wire::Message::kLogAppend).size(), 10);
 }
 
 TEST_F(ForwardingTest, ForwardsOwnRecordAndOneNeighbourRecord) {

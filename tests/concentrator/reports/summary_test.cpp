@@ -133,6 +133,24 @@ TEST_F(SummaryTest, BadSensorRaisesAlarmAndDoesNotMoveTrace) {
   EXPECT_EQ(relays.at(0).alarms(), wire::RELAY_ALARM_NONE);
 }
 
+TEST_F(SummaryTest, TraceOmitsTheFrequencyOfBusesWithoutVoltage) {
+  std::size_t dead_bus_count = 1;
+  filter_report = [&](Report& report) {
+    if (to_index(grid[report.feeder].bus) < dead_bus_count) {
+      report.voltage_pu = 0.2F;
+      report.frequency_hz = 44;
+    }
+    return true;
+  };
+  const auto measure_min_hz = [&] {
+    run_for(1s);
+    return list_sent(leader, wire::Message::kFrequencyTrace).back().frequency_trace().min_hz(0);
+  };
+  EXPECT_EQ(measure_min_hz(), 50);
+  dead_bus_count = grid.buses.size();
+  EXPECT_EQ(measure_min_hz(), 0);
+}
+
 TEST_F(SummaryTest, TraceAlignsDelayedReportsAndSkipsMissingSample) {
   const GridTime start = now.grid;
   const auto get_frequency_hz = [&](GridTime time) {

@@ -21,10 +21,11 @@ class ApiCluster {
   static constexpr const char* viewer_token = "viewer-token";
   static constexpr const char* scada_token = "scada-token";
 
-  explicit ApiCluster(Grid initial_grid = load_grid())
+  explicit ApiCluster(Grid initial_grid = load_grid(), MemoryStore store = {})
       : grid(std::move(initial_grid)),
         breakers(grid.feeders.size()),
-        output_mw(grid.dispatches.front().output_mw) {
+        output_mw(grid.dispatches.front().output_mw),
+        store_(std::move(store)) {
     for (std::uint32_t index = 0; index < 2; ++index) {
       nodes_.emplace_back(CoordinatorConfig{
           .index = index,
@@ -82,8 +83,8 @@ class ApiCluster {
     return Json::parse(send_request(make_command(path, body)).body);
   }
 
-  /// With `CAUSE_UNKNOWN` the record has nothing but its key.
-  void open_breaker(FeederId feeder, wire::OpeningCause cause = wire::CAUSE_ADAPTIVE) {
+  /// With `CAUSE_UNKNOWN` the record has nothing but its key. It is sent with the next summary.
+  wire::LogRecord& open_breaker(FeederId feeder, wire::OpeningCause cause = wire::CAUSE_ADAPTIVE) {
     BreakerState& breaker = breakers[to_index(feeder)];
     breaker = {breaker.operation_count + 1, true};
     wire::LogRecord& record = *unsent_log_.mutable_log_append()->add_records();
@@ -99,6 +100,7 @@ class ApiCluster {
       record.set_table_version(1);
       record.set_estimate_mw(18);
     }
+    return record;
   }
 
   Json make_telemetry() const {
@@ -164,6 +166,7 @@ class ApiCluster {
   std::map<std::uint32_t, wire::TableRow> table_rows;  ///< The newest that was sent, by feeder.
   std::uint32_t reachable_concentrator_count = 2;      ///< Of 3, so one alarm is active.
   bool is_store_available = true;
+  std::uint64_t max_relay_version = 1;  ///< Relays report no newer table.
   std::function<void(const Coordinator&)> observe_store_response;
 
  private:
@@ -248,7 +251,8 @@ class ApiCluster {
       relay.set_sample_ns(to_nanoseconds(now.grid));
       relay.set_load_mw(breakers[index].is_open ? 0
                                                 : static_cast<float>(grid.feeders[index].peak_mw));
-      relay.set_table_version(store_.get_entries().size() > 1 ? 1 : 0);
+      relay.set_table_version(std::min(
+          max_relay_version, nodes_[0].coordinator.get_state().tables.get_newest_version()));
       relay.set_mode(wire::RELAY_ADAPTIVE);
       wire::BreakerSummary& breaker = *message.mutable_fleet_summary()->add_breakers();
       breaker.set_feeder(index);

@@ -154,6 +154,53 @@ TEST_F(Handlers, PreviewPredictsTheRankAndChangesNothing) {
   EXPECT_EQ(get_rank(), preview["rank_changes"][0]["rank"]);
 }
 
+TEST_F(Handlers, ProtectionIsActiveOnlyOnceItsRelayHasATableWithIt) {
+  const auto get_state_after = [&](Duration duration) {
+    advance_time(duration);
+    return read_json("/table?search=F003")["items"][0]["block_state"];
+  };
+  const auto set_protection = [&](bool is_protected) {
+    send_command("/settings", {{"feeders", {"F003"}}, {"is_protected", is_protected}});
+  };
+  set_protection(true);
+  EXPECT_EQ(get_state_after(29s), "pending");
+  EXPECT_EQ(get_state_after(6s), "unconfirmed");
+  max_relay_version = 1'000;
+  EXPECT_EQ(get_state_after(1s), "active");
+  set_protection(false);
+  EXPECT_EQ(get_state_after(10s), "ending");
+  set_protection(true);
+  EXPECT_EQ(get_state_after(5s), "pending");
+}
+
+TEST_F(Handlers, PriceOverrideIsShownWithTheActivePriceAndCanBeRemoved) {
+  send_command("/settings", {{"feeders", {"F003"}}, {"continuity_price", 500}});
+  const double file_price = grid.feeders[2].continuity_price;
+  EXPECT_EQ(read_json("/settings")["items"][0]["active_price"], file_price);
+  advance_time(35s);
+  EXPECT_EQ(read_json("/settings")["items"][0]["active_price"], 500);
+  send_command("/settings", {{"feeders", {"F003"}}, {"should_reset_price", true}});
+  advance_time(35s);
+  EXPECT_EQ(read_json("/settings")["total_count"], 0);
+  EXPECT_EQ(read_json("/table?search=F003")["items"][0]["continuity_price"], file_price);
+}
+
+TEST_F(Handlers, ShedPreviewGivesTariffsCustomersAndLostCoverage) {
+  const Json small = read_json("/shed/preview?mw=20");
+  EXPECT_NEAR(small["shed_mw"], 20, 1.5);
+  ASSERT_EQ(small["tariffs"].size(), 1);
+  EXPECT_EQ(small["tariffs"][0]["tariff"], "interruptible");
+  EXPECT_EQ(small["uncovered_units"], Json::array());
+  const Json large = read_json("/shed/preview?mw=700");
+  EXPECT_GT(large["customer_count"], 80'000);
+  EXPECT_EQ(large["uncovered_units"].at(0), "G01");
+  EXPECT_EQ(read_json("/shed/preview?mw=900")["reason"], "insufficient_load");
+  for (const std::string query : {"", "?mw=0", "?mw=-1", "?mw=2,5", "?mw=nan"}) {
+    EXPECT_EQ(send_request(make_read("/shed/preview" + query)).status, 400) << query;
+  }
+  EXPECT_EQ(read_json("/status")["is_shedding"], false);
+}
+
 TEST_F(Handlers, IncidentListsOnlyItsOwnOpenings) {
   simulate_incident();
   open_breaker(FeederId{7}, wire::CAUSE_EXTERNAL);

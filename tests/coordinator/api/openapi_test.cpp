@@ -60,6 +60,7 @@ struct OpenApi : testing::Test, ApiCluster {
   Json document = read_json("/openapi.json");
   Json targets = {{"/api/v1/tables/{version}/ranking", "/api/v1/tables/1/ranking"},
                   {"/api/v1/feeders/{feeder}/history", "/api/v1/feeders/F009/history"},
+                  {"/api/v1/shed/preview", "/api/v1/shed/preview?mw=20"},
                   {"/api/v1/incidents/{id}/report", "/api/v1/incidents/1/report"},
                   {"/api/v1/incidents/{id}/comtrade", "/api/v1/incidents/1/comtrade"},
                   {"/api/v1/incidents/{id}", "/api/v1/incidents/1"}};

@@ -56,7 +56,8 @@ TEST_F(DelayedCommand, DoesNotRemoveALaterTag) {
   execute_command(TagCommand{{FeederId{0}}, true});
   EXPECT_EQ(deliver_command(TagCommand{{FeederId{0}, FeederId{1}}, false}), "superseded");
   EXPECT_EQ(deliver_command(TagCommand{{FeederId{1}}, false}), "");
-  EXPECT_EQ(get_leader().get_switching_state().tags_size(), 1);
+  EXPECT_EQ(deliver_command(TagCommand{{FeederId{0}}, true, "second crew"}), "");
+  EXPECT_EQ(get_leader().get_switching_state().tags_size(), 2);
 }
 
 TEST_F(DelayedCommand, DoesNotOverwriteALaterPrice) {

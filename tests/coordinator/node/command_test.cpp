@@ -97,15 +97,31 @@ TEST_F(Commands, RestoreNeedsEveryCountedOpeningAndEveryBreakerRead) {
   EXPECT_TRUE(switch_orders.empty());
 }
 
-TEST_F(Commands, FieldCheckIsAuditedAndLoggedAndPermitsARestore) {
+TEST_F(Commands, FieldCheckIsAuditedAndPermitsARestore) {
   feeders[7].is_read = false;
   shed_feeder_and_wait(35s);
   ASSERT_EQ(request_restore(), "log_incomplete");
   execute_command(FieldCheckCommand{SubstationId{1}, {FeederId{7}}, "crew 4"});
   EXPECT_EQ(get_leader().get_state().audit.back().description(),
             "Field check of S1, 1 open: crew 4");
-  EXPECT_NE(get_leader().get_state().log.find_entry(FeederId{7}, 1), nullptr);
   EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, CorrectedFieldCheckLeavesNoLogEntryAndNoAlarm) {
+  feeders[7].is_read = false;
+  run_for(2s);
+  execute_command(FieldCheckCommand{SubstationId{1}, {FeederId{7}}});
+  execute_command(FieldCheckCommand{SubstationId{1}});
+  feeders[7].is_read = true;
+  run_for(5s);
+  const EventLog& log = get_leader().get_state().log;
+  EXPECT_TRUE(log.get_entries().empty());
+  EXPECT_EQ(std::ranges::count(get_leader().get_alarms(), "breaker_counter_reset", &Alarm::id), 0);
+  const GridTime opening_time = now.grid;
+  deliver_records({open_breaker(7)});
+  run_for(1s);
+  ASSERT_EQ(log.get_entries().size(), 1);
+  EXPECT_GE(log.get_entries()[0].committed_time, opening_time);
 }
 
 TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {

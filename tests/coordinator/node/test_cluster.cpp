@@ -176,7 +176,7 @@ void TestCluster::send_trace() {
 }
 
 void TestCluster::send_telemetry() {
-  if (has_telemetry && now.grid - telemetry_time_ >= 1s) {
+  if (has_telemetry && now.grid - telemetry_time_ >= telemetry_period) {
     telemetry_time_ = now.grid;
     wire::Message message;
     wire::UnitTelemetry& telemetry = *message.mutable_unit_telemetry();
@@ -185,7 +185,11 @@ void TestCluster::send_telemetry() {
       telemetry.add_is_online(output_mw > 0);
       telemetry.add_output_mw(static_cast<float>(output_mw));
     }
-    deliver_message({Role::plant, 0}, message);
+    delayed_telemetry_.emplace_back(now.grid + telemetry_delay, message);
+  }
+  if (!delayed_telemetry_.empty() && delayed_telemetry_.front().first <= now.grid) {
+    deliver_message({Role::plant, 0}, delayed_telemetry_.front().second);
+    delayed_telemetry_.pop_front();
   }
 }
 

@@ -90,6 +90,8 @@ class TestCluster {
   std::vector<double> unit_output_mw;
   double frequency_hz = 50;
   bool has_telemetry = true;
+  Duration telemetry_period = 1s;
+  Duration telemetry_delay{};
 
   // What the coordinators have sent.
   wire::TableHeader header;
@@ -111,6 +113,7 @@ class TestCluster {
   std::vector<StoreRequest> held_requests_;
   GridTime input_time_;
   GridTime telemetry_time_;
+  std::deque<std::pair<GridTime, wire::Message>> delayed_telemetry_;
   std::uint64_t last_id_ = 0;
 };
 

@@ -40,6 +40,36 @@ TEST(IncidentReportTest, HtmlHasTotalsAndKeepsNamesAsText) {
   EXPECT_THAT(html, Not(testing::ContainsRegex("<script|http|nan")));
 }
 
+TEST(IncidentReportTest, TotalSaysThatALoadIsUnknown) {
+  IncidentReport incident = make_incident();
+  incident.openings[0].load_mw.reset();
+  EXPECT_EQ(format_total_mw(incident.sum_shed_load()), "at least 2.00");
+}
+
+TEST(IncidentReportTest, ComparesTheNextArmedRankWithTheLargestBound) {
+  IncidentReport incident = make_incident();
+  const Grid grid = load_grid();
+  EXPECT_EQ(incident.explain_next_rank(grid), std::nullopt);
+  incident.openings[0].reason = {"own_bound", "", 3.6, 1, 0, 0};
+  incident.openings[1].reason = {"top_up", "", 3.4, 4, 2.25, 1};
+  incident.ranking[3].load_mw = 2;
+  incident.ranking[4].was_armed = false;
+  incident.ranking.push_back({FeederId{5}, true, 1.5});
+  EXPECT_EQ(incident.explain_next_rank(grid),
+            "Rank 5 (F005) was disarmed. Rank 6 (F006) opens at a bound of 4.00 MW: 4.25 MW ranked "
+            "before it, less 1.00 MW known not to open, plus half of its own 1.50 MW. The largest "
+            "recorded bound was 3.60 MW.");
+}
+
+TEST(IncidentReportTest, ComtradeClaimsNoLockedClockAndKeepsNamesDistinct) {
+  Grid grid = load_grid();
+  grid.feeders[0].name = "North,1";
+  grid.feeders[3].name = "North1";
+  const std::string text = format_comtrade(make_incident(), GridTime(86'401s), grid, 50);
+  EXPECT_THAT(text, HasSubstr("1,North1~1 open,,S01,0\r\n2,North1 open,"));
+  EXPECT_THAT(text, HasSubstr("\r\nF,3\r\n"));
+}
+
 TEST(IncidentReportTest, ComtradeHasScaledSamplesAndBreakerChannels) {
   const std::string text = format_comtrade(make_incident(), GridTime(86'401s), load_grid(), 50);
   EXPECT_THAT(text, HasSubstr("5,3A,2D\r\n1,Frequency mean,,,Hz,0.0001,50,0,"));

@@ -1,3 +1,4 @@
+#include "coordinator/switching/annotations.hpp"
 #include "switching_fixture.hpp"
 
 namespace zomara {
@@ -41,6 +42,8 @@ TEST_F(RestoreInterlock, NeedsEveryBreakerReadSinceTheIncident) {
   const SwitchingResult result = apply_command(RestoreCommand{});
   EXPECT_EQ(result.reason, "log_incomplete");
   EXPECT_EQ(result.feeders, to_feeders({8, 9, 10, 11}));
+  EXPECT_THAT(result.message, testing::EndsWith("Substations that need a field check: S2."));
+  EXPECT_THAT(check_log_complete(context, state).substations, ElementsAre(SubstationId{2}));
 }
 
 TEST_F(RestoreInterlock, NeedsFreshTelemetry) {
@@ -63,17 +66,32 @@ TEST_F(RestoreInterlock, RefusedRestoreDoesNotStartWhenTheConditionLaterHolds) {
   EXPECT_THAT(switched_feeders, IsEmpty());
 }
 
-TEST_F(RestoreInterlock, FieldCheckReplacesMissingReadingsAndLogsWhatItFound) {
+TEST_F(RestoreInterlock, FieldCheckReplacesMissingReadings) {
   disconnect_substation(2);
   const SwitchingResult result =
       apply_command(FieldCheckCommand{SubstationId{2}, to_feeders({9}), "crew 4"});
   EXPECT_EQ(result.message, "Field check of S2 recorded. Open breakers: F9. Note: crew 4");
-  ASSERT_EQ(result.log_records.size(), 1U);
-  EXPECT_EQ(result.log_records[0].feeder(), 9U);
-  EXPECT_EQ(result.log_records[0].operation_count(), 1U);
+  EXPECT_EQ(list_unconfirmed_openings(context, state), to_feeders({9}));
   EXPECT_EQ(get_refusal_reason(), "");
   advance_time(20s);
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2, 1, 0));
+}
+
+TEST_F(RestoreInterlock, FieldCheckLogsOnlyAnOpeningThatARelayHasCounted) {
+  log_opening(8, GridTime(920s), wire::CAUSE_UNKNOWN);
+  context.feeders[8].is_logged = false;
+  disconnect_substation(2);
+  const auto result = apply_command(FieldCheckCommand{SubstationId{2}, to_feeders({8, 9})});
+  ASSERT_EQ(result.log_records.size(), 1U);
+  EXPECT_EQ(result.log_records[0].feeder(), 8U);
+  EXPECT_EQ(result.log_records[0].operation_count(), 1U);
+}
+
+TEST_F(RestoreInterlock, DelayedFieldCheckDoesNotReplaceItsCorrection) {
+  disconnect_substation(2);
+  apply_command(FieldCheckCommand{SubstationId{2}});
+  EXPECT_EQ(apply_command(FieldCheckCommand{SubstationId{2}, to_feeders({9})}, 2s).reason,
+            "superseded");
 }
 
 TEST_F(RestoreInterlock, FieldCheckDoesNotCoverALaterIncident) {

@@ -1,3 +1,5 @@
+#include "coordinator/switching/manual_shed.hpp"
+
 #include "switching_fixture.hpp"
 
 namespace zomara {
@@ -40,9 +42,24 @@ TEST_F(ManualShed, WaitsWhileFrequencyIsAboveTheBand) {
   context.frequency_hz = 50.3;
   advance_time(10s);
   EXPECT_THAT(switched_feeders, ElementsAre(6));
-  context.frequency_hz = 50.1;
+  context.frequency_hz = 50.04;
   advance_time(10s);
   EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8));
+}
+
+TEST_F(ManualShed, WaitsWhileFrequencyIsRisingTowardTheLimit) {
+  context.rocof_hz_per_s = 0.08;
+  run_shed(4.5);
+  EXPECT_TRUE(switched_feeders.empty());
+  EXPECT_EQ(find_manual_shed_wait(context, state).value_or(ProgramWait()).reason, "frequency");
+}
+
+TEST_F(ManualShed, OpensTheFeedersOfItsPreview) {
+  context.feeders[7].is_blocked = true;
+  EXPECT_EQ(preview_manual_shed({4}, context, state).feeders, to_feeders({6, 8, 9}));
+  EXPECT_EQ(preview_manual_shed({700}, context, state).reason, "insufficient_load");
+  run_shed(4);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 8, 9));
 }
 
 TEST_F(ManualShed, WaitsWhileRelaysAreShedding) {

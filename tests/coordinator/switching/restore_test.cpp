@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "common/core/random.hpp"
+#include "coordinator/switching/restore_steps.hpp"
 #include "support/input_error.hpp"
 #include "switching_fixture.hpp"
 
@@ -82,6 +83,32 @@ TEST_F(Restore, WaitsAfterItsFirstStepUntilACutOffRelaysTableHasExpired) {
   EXPECT_EQ(steps.size(), 2);
   run_restore({}, 2s);
   EXPECT_EQ(steps.size(), 3);
+}
+
+TEST_F(Restore, ClosesProtectedFeedersFirst) {
+  context.feeders[0].is_blocked = context.feeders[2].is_blocked = true;
+  run_restore();
+  EXPECT_THAT(switched_feeders, ElementsAre(2, 0, 5, 4, 3, 1));
+}
+
+TEST_F(Restore, SendsNoOrderToARelayInShadowMode) {
+  context.feeders[4].is_shadowed = true;
+  EXPECT_EQ(apply_command(RestoreCommand{.feeders = to_feeders({4})}).reason, "shadowed");
+  run_restore();
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 3, 2, 1, 0));
+}
+
+TEST_F(Restore, SaysWhatItWaitsFor) {
+  const auto get_wait = [&] { return find_restore_wait(context, state).value_or(ProgramWait()); };
+  run_restore({}, 500ms);
+  EXPECT_EQ(get_wait().reason, "step_interval");
+  context.frequency_hz = 49.85;
+  EXPECT_EQ(get_wait().message, "Waiting for frequency to rise from 49.850 to 49.9 Hz.");
+  context.feeders[9].may_hold_old_table = true;
+  EXPECT_EQ(get_wait().reason, "old_tables");
+  EXPECT_EQ(get_wait().feeders, to_feeders({9}));
+  context.telemetry_time -= 10s;
+  EXPECT_EQ(get_wait().reason, "no_telemetry");
 }
 
 TEST_F(Restore, NeverClosesATaggedFeeder) {
@@ -309,8 +336,8 @@ TEST_F(Restore, RefusesMalformedCommands) {
 
 TEST_F(Restore, StoredStateWithAnUnknownVersionOrFeederIsAnError) {
   EXPECT_INPUT_ERROR(parse_switching_state("\xff", grid), "corrupt");
-  state.set_format_version(2);
-  EXPECT_INPUT_ERROR(parse_switching_state(state.SerializeAsString(), grid), "format version 2");
+  state.set_format_version(3);
+  EXPECT_INPUT_ERROR(parse_switching_state(state.SerializeAsString(), grid), "format version 3");
   state.add_tags()->set_feeder(12);
   EXPECT_INPUT_ERROR(parse_switching_state(serialize_switching_state(state), grid), "index 12");
 }

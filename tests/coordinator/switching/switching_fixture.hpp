@@ -27,6 +27,8 @@ struct SwitchingFixture {
                .now = GridTime(1000s),
                .online_capacity_mw = 200,
                .generation_mw = 100,
+               .kinetic_energy_mw_s = 800,
+               .max_telemetry_age = 5s,
                .frequency_hz = 50,
                .steady_since = GridTime(945s),
                .last_automatic_opening = GridTime(940s),
@@ -48,7 +50,7 @@ struct SwitchingFixture {
   SwitchingResult apply_command(const SwitchingCommand& command, Duration delay = 0s) {
     const std::string before = serialize_switching_state(state);
     SwitchingResult result =
-        apply_switching_command(command, {"ana", context.now - delay}, context, state);
+        apply_switching_command(command, {operator_name, context.now - delay}, context, state);
     if (!result.is_accepted) {
       EXPECT_EQ(serialize_switching_state(state), before) << result.message;
     }
@@ -87,6 +89,7 @@ struct SwitchingFixture {
   Grid grid;
   SwitchingContext context;
   wire::SwitchingState state;
+  std::string operator_name = "ana";
   bool has_telemetry = true;
   std::set<std::uint32_t> stuck_feeders;
   std::vector<std::uint32_t> switched_feeders;

@@ -58,6 +58,8 @@ TEST_F(OperatorCommands, EveryReadPrintsTextAndJson) {
                                           {"history f009", "2027-01-15T08:01:00.000Z"},
                                           {"log --limit 1", "F003"},
                                           {"incidents", "G14"},
+                                          {"incidents 1", "bound_mw"},
+                                          {"shed 20 --preview", "interruptible"},
                                           {"alarms", "severity"},
                                           {"audit", "Ana"},
                                           {"settings", "No feeder has an override."},
@@ -86,12 +88,24 @@ TEST_F(OperatorCommands, ExitCodeSeparatesAcceptanceRefusalAndBadInput) {
   EXPECT_THAT(run_zomara("abort"), HasSubstr("Manual shed aborted."));
 }
 
+TEST_F(OperatorCommands, TagIsRemovedByItsId) {
+  run_zomara("tag F002 --note first");
+  run_zomara("tag F002 --note second");
+  EXPECT_THAT(run_zomara("tag F002 --remove", 1), HasSubstr("tag_id_required"));
+  run_zomara("tag F002 --remove --id 2");
+  EXPECT_THAT(run_zomara("tag"), AllOf(HasSubstr("first"), Not(HasSubstr("second"))));
+}
+
 TEST_F(OperatorCommands, SettingsArePreviewedAndChanged) {
   EXPECT_THAT(run_zomara("settings --feeders F003 --price 500 --preview"),
               HasSubstr("Would be accepted"));
   EXPECT_EQ(cluster.read_json("/settings")["total_count"], 0);
   run_zomara("settings --feeders F003 --price 500 --protect");
-  EXPECT_THAT(run_zomara("settings"), testing::ContainsRegex("F003 +500 +yes"));
+  EXPECT_THAT(run_zomara("settings"), testing::ContainsRegex("F003 +500 +NOT YET"));
+  run_zomara("settings --feeders F003 --reset-price");
+  cluster.max_relay_version = 1'000;
+  cluster.advance_time(36s);
+  EXPECT_THAT(run_zomara("settings"), testing::ContainsRegex("F003 +- +yes"));
 }
 
 TEST_F(OperatorCommands, ArchiveDeletesOnlyWhatItHasSaved) {

@@ -87,11 +87,11 @@ TEST_F(RestoreScenario, DelayedRequestUndoesOnlyEarlierOpenings) {
   EXPECT_NEAR(opened_mw, 6, 2);
 }
 
-TEST_F(RestoreScenario, ManualShedReachesItsAmountWithLittleOvershoot) {
+TEST_F(RestoreScenario, ManualShedReachesItsAmountInsideTheSteadyBand) {
   run_scenario("large-manual-shed");
-  EXPECT_NEAR(opened_mw, 50, 1.5);
+  EXPECT_NEAR(opened_mw, 80, 1.5);
   for (const FrequencyRow& row : record.frequency) {
-    ASSERT_LT(row.max_hz, 50.35) << row.time_s;
+    ASSERT_LT(row.max_hz, 50.2) << row.time_s;
   }
 }
 

@@ -1,0 +1,111 @@
+#include "coordinator/api/incident_description.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include <fmt/chrono.h>
+
+#include "coordinator/api/json.hpp"
+#include "coordinator/state/incidents.hpp"
+#include "coordinator/switching/annotations.hpp"
+#include "coordinator/switching/interlocks.hpp"
+
+namespace zomara::api {
+namespace {
+
+/// Indexed by `wire::TripRule`.
+constexpr std::array<const char*, wire::TripRule_ARRAYSIZE> rule_names = {
+    "unknown", "own_bound", "fleet_bound", "watermark", "top_up", "fixed_stage"};
+static_assert(rule_names.back() != nullptr);
+
+std::optional<double> select_value(bool has_value, double value) {
+  return has_value ? std::optional(value) : std::nullopt;
+}
+
+ReportedOpening describe_opening(const ApiRequest& request, const LogEntry& entry, GridTime onset) {
+  const wire::LogRecord& record = entry.record;
+  const auto load = find_opening_load(request.coordinator.get_state().tables, entry);
+  return {.feeder = FeederId{record.feeder()},
+          .time_s = to_seconds(entry.get_opening_time() - onset),
+          .cause = std::string(get_cause_name(record.cause())),
+          .command_time_s = select_value(record.has_command_ns(),
+                                         to_seconds(to_grid_time(record.command_ns()) - onset)),
+          .load_mw = load ? std::optional(load->mw) : std::nullopt,
+          .estimate_mw = select_value(record.has_estimate_mw(), record.estimate_mw()),
+          .table_version = record.table_version(),
+          .reason = describe_reason(request.grid, record),
+          .is_load_estimated = load && load->is_estimated,
+          .is_timed = record.has_opened_ns()};
+}
+
+}  // namespace
+
+std::optional<ReportedReason> describe_reason(const Grid& grid, const wire::LogRecord& record) {
+  if (!record.has_reason()) {
+    return std::nullopt;
+  }
+  const wire::TripReason& reason = record.reason();
+  return ReportedReason{rule_names.at(reason.rule()),
+                        reason.has_unit() ? grid.units.at(reason.unit()).name : "",
+                        reason.bound_mw(),
+                        reason.rank(),
+                        reason.preceding_mw(),
+                        reason.unavailable_mw()};
+}
+
+IncidentReport summarize_incident(const ApiRequest& request, const stored::Incident& stored) {
+  const GridTime onset = to_grid_time(stored.onset_ns());
+  IncidentReport incident{
+      fmt::format("Onset at {:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(onset.time_since_epoch() / 1s)),
+      summarize_trace(stored).nadir_hz};
+  for (const stored::UnitLoss& loss : stored.losses()) {
+    // Telemetry dates a loss only to one scan.
+    const Duration delay(loss.reported_ns() - stored.losses(0).reported_ns());
+    incident.losses.push_back(
+        {to_seconds(delay), request.grid.units.at(loss.unit()).name, loss.output_mw()});
+  }
+  for (const LogEntry* entry :
+       list_incident_openings(request.coordinator.get_state().log, stored)) {
+    incident.openings.push_back(describe_opening(request, *entry, onset));
+  }
+  return incident;
+}
+
+IncidentReport describe_incident(const ApiRequest& request, const stored::Incident& stored) {
+  IncidentReport incident = summarize_incident(request, stored);
+  const wire::FrequencyTrace& trace = stored.trace();
+  const Duration start(trace.first_sample_ns() - stored.onset_ns());
+  for (int index = 0; index < trace.mean_hz_size(); ++index) {
+    incident.trace.push_back({to_seconds(start + index * sample_period), trace.mean_hz(index),
+                              trace.min_hz(index), trace.max_hz(index)});
+  }
+  const auto opening = std::ranges::find(incident.openings, "adaptive", &ReportedOpening::cause);
+  if (opening == incident.openings.end()) {
+    return incident;
+  }
+  const TableArchive& tables = request.coordinator.get_state().tables;
+  for (const RankedFeeder& row :
+       tables.find_ranking(TableVersion{opening->table_version}).value_or(Ranking())) {
+    incident.ranking.push_back({row.feeder, row.state != wire::FEEDER_DISARMED, row.load_mw});
+    if (row.state == wire::FEEDER_SILENT) {
+      incident.known_faults[row.feeder] = "silent before the onset";
+    }
+  }
+  return incident;
+}
+
+GridTime find_log_confirmation_time(const ApiRequest& request) {
+  const SwitchingContext& context = request.get_summary().context;
+  const wire::SwitchingState& state = request.coordinator.get_switching_state();
+  GridTime time = GridTime::max();
+  for (const std::vector<FeederId>& feeders :
+       {check_log_complete(context, state).feeders, list_unconfirmed_openings(context, state)}) {
+    for (const FeederId id : feeders) {
+      time =
+          std::min(time, context[id].is_logged ? context[id].read_time : context[id].opening_time);
+    }
+  }
+  return std::max(time, to_grid_time(state.log_confirmed_ns()));
+}
+
+}  // namespace zomara::api

@@ -1,0 +1,53 @@
+#include "switching_fixture.hpp"
+
+namespace zomara {
+namespace {
+
+struct Tags : testing::Test, SwitchingFixture {
+  std::string add_tag(std::uint32_t feeder) {
+    return apply_command(TagCommand{to_feeders({feeder})}).message;
+  }
+
+  SwitchingResult remove_tag(std::uint32_t feeder, std::vector<std::uint64_t> ids = {}) {
+    return apply_command(TagCommand{to_feeders({feeder}), false, "", std::move(ids)});
+  }
+};
+
+TEST_F(Tags, StackAndKeepAFeederOpenUntilTheLastIsRemoved) {
+  EXPECT_EQ(add_tag(4), "Added: tag 1 on F4 by ana.");
+  operator_name = "bo";
+  EXPECT_EQ(add_tag(4), "Added: tag 2 on F4 by bo.");
+  EXPECT_EQ(remove_tag(4, {2}).message,
+            "Removed: tag 2 on F4 by bo. Remaining on these feeders: tag 1 on F4 by ana.");
+  apply_command(RestoreCommand{});
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, testing::ElementsAre(5, 3, 2, 1, 0));
+  remove_tag(4, {1});
+  apply_command(RestoreCommand{});
+  advance_time(2s);
+  EXPECT_EQ(switched_feeders.back(), 4);
+}
+
+TEST_F(Tags, NeedAnIdUnlessTheOnlyTagIsTheOperatorsOwn) {
+  for (const std::uint32_t feeder : {3, 4, 3}) {
+    add_tag(feeder);
+  }
+  EXPECT_EQ(remove_tag(3).reason, "tag_id_required");
+  operator_name = "bo";
+  EXPECT_EQ(remove_tag(4).reason, "tag_id_required");
+  operator_name = "ana";
+  EXPECT_TRUE(remove_tag(4).is_accepted);
+  EXPECT_EQ(state.tags_size(), 2);
+}
+
+TEST_F(Tags, AreNotRemovedByAnOldIdOrThatOfAnotherFeeder) {
+  add_tag(4);
+  remove_tag(4, {1});
+  add_tag(4);
+  add_tag(3);
+  EXPECT_EQ(remove_tag(4, {1}).reason, "tag_not_found");
+  EXPECT_EQ(remove_tag(4, {2, 3}).reason, "tag_not_found");
+}
+
+}  // namespace
+}  // namespace zomara
