@@ -1,1 +1,1 @@
-zomara_add_library(points PUBLIC zomara::core PRIVATE zomara::input)
+zomara_add_library(points PUBLIC zomara::core PRIVATE zomara::input zomara::synchrophasor)

@@ -11,6 +11,7 @@
 #include "common/core/error.hpp"
 #include "common/core/feeder_names.hpp"
 #include "common/input/csv_table.hpp"
+#include "common/synchrophasor/framing.hpp"
 
 namespace zomara {
 namespace {
@@ -74,12 +75,23 @@ ModbusPoint read_point(const CsvRow& row, std::string_view column) {
                   column, row.get_text(column)));
 }
 
+std::string read_pmu_name(const CsvRow& row, std::string_view column) {
+  const std::string& name = row.get_text(column);
+  if (name.size() > phasor_name_size ||
+      std::ranges::any_of(name, [](unsigned char byte) { return byte > '~'; })) {
+    row.throw_error(
+        fmt::format("{} must be at most {} ASCII characters, as in a CFG-2 frame, got \"{}\"",
+                    column, phasor_name_size, name));
+  }
+  return name;
+}
+
 MeasurementPoints read_measurement_points(const CsvRow& row) {
   MeasurementPoints points{
-      .station = row.has_value("station") ? row.get_text("station") : "",
-      .voltage_channel = row.get_text("voltage_channel"),
+      .station = row.has_value("station") ? read_pmu_name(row, "station") : "",
+      .voltage_channel = read_pmu_name(row, "voltage_channel"),
       .nominal_kv = row.get_number("nominal_kv", {0.05, 1500}),
-      .load_channel = row.get_text("load_channel"),
+      .load_channel = read_pmu_name(row, "load_channel"),
       .load_scale = row.has_value("load_scale") ? row.get_number("load_scale", {-1e9, 1e9}) : 1};
   if (points.load_scale == 0) {
     row.throw_error("load_scale must not be 0");

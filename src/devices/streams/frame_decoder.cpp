@@ -49,6 +49,25 @@ const Item& get_unique_item(const std::vector<Item>& items, std::string_view kin
   return *std::ranges::find_if(items, has_name);
 }
 
+StationLayout select_channels(const StreamConfiguration& configuration,
+                              const MeasurementPoints& points, double nominal_hz) {
+  StationLayout station = get_unique_item(configuration.stations, "station", points.station);
+  if (station.nominal_hz != nominal_hz) {
+    throw InputError("FNOM is {} Hz, and nominal_hz is {}", station.nominal_hz, nominal_hz);
+  }
+  const ChannelLayout voltage =
+      get_unique_item(station.channels, "voltage_channel", points.voltage_channel);
+  const ChannelLayout load = get_unique_item(station.channels, "load_channel", points.load_channel);
+  if (voltage.kind != ChannelKind::voltage) {
+    throw InputError("voltage_channel \"{}\" is not a voltage phasor", voltage.name);
+  }
+  if (load.kind == ChannelKind::voltage) {
+    throw InputError("load_channel \"{}\" is a voltage phasor", load.name);
+  }
+  station.channels = std::vector{voltage, load};
+  return station;
+}
+
 double read_value(FieldReader& reader, bool is_float) {
   return is_float ? double{reader.read_float()} : reader.read_integer<std::int16_t>();
 }
@@ -82,24 +101,18 @@ FrameDecoder::FrameDecoder(const StreamConfiguration& configuration,
                      max_frames_per_second, rate);
   }
   frame_period_ = Duration(1s) / rate;
-  for (const MeasurementPoints& point : points) {
-    StationLayout station = get_unique_item(configuration.stations, "station", point.station);
-    if (station.nominal_hz != nominal_hz) {
-      throw InputError("FNOM is {} Hz, and nominal_hz is {}", station.nominal_hz, nominal_hz);
-    }
-    const ChannelLayout voltage =
-        get_unique_item(station.channels, "voltage_channel", point.voltage_channel);
-    const ChannelLayout load =
-        get_unique_item(station.channels, "load_channel", point.load_channel);
-    if (voltage.kind != ChannelKind::voltage) {
-      throw InputError("voltage_channel \"{}\" is not a voltage phasor", voltage.name);
-    }
-    if (load.kind == ChannelKind::voltage) {
-      throw InputError("load_channel \"{}\" is a voltage phasor", load.name);
-    }
-    station.channels = std::vector{voltage, load};
-    bindings_.push_back(
-        {std::move(station), point.nominal_kv * 1e3 / std::numbers::sqrt3, point.load_scale});
+  for (const MeasurementPoints& feeder_points : points) {
+    bindings_.emplace_back(configuration, feeder_points, nominal_hz);
+  }
+}
+
+FrameDecoder::Binding::Binding(const StreamConfiguration& configuration,
+                               const MeasurementPoints& points, double nominal_hz)
+    : base_volts(points.nominal_kv * 1e3 / std::numbers::sqrt3), load_scale(points.load_scale) {
+  try {
+    station = select_channels(configuration, points, nominal_hz);
+  } catch (const InputError& exception) {
+    error = exception.what();
   }
 }
 
@@ -124,6 +137,11 @@ DecodedFrame FrameDecoder::decode_frame(const PhasorFrame& frame) const {
                                    Duration(1s) * frame.fraction / time_base_};
   decoded.measurements.reserve(bindings_.size());
   for (const Binding& binding : bindings_) {
+    if (!binding.error.empty()) {
+      decoded.measurements.emplace_back();
+      decoded.invalid_cause = binding.error;
+      continue;
+    }
     const auto status =
         FieldReader(frame.body.substr(binding.station.status_offset)).read_integer<std::uint16_t>();
     const Measurement measurement = binding.read_measurement(frame.body);

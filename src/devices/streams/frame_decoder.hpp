@@ -20,8 +20,8 @@ class FrameDecoder {
   static constexpr int min_frames_per_second = 25;
   static constexpr int max_frames_per_second = 120;
 
-  /// Throws `InputError` if `configuration` lacks a point, or has another rate or nominal
-  /// frequency.
+  /// Throws `InputError` for an unsupported rate. A feeder is always invalid if `configuration`
+  /// lacks its points or has another nominal frequency.
   FrameDecoder(const StreamConfiguration& configuration,
                const std::vector<MeasurementPoints>& points, double nominal_hz);
 
@@ -36,6 +36,10 @@ class FrameDecoder {
     double base_volts = 0;  ///< Line to neutral.
     double load_scale = 1;
 
+    std::string error;  ///< Why the configuration cannot serve this feeder; empty if it can.
+
+    Binding(const StreamConfiguration& configuration, const MeasurementPoints& points,
+            double nominal_hz);
     Measurement read_measurement(std::string_view body) const;
   };
 

@@ -70,11 +70,11 @@ class DeviceDeployment(contextlib.ExitStack):
         (self.directory / "points.csv").write_text(text)
         text = (f'grid = "{self.options.grid}"\npoints = "points.csv"\n'
                 f"[system]\nnominal_hz = {self.options.nominal_hz}\n")
-        first_port = random.randrange(10_000, 29_000)
+        first_port = self.options.first_port
         for index, (name, roles) in enumerate(HOST_ROLES.items()):
             text += (f'[[host]]\nname = "{name}"\naddress = "127.0.0.1"\n'
                      f"first_port = {first_port + 1000 * index}\nroles = {json.dumps(roles)}\n")
-        for name, role in (("ana", "operator"), ("ems", "scada")):
+        for name, role in (("engineer", "operator"), ("ems", "scada")):
             text += f'[[account]]\nname = "{name}"\nrole = "{role}"\n'
         (self.directory / "deployment.toml").write_text(text)
 
@@ -111,7 +111,7 @@ class DeviceDeployment(contextlib.ExitStack):
     def run_command(self, *arguments, must_succeed=True):
         """Returns the output of a `zomara` command, or None if it failed."""
         result = subprocess.run([self.options.programs / "zomara", *arguments], cwd=self.directory,
-                                env={**os.environ, "ZOMARA_CONFIG": "fleet/client/ana.toml"},
+                                env={**os.environ, "ZOMARA_CONFIG": "fleet/client/engineer.toml"},
                                 capture_output=True, text=True)
         assert result.returncode == 0 or not must_succeed, result
         return result.stdout if result.returncode == 0 else None

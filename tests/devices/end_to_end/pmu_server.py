@@ -48,6 +48,9 @@ class PmuServer:
         self.send_times_ns = multiprocessing.RawArray("q", SEND_TIME_COUNT)
         self.last_command = multiprocessing.RawArray("c", 18)
         self.send_data = None
+        # A spontaneous PMU ignores commands, and sends to a fixed port.
+        self.fixed_port = grid.options.first_port - 1 - index if index % 4 == 3 else None
+        self.url += f"?local_port={self.fixed_port}" if self.fixed_port else ""
 
     def get_send_time_ns(self, sample_index):
         """Returns when the frame that completed a sample was sent."""
@@ -101,11 +104,16 @@ class PmuServer:
         self.last_command.raw = frame
         stream_id, command = struct.unpack(">4xH8xH2x", frame)
         assert stream_id == self.stream_id and binascii.crc_hqx(frame, 0xFFFF) == 0
+        if self.fixed_port:
+            return
         if command == SEND_CONFIGURATION_2:
             self.send_data = None
             send_frame(self.encode_configuration())
         elif command == START_DATA:
             self.send_data = send_frame
+
+    def send_to_fixed_port(self, frame):
+        self.socket.sendto(frame, ("127.0.0.1", self.fixed_port))
 
     async def serve_connection(self, reader, writer):
         writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -134,6 +142,9 @@ class PmuServer:
             await asyncio.sleep((time_ns + REPORTING_LATENCY_NS - time.time_ns()) / 1e9)
             while self.grid.newest_index.value * SAMPLE_NS < time_ns:
                 await asyncio.sleep(0.001)
+            if self.fixed_port and frame_index % self.rate == 0:
+                self.send_data = self.send_to_fixed_port
+                self.send_data(self.encode_configuration())
             fault = self.fault.value
             frame = self.encode_data(time_ns - (200_000_000 if fault == StreamFault.LATE else 0))
             if fault == StreamFault.BAD_CHECKSUM:

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import random
 import re
 import shutil
 import signal
@@ -69,6 +70,9 @@ def check_frames_with_tshark(deployment):
 def check_shadow_mode(deployment):
     # Arming takes 30 s, during which this check and the next run.
     deployment.run_command("arm", "--all")
+    cheapest_feeders = [row["feeder"] for row in deployment.list_items("table")[:2]]
+    deployment.run_command("shadow", ",".join(cheapest_feeders))
+    deployment.run_command("arm", cheapest_feeders[1])
     time.sleep(3)
     loss_mw = trip_largest_unit(deployment)
     time.sleep(1)
@@ -105,11 +109,19 @@ def check_device_faults(deployment):
 
 def check_unit_trip(deployment):
     grid, nominal_hz = deployment.grid, deployment.options.nominal_hz
-    wait_until("the fleet is armed", lambda: not deployment.read_json("shadow")["feeders"], 40)
+    wait_until("all but the cheapest feeder are armed",
+               lambda: len(deployment.read_json("shadow")["feeders"]) == 1, 40)
     time.sleep(1)
     ranking = [row["feeder"] for row in deployment.list_items("table") if row["state"] == "armed"]
+    lost_pmus = deployment.pmus[:len(deployment.pmus) // 12]  # Within the 10% of the promises.
+    for pmu in lost_pmus:
+        pmu.fault.value = StreamFault.SILENT
+        ranking = [name for name in ranking if name not in get_names(deployment, pmu.feeders)]
+    time.sleep(0.5)
     loss_mw = trip_largest_unit(deployment)
     time.sleep(10)
+    for pmu in lost_pmus:
+        pmu.fault.value = StreamFault.NONE
     opened = get_names(deployment, grid.list_open_feeders())
     shed_mw = sum(grid.get_sample(feeder).connected_mw for feeder in grid.list_open_feeders())
     print(f"loss {loss_mw:.1f} MW, shed {shed_mw:.1f} MW on {len(opened)} feeders, nadir "
@@ -167,6 +179,7 @@ def main():
     parser.add_argument("--nominal-hz", type=int, default=50)
     parser.add_argument("--frame-rates", type=int, nargs="+", default=[50, 120, 25, 60, 100, 30])
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--first-port", type=int, default=random.randrange(10_000, 29_000))
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="zomara-devices-"))

@@ -208,12 +208,13 @@ TEST_F(StreamSessionTest, NamesWhatAConfigurationLacks) {
     start_session();
     deliver_data(make_data());
     EXPECT_THAT(get_fault_description(), HasSubstr(expected));
-    EXPECT_TRUE(output.samples.empty());
+    EXPECT_TRUE(output.samples.empty() || !output.samples[0].measurements[0].is_valid());
   };
   rows[0].measurement.voltage_channel = "I1";
   expect_refusal("not a voltage phasor");
   rows[0].measurement.load_channel = "I9";
   expect_refusal("load_channel \"I9\" has 0 matches among: V1, I1, P");
+  EXPECT_TRUE(output.samples.at(0).measurements[1].is_valid());
   nominal_hz = 60;
   expect_refusal("FNOM is 50 Hz, and nominal_hz is 60");
   rows[0].measurement.station.clear();

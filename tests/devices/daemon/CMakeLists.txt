@@ -1,0 +1,1 @@
+zomara_add_test(device_daemon zomara::device_daemon)

@@ -1,0 +1,89 @@
+#include "devices/daemon/sample_publisher.hpp"
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "common/bus/subscriber.hpp"
+#include "common/input/files.hpp"
+#include "support/temporary_directory.hpp"
+#include "support/wait_until.hpp"
+
+namespace zomara {
+namespace {
+
+/// Two feeders of one substation, each on its own stream.
+struct SamplePublisherTest : testing::Test {
+  SamplePublisherTest() {
+    for (const FeederId feeder : feeders) {
+      publisher.add_stream({feeder}, now);
+      bank.confirm_state(feeder, {});
+      relays.emplace_back(NodeConfig{.self = {to_node(feeder)},
+                                     .runtime_directory = directory / "bus",
+                                     .substation_feeders = feeders});
+    }
+  }
+
+  /// Publishes a sample of the first stream alone, and polls the breakers of `polled_feeders`.
+  void advance_sample(const std::vector<FeederId>& polled_feeders, bool is_open = false) {
+    now += sample_period;
+    for (const FeederId feeder : polled_feeders) {
+      bank.add_reading(feeder, now, {is_open});
+    }
+    publisher.publish_sample(0, {now, {{49.5, 1, 2}}}, now);
+    publisher.fill_missing_samples(now);
+    publisher.announce_samples();
+  }
+
+  TemporaryDirectory directory;
+  GridTime now{1000s};
+  std::vector<FeederId> feeders = {FeederId{0}, FeederId{1}};
+  std::shared_ptr<BusLayout> layout = map_bus_layout(directory / "bus");
+  BreakerBank bank{directory / "data", feeders};
+  SamplePublisher publisher{*layout, bank};
+  std::deque<BusSubscriber> relays;
+};
+
+TEST_F(SamplePublisherTest, LostStreamBlocksOnlyItsOwnRelay) {
+  for (int count = 0; count < 30; ++count) {
+    advance_sample(feeders);
+    const Sample sample = relays[0].read_sample(now).value();
+    EXPECT_EQ(sample.time, now);
+    EXPECT_EQ(sample.frequency_hz, 49.5);
+  }
+  int invalid_count = 0;
+  for (int count = 0; count < 30; ++count) {
+    advance_sample(feeders);
+    while (const std::optional<Sample> sample = relays[1].read_sample(now)) {
+      EXPECT_TRUE(std::isnan(sample->frequency_hz) && std::isnan(sample->voltage_pu));
+      EXPECT_EQ(sample->unknown_breakers, 0);
+      ++invalid_count;
+    }
+    EXPECT_EQ(relays[1].get_lag(std::chrono::steady_clock::now()), 0s);
+  }
+  EXPECT_GE(invalid_count, 24);
+}
+
+TEST_F(SamplePublisherTest, UnreachableBreakerIsUnknownAndBlocksItsRelay) {
+  advance_sample({feeders[1]});
+  const Sample sample = relays[0].read_sample(now).value();
+  EXPECT_TRUE(std::isnan(sample.frequency_hz));
+  EXPECT_EQ(sample.unknown_breakers & 1, 1);
+}
+
+TEST_F(SamplePublisherTest, OpeningIsUnsavedUntilTheDiskRecovers) {
+  write_file(directory / "data", "a file in place of the directory");
+  advance_sample(feeders, true);
+  ASSERT_TRUE(wait_until([&] { return !bank.get_disk_error().empty(); }));
+  EXPECT_EQ(relays[0].read_sample(now).value().unsaved_counters & 1, 1);
+  std::filesystem::remove(directory / "data");
+  ASSERT_TRUE(wait_until([&] { return bank.get_disk_error().empty(); }));
+  advance_sample(feeders, true);
+  EXPECT_EQ(relays[0].read_sample(now).value().unsaved_counters & 1, 0);
+  EXPECT_EQ(
+      BreakerBank(directory / "data", feeders).get_tracker(feeders[0]).get_record().movement_count,
+      1);
+}
+
+}  // namespace
+}  // namespace zomara

@@ -1,0 +1,38 @@
+#include "common/config/node_config.hpp"
+#include "common/input/files.hpp"
+#include "ops/deployment/deployment_writer.hpp"
+#include "support/input_error.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace zomara {
+namespace {
+
+struct DeviceDeploymentTest : testing::Test {
+  DeviceDeploymentTest() {
+    std::filesystem::copy(ZOMARA_SOURCE_DIRECTORY "/examples/small-island", directory / "island");
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path path = directory / "island/deployment.toml";
+};
+
+TEST_F(DeviceDeploymentTest, EveryHostGetsThePointMapAndRelaysStartInShadow) {
+  const Deployment deployment = load_deployment(path);
+  EXPECT_EQ(deployment.count_nodes(Role::devices), deployment.hosts.size());
+  write_deployment(deployment, directory / "fleet");
+  EXPECT_TRUE(
+      load_node_config(directory / "fleet/harbour/nodes/relay-0.toml").options.start_in_shadow);
+  EXPECT_EQ(read_file(directory / "fleet/bay/grid/points.csv"),
+            read_file(directory / "island/points.csv"));
+}
+
+TEST_F(DeviceDeploymentTest, RefusesTheSimulatedPlantAndFaultInjection) {
+  std::string text = read_file(path);
+  write_file(path, "fault_injection = true\n" + text);
+  EXPECT_INPUT_ERROR(load_deployment(path), "line 1: fault_injection is for the simulated plant");
+  write_file(path, text.insert(text.find("\"store\""), "\"plant\", "));
+  EXPECT_INPUT_ERROR(load_deployment(path), "and never with it, got 1");
+}
+
+}  // namespace
+}  // namespace zomara
