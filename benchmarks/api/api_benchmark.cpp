@@ -35,6 +35,7 @@ int main(int argc, char** argv) {
     benchmark::RegisterBenchmark(path, zomara::measure_read, path)
         ->Arg(460)
         ->Arg(10'000)
+        ->Arg(50'000)
         ->Iterations(20)
         ->Unit(benchmark::kMillisecond);
   }

@@ -60,7 +60,16 @@ test.each([400, 10_000])("measures frame intervals at %i relays", async (feederC
   const feeders = cluster.grid.feeders.map((feeder) => feeder.name);
   cluster.responses.set("/alarms", {
     items: [
-      { id: "all", severity: "warning", message: "Every relay", feeders, acknowledged_by: null },
+      {
+        id: "all",
+        severity: "warning",
+        message: "Every relay",
+        feeders: feeders.slice(0, 100),
+        feeder_count: feederCount,
+        raised_s: 0,
+        cleared_s: null,
+        acknowledged_by: null,
+      },
     ],
   });
   await expectText(getPanel(page, "Alarms"), "Every relay");

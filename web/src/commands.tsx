@@ -1,93 +1,22 @@
 import { type ComponentChildren, createContext } from "preact";
-import { useCallback, useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import { type ApiClient, RequestError } from "./api/client";
-import { NameList } from "./components/name_list";
-import { formatError } from "./format";
+import { useCallback, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { CommandNotice, type SentCommand } from "./command_notice";
+import { loadPendingCommands, removePendingCommand, savePendingCommand } from "./pending_commands";
 import { useRequiredContext, useSession } from "./session";
-
-const ACCEPTED_NOTICE_DURATION_MS = 8_000;
 
 export interface Command {
   path: string;
   body?: object;
   title: string;
-  /** If present, the operator must confirm this text first. */
-  confirmation?: string;
+  /** If present, the operator must confirm this first, and complete its required fields. */
+  confirmation?: ComponentChildren;
   onAccepted?: () => void;
-}
-
-type IdentifiedCommand = Command & { requestId: string };
-
-interface Outcome {
-  state: "Accepted" | "Refused" | "Outcome unknown";
-  message: string;
-  feeders?: string[];
 }
 
 const CommandContext = createContext<((command: Command) => void) | undefined>(undefined);
 
 /** Returns a function that confirms a command, sends it and shows its outcome. */
 export const useSubmitCommand = () => useRequiredContext(CommandContext);
-
-async function executeCommand(
-  client: ApiClient,
-  operator: string,
-  { path, body, requestId }: IdentifiedCommand,
-  issuedS: number | undefined,
-): Promise<Outcome> {
-  try {
-    const { accepted, message, feeders } = await client.sendCommand(path, {
-      ...body,
-      operator,
-      request_id: requestId,
-      issued_s: issuedS,
-    });
-    return { state: accepted ? "Accepted" : "Refused", message, feeders };
-  } catch (error) {
-    if (error instanceof RequestError) return { state: "Refused", message: error.message };
-    return {
-      state: "Outcome unknown",
-      message: `${formatError(error)} The command may have taken effect. Retry never applies it twice.`,
-    };
-  }
-}
-
-/** Sends `command` when it is mounted, and again on Retry. */
-function CommandNotice({
-  command,
-  onDismiss,
-}: {
-  command: IdentifiedCommand;
-  onDismiss: (command: IdentifiedCommand) => void;
-}) {
-  const { client, operator } = useSession();
-  const [outcome, setOutcome] = useState<Outcome>();
-  const [issuedS] = useState(() => client.getIssueTime());
-  useEffect(() => {
-    if (!outcome) void executeCommand(client, operator, command, issuedS).then(setOutcome);
-    if (outcome?.state !== "Accepted") return;
-    command.onAccepted?.();
-    const timer = setTimeout(() => onDismiss(command), ACCEPTED_NOTICE_DURATION_MS);
-    return () => clearTimeout(timer);
-  }, [client, operator, command, issuedS, outcome, onDismiss]);
-
-  if (!outcome) return <div class="notice">Sending: {command.title}</div>;
-  return (
-    <div class={outcome.state === "Accepted" ? "notice" : "notice warning"}>
-      <strong>
-        {outcome.state}: {command.title}
-      </strong>
-      <p>{outcome.message}</p>
-      <NameList names={outcome.feeders ?? []} />
-      <div class="controls">
-        {outcome.state === "Outcome unknown" && (
-          <button onClick={() => setOutcome(undefined)}>Retry</button>
-        )}
-        <button onClick={() => onDismiss(command)}>Dismiss</button>
-      </div>
-    </div>
-  );
-}
 
 function ConfirmationDialog({
   command,
@@ -104,13 +33,17 @@ function ConfirmationDialog({
       aria-label={command.title}
       onClose={(event) => onClose(event.currentTarget.returnValue === "confirm")}
     >
-      <h2>{command.title}</h2>
-      <p>{command.confirmation}</p>
-      <form method="dialog" class="controls">
-        <button autofocus>Cancel</button>
-        <button value="confirm" class="primary">
-          Confirm
-        </button>
+      <form method="dialog">
+        <h2>{command.title}</h2>
+        {command.confirmation}
+        <div class="controls">
+          <button autofocus formNoValidate>
+            Cancel
+          </button>
+          <button value="confirm" class="primary">
+            Confirm
+          </button>
+        </div>
       </form>
     </dialog>
   );
@@ -118,15 +51,25 @@ function ConfirmationDialog({
 
 export function CommandProvider({ children }: { children: ComponentChildren }) {
   const [unconfirmed, setUnconfirmed] = useState<Command>();
-  const [commands, setCommands] = useState<IdentifiedCommand[]>([]);
-  const submitCommand = useCallback((command: Command) => {
-    if (command.confirmation) setUnconfirmed(command);
-    else setCommands((previous) => [{ ...command, requestId: crypto.randomUUID() }, ...previous]);
-  }, []);
+  const { client, account } = useSession();
+  const [commands, setCommands] = useState<SentCommand[]>(() =>
+    loadPendingCommands(account).map((command) => ({ ...command, isRestored: true })),
+  );
+  const submitCommand = useCallback(
+    (command: Command) => {
+      if (command.confirmation) return setUnconfirmed(command);
+      const sent = { ...command, requestId: crypto.randomUUID(), issuedS: client.getSampleTime() };
+      setCommands((previous) => [sent, ...previous]);
+      savePendingCommand(account, sent);
+    },
+    [client, account],
+  );
   const dismissCommand = useCallback(
-    (command: IdentifiedCommand) =>
-      setCommands((previous) => previous.filter((other) => other !== command)),
-    [],
+    (command: SentCommand) => {
+      removePendingCommand(account, command);
+      setCommands((previous) => previous.filter((other) => other !== command));
+    },
+    [account],
   );
 
   function closeDialog(isConfirmed: boolean) {

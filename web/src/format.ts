@@ -1,3 +1,5 @@
+import { HOUR_S, MINUTE_S } from "./time";
+
 const MISSING_VALUE = "–";
 const MAX_LISTED_NAME_COUNT = 6;
 const countFormat = new Intl.NumberFormat("en-US");
@@ -26,27 +28,32 @@ export function formatTimeOfDay(timeS: number) {
   return formatTime(timeS).slice(11);
 }
 
+/** Rounds down to seconds, minutes or hours. */
+export function formatDuration(durationS: number) {
+  const [unitS, unit] =
+    durationS < 2 * MINUTE_S
+      ? [1, "s"]
+      : durationS < 2 * HOUR_S
+        ? [MINUTE_S, "min"]
+        : [HOUR_S, "h"];
+  return `${Math.max(0, Math.floor(durationS / unitS))} ${unit}`;
+}
+
 /** Turns an API identifier such as "no_headroom" into words. */
 export function formatIdentifier(identifier: string) {
   return identifier.replaceAll("_", " ");
 }
 
-export function formatNames(names: string[]) {
-  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
-  return (
-    names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") +
-    (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "")
-  );
+export function formatNames(
+  names: string[],
+  totalCount = names.length,
+  maxCount = MAX_LISTED_NAME_COUNT,
+) {
+  const listed = names.slice(0, maxCount);
+  const omittedCount = totalCount - listed.length;
+  return listed.join(", ") + (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
 }
 
 export function formatError(error: unknown) {
   return error instanceof Error ? error.message : String(error);
-}
-
-/** Splits a comma-separated list. A name may contain spaces. */
-export function parseNames(text: string) {
-  return text
-    .split(",")
-    .map((name) => name.trim())
-    .filter(Boolean);
 }

@@ -6,13 +6,13 @@ import { render } from "preact";
 import { useCallback, useState } from "preact/hooks";
 import { CommandProvider } from "./commands";
 import { SignInPage } from "./pages/sign_in";
-import { clearCredentials, type Session, SessionContext } from "./session";
+import { clearToken, type Session, SessionContext } from "./session";
 import { Shell } from "./shell";
 
 function App() {
   const [session, setSession] = useState<Session>();
   const signOut = useCallback(() => {
-    clearCredentials();
+    clearToken();
     setSession(undefined);
   }, []);
   if (!session) return <SignInPage onSignIn={setSession} />;

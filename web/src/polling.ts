@@ -70,12 +70,12 @@ export function useResource<Data>(path: string, query: Query = {}, periodMs?: nu
 }
 
 /** Returns `performance.now()`, and renders the component periodically even without responses. */
-export function useClock() {
+export function useClock(periodMs = CLOCK_PERIOD_MS) {
   const [, setTickCount] = useState(0);
   useEffect(() => {
-    const timer = setInterval(() => setTickCount((count) => count + 1), CLOCK_PERIOD_MS);
+    const timer = setInterval(() => setTickCount((count) => count + 1), periodMs);
     return () => clearInterval(timer);
-  }, []);
+  }, [periodMs]);
   return performance.now();
 }
 

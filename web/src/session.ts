@@ -4,14 +4,9 @@ import { ApiClient } from "./api/client";
 import type { Grid } from "./api/types";
 import { addViewTime, type TimedStatus } from "./time";
 
-export interface Credentials {
-  operator: string;
-  token: string;
-}
-
 export interface Session {
   client: ApiClient;
-  operator: string;
+  account: string;
   canOperate: boolean;
   grid: Grid;
   initialStatus: TimedStatus;
@@ -29,29 +24,25 @@ export function useRequiredContext<Value>(context: Context<Value | undefined>) {
 export const useSession = () => useRequiredContext(SessionContext);
 export const useStatus = () => useRequiredContext(StatusContext);
 
-/** Checks the token, and stores the credentials until the browser tab closes. */
-export async function openSession({ operator, token }: Credentials): Promise<Session> {
+/** Checks the token, and stores it until the browser tab closes. */
+export async function openSession(token: string): Promise<Session> {
   const client = new ApiClient(location.origin, token);
   const initialStatus = addViewTime(await client.readStatus());
-  const grid = await client.readJson<Grid>("/grid");
-  sessionStorage.setItem("operator", operator);
+  const grid = await client.readJson<Grid>("/grid", { feeder_limit: 0 });
   sessionStorage.setItem("token", token);
   return {
     client,
-    operator,
+    account: initialStatus.status.account,
     canOperate: initialStatus.status.access === "operator",
     grid,
     initialStatus,
   };
 }
 
-export function loadCredentials(): Credentials {
-  return {
-    operator: sessionStorage.getItem("operator") ?? "",
-    token: sessionStorage.getItem("token") ?? "",
-  };
+export function loadToken() {
+  return sessionStorage.getItem("token") ?? "";
 }
 
-export function clearCredentials() {
+export function clearToken() {
   sessionStorage.clear();
 }

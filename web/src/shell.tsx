@@ -1,15 +1,17 @@
 import type { FunctionComponent } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { RequestError } from "./api/client";
+import { AlarmsPage } from "./pages/alarms";
 import { IncidentsPage } from "./pages/incidents";
 import { LogPage } from "./pages/log";
 import { ManualShedPage } from "./pages/manual_shed";
 import { OverviewPage } from "./pages/overview";
 import { RestorePage } from "./pages/restore";
 import { SettingsPage } from "./pages/settings";
+import { ShadowPage } from "./pages/shadow";
 import { TablePage } from "./pages/table";
 import { DataAge, StaleBanner } from "./panels/data_age";
-import { Summary } from "./panels/summary";
+import { ShadowBanner, Summary } from "./panels/summary";
 import { usePoll } from "./polling";
 import { StatusContext, useSession } from "./session";
 import { addViewTime, type TimedStatus } from "./time";
@@ -18,10 +20,12 @@ const STATUS_PERIOD_MS = 200;
 
 const pages = new Map<string, [string, FunctionComponent<{ parameters: URLSearchParams }>]>([
   ["#overview", ["Overview", OverviewPage]],
+  ["#alarms", ["Alarms", AlarmsPage]],
   ["#table", ["Table", TablePage]],
   ["#restore", ["Restore", RestorePage]],
   ["#shed", ["Manual shed", ManualShedPage]],
   ["#settings", ["Settings", SettingsPage]],
+  ["#shadow", ["Shadow", ShadowPage]],
   ["#log", ["Log", LogPage]],
   ["#incidents", ["Incidents", IncidentsPage]],
 ]);
@@ -45,7 +49,7 @@ function useRoute() {
 }
 
 export function Shell({ onSignOut }: { onSignOut: () => void }) {
-  const { client, operator, initialStatus } = useSession();
+  const { client, account, initialStatus } = useSession();
   const route = useRoute();
   const { data = initialStatus, error } = usePoll<TimedStatus>(
     async (previous = initialStatus) => addViewTime(await client.readStatus(), previous),
@@ -69,11 +73,12 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
           </nav>
           <DataAge />
           <span class="user muted">
-            {operator} ({data.status.access})
+            {account} ({data.status.access})
           </span>
           <button onClick={onSignOut}>Sign out</button>
         </div>
         <StaleBanner error={error} />
+        <ShadowBanner />
         <Summary />
       </header>
       {route.page}

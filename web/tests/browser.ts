@@ -63,9 +63,8 @@ export function expectNotice(page: Page, expected: string | RegExp, options?: { 
   return expectText(page.getByRole("log", { includeHidden: true }), expected, options);
 }
 
-export async function signIn(page: Page, url: string, token: string, operator = "Ana") {
+export async function signIn(page: Page, url: string, token: string) {
   await page.goto(url);
-  await page.getByLabel("Your name").fill(operator);
   await page.getByLabel("token").fill(token);
   await clickButton(page, "Sign in");
 }

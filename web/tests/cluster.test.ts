@@ -33,12 +33,13 @@ async function checkTrip(page: Page, standIn: StandIn) {
   await saveScreenshot(page, "normal");
   standIn.runCommand("fail", "feeder:F100,F200,F300");
   standIn.runCommand("trip", "G01");
+  await expectText(getPanel(page, "Alarms"), /G01 tripped at 1\d\d\.\d MW/);
   await expectText(getGroup(page, "Load shed"), /\b1[5-8]\d\.\d MW/);
   await clickButton(
     page.getByRole("listitem").filter({ hasText: "Relays unreachable: 3" }),
     "Acknowledge",
   );
-  await expectText(getPanel(page, "Alarms"), /Feeders open.*Acknowledged by Ana/s);
+  await expectText(getPanel(page, "Alarms"), /Feeders open.*Acknowledged by operator/s);
 }
 
 async function checkRefusedRestore(page: Page) {
@@ -55,12 +56,82 @@ async function checkSettings(page: Page) {
   await page.getByRole("link", { name: "S01" }).locator("circle").first().click({ force: true });
   await clickButton(page, "F002");
   await page.getByRole("link", { name: "Change settings" }).click();
-  await page.getByLabel("Continuity price").fill("9.5");
+  await page.getByLabel("Continuity price").fill("9,5");
   await clickButton(page, "Preview");
   await expectText(getPanel(page, "Preview"), /F002\s+\d+\s+\d+\s+9\.5/);
   await saveScreenshot(page, "settings");
   await confirmCommand(page, "Apply");
   await expectText(getPanel(page, "Overrides"), /F002\s+9\.5/);
+  await confirmCommand(page, "Reset price");
+  await expectNotice(page, "Accepted: Remove the price override of F002");
+  await page.getByLabel("Feeders, separated").fill("F003");
+  await page.getByLabel("Protection").selectOption("protect");
+  await clickButton(page, "Preview");
+  await confirmCommand(page, "Apply");
+  await expectText(getPanel(page, "Overrides"), /F003\s+default.*protection pending/);
+}
+
+async function checkLines(page: Page) {
+  const panel = getPanel(page, "Lines out of service");
+  await panel.getByRole("combobox").selectOption({ index: 1 });
+  await confirmCommand(page, "Mark out of service");
+  await expectText(panel, "Remove mark");
+}
+
+async function checkFilters(page: Page, standIn: StandIn) {
+  await selectPage(page, "Table");
+  const table = getPanel(page, "Ranked table");
+  await table.getByLabel("Relay mode").selectOption("unreachable");
+  await expectText(table, /\b3 rows/);
+  await table.getByLabel("Relay mode").selectOption("");
+  await table.getByLabel("Breaker").selectOption("open");
+  await expectText(table, `\n${await checkOpenCount(page, standIn)} rows`);
+}
+
+async function checkArming(page: Page) {
+  await page.getByRole("link", { name: /Shadow mode: .* MW will not be shed/ }).click();
+  await confirmCommand(page, "Arm");
+  await expectText(getPanel(page, "Shadow mode"), "Arming pending: F001");
+  await saveScreenshot(page, "shadow");
+}
+
+/** Isolates every relay while feeders are open, and finds one more open on site. */
+async function checkLastKnownFigures(page: Page, standIn: StandIn) {
+  const { open_count, shed_mw } = readStatus(standIn).fleet;
+  standIn.runCommand("fail", "all", "--type", "isolate");
+  await expectText(page.getByRole("banner"), "460 breakers unread");
+  await expectText(
+    getGroup(page, "Load shed"),
+    `${shed_mw.toFixed(1)} MW last known\n${open_count} feeders`,
+  );
+  await expectText(getGroup(page, "Event log"), "Unconfirmed");
+  await selectPage(page, "Overview");
+  await expectText(getPanel(page, "Alarms"), "no reachable relay reads");
+  await saveScreenshot(page, "last-known");
+  await selectPage(page, "Restore");
+  const checks = getPanel(page, "Field checks");
+  await checks.getByLabel("Substation with").selectOption("S01");
+  await checks.getByLabel("F001").waitFor();
+  for (const select of await checks.getByLabel(/^F\d+/).all()) await select.selectOption("open");
+  await confirmCommand(page, "Record check");
+  await expectText(checks, /S01\s+F001/);
+  await expect
+    .poll(() => readStatus(standIn).fleet.last_known_open_count)
+    .toBeGreaterThan(open_count);
+  await expectText(
+    getGroup(page, "Progress"),
+    `Still open: ${readStatus(standIn).fleet.last_known_open_count} feeders`,
+  );
+  await saveScreenshot(page, "field-check");
+  standIn.runCommand("heal");
+  await expectText(getGroup(page, "Load shed"), `MW\n${open_count} feeders`);
+  await selectPage(page, "Alarms");
+  await expectText(
+    page.getByRole("listitem").filter({ hasText: "no reachable relay" }),
+    /cleared.*Acknowledge/s,
+  );
+  await expectText(getPanel(page, "Alarm history"), /Relays unreachable: 3.*operator/);
+  await saveScreenshot(page, "alarms");
 }
 
 async function checkRecords(page: Page, standIn: StandIn) {
@@ -73,7 +144,8 @@ async function checkRecords(page: Page, standIn: StandIn) {
   await selectPage(page, "Log");
   const openCount = await checkOpenCount(page, standIn);
   await expectText(getPanel(page, "Event log"), `${openCount} rows`);
-  await expectText(getPanel(page, "Operator commands"), /Ana.*refused/);
+  await expectText(getPanel(page, "Event log"), /bound \d+\.\d MW, rank \d+/);
+  await expectText(getPanel(page, "Operator commands"), /operator.*refused/);
   expect((await downloadFile(page, "Download CSV")).trim().split("\n")).toHaveLength(openCount + 1);
   await saveScreenshot(page, "log");
 }
@@ -85,9 +157,15 @@ async function checkRestore(page: Page, standIn: StandIn) {
     getPanel(page, "Do-not-close tags"),
   ];
   const firstFeeder = await openFeeders.getByRole("cell").first().innerText();
-  await tags.getByLabel("Feeders").fill(firstFeeder);
-  await clickButton(tags, "Add tag");
-  await expectNotice(page, `Accepted: Tag ${firstFeeder}`);
+  for (const note of ["Crew 1", "Crew 2"]) {
+    await expect.poll(() => tags.getByLabel("Feeders").inputValue()).toBe("");
+    await tags.getByLabel("Feeders").fill(firstFeeder);
+    await tags.getByLabel("Note").fill(note);
+    await clickButton(tags, "Add tag");
+  }
+  await clickButton(tags.getByRole("row", { name: "Crew 2" }), "Remove");
+  await clickButton(page, "Confirm");
+  await expectNotice(page, "Accepted: Remove tag");
 
   await selectPage(page, "Overview");
   await expect
@@ -109,15 +187,22 @@ async function checkRestore(page: Page, standIn: StandIn) {
 /** The paused leader is also the coordinator that served the page. */
 async function checkFailover(page: Page, standIn: StandIn, leader: number) {
   await selectPage(page, "Manual shed");
-  await page.getByLabel("Amount in MW").fill("3");
+  await page.getByLabel("Amount in MW").fill("700");
+  await clickButton(page, "Shed");
+  await expectText(page.getByRole("dialog"), /Disconnect \d+% of the connected load/);
+  await saveScreenshot(page, "shed-preview");
+  await clickButton(page, "Cancel");
+  await page.getByLabel("Amount in MW").fill("2,5");
+  await clickButton(page, "Shed");
+  await expectText(page.getByRole("dialog"), /This opens \d feeder/);
   standIn.signalCoordinator(leader, "SIGSTOP");
-  await confirmCommand(page, "Shed");
+  await clickButton(page, "Confirm");
   await expectText(
     getGroup(page, "Connected to"),
     new RegExp(`Coordinator [^${leader}]\\s+Leader [^${leader}]`),
   );
-  await expectNotice(page, "Accepted: Shed 3 MW");
-  await expectText(getGroup(page, "Progress"), /Manual shed completed.* of 3\.0 MW/s);
+  await expectNotice(page, "Accepted: Shed 2.5 MW");
+  await expectText(getGroup(page, "Progress"), /Manual shed completed.* of 2\.5 MW/s);
   await expect.poll(() => page.getByText("STALE").count()).toBe(0);
   await saveScreenshot(page, "failover");
 }
@@ -125,11 +210,23 @@ async function checkFailover(page: Page, standIn: StandIn, leader: number) {
 async function checkStaleView(page: Page, standIn: StandIn) {
   await selectPage(page, "Overview");
   await expectText(getPanel(page, "Are we covered?"), "G02");
+  const tripTime = page.getByRole("listitem").filter({ hasText: "G01 tripped" }).locator("time");
+  const expectedTime = (await tripTime.innerText()).slice(0, 19);
   standIn.urls.forEach((_, index) => standIn.signalCoordinator(index, "SIGSTOP"));
   await expectText(page.getByRole("alert"), /STALE.*No coordinator answered/);
   await saveScreenshot(page, "stale");
+  await clickButton(page, "Acknowledge");
+  await expectNotice(page, "Sending");
+  const url = page.url();
+  await page.goto("about:blank");
   // The supervisor restarts them.
   standIn.urls.forEach((_, index) => standIn.signalCoordinator(index, "SIGKILL"));
+  await expect.poll(() => page.goto(url)).toBeTruthy();
+  await expectNotice(page, "Outcome unknown: Acknowledge alarm");
+  await expectText(tripTime, expectedTime);
+  await saveScreenshot(page, "unknown-outcome");
+  await clickButton(page, "Retry");
+  await expectNotice(page, "Accepted: Acknowledge alarm");
   await expect.poll(() => page.getByText("STALE").count()).toBe(0);
   await checkOpenCount(page, standIn);
 }
@@ -143,11 +240,16 @@ test(
     await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
     const leader = readStatus(standIn).leader!;
     await signIn(page, standIn.urls[leader]!, standIn.token);
+    standIn.runCommand("shadow", "F001");
     await checkTrip(page, standIn);
     await checkRefusedRestore(page);
     await checkSettings(page);
+    await checkLines(page);
+    await checkFilters(page, standIn);
     await checkRecords(page, standIn);
     await checkRestore(page, standIn);
+    await checkArming(page);
+    await checkLastKnownFigures(page, standIn);
     await checkFailover(page, standIn, leader);
     await checkStaleView(page, standIn);
   },

@@ -11,7 +11,6 @@ import {
 import { openMockedConsole } from "./mock_cluster";
 
 const commonFields = {
-  operator: "Ana",
   request_id: expect.any(String),
   issued_s: expect.any(Number),
 };
@@ -34,10 +33,11 @@ test("sends a manual shed only after confirmation", async () => {
   await expectText(page.getByRole("dialog"), "Shed 200 MW");
   await page.keyboard.press("Enter");
   await page.locator("dialog").waitFor({ state: "detached" });
-  await page.getByLabel("Amount in MW").fill("20");
+  await page.getByLabel("Amount in MW").fill("2,5");
   await confirmCommand(page, "Shed");
-  await expectNotice(page, "Accepted: Shed 20 MW");
-  expect(cluster.commands).toEqual([{ ...commonFields, path: "/shed", mw: 20 }]);
+  await expectNotice(page, /Accepted: Shed 2\.5 MW.*Sent 2008-01-10 /s);
+  expect(cluster.commands).toEqual([{ ...commonFields, path: "/shed", mw: 2.5 }]);
+  await expect.poll(() => page.getByLabel("Amount in MW").inputValue()).toBe("");
 });
 
 test("retries a command with the same request_id after its responses are lost", async () => {
@@ -52,6 +52,43 @@ test("retries a command with the same request_id after its responses are lost", 
   await expectNotice(page, "Accepted");
   expect(cluster.commands.length).toBeGreaterThan(2);
   expect(new Set(cluster.commands.map((command) => command.request_id)).size).toBe(1);
+});
+
+test("previews a large manual shed, and requires a second confirmation", async () => {
+  const { cluster, page } = await openMockedConsole();
+  await selectPage(page, "Manual shed");
+  await page.getByLabel("Amount in MW").fill("700");
+  await confirmCommand(page, "Shed");
+  await expectText(page.getByRole("dialog"), /70,000 customers.*88%.*rural.*Mill\/2 #A/s);
+  expect(cluster.commands).toEqual([]);
+  await page.getByRole("checkbox").check();
+  await clickButton(page, "Confirm");
+  await expectNotice(page, "Accepted: Shed 700 MW");
+});
+
+test("keeps an unknown outcome across a reload, and resolves it from the audit trail", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.shouldDropCommandResponses = true;
+  await selectPage(page, "Restore");
+  await confirmCommand(page, "Restore");
+  await expectNotice(page, "Sending");
+  await page.reload();
+  await expectNotice(page, "Outcome unknown: Restore all");
+  const attemptCount = cluster.commands.length;
+  cluster.responses.set("/audit", { items: [{ accepted: false, message: "No headroom." }] });
+  await expectNotice(page, /Refused: Restore all.*No headroom/s);
+  expect(cluster.commands).toHaveLength(attemptCount);
+  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+});
+
+test("removes one of two tags by its id", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.responses.set("/tags", { items: [7, 8].map((id) => ({ id, feeder: "A", note: "" })) });
+  await selectPage(page, "Restore");
+  await clickButton(page, "Remove");
+  await expectText(page.getByRole("dialog"), "keeps 1 other tag.");
+  await clickButton(page, "Confirm");
+  await expect.poll(() => cluster.commands[0]?.tag_ids).toEqual([7]);
 });
 
 test("applies only the previewed settings, with 0 as a value", async () => {
@@ -79,8 +116,8 @@ test("applies only the previewed settings, with 0 as a value", async () => {
 });
 
 test.each([
-  { scope: "mw", text: "0", expected: { mw: 0 } },
-  { scope: "feeders", text: " ", expected: { feeders: [] } },
+  { scope: "mw", text: "0", expected: "Maximum must be a number from 0.001" },
+  { scope: "feeders", text: " ", expected: "Feeders must name at least one feeder." },
 ])(
   "does not turn an empty $scope scope into a restore of all feeders",
   async ({ scope, text, expected }) => {
@@ -88,10 +125,9 @@ test.each([
     await selectPage(page, "Restore");
     await page.getByLabel("Scope").selectOption(scope);
     await getPanel(page, "3. Restore").locator("input").fill(text);
-    await confirmCommand(page, "Restore");
-    await expect
-      .poll(() => cluster.commands)
-      .toEqual([{ ...commonFields, path: "/restore", ...expected }]);
+    await clickButton(page, "Restore");
+    await expectText(page.getByRole("alert"), expected);
+    expect(cluster.commands).toEqual([]);
   },
 );
 

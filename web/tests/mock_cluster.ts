@@ -17,6 +17,8 @@ type Condition = "healthy" | "crashed" | "paused" | "isolated" | "partitioned";
 export class MockCluster {
   conditions: Condition[] = ["healthy", "healthy", "healthy"];
   viewAgeS = 0.1;
+  fleet: Partial<Status["fleet"]> = {};
+  status: Partial<Status> = {};
   shouldDropCommandResponses = false;
   readonly unavailablePaths = new Set<string>();
   /** Response bodies by path, which take precedence over the generated ones. */
@@ -62,13 +64,14 @@ export class MockCluster {
 
   private makeStatus(coordinator: number, access: Status["access"]): Status {
     const timeS = getGridTime();
-    const fleet = makeFleet(this.table.length);
+    const fleet = { ...makeFleet(this.table.length), ...this.fleet };
     const isPartitioned = this.conditions[coordinator] === "partitioned";
     if (isPartitioned) fleet.unknown_count = 1;
     return {
       time_s: timeS,
       as_of_s: this.conditions[coordinator] === "isolated" ? null : timeS - this.viewAgeS,
       access,
+      account: "Ana",
       coordinator,
       coordinator_urls: urls,
       leader: 1,
@@ -76,6 +79,7 @@ export class MockCluster {
       is_synchronized: !isPartitioned,
       storage_error: null,
       frequency_hz: 60,
+      frequency_state: "steady",
       steady_duration_s: 100,
       fleet,
       table: {
@@ -84,6 +88,7 @@ export class MockCluster {
         committed_s: timeS - 0.5,
         armed_count: fleet.armed_count,
         silent_count: 0,
+        shadowed_mw: 0,
         load_mw: fleet.connected_mw,
         sheddable_mw: fleet.connected_mw,
         kinetic_energy_mw_s: 4000,
@@ -95,6 +100,8 @@ export class MockCluster {
       is_shedding: false,
       alarm_count: 0,
       unacknowledged_alarm_count: 0,
+      cleared_alarm_count: 0,
+      ...this.status,
     };
   }
 
@@ -119,6 +126,12 @@ export class MockCluster {
         return { measured_s: getGridTime() - 1, items: makeCoverage(grid) };
       case "/restore":
         return { ...emptyPage, interlocks: [] };
+      case "/field-checks":
+        return { items: [], unreachable_substations: ["Bay 0-0"] };
+      case "/shadow":
+        return { feeder_count: 0 };
+      case "/shed/preview":
+        return this.makeShedPreview(Number(query.get("mw")));
       case "/settings":
         return {
           ...emptyPage,
@@ -139,13 +152,27 @@ export class MockCluster {
     }
   }
 
+  private makeShedPreview(mw: number) {
+    const tariff = { tariff: "rural", feeder_count: 2, load_mw: mw, customer_count: 100 * mw };
+    return {
+      is_acceptable: true,
+      shed_mw: mw,
+      connected_mw: 800,
+      customer_count: tariff.customer_count,
+      tariffs: [tariff],
+      uncovered_units: [],
+      total_count: 2,
+      items: this.table.slice(0, 2),
+    };
+  }
+
   private makeTablePage(query: URLSearchParams) {
     const search = query.get("search") ?? "";
     const rows = this.table.filter(
       (row) => row.feeder.includes(search) || row.substation.includes(search),
     );
     const offset = Number(query.get("offset"));
-    const items = rows.slice(offset, offset + Number(query.get("limit")));
+    const items = rows.slice(offset, offset + Number(query.get("limit") ?? 100));
     // Every row changes in every response.
     return {
       total_count: rows.length,

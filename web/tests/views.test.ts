@@ -68,16 +68,64 @@ test("marks one panel stale if only its requests fail", async () => {
   await expect.poll(() => page.getByText("STALE").count()).toBe(1);
 });
 
+test("shows last known figures, marked, when no breaker can be read", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.fleet = {
+    unknown_count: 400,
+    last_known_open_count: 90,
+    shed_mw: 9,
+    shed_customer_count: 900,
+    last_known_s: START_TIME_S,
+  };
+  await expectText(getGroup(page, "Load shed"), /9\.0 MW last known\s+90 feeders, 900 customers/);
+  await expectText(getGroup(page, "Event log"), /Unconfirmed\s+Confirmed to 21:20:00/);
+  await expectText(page.getByRole("banner"), "400 breakers unread for");
+  expect(await page.getByText("Data age").count()).toBe(0);
+});
+
+test("shows no figure as fact for a blackout, a partial incident or a pending protection", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.status = { frequency_hz: null, frequency_state: "no_voltage" };
+  await expectText(getGroup(page, "Frequency"), /–\s+No voltage: blackout/);
+  cluster.responses.set("/incidents", {
+    total_count: 1,
+    items: [{ id: 1, losses: [], nadir_hz: null, peak_hz: 60, shed_mw: 9, unknown_count: 2 }],
+  });
+  await selectPage(page, "Incidents");
+  await expectText(getPanel(page, "Incidents"), /not recorded\s+≥ 60\.000\s+at least 9\.0/);
+  cluster.responses.set("/settings", {
+    total_count: 1,
+    activation_s: null,
+    items: [{ feeder: "A", is_protected: true, block_state: "pending" }],
+  });
+  await selectPage(page, "Settings");
+  await expectText(getPanel(page, "Overrides"), "protection pending");
+});
+
+test("keeps a cleared alarm for acknowledgement", async () => {
+  const { cluster, page } = await openMockedConsole();
+  const times = { raised_s: START_TIME_S - 7_200, cleared_s: START_TIME_S };
+  cluster.responses.set("/alarms", {
+    items: [],
+    cleared: [
+      { id: "relay_disk", feeders: ["A"], feeder_count: 500, acknowledged_by: null, ...times },
+    ],
+  });
+  await expectText(getPanel(page, "Alarms"), /\(2 h ago\), cleared 21:20:00\s+A and 499 more/);
+  await clickButton(page, "Acknowledge");
+  await expect.poll(() => cluster.commands[0]?.path).toBe("/alarms/relay_disk/acknowledgement");
+});
+
 test("renders markup in users' text as text", async () => {
   const { cluster, page } = await openMockedConsole();
   const text = "<b>Crew & Co</b>";
   cluster.responses.set("/tags", {
-    items: [{ feeder: text, operator: text, note: text, created_s: 1e9 }],
+    items: [{ id: 4, feeder: text, operator: text, note: text, created_s: 1e9 }],
   });
   await selectPage(page, "Restore");
   await expect.poll(() => page.getByRole("cell", { name: text }).count()).toBe(3);
   await clickButton(page, "Remove");
-  await expectText(page.getByRole("dialog"), `Remove the tag of ${text}`);
+  await expectText(page.getByRole("dialog"), `Remove tag 4 of ${text}`);
   expect(await page.locator("b").count()).toBe(0);
 });
 

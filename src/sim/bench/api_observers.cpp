@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/core/random.hpp"
-#include "common/http/client.hpp"
+#include "sim/bench/console_client.hpp"
 
 namespace zomara {
 namespace {
@@ -114,18 +114,20 @@ void ApiObservers::observe_report_rate(const std::stop_token& stop) {
 
 void ApiObservers::imitate_console(const std::stop_token& stop, std::size_t console_index) {
   std::size_t coordinator = console_index;
+  std::optional<ConsoleClient> client;
   MonotonicTime time =
       std::chrono::steady_clock::now() + from_seconds(Random(console_index).draw_uniform());
   for (; !stop.stop_requested(); time += 1s) {
     std::this_thread::sleep_until(time);
     const MonotonicTime start_time = std::chrono::steady_clock::now();
-    bool has_failed = false;
-    for (const char* target :
-         {"/status", "/view", "/frequency", "/buses", "/coverage", "/alarms", "/table?limit=100"}) {
-      has_failed |= !get_resource(coordinator, fmt::format("/api/v1{}", target));
+    if (!client) {
+      client.emplace(api_.coordinators[coordinator % api_.coordinators.size()], api_.tls,
+                     api_.token);
     }
+    const bool has_failed = !client->refresh_pages(request_timeout);
     add_measure("console_refresh_failed", has_failed ? 1 : 0);
     if (has_failed) {
+      client.reset();
       ++coordinator;
     } else {
       add_measure("console_refresh_ms",

@@ -80,8 +80,8 @@ export class ApiClient {
     }
   }
 
-  /** Returns the `issued_s` of a command that is first sent now. */
-  getIssueTime() {
+  /** Returns the present time on the sample clock. */
+  getSampleTime() {
     return this.clockOffsetS === undefined
       ? undefined
       : this.clockOffsetS + performance.now() / 1000;

@@ -1,9 +1,9 @@
 import type { ComponentChildren, JSX } from "preact";
+import { useState } from "preact/hooks";
 import { type Command, useSubmitCommand } from "../commands";
+import type { FormValues, NumberSpecification } from "../form_values";
+import { formatError } from "../format";
 import { useSession } from "../session";
-
-/** The trimmed values of a form's fields. An empty field is absent. */
-export type FormValues = Partial<Record<string, string>>;
 
 /** Cancels the browser's own submission, and returns the values. */
 export function readSubmission(event: JSX.TargetedSubmitEvent<HTMLFormElement>): FormValues {
@@ -25,25 +25,46 @@ export function TextField({ label, ...input }: FieldProps) {
   );
 }
 
-export function NumberField(props: FieldProps) {
-  return <TextField type="number" step="any" min={0} {...props} />;
+export function FeedersField({ defaultValue }: { defaultValue?: string }) {
+  return (
+    <TextField label="Feeders, separated by commas" name="feeders" defaultValue={defaultValue} />
+  );
+}
+
+/** A browser's own number input drops a comma, which would turn "2,5" into 25. */
+export function NumberField({
+  field: { name, label, unit, zeroEffect },
+}: {
+  field: NumberSpecification;
+}) {
+  const text = label + (unit ? ` in ${unit}` : "") + (zeroEffect ? ` (0 ${zeroEffect})` : "");
+  return <TextField label={text} name={name} inputMode="decimal" />;
 }
 
 interface SelectFieldProps {
   label: string;
   name?: string;
+  value?: string;
   isRequired?: boolean;
   /** Pairs of a value and its text. The first is the default. */
   options: [string, string][];
   onSelect?: (value: string) => void;
 }
 
-export function SelectField({ label, name, isRequired, options, onSelect }: SelectFieldProps) {
+export function SelectField({
+  label,
+  name,
+  value,
+  isRequired,
+  options,
+  onSelect,
+}: SelectFieldProps) {
   return (
     <label class="field">
       {label}
       <select
         name={name}
+        value={value}
         required={isRequired}
         onChange={(event) => onSelect?.(event.currentTarget.value)}
       >
@@ -64,7 +85,7 @@ function OperatorButton({ disabled, ...button }: JSX.IntrinsicElements["button"]
     <button
       {...button}
       disabled={disabled || !canOperate}
-      title={canOperate ? undefined : "Needs the operator token"}
+      title={canOperate ? undefined : "Needs an operator account"}
     />
   );
 }
@@ -86,18 +107,65 @@ export function CommandButton({
   );
 }
 
-interface CommandFormProps {
-  submitLabel: string;
-  makeCommand: (values: FormValues) => Command;
+interface FormProps {
+  /** An error that it throws is shown below the fields. */
+  onSubmit: (values: FormValues, form: HTMLFormElement) => void | Promise<void>;
+  /** Called when a field is edited or the form is reset. */
+  onEdit?: () => void;
   children: ComponentChildren;
 }
 
+export function Form({ onSubmit, onEdit, children }: FormProps) {
+  const [error, setError] = useState<string>();
+  async function submitForm(event: JSX.TargetedSubmitEvent<HTMLFormElement>) {
+    try {
+      await onSubmit(readSubmission(event), event.currentTarget);
+    } catch (error) {
+      setError(formatError(error));
+    }
+  }
+  function handleEdit() {
+    setError(undefined);
+    onEdit?.();
+  }
+  return (
+    <form
+      class="fields"
+      onInput={handleEdit}
+      onReset={handleEdit}
+      onSubmit={(event) => void submitForm(event)}
+    >
+      {children}
+      {error && (
+        <p class="badge warning" role="alert">
+          {error}
+        </p>
+      )}
+    </form>
+  );
+}
+
+interface CommandFormProps {
+  submitLabel: string;
+  makeCommand: (values: FormValues) => Command | Promise<Command>;
+  children: ComponentChildren;
+}
+
+/** Its fields are cleared when the command is accepted. */
 export function CommandForm({ submitLabel, makeCommand, children }: CommandFormProps) {
   const submitCommand = useSubmitCommand();
+  async function submitValues(values: FormValues, form: HTMLFormElement) {
+    const command = await makeCommand(values);
+    const onAccepted = () => {
+      form.reset();
+      command.onAccepted?.();
+    };
+    submitCommand({ ...command, onAccepted });
+  }
   return (
-    <form class="fields" onSubmit={(event) => submitCommand(makeCommand(readSubmission(event)))}>
+    <Form onSubmit={submitValues}>
       {children}
       <OperatorButton class="primary">{submitLabel}</OperatorButton>
-    </form>
+    </Form>
   );
 }

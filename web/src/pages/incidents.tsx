@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import type { Schemas } from "../api/types";
+import { Badge } from "../components/badge";
 import type { Column } from "../components/data_table";
 import { DownloadButton } from "../components/download_button";
 import { FrequencyChart } from "../components/frequency_chart";
@@ -18,6 +19,23 @@ function formatLosses({ losses }: Schemas["Incident"]) {
   );
 }
 
+/** Marks a total that lacks openings, or that takes their load from the table. */
+function formatShed(incident: Schemas["Incident"]) {
+  const isPartial = incident.unknown_count > 0 || !incident.is_log_complete;
+  const qualifier = isPartial ? "at least " : incident.estimated_count > 0 ? "about " : "";
+  return qualifier + formatNumber(incident.shed_mw, 1);
+}
+
+/** With a gap in the trace, the recorded extreme is only a bound. */
+function formatExtreme(
+  incident: Schemas["Incident"],
+  frequencyHz: number | null,
+  bound: "≤" | "≥",
+) {
+  if (frequencyHz === null) return "not recorded";
+  return (incident.is_trace_complete ? "" : `${bound} `) + formatNumber(frequencyHz, 3);
+}
+
 function makeColumns(selectIncident: (id: number) => void): Column<Schemas["Incident"]>[] {
   return [
     {
@@ -29,10 +47,22 @@ function makeColumns(selectIncident: (id: number) => void): Column<Schemas["Inci
       ),
     },
     { title: "Onset (UTC)", width: "15em", renderCell: (row) => formatTime(row.onset_s, "ms") },
-    { title: "Units lost", width: "25%", renderCell: formatLosses },
-    { title: "Nadir Hz", isNumeric: true, renderCell: (row) => formatNumber(row.nadir_hz, 3) },
-    { title: "Peak Hz", isNumeric: true, renderCell: (row) => formatNumber(row.peak_hz, 3) },
-    { title: "Shed MW", isNumeric: true, renderCell: (row) => formatNumber(row.shed_mw, 1) },
+    {
+      title: "State",
+      renderCell: (row) => (row.is_ongoing ? <Badge severity="advisory">ongoing</Badge> : "ended"),
+    },
+    { title: "Units lost", width: "20%", renderCell: formatLosses },
+    {
+      title: "Nadir Hz",
+      isNumeric: true,
+      renderCell: (row) => formatExtreme(row, row.nadir_hz, "≤"),
+    },
+    {
+      title: "Peak Hz",
+      isNumeric: true,
+      renderCell: (row) => formatExtreme(row, row.peak_hz, "≥"),
+    },
+    { title: "Shed MW", isNumeric: true, renderCell: formatShed },
     { title: "Openings", isNumeric: true, renderCell: (row) => formatCount(row.opening_count) },
     { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },
   ];
@@ -43,6 +73,7 @@ function IncidentPanel({ id }: { id: number }) {
   const poll = useResource<Schemas["IncidentDetail"]>(path, {}, DETAIL_PERIOD_MS);
   const controls = (
     <>
+      <span class="muted">{poll.data?.next_rank}</span>
       <DownloadButton
         label="Download report"
         path={`${path}/report`}
@@ -72,7 +103,7 @@ export function IncidentsPage() {
         query={{ order: "newest" }}
         columns={makeColumns(setId)}
         getKey={(row) => row.id}
-        emptyText="No incident is recorded. An incident is listed once it has ended."
+        emptyText="No incident is recorded."
       />
       {id !== undefined && <IncidentPanel key={id} id={id} />}
     </main>

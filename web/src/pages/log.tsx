@@ -3,13 +3,29 @@ import { Badge } from "../components/badge";
 import type { Column, TableProps } from "../components/data_table";
 import { DownloadButton } from "../components/download_button";
 import { PagedPanel } from "../components/paged_panel";
-import { formatNumber, formatTime } from "../format";
+import { formatIdentifier, formatNumber, formatTime } from "../format";
 
 type LogEntry = Schemas["LogEntry"];
 
 function renderUnlessLost(field: keyof LogEntry, renderCell: Column<LogEntry>["renderCell"]) {
   return (entry: LogEntry) =>
     entry.lost_fields.includes(field) ? <Badge severity="warning">lost</Badge> : renderCell(entry);
+}
+
+function formatReason({ reason }: LogEntry) {
+  if (!reason) return "–";
+  const formatLoad = (label: string, mw: number | null) =>
+    mw !== null && `${label} ${formatNumber(mw, 1, "MW")}`;
+  return [
+    formatIdentifier(reason.rule),
+    reason.unit && `${reason.unit} recognized`,
+    formatLoad("bound", reason.bound_mw),
+    reason.rank !== null && `rank ${reason.rank}`,
+    formatLoad("preceding", reason.preceding_mw),
+    formatLoad("unavailable", reason.unavailable_mw),
+  ]
+    .filter(Boolean)
+    .join(", ");
 }
 
 const logTable: TableProps<LogEntry> = {
@@ -29,7 +45,8 @@ const logTable: TableProps<LogEntry> = {
         <Badge severity={entry.cause === "fallback" && "warning"}>{entry.cause}</Badge>
       )),
     },
-    { title: "Reported by", renderCell: (entry) => entry.reporter },
+    { title: "Reason", width: "36%", renderCell: formatReason },
+    { title: "Reporter", renderCell: (entry) => entry.reporter },
     {
       title: "Load MW",
       isNumeric: true,
@@ -37,6 +54,7 @@ const logTable: TableProps<LogEntry> = {
     },
     {
       title: "Estimate MW",
+      width: "8em",
       isNumeric: true,
       renderCell: renderUnlessLost("estimate_mw", (entry) => formatNumber(entry.estimate_mw, 1)),
     },
@@ -76,7 +94,9 @@ export function LogPage() {
         path="/log"
         query={{ order: "newest" }}
         {...logTable}
-        controls={<DownloadButton label="Download CSV" path="/log.csv" fileName="event-log.csv" />}
+        controls={
+          <DownloadButton label="Download CSV" path="/log.csv?bom=true" fileName="event-log.csv" />
+        }
       />
       <PagedPanel
         title="Operator commands"

@@ -1,33 +1,93 @@
+import type { ApiClient } from "../api/client";
 import type { Schemas } from "../api/types";
 import type { Command } from "../commands";
-import { CommandForm, type FormValues, NumberField } from "../components/form";
+import { Badge } from "../components/badge";
+import { type Column, DataTable } from "../components/data_table";
+import { CommandForm, NumberField } from "../components/form";
+import { NameList } from "../components/name_list";
 import { Panel } from "../components/panel";
+import { type FormValues, makeAmountField, parseRequiredNumber } from "../form_values";
+import { formatCount, formatError, formatNames, formatNumber } from "../format";
 import { FrequencyPanel } from "../panels/frequency";
 import { ProgramProgress } from "../panels/program";
 import { useResource } from "../polling";
+import { useSession } from "../session";
 
-function makeShedCommand(values: FormValues): Command {
-  const mw = Number(values.mw);
-  return {
-    path: "/shed",
-    body: { mw },
-    title: `Shed ${mw} MW`,
-    confirmation:
-      "This opens breakers and disconnects customers. It adds to any manual shed that is running.",
-  };
+/** A shed of more than this share of the connected load needs a second confirmation. */
+const LARGE_SHED_SHARE = 0.1;
+const PREVIEW_FEEDER_LIMIT = 1_000;
+
+const amountField = makeAmountField("Amount");
+
+type Preview = Schemas["ShedPreview"];
+
+const tariffColumns: Column<Preview["tariffs"][number]>[] = [
+  { title: "Tariff", renderCell: (row) => row.tariff },
+  { title: "Feeders", isNumeric: true, renderCell: (row) => formatCount(row.feeder_count) },
+  { title: "MW", isNumeric: true, renderCell: (row) => formatNumber(row.load_mw, 1) },
+  { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },
+];
+
+function RequiredCheckbox({ label }: { label: string }) {
+  return (
+    <label class="badge critical controls">
+      <input type="checkbox" required />
+      {label}
+    </label>
+  );
+}
+
+function ShedPreview({ preview }: { preview: Preview }) {
+  if (!preview.is_acceptable)
+    return <RequiredCheckbox label={`${preview.message} Send it anyway.`} />;
+  const share = preview.shed_mw / preview.connected_mw;
+  const customers = formatCount(preview.customer_count, "customer");
+  const shareText = `${formatNumber(100 * share, 0)}% of the connected load`;
+  return (
+    <>
+      <p>
+        This opens <strong>{formatCount(preview.total_count, "feeder")}</strong> and disconnects{" "}
+        <strong>{customers}</strong>: {formatNumber(preview.shed_mw, 1, "MW")}, {shareText}.
+      </p>
+      <DataTable columns={tariffColumns} rows={preview.tariffs} getKey={(row) => row.tariff} />
+      <NameList names={preview.items.map((row) => row.feeder)} totalCount={preview.total_count} />
+      {preview.uncovered_units.length > 0 && (
+        <Badge severity="warning">
+          Too little load stays armed for a trip of {formatNames(preview.uncovered_units)}.
+        </Badge>
+      )}
+      {share > LARGE_SHED_SHARE && (
+        <RequiredCheckbox label={`Disconnect ${shareText} and ${customers}.`} />
+      )}
+    </>
+  );
+}
+
+/** A failed preview does not prevent an emergency shed. */
+async function makeShedCommand(client: ApiClient, values: FormValues): Promise<Command> {
+  const mw = parseRequiredNumber(values, amountField);
+  const confirmation = await client
+    .readJson<Preview>("/shed/preview", { mw, limit: PREVIEW_FEEDER_LIMIT })
+    .then(
+      (preview) => <ShedPreview preview={preview} />,
+      (error) => <RequiredCheckbox label={`${formatError(error)} Shed without a preview.`} />,
+    );
+  return { path: "/shed", body: { mw }, title: `Shed ${mw} MW`, confirmation };
 }
 
 export function ManualShedPage() {
+  const { client } = useSession();
   const poll = useResource<Schemas["RestoreState"]>("/restore", { limit: 0 });
   return (
     <main class="manual-shed">
       <Panel title="Manual shed" poll={poll}>
         <p>
-          Opens feeders in rank order until the total is nearest to the amount. Protected,
-          inhibited, exporting and unreachable feeders are skipped.
+          Opens feeders in rank order until the total is nearest to the amount, which adds to any
+          manual shed that is running. Protected, inhibited, shadowed, exporting and unreachable
+          feeders are skipped.
         </p>
-        <CommandForm submitLabel="Shed" makeCommand={makeShedCommand}>
-          <NumberField label="Amount in MW" name="mw" required />
+        <CommandForm submitLabel="Shed" makeCommand={(values) => makeShedCommand(client, values)}>
+          <NumberField field={amountField} />
         </CommandForm>
         <ProgramProgress name="Manual shed" program={poll.data?.manual_shed} />
       </Panel>

@@ -3,23 +3,26 @@ import type { Schemas } from "../api/types";
 import type { Command } from "../commands";
 import { Badge } from "../components/badge";
 import type { Column } from "../components/data_table";
-import {
-  CommandForm,
-  type FormValues,
-  NumberField,
-  SelectField,
-  TextField,
-} from "../components/form";
+import { CommandForm, NumberField, SelectField, FeedersField } from "../components/form";
 import { NameList } from "../components/name_list";
 import { PagedPanel } from "../components/paged_panel";
 import { Panel } from "../components/panel";
-import { formatCount, formatIdentifier, formatNumber, parseNames } from "../format";
+import {
+  type FormValues,
+  makeAmountField,
+  parseFeeders,
+  parseRequiredNumber,
+} from "../form_values";
+import { formatCount, formatIdentifier, formatNames, formatNumber } from "../format";
 import { FieldChecksPanel } from "../panels/field_checks";
 import { ProgramProgress } from "../panels/program";
 import { TagsPanel } from "../panels/tags";
-import { useResource } from "../polling";
+import { type Poll, useResource } from "../polling";
+import { useStatus } from "../session";
 
 type Interlock = Schemas["Interlock"];
+
+const amountField = makeAmountField("Maximum");
 
 const interlockTexts: Record<Interlock["name"], { title: string; action: string }> = {
   frequency_steady: { title: "Frequency steady", action: "Wait." },
@@ -35,7 +38,11 @@ const interlockTexts: Record<Interlock["name"], { title: string; action: string 
 const columns: Column<Schemas["OpenFeeder"]>[] = [
   { title: "Feeder", renderCell: (row) => row.feeder },
   { title: "Substation", renderCell: (row) => row.substation },
-  { title: "Tariff", width: "19%", renderCell: (row) => row.tariff },
+  {
+    title: "Tariff",
+    width: "19%",
+    renderCell: (row) => (row.is_protected ? "protected, " : "") + row.tariff,
+  },
   { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },
   { title: "MW", isNumeric: true, width: "9%", renderCell: (row) => formatNumber(row.load_mw, 2) },
   { title: "Cause", renderCell: (row) => row.cause },
@@ -66,6 +73,11 @@ function InterlockItem({
         {isBlocking && interlock.name === "frequency_steady" && (
           <progress value={state.steady_duration_s} max={state.required_steady_duration_s} />
         )}
+        {interlock.substations.length > 0 && (
+          <div>
+            <strong>Field check needed at {formatNames(interlock.substations)}.</strong>
+          </div>
+        )}
         <NameList names={interlock.feeders} />
       </div>
     </li>
@@ -75,12 +87,15 @@ function InterlockItem({
 function makeRestoreCommand(values: FormValues): Command {
   const command = {
     path: "/restore",
-    confirmation: "This closes breakers in steps, highest price first. Tagged feeders stay open.",
+    confirmation:
+      "This closes breakers in steps: protected feeders first, then the highest price. Tagged feeders stay open.",
   };
   if (values.scope === "all") return { ...command, title: "Restore all shed feeders" };
-  if (values.scope === "mw")
-    return { ...command, title: `Restore up to ${values.mw} MW`, body: { mw: Number(values.mw) } };
-  const feeders = parseNames(values.feeders ?? "");
+  if (values.scope === "mw") {
+    const mw = parseRequiredNumber(values, amountField);
+    return { ...command, title: `Restore up to ${mw} MW`, body: { mw } };
+  }
+  const feeders = parseFeeders(values);
   return { ...command, title: `Restore ${feeders.join(", ")}`, body: { feeders } };
 }
 
@@ -88,7 +103,13 @@ function makeRestoreCommand(values: FormValues): Command {
 function RestoreForm() {
   const [scope, setScope] = useState("all");
   return (
-    <CommandForm submitLabel="Restore" makeCommand={makeRestoreCommand}>
+    <CommandForm
+      submitLabel="Restore"
+      makeCommand={(values) => ({
+        ...makeRestoreCommand(values),
+        onAccepted: () => setScope("all"),
+      })}
+    >
       <SelectField
         label="Scope"
         name="scope"
@@ -99,16 +120,28 @@ function RestoreForm() {
         ]}
         onSelect={setScope}
       />
-      {scope === "mw" && <NumberField label="Maximum MW" name="mw" required />}
-      {scope === "feeders" && (
-        <TextField label="Feeders, separated by commas" name="feeders" required />
-      )}
+      {scope === "mw" && <NumberField field={amountField} />}
+      {scope === "feeders" && <FeedersField />}
     </CommandForm>
   );
 }
 
-function RestoreSteps() {
-  const poll = useResource<Schemas["RestoreState"]>("/restore", { limit: 0 });
+/** A completed restore leaves feeders open if they are excluded or no relay reads them. */
+function RemainingLoad() {
+  const { fleet } = useStatus().status;
+  const openCount = fleet.open_count + fleet.last_known_open_count;
+  if (openCount === 0) return null;
+  return (
+    <Badge severity="warning">
+      Still open: {formatCount(openCount, "feeder")}, {formatNumber(fleet.shed_mw, 1, "MW")},{" "}
+      {formatCount(fleet.shed_customer_count, "customer")}
+      {fleet.last_known_open_count > 0 &&
+        ` (${formatCount(fleet.last_known_open_count, "feeder")} last known)`}
+    </Badge>
+  );
+}
+
+function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
   const state = poll.data;
   return (
     <div class="steps">
@@ -128,18 +161,25 @@ function RestoreSteps() {
       />
       <Panel title="3. Restore" poll={poll}>
         <RestoreForm />
-        <ProgramProgress name="Restore" program={state?.restore} />
+        <ProgramProgress name="Restore" program={state?.restore}>
+          <RemainingLoad />
+        </ProgramProgress>
       </Panel>
     </div>
   );
 }
 
 export function RestorePage() {
+  const poll = useResource<Schemas["RestoreState"]>("/restore", { limit: 0 });
   return (
     <main class="restore">
-      <RestoreSteps />
+      <RestoreSteps poll={poll} />
       <TagsPanel />
-      <FieldChecksPanel />
+      <FieldChecksPanel
+        neededSubstations={
+          poll.data?.interlocks.flatMap((interlock) => interlock.substations) ?? []
+        }
+      />
     </main>
   );
 }

@@ -1,25 +1,55 @@
 import { useState } from "preact/hooks";
 import type { Schemas } from "../api/types";
 import { Badge } from "../components/badge";
+import { BlockState } from "../components/block_state";
 import type { Column } from "../components/data_table";
-import { NumberField, readSubmission, SelectField, TextField } from "../components/form";
+import { CommandButton, Form, NumberField, SelectField, FeedersField } from "../components/form";
 import { PagedPanel } from "../components/paged_panel";
 import { Panel } from "../components/panel";
-import { formatTime, formatTimeOfDay } from "../format";
+import { formatTimeOfDay } from "../format";
+import { LinesPanel } from "../panels/lines";
 import { SettingsPreviewPanel } from "../panels/settings_preview";
 import { useResource } from "../polling";
-import { describeRotation, parseChange, type SettingsChange } from "../settings_change";
+import {
+  describeChange,
+  describeRotation,
+  numberFields,
+  parseChange,
+  type SettingsChange,
+} from "../settings_change";
+
+function PriceResetButton({ feeder }: { feeder: string }) {
+  const body = { feeders: [feeder], should_reset_price: true };
+  const title = `Remove the price override of ${feeder}`;
+  return (
+    <CommandButton
+      label="Reset price"
+      command={{ path: "/settings", body, title, confirmation: describeChange(body) }}
+    />
+  );
+}
 
 const columns: Column<Schemas["FeederSettings"]>[] = [
-  { title: "Feeder", renderCell: (row) => row.feeder },
-  { title: "Price", isNumeric: true, renderCell: (row) => row.continuity_price ?? "default" },
-  { title: "Protected", renderCell: (row) => (row.is_protected ? "yes" : "no") },
+  { title: "Feeder", width: "14%", renderCell: (row) => row.feeder },
   {
-    title: "Inhibited until (UTC)",
-    width: "13em",
-    renderCell: (row) => formatTime(row.inhibited_until_s),
+    title: "Price",
+    isNumeric: true,
+    width: "5em",
+    renderCell: (row) => row.continuity_price ?? "default",
+  },
+  { title: "In force", isNumeric: true, width: "5em", renderCell: (row) => row.active_price },
+  { title: "Restriction", renderCell: (row) => <BlockState row={row} /> },
+  {
+    title: "",
+    width: "8.5em",
+    renderCell: (row) => row.continuity_price !== null && <PriceResetButton feeder={row.feeder} />,
   },
 ];
+
+interface Draft {
+  change: SettingsChange;
+  form: HTMLFormElement;
+}
 
 /** An edit discards the preview, so that Apply always sends what the form shows. */
 function SettingsForm({
@@ -27,18 +57,17 @@ function SettingsForm({
   onPreview,
 }: {
   feeders: string;
-  onPreview: (change?: SettingsChange) => void;
+  onPreview: (draft?: Draft) => void;
 }) {
   return (
-    <form
-      class="fields"
-      onInput={() => onPreview(undefined)}
-      onSubmit={(event) => onPreview(parseChange(readSubmission(event)))}
+    <Form
+      onEdit={() => onPreview(undefined)}
+      onSubmit={(values, form) => onPreview({ change: parseChange(values), form })}
     >
       <fieldset class="fields">
         <legend>Named feeders</legend>
-        <TextField label="Feeders, separated by commas" name="feeders" defaultValue={feeders} />
-        <NumberField label="Continuity price" name="price" />
+        <FeedersField defaultValue={feeders} />
+        <NumberField field={numberFields.price} />
         <SelectField
           label="Protection"
           name="protection"
@@ -48,7 +77,7 @@ function SettingsForm({
             ["unprotect", "unprotect"],
           ]}
         />
-        <NumberField label="Inhibit in minutes (0 removes it)" name="inhibit_minutes" />
+        <NumberField field={numberFields.inhibit} />
       </fieldset>
       <fieldset class="fields">
         <legend>Whole system</legend>
@@ -60,14 +89,14 @@ function SettingsForm({
             ["rotate", "rotate once"],
           ]}
         />
-        <NumberField label="Rotation period in hours (0 ends it)" name="rotation_hours" />
-        <NumberField label="Reserve credit (0 to 1)" name="reserve_credit" max={1} />
+        <NumberField field={numberFields.rotationPeriod} />
+        <NumberField field={numberFields.reserveCredit} />
       </fieldset>
       <div class="controls">
         <button class="primary">Preview</button>
         <span class="muted">An empty field changes nothing.</span>
       </div>
-    </form>
+    </Form>
   );
 }
 
@@ -85,18 +114,18 @@ function CurrentSettings({ settings }: { settings: Schemas["Settings"] }) {
 
 export function SettingsPage({ parameters }: { parameters: URLSearchParams }) {
   const poll = useResource<Schemas["Settings"]>("/settings", { limit: 0 });
-  const [change, setChange] = useState<SettingsChange>();
+  const [draft, setDraft] = useState<Draft>();
   return (
     <main class="settings">
       <Panel title="Settings" poll={poll}>
         {poll.data && <CurrentSettings settings={poll.data} />}
-        <SettingsForm feeders={parameters.get("feeders") ?? ""} onPreview={setChange} />
+        <SettingsForm feeders={parameters.get("feeders") ?? ""} onPreview={setDraft} />
       </Panel>
-      {change ? (
+      {draft ? (
         <SettingsPreviewPanel
-          key={JSON.stringify(change)}
-          change={change}
-          onApplied={() => setChange(undefined)}
+          key={JSON.stringify(draft.change)}
+          change={draft.change}
+          onApplied={() => draft.form.reset()}
         />
       ) : (
         <Panel title="Preview">
@@ -112,6 +141,7 @@ export function SettingsPage({ parameters }: { parameters: URLSearchParams }) {
         getKey={(row) => row.feeder}
         emptyText="Every feeder has the settings of the grid files."
       />
+      <LinesPanel />{" "}
     </main>
   );
 }

@@ -2,15 +2,15 @@ import { useCallback, useEffect, useState } from "preact/hooks";
 import { RequestError } from "../api/client";
 import { readSubmission, TextField } from "../components/form";
 import { formatError } from "../format";
-import { type Credentials, loadCredentials, openSession, type Session } from "../session";
+import { loadToken, openSession, type Session } from "../session";
 
 export function SignInPage({ onSignIn }: { onSignIn: (session: Session) => void }) {
-  const [stored] = useState(loadCredentials);
+  const [storedToken] = useState(loadToken);
   const [state, setState] = useState<{ isPending?: boolean; error?: string }>({});
   const signIn = useCallback(
-    ({ operator = "", token = "" }: Partial<Credentials>) => {
+    (token = "") => {
       setState({ isPending: true });
-      openSession({ operator, token }).then(onSignIn, (error) => {
+      openSession(token).then(onSignIn, (error) => {
         const isUnauthorized = error instanceof RequestError && error.status === 401;
         setState({ error: isUnauthorized ? "The token is not valid." : formatError(error) });
       });
@@ -18,28 +18,20 @@ export function SignInPage({ onSignIn }: { onSignIn: (session: Session) => void 
     [onSignIn],
   );
   useEffect(() => {
-    if (stored.token) signIn(stored);
-  }, [stored, signIn]);
+    if (storedToken) signIn(storedToken);
+  }, [storedToken, signIn]);
 
   return (
-    <form class="sign-in" onSubmit={(event) => signIn(readSubmission(event))}>
+    <form class="sign-in" onSubmit={(event) => signIn(readSubmission(event).token)}>
       <h1>Zomara</h1>
       <TextField
-        label="Your name, for the audit trail"
-        name="operator"
-        defaultValue={stored.operator}
-        pattern=".*\S.*"
-        maxLength={40}
-        required
-        autofocus
-      />
-      <TextField
-        label="Viewer or operator token"
+        label="Your account's token"
         name="token"
         type="password"
-        defaultValue={stored.token}
+        defaultValue={storedToken}
         pattern="[ -~]+"
         required
+        autofocus
       />
       {state.error && (
         <p class="badge warning" role="alert">

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import type { Schemas } from "../api/types";
 import { Badge, type Severity } from "../components/badge";
+import { BlockState } from "../components/block_state";
 import type { Column } from "../components/data_table";
 import { SelectField, TextField } from "../components/form";
 import { PagedPanel } from "../components/paged_panel";
@@ -19,16 +20,30 @@ const severities: Partial<Record<string, Severity>> = {
 
 const renderState = (state: string) => <Badge severity={severities[state]}>{state}</Badge>;
 
-function formatRestrictions(row: Row) {
-  return [
-    row.is_tagged && "tagged",
-    !row.is_sheddable && "not sheddable",
-    row.is_protected && "protected",
-    row.inhibited_until_s !== null && `inhibited until ${formatTime(row.inhibited_until_s)}`,
-  ]
-    .filter(Boolean)
-    .join(", ");
+function renderBreaker({ breaker, last_known_breaker, read_s }: Row) {
+  if (breaker !== "unknown" || last_known_breaker === null) return renderState(breaker);
+  return (
+    <span class="badge warning" title={`Unknown since ${formatTime(read_s)}`}>
+      ? was {last_known_breaker}
+    </span>
+  );
 }
+
+function renderRestrictions(row: Row) {
+  const flags = [row.is_tagged && "tagged", !row.is_sheddable && "not sheddable"];
+  return (
+    <>
+      {flags.filter(Boolean).join(", ")} <BlockState row={row} />
+    </>
+  );
+}
+
+/** Each is a query parameter, its label and its values. */
+const filters: [string, string, string[]][] = [
+  ["state", "State", ["armed", "silent", "disarmed"]],
+  ["breaker", "Breaker", ["open", "closed", "unknown"]],
+  ["relay_mode", "Relay mode", ["unreachable", "fallback", "adaptive"]],
+];
 
 function makeColumns(selectFeeder: (feeder: string) => void): Column<Row>[] {
   return [
@@ -58,20 +73,20 @@ function makeColumns(selectFeeder: (feeder: string) => void): Column<Row>[] {
       renderCell: (row) => formatNumber(row.cumulative_mw, 1),
     },
     { title: "State", renderCell: (row) => renderState(row.state) },
-    { title: "Breaker", renderCell: (row) => renderState(row.breaker) },
+    { title: "Breaker", width: "9em", renderCell: renderBreaker },
     { title: "Relay mode", width: "9em", renderCell: (row) => renderState(row.relay_mode) },
     {
       title: "Table age",
       isNumeric: true,
       renderCell: (row) => formatNumber(row.table_age_s, 1, "s"),
     },
-    { title: "Restrictions", width: "14%", renderCell: formatRestrictions },
+    { title: "Restrictions", width: "14%", renderCell: renderRestrictions },
   ];
 }
 
 export function TablePage({ parameters }: { parameters: URLSearchParams }) {
   const [search, setSearch] = useState(parameters.get("search") ?? "");
-  const [state, setState] = useState("");
+  const [selections, setSelections] = useState<Record<string, string>>({});
   const [feeder, setFeeder] = useState<string>();
   const controls = (
     <>
@@ -82,16 +97,14 @@ export function TablePage({ parameters }: { parameters: URLSearchParams }) {
         value={search}
         onInput={(event) => setSearch(event.currentTarget.value)}
       />
-      <SelectField
-        label="State"
-        options={[
-          ["", "any"],
-          ["armed", "armed"],
-          ["silent", "silent"],
-          ["disarmed", "disarmed"],
-        ]}
-        onSelect={setState}
-      />
+      {filters.map(([name, label, values]) => (
+        <SelectField
+          key={name}
+          label={label}
+          options={[["", "any"], ...values.map((value): [string, string] => [value, value])]}
+          onSelect={(value) => setSelections({ ...selections, [name]: value })}
+        />
+      ))}
     </>
   );
   return (
@@ -99,7 +112,7 @@ export function TablePage({ parameters }: { parameters: URLSearchParams }) {
       <PagedPanel
         title="Ranked table"
         path="/table"
-        query={{ search: search.trim(), ...(state && { state }) }}
+        query={{ search: search.trim(), ...selections }}
         columns={makeColumns(setFeeder)}
         getKey={(row) => row.feeder}
         emptyText="No feeder matches."

@@ -3,24 +3,34 @@ import { Badge } from "../components/badge";
 import { CommandButton } from "../components/form";
 import { NameList } from "../components/name_list";
 import { Panel } from "../components/panel";
-import { formatTime } from "../format";
+import { PastTime } from "../components/past_time";
+import { formatTimeOfDay } from "../format";
 import { useResource } from "../polling";
 
-function AlarmItem({ alarm }: { alarm: Schemas["Alarm"] }) {
+const ALARM_PERIOD_MS = 200;
+const FEEDER_LIMIT = 100;
+
+type Alarm = Schemas["Alarm"];
+
+const isAcknowledged = (alarm: Alarm) => alarm.acknowledged_by !== null;
+
+function AlarmItem({ alarm }: { alarm: Alarm }) {
   const command = {
     path: `/alarms/${encodeURIComponent(alarm.id)}/acknowledgement`,
     title: "Acknowledge alarm",
   };
-  const isAcknowledged = alarm.acknowledged_by !== null;
   return (
     <li>
-      <Badge severity={alarm.severity}>{alarm.severity}</Badge>
+      <Badge severity={alarm.cleared_s === null && alarm.severity}>{alarm.severity}</Badge>
       <div>
-        {isAcknowledged ? alarm.message : <strong>{alarm.message}</strong>}{" "}
-        <time class="muted">{formatTime(alarm.raised_s)}</time>
-        <NameList names={alarm.feeders} />
+        {isAcknowledged(alarm) ? alarm.message : <strong>{alarm.message}</strong>}
+        <small class="muted">
+          <PastTime timeS={alarm.raised_s} />
+          {alarm.cleared_s !== null && `, cleared ${formatTimeOfDay(alarm.cleared_s)}`}
+        </small>
+        <NameList names={alarm.feeders} totalCount={alarm.feeder_count} />
       </div>
-      {isAcknowledged ? (
+      {isAcknowledged(alarm) ? (
         <span class="muted">Acknowledged by {alarm.acknowledged_by}</span>
       ) : (
         <CommandButton label="Acknowledge" command={command} />
@@ -29,17 +39,24 @@ function AlarmItem({ alarm }: { alarm: Schemas["Alarm"] }) {
   );
 }
 
-/** The coordinator ranks the alarms: unacknowledged first, then by severity, then newest first. */
+/** Lists unacknowledged active alarms, then unacknowledged cleared ones, then the others. */
 export function AlarmsPanel() {
-  const poll = useResource<Schemas["AlarmList"]>("/alarms");
+  const poll = useResource<Schemas["AlarmList"]>(
+    "/alarms",
+    { feeder_limit: FEEDER_LIMIT },
+    ALARM_PERIOD_MS,
+  );
+  const alarms = [...(poll.data?.items ?? []), ...(poll.data?.cleared ?? [])].sort(
+    (left, right) => Number(isAcknowledged(left)) - Number(isAcknowledged(right)),
+  );
   return (
     <Panel title="Alarms" poll={poll}>
       <ul class="items">
-        {poll.data?.items.map((alarm) => (
+        {alarms.map((alarm) => (
           <AlarmItem key={alarm.id} alarm={alarm} />
         ))}
       </ul>
-      {poll.data?.items.length === 0 && <p class="empty">No active alarm.</p>}
+      {poll.data && alarms.length === 0 && <p class="empty">No active alarm.</p>}
     </Panel>
   );
 }

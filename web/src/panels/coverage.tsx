@@ -45,7 +45,6 @@ export function CoverageTable({
     makeColumn("Nadir Hz", (row) => formatNumber(row.nadir_hz, 2)),
     {
       title: "Covered",
-
       renderCell: (row) => (row.is_covered ? "yes" : <Badge severity="critical">NO</Badge>),
     },
   ];
@@ -64,6 +63,8 @@ function CoverageVerdict({ poll }: { poll: Poll<Schemas["Coverage"]> }) {
   const { isStale } = usePollAge(poll);
   const units = poll.data?.items ?? [];
   const uncovered = units.filter((row) => !row.is_covered).map((row) => row.unit);
+  if (poll.data?.disarmed_reason)
+    return <Badge severity="critical">No: {poll.data.disarmed_reason}</Badge>;
   if (uncovered.length > 0) return <Badge severity="critical">No: {formatNames(uncovered)}</Badge>;
   if (isStale || isTableOverdue(status) || units.length === 0) {
     return <Badge severity="warning">Unknown</Badge>;

@@ -1,5 +1,5 @@
 import { Badge } from "../components/badge";
-import { formatError, formatNumber, formatTimeOfDay } from "../format";
+import { formatCount, formatDuration, formatError, formatNumber, formatTimeOfDay } from "../format";
 import { useClock } from "../polling";
 import { useStatus } from "../session";
 import { getGridTime, MAX_VIEW_AGE_S } from "../time";
@@ -17,9 +17,19 @@ function useViewAge() {
 
 export function DataAge() {
   const { ageS, isStale, timeS } = useViewAge();
+  const { fleet } = useStatus().status;
+  const unknownAge =
+    fleet.last_known_s === null ? "" : ` for ${formatDuration(timeS - fleet.last_known_s)}`;
   return (
     <>
-      <Badge severity={isStale && "critical"}>Data age {formatNumber(ageS, 1, "s")}</Badge>
+      {fleet.unknown_count < fleet.feeder_count && (
+        <Badge severity={isStale && "critical"}>Data age {formatNumber(ageS, 1, "s")}</Badge>
+      )}
+      {fleet.unknown_count > 0 && (
+        <Badge severity={fleet.unknown_count < fleet.feeder_count ? "warning" : "critical"}>
+          {formatCount(fleet.unknown_count, "breaker")} unread{unknownAge}
+        </Badge>
+      )}
       <span class="muted">{formatTimeOfDay(timeS)} UTC</span>
     </>
   );

@@ -1,12 +1,14 @@
-import { useMemo, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import type { Schemas } from "../api/types";
 import type { Command } from "../commands";
 import { type Column, DataTable } from "../components/data_table";
-import { CommandForm, type FormValues, SelectField, TextField } from "../components/form";
+import { CommandForm, SelectField, TextField } from "../components/form";
 import { Panel } from "../components/panel";
+import { type FormValues, parseNote } from "../form_values";
 import { formatTime } from "../format";
 import { useResource } from "../polling";
-import { useSession } from "../session";
+
+const FEEDER_PERIOD_MS = 5_000;
 
 const columns: Column<Schemas["FieldCheck"]>[] = [
   { title: "Substation", renderCell: (check) => check.substation },
@@ -20,16 +22,17 @@ const columns: Column<Schemas["FieldCheck"]>[] = [
 ];
 
 /** No position has a default, because log entries that a check creates are permanent. */
-function BreakerForm({ substation }: { substation: string }) {
-  const feeders = useSession()
-    .grid.feeders.filter((feeder) => feeder.substation === substation)
-    .map((feeder) => feeder.name);
+function BreakerForm({ substation, onAccepted }: { substation: string; onAccepted: () => void }) {
+  const { data } = useResource<Schemas["TablePage"]>("/table", { substation }, FEEDER_PERIOD_MS);
+  if (!data) return <p class="empty">Loading the feeders of {substation}.</p>;
+  const feeders = data.items.map((row) => row.feeder).sort();
 
   function makeCommand(values: FormValues): Command {
     const openFeeders = feeders.filter((_, index) => values[`position_${index}`] === "open");
     return {
       path: "/field-checks",
-      body: { substation, open_feeders: openFeeders, note: values.note },
+      body: { substation, open_feeders: openFeeders, note: parseNote(values) },
+      onAccepted,
       title: `Record a field check of ${substation}`,
       confirmation: `Open breakers: ${openFeeders.join(", ") || "none"}. All others are closed. Openings enter the event log permanently.`,
     };
@@ -55,35 +58,40 @@ function BreakerForm({ substation }: { substation: string }) {
   );
 }
 
-function FieldCheckForm() {
-  const { grid } = useSession();
-  const [substation, setSubstation] = useState("");
-  const options = useMemo(
-    () =>
-      [...new Set(grid.feeders.map((feeder) => feeder.substation))].map(
-        (name): [string, string] => [name, name],
-      ),
-    [grid],
-  );
+/** `options` are pairs of a substation and its label. */
+function FieldCheckForm({ options }: { options: [string, string][] }) {
+  const [selection, setSubstation] = useState("");
+  const substation = options.some(([name]) => name === selection) ? selection : "";
   return (
     <>
       <div class="fields">
         <SelectField
           label="Substation with no reachable relay"
           options={[["", "Select"], ...options]}
+          value={substation}
           onSelect={setSubstation}
         />
       </div>
-      {substation && <BreakerForm key={substation} substation={substation} />}
+      {substation && (
+        <BreakerForm
+          key={substation}
+          substation={substation}
+          onAccepted={() => setSubstation("")}
+        />
+      )}
     </>
   );
 }
 
-export function FieldChecksPanel() {
+export function FieldChecksPanel({ neededSubstations }: { neededSubstations: string[] }) {
   const poll = useResource<Schemas["FieldCheckList"]>("/field-checks");
+  const needed = new Set(neededSubstations);
+  const options = [...new Set([...needed, ...(poll.data?.unreachable_substations ?? [])])].map(
+    (name): [string, string] => [name, needed.has(name) ? `${name} (check needed)` : name],
+  );
   return (
     <Panel title="Field checks" poll={poll}>
-      <FieldCheckForm />
+      <FieldCheckForm options={options} />
       <DataTable
         columns={columns}
         rows={poll.data?.items}

@@ -53,7 +53,7 @@ function hasUnarmedRelay(fleet: FleetTotals) {
 function describeFleet(fleet: FleetTotals) {
   return (
     `${formatNumber(fleet.connected_mw, 1, "MW")} connected, ${formatNumber(fleet.shed_mw, 1, "MW")} shed. ` +
-    `Of ${fleet.feeder_count} feeders: ${fleet.armed_count} armed, ${fleet.open_count} open, ${fleet.unknown_count} unknown.`
+    `Of ${fleet.feeder_count} feeders: ${fleet.armed_count} armed, ${fleet.open_count} open, ${fleet.unknown_count} unknown, of which ${fleet.last_known_open_count} last known open.`
   );
 }
 
@@ -75,6 +75,7 @@ interface BusMarkerProps {
 }
 
 function BusMarker({ name, point, labelOffsetPx, fleet, units }: BusMarkerProps) {
+  const openCount = fleet ? fleet.open_count + fleet.last_known_open_count : 0;
   const squareSizePx = 2 * RADIUS_PX + 6;
   return (
     <a href={`#table?${new URLSearchParams({ search: name })}`} aria-label={name}>
@@ -91,13 +92,13 @@ function BusMarker({ name, point, labelOffsetPx, fleet, units }: BusMarkerProps)
           />
         )}
         <circle class={fleet && hasUnarmedRelay(fleet) ? "warning" : undefined} r={RADIUS_PX} />
-        {fleet && fleet.open_count > 0 && (
+        {fleet && openCount > 0 && (
           <circle
             class="open-share"
             r={RADIUS_PX / 2}
             stroke-width={RADIUS_PX}
             pathLength={fleet.feeder_count}
-            stroke-dasharray={`${fleet.open_count} ${fleet.feeder_count}`}
+            stroke-dasharray={`${openCount} ${fleet.feeder_count}`}
           />
         )}
         {fleet && fleet.unknown_count > 0 && (
@@ -122,6 +123,9 @@ const legend = (
 export function MapPanel() {
   const { grid } = useSession();
   const poll = useResource<Schemas["BusList"]>("/buses");
+  const outOfService = new Set(
+    useResource<Schemas["LineList"]>("/lines").data?.items.map((row) => row.line),
+  );
   const container = useRef<HTMLDivElement>(null);
   const size = useElementSize(container);
   const points = projectBuses(grid.buses, size);
@@ -135,7 +139,7 @@ export function MapPanel() {
           {[...fleets.values()].some(hasUnarmedRelay) && (
             <Badge severity="warning">relay not armed</Badge>
           )}
-          {legend}
+          {outOfService.size > 0 && <Badge severity="advisory">- - out of service</Badge>} {legend}
         </>
       }
     >
@@ -143,7 +147,16 @@ export function MapPanel() {
         <svg class="map" {...size}>
           {grid.lines.map((line) => {
             const [from, to] = [points.get(line.from_bus), points.get(line.to_bus)];
-            return <line key={line.name} x1={from?.x} y1={from?.y} x2={to?.x} y2={to?.y} />;
+            return (
+              <line
+                key={line.name}
+                class={outOfService.has(line.name) ? "out-of-service" : undefined}
+                x1={from?.x}
+                y1={from?.y}
+                x2={to?.x}
+                y2={to?.y}
+              />
+            );
           })}
           {[...points].map(([name, point]) => (
             <BusMarker

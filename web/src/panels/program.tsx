@@ -1,7 +1,10 @@
+import type { ComponentChildren } from "preact";
 import type { Schemas } from "../api/types";
 import { Badge } from "../components/badge";
 import { CommandButton } from "../components/form";
-import { formatCount, formatIdentifier, formatNames, formatNumber, formatTime } from "../format";
+import { NameList } from "../components/name_list";
+import { PastTime } from "../components/past_time";
+import { formatCount, formatIdentifier, formatNames, formatNumber } from "../format";
 
 const severities = {
   running: "advisory",
@@ -14,9 +17,11 @@ const severities = {
 export function ProgramProgress({
   name,
   program,
+  children,
 }: {
   name: string;
   program?: Schemas["SwitchingProgram"] | null;
+  children?: ComponentChildren;
 }) {
   if (!program) return null;
   return (
@@ -27,7 +32,7 @@ export function ProgramProgress({
           {program.stop_reason && `: ${formatIdentifier(program.stop_reason)}`}
         </Badge>{" "}
         <span class="muted">
-          (started {formatTime(program.started_s)} by {program.operator})
+          started by {program.operator} at <PastTime timeS={program.started_s} />
         </span>
       </p>
       <p>
@@ -38,6 +43,13 @@ export function ProgramProgress({
           program.step_feeders.length > 0 &&
           ` Current step: ${formatNames(program.step_feeders)}.`}
       </p>
+      {program.waiting && (
+        <div>
+          <Badge severity="advisory">Waiting</Badge> {program.waiting.message}
+          <NameList names={program.waiting.feeders} />
+        </div>
+      )}
+      {children}
       {program.failed_feeders.length > 0 && (
         <p>
           <Badge severity="warning">Did not operate</Badge> {program.failed_feeders.join(", ")}

@@ -53,13 +53,17 @@ export function SettingsPreviewPanel({
             {!preview.is_acceptable && <Badge severity="critical">Not acceptable</Badge>}{" "}
             {description}
           </p>
-          <CoverageTable units={preview.coverage} baseline={preview.current_coverage} />
-          <DataTable
-            columns={columns}
-            rows={preview.rank_changes}
-            getKey={(row) => row.feeder}
-            emptyText="No rank changes."
-          />
+          {preview.coverage.length > 0 && (
+            <>
+              <CoverageTable units={preview.coverage} baseline={preview.current_coverage} />
+              <DataTable
+                columns={columns}
+                rows={preview.rank_changes}
+                getKey={(row) => row.feeder}
+                emptyText="No rank changes."
+              />
+            </>
+          )}
         </>
       )}
     </Panel>

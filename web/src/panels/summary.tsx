@@ -1,6 +1,6 @@
-import type { Grid } from "../api/types";
+import type { Grid, Status } from "../api/types";
 import type { Severity } from "../components/badge";
-import { formatCount, formatNumber } from "../format";
+import { formatCount, formatNumber, formatTimeOfDay } from "../format";
 import { useClock } from "../polling";
 import { useSession, useStatus } from "../session";
 import { getGridTime, isTableOverdue } from "../time";
@@ -23,9 +23,13 @@ function Tile({ label, value, detail, severity }: TileProps) {
 }
 
 function classifyFrequency(
-  frequencyHz: number | null,
+  { frequency_hz: frequencyHz, frequency_state }: Status,
   grid: Grid,
 ): Pick<TileProps, "detail" | "severity"> {
+  if (frequency_state === "no_voltage")
+    return { detail: "No voltage: blackout", severity: "critical" };
+  if (frequency_state === "wrong_nominal")
+    return { detail: "Wrong nominal setting", severity: "critical" };
   if (frequencyHz === null) return { detail: "No measurement", severity: "warning" };
   if (frequencyHz <= grid.minimum_hz || frequencyHz >= grid.maximum_hz)
     return { detail: "Outside the limits", severity: "critical" };
@@ -34,32 +38,71 @@ function classifyFrequency(
   return { detail: "In the steady band" };
 }
 
+/** An unknown breaker counts in its last known position, which may have changed since. */
+function ShedTile({ status: { fleet, is_restoring, is_shedding } }: { status: Status }) {
+  const openCount = fleet.open_count + fleet.last_known_open_count;
+  const isUncertain = fleet.unknown_count > 0;
+  return (
+    <Tile
+      label={`Load shed${is_restoring ? ", restoring" : ""}${is_shedding ? ", shedding" : ""}`}
+      value={formatNumber(fleet.shed_mw, 1, isUncertain ? "MW last known" : "MW")}
+      detail={`${formatCount(openCount, "feeder")}, ${formatCount(fleet.shed_customer_count, "customer")}`}
+      severity={openCount > 0 ? "critical" : isUncertain && "warning"}
+    />
+  );
+}
+
+/** An unknown breaker may have opened since it was read, even if restore is permitted. */
+function LogTile({ status: { fleet, is_log_complete } }: { status: Status }) {
+  const isComplete = is_log_complete && fleet.unknown_count === 0;
+  return (
+    <Tile
+      label="Event log"
+      value={isComplete ? "Complete" : "Unconfirmed"}
+      detail={
+        is_log_complete && fleet.last_known_s !== null
+          ? `Confirmed to ${formatTimeOfDay(fleet.last_known_s)}`
+          : `${formatCount(fleet.unknown_count, "breaker")} unknown`
+      }
+      severity={!isComplete && "warning"}
+    />
+  );
+}
+
+export function ShadowBanner() {
+  const { table } = useStatus().status;
+  if (!table || table.shadowed_mw <= 0) return null;
+  return (
+    <a class="shadow-banner advisory" href="#shadow">
+      Shadow mode: {formatNumber(table.shadowed_mw, 1, "MW")} of{" "}
+      {formatNumber(table.shadowed_mw + table.sheddable_mw, 1, "MW")} will not be shed.
+    </a>
+  );
+}
+
 export function Summary() {
   const { grid } = useSession();
   const timedStatus = useStatus();
   const timeS = getGridTime(timedStatus, useClock());
   const { status } = timedStatus;
   const { fleet, table } = status;
-  const activity =
-    (status.is_restoring ? ", restoring" : "") + (status.is_shedding ? ", shedding" : "");
+  const unacknowledgedCount = status.unacknowledged_alarm_count + status.cleared_alarm_count;
   const leader = status.leader === null ? "No leader" : `Leader ${status.leader}`;
   return (
     <div class="summary">
       <Tile
         label="Frequency"
         value={formatNumber(status.frequency_hz, 3, "Hz")}
-        {...classifyFrequency(status.frequency_hz, grid)}
+        {...classifyFrequency(status, grid)}
       />
-      <Tile
-        label={`Load shed${activity}`}
-        value={formatNumber(fleet.shed_mw, 1, "MW")}
-        detail={`${formatCount(fleet.open_count, "feeder")}, ${formatCount(fleet.shed_customer_count, "customer")}`}
-        severity={fleet.open_count > 0 && "critical"}
-      />
+      <ShedTile status={status} />
       <Tile
         label="Relays armed"
-        value={`${formatCount(fleet.armed_count)} of ${formatCount(fleet.feeder_count)}`}
-        detail={`${formatCount(fleet.feeder_count - fleet.reporting_count)} unreachable`}
+        value={`${formatCount(fleet.armed_count - fleet.shadowed_count)} of ${formatCount(fleet.feeder_count)}`}
+        detail={
+          `${formatCount(fleet.feeder_count - fleet.reporting_count)} unreachable` +
+          (fleet.shadowed_count > 0 ? `, ${formatCount(fleet.shadowed_count)} shadowed` : "")
+        }
         severity={fleet.armed_count < fleet.feeder_count && "warning"}
       />
       <Tile
@@ -68,17 +111,12 @@ export function Summary() {
         detail={`Version ${formatNumber(table?.version, 0)}`}
         severity={isTableOverdue(status) && "critical"}
       />
-      <Tile
-        label="Event log"
-        value={status.is_log_complete ? "Complete" : "Unconfirmed"}
-        detail={`${formatCount(fleet.unknown_count, "breaker")} unknown`}
-        severity={(!status.is_log_complete || fleet.unknown_count > 0) && "warning"}
-      />
+      <LogTile status={status} />
       <Tile
         label="Alarms"
-        value={formatCount(status.alarm_count)}
-        detail={`${status.unacknowledged_alarm_count} unacknowledged`}
-        severity={status.unacknowledged_alarm_count > 0 && "warning"}
+        value={`${formatCount(status.alarm_count)} active`}
+        detail={`${unacknowledgedCount} unacknowledged`}
+        severity={unacknowledgedCount > 0 && "warning"}
       />
       <Tile
         label="Connected to"

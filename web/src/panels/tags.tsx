@@ -1,30 +1,39 @@
 import type { Schemas } from "../api/types";
 import type { Command } from "../commands";
 import { type Column, DataTable } from "../components/data_table";
-import { CommandButton, CommandForm, type FormValues, TextField } from "../components/form";
+import { CommandButton, CommandForm, FeedersField, TextField } from "../components/form";
 import { Panel } from "../components/panel";
-import { formatNames, formatTime, parseNames } from "../format";
+import { type FormValues, parseFeeders, parseNote } from "../form_values";
+import { formatCount, formatNames, formatTime } from "../format";
 import { useResource } from "../polling";
 
 function makeTagCommand(values: FormValues): Command {
-  const feeders = parseNames(values.feeders ?? "");
+  const feeders = parseFeeders(values);
   return {
     path: "/tags",
-    body: { feeders, is_tagged: true, note: values.note },
+    body: { feeders, is_tagged: true, note: parseNote(values) },
     title: `Tag ${formatNames(feeders)}`,
   };
 }
 
-function makeRemovalCommand({ feeder, operator, note }: Schemas["Tag"]): Command {
+type Tag = Schemas["Tag"];
+
+function makeRemovalCommand({ id, feeder, operator, note }: Tag, tags: Tag[]): Command {
+  const otherCount = tags.filter((tag) => tag.feeder === feeder).length - 1;
+  const effect =
+    otherCount > 0
+      ? `The feeder keeps ${formatCount(otherCount, "other tag")}.`
+      : "Without it, a restore can energize the feeder.";
   return {
     path: "/tags",
-    body: { feeders: [feeder], is_tagged: false },
-    title: `Remove the tag of ${feeder}`,
-    confirmation: `${operator} placed this tag${note && ` (${note})`}. Without it, a restore can energize the feeder.`,
+    body: { feeders: [feeder], is_tagged: false, tag_ids: [id] },
+    title: `Remove tag ${id} of ${feeder}`,
+    confirmation: `${operator} placed this tag${note && ` (${note})`}. ${effect}`,
   };
 }
 
-const columns: Column<Schemas["Tag"]>[] = [
+const makeColumns = (tags: Tag[]): Column<Tag>[] => [
+  { title: "Tag", renderCell: (tag) => tag.id },
   { title: "Feeder", width: "14%", renderCell: (tag) => tag.feeder },
   { title: "Note", renderCell: (tag) => tag.note },
   { title: "Operator", width: "14%", renderCell: (tag) => tag.operator },
@@ -32,7 +41,7 @@ const columns: Column<Schemas["Tag"]>[] = [
   {
     title: "",
     width: "7em",
-    renderCell: (tag) => <CommandButton label="Remove" command={makeRemovalCommand(tag)} />,
+    renderCell: (tag) => <CommandButton label="Remove" command={makeRemovalCommand(tag, tags)} />,
   },
 ];
 
@@ -41,13 +50,13 @@ export function TagsPanel() {
   return (
     <Panel title="Do-not-close tags" poll={poll}>
       <CommandForm submitLabel="Add tag" makeCommand={makeTagCommand}>
-        <TextField label="Feeders, separated by commas" name="feeders" required />
+        <FeedersField />
         <TextField label="Note" name="note" />
       </CommandForm>
       <DataTable
-        columns={columns}
+        columns={makeColumns(poll.data?.items ?? [])}
         rows={poll.data?.items}
-        getKey={(tag) => tag.feeder}
+        getKey={(tag) => `${tag.feeder}/${tag.id}`}
         emptyText="No feeder is tagged."
       />
     </Panel>
