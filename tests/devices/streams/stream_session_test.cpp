@@ -217,6 +217,7 @@ TEST_F(StreamSessionTest, NamesWhatAConfigurationLacks) {
   EXPECT_TRUE(output.samples.at(0).measurements[1].is_valid());
   nominal_hz = 60;
   expect_refusal("FNOM is 50 Hz, and nominal_hz is 60");
+  nominal_hz = 50;
   rows[0].measurement.station.clear();
   expect_refusal("2 matches among: North, South");
   rate = 10;
