@@ -1,3 +1,4 @@
+import type { Schemas } from "./api/types";
 import { HOUR_S, MINUTE_S } from "./time";
 
 const MISSING_VALUE = "–";
@@ -52,6 +53,22 @@ export function formatNames(
   const listed = names.slice(0, maxCount);
   const omittedCount = totalCount - listed.length;
   return listed.join(", ") + (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
+}
+
+export function formatReason({ reason }: Pick<Schemas["LogEntry"], "reason">) {
+  if (!reason) return "–";
+  const formatLoad = (label: string, mw: number | null) =>
+    mw !== null && `${label} ${formatNumber(mw, 1, "MW")}`;
+  return [
+    formatIdentifier(reason.rule),
+    reason.unit && `${reason.unit} recognized`,
+    formatLoad("bound", reason.bound_mw),
+    reason.rank !== null && `rank ${reason.rank}`,
+    formatLoad("preceding", reason.preceding_mw),
+    formatLoad("unavailable", reason.unavailable_mw),
+  ]
+    .filter(Boolean)
+    .join(", ");
 }
 
 export function formatError(error: unknown) {

@@ -125,7 +125,7 @@ export class MockCluster {
       case "/coverage":
         return { measured_s: getGridTime() - 1, items: makeCoverage(grid) };
       case "/restore":
-        return { ...emptyPage, interlocks: [] };
+        return { ...emptyPage, interlocks: [], unconfirmed_feeders: [] };
       case "/field-checks":
         return { items: [], unreachable_substations: ["Bay 0-0"] };
       case "/shadow":

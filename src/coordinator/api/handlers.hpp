@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "coordinator/api/route.hpp"
 
 // The handlers behind `make_api_routes`. openapi.json describes each request and response.
@@ -27,6 +29,8 @@ HttpResponse get_settings(const ApiRequest& request);
 HttpResponse get_preview(const ApiRequest& request);
 
 // log_handlers.cpp
+/// Returns null if `record` has no recorded reason.
+nlohmann::json encode_reason(const Grid& grid, const wire::LogRecord& record);
 HttpResponse list_log_entries(const ApiRequest& request);
 HttpResponse list_audit_entries(const ApiRequest& request);
 HttpResponse list_incidents(const ApiRequest& request);

@@ -13,19 +13,6 @@
 namespace zomara::api {
 namespace {
 
-Json encode_reason(const std::optional<ReportedReason>& reason) {
-  if (!reason) {
-    return {};
-  }
-  const bool has_position = reason->rank != 0;
-  return {{"rule", reason->rule},
-          {"unit", encode_if(!reason->unit.empty(), reason->unit)},
-          {"bound_mw", encode_if(has_position, round_value(reason->bound_mw))},
-          {"rank", encode_if(has_position, reason->rank)},
-          {"preceding_mw", encode_if(has_position, round_value(reason->preceding_mw))},
-          {"unavailable_mw", encode_if(has_position, round_value(reason->unavailable_mw))}};
-}
-
 Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
   const wire::LogRecord& record = entry.record;
   const Feeder& feeder = grid.feeders.at(record.feeder());
@@ -38,7 +25,7 @@ Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
           {"table_version", encode_if(record.has_table_version(), record.table_version())},
           {"estimate_mw", encode_if(record.has_estimate_mw(), round_value(record.estimate_mw()))},
           {"load_mw", encode_if(record.has_load_mw(), round_value(record.load_mw()))},
-          {"reason", encode_reason(describe_reason(grid, record))},
+          {"reason", encode_reason(grid, record)},
           {"reporter", grid.feeders.at(record.reporter()).name},
           {"lost_fields", list_lost_fields(record)}};
 }
@@ -75,6 +62,20 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
 }
 
 }  // namespace
+
+Json encode_reason(const Grid& grid, const wire::LogRecord& record) {
+  const std::optional<ReportedReason> reason = describe_reason(grid, record);
+  if (!reason) {
+    return {};
+  }
+  const bool has_position = reason->rank != 0;
+  return {{"rule", reason->rule},
+          {"unit", encode_if(!reason->unit.empty(), reason->unit)},
+          {"bound_mw", encode_if(has_position, round_value(reason->bound_mw))},
+          {"rank", encode_if(has_position, reason->rank)},
+          {"preceding_mw", encode_if(has_position, round_value(reason->preceding_mw))},
+          {"unavailable_mw", encode_if(has_position, round_value(reason->unavailable_mw))}};
+}
 
 std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record) {
   const bool is_cause_lost = record.cause() == wire::CAUSE_UNKNOWN;

@@ -39,6 +39,7 @@ HttpResponse list_shadow_trips(const ApiRequest& request) {
             {"decided_s", encode_time(record.command_ns())},
             {"onset_s", encode_time(record.onset_ns())},
             {"cause", get_cause_name(record.cause())},
+            {"reason", encode_reason(request.grid, record)},
             {"table_version", encode_if(record.table_version() != 0, record.table_version())},
             {"estimate_mw", encode_if(record.has_estimate_mw(), round_value(record.estimate_mw()))},
             {"load_mw", round_value(record.load_mw())}};

@@ -78,6 +78,9 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
                              const LastKnownPosition& position, bool is_shadowed, GridTime now) {
   const CoordinatorConfig& config = coordinator.get_config();
   const FeederStatus& status = coordinator.get_fleet()[feeder];
+  if ((*config.grid)[feeder].is_retired) {
+    return;
+  }
   ++feeder_count;
   if (status.is_reporting(now)) {
     const bool is_armed = config.options.scheme == Scheme::fixed_stages

@@ -83,17 +83,41 @@ void add_unit_alarms(const Observations& node, bool has_open_feeder, std::vector
         std::ranges::find(losses.rbegin(), losses.rend(), unit, &stored::UnitLoss::unit);
     const auto record = std::ranges::find(records, id, &stored::AlarmRecord::alarm_id);
     if (loss != losses.rend()) {
+      const bool has_begun_incident = incident->onset_ns() >= loss->online_ns();
       alarms.push_back(
           {.id = id,
            .severity = critical,
            .message = fmt::format("{} tripped at {:.1f} MW.", node.config.grid->units[unit].name,
                                   loss->output_mw()),
-           .raised_time = to_grid_time(loss->reported_ns())});
+           .raised_time =
+               to_grid_time(has_begun_incident ? incident->onset_ns() : loss->reported_ns())});
     } else if (record != records.end() && record->cleared_ns() == 0 &&
                (record->acknowledged_ns() == 0 || has_open_feeder)) {
       alarms.push_back(decode_alarm(*record));
     }
   }
+}
+
+/// Telemetry shows a trip up to 2 s late. Until then, this names the unit that most of the relays
+/// that have opened since the last telemetry identified.
+std::string describe_suspected_unit(const Observations& node) {
+  const std::vector<Unit>& units = node.config.grid->units;
+  const UnitState& telemetry = node.units.get_state();
+  const std::vector<LogEntry>& entries = node.get_state().log.get_entries();
+  std::vector<std::size_t> vote_counts(units.size());
+  std::size_t opening_count = 0;
+  for (auto entry = entries.rbegin();
+       entry != entries.rend() && entry->committed_time > telemetry.measured_time;
+       ++entry, ++opening_count) {
+    if (const wire::TripReason& reason = entry->record.reason();
+        reason.has_unit() && reason.unit() < units.size()) {
+      ++vote_counts[reason.unit()];
+    }
+  }
+  const std::size_t unit = std::ranges::max_element(vote_counts) - vote_counts.begin();
+  return 2 * vote_counts[unit] > opening_count && contains_unit(telemetry.online_units, unit)
+             ? fmt::format(" Relays suspect a trip of {}.", units[unit].name)
+             : "";
 }
 
 void add_shed_alarms(const Observations& node, std::vector<Alarm>& alarms) {
@@ -112,7 +136,8 @@ void add_shed_alarms(const Observations& node, std::vector<Alarm>& alarms) {
   }
   const bool has_open_feeder = !alarm.feeders.empty();
   if (has_open_feeder) {
-    alarm.message = fmt::format("Feeders open: {}.", alarm.feeders.size());
+    alarm.message =
+        fmt::format("Feeders open: {}.{}", alarm.feeders.size(), describe_suspected_unit(node));
     alarms.push_back(std::move(alarm));
   }
   add_unit_alarms(node, has_open_feeder, alarms);

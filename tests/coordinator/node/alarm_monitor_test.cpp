@@ -92,6 +92,18 @@ TEST_F(AlarmLifecycle, TrippedUnitIsNamedUntilAcknowledged) {
   EXPECT_THAT(get_follower().get_latched_alarms(), IsEmpty());
 }
 
+TEST_F(AlarmLifecycle, RelaysNameAUnitUntilTelemetryCoversTheOpening) {
+  has_telemetry = false;
+  wire::LogRecord record = open_breaker(0);
+  record.mutable_reason()->set_unit(2);
+  deliver_records({record});
+  run_for(1s);
+  EXPECT_THAT(get_alarm("load_shed").message, testing::HasSubstr(grid.units[2].name));
+  has_telemetry = true;
+  run_for(3s);
+  EXPECT_EQ(get_alarm("load_shed").message, "Feeders open: 1.");
+}
+
 TEST_F(AlarmLifecycle, UnreadOpenBreakerStaysOpenAcrossARestart) {
   deliver_records({open_breaker(0)});
   run_for(2s);

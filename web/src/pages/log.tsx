@@ -3,29 +3,13 @@ import { Badge } from "../components/badge";
 import type { Column, TableProps } from "../components/data_table";
 import { DownloadButton } from "../components/download_button";
 import { PagedPanel } from "../components/paged_panel";
-import { formatIdentifier, formatNumber, formatTime } from "../format";
+import { formatNumber, formatReason, formatTime } from "../format";
 
 type LogEntry = Schemas["LogEntry"];
 
 function renderUnlessLost(field: keyof LogEntry, renderCell: Column<LogEntry>["renderCell"]) {
   return (entry: LogEntry) =>
     entry.lost_fields.includes(field) ? <Badge severity="warning">lost</Badge> : renderCell(entry);
-}
-
-function formatReason({ reason }: LogEntry) {
-  if (!reason) return "–";
-  const formatLoad = (label: string, mw: number | null) =>
-    mw !== null && `${label} ${formatNumber(mw, 1, "MW")}`;
-  return [
-    formatIdentifier(reason.rule),
-    reason.unit && `${reason.unit} recognized`,
-    formatLoad("bound", reason.bound_mw),
-    reason.rank !== null && `rank ${reason.rank}`,
-    formatLoad("preceding", reason.preceding_mw),
-    formatLoad("unavailable", reason.unavailable_mw),
-  ]
-    .filter(Boolean)
-    .join(", ");
 }
 
 const logTable: TableProps<LogEntry> = {

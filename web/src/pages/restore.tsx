@@ -157,7 +157,14 @@ function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
         path="/restore"
         columns={columns}
         getKey={(row) => row.feeder}
-        emptyText="No feeder is open."
+        emptyText="No relay has read an open breaker."
+        controls={
+          !!state?.unconfirmed_feeders.length && (
+            <Badge severity="warning">
+              Also found open on site: {formatNames(state.unconfirmed_feeders)}
+            </Badge>
+          )
+        }
       />
       <Panel title="3. Restore" poll={poll}>
         <RestoreForm />

@@ -7,7 +7,7 @@ import { CommandButton, CommandForm, FeedersField, SelectField } from "../compon
 import { PagedPanel } from "../components/paged_panel";
 import { Panel } from "../components/panel";
 import { type FormValues, parseFeeders } from "../form_values";
-import { formatCount, formatNames, formatNumber, formatTime } from "../format";
+import { formatCount, formatNames, formatNumber, formatReason, formatTime } from "../format";
 import { useResource } from "../polling";
 
 const FEEDER_LIMIT = 10;
@@ -41,9 +41,8 @@ const feederColumns: Column<Schemas["TableRow"]>[] = [
 const tripColumns: Column<Schemas["ShadowTrip"]>[] = [
   { title: "Decided (UTC)", width: "15em", renderCell: (row) => formatTime(row.decided_s, "ms") },
   { title: "Feeder", renderCell: (row) => row.feeder },
-  { title: "Cause", renderCell: (row) => row.cause },
   { title: "Load MW", isNumeric: true, renderCell: (row) => formatNumber(row.load_mw, 2) },
-  { title: "Estimate MW", isNumeric: true, renderCell: (row) => formatNumber(row.estimate_mw, 1) },
+  { title: "Reason", width: "55%", renderCell: formatReason },
 ];
 
 function ShadowForm() {
