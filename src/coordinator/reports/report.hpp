@@ -7,6 +7,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
+#include "common/core/reported_reason.hpp"
 #include "common/core/time.hpp"
 
 // Every time in a report is in seconds from its incident's onset.
@@ -24,16 +25,6 @@ struct ReportedLoss {
   double time_s = 0;
   std::string source;
   double mw = 0;
-};
-
-/// The fields of `wire::TripReason`. Those after `unit` are 0 for a fixed stage.
-struct ReportedReason {
-  std::string rule;
-  std::string unit;  ///< Empty if the relay identified none.
-  double bound_mw = 0;
-  std::size_t rank = 0;
-  double preceding_mw = 0;
-  double unavailable_mw = 0;
 };
 
 /// An empty field was lost with the relay, or does not apply to the cause.

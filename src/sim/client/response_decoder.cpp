@@ -57,9 +57,20 @@ std::vector<RankingRow> ResponseDecoder::decode_ranking(const Json& ranking) con
 
 LogRow ResponseDecoder::decode_log_entry(const Json& entry) const {
   const Json estimate = entry.value("estimate_mw", Json());
+  std::optional<ReportedReason> reason;
+  if (const Json fields = entry.value("reason", Json()); !fields.is_null()) {
+    reason = {fields.at("rule"),
+              fields.at("unit").is_null() ? "" : fields.at("unit").get<std::string>()};
+    if (!fields.at("rank").is_null()) {
+      reason->bound_mw = fields.at("bound_mw");
+      reason->rank = fields.at("rank");
+      reason->preceding_mw = fields.at("preceding_mw");
+      reason->unavailable_mw = fields.at("unavailable_mw");
+    }
+  }
   return {decode_feeder(entry.at("feeder")), entry.at("operation_count"),
           decode_seconds(entry.at("committed_s")),
-          estimate.is_null() ? std::nullopt : std::optional(estimate.get<double>())};
+          estimate.is_null() ? std::nullopt : std::optional(estimate.get<double>()), reason};
 }
 
 }  // namespace zomara

@@ -45,6 +45,16 @@ std::uint32_t get_count(const CsvRow& row, std::string_view column) {
   return row.get_integer(column, count_range);
 }
 
+std::optional<ReportedReason> get_reason(const CsvRow& row) {
+  if (!row.has_value("rule")) {
+    return std::nullopt;
+  }
+  return ReportedReason{
+      row.get_text("rule"),           row.has_value("unit") ? row.get_text("unit") : "",
+      row.get_number("bound_mw"),     get_count(row, "rank"),
+      row.get_number("preceding_mw"), row.get_number("unavailable_mw")};
+}
+
 class RecordReader {
  public:
   RecordReader(const std::filesystem::path& directory, const Grid& grid) : directory_(directory) {
@@ -165,10 +175,11 @@ class RecordReader {
   }
 
   void read_log() {
-    for (const CsvRow& row : read_rows("log.csv")) {
+    for (const CsvRow& row : read_rows(
+             "log.csv", {"rule", "unit", "bound_mw", "rank", "preceding_mw", "unavailable_mw"})) {
       record_.log.push_back({get_feeder(row), get_count(row, "operation_count"),
-                             row.get_number("committed_s"),
-                             get_optional_number(row, "estimate_mw")});
+                             row.get_number("committed_s"), get_optional_number(row, "estimate_mw"),
+                             get_reason(row)});
     }
   }
 

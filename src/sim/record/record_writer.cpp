@@ -100,10 +100,17 @@ void append_rankings(std::string& text, const RunRecord& record, const Grid& gri
   }
 }
 
+std::string format_reason_cells(const std::optional<ReportedReason>& reason) {
+  return reason ? fmt::format("{},{},{},{},{},{}", reason->rule, quote_cell(reason->unit),
+                              reason->bound_mw, reason->rank, reason->preceding_mw,
+                              reason->unavailable_mw)
+                : ",,,,,";
+}
+
 void append_log(std::string& text, const RunRecord& record, const Grid& grid) {
   for (const LogRow& row : record.log) {
     append_row(text, quote_cell(grid[row.feeder].name), row.operation_count, row.committed_s,
-               format_optional(row.estimate_mw));
+               format_optional(row.estimate_mw), format_reason_cells(row.reason));
   }
 }
 
@@ -163,7 +170,10 @@ constexpr std::array<RecordFile, 10> record_files = {{
      append_feeders},
     {"tables.csv", "version,measured_s,committed_s\n", append_tables},
     {"rankings.csv", "version,rank,feeder,state,mw,continuity_price\n", append_rankings},
-    {"log.csv", "feeder,operation_count,committed_s,estimate_mw\n", append_log},
+    {"log.csv",
+     "feeder,operation_count,committed_s,estimate_mw,rule,unit,bound_mw,rank,preceding_mw,"
+     "unavailable_mw\n",
+     append_log},
     {"client.jsonl", "", append_client},
 }};
 

@@ -9,6 +9,7 @@
 
 #include "common/core/ids.hpp"
 #include "common/core/process_bus.hpp"
+#include "common/core/reported_reason.hpp"
 
 namespace zomara {
 
@@ -96,7 +97,8 @@ struct LogRow {
   FeederId feeder{};
   std::uint32_t operation_count = 0;
   double committed_s = 0;
-  std::optional<double> estimate_mw;  ///< Empty if the opening had none or it was lost.
+  std::optional<double> estimate_mw;     ///< Empty if the opening had none or it was lost.
+  std::optional<ReportedReason> reason;  ///< Likewise.
 };
 
 struct ViewRow {

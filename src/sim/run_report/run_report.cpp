@@ -15,20 +15,21 @@ constexpr double plotted_lead_s = 2;
 constexpr double max_plotted_duration_s = 60;
 
 void add_openings(IncidentReport& incident, const RunRecord& record, double start_s, double end_s) {
-  std::map<std::pair<FeederId, std::uint32_t>, std::optional<double>> estimates_mw;
+  std::map<std::pair<FeederId, std::uint32_t>, LogRow> entries;
   for (const LogRow& row : record.log) {
-    estimates_mw[{row.feeder, row.operation_count}] = row.estimate_mw;
+    entries[{row.feeder, row.operation_count}] = row;
   }
   for (const BreakerRow& row : record.breakers) {
     if (row.mode == TripMode::operator_command || row.time_s < start_s || row.time_s >= end_s) {
       continue;
     }
+    const LogRow& entry = entries[{row.feeder, row.operation_count}];
     incident.openings.push_back({row.feeder, row.time_s - start_s, std::string(to_string(row.mode)),
-                                 row.command_time_s - start_s, row.mw,
-                                 estimates_mw[{row.feeder, row.operation_count}]});
+                                 row.command_time_s - start_s, row.mw, entry.estimate_mw,
+                                 to_index(row.table_version), entry.reason});
     if (incident.ranking.empty() && record.rankings.contains(row.table_version)) {
       for (const RankingRow& rank : record.rankings.at(row.table_version)) {
-        incident.ranking.push_back({rank.feeder, rank.state != RankingState::disarmed});
+        incident.ranking.push_back({rank.feeder, rank.state != RankingState::disarmed, rank.mw});
       }
     }
   }

@@ -13,24 +13,26 @@ constexpr FeederId second_feeder{1};
 constexpr TableVersion version{7};
 
 RunRecord make_record() {
-  return {.frequency = {{0.02, 49.987654321012345, 49.9, 50.1, 890, 110.5}},
-          .losses = {{1.5, "North, \"A\"", 20.125}},
-          .breakers = {{1.7, 1.6, second_feeder, BreakerOperation::open, 1, 1e-7,
-                        TripMode::adaptive, version},
-                       {40, 39.9, second_feeder, BreakerOperation::close, 1, 2,
-                        TripMode::operator_command}},
-          .faults = {{1, 2, to_node(first_feeder), FaultType::isolate, IsolationDirection::inbound},
-                     {3, 4, {Role::store, 2}, FaultType::pause}},
-          .sensor_faults = {{5, 6, second_feeder}},
-          .fixed_stages = {{49.1, 0.2}, {}},
-          .tables = {{version, -0.4, -0.1}},
-          .rankings = {{version,
-                        {{1, second_feeder, RankingState::armed, 2, 0.5},
-                         {2, first_feeder, RankingState::silent, 3, 9}}}},
-          .initial_ranking = {second_feeder, first_feeder},
-          .log = {{second_feeder, 1, 1.8, 19.5}, {first_feeder, 2, 1.9}},
-          .views = {{2, 2.1, true, 1.9, {second_feeder}, {first_feeder}}, {3, 3.5, false}},
-          .commands = {{"restore", 4, 5}, {"restore", 6, 7, false, "no_headroom"}}};
+  return {
+      .frequency = {{0.02, 49.987654321012345, 49.9, 50.1, 890, 110.5}},
+      .losses = {{1.5, "North, \"A\"", 20.125}},
+      .breakers = {{1.7, 1.6, second_feeder, BreakerOperation::open, 1, 1e-7, TripMode::adaptive,
+                    version},
+                   {40, 39.9, second_feeder, BreakerOperation::close, 1, 2,
+                    TripMode::operator_command}},
+      .faults = {{1, 2, to_node(first_feeder), FaultType::isolate, IsolationDirection::inbound},
+                 {3, 4, {Role::store, 2}, FaultType::pause}},
+      .sensor_faults = {{5, 6, second_feeder}},
+      .fixed_stages = {{49.1, 0.2}, {}},
+      .tables = {{version, -0.4, -0.1}},
+      .rankings = {{version,
+                    {{1, second_feeder, RankingState::armed, 2, 0.5},
+                     {2, first_feeder, RankingState::silent, 3, 9}}}},
+      .initial_ranking = {second_feeder, first_feeder},
+      .log = {{second_feeder, 1, 1.8, 19.5, ReportedReason{"top_up", "North, A", 19, 3, 4.5, 1}},
+              {first_feeder, 2, 1.9}},
+      .views = {{2, 2.1, true, 1.9, {second_feeder}, {first_feeder}}, {3, 3.5, false}},
+      .commands = {{"restore", 4, 5}, {"restore", 6, 7, false, "no_headroom"}}};
 }
 
 struct RecordReaderTest : testing::Test {
