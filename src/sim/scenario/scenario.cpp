@@ -18,7 +18,7 @@ void read_grid(const TomlTable& root, const std::filesystem::path& path, Scenari
   if (root.contains("grid")) {
     scenario.grid_directory = absolute(path).parent_path() / root.get_string("grid");
     std::error_code error;
-    if (!is_directory(scenario.grid_directory, error)) {
+    if (!scenario.grid && !is_directory(scenario.grid_directory, error)) {
       root.throw_error("grid", "grid must be a directory, got " + scenario.grid_directory.string());
     }
   }
