@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(zomara VERSION 0.1.0 LANGUAGES C CXX
+project(zomara VERSION 0.2.0 LANGUAGES C CXX
         DESCRIPTION "Adaptive under-frequency load shedding for island grids")
 
 option(ZOMARA_TESTS "Build the tests" ON)

@@ -1,8 +1,23 @@
 # What `cmake --install` adds to the programs, and the Debian package (scripts/package).
 
-install(DIRECTORY scenarios data DESTINATION ${CMAKE_INSTALL_DATADIR}/zomara)
-install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR})
+
+# The manual links to these directories and schemas by their paths in the source tree.
+file(RELATIVE_PATH data_path ${CMAKE_INSTALL_FULL_DOCDIR} ${CMAKE_INSTALL_FULL_DATADIR}/zomara)
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/links)
+foreach(directory data examples monitoring scenarios tools)
+  install(DIRECTORY ${directory} DESTINATION ${CMAKE_INSTALL_DATADIR}/zomara USE_SOURCE_PERMISSIONS
+          REGEX "/(__pycache__|node_modules|\\.[^/]*)$" EXCLUDE)
+  file(CREATE_LINK ${data_path}/${directory} ${PROJECT_BINARY_DIR}/links/${directory} SYMBOLIC)
+  install(FILES ${PROJECT_BINARY_DIR}/links/${directory} DESTINATION ${CMAKE_INSTALL_DOCDIR})
+endforeach()
+file(GLOB_RECURSE schemas RELATIVE ${PROJECT_SOURCE_DIR} src/*.proto src/openapi.json)
+foreach(schema ${schemas})
+  cmake_path(GET schema PARENT_PATH directory)
+  install(FILES ${schema} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${directory})
+endforeach()
+
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 install(FILES packaging/zomara@.service DESTINATION lib/systemd/system)
 
