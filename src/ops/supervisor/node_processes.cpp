@@ -104,7 +104,8 @@ void NodeProcesses::restart_failed_nodes() {
     }
     if (const auto status = node->process ? node->process->poll_exit_status() : std::nullopt) {
       schedule_restart(id, *node, *status);
-    } else if (!node->process && std::chrono::steady_clock::now() >= node->start_time) {
+    }
+    if (!node->process && std::chrono::steady_clock::now() >= node->start_time) {
       start_process(id, *node);
     }
   }
@@ -196,6 +197,10 @@ void NodeProcesses::start_process(NodeId id, Node& node) {
 void NodeProcesses::schedule_restart(NodeId id, Node& node, int exit_status) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   node.process.reset();
+  if (exit_status == 0 && now - node.start_time > min_restart_delay) {
+    node.start_time = now;  // It was asked to stop, as by `zomara apply`.
+    return;
+  }
   node.restart_delay = now - node.start_time > healthy_uptime ? 0s : 2 * node.restart_delay;
   node.restart_delay = std::clamp(node.restart_delay, min_restart_delay, max_restart_delay);
   node.start_time = now + node.restart_delay;

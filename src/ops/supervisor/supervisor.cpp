@@ -5,12 +5,20 @@
 #include "common/config/fields.hpp"
 #include "common/core/error.hpp"
 #include "common/runtime/daemon.hpp"
+#include "common/transport/wait.hpp"
 
 namespace zomara {
 namespace {
 
 constexpr Duration supervision_period = 200ms;
 constexpr Duration stop_timeout = 5s;
+/// Many nodes can exit at once, and each pass polls them all.
+constexpr Duration min_supervision_period = 10ms;
+
+const WakeEvent& get_child_event() {
+  static const WakeEvent event;
+  return event;
+}
 
 }  // namespace
 
@@ -21,9 +29,18 @@ HostSupervisor::HostSupervisor(const HostConfig& config)
 }
 
 void HostSupervisor::supervise_until_signal() {
-  while (!wait_for_stop(supervision_period)) {
+  get_child_event();  // A signal handler must not be the first to construct it.
+  struct sigaction action = {};
+  action.sa_handler = [](int /*signal*/) { get_child_event().set_event(); };
+  action.sa_flags = SA_RESTART | SA_NOCLDSTOP;
+  sigaction(SIGCHLD, &action, nullptr);
+  while (!is_stop_requested()) {
+    get_child_event().clear_event();
     reload_node_list();
     processes_.restart_failed_nodes();
+    wait_for_stop(min_supervision_period);
+    wait_until_readable({get_stop_descriptor(), get_child_event().get_descriptor()},
+                        std::chrono::steady_clock::now() + supervision_period);
   }
 }
 
