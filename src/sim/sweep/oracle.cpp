@@ -134,4 +134,18 @@ Verdict run_oracle(const Scenario& scenario, const RunRecord& record) {
   return best;
 }
 
+bool is_grid_unstable(const Scenario& scenario) {
+  // Load wander alone separates the substations of a stable grid by a few mHz.
+  constexpr double max_spread_hz = 0.1;
+  Plant plant(*scenario.grid, scenario.plant, GridTime());
+  while (plant.get_time() < GridTime(from_seconds(scenario.duration_s))) {
+    plant.advance_sample();
+    const FrequencyRecord& row = plant.get_record().frequency.back();
+    if (row.max_hz - row.min_hz > max_spread_hz) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace zomara

@@ -11,4 +11,7 @@ namespace zomara {
 /// or paused or whose breaker is stuck.
 Verdict run_oracle(const Scenario& scenario, const RunRecord& record);
 
+/// True if the scenario's machines swing against each other with no event at all.
+bool is_grid_unstable(const Scenario& scenario);
+
 }  // namespace zomara

@@ -129,5 +129,16 @@ TEST(Sweep, KeepsTheRecordOnlyIfTheCheckerDisagrees) {
   }
 }
 
+TEST(Oracle, DetectsAGridThatIsUnstableWithNoEvent) {
+  EXPECT_FALSE(is_grid_unstable(parse_scenario("duration_s = 40", "case.toml")));
+  EXPECT_TRUE(is_grid_unstable(parse_scenario(
+      R"(seed = 12
+      duration_s = 40
+      dispatch = "night"
+      output_mw = {G03 = 0, G04 = 77, G06 = 60, G08 = 16}
+      plant = {open_lines = ["L02"], load_voltage_exponent = 1.5})",
+      "case.toml")));
+}
+
 }  // namespace
 }  // namespace zomara
