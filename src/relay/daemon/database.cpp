@@ -62,7 +62,7 @@ int read_schema_version(sqlite3* connection) {
 }  // namespace
 
 RelayDatabase::RelayDatabase(const std::filesystem::path& path)
-    : connection_(nullptr, sqlite3_close) {
+    : connection_(nullptr, sqlite3_close), has_inherited_log_(std::filesystem::exists(path)) {
   sqlite3* connection = nullptr;
   const int status = sqlite3_open(path.c_str(), &connection);
   connection_.reset(connection);
@@ -100,7 +100,20 @@ DiskContents RelayDatabase::read_contents() {
   return contents;
 }
 
+void RelayDatabase::rewrite_inherited_log() {
+  if (!has_inherited_log_) {
+    return;
+  }
+  sqlite3* connection = connection_.get();
+  check_status(connection, sqlite3_wal_checkpoint_v2(connection, nullptr,
+                                                     SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
+  // This commit syncs the truncation, so a power loss cannot bring back a part of the old log.
+  execute_sql(connection, fmt::format("PRAGMA user_version = {}", schema_version));
+  has_inherited_log_ = false;
+}
+
 void RelayDatabase::write_changes(const DiskWrite& write) {
+  rewrite_inherited_log();
   sqlite3* connection = connection_.get();
   try {
     execute_sql(connection, "BEGIN");

@@ -28,13 +28,19 @@ class RelayDatabase {
   /// Creates the file if needed. Throws `InputError` if it has another schema version.
   explicit RelayDatabase(const std::filesystem::path& path);
 
+  /// An earlier process may have failed to sync what this returns.
   DiskContents read_contents();
+
+  /// Writes the whole write-ahead log again, once. After a failed sync Linux keeps the pages
+  /// readable but never writes them, and a commit appended to them would be lost with them.
+  void rewrite_inherited_log();
 
   /// Applies `write` atomically. It survives a power loss once this returns.
   void write_changes(const DiskWrite& write);
 
  private:
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
+  bool has_inherited_log_;
 };
 
 }  // namespace zomara

@@ -24,9 +24,8 @@ DiskContents DiskThread::load_contents(Duration timeout) {
     }
     promise->set_value(confirmed_contents_);
     set_thread_priority(ThreadPriority::background);
-    // Creating the file takes several syncs. Neither the start nor the first opening waits for
-    // them.
-    access_database([](RelayDatabase&) {});
+    // Creating or rewriting the file takes several syncs, for which the start does not wait.
+    access_database(&RelayDatabase::rewrite_inherited_log);
   });
   if (future.wait_for(timeout) != std::future_status::ready) {
     spdlog::error("{}: not read within {} s; protection starts without it", path_.string(),

@@ -26,7 +26,9 @@ BreakerLog::BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay,
     if (record.ParseFromString(item->second) && record.feeder() == to_index(feeder_) &&
         record.reporter() == to_index(reporter_) && record.operation_count() > committed_count_ &&
         item->first == get_record_key(record.operation_count())) {
-      entries_[record.operation_count()] = {record, Stage::synced};
+      // The process that wrote it may have ended before its sync, or after a failed one.
+      writer.stage_change({item->first, item->second}, MonotonicTime::min());
+      entries_[record.operation_count()] = {record, Stage::writing};
     } else {
       writer.stage_change({item->first, std::nullopt}, MonotonicTime::max());
     }

@@ -72,6 +72,32 @@ TEST_F(DiskThreadTest, FullDiskFailsTheWholeWriteAndRecovers) {
   EXPECT_EQ(restart_after_power_loss(), expected);
 }
 
+/// The parameters are the index of the sync that fails, and whether the relay restarts after each
+/// write. The syncs cover the file's creation, commits and checkpoints.
+class FailedSyncTest : public DiskThreadTest,
+                       public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(FailedSyncTest, EveryConfirmedWriteSurvivesAPowerLoss) {
+  const auto [sync_index, restarts] = GetParam();
+  disk.syncs_until_failure = sync_index;
+  start_relay(directory);
+  DiskContents expected;
+  for (int index = 0; disk.syncs_until_failure >= 0; ++index) {
+    const DiskWrite write = {{"format", "1"}, {std::to_string(index), "value"}};
+    for (bool is_durable = false; !is_durable;) {
+      if (restarts) {
+        start_relay(directory);
+      }
+      is_durable = write_changes(write);
+    }
+    apply_write(write, expected);
+  }
+  EXPECT_EQ(restart_after_power_loss(), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachSync, FailedSyncTest,
+                         testing::Combine(testing::Range(0, 12), testing::Bool()));
+
 TEST_F(DiskThreadTest, StalledDiskBlocksNeitherTheStartNorTheCaller) {
   start_relay(directory);
   ASSERT_TRUE(write_changes(first_write));

@@ -3,15 +3,18 @@
 #include <atomic>
 #include <filesystem>
 #include <map>
+#include <vector>
 
 #include <sqlite3.h>
 
+#include "common/input/files.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace zomara {
 
-/// SQLite's default file system while it exists. It copies each file when it is synced, so
-/// `synced_directory` holds what a power loss would leave. It can also be full or stalled.
+/// SQLite's default file system while it exists. It copies the written bytes at each sync, so
+/// `synced_directory` holds what a power loss would leave. It can also be full or stalled, or fail
+/// a sync as Linux does: the bytes stay readable, and no later sync writes them.
 class FaultyDisk {
  public:
   FaultyDisk() : real_system_(sqlite3_vfs_find(nullptr)), system_(*real_system_) {
@@ -32,6 +35,7 @@ class FaultyDisk {
 
   TemporaryDirectory synced_directory;
   std::atomic<bool> is_full = false;
+  std::atomic<int> syncs_until_failure = -1;
 
  private:
   static int open_file(sqlite3_vfs* /*system*/, const char* name, sqlite3_file* file, int flags,
@@ -49,6 +53,7 @@ class FaultyDisk {
   }
 
   static int write_bytes(sqlite3_file* file, const void* bytes, int size, sqlite3_int64 offset) {
+    instance->dirty_ranges_[instance->files_.at(file).path].emplace_back(offset, size);
     return instance->is_full
                ? SQLITE_FULL
                : instance->files_.at(file).real_methods->xWrite(file, bytes, size, offset);
@@ -57,8 +62,20 @@ class FaultyDisk {
   static int sync_file(sqlite3_file* file, int /*flags*/) {
     instance->is_stalled_.wait(true);
     const std::filesystem::path& path = instance->files_.at(file).path;
-    copy_file(path, instance->synced_directory / path.filename(),
-              std::filesystem::copy_options::overwrite_existing);
+    const auto ranges = std::exchange(instance->dirty_ranges_[path], {});
+    if (instance->syncs_until_failure-- == 0) {
+      return SQLITE_IOERR_FSYNC;
+    }
+    const std::filesystem::path synced_path = instance->synced_directory / path.filename();
+    const std::string cached = read_file(path);
+    std::string synced = exists(synced_path) ? read_file(synced_path) : "";
+    synced.resize(cached.size());
+    for (const auto& [offset, size] : ranges) {
+      if (offset < cached.size()) {
+        cached.copy(&synced[offset], size, offset);
+      }
+    }
+    write_file(synced_path, synced);
     return SQLITE_OK;
   }
 
@@ -77,6 +94,7 @@ class FaultyDisk {
   sqlite3_vfs* real_system_;
   sqlite3_vfs system_;
   std::map<sqlite3_file*, OpenFile> files_;
+  std::map<std::filesystem::path, std::vector<std::pair<std::size_t, std::size_t>>> dirty_ranges_;
   std::atomic<bool> is_stalled_ = false;
 };
 

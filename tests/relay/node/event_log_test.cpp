@@ -309,5 +309,18 @@ INSTANTIATE_TEST_SUITE_P(EachStep, CrashTest,
                                                           CrashStep::acknowledged),
                                           testing::Bool()));
 
+TEST_F(RelayFixture, RecordFromAnEarlierProcessIsReportedOnlyOnceItIsWrittenAgain) {
+  run_for(100ms);
+  disk_mode = DiskMode::stalled;
+  open_breaker(own_index);
+  run_for(100ms);
+  apply_write(write_in_flight.value(), disk);  // It is readable, but was never synced.
+  restart_relay();
+  run_for(1s);
+  EXPECT_FALSE(has_reported_opening(own_index));
+  complete_write(true);
+  EXPECT_TRUE(list_sent_records().at(0).has_opened_ns());
+}
+
 }  // namespace
 }  // namespace zomara
