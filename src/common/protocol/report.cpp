@@ -6,7 +6,7 @@
 namespace zomara {
 namespace {
 
-constexpr std::uint8_t report_format_version = 1;
+constexpr std::uint8_t report_format_version = 2;
 
 constexpr std::uint8_t adaptive_flag = 1;
 constexpr std::uint8_t breaker_known_flag = 2;
@@ -33,6 +33,7 @@ struct [[gnu::packed]] PackedReport {
   float sampled_load_mw;
   std::uint16_t steady_ms;
   std::uint16_t movement_count;
+  std::uint16_t load_age_ms;
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -62,6 +63,7 @@ EncodedReport encode_report(const Report& report) {
       .sampled_load_mw = report.sampled_load_mw,
       .steady_ms = report.steady_ms,
       .movement_count = report.movement_count.value_or(0),
+      .load_age_ms = report.load_age_ms,
   });
 }
 
@@ -88,6 +90,7 @@ std::optional<Report> decode_report(std::string_view bytes) {
       .steady_ms = packed.steady_ms,
       .is_adaptive = (packed.flags & adaptive_flag) != 0,
       .alarms = packed.alarms,
+      .load_age_ms = packed.load_age_ms,
   };
   if ((packed.flags & breaker_known_flag) != 0) {
     report.breaker = BreakerState{packed.operation_count, (packed.flags & breaker_open_flag) != 0};

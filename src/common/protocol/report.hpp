@@ -16,6 +16,10 @@ constexpr std::uint32_t count_movements(const BreakerState& breaker) {
   return 2 * breaker.operation_count - (breaker.is_open ? 1 : 0);
 }
 
+/// The longest that a relay holds its load through a disturbance: a line fault with backup
+/// clearing. A held load ages the whole table, which must last 25 of its 28 s.
+inline constexpr Duration max_load_age = 1s;
+
 /// What a relay sends at each sample. A report replaces every earlier one, so any may be lost.
 struct Report {
   GridTime sample_time;
@@ -27,7 +31,7 @@ struct Report {
   float frequency_hz = 0;
   float voltage_pu = 0;
   /// Filtered, at nominal voltage and frequency. It keeps its last value while the breaker is open,
-  /// and is 0 if the relay has not seen the breaker closed since it started.
+  /// and is 0 if the relay has not seen the breaker closed since it started, or cannot measure it.
   float load_mw = 0;
   float sampled_load_mw = 0;  ///< Not filtered. It equals `load_mw` while the breaker is open.
   /// The relay's own breaker. Empty while one of its openings is not yet on the relay's disk.
@@ -37,13 +41,14 @@ struct Report {
   std::optional<std::uint16_t> movement_count;
   /// How long frequency has stayed in the steady band at this relay. It saturates.
   std::uint16_t steady_ms = 0;
-  bool is_adaptive = false;  ///< The relay holds a fresh table and its response model.
-  std::uint8_t alarms = 0;   ///< Bits of `wire::RelayAlarm`.
+  bool is_adaptive = false;       ///< The relay holds a fresh table and its response model.
+  std::uint8_t alarms = 0;        ///< Bits of `wire::RelayAlarm`.
+  std::uint16_t load_age_ms = 0;  ///< How long `load_mw` has been held through a disturbance.
 
   bool operator==(const Report&) const = default;
 };
 
-inline constexpr std::size_t encoded_report_size = 67;
+inline constexpr std::size_t encoded_report_size = 69;
 using EncodedReport = std::array<char, encoded_report_size>;
 
 EncodedReport encode_report(const Report& report);

@@ -8,7 +8,7 @@ namespace {
 
 // Upper bounds on serialized sizes, with tags and lengths.
 constexpr std::size_t summary_overhead = 12;
-constexpr std::size_t max_relay_size = 60;
+constexpr std::size_t max_relay_size = 64;
 constexpr std::size_t max_breaker_size = 23;
 
 void fill_relay(const ServedFeeder& feeder, wire::RelaySummary& summary) {
@@ -18,6 +18,7 @@ void fill_relay(const ServedFeeder& feeder, wire::RelaySummary& summary) {
   summary.set_boot_id(to_index(report.boot_id));
   summary.set_monotonic_ns(to_nanoseconds(report.monotonic_time));
   summary.set_load_mw(report.load_mw);
+  summary.set_load_age_ms(report.load_age_ms);
   summary.set_table_version(to_index(report.table_version));
   summary.set_table_age_ms(report.table_age_ms);
   summary.set_mode(report.is_adaptive ? wire::RELAY_ADAPTIVE : wire::RELAY_FALLBACK);

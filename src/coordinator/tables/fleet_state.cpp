@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/protocol/report.hpp"
+
 namespace zomara {
 namespace {
 
@@ -84,6 +86,7 @@ bool FleetState::is_reopening_breaker(GridTime now) const {
 
 bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
   if (relay.feeder() >= feeders_.size() || !is_valid_timestamp(relay.sample_ns(), now) ||
+      relay.load_age_ms() * 1ms > max_load_age ||
       !(std::abs(relay.load_mw()) <= max_feeder_load_mw)) {
     return false;
   }
@@ -95,6 +98,7 @@ bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
     if (relay.load_mw() != 0 || !feeder.breaker.is_open) {
       feeder.load_mw = relay.load_mw();
     }
+    feeder.load_age = std::chrono::milliseconds(relay.load_age_ms());
     feeder.table_version = TableVersion{relay.table_version()};
     feeder.table_age = std::chrono::milliseconds(relay.table_age_ms());
     feeder.mode = relay.mode();

@@ -34,6 +34,7 @@ struct FeederStatus {
   BootId boot_id{};
   MonotonicTime relay_time;  ///< The relay's own clock in that report.
   double load_mw = 0;        ///< For an open feeder, the load before it opened, if known.
+  Duration load_age{};       ///< At `report_time`.
   TableVersion table_version{};
   Duration table_age{};
   wire::RelayMode mode = wire::RELAY_FALLBACK;

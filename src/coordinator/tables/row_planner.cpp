@@ -175,7 +175,7 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
                           is_returning(previous_rows[index], was_fleet_heard);
       row.state = is_new ? wire::FEEDER_SILENT : wire::FEEDER_ARMED;
       may_act_until = now + table_max_age;
-      measured_time = std::min(measured_time, status.report_time);
+      measured_time = std::min(measured_time, status.report_time - status.load_age);
     } else if (can_shed && now < may_act_until) {
       row.state = wire::FEEDER_SILENT;
       // The row echoes the newest report, and a relay that is cut off one way still receives it.

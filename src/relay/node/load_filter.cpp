@@ -3,16 +3,19 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/protocol/report.hpp"
+
 namespace zomara {
 namespace {
 
-constexpr double voltage_tolerance_pu = 0.001;
-constexpr double voltage_gain = 0.01;
+/// Load varies with a power of voltage from 0 to 2, and the correction assumes 1. Its error is
+/// therefore at most the voltage's deviation, and past this one a recent estimate is better.
+constexpr double max_undisturbed_deviation = 0.02;
+/// Below this, motors stall and contactors drop out, so a sample does not show the load.
+constexpr double min_usable_voltage_pu = 0.5;
 
-// A lasting step is the new normal: soon inside the normal range, as after a tap change, and
-// outside it only once it cannot be a line fault.
-constexpr Duration max_hold_in_range = 5s;
-constexpr Duration max_hold_out_of_range = 20s;
+/// Tap changers make a lasting voltage step the new normal in about this time.
+constexpr Duration normal_voltage_time_constant = 60s;
 constexpr double normal_range_pu = 0.1;
 
 /// Limits the effect of a bad frequency sensor.
@@ -21,40 +24,38 @@ constexpr double max_frequency_correction = 0.04;
 }  // namespace
 
 void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
-  if (!std::isfinite(sample.load_mw + sample.voltage_pu + sample.frequency_hz)) {
-    return;
-  }
-  const bool is_voltage_normal = track_voltage(sample.voltage_pu);
+  const bool is_usable = std::isfinite(sample.load_mw + sample.voltage_pu + sample.frequency_hz) &&
+                         sample.voltage_pu >= min_usable_voltage_pu;
+  const double voltage_ratio = is_usable ? track_voltage(sample.voltage_pu) : 0;
+  age_ = {};
   if (is_breaker_open) {
     sample_count_ = 0;
     return;
   }
-  // Load changes by about 1% for each 1% of frequency.
-  const double load_mw =
-      sample.load_mw / std::clamp(sample.frequency_hz / nominal_hz_, 1 - max_frequency_correction,
-                                  1 + max_frequency_correction);
-  if (is_voltage_normal) {
-    sample_count_ = std::min(sample_count_ + 1, averaged_sample_count);
-    load_mw_ += (load_mw - load_mw_) / sample_count_;
-  } else if (sample_count_ == 0) {
-    // With no value to hold, assume that load is proportional to voltage.
-    load_mw_ = load_mw / std::max(sample.voltage_pu, 0.5);
+  if (std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {
+    undisturbed_time_ = sample.time;
+  } else if (sample_count_ > 0 && sample.time - undisturbed_time_ <= max_load_age) {
+    age_ = sample.time - undisturbed_time_;
+    return;
   }
+  if (!is_usable) {
+    sample_count_ = 0;
+    load_mw_ = 0;
+    return;
+  }
+  // Load changes by about 1% for each 1% of frequency.
+  const double frequency_ratio =
+      std::clamp(sample.frequency_hz / nominal_hz_, 1 - max_frequency_correction,
+                 1 + max_frequency_correction);
+  sample_count_ = std::min(sample_count_ + 1, averaged_sample_count);
+  load_mw_ += (sample.load_mw / (voltage_ratio * frequency_ratio) - load_mw_) / sample_count_;
 }
 
-bool LoadFilter::track_voltage(double voltage_pu) {
-  if (std::abs(voltage_pu - normal_voltage_pu_) <= voltage_tolerance_pu) {
-    normal_voltage_pu_ += voltage_gain * (voltage_pu - normal_voltage_pu_);
-    disturbed_sample_count_ = 0;
-    return true;
-  }
-  const Duration max_hold =
-      std::abs(voltage_pu - 1) < normal_range_pu ? max_hold_in_range : max_hold_out_of_range;
-  if (++disturbed_sample_count_ * sample_period > max_hold) {
-    normal_voltage_pu_ = voltage_pu;
-    disturbed_sample_count_ = 0;
-  }
-  return false;
+double LoadFilter::track_voltage(double voltage_pu) {
+  constexpr double gain = to_seconds(sample_period) / to_seconds(normal_voltage_time_constant);
+  const double target_pu = std::clamp(voltage_pu, 1 - normal_range_pu, 1 + normal_range_pu);
+  normal_voltage_pu_ = std::lerp(normal_voltage_pu_.value_or(target_pu), target_pu, gain);
+  return voltage_pu / *normal_voltage_pu_;
 }
 
 }  // namespace zomara

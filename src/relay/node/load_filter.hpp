@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/core/process_bus.hpp"
 
 namespace zomara {
@@ -13,20 +15,25 @@ class LoadFilter {
 
   explicit LoadFilter(double nominal_hz) : nominal_hz_(nominal_hz) {}
 
-  /// The estimate is held while the breaker is open or the voltage is disturbed.
+  /// The estimate is held while the breaker is open, and for the first `max_load_age` of a
+  /// disturbed voltage. It is 0 after a longer time without a usable sample.
   void add_sample(const Sample& sample, bool is_breaker_open);
 
   double get_load_mw() const { return load_mw_; }
 
+  /// How long the estimate of a closed feeder had been held at the last sample.
+  Duration get_age() const { return age_; }
+
  private:
-  /// Returns false while the voltage is away from its recent normal value.
-  bool track_voltage(double voltage_pu);
+  /// Returns `voltage_pu` relative to the normal voltage.
+  double track_voltage(double voltage_pu);
 
   double nominal_hz_;
   double load_mw_ = 0;
-  double normal_voltage_pu_ = 1;
-  int sample_count_ = 0;  ///< Since the breaker closed, up to `averaged_sample_count`.
-  int disturbed_sample_count_ = 0;
+  std::optional<double> normal_voltage_pu_;
+  int sample_count_ = 0;  ///< In the estimate, up to `averaged_sample_count`.
+  GridTime undisturbed_time_;
+  Duration age_{};
 };
 
 }  // namespace zomara

@@ -318,6 +318,7 @@ class Relay::Implementation {
         .steady_ms = to_saturated_milliseconds<std::uint16_t>(sample.time - steady_since),
         .is_adaptive = has_fresh_table(now) && config_.options.scheme != Scheme::fixed_stages,
         .alarms = get_alarms(now),
+        .load_age_ms = to_saturated_milliseconds<std::uint16_t>(load_filter_.get_age()),
     };
   }
 

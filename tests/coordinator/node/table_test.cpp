@@ -20,6 +20,13 @@ TEST_F(Tables, SumTheLoadOfLowerRanks) {
   EXPECT_EQ(header.load_mw(), 120);
 }
 
+TEST_F(Tables, AreDatedByAHeldLoad) {
+  feeders[0].load_age = 900ms;
+  run_for(2s);
+  EXPECT_GE(Duration(header.planned_ns() - header.measured_ns()), 900ms);
+  EXPECT_EQ(rows[1].oldest_input_lead_ms(), 900);
+}
+
 TEST_F(Tables, DisarmOpenExportingAndUnsheddableFeeders) {
   open_breaker(0);
   feeders[1].load_mw = -2;

@@ -143,6 +143,7 @@ void TestCluster::send_summaries() {
       relay.set_boot_id(1000 * (feeders[index].restart_count + 1) + index);
       relay.set_monotonic_ns(to_nanoseconds(now.monotonic));
       relay.set_load_mw(static_cast<float>(feeders[index].load_mw));
+      relay.set_load_age_ms(feeders[index].load_age / 1ms);
       relay.set_table_version(feeders[index].table_version);
       relay.set_table_age_ms(feeders[index].table_age / 1ms);
       relay.set_mode(wire::RELAY_ADAPTIVE);

@@ -26,6 +26,7 @@ struct MockFeeder {
   bool obeys_close_orders = true;
   std::uint64_t table_version = 0;
   Duration table_age{};
+  Duration load_age{};
 };
 
 enum class StoreLink : std::uint8_t {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
+#include "common/protocol/report.hpp"
 
 namespace zomara {
 namespace {
@@ -13,12 +14,14 @@ class LoadFilterTest : public testing::Test {
   void add_samples(int count, double nominal_mw, double voltage_pu = 1, double frequency_hz = 50) {
     for (int index = 0; index < count; ++index) {
       const double load_mw = nominal_mw * voltage_pu * voltage_pu * frequency_hz / 50;
-      filter.add_sample({{}, frequency_hz, voltage_pu, load_mw * (1 + 0.01 * random.draw_normal())},
+      filter.add_sample({time += sample_period, frequency_hz, voltage_pu,
+                         load_mw * (1 + 0.01 * random.draw_normal())},
                         false);
     }
   }
 
   LoadFilter filter{50};
+  GridTime time;
   Random random{1};
 };
 
@@ -29,24 +32,48 @@ TEST_F(LoadFilterTest, TracksThirtyPercentSwingInTenSeconds) {
   EXPECT_NEAR(filter.get_load_mw(), 1.3, 0.02);
 }
 
-TEST_F(LoadFilterTest, HoldsThroughLongSag) {
+TEST_F(LoadFilterTest, HoldsThroughALineFaultAndStatesTheAge) {
   add_samples(50, 1);
-  add_samples(500, 1, 0.6);
+  add_samples(20, 1, 0.6);
   EXPECT_NEAR(filter.get_load_mw(), 1, 0.005);
+  EXPECT_EQ(filter.get_age(), 400ms);
+  add_samples(1, 1);
+  EXPECT_EQ(filter.get_age(), 0s);
 }
 
-TEST_F(LoadFilterTest, IgnoresLoadReliefOfIncident) {
+TEST_F(LoadFilterTest, CorrectsForTheLoadReliefOfAnIncident) {
   add_samples(50, 1);
   for (int index = 0; index < 250; ++index) {
-    add_samples(1, 1, 1 - 0.03 * std::exp(-index / 35.0), 49);
-    ASSERT_NEAR(filter.get_load_mw(), 1, 0.007);
+    add_samples(1, 1, 1 - 0.08 * std::exp(-index / 35.0), 49);
+    ASSERT_NEAR(filter.get_load_mw(), 1, 0.02);
   }
 }
 
-TEST_F(LoadFilterTest, ResumesAfterPermanentVoltageStep) {
+TEST_F(LoadFilterTest, NeverHoldsForGainErrorNoiseOrLocalSwitching) {
+  for (int index = 0; index < 1000; ++index) {
+    add_samples(1, 1, (index < 500 ? 1.04 : 1.05) + 0.001 * random.draw_normal());
+    ASSERT_EQ(filter.get_age(), 0s);
+  }
+}
+
+TEST_F(LoadFilterTest, MeasuresThroughALastingVoltageStepAndAdoptsItAsNormal) {
   add_samples(50, 1);
-  add_samples(500, 2, 0.98);
-  EXPECT_NEAR(filter.get_load_mw(), 2 * 0.98 * 0.98, 0.01);
+  add_samples(150, 2, 0.95);
+  EXPECT_EQ(filter.get_age(), 0s);
+  EXPECT_NEAR(filter.get_load_mw(), 2 * 0.95, 0.02);
+  add_samples(15'000, 2, 0.95);
+  EXPECT_NEAR(filter.get_load_mw(), 2 * 0.95 * 0.95, 0.01);
+}
+
+TEST_F(LoadFilterTest, GivesNoLoadOnceADeadSupplyOrSensorOutlastsTheHold) {
+  for (const double voltage_pu : {0.0, std::nan("")}) {
+    add_samples(50, 1);
+    add_samples(max_load_age / sample_period, 1, voltage_pu);
+    EXPECT_NEAR(filter.get_load_mw(), 1, 0.01);
+    EXPECT_EQ(filter.get_age(), max_load_age);
+    add_samples(1, 1, voltage_pu);
+    EXPECT_EQ(filter.get_load_mw(), 0);
+  }
 }
 
 TEST_F(LoadFilterTest, HoldsWhileOpenAndRestartsOnClosing) {
