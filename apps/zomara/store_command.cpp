@@ -7,6 +7,8 @@
 namespace zomara {
 namespace {
 
+constexpr int exit_degraded = 3;
+
 struct StoreArguments {
   std::string node_path;
   std::string backup_path;
@@ -34,11 +36,15 @@ void install_store_command(CLI::App& app, int& exit_code) {
     return command;
   };
 
-  add_command("status", "Show each member's state; exit 1 if the store is not serving")
+  add_command("status", "Show each member; exit 1 if the store is not serving, 3 if it is degraded")
       ->callback([arguments, &exit_code] {
         const StoreHealth health = query_store_health(arguments->load_config());
         fmt::print("{}", health.description);
         exit_code = health.is_serving ? exit_success : exit_failure;
+        if (health.is_serving && !health.is_redundant) {
+          fmt::print("The store is degraded. Restart no other member.\n");
+          exit_code = exit_degraded;
+        }
       });
 
   CLI::App* backup = add_command("backup", "Save a snapshot of the running store");

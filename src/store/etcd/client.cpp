@@ -90,6 +90,11 @@ class EtcdClient::Implementation {
     return query->statuses;
   }
 
+  EtcdStatuses get_member_statuses() {
+    const std::lock_guard lock(mutex_);
+    return statuses_;
+  }
+
   std::uint64_t get_dropped_count() const { return dropped_count_; }
 
  private:
@@ -222,6 +227,10 @@ std::size_t EtcdClient::count_serving_members() {
   const auto statuses = implementation_->query_members([](const EtcdStatuses&) { return false; });
   return std::count_if(statuses.begin(), statuses.end(),
                        [](const auto& status) { return status && has_leader(*status); });
+}
+
+EtcdStatuses EtcdClient::get_member_statuses() const {
+  return implementation_->get_member_statuses();
 }
 
 std::uint64_t EtcdClient::get_dropped_count() const { return implementation_->get_dropped_count(); }

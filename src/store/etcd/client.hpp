@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/config/node_config.hpp"
+#include "store/etcd/member_selection.hpp"
 #include "store/interface/transaction.hpp"
 
 namespace zomara {
@@ -33,6 +34,9 @@ class EtcdClient {
 
   /// Returns how many members vote and know a leader. Blocks for at most `store_timeout`.
   std::size_t count_serving_members();
+
+  /// Returns each member's answer to its last probe, which is repeated every second. Never blocks.
+  EtcdStatuses get_member_statuses() const;
 
   /// Returns how many requests were invalid or found the queue full.
   std::uint64_t get_dropped_count() const;

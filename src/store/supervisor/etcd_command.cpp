@@ -1,10 +1,14 @@
 #include "store/supervisor/etcd_command.hpp"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <sstream>
 
 #include "common/core/error.hpp"
+#include "common/core/file_descriptor.hpp"
+#include "common/input/files.hpp"
+#include "common/process/child_process.hpp"
 #include "store/etcd/rpc_client.hpp"
 #include "store/supervisor/member_network.hpp"
 
@@ -33,10 +37,10 @@ Arguments make_tls_flags(const std::string& prefix, const TlsFiles& tls) {
 
 Arguments make_network_flags(const Peer& self) {
   return {fmt::format("--listen-client-urls=unixs://{}", etcd_client_socket),
-          fmt::format("--listen-peer-urls=unixs://{}", etcd_peer_socket),
+          "--listen-peer-urls=https://" + to_string(get_local_peer_endpoint(self)),
           "--advertise-client-urls=https://" +
               to_string(self.get_endpoint(to_index(StorePort::client))),
-          // A Unix socket has no source address to compare with the peer's certificate.
+          // A forwarded connection's source address is not that of the peer's certificate.
           "--experimental-peer-skip-client-san-verification", "--enable-grpc-gateway=false",
           "--grpc-keepalive-min-time=500ms"};
 }
@@ -68,6 +72,35 @@ Arguments make_clean_command(const std::string& program, const std::string& pack
     command.insert(command.end(), group.begin(), group.end());
   }
   return command;
+}
+
+std::string run_command(const Arguments& command, std::string_view description) {
+  const FileDescriptor output(::memfd_create("output", MFD_CLOEXEC));
+  const ChildProcess process(command, {.output_descriptor = output.get()});
+  process.wait_for_exit(std::chrono::steady_clock::now() + 10min);
+  std::string text = read_file(fmt::format("/proc/self/fd/{}", output.get()));
+  if (process.poll_exit_status() != 0) {
+    throw InputError("{} failed:\n{}", description, text);
+  }
+  return text;
+}
+
+void check_etcd_version(const std::string& version_output) {
+  const auto is_release = [&](std::string_view series, long min_patch) {
+    const std::string prefix = fmt::format("etcd Version: {}.", series);
+    const std::size_t offset = version_output.find(prefix);
+    return offset != std::string::npos &&
+           std::strtol(&version_output[offset + prefix.size()], nullptr, 10) >= min_patch;
+  };
+  if (!is_release("3.4", 23) && !is_release("3.5", 16)) {
+    throw InputError("etcd must be 3.4 from 3.4.23 or 3.5 from 3.5.16, got \"{}\"",
+                     version_output.substr(0, version_output.find('\n')));
+  }
+}
+
+void check_installed_etcd() {
+  check_etcd_version(
+      run_command(make_clean_command("etcd", "etcd-server", {{"--version"}}), "etcd --version"));
 }
 
 Arguments make_identity_flags(std::uint32_t member_index, const std::filesystem::path& directory,

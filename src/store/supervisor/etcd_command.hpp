@@ -19,6 +19,14 @@ std::string get_peer_url(std::size_t member_index);
 Arguments make_clean_command(const std::string& program, const std::string& package,
                              std::initializer_list<Arguments> argument_groups);
 
+/// Returns the output of `command`. Throws `InputError`, which names `description`, if it fails.
+std::string run_command(const Arguments& command, std::string_view description);
+
+/// Throws `InputError` unless `version_output`, from `etcd --version`, names a tested release or a
+/// later patch of one. The supervisor depends on etcd's log format and its listeners.
+void check_etcd_version(const std::string& version_output);
+void check_installed_etcd();
+
 /// Returns the flags that name a member and its data directory, for etcd and etcdctl.
 /// `members` is the cluster that it joins, or empty for a cluster of its own.
 Arguments make_identity_flags(std::uint32_t member_index, const std::filesystem::path& directory,

@@ -1,19 +1,14 @@
 #include "store/supervisor/maintenance.hpp"
 
-#include <sys/mman.h>
-
+#include <algorithm>
 #include <thread>
 
 #include "common/core/error.hpp"
-#include "common/core/file_descriptor.hpp"
-#include "common/input/files.hpp"
-#include "common/process/child_process.hpp"
 #include "store/etcd/client.hpp"
 #include "store/etcd/member_disk.hpp"
 #include "store/etcd/methods.hpp"
 #include "store/etcd/transaction_codec.hpp"
 #include "store/supervisor/etcd_command.hpp"
-#include "store/supervisor/membership_rules.hpp"
 #include "store/supervisor/status_server.hpp"
 
 namespace zomara {
@@ -23,18 +18,12 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration call_timeout = 2s;
-constexpr Duration etcdctl_timeout = 10min;
 constexpr Duration start_timeout = 30s;
 
 void run_etcdctl(const Arguments& command, const Arguments& flags) {
-  const FileDescriptor output(::memfd_create("etcdctl", MFD_CLOEXEC));
-  const ChildProcess process(make_clean_command("etcdctl", "etcd-client", {command, flags}),
-                             {.output_descriptor = output.get()});
-  process.wait_for_exit(Clock::now() + etcdctl_timeout);
-  if (process.poll_exit_status() != 0) {
-    throw InputError("{}: etcdctl failed:\n{}", command.back(),
-                     read_file(fmt::format("/proc/self/fd/{}", output.get())));
-  }
+  check_installed_etcd();
+  run_command(make_clean_command("etcdctl", "etcd-client", {command, flags}),
+              command.back() + ": etcdctl");
 }
 
 std::string describe_member(const std::optional<MemberStatus>& member) {
@@ -50,8 +39,10 @@ std::string describe_member(const std::optional<MemberStatus>& member) {
     return "starting";
   }
   const char* follower_role = member->has_leader() ? "follower" : "no leader";
-  return fmt::format("{}, term {}, {}", member->is_leader() ? "leader" : follower_role,
-                     member->term(), member->is_serving() ? "serving" : "not serving");
+  return fmt::format("{}, term {}, {}{}{}", member->is_leader() ? "leader" : follower_role,
+                     member->term(), member->is_serving() ? "serving" : "not serving",
+                     member->is_full() ? ", out of space (NOSPACE)" : "",
+                     member->has_recently_joined() ? ", joined in the last 10 s" : "");
 }
 
 std::string describe_cluster(const ClusterView& view) {
@@ -69,9 +60,17 @@ ClusterView query_cluster(const NodeConfig& config) {
 
 }  // namespace
 
+StoreHealth assess_store_health(const ClusterView& view) {
+  const auto is_full = [](const auto& member) { return member && member->is_full(); };
+  const auto is_settled = [](const auto& member) {
+    return member && member->is_serving() && !member->has_recently_joined();
+  };
+  return {has_serving_member(view) && std::ranges::none_of(view.members, is_full),
+          std::ranges::all_of(view.members, is_settled), describe_cluster(view)};
+}
+
 StoreHealth query_store_health(const NodeConfig& config) {
-  const ClusterView view = query_cluster(config);
-  return {has_serving_member(view), describe_cluster(view)};
+  return assess_store_health(query_cluster(config));
 }
 
 void back_up_store(const NodeConfig& config, const fs::path& backup_path) {

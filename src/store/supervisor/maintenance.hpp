@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/config/node_config.hpp"
+#include "store/supervisor/membership_rules.hpp"
 
 namespace zomara {
 
@@ -13,9 +14,11 @@ namespace zomara {
 
 struct StoreHealth {
   bool is_serving = false;
-  std::string description;  ///< A line for each member.
+  bool is_redundant = false;  ///< Every member serves, and none may be in a crash loop.
+  std::string description;    ///< A line for each member.
 };
 
+StoreHealth assess_store_health(const ClusterView& view);
 StoreHealth query_store_health(const NodeConfig& config);
 
 /// Saves a snapshot of the running store that holds every write confirmed before the call.

@@ -182,10 +182,10 @@ struct MemberNetwork::Implementation {
     return route;
   }
 
-  Route& add_inbound_route(StorePort port, const char* socket_path) {
+  Route& add_inbound_route(StorePort port, const Stream::endpoint& target) {
     const Endpoint endpoint = self.get_endpoint(to_index(port));
     try {
-      return add_route(to_tcp_endpoint(endpoint), to_unix_endpoint(socket_path), false);
+      return add_route(to_tcp_endpoint(endpoint), target, false);
     } catch (const boost::system::system_error& error) {
       throw InputError("cannot listen on {}: {}", to_string(endpoint), error.code().message());
     }
@@ -204,10 +204,11 @@ struct MemberNetwork::Implementation {
 MemberNetwork::MemberNetwork(const NodeConfig& config)
     : implementation_(std::make_unique<Implementation>(config)) {
   Implementation& network = *implementation_;
-  network.client_route = &network.add_inbound_route(StorePort::client, etcd_client_socket);
-  network.add_inbound_route(StorePort::membership, etcd_client_socket);
-  network.add_inbound_route(StorePort::peer, etcd_peer_socket);
-  network.add_inbound_route(StorePort::supervisor, supervisor_socket);
+  network.client_route =
+      &network.add_inbound_route(StorePort::client, to_unix_endpoint(etcd_client_socket));
+  network.add_inbound_route(StorePort::membership, to_unix_endpoint(etcd_client_socket));
+  network.add_inbound_route(StorePort::peer, to_tcp_endpoint(get_local_peer_endpoint(config.self)));
+  network.add_inbound_route(StorePort::supervisor, to_unix_endpoint(supervisor_socket));
   const std::vector<Endpoint> peers = get_store_endpoints(config, StorePort::peer);
   for (std::uint32_t index = 0; index < peers.size(); ++index) {
     if (index != config.self.id.index) {

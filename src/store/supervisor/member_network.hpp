@@ -12,7 +12,6 @@ namespace zomara {
 // Unix sockets in the supervisor's working directory. etcd takes the HOST:PORT of a unixs:// URL
 // as a relative path.
 inline constexpr const char* etcd_client_socket = "client:0";
-inline constexpr const char* etcd_peer_socket = "peer:0";
 inline constexpr const char* supervisor_socket = "supervisor";
 
 /// The socket through which the local etcd reaches a member. etcd checks the member's certificate
@@ -21,7 +20,7 @@ inline std::string get_member_socket(std::size_t member_index) {
   return "127.0.0.1:" + std::to_string(member_index);
 }
 
-/// Carries all of a store member's traffic between its TCP ports and the Unix sockets, on its own
+/// Carries all of a store member's traffic between its TCP ports and local sockets, on its own
 /// thread. TLS passes through unopened. It applies the node's link conditions.
 class MemberNetwork {
  public:

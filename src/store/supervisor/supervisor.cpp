@@ -100,6 +100,7 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
 }
 
 void become_voter(LocalMember& member) {
+  check_installed_etcd();  // The package may have been replaced since the last start.
   const auto tail = read_usable_log(member.disk);
   member.status_server.set_status(make_stopped_status(member.disk.get_content(), tail));
   const StartDecision decision = wait_for_start_decision(member);

@@ -23,6 +23,12 @@ constexpr Duration election_poll_period = 250ms;
 constexpr Duration cold_start_delay = 1200ms;
 constexpr Duration rejoin_delay = 10s;
 
+/// Longer than the restart delay of a member in a crash loop.
+constexpr Duration settling_time = 10s;
+
+/// Half of etcd's default quota.
+constexpr std::int64_t max_bytes_to_clear_alarm = 1 << 30;
+constexpr Duration space_alarm_duration = 5s;
 constexpr std::int64_t min_defragmentation_bytes = 64 << 20;
 constexpr Duration defragmentation_spacing = 10s;
 
@@ -59,6 +65,7 @@ class VoterMonitor {
     const bool is_serving = has_voter_majority_ && has_leader(status);
     publish_status(status, is_serving);
     defragment_if_needed(status);
+    clear_space_alarm(status);
 
     const ClusterView view = is_serving ? ClusterView{} : member_.query_supervisors();
     if (cold_start_timer_.observe_condition(is_cold_start_pending(view))) {
@@ -121,6 +128,8 @@ class VoterMonitor {
     status.set_has_leader(has_leader(etcd_status));
     status.set_is_leader(is_leader(etcd_status));
     status.set_is_serving(is_serving);
+    status.set_is_full(has_space_alarm(etcd_status));
+    status.set_has_recently_joined(Clock::now() - start_time_ < settling_time);
     member_.status_server.set_status(status);
   }
 
@@ -143,7 +152,31 @@ class VoterMonitor {
                                   });
   }
 
+  /// etcd refuses writes until the alarm is cleared, even after defragmentation has freed space.
+  void clear_space_alarm(const etcd::StatusResponse& status) {
+    if (!space_alarm_timer_.observe_condition(is_leader(status) && has_space_alarm(status) &&
+                                              status.database_bytes() < max_bytes_to_clear_alarm)) {
+      return;
+    }
+    etcd::AlarmRequest request;
+    request.set_alarm(etcd::NOSPACE);
+    const auto send_request = [&] {
+      return member_.local_etcd.call_target(0, etcd::alarm_method, request, member_status_timeout)
+          .response.value_or(etcd::AlarmResponse());
+    };
+    const etcd::AlarmResponse active = send_request();
+    request.set_action(etcd::AlarmRequest::DEACTIVATE);
+    for (const etcd::AlarmResponse::Alarm& alarm : active.alarms()) {
+      request.set_member_id(alarm.member_id());
+      send_request();
+    }
+    spdlog::warn("clearing etcd's NOSPACE alarm: the database has {} bytes",
+                 status.database_bytes());
+  }
+
   LocalMember& member_;
+  MonotonicTime start_time_ = Clock::now();
+  ConditionTimer space_alarm_timer_{space_alarm_duration};
   bool has_voter_majority_ = false;
   bool has_served_ = false;
   ConditionTimer cold_start_timer_{cold_start_delay};
