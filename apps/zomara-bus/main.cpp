@@ -4,6 +4,7 @@
 #include "common/bus/gateway.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
+#include "common/runtime/heartbeat.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/transport/control_channel.hpp"
 #include "common/transport/wait.hpp"
@@ -30,7 +31,7 @@ class BusDaemon {
                                 std::jthread(std::bind_front(&Gateway::serve_notices, &gateway_)),
                                 std::jthread(std::bind_front(&Gateway::serve_reports, &gateway_))};
     ControlChannel control(config_, clock_.get_now().grid);
-    PeriodicTimer timer(drop_report_period);
+    PeriodicTimer timer(heartbeat_period);
     while (!is_stop_requested()) {
       const Now now = clock_.get_now();
       gateway_.forward_broadcasts(now, control);
@@ -50,6 +51,7 @@ class BusDaemon {
                               config_.self.id.index % config_.server_counts.concentrator_count};
     Outbox outbox;
     append_drop_report(totals, concentrator, outbox);
+    append_heartbeats(config_, outbox);
     return outbox;
   }
 

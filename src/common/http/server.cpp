@@ -81,7 +81,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     handler_timer_.cancel();
   }
 
-  /// Returns the largest time while a request is being answered.
+  /// Returns the largest time while the handler has the request.
   MonotonicTime get_idle_since() const { return idle_since_; }
 
  private:
@@ -97,6 +97,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_request() {
     idle_since_ = MonotonicTime::clock::now();
     parser_.emplace();
+    is_header_checked_ = false;
     parser_->header_limit(server_.limits.max_header_size);
     parser_->body_limit(server_.limits.max_body_size);
     stream_.expires_after(server_.limits.transfer_timeout);
@@ -116,7 +117,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_keep_alive_ = false;
     is_head_ = false;
     if (!error) {
-      parser_->is_done() ? dispatch_request() : read_request_part();
+      parser_->is_done() ? dispatch_request() : continue_request();
     } else if (error == http::error::body_limit) {
       write_response(make_error(
           413, "body_too_large",
@@ -129,6 +130,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
                error.category() == make_error_code(http::error::bad_method).category()) {
       write_response(make_error(400, "invalid_request", "Malformed HTTP: " + error.message()));
     }
+  }
+
+  void continue_request() {
+    const HttpLimits& limits = server_.limits;
+    if (limits.check_header && parser_->is_header_done() &&
+        !std::exchange(is_header_checked_, true)) {
+      if (auto refusal =
+              limits.check_header(convert_request(parser_->get()),
+                                  parser_->content_length().value_or(limits.max_body_size))) {
+        return write_response(std::move(*refusal));
+      }
+    }
+    read_request_part();
   }
 
   void dispatch_request() {
@@ -179,6 +193,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write_response(HttpResponse response) {
+    idle_since_ = MonotonicTime::clock::now();
     if (accepts_gzip_) {
       compress_response(response);
     }
@@ -234,6 +249,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   MonotonicTime idle_since_ = MonotonicTime::clock::now();
   std::uint64_t response_count_ = 0;
   bool is_keep_alive_ = false;
+  bool is_header_checked_ = false;
   bool is_head_ = false;
   bool accepts_gzip_ = false;
 };

@@ -22,10 +22,14 @@ using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
 struct HttpLimits {
   std::uint32_t max_header_size = 16 * 1024;    ///< Past it, status 431.
   std::size_t max_body_size = 2 * 1024 * 1024;  ///< Past it, status 413.
-  /// Past it, the connection that has waited longest for a request is closed.
+  /// Past it, the connection that has waited longest for its client is closed.
   std::size_t max_connection_count = 256;
   Duration transfer_timeout = 30s;  ///< For a handshake, a request or a response; also idle time.
   Duration handler_timeout = 15s;   ///< Past it, status 504.
+  /// Optional. Runs before a body is read, and returns the response if it refuses the request. The
+  /// size of a chunked body counts as `max_body_size`.
+  std::function<std::optional<HttpResponse>(const HttpRequest&, std::size_t body_size)>
+      check_header;
 };
 
 /// Serves HTTP on its own thread until it is destroyed.

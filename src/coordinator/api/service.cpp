@@ -26,21 +26,6 @@ HttpResponse make_preflight_response() {
                       {"Access-Control-Max-Age", "7200"}}};
 }
 
-void add_common_headers(HttpResponse& response) {
-  auto& headers = response.headers;
-  if (std::none_of(headers.begin(), headers.end(),
-                   [](const auto& header) { return header.first == "Cache-Control"; })) {
-    headers.emplace_back("Cache-Control", "no-store");
-  }
-  headers.emplace_back("Access-Control-Allow-Origin", "*");
-  headers.emplace_back("X-Content-Type-Options", "nosniff");
-  if (response.status == 401) {
-    headers.emplace_back("WWW-Authenticate", "Bearer");
-  } else if (response.status == 429) {
-    headers.emplace_back("Retry-After", "1");
-  }
-}
-
 void authorize_request(const Route& route, Access access) {
   if (grants_access(access, route.access)) {
     return;
@@ -72,6 +57,21 @@ HttpResponse make_unrouted_response(const std::string& allowed_methods) {
 }
 
 }  // namespace
+
+void add_common_headers(HttpResponse& response) {
+  auto& headers = response.headers;
+  if (std::none_of(headers.begin(), headers.end(),
+                   [](const auto& header) { return header.first == "Cache-Control"; })) {
+    headers.emplace_back("Cache-Control", "no-store");
+  }
+  headers.emplace_back("Access-Control-Allow-Origin", "*");
+  headers.emplace_back("X-Content-Type-Options", "nosniff");
+  if (response.status == 401) {
+    headers.emplace_back("WWW-Authenticate", "Bearer");
+  } else if (response.status == 429) {
+    headers.emplace_back("Retry-After", "1");
+  }
+}
 
 ApiService::ApiService(Coordinator& coordinator, ApiSettings settings)
     : coordinator_(coordinator),
@@ -198,17 +198,18 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
 }
 
 HttpResponse ApiService::serve_read(const Route& route, const ApiRequest& request) {
-  if (!route.is_rate_limited) {
+  if (!route.is_rate_limited && route.access != Access::anonymous) {
     return route.handle_read(request);
   }
-  const MonotonicTime start_time = std::max(read_budget_time_, request.now.monotonic);
+  MonotonicTime& budget_time = read_budget_times_[{request.account.name, route.method}];
+  const MonotonicTime start_time = std::max(budget_time, request.now.monotonic);
   if (start_time > request.now.monotonic + max_read_burst) {
     throw ApiError(429, "rate_limited", "Reads exceed this coordinator's rate limit.");
   }
   const auto charge_read = [&](std::size_t size) {
-    read_budget_time_ = start_time + from_seconds(static_cast<double>(size) / max_read_bytes_per_s);
+    budget_time = start_time + from_seconds(static_cast<double>(size) / max_read_bytes_per_s);
   };
-  charge_read(min_read_size);  // In case the handler throws.
+  charge_read(std::max(min_read_size, request.body.size()));  // In case the handler throws.
   HttpResponse response = route.handle_read(request);
   charge_read(std::max(min_read_size, request.body.size() + response.body.size()));
   return response;

@@ -11,7 +11,8 @@
 
 namespace zomara {
 
-/// Reads share the coordinator's thread with table planning. Past this rate they get status 429.
+/// Reads share the coordinator's thread with table planning. Past this rate an account's get status
+/// 429.
 inline constexpr double max_read_bytes_per_s = 8e6;
 /// A read counts as at least this size, which limits the request rate as well.
 inline constexpr std::size_t min_read_size = 8'000;
@@ -24,6 +25,9 @@ struct ApiResponse {
 
 /// The service appends to it, and its driver sends and clears it.
 using ApiOutput = std::vector<ApiResponse>;
+
+/// Adds the headers that every response of the API has.
+void add_common_headers(HttpResponse& response);
 
 /// The operator HTTP API of one coordinator, without I/O.
 class ApiService {
@@ -74,7 +78,8 @@ class ApiService {
       pending_telemetry_;  ///< With its id.
   std::deque<DeferredRead> deferred_reads_;
   std::map<int, std::uint64_t> response_counts_;
-  MonotonicTime read_budget_time_;  ///< When past reads will have been paid for at the rate limit.
+  /// By account and method: when past reads will have been paid for at the rate limit.
+  std::map<std::pair<std::string, std::string>, MonotonicTime> read_budget_times_;
 };
 
 }  // namespace zomara

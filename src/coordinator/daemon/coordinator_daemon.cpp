@@ -5,11 +5,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/bus/node_clock.hpp"
 #include "common/config/client_config.hpp"
 #include "common/http/server.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/runtime/config_reloader.hpp"
 #include "common/runtime/daemon.hpp"
+#include "common/runtime/heartbeat.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/runtime/worker_thread.hpp"
 #include "common/transport/burst_pacer.hpp"
@@ -20,20 +22,30 @@
 #include "coordinator/console/routes.hpp"
 #include "coordinator/daemon/command_forwarder.hpp"
 #include "coordinator/daemon/mailbox.hpp"
+#include "coordinator/daemon/request_queue.hpp"
 #include "coordinator/node/coordinator.hpp"
+#include "coordinator/node/server_monitor.hpp"
 #include "store/etcd/client.hpp"
+#include "store/etcd/methods.hpp"
 
 namespace zomara {
 namespace {
 
-constexpr std::size_t max_queued_request_count = 512;
 /// Far above the store requests and model jobs that `Coordinator` keeps outstanding.
 constexpr std::size_t max_queued_result_count = 65'536;
 
-struct QueuedRequest {
-  HttpRequest request;
-  HttpResponder responder;
-};
+/// Concentrators are monitored by their summaries.
+std::vector<NodeId> list_monitored_nodes(const NodeConfig& config) {
+  std::vector<NodeId> nodes;
+  for (const Peer& peer : config.peers) {
+    const Role role = peer.id.role;
+    if (peer.id != config.self.id &&
+        (role == Role::store || role == Role::coordinator || role == Role::bus)) {
+      nodes.push_back(peer.id);
+    }
+  }
+  return nodes;
+}
 
 CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& grid) {
   return {.index = config.self.id.index,
@@ -75,7 +87,12 @@ class CoordinatorDaemon {
         exit_detector_(config, http_port_offset,
                        [this](std::uint32_t index) { peer_exits_.post_item(index); }),
         http_server_(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
-                     std::bind_front(&CoordinatorDaemon::queue_request, this)) {
+                     std::bind_front(&CoordinatorDaemon::queue_request, this),
+                     {.check_header = [this](const HttpRequest& request, std::size_t body_size) {
+                       return requests_.check_header(std::chrono::steady_clock::now(), request,
+                                                     body_size);
+                     }}) {
+    coordinator_.get_server_monitor().set_nodes(clock.get_now().grid, list_monitored_nodes(config));
     model_worker_.post_task([] { set_thread_priority(ThreadPriority::background); });
   }
 
@@ -85,8 +102,11 @@ class CoordinatorDaemon {
       const bool has_more_messages = handle_inputs();
       // One request in each iteration, so that tables never wait for a queue of them.
       if (!handle_next_request() && !has_more_messages) {
-        wait_until_readable({control_.get_descriptor(), wake_event_.get_descriptor()},
-                            std::min(timer_.get_deadline(), slice_pacer_.get_next_release_time()));
+        const MonotonicTime deadline =
+            std::min(timer_.get_deadline(), slice_pacer_.get_next_release_time());
+        wait_until_readable(
+            {control_.get_descriptor(), wake_event_.get_descriptor()},
+            std::chrono::steady_clock::now() + (deadline - clock_.get_now().monotonic));
       }
     }
   }
@@ -96,7 +116,12 @@ class CoordinatorDaemon {
   bool handle_inputs() {
     const bool has_more = control_.receive_messages(
         clock_.get_now(), [this](NodeId sender, const wire::Message& message) {
-          coordinator_.handle_message(clock_.get_now(), sender, message, output_);
+          if (message.has_heartbeat_boot_id()) {
+            coordinator_.get_server_monitor().add_heartbeat(clock_.get_now().grid, sender,
+                                                            BootId{message.heartbeat_boot_id()});
+          } else {
+            coordinator_.handle_message(clock_.get_now(), sender, message, output_);
+          }
         });
     while (const std::optional<std::uint32_t> index = peer_exits_.take_item()) {
       coordinator_.handle_peer_exit(clock_.get_now(), *index, output_);
@@ -108,6 +133,7 @@ class CoordinatorDaemon {
       coordinator_.handle_models(clock_.get_now(), std::move(*models), output_);
     }
     if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
+      monitor_servers(now);
       coordinator_.handle_timer(now, output_);
       const CoordinatorStatus status = coordinator_.get_status(now);
       forwarder_.set_leader(now.monotonic,
@@ -121,21 +147,46 @@ class CoordinatorDaemon {
     return has_more;
   }
 
+  void apply_config_update() {
+    if (const auto config = config_updates_.take_update()) {
+      api_.set_accounts(config->accounts);
+      coordinator_.get_server_monitor().set_nodes(clock_.get_now().grid,
+                                                  list_monitored_nodes(*config));
+    }
+  }
+
+  void monitor_servers(Now now) {
+    if (!heartbeat_timer_.consume_expiry(now)) {
+      return;
+    }
+    apply_config_update();
+    append_heartbeats(config_, output_.messages);
+    ServerMonitor& servers = coordinator_.get_server_monitor();
+    servers.is_store_full = false;
+    const EtcdStatuses statuses = store_.get_member_statuses();
+    for (std::uint32_t index = 0; index < statuses.size(); ++index) {
+      if (const auto& status = statuses[index]) {
+        // A member rejoins with a new id after each restart.
+        servers.add_heartbeat(now.grid, {Role::store, index}, BootId{status->header().member_id()});
+        servers.is_store_full |= has_space_alarm(*status);
+      }
+    }
+  }
+
   /// Runs on the HTTP server's thread.
   void queue_request(HttpRequest request, HttpResponder responder) {
     if (!conditions_.get_isolation(config_.self.id).is_inbound_blocked) {
-      requests_.post_item({std::move(request), std::move(responder)});
+      requests_.add_request({std::move(request), std::move(responder)});
+      wake_event_.set_event();
     }
   }
 
   bool handle_next_request() {
-    std::optional<QueuedRequest> queued = requests_.take_item();
+    std::optional<QueuedRequest> queued = requests_.take_request();
     if (!queued) {
       return false;
     }
-    if (const auto config = config_updates_.take_update()) {
-      api_.set_accounts(config->accounts);
-    }
+    apply_config_update();
     api_.handle_request(clock_.get_now(), ++request_count_, queued->request, output_, api_output_);
     open_requests_.emplace(request_count_, std::move(*queued));
     perform_output();
@@ -180,7 +231,7 @@ class CoordinatorDaemon {
   }
 
   CounterTotals get_counters() const {
-    CounterTotals totals{{"http_requests_dropped", requests_.get_dropped_count()},
+    CounterTotals totals{{"http_requests_dropped", requests_.get_refused_count()},
                          {"store_requests_dropped", store_.get_dropped_count()},
                          {"results_dropped",
                           store_responses_.get_dropped_count() + model_sets_.get_dropped_count()}};
@@ -190,11 +241,12 @@ class CoordinatorDaemon {
 
   const NodeConfig& config_;
   const Grid& grid_;
-  const HostClock& clock_;
+  NodeClock clock_;
   LinkConditions conditions_;
   Coordinator coordinator_;
   CoordinatorOutput output_;
   PeriodicTimer timer_{Coordinator::timer_period};
+  PeriodicTimer heartbeat_timer_{heartbeat_period};
   ApiService api_;
   ConfigSubscription config_updates_{config_};
   ApiOutput api_output_;
@@ -208,7 +260,7 @@ class CoordinatorDaemon {
   Mailbox<StoreResponse> store_responses_{wake_event_, max_queued_result_count};
   Mailbox<std::shared_ptr<const ModelSet>> model_sets_{wake_event_, max_queued_result_count};
   Mailbox<std::uint32_t> peer_exits_{wake_event_, max_queued_result_count};
-  Mailbox<QueuedRequest> requests_{wake_event_, max_queued_request_count};
+  RequestQueue requests_{config_};
 
   // These own threads that post to the mailboxes, so they are destroyed first.
   EtcdClient store_;

@@ -1,6 +1,7 @@
 #include "coordinator/node/alarm_conditions.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include <fmt/core.h>
 
@@ -32,6 +33,45 @@ void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& al
       alarms.push_back({fmt::format("concentrator_{}_unreachable", index), warning,
                         fmt::format("Concentrator {} is unreachable.", index)});
     }
+  }
+}
+
+void add_redundancy_alarms(GridTime now, const ServerMonitor& servers, std::vector<Alarm>& alarms) {
+  const auto add_alarm = [&](Role role, Alarm alarm) {
+    constexpr std::size_t max_named_count = 8;
+    const std::vector<NodeId> nodes = servers.list_failed_nodes(now, role);
+    for (std::size_t index = 0; index < std::min(nodes.size(), max_named_count); ++index) {
+      alarm.message += (index == 0 ? ": " : ", ") + to_string(nodes[index]);
+    }
+    alarm.message += nodes.size() > max_named_count ? " and others." : ".";
+    if (!nodes.empty()) {
+      alarms.push_back(std::move(alarm));
+    }
+  };
+  add_alarm(Role::store,
+            {"store_degraded", critical, "Restart no other store member. Down or restarting"});
+  add_alarm(Role::coordinator, {"coordinator_down", warning, "Coordinators down or restarting"});
+  add_alarm(Role::bus, {"bus_down", warning, "Bus nodes down or restarting"});
+  if (servers.is_store_full) {
+    alarms.push_back(
+        {"store_full", critical, "The store has reached its quota (NOSPACE) and refuses writes."});
+  }
+}
+
+/// The promises hold while at most a tenth of the relays have failed, for any of these causes.
+void add_fault_budget_alarm(std::size_t relay_count, std::vector<Alarm>& alarms) {
+  std::set<FeederId> failed;
+  for (const Alarm& alarm : alarms) {
+    if (alarm.id == "relay_unreachable" || alarm.id == "relay_fallback" ||
+        alarm.id == "relay_sensor" || alarm.id == "breaker_stuck") {
+      failed.insert(alarm.feeders.begin(), alarm.feeders.end());
+    }
+  }
+  if (10 * failed.size() > relay_count) {
+    alarms.push_back({"fault_budget_exceeded", critical,
+                      fmt::format("{} of {} relays are unreachable, faulty or on fixed stages. The "
+                                  "promises hold for up to 10%.",
+                                  failed.size(), relay_count)});
   }
 }
 
@@ -231,10 +271,12 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   add_shed_alarms(node, alarms);
   if (node.fleet.is_current(now.grid)) {
     add_feeder_alarms(now.grid, node, alarms);
+    add_fault_budget_alarm(node.fleet.get_feeders().size(), alarms);
   }
   add_shadow_alarm(now.grid, node.get_state().tables, alarms);
   node.devices.add_alarms(now.grid, alarms);
   add_server_alarms(now, node, alarms);
+  add_redundancy_alarms(now.grid, node.servers, alarms);
   add_content_alarms(node.get_state(), alarms);
   return alarms;
 }

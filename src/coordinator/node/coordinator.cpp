@@ -196,6 +196,8 @@ void Coordinator::handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutp
   implementation_->advance_protocol(now, output);
 }
 
+ServerMonitor& Coordinator::get_server_monitor() { return implementation_->node.servers; }
+
 const CoordinatorConfig& Coordinator::get_config() const { return implementation_->node.config; }
 
 CoordinatorStatus Coordinator::get_status(Now now) const {

@@ -20,6 +20,8 @@
 
 namespace zomara {
 
+class ServerMonitor;
+
 struct CoordinatorStatus {
   bool is_leader = false;
   std::optional<std::uint32_t> leader_index;  ///< Empty if no leader has written lately.
@@ -53,6 +55,8 @@ class Coordinator {
   void handle_command(Now now, OperatorCommand command, CoordinatorOutput& output);
   /// Optional: the driver has evidence that the process of coordinator `index` has exited.
   void handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output);
+  /// Optional: the driver reports the liveness of processes here, for alarms.
+  ServerMonitor& get_server_monitor();
 
   const CoordinatorConfig& get_config() const;
   CoordinatorStatus get_status(Now now) const;

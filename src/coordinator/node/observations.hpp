@@ -10,6 +10,7 @@
 #include "coordinator/node/incident_recorder.hpp"
 #include "coordinator/node/log_queue.hpp"
 #include "coordinator/node/model_library.hpp"
+#include "coordinator/node/server_monitor.hpp"
 #include "coordinator/node/shadow_trip_queue.hpp"
 #include "coordinator/state/replica.hpp"
 #include "coordinator/switching/context.hpp"
@@ -62,6 +63,7 @@ struct Observations {
   IncidentRecorder incidents;
   InertiaEstimator inertia;
   std::optional<InertiaMeasurement> inertia_measurement;  ///< The newest.
+  ServerMonitor servers;
   AlarmMonitor alarms;
   CoordinatorCounters counters;
 

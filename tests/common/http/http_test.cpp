@@ -199,5 +199,16 @@ TEST_F(Http, ClientRejectsACertificateForAnotherAddress) {
   EXPECT_THAT(send_request().error, HasSubstr("certificate verify failed"));
 }
 
+TEST_F(Http, RefusesFromTheHeaderWithoutWaitingForTheBody) {
+  start_server(echo_request,
+               {.check_header = [](const HttpRequest& request, std::size_t body_size) {
+                 return HttpResponse{429, request.target + std::to_string(body_size)};
+               }});
+  EXPECT_THAT(exchange_bytes("POST /a HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n"),
+              testing::EndsWith("/a2000000"));
+  EXPECT_THAT(exchange_bytes("POST /b HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"),
+              testing::EndsWith("/b2097152"));
+}
+
 }  // namespace
 }  // namespace zomara

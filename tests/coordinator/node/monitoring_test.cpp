@@ -1,4 +1,5 @@
 #include "coordinator/node/armed_cluster.hpp"
+#include "coordinator/node/server_monitor.hpp"
 
 namespace zomara {
 namespace {
@@ -39,6 +40,39 @@ TEST_F(Alarms, StayAcknowledgedAcrossLeadersUntilTheySpreadOrClear) {
             "alarm_not_active");
   feeders[1].is_reporting = false;
   EXPECT_FALSE(is_acknowledged_later());
+}
+
+TEST_F(Alarms, NameASilentServerAndOneInACrashLoop) {
+  Coordinator& node = get_follower();
+  ServerMonitor& servers = node.get_server_monitor();
+  servers.set_nodes(now.grid, {{Role::store, 0}, {Role::store, 1}, {Role::bus, 7}});
+  const auto run_store = [&](int duration_s, int uptime_s) {
+    for (int time_s = 0; time_s < duration_s; ++time_s) {
+      servers.add_heartbeat(now.grid, {Role::store, 0}, BootId{1});
+      servers.add_heartbeat(now.grid, {Role::store, 1}, to_id<BootId>(1 + time_s / uptime_s));
+      run_for(1s);
+    }
+  };
+  run_store(9, 100);
+  EXPECT_TRUE(node.get_alarms().empty());
+  run_store(20, 5);
+  EXPECT_THAT(node.get_alarms(),
+              ElementsAre(Field(&Alarm::message, testing::EndsWith(": store:1.")),
+                          Field(&Alarm::message, testing::EndsWith(": bus:7."))));
+  servers.is_store_full = true;
+  run_store(12, 100);
+  EXPECT_THAT(node.get_alarms(), testing::Contains(Field(&Alarm::id, "store_full")));
+  EXPECT_TRUE(servers.list_failed_nodes(now.grid, Role::store).empty());
+}
+
+TEST_F(Alarms, AreCriticalOnceMoreThanATenthOfTheRelaysHaveFailed) {
+  feeders[1].is_reporting = false;
+  run_for(4s);
+  EXPECT_THAT(get_follower().get_alarms(),
+              ElementsAre(Field(&Alarm::severity, AlarmSeverity::warning)));
+  feeders[2].alarms = wire::RELAY_ALARM_SENSOR;
+  run_for(1s);
+  EXPECT_EQ(get_follower().get_alarms().at(0).id, "fault_budget_exceeded");
 }
 
 TEST_F(Alarms, ReportACounterThatWouldReuseLogKeys) {

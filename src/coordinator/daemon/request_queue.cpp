@@ -1,0 +1,80 @@
+#include "coordinator/daemon/request_queue.hpp"
+
+#include <fmt/core.h>
+
+#include "coordinator/api/json.hpp"
+#include "coordinator/api/service.hpp"
+
+namespace zomara {
+
+std::optional<HttpResponse> RequestQueue::check_header(MonotonicTime now,
+                                                       const HttpRequest& request,
+                                                       std::size_t body_size) {
+  if (body_size <= max_unmetered_body_size) {
+    return std::nullopt;
+  }
+  const Account account = authenticate_request(request);
+  if (account.role == Access::anonymous) {
+    return refuse_request(401, "unauthorized", "The request needs a valid bearer token.");
+  }
+  MonotonicTime& budget_time = body_budget_times_[account.name];
+  if (budget_time > now + max_body_burst) {
+    return refuse_request(429, "rate_limited",
+                          "This account's request bodies exceed 1 MB a second.");
+  }
+  budget_time = std::max(budget_time, now) +
+                from_seconds(static_cast<double>(body_size) / max_body_bytes_per_s);
+  return std::nullopt;
+}
+
+void RequestQueue::add_request(QueuedRequest queued) {
+  const QueueKey key(authenticate_request(queued.request).name, classify_request(queued.request));
+  const std::scoped_lock lock(mutex_);
+  std::deque<QueuedRequest>& queue = queues_[key];
+  if (queue.size() == max_queue_size) {
+    return queued.responder(refuse_request(
+        429, "rate_limited",
+        fmt::format("{} requests of this account are already waiting.", queue.size())));
+  }
+  queue.push_back(std::move(queued));
+}
+
+std::optional<QueuedRequest> RequestQueue::take_request() {
+  const std::scoped_lock lock(mutex_);
+  if (queues_.empty()) {
+    return std::nullopt;
+  }
+  const auto next = queues_.upper_bound(last_served_key_);
+  auto& [key, queue] = next == queues_.end() ? *queues_.begin() : *next;
+  last_served_key_ = key;
+  QueuedRequest queued = std::move(queue.front());
+  queue.pop_front();
+  if (queue.empty()) {
+    queues_.erase(last_served_key_);
+  }
+  return queued;
+}
+
+RequestQueue::RequestClass RequestQueue::classify_request(const HttpRequest& request) {
+  const std::string_view path =
+      std::string_view(request.target).substr(0, request.target.find('?'));
+  if (request.method == "POST") {
+    return path.ends_with("/preview") ? RequestClass::read : RequestClass::command;
+  }
+  return path == "/api/v1/view" || path == "/api/v1/status" ? RequestClass::view
+                                                            : RequestClass::read;
+}
+
+Account RequestQueue::authenticate_request(const HttpRequest& request) {
+  return authenticate_token(config_.get_config().accounts, request.token);
+}
+
+HttpResponse RequestQueue::refuse_request(int status, std::string_view reason,
+                                          const std::string& message) {
+  refused_counter_.add_events();
+  HttpResponse response = api::make_error_response(status, reason, message);
+  add_common_headers(response);
+  return response;
+}
+
+}  // namespace zomara

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "common/config/config_updates.hpp"
+#include "common/http/server.hpp"
+#include "common/transport/counters.hpp"
+
+namespace zomara {
+
+struct QueuedRequest {
+  HttpRequest request;
+  HttpResponder responder;
+};
+
+/// Passes requests from the HTTP server's thread to the coordinator's. Each account has one queue
+/// for views, one for commands and one for other reads, and the queues are served in round-robin
+/// order. A flood therefore delays a view or a command by one request.
+class RequestQueue {
+ public:
+  static constexpr std::size_t max_queue_size = 64;
+  /// An account's bodies above this size count toward `max_body_bytes_per_s`.
+  static constexpr std::size_t max_unmetered_body_size = 16 * 1024;
+  static constexpr double max_body_bytes_per_s = 1e6;
+  /// Admits a preview of the largest size and its command together.
+  static constexpr Duration max_body_burst = 3s;
+
+  /// `config` must outlive the queue.
+  explicit RequestQueue(const NodeConfig& config) : config_(config) {}
+
+  /// For the server's thread. Returns a refusal if the body must not be read.
+  std::optional<HttpResponse> check_header(MonotonicTime now, const HttpRequest& request,
+                                           std::size_t body_size);
+
+  /// For the server's thread. Responds with status 429 if the request's queue is full.
+  void add_request(QueuedRequest queued);
+
+  std::optional<QueuedRequest> take_request();
+
+  std::uint64_t get_refused_count() const { return refused_counter_.get_count(); }
+
+ private:
+  enum class RequestClass : std::uint8_t { view, command, read };
+  using QueueKey = std::pair<std::string, RequestClass>;
+
+  static RequestClass classify_request(const HttpRequest& request);
+  Account authenticate_request(const HttpRequest& request);
+  HttpResponse refuse_request(int status, std::string_view reason, const std::string& message);
+
+  // Only the server's thread uses these.
+  CurrentConfig config_;
+  /// By account: when its past bodies would have been received at the rate limit.
+  std::map<std::string, MonotonicTime> body_budget_times_;
+  EventCounter refused_counter_;
+
+  std::mutex mutex_;
+  std::map<QueueKey, std::deque<QueuedRequest>> queues_;  ///< None is empty.
+  QueueKey last_served_key_;
+};
+
+}  // namespace zomara

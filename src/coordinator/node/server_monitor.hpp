@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "common/core/ids.hpp"
+#include "common/core/time.hpp"
+
+namespace zomara {
+
+/// Finds the redundant processes that have failed. Their failure changes nothing else that an
+/// operator sees, until the next one does.
+class ServerMonitor {
+ public:
+  static constexpr Duration silence_timeout = 3s;
+  /// A process counts as failed for this long after a restart, which is longer than any restart
+  /// delay, so a crash loop is one continuous failure. A new process has this long to answer.
+  static constexpr Duration settling_time = 10s;
+
+  /// Sets the nodes that must answer. What is known about those that remain is kept.
+  void set_nodes(GridTime now, const std::vector<NodeId>& nodes) {
+    std::map<NodeId, Server> servers;
+    for (const NodeId node : nodes) {
+      servers[node] = servers_.contains(node) ? servers_[node] : Server{now + settling_time};
+    }
+    servers_ = std::move(servers);
+  }
+
+  /// `boot_id` is not 0, and changes when the node restarts.
+  void add_heartbeat(GridTime now, NodeId node, BootId boot_id) {
+    if (const auto entry = servers_.find(node); entry != servers_.end()) {
+      Server& server = entry->second;
+      const bool has_restarted = server.boot_id != BootId{} && server.boot_id != boot_id;
+      server = {now + silence_timeout, has_restarted ? now + settling_time : server.settled_time,
+                boot_id};
+    }
+  }
+
+  std::vector<NodeId> list_failed_nodes(GridTime now, Role role) const {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, server] : servers_) {
+      if (node.role == role && (now > server.deadline || now < server.settled_time)) {
+        nodes.push_back(node);
+      }
+    }
+    return nodes;
+  }
+
+  bool is_store_full = false;  ///< etcd's NOSPACE alarm is active.
+
+ private:
+  struct Server {
+    GridTime deadline;
+    GridTime settled_time;
+    BootId boot_id{};
+  };
+
+  std::map<NodeId, Server> servers_;
+};
+
+}  // namespace zomara
