@@ -8,6 +8,7 @@
 #include "common/core/file_descriptor.hpp"
 #include "common/http/client.hpp"
 #include "common/http/server.hpp"
+#include "common/input/files.hpp"
 #include "ops/deployment/certificate_authority.hpp"
 #include "support/input_error.hpp"
 #include "support/temporary_directory.hpp"
@@ -58,7 +59,7 @@ struct Http : testing::Test {
     server_tls = {path / "authority.pem", path / "certificate.pem", path / "key.pem"};
     client_tls = {.authority = server_tls->authority};
     const CertificateAuthority authority;
-    authority.write_certificate(server_tls->authority);
+    write_file(server_tls->authority, authority.get_certificate_pem());
     authority.issue_certificate("coordinator", {.address = "127.0.0.1"}, *server_tls);
   }
 
@@ -186,7 +187,7 @@ TEST_F(Http, TlsServesOnlyAClientThatTrustsTheAuthority) {
   enable_tls();
   start_server();
   EXPECT_EQ(send_request().response.value().body, "GET|/||");
-  CertificateAuthority().write_certificate(client_tls->authority);
+  write_file(client_tls->authority, CertificateAuthority().get_certificate_pem());
   EXPECT_FALSE(send_request().response);
   client_tls.reset();
   EXPECT_FALSE(send_request().response);

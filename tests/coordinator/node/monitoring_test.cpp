@@ -14,8 +14,7 @@ using History = ArmedCluster;
 TEST_F(Alarms, AreAbsentWhenNormalAndRankedBySeverity) {
   run_for(2s);
   EXPECT_TRUE(get_follower().get_alarms().empty());
-  feeders[1].alarms = wire::RELAY_ALARM_SENSOR;
-  feeders[2].alarms = wire::RELAY_ALARM_BREAKER_STUCK;
+  feeders[1].alarms = wire::RELAY_ALARM_SENSOR | wire::RELAY_ALARM_BREAKER_STUCK;
   run_for(1s);
   EXPECT_THAT(get_follower().get_alarms(),
               ElementsAre(Field(&Alarm::id, "breaker_stuck"), Field(&Alarm::id, "relay_sensor")));

@@ -28,6 +28,9 @@ TEST(RelayUpgrade, SendsAnUnacknowledgedOpeningUnchanged) {
   const DiskContents disk = read_released_database("relay-36");
   DiskWriter writer;
   BreakerLog log(FeederId{36}, FeederId{36}, 0s, disk, writer);
+  std::optional<DiskWrite> write;
+  writer.start_write(MonotonicTime(1s), write);
+  writer.complete_write(MonotonicTime(1s), true);
   std::vector<const wire::LogRecord*> records;
   log.advance_entries(MonotonicTime(1s), false, writer, records);
   ASSERT_EQ(records.size(), 1);

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "common/input/files.hpp"
 #include "ops/deployment/certificate_authority.hpp"
 #include "ops/deployment/local_host.hpp"
 #include "store/etcd/bootstrap.hpp"
@@ -37,7 +38,7 @@ StoreCluster::StoreCluster(std::uint32_t member_count)
       .has_fault_injection = true,
       .tls = TlsFiles{get_path("authority", 0), get_path("certificate", 0), get_path("key", 0)}};
   const CertificateAuthority authority;
-  authority.write_certificate(config.tls->authority);
+  write_file(config.tls->authority, authority.get_certificate_pem());
   authority.issue_certificate("test", host, *config.tls);
   for (std::uint32_t index = 0; index < member_count; ++index) {
     const std::uint16_t first_port = host.first_port + 1000 + index * server_port_count;
