@@ -19,7 +19,8 @@ that arrive after an outage create their incident however old they are; before, 
 ignored.
 
 A first test expected a complete trace after restarting each coordinator in turn, and failed. If
-no survivor holds the samples since the last write, they are gone, and the record says so.
+no survivor holds the samples since the last write, they are gone, and the record says so. Its replacement, which keeps a
+survivor, found a real fault: a restarted leader that had missed the excursion ended its trace 2 s early.
 
 ## Unknown values
 

@@ -170,8 +170,9 @@ void IncidentRecorder::prepare_write(GridTime now, WriteBatch& batch) {
     if (incident && incident->onset_ns() <= open.end_ns()) {
       merge_incident(open, *incident);
     } else {
-      add_retained_samples(incident.emplace(open));
+      incident = open;
     }
+    add_retained_samples(*incident);
   }
   if (!incident) {
     return;
