@@ -1,16 +1,21 @@
 """A deployment of three hosts on loopback, and the simulated devices that it is connected to."""
 
+import argparse
 import asyncio
 import contextlib
 import json
 import multiprocessing
 import os
 import random
+import shutil
+import signal
 import subprocess
+import tempfile
 import threading
 import time
 import tomllib
 import urllib.request
+from pathlib import Path
 
 from breaker_server import BreakerServer
 from pmu_server import NOMINAL_KV, PmuServer
@@ -69,6 +74,7 @@ class DeviceDeployment(contextlib.ExitStack):
                          f"discrete:{first},discrete:{second},{first},{second}\n")
         (self.directory / "points.csv").write_text(text)
         text = (f'grid = "{self.options.grid}"\npoints = "points.csv"\n'
+                f'scheme = "{self.options.scheme}"\n'
                 f"[system]\nnominal_hz = {self.options.nominal_hz}\n")
         first_port = self.options.first_port
         for index, (name, roles) in enumerate(HOST_ROLES.items()):
@@ -108,6 +114,13 @@ class DeviceDeployment(contextlib.ExitStack):
             with contextlib.suppress(OSError):
                 opener.open(request, timeout=1).close()
 
+    def trip_largest_unit(self):
+        unit_mw = self.grid.unit_mw
+        unit = max(unit_mw, key=unit_mw.get)
+        self.trip_times_s[unit] = time.time()
+        self.grid.send_command("trip_unit", list(unit_mw).index(unit))
+        return unit_mw[unit]
+
     def run_command(self, *arguments, must_succeed=True):
         """Returns the output of a `zomara` command, or None if it failed."""
         result = subprocess.run([self.options.programs / "zomara", *arguments], cwd=self.directory,
@@ -124,3 +137,25 @@ class DeviceDeployment(contextlib.ExitStack):
 
     def read_logs(self):
         return "".join(path.read_text() for path in sorted(self.directory.rglob("*.log")))
+
+
+@contextlib.contextmanager
+def start_deployment(description, scheme="adaptive"):
+    """Parses the command line, and runs the devices and hosts until the context ends."""
+    parser = argparse.ArgumentParser(description=description)
+    for name, default in (("--programs", "build"), ("--plant", "build/tests/plant_pipe"),
+                          ("--grid", "data/zomara")):
+        parser.add_argument(name, type=lambda text: Path(text).resolve(), default=default)
+    parser.add_argument("--nominal-hz", type=int, default=50)
+    parser.add_argument("--frame-rates", type=int, nargs="+", default=[50, 120, 25, 60, 100, 30])
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--first-port", type=int, default=random.randrange(10_000, 29_000))
+    options = parser.parse_args(namespace=argparse.Namespace(scheme=scheme))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(tempfile.mkdtemp(prefix="zomara-devices-"))
+    print(f"A failure leaves its files in {directory}", flush=True)
+    with DeviceDeployment(options, directory) as deployment:
+        deployment.start_devices()
+        deployment.start_hosts()
+        yield deployment
+    shutil.rmtree(directory)

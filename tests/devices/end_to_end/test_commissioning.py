@@ -1,17 +1,13 @@
-"""Follows docs/commissioning.md on simulated devices, and prints the latency from frame to coil."""
+"""Follows docs/commissioning.md on simulated devices."""
 
-import argparse
 import os
-import random
 import re
 import shutil
 import signal
 import subprocess
-import tempfile
 import time
-from pathlib import Path
 
-from device_deployment import DeviceDeployment, wait_until
+from device_deployment import start_deployment, wait_until
 from pmu_server import StreamFault
 from simulated_grid import SAMPLE_NS
 
@@ -29,14 +25,6 @@ def list_alarm_feeders(deployment, alarm_id):
 def list_log_keys(deployment):
     return sorted((entry["feeder"], entry["operation_count"])
                   for entry in deployment.list_items("log"))
-
-
-def trip_largest_unit(deployment):
-    unit_mw = deployment.grid.unit_mw
-    unit = max(unit_mw, key=unit_mw.get)
-    deployment.trip_times_s[unit] = time.time()
-    deployment.grid.send_command("trip_unit", list(unit_mw).index(unit))
-    return unit_mw[unit]
 
 
 def check_points(deployment):
@@ -74,7 +62,7 @@ def check_shadow_mode(deployment):
     deployment.run_command("shadow", ",".join(cheapest_feeders))
     deployment.run_command("arm", cheapest_feeders[1])
     time.sleep(3)
-    loss_mw = trip_largest_unit(deployment)
+    loss_mw = deployment.trip_largest_unit()
     time.sleep(1)
     deployment.trip_times_s.clear()
     deployment.grid.send_command("reset")
@@ -118,7 +106,7 @@ def check_unit_trip(deployment):
         pmu.fault.value = StreamFault.SILENT
         ranking = [name for name in ranking if name not in get_names(deployment, pmu.feeders)]
     time.sleep(0.5)
-    loss_mw = trip_largest_unit(deployment)
+    loss_mw = deployment.trip_largest_unit()
     time.sleep(10)
     for pmu in lost_pmus:
         pmu.fault.value = StreamFault.NONE
@@ -126,7 +114,9 @@ def check_unit_trip(deployment):
     shed_mw = sum(grid.get_sample(feeder).connected_mw for feeder in grid.list_open_feeders())
     print(f"loss {loss_mw:.1f} MW, shed {shed_mw:.1f} MW on {len(opened)} feeders, nadir "
           f"{grid.nadir_hz.value:.2f} Hz, {grid.get_frequency_hz():.2f} Hz after 10 s")
-    print_latency(deployment)
+    last_pulse_ns = max(max(server.pulse_times_ns) for server in deployment.breaker_servers)
+    delay_s = last_pulse_ns / 1e9 - max(deployment.trip_times_s.values())
+    print(f"last trip coil written {1000 * delay_s:.0f} ms after the loss")
     assert abs(shed_mw / loss_mw - 1) <= 0.1
     assert grid.nadir_hz.value > 0.976 * nominal_hz
     assert grid.get_frequency_hz() > 0.996 * nominal_hz
@@ -134,24 +124,6 @@ def check_unit_trip(deployment):
     assert list_log_keys(deployment) == sorted((feeder, 1) for feeder in opened)
     assert {entry["cause"] for entry in deployment.list_items("log")} == {"adaptive"}
     assert not any(any(server.coils) for server in deployment.breaker_servers)
-
-
-def print_latency(deployment):
-    sample_times_s = dict(re.findall(r"(\S+): open command sent .* after sample ([\d.]+)",
-                                     deployment.read_logs()))
-    latencies_ms, pulse_times_ns = [], []
-    for pmu, server in zip(deployment.pmus, deployment.breaker_servers):
-        for feeder, pulse_ns in zip(server.feeders, server.pulse_times_ns[::2]):
-            if pulse_ns:
-                sample_s = float(sample_times_s[deployment.grid.feeders[feeder]])
-                send_ns = pmu.get_send_time_ns(round(sample_s * 1e9 / SAMPLE_NS))
-                latencies_ms.append((pulse_ns - send_ns) / 1e6)
-                pulse_times_ns.append(pulse_ns)
-    loss_ms = 1000 * max(deployment.trip_times_s.values())
-    for name, values in (("frame", sorted(latencies_ms)),
-                         ("loss", sorted(time_ns / 1e6 - loss_ms for time_ns in pulse_times_ns))):
-        print(f"{name} to coil: p50 {values[len(values) // 2]:.2f} ms, "
-              f"p99 {values[len(values) * 99 // 100]:.2f} ms, maximum {values[-1]:.2f} ms")
 
 
 def check_restore_after_disk_loss(deployment):
@@ -173,25 +145,11 @@ def check_restore_after_disk_loss(deployment):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    for name in ("--programs", "--plant", "--grid"):
-        parser.add_argument(name, type=lambda text: Path(text).resolve(), required=True)
-    parser.add_argument("--nominal-hz", type=int, default=50)
-    parser.add_argument("--frame-rates", type=int, nargs="+", default=[50, 120, 25, 60, 100, 30])
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--first-port", type=int, default=random.randrange(10_000, 29_000))
-    options = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    directory = Path(tempfile.mkdtemp(prefix="zomara-devices-"))
-    print(f"A failure leaves its files in {directory}")
-    with DeviceDeployment(options, directory) as deployment:
-        deployment.start_devices()
-        deployment.start_hosts()
+    with start_deployment(__doc__) as deployment:
         for check in (check_points, check_frames_with_tshark, check_shadow_mode,
                       check_device_faults, check_unit_trip, check_restore_after_disk_loss):
             check(deployment)
             print(f"{check.__name__}: passed", flush=True)
-    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
