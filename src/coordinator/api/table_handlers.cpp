@@ -68,7 +68,10 @@ Json encode_ranked_feeder(const Grid& grid, const Ranking& ranking, std::size_t 
 
 std::string_view get_position_name(bool is_open) { return is_open ? "open" : "closed"; }
 
-std::string_view get_mode_name(const FeederStatus& status, GridTime now) {
+std::string_view get_mode_name(const Feeder& feeder, const FeederStatus& status, GridTime now) {
+  if (feeder.is_retired) {
+    return "retired";
+  }
   if (!status.is_reporting(now)) {
     return "unreachable";
   }
@@ -89,12 +92,14 @@ Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::si
   row["substation"] = request.grid[feeder.substation].name;
   row["tariff"] = feeder.tariff;
   row["customer_count"] = feeder.customer_count;
-  row["breaker"] = status.is_known(now) ? get_position_name(status.breaker.is_open) : "unknown";
+  row["breaker"] = status.is_known(now) && !feeder.is_retired
+                       ? get_position_name(status.breaker.is_open)
+                       : "unknown";
   row["last_known_breaker"] =
       encode_if(!status.is_known(now) && (last_known.is_open || last_known.time != GridTime()),
                 get_position_name(last_known.is_open));
   row["read_s"] = encode_time(last_known.time);
-  row["relay_mode"] = get_mode_name(status, now);
+  row["relay_mode"] = get_mode_name(feeder, status, now);
   row["table_age_s"] = encode_if(has_table, round_value(to_seconds(status.table_age)));
   row["is_sheddable"] = feeder.is_sheddable;
   row["is_protected"] = overrides.is_protected();
@@ -128,8 +133,9 @@ class RowFilter {
     const Feeder& feeder = grid[row.feeder];
     return (state_.empty() || state_ == state_names.at(row.state)) &&
            (is_shadowed_.empty() || (is_shadowed_ == "true") == row.shadow_state.has_value()) &&
-           (breaker_.empty() || matches_breaker(row.feeder)) &&
-           (mode_.empty() || mode_ == get_mode_name(fleet_[row.feeder], request_.now.grid)) &&
+           (breaker_.empty() || (!feeder.is_retired && matches_breaker(row.feeder))) &&
+           (mode_.empty() ||
+            mode_ == get_mode_name(feeder, fleet_[row.feeder], request_.now.grid)) &&
            (substation_.empty() || substation_ == grid[feeder.substation].name) &&
            (search_.empty() || matches_search(grid, feeder, search_));
   }
@@ -151,7 +157,7 @@ class RowFilter {
   std::string_view state_ = request_.get_choice("state", {"armed", "silent", "disarmed"});
   std::string_view breaker_ = request_.get_choice("breaker", {"open", "closed", "unknown"});
   std::string_view mode_ =
-      request_.get_choice("relay_mode", {"adaptive", "fallback", "unreachable"});
+      request_.get_choice("relay_mode", {"adaptive", "fallback", "unreachable", "retired"});
   std::string_view is_shadowed_ = request_.get_choice("is_shadowed", {"true", "false"});
 };
 

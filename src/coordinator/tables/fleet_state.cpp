@@ -156,7 +156,7 @@ std::optional<BreakerView> FleetState::get_view(GridTime now) const {
   BreakerView view{.as_of = std::min(now, newest_summary_time_)};
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     const FeederStatus& feeder = feeders_[index];
-    if (!feeder.is_known(now)) {
+    if (!feeder.is_known(now) || is_retired(index)) {
       view.unknown.push_back(to_id<FeederId>(index));
       continue;
     }

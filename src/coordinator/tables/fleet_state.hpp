@@ -102,7 +102,7 @@ class FleetState {
   bool add_breaker(GridTime now, const wire::BreakerSummary& breaker);
 
   std::vector<FeederStatus> feeders_;
-  /// Ascending. They count as read and never operated, so they block no view and no restore.
+  /// Ascending. A view lists them as unknown, but they count as read, so they block no restore.
   std::vector<std::uint32_t> retired_feeders_;
   GridTime last_trip_time_;
   std::vector<ConcentratorStatus> concentrators_;

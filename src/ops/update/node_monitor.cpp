@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <utility>
 
 #include "store/etcd/client.hpp"
 
@@ -84,7 +85,8 @@ std::vector<NodeObservation> NodeMonitor::observe_nodes(MonotonicTime now) {
         is_ready = status->is_ready;
       }
     }
-    if (!is_ready || (node.id.role == Role::store && !is_store_complete)) {
+    const bool has_restarted = std::exchange(node.previous_pid, pid).value_or(pid) != pid;
+    if (has_restarted || !is_ready || (node.id.role == Role::store && !is_store_complete)) {
       node.in_service_time = now + settling_time;
     }
     observation.is_in_service = now >= node.in_service_time;

@@ -32,6 +32,7 @@ class NodeMonitor {
     std::filesystem::path file;
     NodeStatus expected_status;
     std::size_t restart_order = 0;
+    std::optional<pid_t> previous_pid;
     pid_t stopped_pid = 0;
     MonotonicTime in_service_time;
   };

@@ -112,7 +112,8 @@ class OperatorClient::Implementation {
   void handle_status(const Json& status) {
     update_leader(status);
     armed_relay_count_ = status.at("fleet").at("armed_count");
-    if (armed_relay_count_ < grid_.feeders.size() || status.at("table").is_null() || ranking_) {
+    const std::size_t relay_count = std::ranges::count(grid_.feeders, false, &Feeder::is_retired);
+    if (armed_relay_count_ < relay_count || status.at("table").is_null() || ranking_) {
       return;
     }
     const std::uint64_t version = status.at("table").at("version");

@@ -1,4 +1,5 @@
 #include "coordinator/node/armed_cluster.hpp"
+#include "coordinator/switching/interlocks.hpp"
 
 namespace zomara {
 namespace {
@@ -199,7 +200,7 @@ TEST_F(Leadership, CoordinatorsGainAFeederInTurnAndEachCanAlwaysReadTheStore) {
   }
 }
 
-TEST_F(Leadership, RetiredFeederKeepsItsLogAndIsNeitherArmedNorUnknown) {
+TEST_F(Leadership, RetiredFeederKeepsItsLogAndIsDisarmedWithoutAnAlarm) {
   deliver_records({open_breaker(0)});
   run_for(2s);
   grid.feeders[0].is_retired = true;
@@ -208,7 +209,10 @@ TEST_F(Leadership, RetiredFeederKeepsItsLogAndIsNeitherArmedNorUnknown) {
   run_for(40s);
   EXPECT_NE(get_leader().get_state().log.find_entry(FeederId{0}, 1), nullptr);
   EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
-  EXPECT_TRUE(get_leader().get_fleet().get_view(now.grid).value().unknown.empty());
+  EXPECT_EQ(get_leader().get_fleet().get_view(now.grid).value().unknown, std::vector{FeederId{0}});
+  EXPECT_TRUE(check_log_complete(get_leader().make_switching_context(now),
+                                 get_leader().get_switching_state())
+                  .is_satisfied);
   for (const Alarm& alarm : get_leader().get_alarms()) {
     EXPECT_EQ(alarm.id, "load_shed");  // It is listed until it is acknowledged.
   }
