@@ -65,7 +65,56 @@ the scenario's settings and are not fixed at those of a 50 Hz grid.
   would flag about 0.6% of `faults` scenarios (125 of 19,353) and hide every other failure.
 - **Measurement margins.** The steady band has 0.01 Hz either way. A restore may be accepted 0.2 s early and
   refused until 3 s late. A reclosed feeder has 3 s to be armed, and a node 2 s to rejoin.
-- **What the record lacks.** It has no unit outputs, so `no_headroom` and the amount restored are not judged;
-  `tests/restore` checks both. It cannot show a sync before a report; `CrashTest` does.
+- **What the record lacks.** It cannot show a sync before a report; `CrashTest` does.
 - **A cut-off relay's duty to open** is checked for an incident's first loss only, and only if the relay was cut
   off under 24 s before it and at least 10 s after any earlier breaker operation.
+
+## The net deficit, 60 Hz and the AC plant
+
+The contract gained the net deficit, scaled limits, one-way isolation and a cut-off relay's own table. The verdict
+follows the independent checker on each. The checker now also accepts the first three cases under "demands more".
+Every stricter check above stayed, because each quotes its promise.
+
+| Comparison | Runs | Result |
+|---|---|---|
+| `sweep --checker`, `protection`, linear plant | 40, all passing | Same exit status |
+| The five field scenarios, linear plant | 5, all failing | Same first violation |
+| `events_faults`, `corner_cases`, `faults`, `quiet` and 60 Hz `protection`, AC plant, baseline schemes | 167, of which 65 pass; 10 kinds of violation | Same result for each promise |
+
+The baselines were used because the old adaptive decision failed five scenarios in six on the AC plant, and equal exit
+statuses then say little.
+
+### Contradictions
+
+| Case | Contract | Checker | Verdict |
+|---|---|---|---|
+| Load drops and returns, and the rebound passes 49.82 Hz | Opens nothing | Excuses any opening below 49.82 Hz | A false opening, unless a loss, a ramp, a closing or added load came first |
+| `no_headroom`, and the amount restored | As much as generation carries | Not checked | Checked: see below |
+| A substation without supply during a loss | It opens nothing, yet order excuses only listed faults | An inversion | The same. No system can keep both, so no profile draws the overlap |
+| A ramp made of steps under 10 MW | Judged on their sum, yet each may shed nothing | No under-shed; frequency binds | The same |
+| Inverters return, but shedding nothing would pass 49.4 Hz | Over-frequency is not ruled out | Applies 51 Hz anyway | The same. Profiles size the event for at most 0.55 Hz with no governor |
+
+### Restores
+
+The first idea was to derive headroom from the scenario. That needs the plant's load scaling, line losses and ramps a second
+time, so the plant now records `capacity_mw` and `headroom_mw`. The contract gives no reserve, so the check uses the documented
+5% and pickup of 1.3, with 1% of capacity either way. In eight trips with long restores, six stopped with 5.1 to 5.4% unused and
+two closed everything; none was flagged.
+
+### The oracle
+
+It used to read feeder MW from samples near 1 pu and had its own frequency test. Voltage gain errors end the first, and the second
+knew nothing of fallback limits. It now reads true MW and is judged by `check_shed`.
+
+| Oracle alone | Fails |
+|---|---|
+| `protection`, built-in grid | 1 of 300 |
+| `protection`, small island | 3 of 100 |
+| `protection`, six imported 60 Hz grids of 190 to 6,300 MW | 2 of 360 |
+| `events` | 3 of 330, all by late recovery |
+| `corner_cases`: three trips at night; beyond capacity | 22 of 22; 6 of 21 |
+| `line_outage` | 11 of 100 |
+
+The guess for `line_outage` was that the trip split the machines. In 5 of the 9 failures among the first 60 seeds, the grid
+is unstable with no event at all. Its swings would open feeders before the loss, which was never excluded. Testing each draw would
+cost about 40 ms and hide the rate, so only a failed run is tested, and reported as `unstable_grid`.

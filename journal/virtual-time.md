@@ -100,3 +100,29 @@ the table above, repeatable to 0.3% on a busy machine, because every variant the
 evicts more of the cache than a dedicated core does. The same noise may have hidden the gain of huge pages earlier.
 
 The prefetch loop is now the largest entry, at 13%, so the next gain needs a smaller hypothesis.
+
+## What a study costs without the estimator
+
+With `--scheme fixed_stages` on the AC plant, 20 `protection` scenarios (526 s) took 10.9 s of one core of a loaded machine: 48 times
+real time, or 0.9 us for each relay sample. With the old estimator, everything outside it and its allocations was about a tenth.
+
+| Part, by `perf` | Share |
+|---|---|
+| Relay: node, log, fixed stages | 24% |
+| Virtual bus, network and scheduler | 18% |
+| Allocation and protobuf | 19% |
+| Plant | 12% |
+| Concentrator | 11% |
+| Coordinator, of which the API is 0.4% | 8% |
+| Verdict | under 0.4% |
+
+The guess was that JSON polling and the scheduler would stand out. No function passes 6.5%, and that one is the prefetch loop.
+Two changes were timed beside the unchanged program, four times each on 10 scenarios:
+
+| Variant | CPU seconds |
+|---|---|
+| Unchanged | 4.2, 4.7, 4.8, 4.9 |
+| No prefetch of the next relay | 4.3, 4.5, 4.7, 4.8 |
+| mimalloc preloaded | 4.0, 4.3, 4.4, 5.1 |
+
+Neither differs by more than the noise, so neither was kept.
