@@ -46,7 +46,8 @@ class CommandBuilder {
         ->option_text("SECONDS [8]")
         ->group(group);
     if (kind == CommandKind::write) {
-      CLI::retire_option(command, command.add_option("--operator")->group(""));
+      command.add_option("--operator", "Ignored: the audit trail records your account")
+          ->group(group);
       command
           .add_option("--request-id", options.request_id,
                       "Repeat a command whose outcome is unknown; it takes effect at most once")

@@ -118,9 +118,11 @@ bool update_host(const UpdateOptions& options) {
     throw InputError("{}: another `zomara apply` is updating this host",
                      installed.directory.string());
   }
-  if (!options.revision_directory.empty()) {
-    const HostFiles files = read_next_revision(installed, options.revision_directory);
-    become_owner(installed.directory);
+  const HostFiles files = options.revision_directory.empty()
+                              ? HostFiles()
+                              : read_next_revision(installed, options.revision_directory);
+  become_owner(installed.directory);
+  if (!files.empty()) {
     install_host_files(files, installed.directory);
   }
   const HostConfig host = load_host_config(installed.directory);
