@@ -1,5 +1,6 @@
 #include "concentrator/reports/trace_builder.hpp"
 
+#include <cmath>
 #include <limits>
 
 #include "concentrator/reports/median.hpp"
@@ -14,6 +15,7 @@ constexpr std::int64_t jitter_sample_count = 2;
 constexpr std::size_t points_per_message = 3 * (TraceBuilder::period / sample_period);
 
 constexpr std::uint32_t min_robust_reading_count = 3;
+constexpr int averaged_report_count = 500;
 constexpr Duration max_report_age = 500ms;
 
 /// Below this voltage a bus measures a fault or its motors' run-down, not the grid's frequency.
@@ -32,7 +34,7 @@ std::optional<GridTime> find_median_steady_since(GridTime now, const Shard& shar
 
 }  // namespace
 
-TraceBuilder::TraceBuilder(const Grid& grid) : grid_(grid) {}
+TraceBuilder::TraceBuilder(const Grid& grid) : grid_(grid), load_averages_(grid.feeders.size()) {}
 
 void TraceBuilder::add_report(const ServedFeeder& feeder) {
   const Report& report = feeder.report;
@@ -46,17 +48,28 @@ void TraceBuilder::add_report(const ServedFeeder& feeder) {
   if (frame.sample_index != index) {
     frame.sample_index = index;
     frame.buses.assign(grid_.buses.size(), {});
-    frame.sampled_load_mw = frame.filtered_load_mw = 0;
+    frame.sampled_load_mw = frame.average_load_mw = 0;
   }
   BusReadings& bus = frame.buses[to_index(grid_[report.feeder].bus)];
   if (bus.count < readings_per_bus) {
     bus.frequency_hz[bus.count] = report.frequency_hz;
     bus.voltage_pu[bus.count++] = report.voltage_pu;
   }
-  if (report.breaker && !report.breaker->is_open && report.load_mw > 0) {
-    frame.sampled_load_mw += report.sampled_load_mw;
-    frame.filtered_load_mw += report.load_mw;
+  if (report.breaker && !report.breaker->is_open && report.load_mw > 0 &&
+      std::isfinite(report.sampled_load_mw)) {
+    add_load(report, frame);
   }
+}
+
+void TraceBuilder::add_load(const Report& report, Frame& frame) {
+  LoadAverage& average = load_averages_[to_index(report.feeder)];
+  total_peak_mw_ += average.report_count == 0 ? grid_[report.feeder].peak_mw : 0;
+  average.report_count = std::min(average.report_count + 1, averaged_report_count);
+  const double change_mw = (report.sampled_load_mw - average.load_mw) / average.report_count;
+  average.load_mw += change_mw;
+  total_average_mw_ += change_mw;
+  frame.sampled_load_mw += report.sampled_load_mw;
+  frame.average_load_mw += average.load_mw;
 }
 
 void TraceBuilder::send_trace(GridTime now, const Shard& shard,
@@ -84,7 +97,7 @@ void TraceBuilder::send_trace(GridTime now, const Shard& shard,
   }
 }
 
-TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
+TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) const {
   // A bus with too few readings to outvote a bad sensor counts only if no bus has more.
   std::uint32_t required_count = 1;
   for (const BusReadings& bus : frame.buses) {
@@ -119,8 +132,10 @@ TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
     point.min_hz = point.max_hz = 0;
   }
   point.mean_voltage_pu /= bus_count;
-  if (frame.filtered_load_mw > 0) {
-    point.load_ratio = frame.sampled_load_mw / frame.filtered_load_mw;
+  if (frame.average_load_mw > 0 && total_peak_mw_ > 0) {
+    // Each feeder is compared with its own average, so the ratio does not depend on which reported.
+    point.load_ratio =
+        frame.sampled_load_mw / frame.average_load_mw * total_average_mw_ / total_peak_mw_;
   }
   return point;
 }

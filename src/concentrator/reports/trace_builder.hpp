@@ -41,7 +41,7 @@ class TraceBuilder {
     std::int64_t sample_index = -1;
     std::vector<BusReadings> buses;
     double sampled_load_mw = 0;
-    double filtered_load_mw = 0;
+    double average_load_mw = 0;
   };
 
   struct Point {
@@ -51,13 +51,23 @@ class TraceBuilder {
     float max_hz = 0;
     double mean_voltage_pu = 0;
     float min_voltage_pu = 0;
-    double load_ratio = 1;
+    double load_ratio = 0;
   };
 
-  static Point summarize_frame(Frame& frame);
+  struct LoadAverage {
+    double load_mw = 0;
+    int report_count = 0;
+  };
+
+  void add_load(const Report& report, Frame& frame);
+  Point summarize_frame(Frame& frame) const;
   void flush_points(std::span<const NodeId> coordinators, Outbox& outbox);
 
   const Grid& grid_;
+  std::vector<LoadAverage> load_averages_;  ///< By feeder.
+  // Sums over the feeders that have an average.
+  double total_average_mw_ = 0;
+  double total_peak_mw_ = 0;
   IntervalTimer timer_{period};
   std::array<Frame, frame_count> frames_;  ///< A ring, by sample index.
   std::int64_t newest_index_ = -1;

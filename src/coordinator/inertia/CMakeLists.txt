@@ -1,1 +1,1 @@
-zomara_add_library(inertia PUBLIC zomara::protocol PRIVATE zomara::dynamics)
+zomara_add_library(inertia PUBLIC zomara::protocol PRIVATE zomara::ac Eigen3::Eigen)

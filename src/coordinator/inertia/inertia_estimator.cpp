@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/protocol/routing.hpp"
+#include "coordinator/inertia/inertia_fit.hpp"
 #include "coordinator/inertia/trace_history.hpp"
 
 namespace zomara {
@@ -17,13 +18,11 @@ constexpr Duration recording_time = 3500ms;
 /// A smaller loss is hidden by load noise.
 constexpr double min_loss_share = 0.015;
 
-constexpr std::size_t max_fitted_trace_count = 3;
+/// The phasor filter delays the steepest fall, so a recording starts this many samples before it.
+constexpr int lead_sample_count = 2;
 
-/// After a longer gap the trace may lack the trip, and noise would be fitted as a huge inertia.
-constexpr Duration max_telemetry_gap = 1500ms;
-/// A fit further from the nameplates than this is wrong itself.
-constexpr double min_plausible_factor = 0.6;
-constexpr double max_plausible_factor = 1.5;
+/// After a longer gap the unit's output at the trip is not known.
+constexpr Duration max_telemetry_gap = 15s;
 /// How much the factor may change between trips.
 constexpr double drift_relative_sigma = 0.015;
 
@@ -46,7 +45,7 @@ class InertiaEstimator::Implementation {
  public:
   Implementation(const Grid& grid, const SystemOptions& options, std::uint32_t concentrator_count)
       : grid_(grid),
-        nominal_hz_(options.nominal_hz),
+        options_(options),
         histories_(concentrator_count),
         openings_(grid.feeders.size()) {}
 
@@ -63,6 +62,9 @@ class InertiaEstimator::Implementation {
         !std::isfinite(std::accumulate(outputs_mw.begin(), outputs_mw.end(), 0.0)) ||
         telemetry.measured_ns() <= telemetry_.measured_ns()) {
       return;
+    }
+    if (pending_ && Duration(telemetry.measured_ns() - pending_->offline_ns) > max_telemetry_gap) {
+      pending_.reset();  // Only the leader polls, and this node has not become it.
     }
     if (!pending_ &&
         Duration(telemetry.measured_ns() - telemetry_.measured_ns()) <= max_telemetry_gap) {
@@ -86,22 +88,23 @@ class InertiaEstimator::Implementation {
   }
 
   std::optional<InertiaMeasurement> poll_measurement(GridTime now) {
-    if (!pending_ || now < to_grid_time(pending_->offline_ns) + recording_time) {
+    if (!fit_) {
+      if (pending_ && now >= to_grid_time(pending_->offline_ns) + recording_time) {
+        start_fit(*pending_);
+        pending_.reset();
+      }
       return std::nullopt;
     }
-    PendingTrip pending = *std::exchange(pending_, std::nullopt);
-    const std::optional<std::int64_t> onset = find_onset(pending);
-    if (!onset) {
+    if (fit_->add_simulation()) {
       return std::nullopt;
     }
-    collect_traces(*onset, pending.trip);
-    collect_shed(*onset, pending.trip);
-    const std::optional<InertiaFactor> factor =
-        pending.trip.traces.empty() ? std::nullopt : fit_inertia(grid_, nominal_hz_, pending.trip);
-    if (!factor || factor->value < min_plausible_factor || factor->value > max_plausible_factor) {
+    const std::optional<InertiaFactor> factor = fit_->compute_factor();
+    const GridTime onset = fit_start_time_ + fit_->get_trip_time();
+    fit_.reset();
+    if (!factor) {
       return std::nullopt;
     }
-    return InertiaMeasurement{GridTime(*onset * sample_period), *factor};
+    return InertiaMeasurement{onset, *factor};
   }
 
  private:
@@ -116,23 +119,50 @@ class InertiaEstimator::Implementation {
     std::optional<double> load_mw;
   };
 
-  static std::optional<PendingTrip> detect_trip(const wire::UnitTelemetry& before,
-                                                const wire::UnitTelemetry& after) {
-    RecordedTrip trip{.is_online = {after.is_online().begin(), after.is_online().end()},
-                      .output_mw = {before.output_mw().begin(), before.output_mw().end()}};
+  std::optional<PendingTrip> detect_trip(const wire::UnitTelemetry& before,
+                                         const wire::UnitTelemetry& after) const {
+    RecordedTrip trip;
+    Dispatch dispatch;
     int tripped_count = 0;
     for (int index = 0; index < before.is_online_size(); ++index) {
+      dispatch.output_mw.push_back(before.is_online(index) ? before.output_mw(index) : 0);
       if (before.is_online(index) && !after.is_online(index)) {
         trip.unit = to_id<UnitId>(index);
+        trip.loss_mw = before.output_mw(index);
         ++tripped_count;
+      } else if (before.is_online(index) && before.output_mw(index) == 0) {
+        dispatch.idle_units.push_back(to_id<UnitId>(index));
       }
     }
-    const double load_mw = std::accumulate(trip.output_mw.begin(), trip.output_mw.end(), 0.0);
-    if (tripped_count != 1 || trip.output_mw[to_index(trip.unit)] <= min_loss_share * load_mw ||
-        std::count(trip.is_online.begin(), trip.is_online.end(), true) == 0) {
+    const double generation_mw =
+        std::accumulate(dispatch.output_mw.begin(), dispatch.output_mw.end(), 0.0);
+    if (tripped_count != 1 || trip.loss_mw <= min_loss_share * generation_mw) {
       return std::nullopt;
     }
+    trip.point = make_operating_point(grid_, dispatch);
+    trip.point.open_lines.assign(before.open_lines().begin(), before.open_lines().end());
     return PendingTrip{std::move(trip), before.measured_ns(), after.measured_ns()};
+  }
+
+  void start_fit(PendingTrip& pending) {
+    const std::optional<std::int64_t> onset = find_onset(pending);
+    if (!onset) {
+      return;
+    }
+    const std::int64_t first = *onset - lead_sample_count;
+    RecordedTrip& trip = pending.trip;
+    const double peak_mw =
+        std::accumulate(trip.point.load_mw.begin(), trip.point.load_mw.end(), 0.0);
+    if (!collect_traces(first, peak_mw, trip)) {
+      return;
+    }
+    collect_openings(first, trip.trace.initial_load_mw / peak_mw, trip);
+    fit_start_time_ = GridTime((first - 1) * sample_period);
+    try {
+      fit_.emplace(grid_, options_, std::move(trip));
+    } catch (const PowerFlowError&) {
+      // The grid files cannot explain this dispatch, so the trip gives no measurement.
+    }
   }
 
   /// Returns the onset that most concentrators show.
@@ -149,48 +179,58 @@ class InertiaEstimator::Implementation {
     return best;
   }
 
-  void collect_traces(std::int64_t onset, RecordedTrip& trip) const {
+  /// Averages the concentrators' complete traces. Returns false if there is none.
+  bool collect_traces(std::int64_t first, double peak_mw, RecordedTrip& trip) const {
     const auto count = static_cast<std::uint32_t>(histories_.size());
-    for (std::uint32_t index = 0; index < count && trip.traces.size() < max_fitted_trace_count;
-         ++index) {
-      std::set<BusId> buses;
-      for (const SubstationId id :
-           list_served_substations(grid_, {Role::concentrator, index}, count)) {
-        buses.insert(grid_[id].bus);
-      }
-      RecordedTrace trace{{buses.begin(), buses.end()},
-                          histories_[index].extract_deviations(onset)};
-      if (!trace.samples.empty() && !buses.empty()) {
-        trace.initial_rocof_hz_per_s = histories_[index].fit_initial_rocof_hz_per_s(onset);
-        trip.traces.push_back(std::move(trace));
+    std::vector<std::pair<TripTrace, std::set<BusId>>> traces;
+    double total_bus_count = 0;
+    for (std::uint32_t index = 0; index < count; ++index) {
+      if (std::optional<TripTrace> trace = histories_[index].extract_trace(first, peak_mw)) {
+        std::set<BusId> buses;
+        for (const SubstationId id :
+             list_served_substations(grid_, {Role::concentrator, index}, count)) {
+          buses.insert(grid_[id].bus);
+        }
+        total_bus_count += buses.size();
+        traces.emplace_back(std::move(*trace), std::move(buses));
       }
     }
+    trip.bus_weights.resize(grid_.buses.size());
+    for (const auto& [trace, buses] : traces) {
+      for (const BusId bus : buses) {
+        trip.bus_weights[to_index(bus)] += 1 / total_bus_count;
+      }
+      const double weight = buses.size() / total_bus_count;
+      for (const auto channel : {&TripTrace::frequency_hz, &TripTrace::voltage_pu,
+                                 &TripTrace::load_pu, &TripTrace::spread_hz}) {
+        trip.trace.*channel += weight * trace.*channel;
+      }
+      trip.trace.initial_load_mw += weight * trace.initial_load_mw;
+    }
+    return total_bus_count > 0;
   }
 
-  /// A neighbour's record has no load, so it takes the feeder's share of total generation.
-  void collect_shed(std::int64_t onset, RecordedTrip& trip) const {
-    double peak_mw = 0;
-    for (const Feeder& feeder : grid_.feeders) {
-      peak_mw += feeder.peak_mw;
-    }
-    const double load_scale =
-        std::accumulate(trip.output_mw.begin(), trip.output_mw.end(), 0.0) / peak_mw;
-    trip.shed_mw.resize(trip_sample_count);
+  /// A neighbour's record has no load, so it takes `load_scale` times the feeder's peak.
+  void collect_openings(std::int64_t first, double load_scale, RecordedTrip& trip) const {
     for (std::size_t index = 0; index < openings_.size(); ++index) {
-      const std::int64_t offset = openings_[index].sample - onset;
+      const Feeder& feeder = grid_.feeders[index];
+      const std::int64_t offset = openings_[index].sample - first;
       if (offset >= 0 && offset < trip_sample_count) {
-        trip.shed_mw[offset] +=
-            openings_[index].load_mw.value_or(load_scale * grid_.feeders[index].peak_mw);
+        trip.openings.push_back({static_cast<int>(offset), feeder.bus,
+                                 openings_[index].load_mw.value_or(load_scale * feeder.peak_mw)});
       }
     }
+    std::ranges::stable_sort(trip.openings, {}, &RecordedOpening::sample);
   }
 
   const Grid& grid_;
-  double nominal_hz_;
+  SystemOptions options_;
   std::vector<TraceHistory> histories_;  ///< By concentrator.
   std::vector<Opening> openings_;        ///< By feeder: its newest.
   wire::UnitTelemetry telemetry_;
   std::optional<PendingTrip> pending_;
+  std::optional<InertiaFit> fit_;
+  GridTime fit_start_time_;  ///< Time 0 of the recording in `fit_`.
 };
 
 InertiaEstimator::InertiaEstimator(const Grid& grid, const SystemOptions& options,

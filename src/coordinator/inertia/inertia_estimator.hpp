@@ -26,7 +26,7 @@ struct InertiaMeasurement {
 /// Returns the estimate after `measurement`. Apply each measurement once.
 InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFactor& measurement);
 
-/// Measures inertia from recorded unit trips. It does no I/O and keeps a few seconds of input.
+/// Measures inertia from recorded unit trips. It does no I/O and keeps 40 s of input.
 /// Inputs may be duplicated or reordered, and invalid values are ignored.
 class InertiaEstimator {
  public:
@@ -40,7 +40,8 @@ class InertiaEstimator {
   /// Takes each record of each `LogAppend`, committed or not.
   void add_opening(const wire::LogRecord& record);
 
-  /// Returns a value once for each usable trip, about 5 s after it. It is cheap otherwise.
+  /// Returns a value once for each usable trip, about 8 s after it. A call runs at most one
+  /// simulation of the trip.
   std::optional<InertiaMeasurement> poll_measurement(GridTime now);
 
  private:

@@ -1,42 +1,41 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "common/core/grid.hpp"
-#include "coordinator/inertia/inertia_estimator.hpp"
+#include <Eigen/Core>
+
+#include "common/core/time.hpp"
+#include "model/ac/power_flow.hpp"
 
 namespace zomara {
 
-/// The fitted window. It spans about one period of the slowest generator swing.
-inline constexpr int trip_sample_count = 70;
+/// The fitted window. It spans more than one period of a slow generator swing.
+inline constexpr int trip_sample_count = 100;
 
-/// Changes from the values before the trip.
-struct TraceDeviation {
-  double frequency_hz = 0;
-  double voltage_pu = 0;
-  double load_ratio = 0;
+/// Means over the fleet, by sample, as changes from before the trip.
+struct TripTrace {
+  Eigen::ArrayXd frequency_hz = Eigen::ArrayXd::Zero(trip_sample_count);
+  Eigen::ArrayXd voltage_pu = frequency_hz;
+  Eigen::ArrayXd load_pu = frequency_hz;    ///< Of the closed feeders.
+  Eigen::ArrayXd spread_hz = frequency_hz;  ///< Between the highest and the lowest bus.
+  double initial_load_mw = 0;
 };
 
-/// One concentrator's mean over `buses`. Sample 0 is the first after the trip.
-struct RecordedTrace {
-  std::vector<BusId> buses;
-  std::vector<std::optional<TraceDeviation>> samples;
-  double initial_rocof_hz_per_s = 0;  ///< Just before the trip.
+struct RecordedOpening {
+  int sample = 0;  ///< The first that shows the breaker open.
+  BusId bus{};
+  double mw = 0;
 };
 
-/// What the control centre recorded of one unit trip from a steady state.
+/// What the control centre recorded of one unit trip from a steady state. Sample 0 is one period
+/// after time 0, and the trip is within the first few samples.
 struct RecordedTrip {
   UnitId unit{};
-  std::vector<bool> is_online;    ///< By unit, after the trip.
-  std::vector<double> output_mw;  ///< By unit, before the trip.
-  std::vector<RecordedTrace> traces;
-  std::vector<double> shed_mw;  ///< By sample: the load opened since the previous one.
+  double loss_mw = 0;
+  AcOperatingPoint point;
+  std::vector<RecordedOpening> openings;  ///< By sample.
+  std::vector<double> bus_weights;        ///< Of the means in `trace`.
+  TripTrace trace;
 };
-
-/// Fits the swing model to `trip`. Returns nothing if the model does not explain it, as after a
-/// second loss or a line fault.
-std::optional<InertiaFactor> fit_inertia(const Grid& grid, double nominal_hz,
-                                         const RecordedTrip& trip);
 
 }  // namespace zomara

@@ -7,19 +7,19 @@ namespace zomara {
 namespace {
 
 constexpr int steady_sample_count = 25;
-constexpr double steady_tolerance_hz = 0.01;
-constexpr double steady_tolerance_pu = 0.003;
-constexpr int max_missing_sample_count = trip_sample_count / 5;
+constexpr double steady_tolerance_hz = 0.04;
+constexpr double steady_tolerance_pu = 0.01;
 
 }  // namespace
 
 void TraceHistory::add_trace(const wire::FrequencyTrace& trace) {
-  const int count =
-      std::min({trace.mean_hz_size(), trace.mean_voltage_pu_size(), trace.load_ratio_size()});
+  const int count = std::min({trace.mean_hz_size(), trace.mean_voltage_pu_size(),
+                              trace.load_ratio_size(), trace.min_hz_size(), trace.max_hz_size()});
   for (int index = 0; index < count; ++index) {
     const Point point{Duration(trace.first_sample_ns()) / sample_period + index,
-                      trace.mean_hz(index), trace.mean_voltage_pu(index), trace.load_ratio(index)};
-    if (std::isfinite(point.frequency_hz + point.voltage_pu + point.load_ratio)) {
+                      trace.mean_hz(index), trace.mean_voltage_pu(index), trace.load_ratio(index),
+                      trace.max_hz(index) - trace.min_hz(index)};
+    if (std::isfinite(point.frequency_hz + point.voltage_pu + point.load_ratio + point.spread_hz)) {
       points_[point.sample % points_.size()] = point;
     }
   }
@@ -45,47 +45,30 @@ std::optional<std::int64_t> TraceHistory::find_onset(std::int64_t first, std::in
   return std::nullopt;
 }
 
-std::vector<std::optional<TraceDeviation>> TraceHistory::extract_deviations(
-    std::int64_t onset) const {
-  const Point* base = find_point(onset - 1);
-  if (base == nullptr) {
-    return {};
-  }
-  for (std::int64_t sample = onset - steady_sample_count; sample < onset; ++sample) {
-    const Point* point = find_point(sample);
-    if (point != nullptr &&
-        (std::abs(point->frequency_hz - base->frequency_hz) > steady_tolerance_hz ||
-         std::abs(point->voltage_pu - base->voltage_pu) > steady_tolerance_pu)) {
-      return {};
+std::optional<TripTrace> TraceHistory::extract_trace(std::int64_t first, double peak_mw) const {
+  Eigen::ArrayX4d values(steady_sample_count + trip_sample_count, 4);
+  for (Eigen::Index row = 0; row < values.rows(); ++row) {
+    const Point* point = find_point(first - steady_sample_count + row);
+    if (point == nullptr || point->load_ratio <= 0) {
+      return std::nullopt;
     }
+    values.row(row) << point->frequency_hz, point->voltage_pu, point->load_ratio, point->spread_hz;
   }
-  std::vector<std::optional<TraceDeviation>> deviations(trip_sample_count);
-  int missing_count = 0;
-  for (int index = 0; index < trip_sample_count; ++index) {
-    if (const Point* point = find_point(onset + index)) {
-      deviations[index] = {point->frequency_hz - base->frequency_hz,
-                           point->voltage_pu - base->voltage_pu, point->load_ratio - 1};
-    } else if (++missing_count > max_missing_sample_count) {
-      return {};
-    }
+  enum Column : std::uint8_t { frequency, voltage, load, spread };
+  const auto before = values.topRows(steady_sample_count);
+  const auto after = values.bottomRows(trip_sample_count);
+  const Eigen::Array4d means = before.colwise().mean();
+  const Eigen::Array4d ranges = before.colwise().maxCoeff() - before.colwise().minCoeff();
+  if (ranges[frequency] > steady_tolerance_hz || ranges[voltage] > steady_tolerance_pu) {
+    return std::nullopt;
   }
-  return deviations;
-}
-
-double TraceHistory::fit_initial_rocof_hz_per_s(std::int64_t onset) const {
-  // Short, because the imbalance wanders.
-  constexpr int sample_count = 7;
-  double product_sum = 0;
-  double square_sum = 0;
-  for (int offset = 1; offset <= sample_count / 2; ++offset) {
-    const Point* before = find_point(onset - 1 - sample_count / 2 - offset);
-    const Point* after = find_point(onset - 1 - sample_count / 2 + offset);
-    if (before != nullptr && after != nullptr) {
-      product_sum += offset * double{after->frequency_hz - before->frequency_hz};
-      square_sum += 2 * offset * offset;
-    }
-  }
-  return square_sum > 0 ? product_sum / square_sum / to_seconds(sample_period) : 0;
+  // At the mean load before the trip, frequency would have kept its mean slope.
+  const double last_hz = before.col(frequency)[steady_sample_count - 1];
+  const double step_hz = (last_hz - before.col(frequency)[0]) / (steady_sample_count - 1);
+  return TripTrace{after.col(frequency) - last_hz -
+                       step_hz * Eigen::ArrayXd::LinSpaced(trip_sample_count, 1, trip_sample_count),
+                   after.col(voltage) / means[voltage] - 1, after.col(load) / means[load] - 1,
+                   after.col(spread), means[load] * peak_mw};
 }
 
 const TraceHistory::Point* TraceHistory::find_point(std::int64_t sample) const {

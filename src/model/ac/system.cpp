@@ -9,6 +9,9 @@ namespace {
 /// Below 0.7 pu, static loads and sources of constant power are constant impedances.
 constexpr double min_squared_voltage = 0.7 * 0.7;
 
+/// Nothing saturates, so a self-excited grid would diverge. It is a blackout at 2.5 pu instead.
+constexpr double max_squared_voltage = 2.5 * 2.5;
+
 /// An iteration contracts the error about tenfold, so the last one leaves about 1e-5 pu.
 constexpr double max_final_correction_pu = 1e-4;
 constexpr int max_iteration_count = 60;
@@ -156,6 +159,15 @@ void AcSystem::advance_time(double step_s) {
     advance_states(step_s);
     solve_network();
     update_derivatives(1 / std::max(step_s, min_slope_interval_s));
+  }
+  const auto is_bounded = [](const BusState& bus) {
+    return std::norm(bus.voltage_pu) < max_squared_voltage;
+  };
+  if (!std::ranges::all_of(buses_, is_bounded)) {
+    for (UnitState& unit : units_) {
+      unit.machine.reset();
+    }
+    update_commitment();
   }
 }
 

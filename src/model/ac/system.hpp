@@ -41,7 +41,8 @@ class AcSystem {
   double get_injection_mw(BusId bus) const { return buses_[to_index(bus)].injection_mw; }
   bool is_online(UnitId unit) const { return units_[to_index(unit)].is_online; }
 
-  /// False once the last synchronous machine has tripped. Voltages and frequencies are then 0.
+  /// False once the last synchronous machine has tripped or the voltage has diverged. Voltages and
+  /// frequencies are then 0.
   bool is_energized() const { return kinetic_energy_mw_s_ > 0; }
 
   /// The feeders' voltage against a reference that rotates at nominal frequency. It starts at 1 +

@@ -124,7 +124,7 @@ class Plant::Implementation {
       // A short step after a loss shows the phasor filter the jump of the voltages.
       const Duration step = std::exchange(has_power_step_, false) ? min_step : max_step;
       state_time_ = std::min(round_up(time_, min_step), round_up(state_time_ + min_step, step));
-      if (dispatcher_.has_online_machine()) {
+      if (dispatcher_.has_online_machine() && state_.coi_hz > 0) {
         inputs_.load_mw = loads_.get_bus_loads_mw();
         inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
         state_ = dynamics_->step_until(to_seconds(state_time_ - start_time_), inputs_);

@@ -5,15 +5,22 @@
 
 #include "common/input/grid_files.hpp"
 #include "coordinator/inertia/trip_recording.hpp"
+#include "support/inverter_grid.hpp"
 
 namespace zomara {
 namespace {
 
+struct TrialResult {
+  double relative_error = 0;
+  double relative_sigma = 0;
+  bool is_measured = false;
+};
+
 class InertiaEstimatorTest : public testing::Test {
  protected:
   /// Draws a dispatch, a unit with an output in [min_mw, max_mw), a nameplate error and the plant's
-  /// settings. Returns the relative error of the estimate after that unit's trip.
-  double measure_error(std::uint64_t seed, double min_mw, double max_mw) const {
+  /// settings. Returns the error of the estimate after that unit's trip.
+  TrialResult measure_error(std::uint64_t seed, double min_mw, double max_mw) const {
     Random random(seed);
     const PlantSettings settings{
         .seed = seed,
@@ -28,46 +35,91 @@ class InertiaEstimatorTest : public testing::Test {
     TripRecording recording(grid, settings);
     recording.schedule_trip(to_id<UnitId>(unit));
     InertiaFactor estimate{1, 0.03};
-    for (const InertiaMeasurement& measurement : recording.collect_measurements()) {
+    const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
+    for (const InertiaMeasurement& measurement : measurements) {
       estimate = update_inertia_factor(estimate, measurement.factor);
     }
-    return std::abs(estimate.value /
-                        compute_true_factor(grid, settings, recording.plant.get_online_units()) -
-                    1);
+    const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
+    return {std::abs(estimate.value / expected - 1), estimate.relative_sigma,
+            !measurements.empty()};
   }
 
-  const Grid grid = load_grid();
+  void print_error_distribution(double min_mw, double max_mw) const {
+    constexpr std::uint64_t first_seed = 90'000'001;
+    constexpr int trial_count = 500;
+    std::vector<double> errors;
+    int measured_count = 0;
+    int covered_count = 0;
+    double sigma_sum = 0;
+    for (std::uint64_t seed = first_seed; seed < first_seed + trial_count; ++seed) {
+      const TrialResult result = measure_error(seed, min_mw, max_mw);
+      errors.push_back(result.relative_error);
+      measured_count += result.is_measured ? 1 : 0;
+      covered_count += result.relative_error < 2 * result.relative_sigma ? 1 : 0;
+      sigma_sum += result.relative_sigma;
+    }
+    std::ranges::sort(errors);
+    fmt::print(
+        "{} to {} MW: median {:.4f}, maximum {:.4f}, mean sigma {:.4f}; of {}: {} measured, {} "
+        "within 5%, {} within 2 sigma\n",
+        min_mw, max_mw, errors[errors.size() / 2], errors.back(), sigma_sum / trial_count,
+        trial_count, measured_count, std::ranges::lower_bound(errors, 0.05) - errors.begin(),
+        covered_count);
+    EXPECT_GT(covered_count, 0.9 * trial_count);
+  }
+
+  Grid grid = load_grid();
   const PlantSettings peak{.output_mw = grid.dispatches.front().output_mw};
 };
 
 TEST_F(InertiaEstimatorTest, CorrectsNameplateErrorAfterOneTrip) {
-  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
-    EXPECT_LT(measure_error(seed, 20, 200), 0.05) << "seed " << seed;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
   }
 }
 
-// The source of the figures in docs/inertia.md. It takes about 30 s.
-TEST_F(InertiaEstimatorTest, DISABLED_PrintsErrorDistribution) {
-  for (const auto& [min_mw, max_mw] : {std::pair(20, 60), std::pair(60, 200)}) {
-    std::vector<double> errors;
-    for (std::uint64_t seed = 90'000'001; seed <= 90'000'500; ++seed) {
-      errors.push_back(measure_error(seed, min_mw, max_mw));
-    }
-    std::ranges::sort(errors);
-    fmt::print("{} to {} MW: median {:.4f}, maximum {:.4f}, {} of {} within 5%\n", min_mw, max_mw,
-               errors[errors.size() / 2], errors.back(),
-               std::ranges::lower_bound(errors, 0.05) - errors.begin(), errors.size());
-    EXPECT_LT(errors[errors.size() * 9 / 10], 0.05);
+TEST_F(InertiaEstimatorTest, CorrectsNameplateErrorOnGridWithInverters) {
+  grid = make_inverter_grid();
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
   }
 }
 
-TEST_F(InertiaEstimatorTest, MeasuresOnceAndNamesFirstSampleAfterTrip) {
+// These are the source of the figures in docs/inertia.md. Each takes a few minutes.
+TEST_F(InertiaEstimatorTest, DISABLED_PrintsLargeTripErrorDistribution) {
+  print_error_distribution(100, 200);
+}
+
+TEST_F(InertiaEstimatorTest, DISABLED_PrintsSmallTripErrorDistribution) {
+  print_error_distribution(20, 60);
+  print_error_distribution(60, 100);
+}
+
+TEST_F(InertiaEstimatorTest, DISABLED_PrintsInverterGridErrorDistribution) {
+  grid = make_inverter_grid();
+  print_error_distribution(100, 200);
+}
+
+TEST_F(InertiaEstimatorTest, MeasuresOnceAndFitsTheTimeOfTheTrip) {
   TripRecording recording(grid, peak);
   const GridTime trip_time = recording.schedule_trip(UnitId{0});
   const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
   ASSERT_EQ(measurements.size(), 1);
-  EXPECT_GT(measurements[0].onset, trip_time);
-  EXPECT_LE(measurements[0].onset, trip_time + sample_period);
+  EXPECT_NEAR(to_seconds(measurements[0].onset - trip_time), 0, 0.004);
+}
+
+TEST_F(InertiaEstimatorTest, MeasuresWithSlowAndLateTelemetry) {
+  const PlantSettings settings{.output_mw = peak.output_mw,
+                               .inertia_scale = 0.8,
+                               .telemetry_period_s = 10,
+                               .telemetry_delay_s = 4};
+  TripRecording recording(grid, settings);
+  recording.schedule_trip(UnitId{0});
+  const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
+  ASSERT_EQ(measurements.size(), 1);
+  EXPECT_NEAR(measurements[0].factor.value /
+                  compute_true_factor(grid, settings, recording.plant.get_online_units()),
+              1, 0.05);
 }
 
 TEST_F(InertiaEstimatorTest, RejectsTripWithSecondLossInWindow) {

@@ -13,7 +13,7 @@ namespace zomara {
 
 inline double compute_true_factor(const Grid& grid, const PlantSettings& settings,
                                   const std::vector<bool>& is_online) {
-  const TrueParameters truth = draw_true_parameters(grid, settings);
+  const AcParameters truth = draw_true_parameters(grid, settings);
   double true_mw_s = 0;
   double nameplate_mw_s = 0;
   for (std::size_t index = 0; index < grid.units.size(); ++index) {
@@ -35,9 +35,9 @@ class TripRecording {
       : plant(grid, settings, start_time),
         grid_(grid),
         settings_(settings),
-        estimator_(grid, {}, {}),
+        estimator_(grid, {.nominal_hz = settings.nominal_hz}, {}),
         random_(settings.seed, 99),
-        filters_(grid.feeders.size(), LoadFilter(50)) {
+        filters_(grid.feeders.size(), LoadFilter(settings.nominal_hz)) {
     for (std::uint32_t index = 0; index < concentrator_count; ++index) {
       shards_.emplace_back(grid, index, concentrator_count);
       builders_.emplace_back(grid);
@@ -48,9 +48,10 @@ class TripRecording {
   GridTime schedule_trip(UnitId unit) {
     const GridTime time = start_time + from_seconds(random_.draw_uniform(2, 3));
     plant.schedule_event(time, UnitTrip{unit});
-    double missing_mw = 0.95 * settings_.output_mw[to_index(unit)];
+    const GridTime command_time = time + from_seconds(random_.draw_uniform(0.06, 0.25));
+    double missing_mw = random_.draw_uniform(0.9, 1.05) * settings_.output_mw[to_index(unit)];
     for (std::size_t index = 0; missing_mw > 0; index = (index + 37) % grid_.feeders.size()) {
-      plant.command_breaker(time + 110ms, {.feeder = to_id<FeederId>(index), .expiry = time + 1s});
+      plant.command_breaker(command_time, {.feeder = to_id<FeederId>(index), .expiry = time + 1s});
       missing_mw -= plant.get_samples()[index].load_mw;
     }
     return time;
@@ -58,7 +59,7 @@ class TripRecording {
 
   std::vector<InertiaMeasurement> collect_measurements() {
     std::vector<InertiaMeasurement> measurements;
-    while (plant.get_time() < start_time + 8s) {
+    while (plant.get_time() < start_time + 11s + from_seconds(settings_.telemetry_period_s)) {
       plant.advance_sample();
       feed_estimator();
       if (const auto measurement = estimator_.poll_measurement(plant.get_time())) {

@@ -105,6 +105,20 @@ TEST_F(AcSystemTest, InvertersStopWithTheLastMachine) {
   EXPECT_EQ(system.get_bus_frequency_hz(BusId{0}), 0);
 }
 
+TEST_F(AcSystemTest, SelfExcitationEndsInBlackout) {
+  for (Bus& bus : grid.buses) {
+    bus.power_factor = 0.6;
+    bus.capacitor_share = 1;
+  }
+  AcSystem system = make_system();
+  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+    system.set_load_mw(to_id<BusId>(bus), 0);
+  }
+  advance_by(system, 20);
+  EXPECT_FALSE(system.is_energized());
+  EXPECT_EQ(system.get_voltage_pu(BusId{0}), 0.0);
+}
+
 TEST_F(AcSystemTest, ParallelLinesActAsOne) {
   const double expected_scale = make_system().get_load_scale();
   Line& line = grid.lines.front();
