@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <numeric>
 
 namespace zomara {
 namespace {
@@ -21,6 +22,16 @@ UnitOutputs to_unit_outputs(const std::vector<double>& output_mw,
     }
   }
   return outputs;
+}
+
+std::vector<std::uint32_t> list_tabled_units(const Grid& grid) {
+  std::vector<std::uint32_t> units(grid.units.size());
+  std::iota(units.begin(), units.end(), 0);
+  std::ranges::stable_sort(units, std::greater(),
+                           [&](std::uint32_t unit) { return grid.units[unit].max_mw; });
+  units.resize(std::min(units.size(), max_tabled_unit_count));
+  std::ranges::sort(units);
+  return units;
 }
 
 bool equals_ignoring_case(std::string_view left, std::string_view right) {

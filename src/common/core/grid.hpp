@@ -12,7 +12,9 @@ namespace zomara {
 inline constexpr std::size_t max_feeder_count = 100'000;
 inline constexpr std::size_t max_feeders_per_substation = 64;
 inline constexpr std::size_t max_bus_count = 1'000;
-inline constexpr std::size_t max_unit_count = 64;
+inline constexpr std::size_t max_line_count = 10'000;
+inline constexpr std::size_t max_unit_count = 500;
+inline constexpr std::size_t max_tabled_unit_count = 64;
 
 /// A node of the electrical network: one row of substations.csv.
 struct Bus {
@@ -136,6 +138,9 @@ struct Grid {
   const Unit& operator[](UnitId id) const { return units[to_index(id)]; }
   const Feeder& operator[](FeederId id) const { return feeders[to_index(id)]; }
 };
+
+/// The indexes, ascending, of the units that a table header lists: the largest by `max_mw`.
+std::vector<std::uint32_t> list_tabled_units(const Grid& grid);
 
 /// Compares ASCII letters without regard to case, as every name in an input file is compared.
 bool equals_ignoring_case(std::string_view left, std::string_view right);

@@ -39,7 +39,6 @@ constexpr GridFile units_file{"units.csv", get_built_in_units};
 constexpr std::array grid_files = {dispatch_file, feeders_file, lines_file, substations_file,
                                    units_file};
 
-constexpr std::size_t max_line_count = 10'000;
 constexpr std::size_t max_dispatch_count = 10'000;
 
 /// The names that one column defines, without regard to letter case.

@@ -115,7 +115,7 @@ void add_unit_alarms(const Observations& node, bool has_open_feeder, std::vector
   const auto& losses = (incident ? *incident : stored::Incident::default_instance()).losses();
   const auto& records = node.get_state().alarms.entries();
   for (std::uint32_t unit = 0; unit < node.config.grid->units.size(); ++unit) {
-    if (contains_unit(node.units.get_state().online_units, unit)) {
+    if (node.units.get_state().is_online(unit)) {
       continue;
     }
     const std::string id = fmt::format("unit_{}_tripped", unit);
@@ -155,7 +155,7 @@ std::string describe_suspected_unit(const Observations& node) {
     }
   }
   const std::size_t unit = std::ranges::max_element(vote_counts) - vote_counts.begin();
-  return 2 * vote_counts[unit] > opening_count && contains_unit(telemetry.online_units, unit)
+  return 2 * vote_counts[unit] > opening_count && telemetry.is_online(unit)
              ? fmt::format(" Relays suspect a trip of {}.", units[unit].name)
              : "";
 }
@@ -196,7 +196,7 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
                              "Tables are not being committed. Relays fall back to fixed stages "
                              "28 s after their last table."});
   }
-  const auto& outputs_mw = tables.records.back().header().unit_output_mw();
+  const std::vector<double>& outputs_mw = node.units.get_state().output_mw;
   const auto largest = std::ranges::max_element(outputs_mw);
   const double armed_mw = sum_armed_mw(tables.get_current_ranking(now));
   if (largest != outputs_mw.end() && armed_mw < min_shed_share * *largest) {

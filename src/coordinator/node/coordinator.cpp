@@ -85,7 +85,7 @@ struct Coordinator::Implementation {
   /// Returns false for an invalid message.
   bool dispatch_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
     if (sender.role == Role::plant || sender.role == Role::coordinator) {
-      return node.add_telemetry(now.grid, message.unit_telemetry());
+      return node.add_telemetry_part(now.grid, message.unit_telemetry());
     }
     if (sender.role == Role::devices) {
       return message.has_device_fault()
@@ -125,7 +125,7 @@ struct Coordinator::Implementation {
   std::optional<Leader> leader;
   bool had_telemetry = false;
   MonotonicTime abstention_end;
-  UnitSet online_units = 0;  ///< At the previous timer.
+  std::vector<bool> online_units;  ///< At the previous timer.
 };
 
 Coordinator::Coordinator(CoordinatorConfig config)
@@ -135,7 +135,7 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::handle_timer(Now now, CoordinatorOutput& output) {
   implementation_->node.advance_time(now, output);
-  const UnitSet online_units = implementation_->node.units.get_state().online_units;
+  const std::vector<bool>& online_units = implementation_->node.units.get_state().online_units;
   if (std::exchange(implementation_->online_units, online_units) != online_units ||
       implementation_->node.alarms.is_evaluation_due(now.grid)) {
     implementation_->evaluate_alarms(now);
@@ -155,13 +155,8 @@ bool Coordinator::handle_telemetry(Now now, const wire::UnitTelemetry& telemetry
   if (!implementation_->node.add_telemetry(now.grid, telemetry)) {
     return false;
   }
-  auto message = std::make_shared<wire::Message>();
-  *message->mutable_unit_telemetry() = telemetry;
-  for (std::uint32_t index = 0; index < get_config().server_counts.coordinator_count; ++index) {
-    if (index != get_config().index) {
-      output.messages.push_back({{Role::coordinator, index}, message});
-    }
-  }
+  send_telemetry_parts(telemetry, {Role::coordinator, get_config().index},
+                       get_config().server_counts.coordinator_count, output.messages);
   return true;
 }
 
@@ -236,7 +231,7 @@ std::vector<UnitCoverage> Coordinator::get_coverage(Now now) const {
     return {};
   }
   return compute_coverage(*get_config().grid, get_config().options, tables.rows.back().header(),
-                          get_current_ranking(now));
+                          read_unit_state(tables.rows.back()), get_current_ranking(now));
 }
 
 std::vector<Alarm> Coordinator::get_alarms() const {

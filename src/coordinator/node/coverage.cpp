@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "coordinator/tables/ranking.hpp"
-#include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
 namespace {
@@ -16,7 +15,8 @@ constexpr int step_count = 200;
 constexpr double collapse_share = 0.95;
 
 struct Governor {
-  const Unit* unit = nullptr;
+  double gain_mw_per_pu = 0;
+  double step_share = 0;  ///< Of the remaining change, in one step.
   double limit_mw = 0;
   double response_mw = 0;
 };
@@ -24,14 +24,17 @@ struct Governor {
 /// Integrates the swing equation of one equivalent machine, with a first-order lag for each
 /// governor and 1% of load relief for each 1% of frequency.
 double predict_nadir_hz(const Grid& grid, const SystemOptions& options,
-                        const wire::TableHeader& header, const UnitCoverage& trip) {
+                        const wire::TableHeader& header, const UnitState& state,
+                        const UnitCoverage& trip) {
   std::vector<Governor> governors;
   double energy_mw_s = 0;
-  for (int index = 0; index < header.unit_output_mw_size(); ++index) {
-    if (contains_unit(header.online_units(), index) && to_id<UnitId>(index) != trip.unit) {
+  for (std::size_t index = 0; index < grid.units.size(); ++index) {
+    if (state.is_online(index) && to_id<UnitId>(index) != trip.unit) {
       const Unit& unit = grid.units[index];
-      const double headroom_mw = std::max(0.0, unit.max_mw - header.unit_output_mw(index));
-      governors.push_back({&unit, std::min(headroom_mw, unit.primary_response_mw)});
+      const double headroom_mw = std::max(0.0, unit.max_mw - state.output_mw[index]);
+      governors.push_back({unit.max_mw / unit.droop_pu,
+                           step_s / (step_s + unit.servo_time_s + unit.turbine_time_s),
+                           std::min(headroom_mw, unit.primary_response_mw)});
       energy_mw_s += unit.get_kinetic_energy_mw_s() * header.inertia_factor();
     }
   }
@@ -45,11 +48,9 @@ double predict_nadir_hz(const Grid& grid, const SystemOptions& options,
     const double shed_mw = (step + 0.5) * step_s > relief_time_s ? trip.shed_mw : 0;
     double deficit_mw = trip.output_mw - shed_mw - (header.load_mw() - shed_mw) * fall_pu;
     for (Governor& governor : governors) {
-      const Unit& unit = *governor.unit;
       const double target_mw =
-          std::clamp(unit.max_mw * fall_pu / unit.droop_pu, 0.0, governor.limit_mw);
-      governor.response_mw += (target_mw - governor.response_mw) * step_s /
-                              (step_s + unit.servo_time_s + unit.turbine_time_s);
+          std::clamp(governor.gain_mw_per_pu * fall_pu, 0.0, governor.limit_mw);
+      governor.response_mw += (target_mw - governor.response_mw) * governor.step_share;
       deficit_mw -= governor.response_mw;
     }
     fall_pu += deficit_mw / (2 * energy_mw_s) * step_s;
@@ -85,16 +86,16 @@ double sum_armed_mw(const Ranking& ranking) {
 }
 
 std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions& options,
-                                           const wire::TableHeader& header,
+                                           const wire::TableHeader& header, const UnitState& state,
                                            const Ranking& ranking) {
   const double armed_mw = sum_armed_mw(ranking);
   const double credit_mw = header.reserve_credit() * header.dependable_reserve_mw();
   std::vector<UnitCoverage> units;
-  for (int index = 0; index < header.unit_output_mw_size(); ++index) {
-    if (contains_unit(header.online_units(), index)) {
-      UnitCoverage coverage{to_id<UnitId>(index), header.unit_output_mw(index)};
+  for (const std::uint32_t index : list_tabled_units(grid)) {
+    if (state.is_online(index)) {
+      UnitCoverage coverage{to_id<UnitId>(index), state.output_mw[index]};
       add_cut(grid, ranking, coverage.output_mw - credit_mw, coverage);
-      coverage.nadir_hz = predict_nadir_hz(grid, options, header, coverage);
+      coverage.nadir_hz = predict_nadir_hz(grid, options, header, state, coverage);
       coverage.is_covered =
           armed_mw >= min_shed_share * coverage.output_mw && coverage.nadir_hz > options.minimum_hz;
       units.push_back(coverage);
@@ -107,8 +108,8 @@ std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions
 std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions& options,
                                            const Dispatch& dispatch) {
   UnitState units{.output_mw = dispatch.output_mw};
-  for (std::size_t unit = 0; unit < units.output_mw.size(); ++unit) {
-    units.online_units |= units.output_mw[unit] > 0 ? to_unit_set(unit) : 0;
+  for (const auto& output_mw : to_unit_outputs(dispatch.output_mw, dispatch.idle_units)) {
+    units.online_units.push_back(output_mw.has_value());
   }
   const double generation_mw = std::accumulate(units.output_mw.begin(), units.output_mw.end(), 0.0);
   double peak_mw = 0;
@@ -116,14 +117,14 @@ std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions
     peak_mw += feeder.peak_mw;
   }
   stored::TableRows table;
-  set_unit_fields(grid, options, units, get_inertia_or_prior({}), *table.mutable_header());
+  set_unit_fields(grid, options, units, get_inertia_or_prior({}), table);
   table.mutable_header()->set_load_mw(static_cast<float>(generation_mw));
   for (const Feeder& feeder : grid.feeders) {
     const bool is_armed = feeder.is_sheddable && feeder.peak_mw > 0;
     table.add_rows(encode_row({.state = is_armed ? wire::FEEDER_ARMED : wire::FEEDER_DISARMED,
                                .load_mw = feeder.peak_mw * generation_mw / peak_mw}));
   }
-  return compute_coverage(grid, options, table.header(),
+  return compute_coverage(grid, options, table.header(), units,
                           build_ranking(table, compute_order(grid, {}, {})));
 }
 

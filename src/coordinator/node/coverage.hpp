@@ -5,6 +5,7 @@
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
 #include "coordinator/state/table_archive.hpp"
+#include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
 
@@ -26,9 +27,10 @@ struct UnitCoverage {
 
 double sum_armed_mw(const Ranking& ranking);
 
-/// Returns one entry for each online unit of `header`, largest output first.
+/// Returns one entry for each online unit of `list_tabled_units`, largest output first.
 std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions& options,
-                                           const wire::TableHeader& header, const Ranking& ranking);
+                                           const wire::TableHeader& header, const UnitState& state,
+                                           const Ranking& ranking);
 
 /// The same from the grid files alone, with peak loads scaled to the generation of `dispatch`.
 std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions& options,

@@ -35,8 +35,8 @@ GridTime get_last_trigger(const stored::Incident& incident) {
 
 void IncidentRecorder::advance_time(GridTime now) {
   // Telemetry can arrive before the store is loaded, which would hide a trip during an outage.
-  if (previous_units_.output_mw.empty() && !state_.tables.records.empty()) {
-    previous_units_ = read_unit_state(state_.tables.records.back().header());
+  if (previous_units_.output_mw.empty() && !state_.tables.rows.empty()) {
+    previous_units_ = read_unit_state(state_.tables.rows.back());
   }
   add_openings(now);
   if (const std::optional<GridTime> excursion = frequency_.get_last_excursion()) {
@@ -98,7 +98,7 @@ void IncidentRecorder::add_unit_losses(GridTime now) {
     return;  // The unit may have been ramped down meanwhile.
   }
   for (std::size_t unit = 0; unit < previous_units_.output_mw.size(); ++unit) {
-    if (previous_units_.output_mw[unit] < min_loss_mw || contains_unit(units.online_units, unit)) {
+    if (previous_units_.output_mw[unit] < min_loss_mw || units.is_online(unit)) {
       continue;
     }
     // Telemetry dates a loss only to one scan, so any other trigger within the scan is preferred.

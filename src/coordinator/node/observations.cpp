@@ -111,6 +111,14 @@ bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& teleme
   return true;
 }
 
+bool Observations::add_telemetry_part(GridTime now, const wire::UnitTelemetry& part) {
+  if (!TelemetryAssembler::is_valid_part(part) || !is_valid_timestamp(part.measured_ns(), now)) {
+    return false;
+  }
+  const std::optional<wire::UnitTelemetry> telemetry = telemetry_assembler_.add_part(part);
+  return !telemetry || add_telemetry(now, *telemetry);
+}
+
 bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
   if (!is_valid_record(*config.grid, record, now)) {
     return false;
@@ -136,8 +144,8 @@ bool Observations::add_shadow_trip(GridTime now, const wire::LogRecord& record) 
 
 void Observations::follow_store(std::vector<std::string>& log_lines) {
   const CommittedState& state = get_state();
-  if (!state.tables.records.empty()) {
-    units.adopt_table(state.tables.records.back().header());
+  if (!state.tables.rows.empty()) {
+    units.adopt_table(state.tables.rows.back());
   }
   parse_switching();
   const std::string& error = get_storage_error();
@@ -168,9 +176,11 @@ void Observations::parse_switching() {
 }
 
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
-  models.select_commitment(units.get_state().online_units, output.model_jobs);
-  if (const std::optional<InertiaMeasurement> measurement = inertia.poll_measurement(now.grid)) {
-    inertia_measurement = measurement;
+  models.select_commitment(encode_online_units(*config.grid, units.get_state()), output.model_jobs);
+  if (replica.has_lease(now)) {
+    if (const std::optional<InertiaMeasurement> measurement = inertia.poll_measurement(now.grid)) {
+      inertia_measurement = measurement;
+    }
   }
   if (replica.is_loaded()) {
     incidents.advance_time(now.grid);
@@ -198,8 +208,11 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.telemetry_time = unit_state.measured_time;
   context.max_telemetry_age = units.get_max_age();
   for (std::size_t unit = 0; unit < unit_state.output_mw.size(); ++unit) {
-    if (contains_unit(unit_state.online_units, unit)) {
-      context.online_capacity_mw += config.grid->units[unit].max_mw;
+    if (unit_state.is_online(unit)) {
+      // Solar and wind cannot be dispatched above their output.
+      const bool is_dispatchable = config.grid->units[unit].kind != UnitKind::inverter;
+      context.online_capacity_mw +=
+          is_dispatchable ? config.grid->units[unit].max_mw : unit_state.output_mw[unit];
       context.kinetic_energy_mw_s += config.grid->units[unit].get_kinetic_energy_mw_s();
       context.generation_mw += unit_state.output_mw[unit];
     }

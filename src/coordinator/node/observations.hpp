@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "common/protocol/telemetry_parts.hpp"
 #include "coordinator/inertia/inertia_estimator.hpp"
 #include "coordinator/node/alarm_monitor.hpp"
 #include "coordinator/node/device_monitor.hpp"
@@ -35,6 +36,7 @@ struct Observations {
   // These return false for an invalid message.
   bool add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace);
   bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
+  bool add_telemetry_part(GridTime now, const wire::UnitTelemetry& part);
   bool add_log_record(GridTime now, const wire::LogRecord& record);
   bool add_shadow_trip(GridTime now, const wire::LogRecord& record);
 
@@ -70,6 +72,7 @@ struct Observations {
  private:
   void parse_switching();
 
+  TelemetryAssembler telemetry_assembler_;
   std::string switching_bytes_;
   std::string switching_error_;
   std::string logged_error_;

@@ -125,7 +125,7 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   header.set_version(choose_version(state.tables, node_.fleet, batch));
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
   set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
-                  get_inertia_or_prior(state.inertia), header);
+                  get_inertia_or_prior(state.inertia), table);
   for (const stored::Order* order : list_live_orders(state.tables, now.grid)) {
     add_order_header(*order, table);
   }

@@ -22,10 +22,30 @@ constexpr double dependable_band_share = 0.375;
 
 }  // namespace
 
-UnitState read_unit_state(const wire::TableHeader& header) {
-  return {to_grid_time(header.telemetry_ns()),
-          header.online_units(),
-          {header.unit_output_mw().begin(), header.unit_output_mw().end()}};
+UnitState read_unit_state(const stored::TableRows& table) {
+  const wire::TableHeader& header = table.header();
+  const wire::UnitTelemetry& units = table.units();
+  UnitState state{to_grid_time(header.telemetry_ns()),
+                  {units.is_online().begin(), units.is_online().end()},
+                  {units.output_mw().begin(), units.output_mw().end()}};
+  if (!table.has_units()) {
+    std::uint64_t online_bits = header.online_units();
+    for (const float output_mw : header.unit_output_mw()) {
+      state.online_units.push_back((online_bits & 1) != 0);
+      state.output_mw.push_back(output_mw);
+      online_bits >>= 1;
+    }
+  }
+  return state;
+}
+
+std::uint64_t encode_online_units(const Grid& grid, const UnitState& units) {
+  std::uint64_t online_bits = 0;
+  for (std::uint64_t bit = 1; const std::uint32_t unit : list_tabled_units(grid)) {
+    online_bits |= units.is_online(unit) ? bit : 0;
+    bit <<= 1;
+  }
+  return online_bits;
 }
 
 stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia) {
@@ -36,15 +56,14 @@ stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inert
 }
 
 void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitState& units,
-                     const stored::Inertia& inertia, wire::TableHeader& header) {
+                     const stored::Inertia& inertia, stored::TableRows& table) {
   const double deviation_hz =
       dependable_band_share * (options.nominal_hz - options.steady_minimum_hz);
   double energy_mw_s = 0;
   double reserve_mw = 0;
   double largest_reserve_mw = 0;
   for (std::size_t index = 0; index < grid.units.size(); ++index) {
-    header.add_unit_output_mw(static_cast<float>(units.output_mw[index]));
-    if (contains_unit(units.online_units, index)) {
+    if (units.is_online(index)) {
       const Unit& unit = grid.units[index];
       const double droop_mw = unit.max_mw / (unit.droop_pu * options.nominal_hz) * deviation_hz;
       const double headroom_mw = std::max(0.0, unit.max_mw - units.output_mw[index]);
@@ -54,8 +73,18 @@ void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitS
       largest_reserve_mw = std::max(largest_reserve_mw, unit_reserve_mw);
     }
   }
+  wire::TableHeader& header = *table.mutable_header();
+  for (const std::uint32_t unit : list_tabled_units(grid)) {
+    header.add_unit_output_mw(static_cast<float>(units.output_mw[unit]));
+  }
+  if (grid.units.size() > max_tabled_unit_count) {
+    table.mutable_units()->mutable_is_online()->Assign(units.online_units.begin(),
+                                                       units.online_units.end());
+    table.mutable_units()->mutable_output_mw()->Assign(units.output_mw.begin(),
+                                                       units.output_mw.end());
+  }
   header.set_telemetry_ns(to_nanoseconds(units.measured_time));
-  header.set_online_units(units.online_units);
+  header.set_online_units(encode_online_units(grid, units));
   header.set_kinetic_energy_mw_s(static_cast<float>(energy_mw_s * inertia.factor()));
   header.set_inertia_factor(static_cast<float>(inertia.factor()));
   header.set_inertia_relative_sigma(static_cast<float>(inertia.relative_sigma()));
@@ -79,12 +108,13 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
          time - to_grid_time(samples_.back().measured_ns()) > max_sample_age) {
     samples_.pop_back();
   }
-  state_ = {time, 0, std::vector<double>(unit_count)};
+  state_ = {time,
+            {telemetry.is_online().begin(), telemetry.is_online().end()},
+            std::vector<double>(unit_count)};
   for (int unit = 0; unit < unit_count; ++unit) {
     if (telemetry.is_online(unit)) {
-      state_.online_units |= to_unit_set(unit);
       state_.output_mw[unit] =
-          std::clamp(filter_output_mw(unit), 0.0,
+          std::clamp(filter_output_mw(unit), grid_->units[unit].get_min_mw(),
                      std::max(grid_->units[unit].max_mw, grid_->units[unit].rating_mva));
     }
   }
@@ -127,10 +157,11 @@ Duration UnitTracker::get_scan_timeout() const {
                                                 min_scan_timeout, max_scan_timeout);
 }
 
-void UnitTracker::adopt_table(const wire::TableHeader& header) {
+void UnitTracker::adopt_table(const stored::TableRows& table) {
+  const wire::TableHeader& header = table.header();
   if (to_grid_time(header.telemetry_ns()) > state_.measured_time) {
     record_arrival(to_grid_time(header.planned_ns()));
-    state_ = read_unit_state(header);
+    state_ = read_unit_state(table);
     state_.output_mw.resize(grid_->units.size());
   }
 }

@@ -10,7 +10,6 @@
 #include "common/protocol/table.pb.h"
 #include "common/protocol/telemetry.pb.h"
 #include "coordinator/state/stored.pb.h"
-#include "relay/estimation/unit_set.hpp"
 
 namespace zomara {
 
@@ -20,18 +19,25 @@ inline constexpr Duration max_telemetry_age = 30s;
 /// Every unit's status and output at `measured_time`.
 struct UnitState {
   GridTime measured_time;
-  UnitSet online_units = 0;
+  std::vector<bool> online_units;  ///< By unit. It is empty before the first telemetry.
   std::vector<double> output_mw;
+
+  bool is_online(std::size_t unit) const {
+    return unit < online_units.size() && online_units[unit];
+  }
 };
 
-UnitState read_unit_state(const wire::TableHeader& header);
+UnitState read_unit_state(const stored::TableRows& table);
+
+/// Bit i is set if entry i of `list_tabled_units` is online.
+std::uint64_t encode_online_units(const Grid& grid, const UnitState& units);
 
 /// Returns the committed inertia estimate, or the nameplate prior if there is none.
 stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia);
 
-/// Sets the unit, inertia and reserve fields of `header`.
+/// Sets the unit, inertia and reserve fields of `table`.
 void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitState& units,
-                     const stored::Inertia& inertia, wire::TableHeader& header);
+                     const stored::Inertia& inertia, stored::TableRows& table);
 
 /// Removes noise from unit telemetry without adding lag. The result keeps the telemetry's own
 /// time, so that each relay can allow for its age at the onset.
@@ -42,8 +48,8 @@ class UnitTracker {
   /// Returns false if `telemetry` is invalid. One that is not the newest is ignored.
   bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
 
-  /// Takes the units of `header` if they are newer, so a restarted node needs no telemetry to lead.
-  void adopt_table(const wire::TableHeader& header);
+  /// Takes the units of `table` if they are newer, so a restarted node needs no telemetry to lead.
+  void adopt_table(const stored::TableRows& table);
 
   const UnitState& get_state() const { return state_; }
   /// Returns the age up to which the state is current. It follows the scans' period and delay.

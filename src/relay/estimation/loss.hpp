@@ -25,7 +25,7 @@ struct Loss {
   double start_rocof_hz_per_s = 0;
   double earlier_swing_mw = 0;
   Gaussian relief_ratio;
-  std::array<float, max_unit_count> governor_mw{};  ///< By unit: the response so far.
+  std::array<float, max_tabled_unit_count> governor_mw{};  ///< By unit: the response so far.
   OnsetFactor prior;
   SourceList earlier;  ///< The most probable is first.
 

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "common/protocol/telemetry_parts.hpp"
 #include "sim/scenario/scenario_executor.hpp"
 #include "sim/study/virtual_bus.hpp"
 #include "sim/study/virtual_coordinator.hpp"
@@ -97,12 +98,8 @@ class Study {
   }
 
   void send_telemetry(const wire::UnitTelemetry& telemetry) {
-    const auto message = std::make_shared<wire::Message>();
-    *message->mutable_unit_telemetry() = telemetry;
     Outbox outbox;
-    for (const VirtualCoordinator& coordinator : coordinators_) {
-      outbox.push_back({coordinator.get_id(), message});
-    }
+    send_telemetry_parts(telemetry, {Role::plant}, coordinators_.size(), outbox);
     environment_.network.send_messages({Role::plant}, outbox);
   }
 

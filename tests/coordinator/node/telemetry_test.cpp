@@ -1,3 +1,4 @@
+#include "common/protocol/telemetry_parts.hpp"
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/switching/interlocks.hpp"
 
@@ -34,6 +35,60 @@ TEST_P(SlowTelemetry, AddsTheUnitToTheIncidentThatItCaused) {
 
 INSTANTIATE_TEST_SUITE_P(Scans, SlowTelemetry,
                          testing::Values(std::pair(4, 2), std::pair(10, 5), std::pair(1, 6)));
+
+TEST(Telemetry, OfTheLargestGridFitsDatagramsAndIsJoinedInAnyOrder) {
+  wire::UnitTelemetry expected;
+  expected.set_measured_ns(1);
+  for (std::size_t index = 0; index < max_unit_count; ++index) {
+    expected.add_is_online(index % 3 == 0);
+    expected.add_output_mw(static_cast<float>(index));
+    expected.add_open_lines(max_line_count - max_unit_count + index);
+  }
+  Outbox outbox;
+  send_telemetry_parts(expected, {Role::coordinator, 0}, 2, outbox);
+  ASSERT_EQ(outbox.size(), 4);
+  TelemetryAssembler assembler;
+  for (const std::size_t index : {3, 0, 0, 2}) {
+    EXPECT_LE(outbox[index].message->ByteSizeLong(), max_message_size);
+    EXPECT_FALSE(assembler.add_part(outbox[index].message->unit_telemetry()));
+  }
+  const auto scan = assembler.add_part(outbox[1].message->unit_telemetry());
+  EXPECT_EQ(scan.value_or(wire::UnitTelemetry()).SerializeAsString(), expected.SerializeAsString());
+}
+
+TEST(Telemetry, HeaderListsTheLargestOf500UnitsAndTheStoreKeepsAll) {
+  Grid grid = make_small_grid();
+  Unit small_unit = grid.units.front();
+  small_unit.max_mw = 0.2;
+  grid.units.resize(max_unit_count, small_unit);
+  grid.units.back().max_mw = 1000;
+  grid.dispatches.front().output_mw.resize(max_unit_count, 0.125);
+  grid.dispatches.front().output_mw.back() = 77;
+  TestCluster cluster(grid);
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.header.unit_output_mw_size(), max_tabled_unit_count);
+  EXPECT_EQ(cluster.header.unit_output_mw(max_tabled_unit_count - 1), 77);
+  EXPECT_EQ(cluster.get_leader().get_coverage(cluster.now).front().unit, UnitId{499});
+  const double expected_mw = cluster.get_leader().make_switching_context(cluster.now).generation_mw;
+  cluster.has_telemetry = false;
+  cluster.restart_node(0);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.nodes[0].coordinator->make_switching_context(cluster.now).generation_mw,
+            expected_mw);
+}
+
+TEST(Telemetry, CountsChargingBatteryAndGivesSolarNoHeadroom) {
+  Grid grid = make_small_grid();
+  grid.units.resize(3);
+  grid.units[1].kind = UnitKind::inverter;
+  grid.units[2].kind = UnitKind::battery;
+  grid.dispatches.front().output_mw = {20, 3, -2};
+  TestCluster cluster(grid);
+  cluster.run_for(5s);
+  const SwitchingContext context = cluster.get_leader().make_switching_context(cluster.now);
+  EXPECT_EQ(context.generation_mw, 21);
+  EXPECT_EQ(context.online_capacity_mw, grid.units[0].max_mw + 3 + grid.units[2].max_mw);
+}
 
 TEST(Telemetry, ThatIsRegularButTooSlowCausesNoElections) {
   TestCluster cluster;

@@ -183,7 +183,7 @@ void TestCluster::send_telemetry() {
     wire::UnitTelemetry& telemetry = *message.mutable_unit_telemetry();
     telemetry.set_measured_ns(to_nanoseconds(now.grid));
     for (const double output_mw : unit_output_mw) {
-      telemetry.add_is_online(output_mw > 0);
+      telemetry.add_is_online(output_mw != 0);
       telemetry.add_output_mw(static_cast<float>(output_mw));
     }
     delayed_telemetry_.emplace_back(now.grid + telemetry_delay, message);
