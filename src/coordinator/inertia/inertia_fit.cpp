@@ -62,6 +62,13 @@ Eigen::VectorXd stack_channels(const Eigen::ArrayXd& frequency_hz,
   return values;
 }
 
+AcParameters scale_inertia(AcParameters parameters, double factor) {
+  for (Unit& unit : parameters.units) {
+    unit.inertia_h_s *= factor;
+  }
+  return parameters;
+}
+
 }  // namespace
 
 InertiaFit::InertiaFit(const Grid& grid, const SystemOptions& options, RecordedTrip trip)
@@ -84,7 +91,9 @@ double InertiaFit::sum_remaining_energy_mw_s(const std::vector<Unit>& units) con
 /// Returns the time at which the typical model's first samples correlate best with the recorded
 /// ones.
 Duration InertiaFit::fit_trip_time() const {
-  const AcSystem system(make_typical_ac_parameters(grid_, options_.nominal_hz), trip_.point);
+  const AcSystem system(
+      scale_inertia(make_typical_ac_parameters(grid_, options_.nominal_hz), central_factor_),
+      trip_.point);
   std::pair<double, Duration> best;
   for (Duration time = 0s; time < (onset_sample_count - 2) * sample_period; time += 1ms) {
     const TripTrace trace =
@@ -128,10 +137,8 @@ void InertiaFit::simulate_perturbed_model() {
   if (attempt_count_ >= first_pass_count) {
     ranges.common_inertia_error = second_pass_inertia_error;
   }
-  AcParameters parameters = draw_ac_parameters(grid_, options_.nominal_hz, ranges, random_);
-  for (Unit& unit : parameters.units) {
-    unit.inertia_h_s *= central_factor_;
-  }
+  AcParameters parameters = scale_inertia(
+      draw_ac_parameters(grid_, options_.nominal_hz, ranges, random_), central_factor_);
   const double inverse_factor =
       sum_remaining_energy_mw_s(grid_.units) / sum_remaining_energy_mw_s(parameters.units);
   const Duration time =
@@ -160,6 +167,7 @@ bool InertiaFit::add_simulation() {
   if (++attempt_count_ == first_pass_count) {
     central_factor_ = std::clamp(solve_least_squares().value_or(Solution()).factor.value,
                                  min_plausible_factor, max_plausible_factor);
+    trip_time_ = fit_trip_time();
     remainders_.clear();
     inverse_factors_.clear();
   }

@@ -44,11 +44,11 @@ class InertiaFit {
   const Grid& grid_;
   const SystemOptions& options_;
   RecordedTrip trip_;
-  double hz_per_mw_s_;  ///< At nameplate inertia.
+  double hz_per_mw_s_;         ///< At nameplate inertia.
+  double central_factor_ = 1;  ///< Of the inertia of the simulated models.
   Duration trip_time_;
   Random random_{1};
   int attempt_count_ = 0;
-  double central_factor_ = 1;  ///< Of the inertia of the simulated models.
   // By simulation of the current pass.
   std::vector<Eigen::VectorXd> remainders_;
   std::vector<double> inverse_factors_;
