@@ -89,9 +89,10 @@ class Machines(UnitGroup):
         governor.F4_y.v[index] = stage_output * governor.K2.v[index]
         governor.F5_y.v[index] = stage_output * governor.K2.v[index] * governor.K3.v[index]
 
-    def set_inputs(self, setpoint: np.ndarray, is_online: np.ndarray) -> None:
+    def set_inputs(self, setpoint: np.ndarray, is_online: np.ndarray, step_s: float) -> None:
         generator, governor = self.system.GENROU, self.system.IEESGO
-        speed = self.get_speeds()
+        # At the end of the step. Damping against an older mean would act as extra inertia.
+        speed = self.get_speeds() + step_s * is_online * generator.omega.e / generator.M.v
         # ANDES damps against nominal speed, which would act as a governor with no delay or limit.
         damping = generator.D.v * is_online
         generator.tm0.v[:] = setpoint + damping * (damping @ speed / (damping.sum() or 1))

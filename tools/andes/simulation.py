@@ -112,7 +112,7 @@ class Simulation:
     def integrate_step(self, step_s: float) -> None:
         self.loads.set_inputs(self.demand, self.injection, self.bus_speeds)
         indexes = self.machines.indexes
-        self.machines.set_inputs(self.setpoint[indexes], self.is_online[indexes])
+        self.machines.set_inputs(self.setpoint[indexes], self.is_online[indexes], step_s)
         if (indexes := self.inverters.indexes).size:
             self.inverters.set_inputs(
                 self.setpoint[indexes], self.is_online[indexes], self.bus_speeds, step_s
