@@ -5,6 +5,7 @@
 #include "sim/run_report/run_report.hpp"
 #include "sim/testbed/real_runner.hpp"
 #include "sim/verdict/verdict.hpp"
+#include "simulator_option.hpp"
 
 namespace zomara {
 namespace {
@@ -13,6 +14,7 @@ struct RunArguments {
   std::string scenario_path;
   std::string output_directory;
   std::string host_directory;
+  std::filesystem::path simulator;
 };
 
 /// Prints a line for each phase, and one for each second of the scenario.
@@ -47,9 +49,10 @@ int run_in_real_time(const RunArguments& arguments) {
   const Scenario scenario = load_scenario(arguments.scenario_path);
   const std::filesystem::path output_directory = arguments.output_directory;
   prepare_record_directory(output_directory, scenario.text);
-  const RealRun run = run_scenario(
-      scenario, Testbed(scenario, arguments.host_directory, output_directory / "nodes.log"),
-      ProgressPrinter(scenario));
+  const RealRun run = run_scenario(scenario,
+                                   Testbed(scenario, arguments.host_directory,
+                                           output_directory / "nodes.log", arguments.simulator),
+                                   ProgressPrinter(scenario));
   write_real_run(output_directory, run, *scenario.grid);
   for (const std::string& warning : run.warnings) {
     fmt::print(stderr, "warning: {}\n", warning);
@@ -70,6 +73,7 @@ void install_run_command(CLI::App& app, int& exit_code) {
   command->add_option("--testbed", arguments->host_directory,
                       "Use a testbed deployment instead of this machine alone: the directory of "
                       "the plant's host");
+  add_simulator_option(*command, arguments->simulator)->excludes("--testbed");
   command->callback([arguments, &exit_code] { exit_code = run_in_real_time(*arguments); });
 }
 

@@ -23,9 +23,12 @@ Now HostClock::get_now() const {
 }
 
 GridTime HostClock::get_grid_time(MonotonicTime boot_time) const {
+  // The publisher writes the offset first, so a new limit is never read with an old offset.
+  const std::int64_t limit_ns = layout_->clock_limit_ns;
+  const std::int64_t running_ns = to_nanoseconds(boot_time) + layout_->clock_offset_ns;
   // A sample's time comes from its source, so it holds even if every local clock has stopped.
   const std::int64_t grid_ns = std::max<std::int64_t>(
-      to_nanoseconds(boot_time) + layout_->clock_offset_ns, layout_->newest_sample_ns);
+      limit_ns == 0 ? running_ns : std::min(running_ns, limit_ns), layout_->newest_sample_ns);
   // A bridge corrects the offset in both directions.
   return to_grid_time(std::max(grid_ns, store_maximum(newest_grid_ns_, grid_ns)));
 }

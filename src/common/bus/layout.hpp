@@ -67,6 +67,7 @@ struct BusLayout {
 
   std::atomic<std::uint64_t> version;
   std::atomic<std::int64_t> clock_offset_ns;  ///< Sample clock less `get_boot_time`; 0 if unset.
+  std::atomic<std::int64_t> clock_limit_ns;   ///< The sample clock pauses here; 0 if it never does.
   std::atomic<std::int64_t> newest_sample_ns;
   std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
   std::array<std::atomic<std::int64_t>, max_concentrator_count> newest_broadcast_ns;

@@ -37,6 +37,13 @@ class BusPublisher::Implementation {
 
   Now get_now() const { return clock_.get_now(); }
 
+  void limit_clock(GridTime time) {
+    const MonotonicTime boot_time = get_boot_time();
+    layout_->clock_offset_ns =
+        to_nanoseconds(clock_.get_grid_time(boot_time)) - to_nanoseconds(boot_time);
+    layout_->clock_limit_ns = to_nanoseconds(time);
+  }
+
   void publish_samples(std::span<const Sample> samples,
                        std::span<const BreakerState> saved_breakers) {
     for (std::size_t feeder = 0; feeder < readings_.size(); ++feeder) {
@@ -93,6 +100,7 @@ class BusPublisher::Implementation {
       offset = std::max(offset, get_offset(minimum_time));
     }
     layout_->clock_offset_ns = offset.count();
+    layout_->clock_limit_ns = 0;
   }
 
   void receive_local_commands(const std::stop_token& stop) {
@@ -149,6 +157,8 @@ BusPublisher::BusPublisher(const NodeConfig& config, const Grid& grid, GridTime 
 BusPublisher::~BusPublisher() = default;
 
 Now BusPublisher::get_now() const { return implementation_->get_now(); }
+
+void BusPublisher::limit_clock(GridTime time) { implementation_->limit_clock(time); }
 
 void BusPublisher::sleep_until(GridTime time) const {
   const Now now = get_now();

@@ -35,6 +35,10 @@ class BusPublisher {
 
   Now get_now() const;
 
+  /// Resumes this host's sample clock, and pauses it when it reaches `time`. Only a simulation that
+  /// may be slower than real time calls this.
+  void limit_clock(GridTime time);
+
   /// Blocks until the sample clock reaches `time`.
   void sleep_until(GridTime time) const;
 

@@ -11,6 +11,8 @@ namespace fs = std::filesystem;
 
 /// Bounds the wait on a host that has restarted and has no sample clock yet.
 constexpr Duration max_fault_lead = 1s;
+/// Bounds the wait for a sample clock that an external simulator has paused.
+constexpr Duration max_fault_wait = 15s;
 
 void wait_for_tasks(WorkerThread& thread) {
   thread.submit_task([] {}).wait();
@@ -53,10 +55,12 @@ void FaultInjector::submit_action(const ControlNode& action) {
     return;
   }
   const Now now = clock_.get_now();
-  const MonotonicTime due_time =
-      now.monotonic + std::clamp(action.time - now.grid, Duration(), max_fault_lead);
-  timer_thread_.post_task([this, action, due_time] {
-    std::this_thread::sleep_until(due_time);
+  const GridTime due_time = std::min(action.time, now.grid + max_fault_lead);
+  timer_thread_.post_task([this, action, due_time, deadline = now.monotonic + max_fault_wait] {
+    for (Now time = clock_.get_now(); time.grid < due_time && time.monotonic < deadline;
+         time = clock_.get_now()) {
+      std::this_thread::sleep_for(due_time - time.grid);
+    }
     apply_action(action);
   });
 }

@@ -1,6 +1,7 @@
 #include "sim/plant_daemon/plant_daemon.hpp"
 
 #include <mutex>
+#include <thread>
 
 #include "common/bus/publisher.hpp"
 #include "common/config/host_config.hpp"
@@ -13,6 +14,7 @@
 #include "sim/control/control_router.hpp"
 #include "sim/plant/plant.hpp"
 #include "sim/plant_daemon/state_saver.hpp"
+#include "sim/simulator/external_dynamics.hpp"
 
 namespace zomara {
 namespace {
@@ -22,6 +24,9 @@ namespace {
 /// With 10,000 relays, a step during a cut takes up to 16 ms.
 constexpr Duration step_lead = 17ms;
 
+/// With an external simulator, the sample clock pauses when a sample is this late.
+constexpr Duration max_simulator_lag = 2ms;
+
 /// Rows that no `TakePlantRows` request reads are dropped after 10 minutes.
 constexpr std::size_t max_record_row_count = 30'000;
 
@@ -29,21 +34,25 @@ GridTime round_up_to_sample(GridTime time) {
   return time + (sample_period - time.time_since_epoch() % sample_period);
 }
 
-PlantSettings load_plant_settings(const NodeConfig& config,
-                                  const std::shared_ptr<const Grid>& grid) {
+PlantSettings load_plant_settings(const NodeConfig& config, const std::shared_ptr<const Grid>& grid,
+                                  const std::filesystem::path& simulator) {
   const std::filesystem::path path = config.data_directory / plant_settings_file_name;
-  return parse_scenario(read_file(path), path, grid).plant;
+  PlantSettings settings = parse_scenario(read_file(path), path, grid).plant;
+  use_simulator(settings, simulator);
+  return settings;
 }
 
 class PlantDaemon {
  public:
-  explicit PlantDaemon(const NodeConfig& config)
+  PlantDaemon(const NodeConfig& config, const std::filesystem::path& simulator)
       : config_(config),
+        has_simulator_(!simulator.empty()),
         grid_(std::make_shared<Grid>(load_grid(config.grid_directory, config.relay_count))),
         saver_(config.data_directory / "state.toml", *grid_),
         bus_(config, *grid_, saver_.get_saved_state().time),
         channel_(config, bus_.get_now().grid),
-        plant_(*grid_, load_plant_settings(config, grid_), round_up_to_sample(bus_.get_now().grid),
+        plant_(*grid_, load_plant_settings(config, grid_, simulator),
+               begin_sample(round_up_to_sample(bus_.get_now().grid)),
                saver_.get_saved_state().breakers) {
     if (config.has_fault_injection) {
       server_.emplace(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
@@ -54,7 +63,7 @@ class PlantDaemon {
   void serve_until_stopped() {
     set_thread_priority(ThreadPriority::process_bus);
     for (GridTime time = plant_.get_time(); !is_stop_requested();) {
-      time += sample_period;
+      time = begin_sample(time + sample_period);
       bus_.sleep_until(time - step_lead);
       advance_plant();
       saver_.save_changes(plant_.get_samples());
@@ -68,6 +77,15 @@ class PlantDaemon {
   }
 
  private:
+  /// Makes the cluster wait for a simulator that has not computed `time` when it is due. Returns
+  /// `time`.
+  GridTime begin_sample(GridTime time) {
+    if (has_simulator_) {
+      bus_.limit_clock(time + max_simulator_lag);
+    }
+    return time;
+  }
+
   void advance_plant() {
     const std::lock_guard lock(mutex_);
     receive_commands();
@@ -127,6 +145,7 @@ class PlantDaemon {
   }
 
   const NodeConfig& config_;
+  bool has_simulator_;
   std::shared_ptr<const Grid> grid_;
   PlantStateSaver saver_;
   BusPublisher bus_;
@@ -140,6 +159,18 @@ class PlantDaemon {
 
 }  // namespace
 
-void serve_plant(const NodeConfig& config) { PlantDaemon(config).serve_until_stopped(); }
+void serve_plant(const NodeConfig& config) {
+  const char* simulator = std::getenv(simulator_variable);
+  std::optional<PlantDaemon> daemon;
+  try {
+    daemon.emplace(config, simulator == nullptr ? "" : simulator).serve_until_stopped();
+  } catch (const SimulatorError& error) {
+    // An exit would make the supervisor start a second simulation. The runner ends the run instead.
+    write_file(config.data_directory / simulator_error_file_name, error.what());
+    while (!is_stop_requested()) {
+      std::this_thread::sleep_for(sample_period);
+    }
+  }
+}
 
 }  // namespace zomara

@@ -1,2 +1,3 @@
 zomara_add_library(testbed PUBLIC zomara::config zomara::control
-                   PRIVATE zomara::bus zomara::deployment zomara::etcd zomara::transport)
+                   PRIVATE zomara::bus zomara::deployment zomara::etcd zomara::simulator
+                           zomara::transport)

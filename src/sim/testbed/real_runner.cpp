@@ -18,6 +18,7 @@
 #include "common/input/files.hpp"
 #include "common/transport/scheduling.hpp"
 #include "sim/record/record_writer.hpp"
+#include "sim/simulator/external_dynamics.hpp"
 #include "sim/testbed/store_monitor.hpp"
 
 namespace zomara {
@@ -31,6 +32,8 @@ constexpr Duration api_timeout = 10s;
 constexpr Duration control_timeout = 30s;
 /// A host that loses power leaves a poll unanswered, and its later faults wait behind that.
 constexpr Duration poll_timeout = 3s;
+/// The plant answers between samples, and a sample takes several steps of an external simulator.
+constexpr Duration plant_timeout = 5 * simulator_reply_timeout;
 constexpr Duration store_start_timeout = 60s;
 constexpr std::size_t api_thread_count = 64;
 
@@ -79,8 +82,13 @@ class RealRunner {
     handle_progress({}, 0, run_.record);
     wait_for_store();
     GridTime next_progress_time;
+    GridTime previous_time;
     while (progress_.phase != RunPhase::finished) {
       const GridTime now = clock_.get_now().grid;
+      if (now == std::exchange(previous_time, now)) {
+        testbed_.check_simulator();  // Only a simulator pauses the sample clock.
+        std::this_thread::sleep_for(1ms);
+      }
       executor_.handle_timer(now, output_);
       perform_actions();
       update_progress();
@@ -166,10 +174,14 @@ class RealRunner {
 
   void perform_action(const TakePlantRecord& /*action*/) {
     poll_applied_actions();
-    post_request(plant_, TakePlantRows{}, [this](const PlantRows& rows) {
-      executor_.handle_plant_record(rows.record);
-      std::ranges::copy(rows.command_latencies_ms, std::back_inserter(run_.command_latencies_ms));
-    });
+    post_request(
+        plant_, TakePlantRows{},
+        [this](const PlantRows& rows) {
+          executor_.handle_plant_record(rows.record);
+          std::ranges::copy(rows.command_latencies_ms,
+                            std::back_inserter(run_.command_latencies_ms));
+        },
+        plant_timeout);
   }
 
   void perform_action(const SendHttpRequest& action) {
@@ -184,8 +196,9 @@ class RealRunner {
 
   void flush_plant_events() {
     if (!plant_events_.empty()) {
-      post_request(plant_, SchedulePlantEvents{std::exchange(plant_events_, {})},
-                   [](EmptyReply) {});
+      post_request(
+          plant_, SchedulePlantEvents{std::exchange(plant_events_, {})}, [](EmptyReply) {},
+          plant_timeout);
       plant_events_size_ = 0;
     }
   }
@@ -226,10 +239,24 @@ class RealRunner {
       }
     }
     if (progress_.phase > RunPhase::running && previous.phase <= RunPhase::running) {
+      report_clock_pauses();
       for (Destination& host : hosts_) {
         post_request(host, GetHostUsage{.includes_memory = true},
                      [this, &host](const HostUsage& usage) { add_usage(host.start_usage, usage); });
       }
+    }
+  }
+
+  void report_clock_pauses() {
+    const Now now = clock_.get_now();
+    const Duration paused =
+        (now.monotonic - run_.monotonic_time_zero) - (now.grid - run_.time_zero);
+    if (paused > sample_period) {
+      run_.warnings.push_back(
+          fmt::format("the sample clock paused for {:.2f} s in all to wait for the simulator, "
+                      "while tables aged "
+                      "and messages travelled; `study` keeps exact time",
+                      to_seconds(paused)));
     }
   }
 

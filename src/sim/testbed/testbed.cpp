@@ -12,6 +12,7 @@
 #include "common/input/system_options.hpp"
 #include "ops/deployment/deployment_writer.hpp"
 #include "ops/deployment/local_host.hpp"
+#include "sim/simulator/external_dynamics.hpp"
 
 namespace zomara {
 namespace {
@@ -64,8 +65,11 @@ void stop_nodes(const ClusterAccess& access) {
 
 }  // namespace
 
-Testbed::Testbed(const Scenario& scenario, const fs::path& host_directory, const fs::path& log_path)
+Testbed::Testbed(const Scenario& scenario, const fs::path& host_directory, const fs::path& log_path,
+                 const fs::path& simulator)
     : Testbed() {
+  // The path is inherited, and never sent: a control request must not name a program to execute.
+  ::setenv(simulator_variable, simulator.c_str(), 1);
   const ClusterAccess access = load_cluster_access(
       host_directory.empty() ? start_local_host(scenario, log_path) : host_directory);
   check_compatibility(scenario, access);
@@ -78,6 +82,33 @@ Testbed::Testbed(const Scenario& scenario, const fs::path& host_directory, const
     access_.hosts[index].send_request(
         StartRun{index == access_.host.host_index ? scenario.text : ""}, 120s);
   });
+  if (!simulator.empty()) {
+    wait_for_simulator();
+  }
+}
+
+void Testbed::check_simulator() const {
+  const fs::path path = access_.plant_config.data_directory / simulator_error_file_name;
+  if (exists(path)) {
+    throw InputError("{}", read_file(path));
+  }
+}
+
+void Testbed::wait_for_simulator() const {
+  const MonotonicTime deadline =
+      std::chrono::steady_clock::now() + simulator_reply_timeout + host_start_timeout;
+  while (true) {
+    try {
+      access_.plant.send_request(GetOnlineUnits{}, 2s);
+      return;
+    } catch (const InputError& error) {
+      check_simulator();
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw InputError("the plant did not start: {}", error.what());
+      }
+    }
+    std::this_thread::sleep_for(100ms);
+  }
 }
 
 Testbed::~Testbed() {

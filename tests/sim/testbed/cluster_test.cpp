@@ -152,5 +152,33 @@ TEST_F(ClusterRealTime, StandInKeepsItsLogWhenEveryProcessIsKilled) {
   EXPECT_THAT(run_command({"trip", "G14"}), HasSubstr("G14"));
 }
 
+TEST_F(ClusterRealTime, RunWaitsForStalledSimulatorAndReportsItsFailure) {
+  const fs::path program = directory / "simulator";
+  write_file(directory / "quiet.toml",
+             "duration_s = 2\ngrid = '" ZOMARA_SOURCE_DIRECTORY
+             "/examples/small-island'\n"
+             "[[event]]\nat_s = 1\ntype = 'load_step'\nsubstation = 'Harbour'\nmw = 0.015625\n");
+  // Executes `action` when the load step first reaches the simulator.
+  const auto start_run = [&](std::string_view action) -> const Command& {
+    write_file(program, fmt::format(R"(#!/bin/sh
+while read -r line; do
+  case $has_acted$line in '{{'*-0.015625*) has_acted=1; {};; esac
+  echo "$line"
+done | '{}/tests/sim/simulator/single_mass.py'
+)",
+                                    action, ZOMARA_SOURCE_DIRECTORY));
+    permissions(program, fs::perms::owner_all);
+    return start_command({"run", directory / "quiet.toml", "--output", directory / "record",
+                          "--simulator", program});
+  };
+  const Command& stalled = start_run("sleep 2.5");
+  EXPECT_EQ(stalled.wait_for_status(), 0) << stalled.read_output();
+  EXPECT_THAT(stalled.read_output(), HasSubstr("the sample clock paused"));
+  const Command& failed = start_run("exit");
+  EXPECT_EQ(failed.wait_for_status(), 2);
+  EXPECT_THAT(failed.read_output(), HasSubstr("simulator: it exited with status 0"));
+  EXPECT_EQ(count_processes(), 0);
+}
+
 }  // namespace
 }  // namespace zomara
