@@ -93,7 +93,7 @@ export function CommandNotice({
 
   if (!outcome) return <div class="notice">Sending: {command.title}</div>;
   return (
-    <div class={outcome.state === "Accepted" ? "notice" : "notice warning"}>
+    <div class={outcome.state === "Accepted" ? "notice accepted" : "notice warning"}>
       <strong>
         {outcome.state}: {command.title}
       </strong>

@@ -76,6 +76,7 @@ async function checkLines(page: Page) {
   await panel.getByRole("combobox").selectOption({ index: 1 });
   await confirmCommand(page, "Mark out of service");
   await expectText(panel, "Remove mark");
+  await saveScreenshot(page, "overrides");
 }
 
 async function checkFilters(page: Page, standIn: StandIn) {
@@ -91,7 +92,7 @@ async function checkFilters(page: Page, standIn: StandIn) {
 async function checkArming(page: Page) {
   await page.getByRole("link", { name: /Shadow mode: .* MW will not be shed/ }).click();
   await confirmCommand(page, "Arm");
-  await expectText(getPanel(page, "Shadow mode"), "Arming pending: F001");
+  await expectText(getPanel(page, "Shadow mode"), "Arming pending: F013");
   await saveScreenshot(page, "shadow");
 }
 
@@ -108,6 +109,9 @@ async function checkLastKnownFigures(page: Page, standIn: StandIn) {
   await selectPage(page, "Overview");
   await expectText(getPanel(page, "Alarms"), "no reachable relay reads");
   await saveScreenshot(page, "last-known");
+  await selectPage(page, "Table");
+  await expectText(getPanel(page, "Ranked table"), "? was open");
+  await saveScreenshot(page, "last-known-table");
   await selectPage(page, "Restore");
   const checks = getPanel(page, "Field checks");
   await checks.getByLabel("Substation with").selectOption("S01");
@@ -187,7 +191,7 @@ async function checkRestore(page: Page, standIn: StandIn) {
 /** The paused leader is also the coordinator that served the page. */
 async function checkFailover(page: Page, standIn: StandIn, leader: number) {
   await selectPage(page, "Manual shed");
-  await page.getByLabel("Amount in MW").fill("700");
+  await page.getByLabel("Amount in MW").fill("400");
   await clickButton(page, "Shed");
   await expectText(page.getByRole("dialog"), /Disconnect \d+% of the connected load/);
   await saveScreenshot(page, "shed-preview");
@@ -240,7 +244,7 @@ test(
     await expect.poll(() => readStatus(standIn).leader).not.toBeNull();
     const leader = readStatus(standIn).leader!;
     await signIn(page, standIn.urls[leader]!, standIn.token);
-    standIn.runCommand("shadow", "F001");
+    standIn.runCommand("shadow", "F013");
     await checkTrip(page, standIn);
     await checkRefusedRestore(page);
     await checkSettings(page);

@@ -81,6 +81,8 @@ test("shows last known figures, marked, when no breaker can be read", async () =
   await expectText(getGroup(page, "Event log"), /Unconfirmed\s+Confirmed to 21:20:00/);
   await expectText(page.getByRole("banner"), "400 breakers unread for");
   expect(await page.getByText("Data age").count()).toBe(0);
+  cluster.status = { frequency_hz: null };
+  await expectText(getPanel(page, "Live frequency"), "Not live");
 });
 
 test("shows no figure as fact for a blackout, a partial incident or a pending protection", async () => {
@@ -100,6 +102,37 @@ test("shows no figure as fact for a blackout, a partial incident or a pending pr
   });
   await selectPage(page, "Settings");
   await expectText(getPanel(page, "Overrides"), "protection pending");
+});
+
+test("names the substation that needs a field check, and the reason for an opening", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.fleet = { unknown_count: 10, last_known_s: START_TIME_S };
+  const interlock = { name: "log_complete", feeders: [], substations: ["Bay 3-3"] };
+  cluster.responses.set("/restore", {
+    total_count: 0,
+    items: [],
+    interlocks: [interlock],
+    unconfirmed_feeders: [],
+  });
+  await page.setViewportSize({ width: 1200, height: 700 });
+  await selectPage(page, "Restore");
+  await expectText(page.getByLabel("Event log complete"), "Field check needed at Bay 3-3.");
+  await page.getByLabel("Substation with").selectOption("Bay 3-3 (check needed)");
+  const reason = {
+    rule: "fleet_bound",
+    unit: "Dam 1",
+    bound_mw: 70,
+    rank: 9,
+    preceding_mw: 8,
+    unavailable_mw: 0,
+  };
+  cluster.responses.set("/log", { total_count: 1, items: [{ reason, lost_fields: [] }] });
+  await selectPage(page, "Log");
+  await expectText(
+    getPanel(page, "Event log"),
+    "fleet bound, Dam 1 recognized, bound 70.0 MW, rank 9",
+  );
+  await saveScreenshot(page, "narrow");
 });
 
 test("keeps a cleared alarm for acknowledgement", async () => {

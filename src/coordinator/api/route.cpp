@@ -128,7 +128,7 @@ std::vector<Route> make_api_routes() {
       make_read("/settings", api::get_settings, {"offset", "limit"}),
       make_command("/settings", api::parse_settings),
       {.method = "POST", .path = "/api/v1/settings/preview", .handle_read = api::get_preview},
-      make_read("/restore", api::get_restore, {"offset", "limit"}),
+      make_read("/restore", api::get_restore, {"feeder_limit", "offset", "limit"}),
       make_command("/restore", api::parse_restore),
       make_command("/shed", api::parse_manual_shed),
       make_read("/shed/preview", api::get_shed_preview, {"mw", "offset", "limit"}),

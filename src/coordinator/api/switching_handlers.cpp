@@ -153,7 +153,8 @@ HttpResponse get_restore(const ApiRequest& request) {
                 {"is_satisfied", interlock.is_satisfied},
                 {"message", interlock.message},
                 {"substations", encode_array(interlock.substations, get_substation_name)},
-                {"feeders", encode_feeders(grid, interlock.feeders)}};
+                {"feeder_count", interlock.feeders.size()},
+                {"feeders", encode_feeders(grid, limit_feeders(request, interlock.feeders))}};
       });
   page["steady_duration_s"] = round_value(to_seconds(get_steady_duration(context)));
   page["required_steady_duration_s"] = to_seconds(steady_hold_time);

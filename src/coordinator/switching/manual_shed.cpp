@@ -101,9 +101,10 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   const double available_mw = sum_connected_load_mw(list_candidates(program, context), context) -
                               (program.requested_mw() - program.switched_mw());
   if (command.mw > available_mw) {
-    return make_refusal("insufficient_load",
-                        fmt::format("mw = {:g} exceeds the {:.1f} MW that can be shed now.",
-                                    command.mw, available_mw));
+    return make_refusal(
+        "insufficient_load",
+        fmt::format("The amount of {:g} MW exceeds the {:.1f} MW that can be shed now.", command.mw,
+                    available_mw));
   }
   program.set_requested_mw(program.requested_mw() + command.mw);
   *state.mutable_manual_shed() = std::move(program);

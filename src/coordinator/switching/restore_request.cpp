@@ -203,10 +203,11 @@ SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin
     return refuse_empty_restore(context, state);
   }
   if (command.mw && next_load_mw > *command.mw) {
-    return make_refusal("mw_too_small",
-                        fmt::format("The next feeder carries {:.2f} MW, more than mw = {:g}.",
-                                    next_load_mw, *command.mw),
-                        {feeders.available.front()});
+    return make_refusal(
+        "mw_too_small",
+        fmt::format("The next feeder carries {:.2f} MW, more than the maximum of {:g} MW.",
+                    next_load_mw, *command.mw),
+        {feeders.available.front()});
   }
   if (is_running(state.manual_shed())) {
     end_program(*state.mutable_manual_shed(), wire::PROGRAM_STOPPED, "restore");

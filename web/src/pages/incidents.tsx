@@ -12,10 +12,10 @@ import { listSamples } from "../trace";
 
 const DETAIL_PERIOD_MS = 5_000;
 
-function formatLosses({ losses }: Schemas["Incident"]) {
+function formatLosses({ losses, is_ongoing }: Schemas["Incident"]) {
   return (
     losses.map((loss) => `${loss.unit} (${formatNumber(loss.output_mw, 1, "MW")})`).join(", ") ||
-    "none"
+    (is_ongoing ? "none reported yet" : "none")
   );
 }
 

@@ -48,7 +48,7 @@ const columns: Column<Schemas["OpenFeeder"]>[] = [
   { title: "Cause", renderCell: (row) => row.cause },
   {
     title: "Stays open",
-    width: "11em",
+    width: "12em",
     renderCell: (row) =>
       row.exclusion !== "none" && (
         <Badge severity="warning">{formatIdentifier(row.exclusion)}</Badge>
@@ -78,7 +78,7 @@ function InterlockItem({
             <strong>Field check needed at {formatNames(interlock.substations)}.</strong>
           </div>
         )}
-        <NameList names={interlock.feeders} />
+        <NameList names={interlock.feeders} totalCount={interlock.feeder_count} />
       </div>
     </li>
   );
@@ -155,13 +155,14 @@ function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
       <PagedPanel
         title="2. Review the open feeders"
         path="/restore"
+        query={{ feeder_limit: 0 }}
         columns={columns}
         getKey={(row) => row.feeder}
         emptyText="No relay has read an open breaker."
         controls={
           !!state?.unconfirmed_feeders.length && (
             <Badge severity="warning">
-              Also found open on site: {formatNames(state.unconfirmed_feeders)}
+              Also open on site: {formatNames(state.unconfirmed_feeders, undefined, 3)}
             </Badge>
           )
         }
@@ -177,7 +178,7 @@ function RestoreSteps({ poll }: { poll: Poll<Schemas["RestoreState"]> }) {
 }
 
 export function RestorePage() {
-  const poll = useResource<Schemas["RestoreState"]>("/restore", { limit: 0 });
+  const poll = useResource<Schemas["RestoreState"]>("/restore", { limit: 0, feeder_limit: 100 });
   return (
     <main class="restore">
       <RestoreSteps poll={poll} />

@@ -30,10 +30,16 @@ function renderBreaker({ breaker, last_known_breaker, read_s }: Row) {
 }
 
 function renderRestrictions(row: Row) {
-  const flags = [row.is_tagged && "tagged", !row.is_sheddable && "not sheddable"];
+  const flags = [
+    row.is_tagged && "tagged",
+    !row.is_sheddable && "not sheddable",
+    row.is_shadowed && "shadowed",
+  ].filter(Boolean);
   return (
     <>
-      {flags.filter(Boolean).join(", ")} <BlockState row={row} />
+      {flags.join(", ")}
+      {flags.length > 0 && row.block_state !== "none" && ", "}
+      <BlockState row={row} />
     </>
   );
 }

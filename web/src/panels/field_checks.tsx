@@ -21,7 +21,7 @@ const columns: Column<Schemas["FieldCheck"]>[] = [
   { title: "Checked (UTC)", width: "12em", renderCell: (check) => formatTime(check.checked_s) },
 ];
 
-/** No position has a default, because log entries that a check creates are permanent. */
+/** No position has a default, because a restore relies on the check. */
 function BreakerForm({ substation, onAccepted }: { substation: string; onAccepted: () => void }) {
   const { data } = useResource<Schemas["TablePage"]>("/table", { substation }, FEEDER_PERIOD_MS);
   if (!data) return <p class="empty">Loading the feeders of {substation}.</p>;
@@ -34,7 +34,7 @@ function BreakerForm({ substation, onAccepted }: { substation: string; onAccepte
       body: { substation, open_feeders: openFeeders, note: parseNote(values) },
       onAccepted,
       title: `Record a field check of ${substation}`,
-      confirmation: `Open breakers: ${openFeeders.join(", ") || "none"}. All others are closed. Openings enter the event log permanently.`,
+      confirmation: `Open breakers: ${openFeeders.join(", ") || "none"}. All others are closed. A restore relies on this until a relay reads them again.`,
     };
   }
 

@@ -32,7 +32,7 @@ export function ProgramProgress({
           {program.stop_reason && `: ${formatIdentifier(program.stop_reason)}`}
         </Badge>{" "}
         <span class="muted">
-          started by {program.operator} at <PastTime timeS={program.started_s} />
+          – started by {program.operator} at <PastTime timeS={program.started_s} />
         </span>
       </p>
       <p>
@@ -45,7 +45,7 @@ export function ProgramProgress({
       </p>
       {program.waiting && (
         <div>
-          <Badge severity="advisory">Waiting</Badge> {program.waiting.message}
+          <Badge severity="advisory">{program.waiting.message}</Badge>
           <NameList names={program.waiting.feeders} />
         </div>
       )}

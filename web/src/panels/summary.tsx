@@ -70,8 +70,8 @@ function LogTile({ status: { fleet, is_log_complete } }: { status: Status }) {
 }
 
 export function ShadowBanner() {
-  const { table } = useStatus().status;
-  if (!table || table.shadowed_mw <= 0) return null;
+  const { fleet, table } = useStatus().status;
+  if (!table || (table.shadowed_mw <= 0 && fleet.shadowed_count === 0)) return null;
   return (
     <a class="shadow-banner advisory" href="#shadow">
       Shadow mode: {formatNumber(table.shadowed_mw, 1, "MW")} of{" "}
