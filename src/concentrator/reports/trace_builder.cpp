@@ -55,21 +55,24 @@ void TraceBuilder::add_report(const ServedFeeder& feeder) {
     bus.frequency_hz[bus.count] = report.frequency_hz;
     bus.voltage_pu[bus.count++] = report.voltage_pu;
   }
-  if (report.breaker && !report.breaker->is_open && report.load_mw > 0 &&
-      std::isfinite(report.sampled_load_mw)) {
-    add_load(report, frame);
+  if (report.breaker && report.load_mw > 0 && std::isfinite(report.sampled_load_mw)) {
+    add_load(report, report.breaker->is_open, frame);
   }
 }
 
-void TraceBuilder::add_load(const Report& report, Frame& frame) {
+void TraceBuilder::add_load(const Report& report, bool is_open, Frame& frame) {
   LoadAverage& average = load_averages_[to_index(report.feeder)];
   total_peak_mw_ += average.report_count == 0 ? grid_[report.feeder].peak_mw : 0;
   average.report_count = std::min(average.report_count + 1, averaged_report_count);
-  const double change_mw = (report.sampled_load_mw - average.load_mw) / average.report_count;
+  // An open feeder's average follows the closed ones, so that an opening does not move the ratio.
+  const double load_mw = is_open ? average.load_mw * load_over_average_ : report.sampled_load_mw;
+  const double change_mw = (load_mw - average.load_mw) / average.report_count;
   average.load_mw += change_mw;
   total_average_mw_ += change_mw;
-  frame.sampled_load_mw += report.sampled_load_mw;
-  frame.average_load_mw += average.load_mw;
+  if (!is_open) {
+    frame.sampled_load_mw += load_mw;
+    frame.average_load_mw += average.load_mw;
+  }
 }
 
 void TraceBuilder::send_trace(GridTime now, const Shard& shard,
@@ -97,7 +100,7 @@ void TraceBuilder::send_trace(GridTime now, const Shard& shard,
   }
 }
 
-TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) const {
+TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
   // A bus with too few readings to outvote a bad sensor counts only if no bus has more.
   std::uint32_t required_count = 1;
   for (const BusReadings& bus : frame.buses) {
@@ -134,8 +137,8 @@ TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) const {
   point.mean_voltage_pu /= bus_count;
   if (frame.average_load_mw > 0 && total_peak_mw_ > 0) {
     // Each feeder is compared with its own average, so the ratio does not depend on which reported.
-    point.load_ratio =
-        frame.sampled_load_mw / frame.average_load_mw * total_average_mw_ / total_peak_mw_;
+    load_over_average_ = frame.sampled_load_mw / frame.average_load_mw;
+    point.load_ratio = load_over_average_ * total_average_mw_ / total_peak_mw_;
   }
   return point;
 }

@@ -59,12 +59,13 @@ class TraceBuilder {
     int report_count = 0;
   };
 
-  void add_load(const Report& report, Frame& frame);
-  Point summarize_frame(Frame& frame) const;
+  void add_load(const Report& report, bool is_open, Frame& frame);
+  Point summarize_frame(Frame& frame);
   void flush_points(std::span<const NodeId> coordinators, Outbox& outbox);
 
   const Grid& grid_;
   std::vector<LoadAverage> load_averages_;  ///< By feeder.
+  double load_over_average_ = 1;            ///< Of the closed feeders, in the newest point.
   // Sums over the feeders that have an average.
   double total_average_mw_ = 0;
   double total_peak_mw_ = 0;

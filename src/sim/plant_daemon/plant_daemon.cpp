@@ -7,6 +7,7 @@
 #include "common/config/host_config.hpp"
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
+#include "common/protocol/telemetry_parts.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
 #include "common/transport/control_channel.hpp"
