@@ -204,10 +204,11 @@ class GridReader {
 
   void read_output(const CsvRow& row, UnitId id, Dispatch& dispatch) const {
     const Unit& unit = grid_[id];
-    const double output_mw = row.get_number("output_mw", {unit.get_min_mw(), unit.max_mw});
-    const bool is_online = row.has_value("online")
-                               ? row.get_boolean("online")
-                               : output_mw != 0 || unit.kind == UnitKind::condenser;
+    const bool is_condenser = unit.kind == UnitKind::condenser;
+    const double output_mw =
+        is_condenser ? 0 : row.get_number("output_mw", {unit.get_min_mw(), unit.max_mw});
+    const bool is_online =
+        row.has_value("online") ? row.get_boolean("online") : output_mw != 0 || is_condenser;
     if (!is_online && output_mw != 0) {
       row.throw_error(fmt::format("output_mw must be 0 if online is false, got {}", output_mw));
     }

@@ -47,6 +47,9 @@ constexpr double imbalance_sigma_pu = 0.0006;        ///< Of the load, before th
 constexpr double imbalance_sigma_pu_per_s = 0.0005;  ///< Governors that were already moving.
 constexpr double power_relative_sigma = 0.01;        ///< The gain of the MW transducers.
 
+/// A bias that the simulations do not show. It reaches 3% when RoCoF is several Hz/s.
+constexpr double model_relative_sigma = 0.02;
+
 constexpr double max_misfit = 1.5;
 /// A fit further from the nameplates than this is wrong itself.
 constexpr double min_plausible_factor = 0.6;
@@ -238,7 +241,8 @@ std::optional<InertiaFit::Solution> InertiaFit::solve_least_squares() const {
   const Eigen::ArrayXd leverages = remainders.colwise().squaredNorm().transpose() / count;
   const double variance =
       1 / swing.squaredNorm() + (errors / (1 - leverages)).square().mean() - errors.square().mean();
-  const double relative_sigma = std::hypot(factor * std::sqrt(variance), power_relative_sigma);
+  const double relative_sigma =
+      std::hypot(factor * std::sqrt(variance), power_relative_sigma, model_relative_sigma);
   return std::isfinite(relative_sigma + misfit)
              ? std::optional(Solution{{factor, relative_sigma}, misfit})
              : std::nullopt;

@@ -135,12 +135,9 @@ class PlantDaemon {
     if (!plant_.get_telemetry()) {
       return;
     }
-    const auto message = std::make_shared<wire::Message>();
-    *message->mutable_unit_telemetry() = *plant_.get_telemetry();
     Outbox outbox;
-    for (std::uint32_t index = 0; index < config_.server_counts.coordinator_count; ++index) {
-      outbox.push_back({{Role::coordinator, index}, message});
-    }
+    send_telemetry_parts(*plant_.get_telemetry(), {Role::plant},
+                         config_.server_counts.coordinator_count, outbox);
     append_drop_report(bus_.get_counters(), {Role::concentrator, 0}, outbox);
     channel_.send_messages(bus_.get_now(), outbox);
   }

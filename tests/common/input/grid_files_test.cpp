@@ -26,6 +26,39 @@ TEST(GridFiles, InconsistentRowsAreRefused) {
   EXPECT_INPUT_ERROR(load_grid("/nonexistent"), "substations.csv: cannot read");
 }
 
+Grid load_grid_with_units(const std::string& unit_rows, const std::string& dispatch_rows) {
+  const TemporaryDirectory directory;
+  copy_grid_files({}, directory.get_path());
+  write_file(directory / "units.csv",
+             "unit,substation,type,max_mw,rating_mva,inertia_h_s,damping_pu,xd_pu\n" + unit_rows);
+  write_file(directory / "dispatch.csv", "dispatch,unit,output_mw,online\n" + dispatch_rows);
+  return load_grid(directory.get_path());
+}
+
+TEST(GridFiles, InvertersAndCondensersNeedOnlyTheirOwnColumns) {
+  const Grid grid = load_grid_with_units(
+      "PV,S01,Solar,50,55,0.1\nB1,S02,battery,20,20\nB2,S02,battery,20,20\n"
+      "C1,S03,synchronous_condenser,0,60,2,1,1.5\n",
+      "day,PV,0\nday,B1,-15\nday,B2,0,yes\nday,C1,0\n");
+  EXPECT_EQ(grid.units[0].get_kinetic_energy_mw_s(), 0);
+  EXPECT_EQ(grid.units[0].primary_response_mw, 0);
+  EXPECT_EQ(grid.units[1].primary_response_mw, 20);
+  EXPECT_EQ(grid.units[3].get_kinetic_energy_mw_s(), 120);
+  EXPECT_EQ(grid.units[3].machine.d_axis.synchronous_pu, 1.5);
+  EXPECT_EQ(to_unit_outputs(grid.dispatches[0].output_mw, grid.dispatches[0].idle_units),
+            (UnitOutputs{std::nullopt, -15, 0, 0}));
+}
+
+TEST(GridFiles, InconsistentUnitsAreRefused) {
+  EXPECT_INPUT_ERROR(load_grid_with_units("G,S01,steam,50,55", ""), "line 2: inertia_h_s is empty");
+  EXPECT_INPUT_ERROR(load_grid_with_units("C,S01,condenser,0,55,2,1,0.2", ""),
+                     "xd_transient_pu <= xd_pu, got 0.2, 0.25, 0.3 and 0.2");
+  EXPECT_INPUT_ERROR(load_grid_with_units("W,S01,wind,50,55", "day,W,-1"),
+                     "output_mw must be from 0 to 50");
+  EXPECT_INPUT_ERROR(load_grid_with_units("W,S01,wind,50,55", "day,W,5,no"),
+                     "output_mw must be 0 if online is false");
+}
+
 TEST(GridFiles, SplitFleetKeepsLoadCustomersAndBuses) {
   const Grid original = load_grid();
   const Grid split = load_grid({}, 10'000);

@@ -29,6 +29,8 @@ TEST(ScenarioParser, RejectsBadSettingsWithFileLineAndCause) {
   expect_error("[output_mw]\nG01 = 1\ng01 = 2", "line 4: duplicate unit");
   expect_error("[plant]\nmodel_error = nan", "line 3: model_error must be");
   expect_error("[plant]\nhas_governors = false", "line 3: unknown key");
+  expect_error("[plant]\nopen_lines = ['L99']", "line 3: unknown name \"L99\" in open_lines");
+  expect_error("[plant]\nmin_breaker_time_ms = 90", "must be at most max_breaker_time_ms (80)");
   expect_error("[servers]\nstore_count = 4", "line 3: store_count must be odd");
 }
 
@@ -81,6 +83,16 @@ TEST(ScenarioParser, AcceptsByteOrderMarkLetterCaseAndUnsortedEvents) {
   EXPECT_THAT(scenario.events[0].relays.feeders, testing::ElementsAre(FeederId{0}, FeederId{2}));
   EXPECT_EQ(scenario.events[1].unit, UnitId{1});
   EXPECT_EQ(scenario.plant.output_mw[0], 150);
+}
+
+TEST(ScenarioFormat, KeepsPlantListsAndSumsTheSourcesOfLosses) {
+  const std::string loss = format_event("generation_loss", "substation = 'S02'\nmw = 30");
+  const Scenario original = parse_text(
+      "dispatch = 'night'\n[plant]\nopen_lines = ['l02']\nidle_units = ['G05']\n" + loss + loss);
+  const PlantSettings plant = parse_scenario(format_scenario(original), "copy.toml").plant;
+  EXPECT_THAT(plant.open_lines, testing::ElementsAre(1));
+  EXPECT_EQ(plant.get_unit_outputs()[4], 0.0);
+  EXPECT_EQ(plant.source_mw.at(1), 60);
 }
 
 TEST(ScenarioParser, FeederSelectorNamesEveryPartOfASplitFeeder) {

@@ -1,0 +1,1 @@
+zomara_add_benchmark(ac zomara::ac zomara::plant zomara::input)
