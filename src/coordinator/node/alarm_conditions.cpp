@@ -93,10 +93,11 @@ void add_content_alarms(const CommittedState& state, std::vector<Alarm>& alarms)
 
 void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
   const SystemOptions& options = node.config.options;
+  if (const auto mismatch = node.frequency.describe_nominal_mismatch()) {
+    alarms.push_back({"nominal_frequency_wrong", critical, *mismatch});
+  }
   if (node.frequency.is_deenergized(now)) {
     alarms.push_back({"grid_deenergized", critical, "No reachable substation has voltage."});
-  } else if (const auto mismatch = node.frequency.describe_nominal_mismatch()) {
-    alarms.push_back({"nominal_frequency_wrong", critical, *mismatch});
   } else if (node.frequency.get_last_excursion() > now - alarm_delay) {
     alarms.push_back({"frequency_abnormal", critical,
                       fmt::format("Frequency is outside {:g} to {:g} Hz.",

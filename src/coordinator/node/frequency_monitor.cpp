@@ -14,7 +14,7 @@ namespace {
 
 /// Generators disconnect within 6% of nominal, and 50 and 60 Hz differ by 17% or more.
 constexpr double max_plausible_deviation_share = 0.08;
-/// Longer than a phase jump, or than the end of a collapse.
+/// Longer than a phase jump, or than the end of a collapse. A first sample counts at once.
 constexpr Duration mismatch_delay = 2s;
 
 constexpr Duration rocof_window = 500ms;
@@ -48,7 +48,10 @@ bool FrequencyMonitor::add_trace(GridTime now, std::uint32_t concentrator,
       continue;
     }
     if (std::abs(trace.mean_hz(index) / nominal_hz_ - 1) <= max_plausible_deviation_share) {
-      plausible_time_ = std::max(plausible_time_, time);
+      implausible_duration_ = 0s;
+    } else if (time > GridTime(newest_sample_ * sample_period)) {
+      implausible_duration_ =
+          newest_sample_ == 0 ? mismatch_delay : implausible_duration_ + sample_period;
     }
     monitor.add_sample(time, trace.min_hz(index), trace.max_hz(index));
     merge_point({time.time_since_epoch() / sample_period, std::uint64_t{1} << concentrator % 64,
@@ -114,7 +117,7 @@ bool FrequencyMonitor::is_deenergized(GridTime now) const {
 }
 
 std::optional<std::string> FrequencyMonitor::describe_nominal_mismatch() const {
-  if (GridTime(newest_sample_ * sample_period) - plausible_time_ <= mismatch_delay) {
+  if (implausible_duration_ < mismatch_delay) {
     return std::nullopt;
   }
   return fmt::format(

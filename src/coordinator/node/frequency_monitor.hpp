@@ -58,8 +58,8 @@ class FrequencyMonitor {
   std::vector<Point> points_;  ///< A ring, by sample.
   std::int64_t first_sample_ = 0;
   std::int64_t newest_sample_ = 0;
-  GridTime deenergized_time_;  ///< Of the newest sample in which no bus had a frequency.
-  GridTime plausible_time_;    ///< Of the newest sample that agreed with `nominal_hz_`.
+  GridTime deenergized_time_;        ///< Of the newest sample in which no bus had a frequency.
+  Duration implausible_duration_{};  ///< Of the samples since one agreed with `nominal_hz_`.
 };
 
 }  // namespace zomara

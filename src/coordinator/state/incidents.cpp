@@ -86,7 +86,8 @@ std::optional<OpeningLoad> find_opening_load(const TableArchive& tables, const L
 
 TraceSummary summarize_trace(const stored::Incident& incident) {
   const wire::FrequencyTrace& trace = incident.trace();
-  GridTime covered_until = get_earliest_onset(incident) - min_lead_duration;
+  GridTime covered_until =
+      std::min(get_earliest_onset(incident), to_grid_time(incident.onset_ns()) - min_lead_duration);
   bool has_reached_nadir = false;
   bool is_recovering = false;
   for (int index = 0; index < trace.min_hz_size(); ++index) {

@@ -93,9 +93,11 @@ TEST(NominalFrequency, ThatContradictsTheMeasurementsArmsNothing) {
   EXPECT_EQ(std::ranges::count(coverage, false, &UnitCoverage::is_covered), 5);
 }
 
-TEST(NominalFrequency, IsNotDoubtedInAnEmergencyOrAfterASpike) {
+TEST(NominalFrequency, IsNotDoubtedInAnEmergencyOrForASpikeAfterABlackout) {
   TestCluster cluster;
   cluster.frequency_hz = 47.5;
+  cluster.run_for(5s);
+  cluster.frequency_hz = 0;
   cluster.run_for(5s);
   cluster.frequency_hz = 60;
   cluster.run_for(1s);
