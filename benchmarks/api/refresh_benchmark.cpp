@@ -10,6 +10,7 @@
 
 #include "common/core/random.hpp"
 #include "common/http/server.hpp"
+#include "common/input/files.hpp"
 #include "coordinator/api/api_cluster.hpp"
 #include "ops/deployment/certificate_authority.hpp"
 #include "sim/bench/console_client.hpp"
@@ -115,7 +116,7 @@ void measure_refresh(benchmark::State& state) {
   const auto& path = directory.get_path();
   const TlsFiles tls{path / "authority.pem", path / "certificate.pem", path / "key.pem"};
   const CertificateAuthority authority;
-  authority.write_certificate(tls.authority);
+  write_file(tls.authority, authority.get_certificate_pem());
   authority.issue_certificate("coordinator", {.address = address}, tls);
   const ConsoleBehavior behavior{state.range(1) != 0, state.range(2) != 0, state.range(3) != 0,
                                  state.range(4) != 0};

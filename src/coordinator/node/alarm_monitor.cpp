@@ -12,6 +12,8 @@ namespace {
 constexpr Duration evaluation_period = 500ms;
 /// Start-up ends sooner if no condition holds.
 constexpr Duration max_startup_duration = 15s;
+/// A new process has heard from every healthy node after this time.
+constexpr Duration min_startup_duration = 1s;
 /// An unacknowledged alarm that is raised again this soon stays one occurrence, so an intermittent
 /// condition cannot fill the history.
 constexpr Duration merge_interval = 10s;
@@ -192,8 +194,9 @@ void AlarmMonitor::Update::append_to(const stored::AlarmList& committed, WriteBa
 }
 
 std::vector<Alarm> AlarmMonitor::rank_alarms(const stored::AlarmList& committed) const {
-  const Update update = merge_conditions(committed, [](const Condition& condition) {
-    return condition.is_recordable || condition.is_active();
+  const Update update = merge_conditions(committed, [&](const Condition& condition) {
+    return condition.is_recordable ||
+           (condition.is_active() && evaluation_time_ - start_time_ >= min_startup_duration);
   });
   std::vector<Alarm> alarms;
   for (const stored::AlarmRecord& record : update.alarms.entries()) {

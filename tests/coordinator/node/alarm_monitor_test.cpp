@@ -18,6 +18,8 @@ struct AlarmLifecycle : ArmedCluster {
 
 TEST_F(AlarmLifecycle, StartUpLeavesNoAlarm) {
   restart_all_nodes();
+  run_step();
+  EXPECT_THAT(nodes[0].coordinator->get_latched_alarms(), IsEmpty());
   run_for(20s);
   EXPECT_THAT(get_follower().get_latched_alarms(), IsEmpty());
 }
@@ -122,6 +124,7 @@ TEST(AlarmMonitor, KeepsAnAcknowledgementOfFormat1) {
   record.set_acknowledged_ns(1);
   record.add_feeders(9);
   AlarmMonitor monitor;
+  monitor.set_conditions(GridTime(1s), {}, false);
   monitor.set_conditions(GridTime(1h), {{.id = "relay_disk", .feeders = {FeederId{9}}}}, true);
   EXPECT_EQ(monitor.rank_alarms(committed).at(0).acknowledged_by, "Ana");
   monitor.set_conditions(GridTime(2h), {{.id = "relay_disk", .feeders = {FeederId{8}}}}, true);

@@ -29,10 +29,10 @@ const logTable: TableProps<LogEntry> = {
         <Badge severity={entry.cause === "fallback" && "warning"}>{entry.cause}</Badge>
       )),
     },
-    { title: "Reason", width: "36%", renderCell: formatReason },
+    { title: "Reason", width: "32%", renderCell: formatReason },
     { title: "Reporter", renderCell: (entry) => entry.reporter },
     {
-      title: "Load MW",
+      title: "MW",
       isNumeric: true,
       renderCell: renderUnlessLost("load_mw", (entry) => formatNumber(entry.load_mw, 2)),
     },
@@ -49,7 +49,7 @@ const logTable: TableProps<LogEntry> = {
         formatNumber(entry.table_version, 0),
       ),
     },
-    { title: "Operation", isNumeric: true, renderCell: (entry) => entry.operation_count },
+    { title: "Count", isNumeric: true, renderCell: (entry) => entry.operation_count },
   ],
 };
 

@@ -66,7 +66,7 @@ function CoverageVerdict({ poll }: { poll: Poll<Schemas["Coverage"]> }) {
   if (poll.data?.disarmed_reason)
     return <Badge severity="critical">No: {poll.data.disarmed_reason}</Badge>;
   if (uncovered.length > 0) return <Badge severity="critical">No: {formatNames(uncovered)}</Badge>;
-  if (isStale || isTableOverdue(status) || units.length === 0) {
+  if (isStale || status.as_of_s === null || isTableOverdue(status) || units.length === 0) {
     return <Badge severity="warning">Unknown</Badge>;
   }
   return <span>Yes, for the trip of any online unit</span>;
