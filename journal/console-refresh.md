@@ -46,6 +46,10 @@ kept connections; the imitation did not. It now does. The product's own problems
 With every change and a 10 ms round trip, the medians were 16, 16 and 17 ms at 10,000 relays (worst
 40), and 35, 36 and 36 ms at 50,000 (worst 85). So the median is 6 to 26 ms above one round trip.
 
+One `zomara bench --relay-count 4000 --consoles 20` with real processes, on loopback and a saturated
+machine, had a median of 22 ms and a worst of 579 ms. None of its 273 refreshes failed. Real fleets
+of 10,000 and 50,000 were not run.
+
 Sign-in also downloaded every feeder, only to fill the field check form. It now requests none.
 
 ## Costs and wrong guesses
