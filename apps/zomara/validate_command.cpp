@@ -5,6 +5,7 @@
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
 #include "coordinator/node/coverage.hpp"
+#include "model/ac/system.hpp"
 
 namespace zomara {
 namespace {
@@ -58,11 +59,23 @@ void add_coverage_row(const std::string& dispatch_name, const std::string& unit_
                                          {"covered", row.is_covered}});
 }
 
+void check_steady_states(const Grid& grid, double nominal_hz) {
+  const AcParameters parameters = make_typical_ac_parameters(grid, nominal_hz);
+  for (const Dispatch& dispatch : grid.dispatches) {
+    try {
+      const AcSystem system(parameters, make_operating_point(grid, dispatch));
+    } catch (const PowerFlowError& error) {
+      throw InputError("dispatch.csv: dispatch \"{}\": {}", dispatch.name, error.what());
+    }
+  }
+}
+
 int validate_grid(const ValidateArguments& arguments) {
   const Grid grid = load_grid(arguments.grid_directory);
   const SystemOptions options = arguments.settings_path.empty()
                                     ? SystemOptions()
                                     : read_system_options(TomlTable::load(arguments.settings_path));
+  check_steady_states(grid, options.nominal_hz);
   GridReport report = summarize_grid(grid);
   report.text +=
       "dispatch   unit        loss MW   shed MW  feeders  customers  nadir Hz  covered\n";

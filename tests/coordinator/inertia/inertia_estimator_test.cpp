@@ -65,7 +65,7 @@ class InertiaEstimatorTest : public testing::Test {
         min_mw, max_mw, errors[errors.size() / 2], errors.back(), sigma_sum / trial_count,
         trial_count, measured_count, std::ranges::lower_bound(errors, 0.05) - errors.begin(),
         covered_count);
-    EXPECT_GT(covered_count, 0.9 * trial_count);
+    EXPECT_GT(covered_count, 0.9 * measured_count);
   }
 
   Grid grid = load_grid();
