@@ -10,6 +10,26 @@ Row = dict[str, Any]
 BASE_MVA = 100.0
 INVERTER_TYPES = ("solar", "wind", "battery")
 
+# For the optional columns of units.csv, which a request may omit.
+UNIT_DEFAULTS = {
+    "droop_pu": 0.05, "servo_time_s": 0.05, "turbine_time_s": 0.1, "primary_response_mw": 0,
+    "xd_pu": 1.8, "xq_pu": 1.7, "xd_transient_pu": 0.3, "xq_transient_pu": 0.55,
+    "x_subtransient_pu": 0.25, "x_leakage_pu": 0.2, "x_transformer_pu": 0.15,
+    "td0_transient_s": 8, "tq0_transient_s": 0.4,
+    "td0_subtransient_s": 0.03, "tq0_subtransient_s": 0.05,
+    "exciter_lead_s": 1, "exciter_lag_s": 10, "exciter_time_s": 0.05,
+    "field_min_pu": 0, "field_max_pu": 5,
+}
+SALIENT_POLE_DEFAULTS = {
+    "xd_pu": 1.05, "xq_pu": 0.7, "xd_transient_pu": 0.35, "xq_transient_pu": 0.7,
+    "x_leakage_pu": 0.15, "td0_transient_s": 5,
+}
+
+
+def add_defaults(unit: Row) -> Row:
+    has_salient_poles = unit["type"] in ("hydro", "diesel")
+    return UNIT_DEFAULTS | (SALIENT_POLE_DEFAULTS if has_salient_poles else {}) | unit
+
 
 @dataclass
 class Machine:
@@ -28,7 +48,7 @@ class Loads:
     """Arrays by bus."""
 
     mvar_per_mw: np.ndarray
-    capacitor_share: float
+    capacitor_share: np.ndarray
     motor_share: np.ndarray
     motor: Row  # Motor3
     motor_load_factor: np.ndarray
@@ -44,10 +64,10 @@ class Parameters:
         self.matches_plant = matches_plant
         self.random = np.random.default_rng(start["seed"])
         self.nominal_hz: float = start["nominal_hz"]
-        self.units: list[Row] = start["units"]
+        self.units = [add_defaults(unit) for unit in start["units"]]
         self.bus_count = len(start["load_mw"])
         self.lines = self.draw_lines(start["lines"])
-        self.loads = self.draw_loads()
+        self.loads = self.draw_loads(start.get("buses", [{}] * self.bus_count))
         self.deadband_hz = self.draw_values(0.015, 0.01, 0.036, len(self.units))
         self.machines = [
             Machine(
@@ -89,15 +109,19 @@ class Parameters:
             )
         return rows
 
-    def draw_loads(self) -> Loads:
+    def draw_loads(self, buses: list[Row]) -> Loads:
         def draw_by_bus(typical: float, low: float, high: float) -> np.ndarray:
             return self.draw_values(typical, low, high, self.bus_count)
 
-        power_factor = self.draw_value(0.95, 0.92, 0.97)
+        def get_column(name: str, default: float) -> np.ndarray:
+            return np.array([bus.get(name, default) for bus in buses])
+
+        power_factor = get_column("power_factor", self.draw_value(0.95, 0.92, 0.97))
+        motor_share = get_column("motor_share", self.draw_value(0.25, 0.05, 0.45))
         return Loads(
             mvar_per_mw=np.tan(np.arccos(power_factor)) * draw_by_bus(1, 0.8, 1.2),
-            capacitor_share=self.draw_value(0.3, 0, 0.6),
-            motor_share=self.draw_value(0.25, 0.05, 0.45) * draw_by_bus(1, 0.7, 1.3),
+            capacitor_share=get_column("capacitor_share", self.draw_value(0.3, 0, 0.6)),
+            motor_share=np.minimum(motor_share * draw_by_bus(1, 0.7, 1.3), 1),
             motor={
                 "rs": draw_by_bus(0.035, 0.02, 0.04),
                 "xs": draw_by_bus(0.094, 0.08, 0.11),

@@ -19,7 +19,7 @@ MAX_SMOOTH_CHANGE = 0.005
 def create_system(nominal_hz: float) -> andes.System:
     logging.getLogger("andes").setLevel(logging.ERROR)
     # ESD1 stores a magnitude that it computes in complex arithmetic.
-    warnings.simplefilter("ignore", np.exceptions.ComplexWarning)
+    warnings.filterwarnings("ignore", "Casting complex values to real")
     system = andes.System(default_config=True, no_output=True, config={"freq": nominal_hz})
     # `BusLoads` sets the amount of each ZIP term, so the weights are 1.
     system.PQ.config.update(p2p=1.0, p2i=1.0, p2z=1.0, pq2z=0)

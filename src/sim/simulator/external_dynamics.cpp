@@ -19,6 +19,15 @@ void set_if_known(Json& object, const char* key, const std::optional<double>& va
   }
 }
 
+Json encode_bus(const Bus& bus) {
+  Json object = {{"substation", bus.name}};
+  set_if_known(object, "motor_share", bus.motor_share);
+  set_if_known(object, "power_factor", bus.power_factor);
+  set_if_known(object, "capacitor_share", bus.capacitor_share);
+  set_if_known(object, "load_voltage_exponent", bus.load_voltage_exponent);
+  return object;
+}
+
 Json encode_line(const Line& line) {
   Json object = {{"from_bus", to_index(line.from_bus)},
                  {"to_bus", to_index(line.to_bus)},
@@ -76,6 +85,7 @@ class ExternalDynamics : public Dynamics {
     seed_ = seed;
     Json request = {
         {"type", "start"}, {"seed", seed}, {"nominal_hz", nominal_hz}, {"lines", Json::array()}};
+    std::ranges::transform(grid.buses, std::back_inserter(request["buses"]), encode_bus);
     for (std::size_t index = 0; index < grid.lines.size(); ++index) {
       if (std::ranges::count(open_lines_, index) == 0) {
         request["lines"].push_back(encode_line(grid.lines[index]));
