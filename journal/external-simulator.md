@@ -19,7 +19,8 @@ a simulator that takes 1 ms a step is late exactly when it matters.
 
 On 460 relay processes, ANDES paused the clock for 1.4 s of a 15 s scenario, and both checkers passed the
 record. With 5 s added to its start and 12 ms to each step, the clock paused for 32 s of a 12 s scenario,
-and a crash of 20 relays that was due at 1.5 s began at 1.5001 s. The fault injector had converted
+and a crash of 20 relays that was due at 1.5 s began at 1.5001 s. That run broke promise 1 with the
+old shed decision, as did `study` on the same scenario. The fault injector had converted
 scenario times to monotonic deadlines 400 ms ahead, so it now waits on the sample clock.
 
 The cost: monotonic time goes on. Tables age faster in scenario time, and computation and network delay
@@ -55,8 +56,9 @@ initialization take 1.5 s, and a study simulates only 1.7 s beyond its `duration
   is what opens and closes.
 - Setpoints bypass the turbine lags, as in the built-in plant, because dispatch assumes that they do.
 
-The tool and the plant were written separately from the same description. They share that
-description's Mvar schedule and frequency divider, which the comparison therefore does not check.
+The machine, exciter, governor, motor and line equations are ANDES's own. The Mvar schedule, the static
+load's frequency term and the frequency divider are the tool's, and follow the plant's definitions, so
+the comparison is no independent check of those.
 
 Over 75 seeds of the largest trip, all started in equilibrium. The 60 with a shed at 250 ms stayed above
 48.8 Hz and their swings decayed. The 15 without one fell below 47.5 Hz, and 14 ended in a blackout.
