@@ -70,3 +70,13 @@ Each guard was removed in turn. The number of tests in `relay_test` that then fa
 | Checking the echoed boot id | 1 |
 | Discarding samples queued during a pause | 1 |
 | Checking a close order's operation count | 1 |
+
+## A failed sync
+
+After a failed `fdatasync`, the relay reopened its database. SQLite recovered the failed frames from the page cache, where Linux
+keeps them as clean, and appended the retry. A power loss then broke the log's checksum chain before the confirmed commit. A restart
+between a write and its sync has the same effect, so a flag in memory would not do. Exiting at the failure would stop protection.
+
+Each connection to an existing file now checkpoints and truncates the log before its first write. The extra syncs could
+exceed the 1 s limit for loading when 460 relays start together. So loading does not wait, and loaded records are reported only after
+a write. The old test disk copied a whole file at each sync, which hid the fault; it now copies only the ranges written since the last.

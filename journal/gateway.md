@@ -92,3 +92,26 @@ From `3560f8a` to `b156ca3`, with many other changes between them and on other m
 | Opening to committed log entry, p99, ms | 704 | 153 |
 
 The gateways were not measured by themselves on that many machines.
+
+## Two lanes
+
+"It adds no new point of failure" above was true and beside the point: the bus process already was one. Pausing it on one of
+two relay hosts for 0.8 s across a 170 MW trip left 22 cheaper feeders closed, and relief took 246 ms. Samples and commands
+needed a second path as much as messages did.
+
+| Option | Result |
+|---|---|
+| Relays fall back to their sockets when a heartbeat stops | Not built. It restores neither samples nor the way down, and detection uses most of the 100 ms order limit. |
+| Two forked workers that share the sockets | Not built. Their parent is again one process, and two boot ids under one key defeat the replay window. |
+| Each concentrator of a pair uses one lane in both directions | Not built. A lane's failure would make whole substations look silent to one concentrator. |
+| Two bus nodes, both active, that drain the same shared-memory queues | Kept |
+
+With the same pause every promise held, with relief in 138 ms and a longest inversion of 30 ms. They also held with the two
+lanes paused in turn, 0.5 s each, for a whole run. One run each, with the decision and plant of `dd4a1ec`. The first attempt at the
+baseline held too, presumably because its pause missed the trip.
+
+The cost is a second copy of each frame, 1 kB/s a relay. A lane that is paused and then resumes could tear a shared slot, so
+each lane has its own. A summary is authenticated once for each bus node, not for each relay. With a tag for each, a full-size
+summary needs a datagram for each relay; and the bus node can already forge that host's samples and commands.
+
+Still single on a host: its supervisor, whose exit ends every node, and its device gateway.

@@ -38,3 +38,12 @@ just been accepted. The command line now reads from the leader when there is one
 A restore without `mw` or `feeders` means everything. A lenient parser would turn `{"MW": 5}`,
 `{"mw": null}` or an empty selection into that, so each is an error. For the same reason
 `zomara restore` only shows the interlocks until it is given `--all`.
+
+## Floods
+
+201 connections that posted 2 MB previews stopped views for 6 s. Requests shared one queue, and a preview that failed to parse was
+charged as 8 kB. A smaller body limit would refuse real settings for a large fleet, and a second thread would need a lock on the coordinator.
+
+Large bodies are now metered for each account from the header, and each account's views, commands and other reads are served in turn.
+Under the same flood for 3 s, 5,881 requests got 429, 3 were parsed, and the slowest of 37 views took 77 ms. The parts were not measured
+separately, nor was a flood of TLS handshakes.

@@ -75,3 +75,15 @@ cost of the extra hops was not measured separately; a whole commit takes 2.7 ms.
 - **Defragmentation never started on an idle store**, because etcd counts compacted pages as free only
   after later writes. With 5 writes a second, a 109 MB file shrank to 70 kB within 34 s.
 - **etcd removes a stale peer socket but not a stale client socket**, so the first restart failed.
+
+## etcd 3.5
+
+With 3.5.16 no member joined, and the peer port answered in plain text. Its `newListener` (`client/pkg/transport/listener.go`)
+returns a Unix listener before it applies TLS.
+
+Terminating TLS in the supervisor would need a second proxy mode. etcd now listens for peers on loopback TCP, with the same flags
+for both versions. All 23 real-process store tests pass on 3.4.23 and on 3.5.16. A running cluster kept its log through an upgrade
+from one to the other, member by member and by a cold start.
+
+A member that is killed every 1.6 s serves most of the time, because it rejoins in 0.5 s, so a liveness check alone misses a crash
+loop. A member therefore counts as failed for 10 s after it joins.

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/bus/layout.hpp"
 #include "common/bus/relay_network.hpp"
 #include "common/transport/channel_fixture.hpp"
 
@@ -177,6 +178,18 @@ TEST_F(GatewayTest, RelayReadsOnlyTheNewestBroadcastOfEachConcentratorAndNoStale
   EXPECT_EQ(receive_shared(relays[0]), expected);
   advance_time(max_stamp_error);
   EXPECT_THAT(receive_shared(relays[1]), IsEmpty());
+}
+
+TEST_F(GatewayTest, NoticesWakeAGatewayOnceAndStatusesDoNot) {
+  const auto layout = map_bus_layout(nodes.make_config(relay_ids[0]).runtime_directory);
+  const auto status = std::make_shared<wire::Message>();
+  status->mutable_relay_status()->set_read_ns(1);
+  send_from_relay(relays[0], status);
+  EXPECT_EQ(layout->gateway_futex.get_count(), 0);
+  for (RelayNetwork& relay : relays) {
+    send_from_relay(relay, make_immediate_message("notice"));
+  }
+  EXPECT_EQ(layout->gateway_futex.get_count(), 1);
 }
 
 TEST_F(GatewayTest, InjectedFaultsApplyToEachRelaysCopyOfABroadcast) {

@@ -94,6 +94,13 @@ TEST_F(SubscriberRealTime, CommandArrivesWholeWithTheReceiversTime) {
   EXPECT_LE(commands[0].arrival_time, publisher->get_now().grid);
 }
 
+TEST_F(BusFixture, NeighbourWithoutAReadingIsUnknownAndStopsNoSample) {
+  const auto layout = map_bus_layout(nodes.make_config(plant_id).runtime_directory);
+  layout->write_reading(FeederId{0}, sample_time, {.frequency_hz = 50}, 1);
+  layout->announce_sample(sample_time);
+  EXPECT_EQ(make_subscriber(0).read_sample(sample_time).value().unknown_breakers, ~1ULL);
+}
+
 [[noreturn]] void post_commands_forever(BusLayout& layout) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   for (std::uint32_t count = 0;; ++count) {
