@@ -4,6 +4,7 @@
 #include <set>
 
 #include <fmt/core.h>
+#include <boost/range/iterator_range_core.hpp>
 
 #include "coordinator/switching/program.hpp"
 
@@ -25,7 +26,10 @@ std::vector<FeederId> find_closing_feeders(const std::set<FeederId>& feeders,
 }
 
 auto get_feeder_tags(const wire::SwitchingState& state, FeederId feeder) {
-  return std::ranges::equal_range(state.tags(), to_index(feeder), {}, &wire::DoNotCloseTag::feeder);
+  const auto find_first = [&](std::uint32_t index) {
+    return std::ranges::lower_bound(state.tags(), index, {}, &wire::DoNotCloseTag::feeder);
+  };
+  return boost::make_iterator_range(find_first(to_index(feeder)), find_first(to_index(feeder) + 1));
 }
 
 /// Returns, for a message, the tags that satisfy `is_selected`.

@@ -40,8 +40,8 @@ std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
       feeders.push_back({*feeder, find_exclusion(*feeder, context, state)});
     }
   }
-  std::ranges::stable_partition(
-      feeders, [&](const OpenFeeder& open) { return context[open.feeder].is_blocked; });
+  std::stable_partition(feeders.begin(), feeders.end(),
+                        [&](const OpenFeeder& open) { return context[open.feeder].is_blocked; });
   return feeders;
 }
 
