@@ -47,8 +47,8 @@ constexpr double imbalance_sigma_pu = 0.0006;        ///< Of the load, before th
 constexpr double imbalance_sigma_pu_per_s = 0.0005;  ///< Governors that were already moving.
 constexpr double power_relative_sigma = 0.01;        ///< The gain of the MW transducers.
 
-/// A bias that the simulations do not show. It reaches 3% when RoCoF is several Hz/s.
-constexpr double model_relative_sigma = 0.02;
+/// Differences of structure from the real grid, which the simulations cannot show.
+constexpr double model_relative_sigma = 0.01;
 
 constexpr double max_misfit = 1.5;
 /// A fit further from the nameplates than this is wrong itself.

@@ -11,6 +11,9 @@ namespace {
 /// Load varies with a power of voltage from 0 to 2, and the correction assumes 1. Its error is
 /// therefore at most the voltage's deviation, and past this one a recent estimate is better.
 constexpr double max_undisturbed_deviation = 0.02;
+/// Motors supply power from their inertia while frequency falls: about 0.2% of the load when
+/// frequency is this share of nominal away from its recent mean.
+constexpr double max_undisturbed_frequency_change = 0.001;
 /// Below this, motors stall and contactors drop out, so a sample does not show the load.
 constexpr double min_usable_voltage_pu = 0.5;
 
@@ -27,12 +30,13 @@ void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
   const bool is_usable = std::isfinite(sample.load_mw + sample.voltage_pu + sample.frequency_hz) &&
                          sample.voltage_pu >= min_usable_voltage_pu;
   const double voltage_ratio = is_usable ? track_voltage(sample.voltage_pu) : 0;
+  const bool is_frequency_steady = is_usable && track_frequency(sample.frequency_hz);
   age_ = {};
   if (is_breaker_open) {
     sample_count_ = 0;
     return;
   }
-  if (std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {
+  if (is_frequency_steady && std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {
     undisturbed_time_ = sample.time;
   } else if (sample_count_ > 0 && sample.time - undisturbed_time_ <= max_load_age) {
     age_ = sample.time - undisturbed_time_;
@@ -49,6 +53,12 @@ void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
                  1 + max_frequency_correction);
   sample_count_ = std::min(sample_count_ + 1, averaged_sample_count);
   load_mw_ += (sample.load_mw / (voltage_ratio * frequency_ratio) - load_mw_) / sample_count_;
+}
+
+bool LoadFilter::track_frequency(double frequency_hz) {
+  const double recent_hz = recent_frequency_hz_.value_or(frequency_hz);
+  recent_frequency_hz_ = std::lerp(recent_hz, frequency_hz, 1.0 / averaged_sample_count);
+  return std::abs(frequency_hz - recent_hz) <= max_undisturbed_frequency_change * nominal_hz_;
 }
 
 double LoadFilter::track_voltage(double voltage_pu) {

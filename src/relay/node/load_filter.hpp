@@ -16,7 +16,7 @@ class LoadFilter {
   explicit LoadFilter(double nominal_hz) : nominal_hz_(nominal_hz) {}
 
   /// The estimate is held while the breaker is open, and for the first `max_load_age` of a
-  /// disturbed voltage. It is 0 after a longer time without a usable sample.
+  /// disturbed voltage or frequency. It is 0 after a longer time without a usable sample.
   void add_sample(const Sample& sample, bool is_breaker_open);
 
   double get_load_mw() const { return load_mw_; }
@@ -28,9 +28,13 @@ class LoadFilter {
   /// Returns `voltage_pu` relative to the normal voltage.
   double track_voltage(double voltage_pu);
 
+  /// Returns true if `frequency_hz` is near its recent mean.
+  bool track_frequency(double frequency_hz);
+
   double nominal_hz_;
   double load_mw_ = 0;
   std::optional<double> normal_voltage_pu_;
+  std::optional<double> recent_frequency_hz_;
   int sample_count_ = 0;  ///< In the estimate, up to `averaged_sample_count`.
   GridTime undisturbed_time_;
   Duration age_{};

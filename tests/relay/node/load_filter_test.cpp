@@ -49,6 +49,14 @@ TEST_F(LoadFilterTest, CorrectsForTheLoadReliefOfAnIncident) {
   }
 }
 
+TEST_F(LoadFilterTest, HoldsWhileMotorsSupplyPowerFromTheirInertia) {
+  add_samples(50, 1);
+  for (int index = 1; index <= 15; ++index) {
+    add_samples(1, 0.9, 1, 50 - 0.06 * index);
+  }
+  EXPECT_NEAR(filter.get_load_mw(), 1, 0.005);
+}
+
 TEST_F(LoadFilterTest, NeverHoldsForGainErrorNoiseOrLocalSwitching) {
   for (int index = 0; index < 1000; ++index) {
     add_samples(1, 1, (index < 500 ? 1.04 : 1.05) + 0.001 * random.draw_normal());
