@@ -8,7 +8,7 @@
 #include "coordinator/api/service.hpp"
 #include "fuzz/recording.hpp"
 #include "fuzz/targets.hpp"
-#include "relay/estimation/response_model.hpp"
+#include "model/signatures/response_model.hpp"
 
 namespace zomara {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/input/grid_files.hpp"
 #include "fuzz/targets.hpp"
-#include "relay/estimation/response_model.hpp"
+#include "model/signatures/response_model.hpp"
 #include "sim/plant/plant.hpp"
 
 namespace zomara {
@@ -213,7 +213,6 @@ void deliver_message(Relay& node, Now now, NodeId sender, const wire::Message& m
 void deliver_message(Concentrator& node, Now now, NodeId sender, const wire::Message& message,
                      Outbox& outbox) {
   node.handle_message(now, sender, message, outbox);
-  node.finish_batch(now, outbox);
 }
 
 void deliver_message(StoredCoordinator& node, Now now, NodeId sender, const wire::Message& message,

@@ -26,21 +26,17 @@ struct SystemOptions {
   /// A feeder is in shadow mode until an operator arms it. Always set with real devices.
   bool start_in_shadow = false;
 
-  /// The loss that lowers voltage by 0.03 pu and shifts phase by 5 degrees at the most affected
-  /// bus.
-  double step_reference_mw = 170;
+  double undervoltage_pu = 0.7;  ///< No element acts on a sample below this.
 
-  // Turning one of these off only measures what it gains (journal/relief-time.md).
-  bool use_line_data = true;      ///< Response models use lines.csv.
-  bool use_notices = true;        ///< Relays exchange signals and statuses during an incident.
-  bool use_step_evidence = true;  ///< The phase spike and the voltage dip are evidence.
-  bool use_fleet_step = true;     ///< The largest voltage step among the buses sizes the first cut.
-  bool use_silent_allowance = true;   ///< The first cut allows for relays that miss the census.
-  bool use_breaker_positions = true;  ///< Neighbours' readings show whether a silent relay opened.
+  // From a trip command until the breaker is open, over all breakers.
+  double min_breaker_time_s = 0.05;
+  double max_breaker_time_s = 0.08;
 
-  /// Decides at seven fixed times after the onset and not at each sample. It saves computation and
-  /// is off because it delays relief. Turn it on only to compare (journal/relief-time.md).
-  bool use_fixed_rounds = false;
+  double measurement_window_cycles = 2;  ///< The length of the phasor filter.
+  double network_delay_s = 0.02;         ///< The longest one-way delay for which order is exact.
+
+  /// The smallest loss for which a relay with no network sheds before frequency is low.
+  double standalone_loss_mw = 40;
 
   // The next three are off because they gain nothing in service. Turn one on to reproduce a failure
   // of a naive design (docs/studies.md, journal/naive-designs.md).
@@ -59,14 +55,12 @@ void visit_options(Options& options, Visitor&& visit) {
   visit("steady_minimum_hz", options.steady_minimum_hz);
   visit("steady_maximum_hz", options.steady_maximum_hz);
   visit("start_in_shadow", options.start_in_shadow);
-  visit("step_reference_mw", options.step_reference_mw);
-  visit("use_line_data", options.use_line_data);
-  visit("use_notices", options.use_notices);
-  visit("use_step_evidence", options.use_step_evidence);
-  visit("use_fleet_step", options.use_fleet_step);
-  visit("use_silent_allowance", options.use_silent_allowance);
-  visit("use_breaker_positions", options.use_breaker_positions);
-  visit("use_fixed_rounds", options.use_fixed_rounds);
+  visit("undervoltage_pu", options.undervoltage_pu);
+  visit("min_breaker_time_s", options.min_breaker_time_s);
+  visit("max_breaker_time_s", options.max_breaker_time_s);
+  visit("measurement_window_cycles", options.measurement_window_cycles);
+  visit("network_delay_s", options.network_delay_s);
+  visit("standalone_loss_mw", options.standalone_loss_mw);
   visit("naive_load_lag_s", options.naive_load_lag_s);
   visit("naive_independent_shares", options.naive_independent_shares);
   visit("naive_shared_queue", options.naive_shared_queue);

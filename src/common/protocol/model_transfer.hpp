@@ -11,6 +11,8 @@
 namespace zomara {
 
 inline constexpr std::size_t model_hash_size = 20;
+/// The value of `TableSlice.model_hash` until the leader has built models. A relay keeps its own.
+inline constexpr const char* pending_model_hash = "pending";
 inline constexpr std::size_t model_chunk_size = 1280;
 inline constexpr std::size_t max_model_chunk_count = 256;
 

@@ -12,8 +12,9 @@ constexpr std::uint8_t adaptive_flag = 1;
 constexpr std::uint8_t breaker_known_flag = 2;
 constexpr std::uint8_t breaker_open_flag = 4;
 constexpr std::uint8_t movement_count_flag = 8;
-constexpr std::uint8_t all_flags =
-    adaptive_flag | breaker_known_flag | breaker_open_flag | movement_count_flag;
+constexpr std::uint8_t valid_sample_flag = 16;
+constexpr std::uint8_t all_flags = valid_sample_flag | adaptive_flag | breaker_known_flag |
+                                   breaker_open_flag | movement_count_flag;
 
 /// The wire layout: little-endian, IEEE 754, no padding.
 struct [[gnu::packed]] PackedReport {
@@ -34,6 +35,8 @@ struct [[gnu::packed]] PackedReport {
   std::uint16_t steady_ms;
   std::uint16_t movement_count;
   std::uint16_t load_age_ms;
+  std::uint64_t open_breakers;
+  Readiness readiness;
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -43,9 +46,11 @@ static_assert(sizeof(PackedReport) == encoded_report_size);
 
 EncodedReport encode_report(const Report& report) {
   const BreakerState breaker = report.breaker.value_or(BreakerState{});
-  const int flags =
-      (report.is_adaptive ? adaptive_flag : 0) | (report.breaker ? breaker_known_flag : 0) |
-      (breaker.is_open ? breaker_open_flag : 0) | (report.movement_count ? movement_count_flag : 0);
+  const int flags = (report.is_adaptive ? adaptive_flag : 0) |
+                    (report.breaker ? breaker_known_flag : 0) |
+                    (breaker.is_open ? breaker_open_flag : 0) |
+                    (report.movement_count ? movement_count_flag : 0) |
+                    (report.protection.is_sample_valid ? valid_sample_flag : 0);
   return std::bit_cast<EncodedReport>(PackedReport{
       .format_version = report_format_version,
       .flags = static_cast<std::uint8_t>(flags),
@@ -64,6 +69,8 @@ EncodedReport encode_report(const Report& report) {
       .steady_ms = report.steady_ms,
       .movement_count = report.movement_count.value_or(0),
       .load_age_ms = report.load_age_ms,
+      .open_breakers = report.protection.open_breakers,
+      .readiness = report.protection.readiness,
   });
 }
 
@@ -73,7 +80,8 @@ std::optional<Report> decode_report(std::string_view bytes) {
     return std::nullopt;
   }
   std::memcpy(&packed, bytes.data(), sizeof packed);
-  if (packed.format_version != report_format_version || (packed.flags & ~all_flags) != 0) {
+  if (packed.format_version != report_format_version || (packed.flags & ~all_flags) != 0 ||
+      packed.readiness > Readiness::switched) {
     return std::nullopt;
   }
   Report report{
@@ -91,6 +99,8 @@ std::optional<Report> decode_report(std::string_view bytes) {
       .is_adaptive = (packed.flags & adaptive_flag) != 0,
       .alarms = packed.alarms,
       .load_age_ms = packed.load_age_ms,
+      .protection = {packed.open_breakers, packed.readiness,
+                     (packed.flags & valid_sample_flag) != 0},
   };
   if ((packed.flags & breaker_known_flag) != 0) {
     report.breaker = BreakerState{packed.operation_count, (packed.flags & breaker_open_flag) != 0};

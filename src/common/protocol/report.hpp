@@ -20,6 +20,25 @@ constexpr std::uint32_t count_movements(const BreakerState& breaker) {
 /// clearing. A held load ages the whole table, which must last 25 of its 28 s.
 inline constexpr Duration max_load_age = 1s;
 
+/// What a relay would do on a round that includes it.
+enum class Readiness : std::uint8_t {
+  unable,     ///< It is open, disarmed or without a table, or its breaker is stuck.
+  ready,      ///< It would open.
+  connected,  ///< It would open, and is receiving summaries.
+  opening,    ///< It has commanded its breaker.
+  switched    ///< An operator's order has opened its breaker, or is opening it.
+};
+
+/// For the shed decision only. These positions are not synced, so they never reach a view or the
+/// log.
+struct ProtectionStatus {
+  std::uint64_t open_breakers = 0;  ///< Bit i is breaker i of the substation.
+  Readiness readiness = Readiness::unable;
+  bool is_sample_valid = false;
+
+  bool operator==(const ProtectionStatus&) const = default;
+};
+
 /// What a relay sends at each sample. A report replaces every earlier one, so any may be lost.
 struct Report {
   GridTime sample_time;
@@ -45,10 +64,12 @@ struct Report {
   std::uint8_t alarms = 0;        ///< Bits of `wire::RelayAlarm`.
   std::uint16_t load_age_ms = 0;  ///< How long `load_mw` has been held through a disturbance.
 
+  ProtectionStatus protection;
+
   bool operator==(const Report&) const = default;
 };
 
-inline constexpr std::size_t encoded_report_size = 69;
+inline constexpr std::size_t encoded_report_size = 78;
 using EncodedReport = std::array<char, encoded_report_size>;
 
 EncodedReport encode_report(const Report& report);

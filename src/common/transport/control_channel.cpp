@@ -16,7 +16,7 @@ enum class Delivery : std::uint8_t {
 
 Delivery get_delivery(const wire::Message& message) {
   switch (message.body_case()) {
-    case wire::Message::kIncidentStatus:
+    case wire::Message::kIncidentSummary:
       return Delivery::broadcast;
     case wire::Message::kTableSlice:
       return Delivery::deferrable;

@@ -45,7 +45,6 @@ class ConcentratorDaemon {
         [this](const std::stop_token& stop) { reports_.receive_until_stopped(stop, clock_); });
     while (!is_stop_requested()) {
       const bool has_more = receive_messages();
-      concentrator_.finish_batch(clock_.get_now(), outbox_);
       send_messages();
       if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
         handle_timer(now);

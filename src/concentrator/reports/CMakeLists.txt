@@ -1,1 +1,1 @@
-zomara_add_library(concentrator PUBLIC zomara::protocol PRIVATE zomara::decision)
+zomara_add_library(concentrator PUBLIC zomara::protocol PRIVATE zomara::incident)

@@ -3,18 +3,16 @@
 #include <map>
 
 #include "common/protocol/arena_message.hpp"
+#include "concentrator/incident/incident_monitor.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
 #include "concentrator/reports/model_cache.hpp"
 #include "concentrator/reports/sensor_comparison.hpp"
 #include "concentrator/reports/summary_sender.hpp"
 #include "concentrator/reports/table_distributor.hpp"
 #include "concentrator/reports/trace_builder.hpp"
-#include "relay/decision/incident_aggregator.hpp"
 
 namespace zomara {
 namespace {
-
-static_assert(Concentrator::timer_period == IncidentAggregator::timer_period);
 
 /// The present commitment, and the two before it for relays that are still fetching.
 constexpr std::size_t cached_models_per_bus = 3;
@@ -27,14 +25,6 @@ std::vector<NodeId> list_coordinators(const ServerCounts& server_counts) {
   return coordinators;
 }
 
-std::vector<FeederId> list_feeders(const Shard& shard) {
-  std::vector<FeederId> feeders;
-  for (const ServedFeeder& feeder : shard.get_feeders()) {
-    feeders.push_back(feeder.report.feeder);
-  }
-  return feeders;
-}
-
 }  // namespace
 
 class Concentrator::Implementation {
@@ -43,7 +33,7 @@ class Concentrator::Implementation {
                  std::uint32_t index)
       : coordinators_(list_coordinators(server_counts)),
         shard_(grid, index, server_counts.concentrator_count),
-        aggregator_(grid, {index, server_counts.concentrator_count, list_feeders(shard_), options}),
+        incidents_(grid, options, index, server_counts.concentrator_count),
         tables_(grid.feeders.size()),
         models_(cached_models_per_bus * grid.buses.size()),
         log_(grid, coordinators_),
@@ -56,6 +46,7 @@ class Concentrator::Implementation {
     rejected_report_count_ += batch.rejected_count;
     for (const Report& report : batch.reports) {
       if (const ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
+        incidents_.handle_report(now.grid, report, feeder->has_sensor_alarm);
         trace_.add_report(*feeder);
         ++accepted_report_count_;
       } else {
@@ -66,7 +57,7 @@ class Concentrator::Implementation {
 
   /// The most urgent messages enter the outbox first.
   void handle_timer(Now now, Outbox& outbox) {
-    aggregator_.handle_timer(now, outbox);
+    incidents_.handle_timer(now.grid, outbox);
     log_.handle_timer(now.grid, outbox);
     tables_.send_slices(now.grid, timer_period, shard_, outbox);
     tables_.resend_slices(now.grid, shard_, outbox);
@@ -81,18 +72,17 @@ class Concentrator::Implementation {
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox) {
     bool is_valid = false;
-    if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
+    if (sender.role == Role::relay && message.has_loss_vote()) {
+      is_valid = incidents_.handle_vote(now.grid, FeederId{sender.index}, message.loss_vote());
+    } else if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
       is_valid = handle_relay_message(now, FeederId{sender.index}, message, outbox);
     } else if (sender.role == Role::coordinator && sender.index < coordinators_.size()) {
       is_valid = handle_coordinator_message(now, sender, message, outbox);
-    } else if (sender.role == Role::concentrator && message.has_incident_share()) {
-      aggregator_.handle_share(now, sender.index, message.incident_share());
-      is_valid = true;
+    } else if (sender.role == Role::concentrator && message.has_shard_update()) {
+      is_valid = incidents_.handle_update(now.grid, sender.index, message.shard_update(), outbox);
     }
     rejected_message_count_ += is_valid ? 0 : 1;
   }
-
-  void finish_batch(Now now, Outbox& outbox) { aggregator_.finish_batch(now, outbox); }
 
   void set_counter(const std::string& name, std::uint64_t value) { counters_[name] = value; }
 
@@ -101,9 +91,6 @@ class Concentrator::Implementation {
   bool handle_relay_message(Now now, FeederId sender, const wire::Message& message,
                             Outbox& outbox) {
     switch (message.body_case()) {
-      case wire::Message::kIncidentSignal:
-        aggregator_.handle_signal(now, sender, message.incident_signal());
-        return true;
       case wire::Message::kRelayStatus:
         if (message.relay_status().is_reopening()) {
           summaries_.add_reopening();
@@ -134,7 +121,11 @@ class Concentrator::Implementation {
       case wire::Message::kSwitchOrder:
         return forward_switch_order(message, outbox);
       case wire::Message::kModelChunk:
-        models_.add_chunk(message.model_chunk());
+        if (const std::optional<std::string> content = models_.add_chunk(message.model_chunk())) {
+          if (const auto model = parse_response_model(*content)) {
+            incidents_.set_model(model->grid);
+          }
+        }
         return true;
       case wire::Message::kLogAcknowledgement:
         for (const wire::LogKey& key : message.log_acknowledgement().keys()) {
@@ -161,7 +152,7 @@ class Concentrator::Implementation {
         break;
       }
     }
-    aggregator_.handle_slice(now, std::move(slice));
+    incidents_.handle_slice(std::move(slice));
     return true;
   }
 
@@ -179,7 +170,7 @@ class Concentrator::Implementation {
     set_counter("reports_accepted", accepted_report_count_);
     set_counter("reports_superseded", superseded_report_count_);
     set_counter("reports_rejected", rejected_report_count_);
-    set_counter("messages_rejected", rejected_message_count_ + aggregator_.get_rejected_count());
+    set_counter("messages_rejected", rejected_message_count_);
     set_counter("table_resends", tables_.get_resend_count());
     set_counter("model_cache_misses", models_.get_miss_count());
     auto message = std::make_shared<wire::Message>();
@@ -190,7 +181,7 @@ class Concentrator::Implementation {
 
   std::vector<NodeId> coordinators_;
   Shard shard_;
-  IncidentAggregator aggregator_;
+  IncidentMonitor incidents_;
   TableDistributor tables_;
   ShardModelCache models_;
   LogForwarder log_;
@@ -225,10 +216,6 @@ void Concentrator::handle_timer(Now now, Outbox& outbox) {
 void Concentrator::handle_message(Now now, NodeId sender, const wire::Message& message,
                                   Outbox& outbox) {
   implementation_->handle_message(now, sender, message, outbox);
-}
-
-void Concentrator::finish_batch(Now now, Outbox& outbox) {
-  implementation_->finish_batch(now, outbox);
 }
 
 void Concentrator::set_counter(const std::string& name, std::uint64_t value) {

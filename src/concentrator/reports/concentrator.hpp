@@ -32,9 +32,6 @@ class Concentrator {
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox);
 
-  /// The driver calls it when it has handled the messages that were waiting. It forwards notices.
-  void finish_batch(Now now, Outbox& outbox);
-
   /// Adds one of the driver's counters, such as forged datagrams, to `NodeCounters`.
   void set_counter(const std::string& name, std::uint64_t value);
 

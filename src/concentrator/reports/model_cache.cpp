@@ -34,14 +34,16 @@ void ShardModelCache::prefetch_model(MonotonicTime now, const std::string& hash,
   has_missing_model_ |= !item->second.model;
 }
 
-void ShardModelCache::add_chunk(const wire::ModelChunk& chunk) {
+std::optional<std::string> ShardModelCache::add_chunk(const wire::ModelChunk& chunk) {
   const auto item = entries_.find(chunk.hash());
   if (item == entries_.end() || item->second.model) {
-    return;
+    return std::nullopt;
   }
-  if (const std::optional<std::string> content = item->second.assembler.add_chunk(chunk)) {
+  std::optional<std::string> content = item->second.assembler.add_chunk(chunk);
+  if (content) {
     item->second.model.emplace(*content);
   }
+  return content;
 }
 
 void ShardModelCache::add_request(FeederId relay, const wire::ModelRequest& request) {

@@ -21,7 +21,8 @@ class ShardModelCache {
   /// A table from `coordinator` names `hash`. When full, evicts the least recently named model.
   void prefetch_model(MonotonicTime now, const std::string& hash, NodeId coordinator);
 
-  void add_chunk(const wire::ModelChunk& chunk);
+  /// Returns the model's content when `chunk` completes it.
+  std::optional<std::string> add_chunk(const wire::ModelChunk& chunk);
 
   /// Replaces the relay's queued request, so the queue holds at most one for each relay.
   void add_request(FeederId relay, const wire::ModelRequest& request);

@@ -1,2 +1,2 @@
 zomara_add_library(coordinator PUBLIC zomara::tables
-                   PRIVATE zomara::estimation zomara::inertia)
+                   zomara::training PRIVATE zomara::inertia)

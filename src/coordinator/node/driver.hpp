@@ -11,6 +11,7 @@
 #include "common/protocol/keys.hpp"
 #include "common/protocol/outbox.hpp"
 #include "coordinator/node/command.hpp"
+#include "model/training/model_builder.hpp"
 #include "store/interface/transaction.hpp"
 
 namespace zomara {
@@ -25,16 +26,14 @@ struct CoordinatorConfig {
   std::function<std::string(SignatureKind, std::string_view payload)> sign;
 };
 
-/// Every bus's response model for one unit commitment, hashed and split into chunks. Immutable.
+/// Every bus's response model for one state of the grid, hashed and split into chunks. Immutable.
 struct ModelSet;
 
 /// Slow work. The driver calls `run_model_job` on any thread, or takes the result from a cache.
-struct ModelJob {
-  std::uint64_t online_units = 0;
-};
+using ModelJob = ModelInputs;
 
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
-                                              ModelJob job);
+                                              const ModelJob& job);
 
 /// The coordinator appends to it, and its driver performs and clears it.
 struct CoordinatorOutput {

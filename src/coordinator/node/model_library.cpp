@@ -2,31 +2,79 @@
 
 #include <algorithm>
 
-#include "relay/estimation/response_model.hpp"
+#include "coordinator/tables/line_status.hpp"
+#include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
 namespace {
 
-constexpr std::size_t max_set_count = 4;
+constexpr std::size_t max_set_count = 3;
+
+/// Signatures hold while less than this share of the generation, or of the load, has moved.
+constexpr double max_moved_share = 0.1;
+
+/// A change of loading must last this long, so that an incident and its telemetry cause one job.
+constexpr Duration loading_delay = 4s;
+
+bool has_similar_loading(const ModelInputs& left, const ModelInputs& right) {
+  double load_mw = 0;
+  double moved_load_mw = 0;
+  for (std::size_t bus = 0; bus < left.bus_load_mw.size(); ++bus) {
+    load_mw += std::abs(left.bus_load_mw[bus]);
+    moved_load_mw += std::abs(left.bus_load_mw[bus] - right.bus_load_mw[bus]);
+  }
+  double moved_output_mw = 0;
+  for (std::size_t unit = 0; unit < left.output_mw.size(); ++unit) {
+    moved_output_mw +=
+        std::abs(left.output_mw[unit].value_or(0) - right.output_mw[unit].value_or(0));
+  }
+  return std::max(moved_load_mw, moved_output_mw) <= max_moved_share * load_mw;
+}
+
+bool has_same_plant(const ModelInputs& left, const ModelInputs& right) {
+  constexpr auto is_online = &std::optional<double>::has_value;
+  return std::ranges::equal(left.output_mw, right.output_mw, {}, is_online, is_online) &&
+         left.open_lines == right.open_lines && left.inertia_factor == right.inertia_factor;
+}
 
 }  // namespace
 
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
-                                              ModelJob job) {
+                                              const ModelJob& job) {
   auto set = std::make_shared<ModelSet>();
-  set->online_units = job.online_units;
-  for (const std::string& content : build_response_models(grid, job.online_units, options)) {
+  for (const std::string& content : build_response_models(grid, options, job)) {
     set->models.emplace_back(content);
   }
   return set;
 }
 
-void ModelLibrary::select_commitment(UnitSet online_units, std::vector<ModelJob>& jobs) {
-  const auto match = std::ranges::find(sets_, online_units, &ModelSet::online_units);
-  if (match != sets_.end()) {
-    std::rotate(sets_.begin(), match, std::next(match));
-  } else if (!is_job_running_ && online_units != 0) {
-    jobs.push_back({online_units});
+ModelInputs read_model_inputs(const Grid& grid, const CommittedState& state) {
+  const stored::TableRows& table = state.tables.rows.back();
+  ModelInputs inputs{.bus_load_mw = std::vector<double>(grid.buses.size()),
+                     .open_lines = list_out_of_service_lines(grid, state.settings),
+                     .inertia_factor = table.header().inertia_factor()};
+  const UnitState units = read_unit_state(table);
+  for (std::size_t unit = 0; unit < units.output_mw.size(); ++unit) {
+    inputs.output_mw.push_back(units.is_online(unit) ? std::optional(units.output_mw[unit])
+                                                     : std::nullopt);
+  }
+  inputs.output_mw.resize(grid.units.size());
+  for (int feeder = 0; feeder < table.rows_size(); ++feeder) {
+    inputs.bus_load_mw[to_index(grid.feeders[feeder].bus)] +=
+        decode_row(table.rows(feeder)).load_mw;
+  }
+  return inputs;
+}
+
+void ModelLibrary::follow_inputs(GridTime planned_time, ModelInputs inputs,
+                                 std::vector<ModelJob>& jobs) {
+  const bool is_same_plant = inputs_ && has_same_plant(*inputs_, inputs);
+  if (is_same_plant && has_similar_loading(*inputs_, inputs)) {
+    similar_time_ = planned_time;
+  } else if (!is_job_running_ && (!is_same_plant || planned_time - similar_time_ > loading_delay)) {
+    jobs.push_back(inputs);
+    inputs_ = std::move(inputs);
+    similar_time_ = planned_time;
     is_job_running_ = true;
   }
 }

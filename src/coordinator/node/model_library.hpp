@@ -6,28 +6,33 @@
 
 #include "common/protocol/model_transfer.hpp"
 #include "coordinator/node/driver.hpp"
-#include "relay/estimation/unit_set.hpp"
+#include "coordinator/state/committed_state.hpp"
 
 namespace zomara {
 
 struct ModelSet {
-  UnitSet online_units = 0;
   std::vector<ChunkedModel> models;  ///< By bus.
 };
 
-/// The response models of the last few unit commitments.
+/// The state of the grid in the newest committed table, so that all coordinators build the same
+/// models.
+ModelInputs read_model_inputs(const Grid& grid, const CommittedState& state);
+
+/// The newest response models, and the previous ones for relays that are still fetching them.
 class ModelLibrary {
  public:
-  /// Makes the set for `online_units` current, or requests it. Tables name the previous set
-  /// meanwhile, so a slow job never delays one.
-  void select_commitment(UnitSet online_units, std::vector<ModelJob>& jobs);
+  /// Requests new models if `inputs` have moved from those of the last request. Tables name the
+  /// previous set meanwhile, so a slow job never delays one.
+  void follow_inputs(GridTime planned_time, ModelInputs inputs, std::vector<ModelJob>& jobs);
   void add_models(std::shared_ptr<const ModelSet> models);
 
   const ModelSet* get_current_set() const { return sets_.empty() ? nullptr : sets_.front().get(); }
   void answer_request(NodeId requester, const wire::ModelRequest& request, Outbox& outbox) const;
 
  private:
-  std::deque<std::shared_ptr<const ModelSet>> sets_;  ///< Most recently used first.
+  std::deque<std::shared_ptr<const ModelSet>> sets_;  ///< Newest first.
+  std::optional<ModelInputs> inputs_;
+  GridTime similar_time_;  ///< When the loading last resembled `inputs_`.
   bool is_job_running_ = false;
 };
 

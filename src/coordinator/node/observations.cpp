@@ -175,8 +175,21 @@ void Observations::parse_switching() {
   }
 }
 
+void Observations::follow_tables(std::vector<ModelJob>& jobs) {
+  if (get_state().tables.rows.empty()) {
+    return;
+  }
+  const wire::TableHeader& header = get_state().tables.rows.back().header();
+  if (config.options.scheme == Scheme::adaptive &&
+      std::exchange(modelled_version_, header.version()) != header.version() &&
+      header.kinetic_energy_mw_s() > 0) {
+    models.follow_inputs(to_grid_time(header.planned_ns()),
+                         read_model_inputs(*config.grid, get_state()), jobs);
+  }
+}
+
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
-  models.select_commitment(encode_online_units(*config.grid, units.get_state()), output.model_jobs);
+  follow_tables(output.model_jobs);
   if (replica.has_lease(now)) {
     if (const std::optional<InertiaMeasurement> measurement = inertia.poll_measurement(now.grid)) {
       inertia_measurement = measurement;
@@ -188,7 +201,7 @@ void Observations::advance_time(Now now, CoordinatorOutput& output) {
 }
 
 bool Observations::is_eligible(GridTime now) const {
-  return fleet.is_current(now) && models.get_current_set() != nullptr && switching_error_.empty();
+  return fleet.is_current(now) && !units.get_state().output_mw.empty() && switching_error_.empty();
 }
 
 const std::string& Observations::get_storage_error() const {

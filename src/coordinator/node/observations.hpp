@@ -71,8 +71,10 @@ struct Observations {
 
  private:
   void parse_switching();
+  void follow_tables(std::vector<ModelJob>& jobs);
 
   TelemetryAssembler telemetry_assembler_;
+  std::uint64_t modelled_version_ = 0;
   std::string switching_bytes_;
   std::string switching_error_;
   std::string logged_error_;

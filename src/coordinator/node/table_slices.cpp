@@ -76,15 +76,37 @@ std::int64_t get_block_end_ns(const wire::TableHeader& header, const wire::Table
                                   : std::max(overrides.inhibited_until_ns(), earliest_end_ns);
 }
 
+/// Returns, by feeder, the relays that publish their estimate. The relays of one bus measure nearly
+/// the same trace, so a few suffice. Those of the highest ranks have no breaker to open meanwhile.
+std::vector<bool> select_voters(const Grid& grid, const stored::TableRows& table,
+                                const Positions& positions) {
+  constexpr std::size_t voters_per_bus = 2;
+  std::vector<std::vector<int>> feeders_by_bus(grid.buses.size());
+  for (int feeder = 0; feeder < table.rows_size(); ++feeder) {
+    feeders_by_bus[to_index(grid.feeders[feeder].bus)].push_back(feeder);
+  }
+  std::vector<bool> is_voter(table.rows_size());
+  for (std::vector<int>& feeders : feeders_by_bus) {
+    const auto end = feeders.begin() + std::min(feeders.size(), voters_per_bus);
+    std::ranges::partial_sort(feeders, end, std::greater(), [&](int feeder) {
+      const FeederRow row = decode_row(table.rows(feeder));
+      return std::tuple(!row.is_estimated, row.load_mw != 0, positions[feeder].rank());
+    });
+    std::for_each(feeders.begin(), end, [&](int feeder) { is_voter[feeder] = true; });
+  }
+  return is_voter;
+}
+
 /// Builds one row at a time in the same message, so a table needs no allocation for each feeder.
 class RowBuilder {
  public:
-  RowBuilder(const SystemOptions& options, const CommittedState& state)
+  RowBuilder(const Grid& grid, const SystemOptions& options, const CommittedState& state)
       : table_(state.tables.rows.back()), state_(state) {
     for (const wire::OrderHeader& order : table_.header().orders()) {
       orders_.push_back(
           compute_positions(options, table_, *state.tables.find_order(order.order_id())));
     }
+    is_voter_ = select_voters(grid, table_, orders_.front());
   }
 
   /// The result is valid until the next call.
@@ -104,6 +126,7 @@ class RowBuilder {
         std::chrono::ceil<std::chrono::milliseconds>(std::max(lead, Duration::zero())).count());
     row_.set_blocked_until_ns(get_block_end_ns(table_.header(), row_, state_.settings));
     row_.set_shadow_trip_ns(to_nanoseconds(state_.shadow_trip_times[feeder]));
+    row_.set_is_voter(is_voter_[feeder]);
     return row_;
   }
 
@@ -111,6 +134,7 @@ class RowBuilder {
   const stored::TableRows& table_;
   const CommittedState& state_;
   std::vector<Positions> orders_;
+  std::vector<bool> is_voter_;
   wire::TableRow row_;
 };
 
@@ -128,12 +152,13 @@ void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, 
 }  // namespace
 
 void send_table(const CoordinatorConfig& config, const CommittedState& state,
-                const std::vector<FeederStatus>& reports, const ModelSet& models, Outbox& outbox) {
-  RowBuilder builder(config.options, state);
+                const std::vector<FeederStatus>& reports, const ModelSet* models, Outbox& outbox) {
+  RowBuilder builder(*config.grid, config.options, state);
   wire::TableSlice slice;
   *slice.mutable_header() = state.tables.rows.back().header();
   for (const Substation& substation : config.grid->substations) {
-    slice.set_model_hash(models.models[to_index(substation.bus)].get_hash());
+    slice.set_model_hash(models == nullptr ? pending_model_hash
+                                           : models->models[to_index(substation.bus)].get_hash());
     for (auto feeder = substation.feeders.begin(); feeder != substation.feeders.end();) {
       slice.clear_rows();
       std::size_t slice_size = slice.ByteSizeLong();

@@ -154,7 +154,7 @@ void TableWriter::handle_commit(Now now, Outbox& outbox) {
   // A table that outlasted the lease is never sent, and its successor is already due.
   static_assert(table_period < lease_duration);
   if (node_.replica.has_lease(now)) {
-    send_table(node_.config, state, planned_reports_, *node_.models.get_current_set(), outbox);
+    send_table(node_.config, state, planned_reports_, node_.models.get_current_set(), outbox);
   }
 }
 

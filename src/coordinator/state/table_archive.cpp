@@ -45,14 +45,6 @@ std::uint64_t get_last_version(const wire::TableHeader& header) {
   return header.version() + header.orders_size() - 1;
 }
 
-const wire::OrderHeader& get_active_order(const wire::TableHeader& header, GridTime time) {
-  int index = header.orders_size() - 1;
-  while (index > 0 && to_grid_time(header.orders(index).activation_ns()) > time) {
-    --index;
-  }
-  return header.orders(index);
-}
-
 Ranking build_ranking(const stored::TableRows& rows, const stored::Order& order) {
   Ranking ranking;
   ranking.reserve(order.feeders_size());

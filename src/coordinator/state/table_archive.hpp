@@ -7,6 +7,7 @@
 
 #include "common/core/ids.hpp"
 #include "common/core/time.hpp"
+#include "common/protocol/table_orders.hpp"
 #include "coordinator/state/stored.pb.h"
 
 namespace zomara {
@@ -24,9 +25,6 @@ FeederRow decode_row(std::int32_t encoded);
 
 /// A table takes one version for each of its orders, from `header.version()` to this.
 std::uint64_t get_last_version(const wire::TableHeader& header);
-
-/// Returns the entry of `header.orders` that an incident with its onset at `time` uses.
-const wire::OrderHeader& get_active_order(const wire::TableHeader& header, GridTime time);
 
 struct CommittedVersion {
   TableVersion version{};

@@ -1,1 +1,1 @@
-zomara_add_library(tables PUBLIC zomara::state zomara::switching zomara::estimation)
+zomara_add_library(tables PUBLIC zomara::state zomara::switching )

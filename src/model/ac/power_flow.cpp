@@ -50,7 +50,8 @@ class PowerFlowSolver {
       if (const std::optional<double>& output_mw = point.output_mw[index]) {
         FlowBus& bus = buses_[to_index(parameters.units[index].bus)];
         bus.generation += *output_mw / network_base_mva;
-        bus.unit_rating += parameters.units[index].rating_mva / network_base_mva;
+        bus.unit_rating +=
+            point.get_reactive_share(index) * parameters.units[index].rating_mva / network_base_mva;
       }
     }
     double total_generation = 0;

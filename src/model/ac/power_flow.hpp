@@ -11,6 +11,11 @@ struct AcOperatingPoint {
   UnitOutputs output_mw;
   std::vector<std::size_t> open_lines;  ///< Indexes of the lines that are out of service.
 
+  std::vector<double> reactive_shares;  ///< By unit, or empty: factors on the scheduled Mvar.
+
+  double get_reactive_share(std::size_t unit) const {
+    return reactive_shares.empty() ? 1 : reactive_shares[unit];
+  }
   double get_injection_mw(std::size_t bus) const {
     return injection_mw.empty() ? 0 : injection_mw[bus];
   }

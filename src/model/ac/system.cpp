@@ -79,8 +79,8 @@ AcSystem::AcSystem(AcParameters parameters, const AcOperatingPoint& point)
     units_.push_back({GovernorLags(unit)});
     if (const std::optional<double>& output_mw = point.output_mw[index]) {
       const double voltage_pu = std::abs(flow.voltages_pu[to_index(unit.bus)]);
-      connect_unit(index,
-                   {*output_mw, unit.rating_mva * compute_scheduled_reactive_pu(voltage_pu)});
+      connect_unit(index, {*output_mw, point.get_reactive_share(index) * unit.rating_mva *
+                                           compute_scheduled_reactive_pu(voltage_pu)});
     }
   }
   update_commitment();

@@ -6,9 +6,10 @@
 #include "common/core/error.hpp"
 #include "common/protocol/model_transfer.hpp"
 #include "coordinator/tables/ranking.hpp"
+#include "model/signatures/response_model.hpp"
+#include "model/training/model_builder.hpp"
 #include "ops/replay/steady_table.hpp"
 #include "relay/decision/fixed_stages.hpp"
-#include "relay/estimation/response_model.hpp"
 #include "relay/node/relay.hpp"
 
 namespace zomara {
@@ -25,11 +26,15 @@ std::vector<double> find_dispatch_mw(const Grid& grid, std::string_view name) {
   return grid.dispatches[index.value_or(0)].output_mw;
 }
 
+double compute_load_scale(const Grid& grid, const std::vector<double>& output_mw) {
+  return std::reduce(output_mw.begin(), output_mw.end()) /
+         std::transform_reduce(grid.feeders.begin(), grid.feeders.end(), 0.0, std::plus(),
+                               std::mem_fn(&Feeder::peak_mw));
+}
+
 ReplayedFeeder find_feeder(const Grid& grid, const std::vector<double>& output_mw,
                            std::string_view name) {
-  const double load_scale = std::reduce(output_mw.begin(), output_mw.end()) /
-                            std::transform_reduce(grid.feeders.begin(), grid.feeders.end(), 0.0,
-                                                  std::plus(), std::mem_fn(&Feeder::peak_mw));
+  const double load_scale = compute_load_scale(grid, output_mw);
   const stored::Order order = compute_order(grid, {}, {});
   ReplayedFeeder row;
   for (const std::uint32_t index : order.feeders()) {
@@ -101,7 +106,7 @@ class ReplayDriver {
 
   wire::Message make_table() const {
     wire::TableSlice slice;
-    *slice.mutable_header() = make_steady_header(grid_.units, output_mw_, now_.grid);
+    *slice.mutable_header() = make_steady_header(grid_, output_mw_, now_.grid);
     slice.set_model_hash(model_.get_hash());
     wire::TableRow& row = *slice.add_rows();
     row.set_feeder(to_index(feeder_.id));
@@ -158,8 +163,12 @@ RelayReplay::RelayReplay(Grid grid, const ReplaySettings& settings)
       options_(settings.options),
       output_mw_(find_dispatch_mw(grid_, settings.dispatch_name)),
       feeder_(find_feeder(grid_, output_mw_, settings.feeder_name)) {
-  const std::uint64_t online_units = make_steady_header(grid_.units, output_mw_, {}).online_units();
-  model_ = build_response_models(grid_, online_units, options_)[to_index(grid_[feeder_.id].bus)];
+  ModelInputs inputs{to_unit_outputs(output_mw_, {}), std::vector<double>(grid_.buses.size())};
+  const double load_scale = compute_load_scale(grid_, output_mw_);
+  for (const Feeder& feeder : grid_.feeders) {
+    inputs.bus_load_mw[to_index(feeder.bus)] += load_scale * feeder.peak_mw;
+  }
+  model_ = build_response_models(grid_, options_, inputs)[to_index(grid_[feeder_.id].bus)];
 }
 
 std::optional<double> RelayReplay::find_opening_time_s(const Recording& recording) const {

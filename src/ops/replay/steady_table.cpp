@@ -1,11 +1,9 @@
 #include "ops/replay/steady_table.hpp"
 
-#include "relay/estimation/unit_set.hpp"
-
 namespace zomara {
 
-wire::TableHeader make_steady_header(const std::vector<Unit>& units,
-                                     const std::vector<double>& output_mw, GridTime time) {
+wire::TableHeader make_steady_header(const Grid& grid, const std::vector<double>& output_mw,
+                                     GridTime time) {
   constexpr Duration telemetry_delay = 1s;
   wire::TableHeader header;
   header.set_version(1 + time.time_since_epoch() / sample_period);
@@ -14,13 +12,16 @@ wire::TableHeader make_steady_header(const std::vector<Unit>& units,
   header.set_telemetry_ns(to_nanoseconds(time - telemetry_delay));
   header.set_inertia_factor(1);
   header.set_inertia_relative_sigma(0.03F);
-  for (std::size_t unit = 0; unit < units.size(); ++unit) {
+  for (const std::uint32_t unit : list_tabled_units(grid)) {
+    header.set_online_units(header.online_units() | std::uint64_t{output_mw[unit] != 0}
+                                                        << header.unit_output_mw_size());
     header.add_unit_output_mw(output_mw[unit]);
+  }
+  for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
     if (output_mw[unit] > 0) {
-      header.set_online_units(header.online_units() | to_unit_set(unit));
       header.set_load_mw(header.load_mw() + output_mw[unit]);
       header.set_kinetic_energy_mw_s(header.kinetic_energy_mw_s() +
-                                     units[unit].get_kinetic_energy_mw_s());
+                                     grid.units[unit].get_kinetic_energy_mw_s());
     }
   }
   wire::OrderHeader& order = *header.add_orders();

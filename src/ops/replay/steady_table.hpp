@@ -10,7 +10,7 @@ namespace zomara {
 
 /// The table header that a coordinator would plan at `time` for a steady dispatch, before it has
 /// recorded any trip. A unit with no output is offline.
-wire::TableHeader make_steady_header(const std::vector<Unit>& units,
-                                     const std::vector<double>& output_mw, GridTime time);
+wire::TableHeader make_steady_header(const Grid& grid, const std::vector<double>& output_mw,
+                                     GridTime time);
 
 }  // namespace zomara

@@ -12,10 +12,10 @@
 #include "common/runtime/drop_reports.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/transport/scheduling.hpp"
+#include "model/signatures/response_model.hpp"
 #include "relay/daemon/disk_thread.hpp"
 #include "relay/daemon/input_waiter.hpp"
 #include "relay/daemon/overload_control.hpp"
-#include "relay/estimation/response_model.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
 

@@ -1,1 +1,1 @@
-zomara_add_library(decision PUBLIC zomara::estimation zomara::protocol)
+zomara_add_library(decision PUBLIC zomara::estimation zomara::supervision)

@@ -60,7 +60,8 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
     if (feeder.is_sheddable && feeder.peak_mw > 0 && preceding_mw < stage_count * stage_mw) {
       const double stage_index = std::floor(preceding_mw / stage_mw);
       stages[index] = {get_first_threshold_hz(options) -
-                           stage_index * (stage_step_hz + stage_index * stage_step_growth_hz),
+                           options.nominal_hz / SystemOptions().nominal_hz * stage_index *
+                               (stage_step_hz + stage_index * stage_step_growth_hz),
                        stage_delay_s};
       preceding_mw += feeder.peak_mw;
     }

@@ -29,6 +29,9 @@ class FixedStageTimer {
   /// since it was last clearly above it.
   bool handle_sample(const Sample& sample);
 
+  /// Call it instead for a sample that supervision rejects.
+  void reset_timer() { below_count_ = 0; }
+
  private:
   std::optional<FixedStage> stage_;
   int below_count_ = 0;

@@ -1,113 +1,298 @@
 #include "relay/decision/protection.hpp"
 
-#include <utility>
+#include <algorithm>
 
-#include "relay/decision/adaptive_scheme.hpp"
 #include "relay/decision/rocof_scheme.hpp"
-
-#include "common/core/prefetch.hpp"
+#include "relay/decision/standalone_scheme.hpp"
+#include "relay/decision/table_latch.hpp"
+#include "relay/supervision/sample_supervisor.hpp"
 
 namespace zomara {
+namespace {
+
+/// After three missing summaries from each concentrator, the relay decides alone.
+constexpr Duration connection_timeout = 3 * ShedSchedule::summary_period + sample_period / 2;
+
+bool is_excluded(const wire::IncidentSummary& summary, FeederId feeder) {
+  std::uint64_t index = 0;
+  return std::ranges::any_of(summary.excluded_feeders(), [&](std::uint32_t difference) {
+    return (index += difference) == to_index(feeder);
+  });
+}
+
+}  // namespace
 
 struct Protection::Implementation {
-  explicit Implementation(const ProtectionSettings& settings)
-      : scheme(settings.options.naive_independent_shares ? Scheme::local_rocof
+  explicit Implementation(const ProtectionSettings& relay_settings)
+      : settings(relay_settings),
+        scheme(settings.options.naive_independent_shares ? Scheme::local_rocof
                                                          : settings.options.scheme),
-        estimator(settings.options),
+        schedule(settings.options),
+        supervisor(settings.options),
+        identifier(settings.options),
         control(settings),
         fixed_stage(settings.fixed_stage),
         rocof(settings.options),
-        adaptive(settings, estimator, tables, control) {}
+        standalone(settings.options) {}
 
-  void apply_rocof_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
-    const bool had_onset = rocof.get_onset().has_value();
-    rocof.handle_sample(sample);
-    const std::optional<GridTime> onset = rocof.get_onset();
-    if (!onset) {
-      tables.end_incident(std::exchange(rocof_cut_mw, 0));
-      return;
+  bool is_connected(GridTime now) const { return now - summary_time < connection_timeout; }
+
+  void read_breakers(const Sample& sample) {
+    std::uint64_t mask = 0;
+    for (std::size_t index = 0; index < sample.breakers.size(); ++index) {
+      mask |= std::uint64_t{sample.breakers[index].is_open} << index;
     }
-    if (!had_onset) {
-      tables.begin_incident(*onset);
-    }
-    const auto position = tables.find_position(now.monotonic);
-    if (position && control.may_trip_adaptively(*onset, *onset) && !tables.is_blocked(now.grid)) {
-      const double deficit_mw = rocof.get_deficit_mw(position->header->kinetic_energy_mw_s());
-      tables.record_cut(sample.time, deficit_mw);
-      rocof_cut_mw = deficit_mw;
-      if (position->get_threshold_mw() < deficit_mw) {
-        TripDecision& trip =
-            control.command_trip(now.grid, TripMode::adaptive, position->version, output);
-        trip.estimate_mw = deficit_mw;
-        trip.onset = onset;
-      }
+    if ((mask & ~std::exchange(open_breakers, mask)) != 0) {
+      last_opening_index = sample_index;
     }
   }
 
+  void command_trip(Now now, const ArmedPosition& position, const ShedStep& step,
+                    ProtectionOutput& output) {
+    if (!control.may_trip_adaptively()) {
+      return;
+    }
+    output.trip = control.command_trip(now.grid, TripMode::adaptive, position.version);
+    output.trip->estimate_mw = step.mw;
+    output.trip->onset = to_sample_time(step.onset_index);
+    wire::TripReason& reason = output.trip->reason;
+    reason.set_rule(step.rule);
+    reason.set_bound_mw(step.mw);
+    reason.set_rank(position.rank);
+    reason.set_preceding_mw(position.preceding_mw);
+    reason.set_unavailable_mw(std::max(0.0, position.get_threshold_mw() - step.mw));
+    if (step.unit) {
+      reason.set_unit(*step.unit);
+    }
+  }
+
+  /// Opens the breaker if the latched table puts it within the amount, once `step` is added.
+  void apply_step(Now now, ShedStep step, ProtectionOutput& output) {
+    tables.add_shed_amount(to_sample_time(sample_index), step.mw);
+    step.mw = tables.get_shed_amount_mw();
+    const auto position =
+        tables.get_latched().find_active_position(now.monotonic, to_sample_time(step.onset_index));
+    if (position && position->get_threshold_mw() <= step.mw) {
+      command_trip(now, *position, step, output);
+    }
+  }
+
+  void apply_adaptive_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
+    identifier.add_sample(sample_index, sample.frequency_hz - settings.options.nominal_hz,
+                          sample.voltage_pu);
+    if (tables.get_newest().row.is_voter() && identifier.write_vote(vote)) {
+      auto message = std::make_shared<wire::Message>();
+      message->mutable_loss_vote()->Swap(&vote);
+      output.vote = std::move(message);
+    }
+    if (is_connected(now.grid) || !tables.get_latched().is_fresh(now.monotonic)) {
+      return;
+    }
+    const StandaloneInputs inputs{tables.get_latched().header.get(),
+                                  to_sample_index(tables.get_last_shed_time()), last_opening_index,
+                                  quality == SampleQuality::decaying};
+    if (const std::optional<ShedStep> step = standalone.evaluate_rules(identifier, inputs)) {
+      apply_step(now, *step, output);
+    }
+  }
+
+  void apply_rocof_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
+    const double fall_hz_per_s = rocof.read_fall_hz_per_s(sample);
+    if (fall_hz_per_s > 0 && tables.get_latched().header) {
+      const double inertia =
+          2 * tables.get_latched().header->kinetic_energy_mw_s() / settings.options.nominal_hz;
+      apply_step(now, {inertia * fall_hz_per_s, wire::RULE_OWN_BOUND, sample_index}, output);
+    }
+  }
+
+  /// A round is a claim. A relay refuses it if its own trace is complete and shows no loss. A
+  /// relay that is blocked has no such evidence, and follows, so that order holds in a fault.
+  bool contradicts_round(const wire::ShedRound& round) const {
+    const Trace& trace = identifier.get_trace();
+    const double inertia =
+        2 * tables.get_newest().header->kinetic_energy_mw_s() / settings.options.nominal_hz;
+    const SampleIndex first = sample_index - ShedSchedule::max_fault_count;
+    // A smaller loss can be lost in one relay's noise.
+    if (round.amount_mw() < inertia * schedule.urgent_hz_per_s / 2 || has_incident() ||
+        identifier.get_last_jump_index() >= first) {
+      return false;
+    }
+    const double quiet_hz = (settings.options.nominal_hz - settings.options.steady_minimum_hz) / 4;
+    for (SampleIndex index = sample_index - ShedSchedule::standalone_count; index <= sample_index;
+         ++index) {
+      if (!(std::abs(trace.get_point(index).deviation_hz) < quiet_hz)) {
+        return false;
+      }
+    }
+    const double fall_hz =
+        *trace.find_median(&TracePoint::deviation_hz, first, sample_index) -
+        *trace.find_median(&TracePoint::deviation_hz, sample_index - 1, sample_index);
+    return fall_hz < 1.5 * identifier.get_noise_hz() &&
+           to_sample_time(sample_index - schedule.jump_count + 1) >= to_grid_time(round.onset_ns());
+  }
+
+  void follow_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output) {
+    const wire::ShedRound& round = summary.round();
+    round_amount_mw = has_incident() ? round_amount_mw : 0;
+    ShedStep step{round.amount_mw(), round.is_top_up() ? wire::RULE_TOP_UP : wire::RULE_FLEET_BOUND,
+                  to_sample_index(to_grid_time(round.onset_ns())),
+                  round.has_unit() ? std::optional(round.unit()) : std::nullopt};
+    auto position = tables.get_newest().find_position(now.monotonic, round.order_id());
+    if (!position && tables.get_newest().row.state() != wire::FEEDER_DISARMED) {
+      position = tables.get_latched().find_position(now.monotonic, round.order_id());
+    }
+    if (!position || contradicts_round(round)) {
+      return;
+    }
+    tables.add_shed_amount(now.grid, std::max(0.0, step.mw - round_amount_mw));
+    round_amount_mw = std::max(round_amount_mw, step.mw);
+    bool is_included = position->rank <= round.rank();
+    if (position->is_shadowed) {
+      is_included = position->get_threshold_mw() <= step.mw;
+    } else if (is_included && is_excluded(summary, settings.feeder)) {
+      is_included = position->get_threshold_mw() <= round.reserved_mw();
+    }
+    if (is_included) {
+      command_trip(now, *position, step, output);
+    }
+  }
+
+  bool has_incident() const {
+    return sample_index - to_sample_index(tables.get_last_shed_time()) <
+           ShedSchedule::incident_count;
+  }
+
+  ProtectionSettings settings;
   Scheme scheme;
-  DeficitEstimator estimator;
+  ShedSchedule schedule;
+  SampleSupervisor supervisor;
+  LossIdentifier identifier;
   TableLatch tables;
   TripControl control;
   FixedStageTimer fixed_stage;
   RocofScheme rocof;
-  double rocof_cut_mw = 0;
-  AdaptiveScheme adaptive;
+  StandaloneScheme standalone;
+
+  SampleIndex sample_index = 0;
+  SampleQuality quality = SampleQuality::blocked;
+  std::uint64_t open_breakers = ~std::uint64_t{0};
+  SampleIndex last_opening_index = to_sample_index(distant_past);
+  wire::LossVote vote;  ///< Reused, so that a quiet sample allocates nothing.
+
+  GridTime summary_time = distant_past;
+  double fleet_deviation_hz = 0;
+
+  double round_amount_mw = 0;
 };
 
 Protection::Protection(const ProtectionSettings& settings)
     : implementation_(std::make_unique<Implementation>(settings)) {}
+
 Protection::Protection(Protection&&) noexcept = default;
 Protection& Protection::operator=(Protection&&) noexcept = default;
 Protection::~Protection() = default;
 
-void Protection::set_table(std::shared_ptr<const wire::TableHeader> header,
+void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& header,
                            const wire::TableRow& row, MonotonicTime expiry) {
-  implementation_->estimator.set_table(*header);
-  implementation_->tables.set_table(std::move(header), row, expiry);
+  implementation_->identifier.set_header(header);
+  implementation_->tables.set_table({header, row, expiry});
 }
 
 void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
-  implementation_->estimator.set_model(std::move(model));
+  implementation_->identifier.set_model(std::move(model));
 }
 
 void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   Implementation& state = *implementation_;
-  prefetch_object(state);
-  state.control.handle_sample(now.grid, sample);
-  if (state.scheme == Scheme::adaptive) {
-    state.adaptive.handle_sample(now, sample, output);
-  } else if (state.scheme == Scheme::local_rocof) {
+  state.sample_index = to_sample_index(sample.time);
+  state.control.handle_sample(sample);
+  state.read_breakers(sample);
+  const SampleIndex jump_index = state.identifier.get_first_jump_index();
+  state.tables.update_latch(state.sample_index - jump_index <= ShedSchedule::standalone_count
+                                ? std::optional(to_sample_time(jump_index))
+                                : std::nullopt);
+  state.quality = state.supervisor.classify_sample(sample);
+  if (state.quality != SampleQuality::blocked && state.scheme == Scheme::adaptive) {
+    state.apply_adaptive_scheme(now, sample, output);
+  }
+  if (state.quality != SampleQuality::valid) {
+    state.fixed_stage.reset_timer();
+    return;
+  }
+  if (state.scheme == Scheme::local_rocof) {
     state.apply_rocof_scheme(now, sample, output);
   }
-  if (state.fixed_stage.handle_sample(sample) && state.control.may_trip_on_stage(now.grid)) {
-    state.control.command_trip(now.grid, TripMode::fallback, TableVersion{}, output);
+  // A reading far below that of the whole fleet is a failed sensor.
+  const bool is_contradicted =
+      state.is_connected(now.grid) && state.fleet_deviation_hz > -state.schedule.emergency_fall_hz;
+  if (state.fixed_stage.handle_sample(sample) && !is_contradicted &&
+      state.control.may_trip_on_stage()) {
+    output.trip = state.control.command_trip(now.grid, TripMode::fallback, TableVersion{});
+    output.trip->reason.set_rule(wire::RULE_FIXED_STAGE);
   }
 }
 
-void Protection::handle_status(Now now, const wire::IncidentStatus& status,
-                               ProtectionOutput& output) {
-  if (implementation_->scheme == Scheme::adaptive) {
-    implementation_->adaptive.handle_status(now, status, output);
+void Protection::handle_summary(Now now, const wire::IncidentSummary& summary,
+                                ProtectionOutput& output) {
+  Implementation& state = *implementation_;
+  const bool has_round = now.grid < to_grid_time(summary.round().expiry_ns());
+  const auto position = state.tables.get_newest().find_active_position(now.monotonic, now.grid);
+  // No round counts a shadowed relay, so with none it decides alone.
+  if (has_round || !position || !position->is_shadowed) {
+    state.summary_time = now.grid;
+    state.fleet_deviation_hz = summary.deviation_hz();
+  }
+  if (has_round && state.scheme == Scheme::adaptive) {
+    state.follow_round(now, summary, output);
   }
 }
+
+void Protection::handle_operator_opening(Now now) {
+  implementation_->control.record_operator_opening(now.grid);
+}
+
+ProtectionStatus Protection::get_status(Now now) const {
+  const Implementation& state = *implementation_;
+  ProtectionStatus status{.open_breakers = state.open_breakers,
+                          .is_sample_valid = state.quality != SampleQuality::blocked};
+  if (state.control.is_switched()) {
+    status.readiness = Readiness::switched;
+  } else if (state.control.is_opening()) {
+    status.readiness = Readiness::opening;
+  } else if (state.control.may_trip_adaptively() &&
+             state.tables.get_newest().is_fresh(now.monotonic) &&
+             state.tables.get_newest().row.state() != wire::FEEDER_DISARMED) {
+    status.readiness = state.is_connected(now.grid) ? Readiness::connected : Readiness::ready;
+  }
+  return status;
+}
+
+bool Protection::has_incident() const {
+  return implementation_->has_incident() || is_sizing_loss();
+}
+
+bool Protection::is_sizing_loss() const { return implementation_->identifier.has_falling_onset(); }
 
 bool Protection::is_urgent(Now now) const {
   const Implementation& state = *implementation_;
-  return !state.control.is_open() && !state.control.is_opening() &&
-         (state.scheme != Scheme::adaptive || state.adaptive.is_in_scope(now.grid) ||
-          !state.tables.has_fresh_table(now.monotonic));
+  const RelayTable& table = state.tables.get_latched();
+  if (table.row.is_voter()) {
+    return true;
+  }
+  if (state.control.is_open() || state.control.is_opening()) {
+    return false;
+  }
+  const auto position = table.find_active_position(now.monotonic, now.grid);
+  if (!position || state.scheme != Scheme::adaptive) {
+    return state.scheme != Scheme::adaptive || !table.is_fresh(now.monotonic);
+  }
+  // One loss reaches this far, past a fault budget of feeders of twice the mean size.
+  const auto& outputs_mw = table.header->unit_output_mw();
+  const double largest_mw = outputs_mw.empty() ? 0 : std::ranges::max(outputs_mw);
+  return position->preceding_mw <
+         state.tables.get_shed_amount_mw() + largest_mw + 0.2 * table.header->load_mw();
 }
 
-void Protection::handle_operator_opening(Now now, ProtectionOutput& output) {
-  implementation_->adaptive.handle_operator_opening(now, output);
-}
-
-bool Protection::has_incident() const { return implementation_->adaptive.has_incident(); }
-
-bool Protection::is_sizing_loss() const { return implementation_->adaptive.is_sizing_loss(); }
-
-SensorHealth Protection::get_sensor_health() const {
-  return implementation_->estimator.get_sensor_health();
-}
+bool Protection::has_sensor_alarm() const { return implementation_->supervisor.has_alarm(); }
 
 }  // namespace zomara

@@ -2,10 +2,18 @@
 
 #include <memory>
 
+#include "common/protocol/message.pb.h"
+#include "common/protocol/report.hpp"
 #include "relay/decision/trip_control.hpp"
-#include "relay/estimation/deficit_estimator.hpp"
 
 namespace zomara {
+
+struct ResponseModel;
+
+struct ProtectionOutput {
+  std::shared_ptr<const wire::Message> vote;  ///< For every concentrator.
+  std::optional<TripDecision> trip;
+};
 
 /// One relay's shed decision, under every scheme. It does no I/O and is deterministic.
 class Protection {
@@ -16,30 +24,33 @@ class Protection {
   ~Protection();
 
   /// Takes a verified table that is newer than the last. No command names it from `expiry` on.
-  void set_table(std::shared_ptr<const wire::TableHeader> header, const wire::TableRow& row,
+  void set_table(const std::shared_ptr<const wire::TableHeader>& header, const wire::TableRow& row,
                  MonotonicTime expiry);
   void set_model(std::shared_ptr<const ResponseModel> model);
 
   /// Call it for every sample, while the breaker is open too.
   void handle_sample(Now now, const Sample& sample, ProtectionOutput& output);
 
-  /// `status` comes from a concentrator. It can cause a trip between samples.
-  void handle_status(Now now, const wire::IncidentStatus& status, ProtectionOutput& output);
+  /// `summary` comes from a concentrator. It can cause a trip between samples.
+  void handle_summary(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output);
 
   /// The relay is about to command its breaker on an operator's order. That load is no part of any
-  /// cut.
-  void handle_operator_opening(Now now, ProtectionOutput& output);
+  /// incident's amount.
+  void handle_operator_opening(Now now);
 
-  /// Whether a disturbance has just begun, a loss is being shed, or frequency is low after either.
+  /// For the report of the newest sample.
+  ProtectionStatus get_status(Now now) const;
+
+  /// Whether a loss is being sized or shed.
   bool has_incident() const;
 
-  /// Whether an incident has just begun, or may have, so that an opening would disturb its cut.
+  /// Whether a loss may have just begun, so that an opening would disturb its estimate.
   bool is_sizing_loss() const;
 
   /// False while a delay of a few samples cannot delay a trip.
   bool is_urgent(Now now) const;
 
-  SensorHealth get_sensor_health() const;
+  bool has_sensor_alarm() const;
 
  private:
   struct Implementation;

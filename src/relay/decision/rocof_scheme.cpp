@@ -9,7 +9,6 @@ constexpr double pickup_hz = 0.012;
 constexpr double pickup_hz_per_s = 0.07;
 /// The phase spike has left the five-sample RoCoF window by this sample.
 constexpr std::size_t first_reading_count = 8;
-constexpr Duration incident_duration = 10s;
 
 }  // namespace
 
@@ -19,32 +18,24 @@ RocofScheme::RocofScheme(const SystemOptions& options)
     : nominal_hz_(options.nominal_hz),
       reading_period_(options.naive_independent_shares ? 40ms : 1500ms) {}
 
-void RocofScheme::handle_sample(const Sample& sample) {
+double RocofScheme::read_fall_hz_per_s(const Sample& sample) {
   if (falling_count_ == 0) {
     reference_hz_ = history_hz_.front();
   }
   std::shift_left(history_hz_.begin(), history_hz_.end(), 1);
   history_hz_.back() = sample.frequency_hz;
   falling_count_ = sample.frequency_hz < reference_hz_ - pickup_hz ? falling_count_ + 1 : 0;
-  if (onset_ && sample.time - reading_time_ > incident_duration) {
-    onset_.reset();
-    rocof_sum_hz_per_s_ = 0;
-  }
   if (falling_count_ < first_reading_count) {
-    return;
+    return 0;
   }
   const double rocof_hz_per_s = get_rocof_hz_per_s();
   if (rocof_hz_per_s > -pickup_hz_per_s || sample.frequency_hz > nominal_hz_) {
     falling_count_ = 0;
-  } else if (!onset_ || sample.time - reading_time_ >= reading_period_) {
-    onset_ = onset_.value_or(sample.time);
+  } else if (!reading_time_ || sample.time - *reading_time_ >= reading_period_) {
     reading_time_ = sample.time;
-    rocof_sum_hz_per_s_ += rocof_hz_per_s;
+    return -rocof_hz_per_s;
   }
-}
-
-double RocofScheme::get_deficit_mw(double kinetic_energy_mw_s) const {
-  return -2 * kinetic_energy_mw_s / nominal_hz_ * rocof_sum_hz_per_s_;
+  return 0;
 }
 
 /// The mean of the two middle slopes of the last five samples. A phase jump inside the window gives

@@ -14,12 +14,8 @@ class RocofScheme {
  public:
   explicit RocofScheme(const SystemOptions& options);
 
-  void handle_sample(const Sample& sample);
-
-  /// Has a value from the first reading until 10 s after the last.
-  std::optional<GridTime> get_onset() const { return onset_; }
-
-  double get_deficit_mw(double kinetic_energy_mw_s) const;
+  /// Takes every sample. Returns a new reading of the fall of frequency, or 0.
+  double read_fall_hz_per_s(const Sample& sample);
 
  private:
   double get_rocof_hz_per_s() const;
@@ -29,9 +25,7 @@ class RocofScheme {
   std::array<double, 8> history_hz_{};  ///< Oldest first.
   std::size_t falling_count_ = 0;
   double reference_hz_ = 0;
-  double rocof_sum_hz_per_s_ = 0;
-  std::optional<GridTime> onset_;
-  GridTime reading_time_;
+  std::optional<GridTime> reading_time_;
 };
 
 }  // namespace zomara

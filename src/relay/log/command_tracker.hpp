@@ -4,7 +4,7 @@
 
 #include "common/core/process_bus.hpp"
 #include "common/protocol/field.pb.h"
-#include "relay/decision/protection.hpp"
+#include "relay/decision/trip_control.hpp"
 
 namespace zomara {
 

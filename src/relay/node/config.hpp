@@ -13,7 +13,7 @@
 
 namespace zomara {
 
-class ResponseModel;
+struct ResponseModel;
 
 struct RelayConfig {
   FeederId feeder{};

@@ -138,10 +138,10 @@ class Relay::Implementation {
   /// This and the handlers that it calls return false for an invalid message.
   bool dispatch_message(Now now, const wire::Message& message, RelayOutput& output) {
     switch (message.body_case()) {
-      case wire::Message::kIncidentStatus:
+      case wire::Message::kIncidentSummary:
         if (!pause_detector_.is_draining(now)) {
           ProtectionOutput decision;
-          protection_.handle_status(now, message.incident_status(), decision);
+          protection_.handle_summary(now, message.incident_summary(), decision);
           apply_decision(now, decision, output);
         }
         return true;
@@ -225,7 +225,7 @@ class Relay::Implementation {
     if (command && !shadow_.is_active(now.grid)) {
       ProtectionOutput decision{.trip = TripDecision{.command = *command}};
       if (!order.is_close()) {
-        protection_.handle_operator_opening(now, decision);
+        protection_.handle_operator_opening(now);
       }
       apply_decision(now, decision, output);
     } else {
@@ -235,9 +235,9 @@ class Relay::Implementation {
   }
 
   void apply_decision(Now now, const ProtectionOutput& decision, RelayOutput& output) {
-    // Armed relays must not count on load that will stay connected.
-    if (decision.signal && !shadow_.is_active(now.grid)) {
-      send_to_each(concentrators_, decision.signal, output.messages);
+    for (std::uint32_t index = 0; decision.vote && index < config_.server_counts.concentrator_count;
+         ++index) {
+      output.messages.push_back({{Role::concentrator, index}, decision.vote});
     }
     // An adaptive trip follows the ranking, in which a block takes effect for the fleet at once.
     if (decision.trip &&
@@ -290,7 +290,7 @@ class Relay::Implementation {
   }
 
   std::uint8_t get_alarms(Now now) const {
-    const bool is_sensor_healthy = protection_.get_sensor_health() == SensorHealth::healthy;
+    const bool is_sensor_healthy = !protection_.has_sensor_alarm();
     return (is_sensor_healthy ? wire::RELAY_ALARM_NONE : wire::RELAY_ALARM_SENSOR) |
            (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK
                                                   : wire::RELAY_ALARM_NONE) |
@@ -319,6 +319,7 @@ class Relay::Implementation {
         .is_adaptive = has_fresh_table(now) && config_.options.scheme != Scheme::fixed_stages,
         .alarms = get_alarms(now),
         .load_age_ms = to_saturated_milliseconds<std::uint16_t>(load_filter_.get_age()),
+        .protection = protection_.get_status(now),
     };
   }
 

@@ -33,7 +33,7 @@ const wire::TableRow* find_valid_row(const wire::TableSlice& slice, FeederId fee
   });
   const bool is_valid = row != slice.rows().end() && header.version() != 0 &&
                         header.orders_size() > 0 && row->positions_size() == header.orders_size() &&
-                        header.unit_output_mw_size() <= static_cast<int>(max_unit_count) &&
+                        header.unit_output_mw_size() <= static_cast<int>(max_tabled_unit_count) &&
                         header.kinetic_energy_mw_s() >= 0 && has_finite_values(header, *row);
   return is_valid ? &*row : nullptr;
 }

@@ -8,23 +8,23 @@ namespace zomara {
 namespace {
 
 /// Each entry has one model for each bus.
-constexpr std::size_t max_model_count = 5000;
+constexpr std::size_t max_model_count = 2000;
 
 }  // namespace
 
 std::shared_ptr<const ModelSet> ModelSetCache::build_models(const Grid& grid,
                                                             const SystemOptions& options,
-                                                            std::uint64_t online_units) {
+                                                            const ModelInputs& inputs) {
   std::unique_lock lock(mutex_);
-  const auto match = std::ranges::find(entries_, online_units, &Entry::online_units);
+  const auto match = std::ranges::find(entries_, inputs, &Entry::inputs);
   if (match != entries_.end()) {
     entries_.splice(entries_.begin(), entries_, match);
     return match->models;
   }
   lock.unlock();
-  std::shared_ptr<const ModelSet> models = run_model_job(grid, options, {online_units});
+  std::shared_ptr<const ModelSet> models = run_model_job(grid, options, {inputs});
   lock.lock();
-  entries_.push_front({online_units, models});
+  entries_.push_front({inputs, models});
   if (entries_.size() * grid.buses.size() > max_model_count) {
     entries_.pop_back();
   }

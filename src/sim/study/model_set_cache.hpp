@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "common/core/grid.hpp"
-#include "common/core/options.hpp"
+#include "model/training/model_builder.hpp"
 
 namespace zomara {
 
@@ -15,11 +15,11 @@ struct ModelSet;
 class ModelSetCache {
  public:
   std::shared_ptr<const ModelSet> build_models(const Grid& grid, const SystemOptions& options,
-                                               std::uint64_t online_units);
+                                               const ModelInputs& inputs);
 
  private:
   struct Entry {
-    std::uint64_t online_units = 0;
+    ModelInputs inputs;
     std::shared_ptr<const ModelSet> models;
   };
 

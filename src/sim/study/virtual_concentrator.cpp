@@ -35,7 +35,6 @@ void VirtualConcentrator::handle_message(NodeId sender, const wire::Message& mes
 
 void VirtualConcentrator::process_message(NodeId sender, const wire::Message& message) {
   concentrator_->handle_message(get_now(), sender, message, outbox_);
-  concentrator_->finish_batch(get_now(), outbox_);
   send_messages(outbox_);
 }
 

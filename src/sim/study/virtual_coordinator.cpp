@@ -71,7 +71,7 @@ void VirtualCoordinator::perform_output() {
   for (StoreRequest& request : output_.store_requests) {
     submit_store_request(std::move(request));
   }
-  for (const ModelJob job : output_.model_jobs) {
+  for (const ModelJob& job : output_.model_jobs) {
     start_model_job(job);
   }
   for (ApiResponse& response : responses_) {
@@ -94,12 +94,11 @@ void VirtualCoordinator::submit_store_request(StoreRequest request) {
   environment_.store.submit_request(get_condition(), std::move(request), respond);
 }
 
-void VirtualCoordinator::start_model_job(ModelJob job) {
+void VirtualCoordinator::start_model_job(const ModelJob& job) {
   run_after(model_build_latency.draw_latency(environment_.random), [this, job] {
     const Scenario& scenario = environment_.scenario;
     coordinator_->handle_models(
-        get_now(),
-        environment_.models.build_models(*scenario.grid, scenario.options, job.online_units),
+        get_now(), environment_.models.build_models(*scenario.grid, scenario.options, job),
         output_);
     perform_output();
   });

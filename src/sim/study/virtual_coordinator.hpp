@@ -33,7 +33,7 @@ class VirtualCoordinator : public VirtualNode {
   void receive_request(const HttpRequest& request, const ResponseHandler& respond);
   void perform_output();
   void submit_store_request(StoreRequest request);
-  void start_model_job(ModelJob job);
+  void start_model_job(const ModelJob& job);
   void send_response(ApiResponse response);
 
   std::optional<Coordinator> coordinator_;

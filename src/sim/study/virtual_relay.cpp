@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "relay/estimation/response_model.hpp"
+#include "model/signatures/response_model.hpp"
 
 namespace zomara {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "relay/estimation/response_model.hpp"
+#include "model/signatures/response_model.hpp"
 #include "relay/node/table_slices.hpp"
 
 namespace zomara {

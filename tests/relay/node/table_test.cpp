@@ -2,7 +2,7 @@
 
 #include "common/input/grid_files.hpp"
 #include "common/protocol/model_transfer.hpp"
-#include "relay/estimation/response_model.hpp"
+#include "model/signatures/response_model.hpp"
 #include "relay/node/relay_fixture.hpp"
 
 namespace zomara {

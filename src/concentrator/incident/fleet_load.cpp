@@ -1,0 +1,74 @@
+#include "concentrator/incident/fleet_load.hpp"
+
+#include <numeric>
+
+namespace zomara {
+
+FleetLoad::FleetLoad(std::size_t rank_count)
+    : rank_count_(rank_count),
+      available_(rank_count, RankHistogram::fine_bin_count),
+      unconfirmed_(rank_count, RankHistogram::coarse_bin_count),
+      silent_(unconfirmed_),
+      unobserved_(unconfirmed_) {}
+
+void FleetLoad::add_shard(const wire::ShardLoad& load) {
+  available_.add_message(load.available());
+  unconfirmed_.add_message(load.unconfirmed());
+  silent_.add_message(load.silent());
+  unobserved_.add_message(load.unobserved());
+  relay_count_ += load.relay_count();
+  opening_mw_ += load.opening_mw();
+  pending_mw_ += load.pending_mw();
+  commanded_rank_ = std::max(commanded_rank_, load.commanded_rank());
+  for (int index = 0; index < load.opening_ages_size(); ++index) {
+    OpenedLoad& opened = openings_[load.sample_index() - load.opening_ages(index)];
+    opened.automatic_mw += load.automatic_mw(index);
+    opened.manual_mw += load.manual_mw(index);
+  }
+}
+
+double FleetLoad::sum_unobserved_mw(std::uint32_t last_rank) const {
+  double sum_mw = 0;
+  for (std::uint32_t rank = 1; rank <= std::min<std::size_t>(last_rank, rank_count_); ++rank) {
+    sum_mw += unobserved_.get_load_mw(rank);
+  }
+  return sum_mw;
+}
+
+std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& request) const {
+  std::optional<Selection> selection;
+  double expected_mw = opening_mw_;
+  double possible_mw = opening_mw_ + pending_mw_;
+  bool is_within_request = request.target_mw > 0;
+  for (std::uint32_t rank = 1;
+       rank <= rank_count_ && (is_within_request || rank <= commanded_rank_); ++rank) {
+    const double available_mw = available_.get_load_mw(rank);
+    const double uncertain_mw = unconfirmed_.get_load_mw(rank) +
+                                (request.may_silent_relays_open ? silent_.get_load_mw(rank) : 0);
+    possible_mw += available_mw + uncertain_mw;
+    is_within_request = is_within_request && possible_mw <= request.limit_mw &&
+                        expected_mw + available_mw / 2 < request.target_mw;
+    expected_mw += available_mw;
+    const bool restores_order = rank == commanded_rank_ && expected_mw > opening_mw_ &&
+                                expected_mw <= request.order_limit_mw;
+    if ((is_within_request && available_mw + (request.is_first_round ? uncertain_mw : 0) > 0) ||
+        restores_order) {
+      selection = {rank, expected_mw};
+    }
+  }
+  return selection;
+}
+
+bool is_valid_load(const wire::ShardLoad& load, GridTime now) {
+  // A sum is finite only if every term is.
+  const float sum = load.relay_count() + load.opening_mw() + load.pending_mw() +
+                    load.available().quantum_mw() + load.unconfirmed().quantum_mw() +
+                    load.silent().quantum_mw() + load.unobserved().quantum_mw() +
+                    std::reduce(load.automatic_mw().begin(), load.automatic_mw().end()) +
+                    std::reduce(load.manual_mw().begin(), load.manual_mw().end());
+  return std::isfinite(sum) && load.automatic_mw_size() == load.opening_ages_size() &&
+         load.manual_mw_size() == load.opening_ages_size() && load.sample_index() >= 0 &&
+         load.sample_index() <= to_sample_index(now + 1s);
+}
+
+}  // namespace zomara

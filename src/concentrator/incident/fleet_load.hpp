@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "concentrator/incident/rank_histogram.hpp"
+#include "model/signatures/shed_schedule.hpp"
+
+namespace zomara {
+
+struct OpenedLoad {
+  double automatic_mw = 0;
+  double manual_mw = 0;
+};
+
+/// By the sample that first showed each opening.
+using OpeningHistory = std::map<SampleIndex, OpenedLoad>;
+
+/// How much more an incident should shed.
+struct ShedRequest {
+  double target_mw = 0;  ///< What is expected to open comes nearest to this.
+  double limit_mw = 0;   ///< What may open stays within this.
+  /// Ranks below one that a cut-off relay has opened may be added up to this, to keep the order.
+  double order_limit_mw = 0;
+  bool may_silent_relays_open = false;
+  bool is_first_round = false;  ///< It is issued even for silent relays alone, which may hear it.
+};
+
+/// The sum of every present concentrator's `ShardLoad`.
+class FleetLoad {
+ public:
+  struct Selection {
+    std::uint32_t rank = 0;
+    double expected_mw = 0;  ///< With the load that is opening already.
+  };
+
+  explicit FleetLoad(std::size_t rank_count);
+
+  void add_shard(const wire::ShardLoad& load);
+
+  /// The share of all relays that the shards count.
+  double get_coverage() const { return relay_count_ / rank_count_; }
+  const OpeningHistory& get_openings() const { return openings_; }
+  double sum_unobserved_mw(std::uint32_t last_rank) const;
+
+  /// Returns the rank through which to open, or nothing if no further feeder should.
+  std::optional<Selection> select_rank(const ShedRequest& request) const;
+
+ private:
+  std::size_t rank_count_;
+  RankHistogram available_;
+  RankHistogram unconfirmed_;
+  RankHistogram silent_;
+  RankHistogram unobserved_;
+  double relay_count_ = 0;
+  double opening_mw_ = 0;
+  double pending_mw_ = 0;
+  std::uint32_t commanded_rank_ = 0;
+  OpeningHistory openings_;
+};
+
+/// Whether every value of `load` is possible.
+bool is_valid_load(const wire::ShardLoad& load, GridTime now);
+
+}  // namespace zomara

@@ -1,0 +1,236 @@
+#include "concentrator/incident/incident_monitor.hpp"
+
+#include <algorithm>
+
+#include "common/protocol/table_orders.hpp"
+
+namespace zomara {
+namespace {
+
+/// A concentrator sends an update for each sample. After two are missing, its partners count its
+/// relays.
+constexpr Duration peer_timeout = 2 * sample_period + 8ms;
+
+constexpr Duration load_period = sample_period / 2;
+
+/// A round is repeated at this interval, against loss, until it expires.
+constexpr Duration repeat_period = sample_period / 2;
+
+/// A relay that followed later, besides the network's delay, would open out of order.
+constexpr Duration round_lifetime = 60ms;
+
+/// With less of the fleet in view the sums mean nothing, and relays do better alone.
+constexpr double min_coverage = 0.9;
+
+/// An order that becomes active does not apply to a loss that is being shed.
+constexpr Duration order_hold_time = 2s;
+
+}  // namespace
+
+IncidentMonitor::IncidentMonitor(const Grid& grid, const SystemOptions& options,
+                                 std::uint32_t index, std::uint32_t concentrator_count)
+    : grid_(&grid),
+      options_(options),
+      index_(index),
+      peers_(concentrator_count),
+      roster_(grid, options, index, concentrator_count),
+      frames_(grid.buses.size()),
+      tracker_(grid, options),
+      policy_(options) {
+  for (std::uint32_t peer = 0; peer < concentrator_count; ++peer) {
+    if (peer != index) {
+      peer_ids_.push_back({Role::concentrator, peer});
+    }
+  }
+}
+
+void IncidentMonitor::handle_slice(const std::shared_ptr<const wire::TableSlice>& slice) {
+  roster_.add_rows(slice);
+  if (slice->header().orders_size() > 0 &&
+      slice->header().planned_ns() > tracker_.get_header().planned_ns()) {
+    tracker_.set_header(slice->header());
+  }
+}
+
+void IncidentMonitor::handle_report(GridTime now, const Report& report, bool has_sensor_alarm) {
+  roster_.add_report(now, report);
+  const bool is_valid = report.protection.is_sample_valid;
+  frames_.add_reading(
+      now, to_sample_index(report.sample_time), (*grid_)[report.feeder].bus,
+      is_valid && !has_sensor_alarm ? report.frequency_hz - options_.nominal_hz : std::nanf(""),
+      report.voltage_pu);
+  if (is_valid && report.frequency_hz < (options_.nominal_hz + options_.steady_minimum_hz) / 2) {
+    low_reading_time_ = now;
+  }
+}
+
+bool IncidentMonitor::handle_vote(GridTime now, FeederId sender, const wire::LossVote& vote) {
+  const bool is_valid = to_index(sender) < grid_->feeders.size() &&
+                        std::isfinite(vote.evidence()) &&
+                        vote.sample_index() <= to_sample_index(now) + 1;
+  if (is_valid) {
+    tracker_.add_vote((*grid_)[sender].bus, vote);
+  }
+  return is_valid;
+}
+
+bool IncidentMonitor::handle_update(GridTime now, std::uint32_t sender,
+                                    const wire::ShardUpdate& update, Outbox& outbox) {
+  const GridTime sent_time = to_grid_time(update.sent_ns());
+  if (sender >= peers_.size() || sender == index_ || sent_time < distant_past ||
+      sent_time > now + 1s || !is_valid_load(update.load(), now)) {
+    return false;
+  }
+  Peer& peer = peers_[sender];
+  peer.update_time = std::max(peer.update_time, sent_time);
+  peer_disturbed_time_ = update.is_disturbed() ? now : peer_disturbed_time_;
+  if (update.has_load() && sent_time >= peer.load_time) {
+    peer.load_time = sent_time;
+    peer.load = update.load();
+  }
+  if (tracker_.is_ready() && roster_.is_current(now) && adopt_round(now, update.round())) {
+    send_summary(now, outbox);
+  }
+  return !update.has_readings() || frames_.add_medians(now, update.readings());
+}
+
+void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
+  if (!tracker_.is_ready() || !roster_.is_current(now)) {
+    return;
+  }
+  for (wire::BusReadings& readings : frames_.take_changed_medians()) {
+    wire::ShardUpdate update;
+    update.mutable_readings()->Swap(&readings);
+    send_update(now, std::move(update), outbox);
+  }
+  while (std::optional<BusFrame> frame = frames_.take_frame(now)) {
+    tracker_.add_frame(std::move(*frame));
+  }
+  if (now - accounted_time_ > listed_opening_count / 2 * sample_period) {
+    tracker_.clear_disturbances();
+  }
+  const bool is_disturbed =
+      policy_.is_disturbed(tracker_) || now - low_reading_time_ < 2 * peer_timeout ||
+      to_sample_index(now) - roster_.get_last_opening_index() < listed_opening_count;
+  if (!is_disturbed && now - peer_disturbed_time_ > peer_timeout) {
+    accounted_time_ = now;
+    return;
+  }
+  const bool is_load_due = now - peers_[index_].load_time >= load_period;
+  if (is_load_due) {
+    update_own_load(now);
+  }
+  const bool has_new_round = issue_round(now);
+  if (is_load_due || has_new_round) {
+    wire::ShardUpdate update;
+    update.set_is_disturbed(is_disturbed);
+    *update.mutable_load() = peers_[index_].load;
+    *update.mutable_round() = summary_.round();
+    send_update(now, std::move(update), outbox);
+  }
+  const bool has_round = now < to_grid_time(summary_.round().expiry_ns());
+  const Duration period = has_round ? repeat_period : ShedSchedule::summary_period;
+  // A summary stops its relays from deciding alone, so it is sent only while the fleet can decide.
+  const bool can_decide =
+      now - accounted_time_ < 2 * peer_timeout &&
+      to_sample_index(now) - tracker_.get_trace().get_means().get_newest_index() <
+          ShedSchedule::max_fault_count;
+  if (has_new_round ||
+      ((has_round || can_decide) && now - to_grid_time(summary_.sent_ns()) >= period)) {
+    send_summary(now, outbox);
+  }
+}
+
+void IncidentMonitor::update_own_load(GridTime now) {
+  GridTime order_time = now;
+  if (const auto& disturbances = tracker_.get_disturbances(); !disturbances.empty()) {
+    const GridTime onset = to_sample_time(disturbances.back().first_index);
+    order_time = now - onset < order_hold_time ? onset : now;
+  }
+  Peer& own = peers_[index_];
+  own.update_time = own.load_time = now;
+  own.load.Clear();
+  own.load.set_order_id(get_active_order(tracker_.get_header(), order_time).order_id());
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    const Peer& peer = peers_[index];
+    if (now - peer.update_time > peer_timeout) {
+      own.load.add_absent_concentrators(index);
+    } else if (now - peer.load_time <= peer_timeout &&
+               find_order_index(tracker_.get_header(), peer.load.order_id())) {
+      own.load.set_order_id(std::max(own.load.order_id(), peer.load.order_id()));
+    }
+  }
+  roster_.write_load(now, own.load);
+}
+
+/// The parts add up only while all present concentrators agree on the order and on who is absent.
+std::optional<FleetLoad> IncidentMonitor::merge_loads(GridTime now) const {
+  const wire::ShardLoad& own = peers_[index_].load;
+  FleetLoad fleet(grid_->feeders.size());
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    const Peer& peer = peers_[index];
+    if (std::ranges::count(own.absent_concentrators(), index) > 0) {
+      continue;
+    }
+    if (now - peer.load_time > peer_timeout || peer.load.order_id() != own.order_id() ||
+        !std::ranges::equal(peer.load.absent_concentrators(), own.absent_concentrators())) {
+      return std::nullopt;
+    }
+    fleet.add_shard(peer.load);
+  }
+  return fleet.get_coverage() >= min_coverage ? std::optional(std::move(fleet)) : std::nullopt;
+}
+
+bool IncidentMonitor::issue_round(GridTime now) {
+  const std::optional<FleetLoad> load = merge_loads(now);
+  if (load) {
+    accounted_time_ = now;
+    tracker_.add_load(to_sample_index(now), *load);
+  }
+  tracker_.update_sizes();
+  const bool is_adaptive =
+      options_.scheme == Scheme::adaptive && !options_.naive_independent_shares;
+  std::optional<wire::ShedRound> round =
+      load && is_adaptive ? policy_.plan_round(tracker_, *load) : std::nullopt;
+  if (!round) {
+    return false;
+  }
+  round->set_order_id(peers_[index_].load.order_id());
+  round->set_issued_ns(to_nanoseconds(now));
+  round->set_expiry_ns(to_nanoseconds(now + frames_.get_latency() + round_lifetime));
+  return adopt_round(now, *round);
+}
+
+bool IncidentMonitor::adopt_round(GridTime now, const wire::ShedRound& round) {
+  const wire::ShedRound& current = summary_.round();
+  const GridTime expiry = to_grid_time(round.expiry_ns());
+  const bool is_covered =
+      now < to_grid_time(current.expiry_ns()) &&
+      (round.order_id() != current.order_id() || round.rank() <= current.rank());
+  if (expiry <= now || expiry > now + 1s || round.issued_ns() < 0 ||
+      round.issued_ns() > round.expiry_ns() || round.onset_ns() < 0 || is_covered) {
+    return false;
+  }
+  *summary_.mutable_round() = round;
+  roster_.apply_round(summary_);
+  tracker_.add_round(round);
+  return true;
+}
+
+void IncidentMonitor::send_update(GridTime now, wire::ShardUpdate update, Outbox& outbox) const {
+  update.set_sent_ns(to_nanoseconds(now));
+  auto message = std::make_shared<wire::Message>();
+  message->mutable_shard_update()->Swap(&update);
+  send_to_each(peer_ids_, message, outbox);
+}
+
+void IncidentMonitor::send_summary(GridTime now, Outbox& outbox) {
+  const Trace& means = tracker_.get_trace().get_means();
+  summary_.set_sent_ns(to_nanoseconds(now));
+  summary_.set_deviation_hz(means.get_point(means.get_newest_index()).deviation_hz);
+  auto message = std::make_shared<wire::Message>();
+  *message->mutable_incident_summary() = summary_;
+  send_to_each(roster_.get_relays(), message, outbox);
+}
+
+}  // namespace zomara

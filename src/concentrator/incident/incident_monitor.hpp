@@ -1,0 +1,60 @@
+#pragma once
+
+#include "common/protocol/outbox.hpp"
+#include "concentrator/incident/shard_roster.hpp"
+#include "concentrator/incident/shed_policy.hpp"
+
+namespace zomara {
+
+/// A concentrator's part in an incident. It exchanges fixed-size updates with the other
+/// concentrators, pools what the relays have measured, and broadcasts one summary to its shard.
+/// Every concentrator does the same work, so none is needed.
+class IncidentMonitor {
+ public:
+  /// `grid` must outlive the monitor.
+  IncidentMonitor(const Grid& grid, const SystemOptions& options, std::uint32_t index,
+                  std::uint32_t concentrator_count);
+
+  void set_model(const wire::GridModel& model) { tracker_.set_model(model); }
+  void handle_slice(const std::shared_ptr<const wire::TableSlice>& slice);
+
+  /// `report` is the newest of a relay of this shard.
+  void handle_report(GridTime now, const Report& report, bool has_sensor_alarm);
+
+  // These return false for an invalid message.
+  bool handle_vote(GridTime now, FeederId sender, const wire::LossVote& vote);
+  bool handle_update(GridTime now, std::uint32_t sender, const wire::ShardUpdate& update,
+                     Outbox& outbox);
+
+  void handle_timer(GridTime now, Outbox& outbox);
+
+ private:
+  struct Peer {
+    GridTime update_time = distant_past;
+    GridTime load_time = distant_past;
+    wire::ShardLoad load;
+  };
+
+  void update_own_load(GridTime now);
+  std::optional<FleetLoad> merge_loads(GridTime now) const;
+  bool adopt_round(GridTime now, const wire::ShedRound& round);
+  bool issue_round(GridTime now);
+  void send_update(GridTime now, wire::ShardUpdate update, Outbox& outbox) const;
+  void send_summary(GridTime now, Outbox& outbox);
+
+  const Grid* grid_;
+  SystemOptions options_;
+  std::uint32_t index_;
+  std::vector<NodeId> peer_ids_;
+  std::vector<Peer> peers_;  ///< By concentrator, with this one.
+  ShardRoster roster_;
+  FrameAssembler frames_;
+  DeficitTracker tracker_;
+  ShedPolicy policy_;
+  wire::IncidentSummary summary_;
+  GridTime peer_disturbed_time_ = distant_past;
+  GridTime low_reading_time_ = distant_past;
+  GridTime accounted_time_ = distant_past;  ///< When no opening could last have been missed.
+};
+
+}  // namespace zomara

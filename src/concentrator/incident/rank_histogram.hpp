@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "common/protocol/incident.pb.h"
+
+namespace zomara {
+
+/// Load by rank, in a fixed number of bins. A fleet that is no larger has one rank in each.
+class RankHistogram {
+ public:
+  static constexpr std::size_t fine_bin_count = 512;
+  static constexpr std::size_t coarse_bin_count = 128;
+
+  RankHistogram(std::size_t rank_count, std::size_t bin_count)
+      : bin_width_((rank_count + bin_count - 1) / bin_count), bins_mw_(bin_count) {}
+
+  /// `rank` is from 1 to the rank count.
+  void add_load(std::uint32_t rank, double mw) { bins_mw_[(rank - 1) / bin_width_] += mw; }
+  double get_load_mw(std::uint32_t rank) const {
+    return bins_mw_[(rank - 1) / bin_width_] / bin_width_;
+  }
+
+  void add_message(const wire::RankHistogram& message) {
+    for (std::size_t bin = 0; bin < std::min(message.bins().size(), bins_mw_.size()); ++bin) {
+      bins_mw_[bin] += message.quantum_mw() * static_cast<std::uint8_t>(message.bins()[bin]);
+    }
+  }
+
+  void write_message(wire::RankHistogram& message) const {
+    const float quantum_mw = std::ranges::max(bins_mw_) / 255;
+    if (quantum_mw > 0) {
+      message.set_quantum_mw(quantum_mw);
+      for (const float mw : bins_mw_) {
+        message.mutable_bins()->push_back(static_cast<char>(std::lrint(mw / quantum_mw)));
+      }
+    }
+  }
+
+ private:
+  std::size_t bin_width_;
+  std::vector<float> bins_mw_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,227 @@
+#include "concentrator/incident/shard_roster.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/protocol/routing.hpp"
+#include "common/protocol/table_orders.hpp"
+#include "concentrator/incident/rank_histogram.hpp"
+
+namespace zomara {
+namespace {
+
+/// A relay reports to each of its two concentrators at every second sample.
+constexpr Duration report_period = 2 * sample_period;
+
+/// One missing report makes a relay unconfirmed, and four exclude it from rounds.
+constexpr Duration overdue_time = report_period + 6ms;
+constexpr Duration exclusion_time = 4 * report_period + sample_period / 2;
+
+/// A relay that returns is counted after this time. Two concentrators can date that, or its
+/// exclusion, a report apart, so around both it is unconfirmed.
+constexpr Duration admission_time = report_period + sample_period;
+
+/// For this long after it misses a round, a relay counts only while it receives summaries.
+constexpr Duration missed_round_time = 5s;
+
+/// With the rest of a summary, this fills a datagram.
+constexpr std::size_t max_excluded_count = 600;
+
+}  // namespace
+
+std::uint32_t ShardRoster::Relay::find_rank(std::uint64_t order_id) const {
+  const std::optional<int> index =
+      slice ? find_order_index(slice->header(), order_id) : std::nullopt;
+  if (!index || row->state() == wire::FEEDER_DISARMED) {
+    return 0;
+  }
+  const wire::RankPosition& position = row->positions(*index);
+  return position.is_blocked() || position.is_shadowed() ? 0 : position.rank();
+}
+
+ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
+                         std::uint32_t concentrator_index, std::uint32_t concentrator_count)
+    : grid_(&grid), opening_timeout_(ShedSchedule(options).opening_timeout) {
+  for (const SubstationId id : list_served_substations(
+           grid, {Role::concentrator, concentrator_index}, concentrator_count)) {
+    const ConcentratorPair pair = get_concentrators(grid[id], concentrator_count);
+    stations_.push_back({.first_relay = static_cast<std::uint32_t>(relays_.size())});
+    for (const FeederId feeder : grid[id].feeders) {
+      relay_indexes_[to_index(feeder)] = relays_.size();
+      relay_ids_.push_back(to_node(feeder));
+      relays_.push_back({feeder, pair[0].index + pair[1].index - concentrator_index,
+                         static_cast<std::uint32_t>(stations_.size() - 1)});
+      relays_.back().load_mw = grid[feeder].peak_mw;
+    }
+  }
+}
+
+void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice) {
+  const auto is_valid_position = [this](const wire::RankPosition& position) {
+    return position.rank() <= grid_->feeders.size();
+  };
+  for (const wire::TableRow& row : slice->rows()) {
+    const auto entry = relay_indexes_.find(row.feeder());
+    if (entry == relay_indexes_.end() || row.positions_size() != slice->header().orders_size() ||
+        !std::ranges::all_of(row.positions(), is_valid_position) || !std::isfinite(row.load_mw())) {
+      continue;
+    }
+    Relay& relay = relays_[entry->second];
+    row_count_ += relay.slice ? 0 : 1;
+    if (!relay.slice || slice->header().planned_ns() > relay.slice->header().planned_ns()) {
+      relay.slice = slice;
+      relay.row = &row;
+      relay.load_mw = relay.is_open || row.load_mw() == 0 ? relay.load_mw : row.load_mw();
+    }
+  }
+}
+
+void ShardRoster::add_report(GridTime now, const Report& report) {
+  // If every relay was silent, this concentrator was, and its relays are not returning ones.
+  if (now - std::exchange(arrival_time_, now) > overdue_time) {
+    first_arrival_time_ = now;
+  }
+  Relay& relay = relays_[relay_indexes_.at(to_index(report.feeder))];
+  const bool was_follower = now - first_arrival_time_ < exclusion_time ||
+                            (relay.is_follower() && now - relay.arrival_time < exclusion_time);
+  const Readiness readiness = report.protection.readiness;
+  if (readiness == Readiness::opening && relay.readiness != Readiness::opening) {
+    relay.command_time = report.sample_time;
+  }
+  const Duration round_age = report.sample_time - relay.round_expiry;
+  relay.has_missed_round = round_age > 0s && round_age < missed_round_time;
+  relay.readiness = readiness;
+  relay.report_time = report.sample_time;
+  relay.arrival_time = now;
+  relay.ready_time = was_follower ? relay.ready_time : now;
+  read_breakers(now, stations_[relay.station], report);
+}
+
+void ShardRoster::read_breakers(GridTime now, Station& station, const Report& report) {
+  if (report.sample_time <= station.read_time) {
+    return;
+  }
+  const bool is_first_reading =
+      std::exchange(station.read_time, report.sample_time) == distant_past;
+  station.arrival_time = now;
+  const std::uint64_t mask = report.protection.open_breakers;
+  if (std::exchange(station.open_breakers, mask) == mask) {
+    return;
+  }
+  const std::size_t count = (*grid_)[(*grid_)[report.feeder].substation].feeders.size();
+  for (std::size_t index = 0; index < count; ++index) {
+    Relay& relay = relays_[station.first_relay + index];
+    const bool is_open = (mask >> index & 1) != 0;
+    if (std::exchange(relay.is_open, is_open) != is_open && !is_first_reading) {
+      last_opening_index_ = relay.opening_index = to_sample_index(report.sample_time);
+    }
+  }
+}
+
+bool ShardRoster::is_current(GridTime now) const {
+  return row_count_ == relays_.size() &&
+         (relays_.empty() ||
+          (now - arrival_time_ <= overdue_time && now - first_arrival_time_ > overdue_time));
+}
+
+void ShardRoster::apply_round(wire::IncidentSummary& summary) {
+  const wire::ShedRound& round = summary.round();
+  const GridTime time = to_grid_time(round.issued_ns());
+  std::vector<std::uint32_t> excluded;
+  for (Relay& relay : relays_) {
+    const std::uint32_t rank = relay.find_rank(round.order_id());
+    if (rank == 0 || rank > round.rank() || relay.is_open ||
+        relay.readiness == Readiness::opening) {
+      continue;
+    }
+    relay.has_missed_round =
+        time > relay.round_expiry && time - relay.round_expiry < missed_round_time;
+    const bool is_counted = relay.is_follower() && time - relay.arrival_time < exclusion_time &&
+                            time - relay.ready_time >= admission_time;
+    if (is_counted || excluded.size() == max_excluded_count) {
+      relay.round_expiry = to_grid_time(round.expiry_ns());
+    } else {
+      excluded.push_back(to_index(relay.feeder));
+    }
+  }
+  std::ranges::sort(excluded);
+  std::adjacent_difference(excluded.begin(), excluded.end(), excluded.begin());
+  summary.mutable_excluded_feeders()->Assign(excluded.begin(), excluded.end());
+}
+
+/// Only a reading after the latest possible opening shows that a breaker has stayed closed.
+bool ShardRoster::may_still_open(GridTime now, const Relay& relay) const {
+  const bool has_commanded = relay.command_time > relay.round_expiry - 1s;
+  if (!has_commanded && relay.report_time > relay.round_expiry &&
+      relay.readiness != Readiness::unable) {
+    return false;
+  }
+  const GridTime deadline =
+      (has_commanded ? relay.command_time : relay.round_expiry - sample_period) + opening_timeout_;
+  return stations_[relay.station].read_time < deadline && now < deadline + exclusion_time;
+}
+
+void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
+  const std::size_t rank_count = grid_->feeders.size();
+  RankHistogram available(rank_count, RankHistogram::fine_bin_count);
+  RankHistogram unconfirmed(rank_count, RankHistogram::coarse_bin_count);
+  RankHistogram silent = unconfirmed;
+  RankHistogram unobserved = unconfirmed;
+  std::array<std::array<float, 2>, listed_opening_count> opened_mw{};
+  load.set_sample_index(to_sample_index(now) + 1);
+  for (const Relay& relay : relays_) {
+    const bool is_shared = std::ranges::count(load.absent_concentrators(), relay.partner) == 0;
+    const float signed_mw = is_shared ? relay.load_mw / 2 : relay.load_mw;
+    const float mw = std::max(signed_mw, 0.0F);
+    load.set_relay_count(load.relay_count() + (is_shared ? 0.5F : 1));
+    const SampleIndex age = load.sample_index() - relay.opening_index;
+    if (age >= 0 && age < listed_opening_count) {
+      opened_mw[age][relay.readiness == Readiness::switched || !relay.is_open ? 1 : 0] +=
+          relay.is_open ? signed_mw : -signed_mw;
+    }
+    const std::uint32_t rank = relay.find_rank(load.order_id());
+    if (rank == 0 || relay.readiness == Readiness::switched) {
+      continue;
+    }
+    const Duration silence = now - relay.arrival_time;
+    if (now - relay.round_expiry > 1s &&
+        (relay.is_open ? age < listed_opening_count / 4 && silence > exclusion_time
+                       : relay.readiness == Readiness::opening && silence < exclusion_time)) {
+      load.set_commanded_rank(std::max(load.commanded_rank(), rank));
+    }
+    if (relay.is_open) {
+      continue;
+    }
+    if (now - stations_[relay.station].arrival_time > overdue_time + sample_period) {
+      unobserved.add_load(rank, mw);
+    }
+    if (may_still_open(now, relay)) {
+      if (silence > overdue_time && relay.readiness != Readiness::opening) {
+        load.set_pending_mw(load.pending_mw() + mw);
+      } else {
+        load.set_opening_mw(load.opening_mw() + signed_mw);
+      }
+    } else if (!relay.is_follower() || silence > exclusion_time + admission_time) {
+      const bool is_stuck =
+          relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
+      silent.add_load(rank, is_stuck ? 0 : mw);
+    } else if (silence > overdue_time || now - relay.ready_time < 2 * admission_time) {
+      unconfirmed.add_load(rank, mw);
+    } else {
+      available.add_load(rank, mw);
+    }
+  }
+  available.write_message(*load.mutable_available());
+  unconfirmed.write_message(*load.mutable_unconfirmed());
+  silent.write_message(*load.mutable_silent());
+  unobserved.write_message(*load.mutable_unobserved());
+  for (std::size_t age = 0; age < opened_mw.size(); ++age) {
+    if (opened_mw[age] != std::array<float, 2>{}) {
+      load.add_opening_ages(age);
+      load.add_automatic_mw(opened_mw[age][0]);
+      load.add_manual_mw(opened_mw[age][1]);
+    }
+  }
+}
+
+}  // namespace zomara

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "common/core/grid.hpp"
+#include "common/protocol/incident.pb.h"
+#include "common/protocol/report.hpp"
+#include "common/protocol/table.pb.h"
+#include "model/signatures/shed_schedule.hpp"
+
+namespace zomara {
+
+/// Classifies the relays of one concentrator by what a round would do to them.
+class ShardRoster {
+ public:
+  /// `grid` must outlive the roster.
+  ShardRoster(const Grid& grid, const SystemOptions& options, std::uint32_t concentrator_index,
+              std::uint32_t concentrator_count);
+
+  void add_rows(const std::shared_ptr<const wire::TableSlice>& slice);
+  void add_report(GridTime now, const Report& report);
+
+  /// Whether every relay has a row and some have just reported, so that the load is known.
+  bool is_current(GridTime now) const;
+
+  SampleIndex get_last_opening_index() const { return last_opening_index_; }
+  const std::vector<NodeId>& get_relays() const { return relay_ids_; }
+
+  /// Expects the relays that `summary.round()` counts to open, and lists the others in `summary`.
+  void apply_round(wire::IncidentSummary& summary);
+
+  /// `load` has its order and its absent concentrators, and gets its other fields.
+  void write_load(GridTime now, wire::ShardLoad& load) const;
+
+ private:
+  struct Relay {
+    FeederId feeder{};
+    std::uint32_t partner = 0;  ///< Its other concentrator.
+    std::uint32_t station = 0;
+    std::shared_ptr<const wire::TableSlice> slice;
+    const wire::TableRow* row = nullptr;
+    float load_mw = 0;  ///< The last tabled value while it was closed.
+    Readiness readiness = Readiness::unable;
+    GridTime report_time = distant_past;
+    GridTime arrival_time = distant_past;
+    GridTime ready_time = distant_past;    ///< The first report of an unbroken run as a follower.
+    GridTime command_time = distant_past;  ///< The first report of its newest command.
+    GridTime round_expiry = distant_past;  ///< Of the newest round that counted it.
+    bool has_missed_round = false;
+    SampleIndex opening_index = to_sample_index(distant_past);
+    bool is_open = false;
+
+    bool is_follower() const {
+      return readiness == Readiness::connected ||
+             (readiness == Readiness::ready && !has_missed_round);
+    }
+    /// Returns 0 if the order does not arm it.
+    std::uint32_t find_rank(std::uint64_t order_id) const;
+  };
+
+  struct Station {
+    std::uint32_t first_relay = 0;
+    std::uint64_t open_breakers = 0;
+    GridTime read_time = distant_past;
+    GridTime arrival_time = distant_past;
+  };
+
+  void read_breakers(GridTime now, Station& station, const Report& report);
+  bool may_still_open(GridTime now, const Relay& relay) const;
+
+  const Grid* grid_;
+  Duration opening_timeout_;
+  std::vector<Relay> relays_;  ///< By substation, in breaker order.
+  std::vector<Station> stations_;
+  std::vector<NodeId> relay_ids_;
+  std::unordered_map<std::uint32_t, std::uint32_t> relay_indexes_;  ///< By feeder.
+  std::size_t row_count_ = 0;
+  GridTime arrival_time_ = distant_past;
+  GridTime first_arrival_time_ = distant_past;  ///< Of an unbroken stream of reports.
+  SampleIndex last_opening_index_ = to_sample_index(distant_past);
+};
+
+/// A `ShardLoad` lists the openings of this many samples.
+inline constexpr int listed_opening_count = 24;
+
+}  // namespace zomara

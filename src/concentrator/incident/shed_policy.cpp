@@ -1,0 +1,300 @@
+#include "concentrator/incident/shed_policy.hpp"
+
+#include <algorithm>
+
+namespace zomara {
+namespace {
+
+constexpr double min_loss_mw = ShedSchedule::min_loss_mw;
+
+/// Whole feeders cannot resolve a share of a small loss, which may be exceeded by this much
+/// instead.
+constexpr double max_excess_mw = 2.5;
+
+/// The lower bound is this many standard deviations under the estimate.
+constexpr double bound_sigmas = 3;
+
+/// In an emergency there is little time to correct an under-shed either.
+constexpr double emergency_sigmas = 2.3;
+
+constexpr double min_round_share = 0.02;
+
+/// The rest is still beyond what cut-off relays open.
+constexpr double unconfirmed_share = 0.17;
+
+/// Customers lose slightly less than the deficit on average.
+constexpr double target_share = 0.99;
+
+/// The amount of a loss is settled within this time. Only frequency can add to it later.
+constexpr int settling_count = count_samples(6s);
+
+/// The longest dead time of an automatic recloser. Load that returns later is a deficit.
+constexpr int max_return_count = count_samples(15s);
+
+constexpr int emergency_window_count = count_samples(200ms);
+constexpr int recovery_window_count = count_samples(1s);
+
+bool is_significant(const PowerEstimate& size) {
+  // A surplus only prevents shedding, so it needs less proof than a deficit.
+  return size.mean_mw > std::max(min_loss_mw, bound_sigmas * size.sigma_mw) ||
+         -size.mean_mw > std::max(min_loss_mw, size.sigma_mw);
+}
+
+}  // namespace
+
+bool ShedPolicy::is_disturbed(const DeficitTracker& tracker) const {
+  const Trace& means = tracker.get_trace().get_means();
+  const SampleIndex now = means.get_newest_index();
+  const auto& disturbances = tracker.get_disturbances();
+  return (!disturbances.empty() && !disturbances.back().is_final) ||
+         now - tracker.get_last_shed_index() < ShedSchedule::incident_count ||
+         sum_incident(tracker).last != nullptr ||
+         means.get_point(now).deviation_hz < (options_.steady_minimum_hz - options_.nominal_hz) / 2;
+}
+
+/// An unexplained loss may be generation that returns, so it waits while frequency leaves time.
+bool ShedPolicy::is_released(const Disturbance& disturbance, SampleIndex now) const {
+  return disturbance.explanation || disturbance.round_index ||
+         now - disturbance.first_index >= ShedSchedule::lasting_loss_count;
+}
+
+ShedPolicy::Incident ShedPolicy::sum_incident(const DeficitTracker& tracker) const {
+  const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
+  const double safe_surplus_mw = ShedSchedule::safe_surplus_share * schedule_.urgent_hz_per_s *
+                                 tracker.get_swing_model().get_inertia(now);
+  Incident incident;
+  double surplus_mw = 0;
+  SampleIndex previous_index = 0;
+  for (const Disturbance& disturbance : tracker.get_disturbances()) {
+    if (!disturbance.size || !is_significant(disturbance.explanation ? disturbance.explanation->size
+                                                                     : *disturbance.size)) {
+      continue;
+    }
+    if (incident.last != nullptr &&
+        disturbance.first_index - incident.last->first_index >= ShedSchedule::incident_count) {
+      incident = {};
+    }
+    surplus_mw = disturbance.first_index - std::exchange(previous_index, disturbance.last_index) >
+                         max_return_count
+                     ? 0
+                     : surplus_mw;
+    double mw = disturbance.size->mean_mw;
+    const bool is_unit = disturbance.explanation && disturbance.explanation->unit;
+    if (!is_unit && disturbance.restored_mw > 0 &&
+        mw < 1.25 * disturbance.restored_mw + min_loss_mw / 2) {
+      continue;
+    }
+    if (mw < 0) {
+      // Generation that returns cancels its loss. Any more is load that has dropped.
+      const double held_mw = std::min(-mw, incident.held_mw);
+      const double returned_mw = std::min(-mw - held_mw, incident.deficit_mw);
+      incident.held_mw -= held_mw;
+      incident.deficit_mw -= returned_mw;
+      incident.deficit_mw *= incident.deficit_mw < min_loss_mw + returned_mw / 4 ? 0 : 1;
+      surplus_mw -= mw + held_mw + returned_mw;
+    } else if (!is_unit && surplus_mw > 0 && mw < 1.25 * surplus_mw + min_loss_mw) {
+      surplus_mw = std::max(0.0, surplus_mw - mw);  // Dropped load has returned.
+    } else if (!is_released(disturbance, now)) {
+      incident.held_mw += mw;
+    } else {
+      const double offset_mw = std::clamp(surplus_mw - safe_surplus_mw, 0.0, mw);
+      surplus_mw = offset_mw < mw ? 0 : surplus_mw - mw;
+      incident.first = incident.first == nullptr ? &disturbance : incident.first;
+      incident.last = &disturbance;
+      incident.deficit_mw += mw - offset_mw;
+      incident.open_variance += disturbance.is_final ? 0 : std::pow(disturbance.size->sigma_mw, 2);
+    }
+  }
+  if (incident.last != nullptr &&
+      now - incident.last->first_index >= ShedSchedule::incident_count) {
+    return {.held_mw = incident.held_mw};
+  }
+  return incident;
+}
+
+/// Cut-off relays act on an identified loss once they have seen the fleet's openings or their
+/// absence, and on any other when it has lasted.
+bool ShedPolicy::may_silent_relays_open(const Disturbance& disturbance, SampleIndex now) const {
+  if (disturbance.size->mean_mw + disturbance.unobserved_mw < options_.standalone_loss_mw / 2) {
+    return false;
+  }
+  const SampleIndex round_index = disturbance.round_index.value_or(now);
+  const bool is_identified = disturbance.explanation &&
+                             disturbance.first_index == disturbance.last_index &&
+                             round_index - disturbance.first_index < signature_length;
+  SampleIndex decision_index = disturbance.first_index + ShedSchedule::standalone_count;
+  if (is_identified) {
+    const bool is_visible = disturbance.shed_mw > disturbance.size->mean_mw / 3;
+    decision_index = std::max(
+        round_index + schedule_.jump_count + schedule_.get_visible_count() + 1,
+        disturbance.first_index + (is_visible ? 0 : signature_length + schedule_.jump_count));
+  }
+  return now <= decision_index + schedule_.max_breaker_count;
+}
+
+ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
+                                        const Incident& incident) const {
+  const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
+  if (incident.last == nullptr || now - incident.last->last_index > settling_count) {
+    return {.order_limit_mw = incident.held_mw};
+  }
+  const wire::TableHeader& header = tracker.get_header();
+  const double shed_mw = tracker.sum_automatic_mw(incident.first->first_index);
+  const double bound_mw =
+      incident.deficit_mw -
+      (is_in_emergency_ ? emergency_sigmas : bound_sigmas) * std::sqrt(incident.open_variance);
+  const auto add_tolerance = [](double mw) {
+    return std::max(ShedSchedule::max_shed_ratio * mw, mw + max_excess_mw);
+  };
+  ShedRequest request{
+      .target_mw = target_share * incident.deficit_mw -
+                   header.reserve_credit() * header.dependable_reserve_mw() - shed_mw,
+      .limit_mw = add_tolerance(bound_mw) - shed_mw,
+      .order_limit_mw = add_tolerance(incident.deficit_mw) + incident.held_mw - shed_mw,
+      .may_silent_relays_open = may_silent_relays_open(*incident.last, now) ||
+                                may_silent_relays_open(*incident.first, now),
+      .is_first_round = !incident.last->round_index};
+  // A loss that leaves time, and that no telemetry sizes, is completed once the balance confirms
+  // it.
+  const Disturbance& last = *incident.last;
+  const double urgent_mw = schedule_.urgent_hz_per_s * tracker.get_swing_model().get_inertia(now);
+  if (!last.balance && last.size->mean_mw < urgent_mw &&
+      last.size->sigma_mw > min_round_share * last.size->mean_mw) {
+    request.target_mw -= unconfirmed_share * last.size->mean_mw;
+  }
+  // A jump that has not been sized yet may be the return of an unexplained loss.
+  const bool may_have_returned =
+      !incident.last->explanation && !tracker.get_disturbances().back().size;
+  // Each round disturbs the trace, so small additions wait for the final size.
+  const bool is_negligible =
+      incident.open_variance > 0 && !request.is_first_round &&
+      std::min(request.target_mw, request.limit_mw) < min_round_share * incident.deficit_mw;
+  if (may_have_returned || is_negligible) {
+    request.target_mw = 0;
+  }
+  return request;
+}
+
+double ShedPolicy::size_emergency(const DeficitTracker& tracker) {
+  const Trace& means = tracker.get_trace().get_means();
+  const SampleIndex now = means.get_newest_index();
+  const SampleIndex first = now - emergency_window_count;
+  const double fall_hz_per_s = means.find_fall_hz_per_s(first, now).value_or(0);
+  // Connected relays must not act later than one that is cut off, which has no network delay.
+  const double lowest_hz =
+      tracker.get_trace().get_lowest_deviation_hz() -
+      std::max(fall_hz_per_s, 0.0) * to_seconds(schedule_.jump_count * sample_period);
+  const bool was_in_emergency =
+      std::exchange(is_in_emergency_, is_emergency(means, lowest_hz, schedule_));
+  if (is_in_emergency_ && !was_in_emergency &&
+      now - emergency_index_ > ShedSchedule::standalone_count) {
+    emergency_index_ = now;
+  }
+  const bool is_first_round =
+      now - tracker.get_last_shed_index() > ShedSchedule::standalone_count &&
+      !tracker.get_disturbances().empty() && !tracker.get_disturbances().back().explanation;
+  if (!is_in_emergency_ || first < tracker.get_last_shed_index() ||
+      !(is_first_round || schedule_.threatens_minimum(lowest_hz, fall_hz_per_s))) {
+    return 0;
+  }
+  return tracker.get_swing_model().bound_imbalance_mw(means, first);
+}
+
+double ShedPolicy::size_recovery(const DeficitTracker& tracker, const Incident& incident) const {
+  const Trace& means = tracker.get_trace().get_means();
+  const SampleIndex now = means.get_newest_index();
+  const SampleIndex first = now - recovery_window_count;
+  if (now % emergency_window_count != 0 ||
+      first < tracker.get_last_shed_index() + schedule_.jump_count) {
+    return 0;
+  }
+  const SwingModel& model = tracker.get_swing_model();
+  const auto& disturbances = tracker.get_disturbances();
+  const SampleIndex last_jump = disturbances.empty() ? first : disturbances.back().last_index;
+  const bool is_low = means.find_median(&TracePoint::deviation_hz, now - emergency_window_count,
+                                        now) < options_.steady_minimum_hz - options_.nominal_hz;
+  // A single step is sized by the power balance. A run of them is a ramp.
+  const auto open_count = std::ranges::count(disturbances, false, &Disturbance::is_final);
+  const bool is_ramp =
+      disturbances.size() > 2 && now - disturbances.end()[-3].first_index < settling_count;
+  if (is_ramp && is_low) {
+    return model.compute_recovery_mw(means, first, now + settling_count);
+  }
+  if (incident.held_mw > 0 ||
+      (open_count == 1 && (last_jump > first || (incident.last != nullptr &&
+                                                 may_silent_relays_open(*incident.last, now))))) {
+    return 0;
+  }
+  if (incident.last == nullptr || open_count > 1) {
+    return is_low && incident.open_variance == 0
+               ? model.compute_recovery_mw(means, first, now + settling_count)
+               : 0;
+  }
+  // Within an incident, only a forecast that leaves the band uses the rest of the tolerance.
+  const SampleIndex deadline = std::max(incident.last->first_index + ShedSchedule::incident_count,
+                                        now + 2 * recovery_window_count);
+  const double room_mw =
+      incident.deficit_mw + std::max(0.07 * incident.deficit_mw, max_excess_mw / 2) -
+      incident.last->size->sigma_mw - tracker.sum_automatic_mw(incident.first->first_index);
+  return std::min(model.compute_recovery_mw(means, first, deadline), room_mw);
+}
+
+void ShedPolicy::update_top_up(const DeficitTracker& tracker, const Incident& incident) {
+  const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
+  if (std::exchange(evaluated_index_, now) == now) {
+    return;
+  }
+  if (const double mw = std::max(size_emergency(tracker), size_recovery(tracker, incident));
+      mw > 0) {
+    top_up_index_ = now;
+    top_up_mw_ = mw;
+  }
+}
+
+std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& tracker,
+                                                      const FleetLoad& load) {
+  const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
+  const Incident incident = sum_incident(tracker);
+  update_top_up(tracker, incident);
+  const ShedRequest request = request_deficit(tracker, incident);
+  std::optional<FleetLoad::Selection> selection = load.select_rank(request);
+  const Disturbance* cause = incident.last;
+  bool is_top_up =
+      cause == nullptr || !cause->explanation || now - cause->last_index > signature_length;
+  if (now - top_up_index_ < ShedSchedule::max_fault_count) {
+    const double mw = top_up_mw_ - tracker.sum_automatic_mw(top_up_index_);
+    const bool may_open = now - emergency_index_ <= schedule_.get_settling_count();
+    const auto top_up = load.select_rank({mw, mw + max_excess_mw, 1.3 * mw, may_open});
+    if (top_up && (!selection || top_up->rank > selection->rank)) {
+      selection = top_up;
+      is_top_up = true;
+      const auto& disturbances = tracker.get_disturbances();
+      cause = disturbances.empty() || disturbances.back().is_final ? cause : &disturbances.back();
+    }
+  }
+  if (!selection) {
+    return std::nullopt;
+  }
+  const SampleIndex onset = cause == nullptr ? now : cause->first_index;
+  wire::ShedRound round;
+  round.set_rank(selection->rank);
+  round.set_is_top_up(is_top_up);
+  round.set_onset_ns(to_nanoseconds(to_sample_time(onset)));
+  round.set_amount_mw(
+      selection->expected_mw +
+      tracker.sum_automatic_mw(incident.first == nullptr ? onset : incident.first->first_index));
+  if (cause != nullptr && cause->explanation && cause->explanation->unit) {
+    round.set_unit(*cause->explanation->unit);
+  }
+  if (incident.first != nullptr &&
+      incident.first->size->mean_mw + bound_sigmas * incident.first->size->sigma_mw >=
+          options_.standalone_loss_mw &&
+      may_silent_relays_open(*incident.first, now + schedule_.get_settling_count())) {
+    round.set_reserved_mw(
+        ShedSchedule::cut_off_share *
+        (incident.first->size->mean_mw + bound_sigmas * incident.first->size->sigma_mw));
+  }
+  return round;
+}
+
+}  // namespace zomara

@@ -1,1 +1,0 @@
-zomara_add_library(dynamics PUBLIC zomara::core Eigen3::Eigen)

@@ -1,0 +1,86 @@
+#include "model/signatures/response_model.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+namespace zomara {
+namespace {
+
+constexpr std::uint32_t format_version = 100;
+
+static_assert(std::endian::native == std::endian::little);
+static_assert(sizeof(SignatureRow) == 8 + factor_count);
+
+bool is_valid_unit(const wire::ModelUnit& unit) {
+  return std::isfinite(unit.output_mw() + unit.kinetic_energy_mw_s() + unit.max_mw() +
+                       unit.primary_response_mw()) &&
+         unit.kinetic_energy_mw_s() >= 0 && unit.primary_response_mw() >= 0 &&
+         unit.droop_pu() > 0 && unit.servo_time_s() > 0 && unit.turbine_time_s() > 0;
+}
+
+bool is_valid_grid(const wire::GridModel& grid) {
+  const auto is_unit = [&](std::uint32_t unit) { return std::cmp_less(unit, grid.units_size()); };
+  const auto is_valid_hypothesis = [&](const wire::Hypothesis& item) {
+    return is_unit(item.unit()) && item.mean_mw() > 0 && item.sigma_mw() > 0 &&
+           item.probability() > 0 &&
+           std::isfinite(item.mean_mw() + item.sigma_mw() + item.probability() +
+                         item.size_offset_mw() + item.size_gain() + item.line_loss_share());
+  };
+  return std::ranges::all_of(grid.units(), is_valid_unit) &&
+         std::ranges::all_of(grid.tabled_units(), is_unit) &&
+         std::ranges::all_of(grid.hypotheses(), is_valid_hypothesis);
+}
+
+bool is_finite_signature(const Signature& signature) {
+  return std::ranges::all_of(signature, [](const SignatureRow& row) {
+    return std::isfinite(row.mean + row.residual.get_value() + row.scale.get_value());
+  });
+}
+
+}  // namespace
+
+std::string serialize_response_model(const ResponseModel& model) {
+  wire::BusModel message;
+  message.set_format_version(format_version);
+  *message.mutable_grid() = model.grid;
+  if (!model.signatures.empty()) {
+    message.set_signatures(model.signatures.data(), model.signatures.size() * sizeof(Signature));
+  }
+  return message.SerializeAsString();
+}
+
+std::shared_ptr<const ResponseModel> parse_response_model(std::string_view content,
+                                                          std::string* error) {
+  const auto reject = [error](std::string reason) {
+    if (error != nullptr) {
+      *error = std::move(reason);
+    }
+    return nullptr;
+  };
+  wire::BusModel message;
+  if (!message.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
+    return reject("the response model is not a BusModel message");
+  }
+  if (message.format_version() != format_version) {
+    return reject(fmt::format("the response model has format version {}, expected {}",
+                              message.format_version(), format_version));
+  }
+  const std::string& bytes = message.signatures();
+  if (!is_valid_grid(message.grid()) ||
+      bytes.size() != message.grid().hypotheses_size() * sizeof(Signature)) {
+    return reject("the response model has an invalid unit, hypothesis or signature count");
+  }
+  auto model = std::make_shared<ResponseModel>();
+  model->grid.Swap(message.mutable_grid());
+  model->signatures.resize(model->grid.hypotheses_size());
+  std::ranges::copy(bytes, reinterpret_cast<char*>(model->signatures.data()));
+  if (!std::ranges::all_of(model->signatures, is_finite_signature)) {
+    return reject("the response model has a signature value that is not finite");
+  }
+  return model;
+}
+
+}  // namespace zomara

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cmath>
+
+#include "common/core/options.hpp"
+#include "common/core/time.hpp"
+#include "model/signatures/response_model.hpp"
+
+namespace zomara {
+
+/// Earlier than any sample, and safe to subtract from one.
+inline constexpr GridTime distant_past{-1000h};
+
+/// Samples are numbered from the epoch of the sample clock.
+using SampleIndex = std::int64_t;
+
+constexpr SampleIndex to_sample_index(GridTime time) {
+  return time.time_since_epoch() / sample_period;
+}
+
+constexpr GridTime to_sample_time(SampleIndex index) { return GridTime(index * sample_period); }
+
+/// The number of whole samples that cover `duration`.
+constexpr int count_samples(Duration duration) {
+  return static_cast<int>((duration + sample_period - 1ns) / sample_period);
+}
+
+/// When each party acts. Connected relays and cut-off relays cannot talk to each other, so each
+/// relies on the other's keeping to this schedule. Times are in samples; the onset is sample 1.
+struct ShedSchedule {
+  /// A loss is urgent if, with nothing shed, frequency would reach its minimum within this time.
+  static constexpr double urgent_time_s = 2;
+
+  /// Generation that stops in a line fault returns within 1.5 s. The rest is time to see that.
+  static constexpr int lasting_loss_count = count_samples(1640ms);
+
+  /// The last sample at which a cut-off relay can command its breaker and be open within 2 s.
+  static constexpr int standalone_count = count_samples(1840ms);
+
+  /// A line fault lasts at most this long, with backup clearing.
+  static constexpr int max_fault_count = count_samples(500ms);
+
+  /// Losses that are closer than this form one incident. A little less, for the error of each
+  /// onset.
+  static constexpr int incident_count = count_samples(9900ms);
+
+  /// Concentrators send a summary this often while the grid is disturbed.
+  static constexpr Duration summary_period = 2 * sample_period;
+
+  /// What may open, over a lower bound of the deficit. The rest of the 10% is for the tables'
+  /// error.
+  static constexpr double max_shed_ratio = 1.09;
+
+  /// A cut-off relay opens within 60% of the deficit, and this allows for the same error.
+  static constexpr double cut_off_share = 0.66;
+
+  /// A surplus that raises frequency at this share of the urgent RoCoF stays well under the
+  /// maximum.
+  static constexpr double safe_surplus_share = 0.4;
+
+  /// Half way between load switching, which opens nothing, and the smallest loss that must be shed.
+  static constexpr double min_loss_mw = 7.5;
+
+  explicit ShedSchedule(const SystemOptions& options)
+      : jump_count(
+            count_samples(from_seconds(options.measurement_window_cycles / options.nominal_hz)) +
+            1),
+        min_breaker_count(count_samples(from_seconds(options.min_breaker_time_s))),
+        max_breaker_count(count_samples(from_seconds(options.max_breaker_time_s))),
+        round_trip_count(count_samples(from_seconds(2 * options.network_delay_s))),
+        opening_timeout(from_seconds(options.max_breaker_time_s) + sample_period),
+        urgent_hz_per_s((options.nominal_hz - options.minimum_hz) / urgent_time_s),
+        emergency_fall_hz(0.46 * (options.nominal_hz - options.minimum_hz)) {}
+
+  /// The sample at which connected relays shed an identified loss. Any wait beyond their own need
+  /// gives cut-off relays an undisturbed trace from which to size it.
+  int get_fleet_sample(double rocof_hz_per_s, bool is_tabled) const {
+    if (rocof_hz_per_s < urgent_hz_per_s) {
+      return std::max(signature_length - get_visible_count(), size_filter_length + 1);
+    }
+    return is_tabled ? jump_count : size_filter_length + 1;
+  }
+
+  /// From the fleet's sample until every relay has measured an opening, if the network works. Two
+  /// samples allow for late relays.
+  int get_visible_count() const { return round_trip_count + min_breaker_count + 2; }
+
+  /// From a trip command until its phase jump has left the measurement.
+  int get_settling_count() const { return max_breaker_count + jump_count; }
+
+  /// Whether frequency would pass its minimum before a further round could measure and stop it
+  /// twice.
+  bool threatens_minimum(double deviation_hz, double fall_hz_per_s) const {
+    return deviation_hz - fall_hz_per_s * urgent_time_s / 2 <
+           -0.85 * urgent_hz_per_s * urgent_time_s;
+  }
+
+  int jump_count;  ///< The frequency samples that one phase jump disturbs.
+  int min_breaker_count;
+  int max_breaker_count;
+  int round_trip_count;
+  Duration opening_timeout;  ///< From a trip command until a sample shows the opening.
+  double urgent_hz_per_s;
+
+  /// Nothing waits for an explanation after this fall, which is just under half of the allowed one.
+  double emergency_fall_hz;
+};
+
+}  // namespace zomara

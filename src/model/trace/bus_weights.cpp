@@ -1,0 +1,95 @@
+#include "model/trace/bus_weights.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "model/ac/parameters.hpp"
+
+namespace zomara {
+namespace {
+
+/// Gauss-Seidel sweeps. They converge for gaps of a few adjacent buses.
+constexpr int sweep_count = 12;
+
+void normalize_weights(std::vector<double>& weights) {
+  const double total = std::reduce(weights.begin(), weights.end());
+  for (double& weight : weights) {
+    weight = total > 0 ? weight / total : 1.0 / weights.size();
+  }
+}
+
+double compute_mean(const std::vector<double>& weights, std::span<const float> values) {
+  return std::inner_product(weights.begin(), weights.end(), values.begin(), 0.0);
+}
+
+}  // namespace
+
+BusWeights::BusWeights(const Grid& grid, const wire::GridModel& model,
+                       const std::vector<bool>& is_online)
+    : inertia(grid.buses.size()), load(grid.buses.size()) {
+  for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
+    inertia[to_index(grid.units[unit].bus)] +=
+        is_online[unit] ? grid.units[unit].get_kinetic_energy_mw_s() : 0;
+  }
+  std::ranges::transform(model.bus_load_mw(), load.begin(),
+                         [](double load_mw) { return std::max(load_mw, 0.0); });
+  normalize_weights(inertia);
+  normalize_weights(load);
+}
+
+FleetMeans BusWeights::compute_means(std::span<const float> frequencies,
+                                     std::span<const float> voltages) const {
+  return {compute_mean(inertia, frequencies), compute_mean(load, voltages),
+          compute_mean(load, frequencies), compute_mean(inertia, voltages)};
+}
+
+BusGraph::BusGraph(const Grid& grid, const wire::GridModel& model) : neighbors_(grid.buses.size()) {
+  for (std::uint32_t index = 0; index < grid.lines.size(); ++index) {
+    if (!std::ranges::binary_search(model.open_lines(), index)) {
+      const Line& line = grid.lines[index];
+      const auto mw_per_rad = static_cast<float>(network_base_mva / std::abs(line.reactance_pu));
+      neighbors_[to_index(line.from_bus)].push_back({to_index(line.to_bus), mw_per_rad});
+      neighbors_[to_index(line.to_bus)].push_back({to_index(line.from_bus), mw_per_rad});
+    }
+  }
+}
+
+void BusGraph::fill_missing_values(std::span<float> values) const {
+  std::vector<std::size_t> missing_buses;
+  double total = 0;
+  for (std::size_t bus = 0; bus < values.size(); ++bus) {
+    if (std::isnan(values[bus])) {
+      missing_buses.push_back(bus);
+    } else {
+      total += values[bus];
+    }
+  }
+  for (const std::size_t bus : missing_buses) {
+    values[bus] = total / std::max<std::size_t>(1, values.size() - missing_buses.size());
+  }
+  for (int sweep = 0; sweep < sweep_count; ++sweep) {
+    for (const std::size_t bus : missing_buses) {
+      float sum = 0;
+      float weight = 0;
+      for (const Neighbor& neighbor : neighbors_[bus]) {
+        sum += neighbor.mw_per_rad * values[neighbor.bus];
+        weight += neighbor.mw_per_rad;
+      }
+      values[bus] = weight > 0 ? sum / weight : values[bus];
+    }
+  }
+}
+
+double BusGraph::sum_squared_angles(std::span<const float> angles_rad) const {
+  float sum_mw = 0;
+  for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
+    for (const Neighbor& neighbor : neighbors_[bus]) {
+      const float angle_rad = angles_rad[bus] - angles_rad[neighbor.bus];
+      sum_mw += neighbor.mw_per_rad * angle_rad * angle_rad;
+    }
+  }
+  return sum_mw / 2;
+}
+
+}  // namespace zomara

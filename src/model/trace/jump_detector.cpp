@@ -1,0 +1,52 @@
+#include "model/trace/jump_detector.hpp"
+
+namespace zomara {
+namespace {
+
+/// Noise passes this about once an hour. A false jump costs only computation.
+constexpr double jump_sigmas = 4.5;
+
+// A critically damped alpha-beta filter that averages about six samples.
+constexpr double level_gain = 0.3;
+constexpr double slope_gain = 0.027;
+
+/// Noise is the mean absolute error of this many samples.
+constexpr int noise_sample_count = 50;
+
+/// Until this many samples have been seen, the noise is too uncertain to judge one.
+constexpr int min_noise_sample_count = 10;
+
+/// The standard deviation of a normal distribution over its mean absolute deviation.
+constexpr double sigma_per_deviation = 1.2533;
+
+}  // namespace
+
+double NoiseTracker::add_value(double value) {
+  const double error = value - level_ - slope_;
+  const double score = value_count_ < min_noise_sample_count ? 0 : error / get_sigma();
+  if (std::abs(score) > jump_sigmas) {
+    // Repeated jumps are noise that has risen.
+    sigma_ = get_sigma() * (1 + jump_sigmas / noise_sample_count);
+    return score;
+  }
+  value_count_ = std::min(value_count_ + 1, noise_sample_count);
+  sigma_ += (sigma_per_deviation * std::abs(error) - sigma_) / value_count_;
+  level_ += slope_ + level_gain * error;
+  slope_ += slope_gain * error;
+  return score;
+}
+
+bool JumpDetector::add_sample(double deviation_hz, double voltage_pu) {
+  if (remaining_count_ > 0) {
+    --remaining_count_;
+    frequency_.set_level(deviation_hz);
+    voltage_.set_level(voltage_pu);
+    return false;
+  }
+  const double score = std::max(std::abs(frequency_.add_value(deviation_hz)),
+                                std::abs(voltage_.add_value(voltage_pu)));
+  remaining_count_ = score > jump_sigmas ? jump_count_ - 1 : 0;
+  return score > jump_sigmas;
+}
+
+}  // namespace zomara

@@ -1,0 +1,188 @@
+#include "model/trace/swing_model.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace zomara {
+namespace {
+
+/// Governors are integrated in steps of this many samples, a third of the fastest servo.
+constexpr int step_count = 5;
+constexpr double step_s = to_seconds(step_count * sample_period);
+
+/// Grid codes allow a governor deadband of 10 to 20 mHz.
+constexpr double deadband_hz = 0.015;
+
+// Load follows voltage with an exponent between these.
+constexpr double min_voltage_exponent = 0.3;
+constexpr double max_voltage_exponent = 1.5;
+
+/// The share of the nameplate response that governors certainly give.
+constexpr double min_governor_share = 0.7;
+
+/// A forecast covers one period of the governors' swing after its deadline.
+constexpr int forecast_count = count_samples(10s);
+
+double compute_tail_mean(const std::vector<float>& values, SampleIndex count) {
+  count = std::min(count, std::ssize(values));
+  return std::reduce(values.end() - count, values.end(), 0.0) / count;
+}
+
+/// The median of one member over a second that ended before the recent events.
+std::optional<double> find_earlier_level(const Trace& trace, float TracePoint::*member) {
+  const SampleIndex first =
+      std::max(trace.get_oldest_index(), trace.get_newest_index() - count_samples(8s));
+  return trace.find_median(member, first, first + count_samples(1s));
+}
+
+}  // namespace
+
+SwingModel::SwingModel(const wire::GridModel& model, const UnitStates& units,
+                       const SystemOptions& options, double load_mw)
+    : options_(options), load_mw_(load_mw) {
+  for (std::size_t index = 0; index < units.get_states().size(); ++index) {
+    const UnitStates::State& state = units.get_states()[index];
+    if (!state.is_online) {
+      continue;
+    }
+    const wire::ModelUnit& unit = model.units(static_cast<int>(index));
+    const double floor_mw = unit.is_battery() ? -unit.max_mw() : 0;
+    const double response_mw = unit.primary_response_mw();
+    governors_.push_back({.unit = index,
+                          .output_mw = state.output_mw,
+                          .inertia = 2 * unit.kinetic_energy_mw_s() / options.nominal_hz,
+                          .gain_mw_per_hz = unit.max_mw() / (unit.droop_pu() * options.nominal_hz),
+                          .min_mw = -std::clamp(state.output_mw - floor_mw, 0.0, response_mw),
+                          .max_mw = std::clamp(unit.max_mw() - state.output_mw, 0.0, response_mw),
+                          .servo_share = -std::expm1(-step_s / unit.servo_time_s()),
+                          .turbine_share = -std::expm1(-step_s / unit.turbine_time_s())});
+  }
+}
+
+void SwingModel::set_trip(std::size_t unit, std::optional<SampleIndex> index) {
+  const auto governor = std::ranges::find(governors_, unit, &Governor::unit);
+  if (governor != governors_.end()) {
+    governor->trip_index = index.value_or(Governor().trip_index);
+  }
+}
+
+double SwingModel::get_inertia(SampleIndex index) const {
+  double inertia = 1e-3;
+  for (const Governor& governor : governors_) {
+    inertia += index < governor.trip_index ? governor.inertia : 0;
+  }
+  return inertia;
+}
+
+double SwingModel::get_largest_unit_inertia(double max_output_mw) const {
+  double inertia = 0;
+  for (const Governor& governor : governors_) {
+    if (governor.trip_index == Governor().trip_index && governor.output_mw <= max_output_mw) {
+      inertia = std::max(inertia, governor.inertia);
+    }
+  }
+  return inertia;
+}
+
+double SwingModel::advance_governors(std::vector<Governor>& governors, SampleIndex index,
+                                     double deviation_hz) {
+  const double error_hz = std::clamp(deviation_hz, -deadband_hz, deadband_hz) - deviation_hz;
+  double response_mw = 0;
+  for (Governor& unit : governors) {
+    const double demand_mw = std::clamp(error_hz * unit.gain_mw_per_hz, unit.min_mw, unit.max_mw);
+    unit.turbine_mw += unit.turbine_share / 2 * (unit.servo_mw - unit.turbine_mw);
+    response_mw += index < unit.trip_index ? unit.turbine_mw : 0;
+    unit.servo_mw += unit.servo_share * (demand_mw - unit.servo_mw);
+    unit.turbine_mw += unit.turbine_share / 2 * (unit.servo_mw - unit.turbine_mw);
+  }
+  return response_mw;
+}
+
+std::vector<float> SwingModel::replay_trace(std::vector<Governor>& governors, const Trace& trace) {
+  std::vector<float> response_mw;
+  double deviation_hz = 0;
+  for (SampleIndex index = trace.get_oldest_index(); index <= trace.get_newest_index();
+       index += step_count) {
+    deviation_hz = trace.find_median(&TracePoint::deviation_hz, index, index + step_count - 1)
+                       .value_or(deviation_hz);
+    response_mw.insert(response_mw.end(), step_count,
+                       advance_governors(governors, index, deviation_hz));
+  }
+  response_mw.resize(trace.get_newest_index() - trace.get_oldest_index() + 1);
+  return response_mw;
+}
+
+std::vector<float> SwingModel::replay_governors(const Trace& trace) const {
+  std::vector<Governor> governors = governors_;
+  return replay_trace(governors, trace);
+}
+
+double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first) const {
+  const SampleIndex now = trace.get_newest_index();
+  const double fall_hz_per_s = trace.find_fall_hz_per_s(first, now).value_or(0);
+  if (fall_hz_per_s <= 0) {
+    return 0;
+  }
+  const double voltage_pu = *trace.find_median(&TracePoint::voltage_pu, first, now);
+  const double earlier_pu = find_earlier_level(trace, &TracePoint::voltage_pu).value_or(voltage_pu);
+  const double inertial_mw =
+      fall_hz_per_s *
+      std::max(get_inertia(now) - get_largest_unit_inertia(load_mw_), get_inertia(now) / 2);
+  // A fault can lower the measured voltage by more than any relief of load.
+  const double dip_mw = std::min(load_mw_ * (1 - voltage_pu / earlier_pu), inertial_mw / 2);
+  return std::max(
+      0.0, inertial_mw + std::min(min_voltage_exponent * dip_mw, max_voltage_exponent * dip_mw) +
+               min_governor_share * compute_tail_mean(replay_governors(trace), now - first + 1));
+}
+
+double SwingModel::predict_minimum_hz(std::vector<Governor> governors, SampleIndex now,
+                                      double deviation_hz, double imbalance_mw,
+                                      SampleIndex deadline) const {
+  const double inertia = get_inertia(now);
+  double minimum_hz = std::numeric_limits<double>::max();
+  for (SampleIndex index = now; index < deadline + forecast_count; index += step_count) {
+    deviation_hz += step_s / inertia *
+                    (advance_governors(governors, index, deviation_hz) - imbalance_mw -
+                     get_damping_mw_per_hz() * deviation_hz);
+    minimum_hz = index < deadline ? minimum_hz : std::min(minimum_hz, deviation_hz);
+  }
+  return minimum_hz;
+}
+
+double SwingModel::compute_recovery_mw(const Trace& trace, SampleIndex first,
+                                       SampleIndex deadline) const {
+  const SampleIndex now = trace.get_newest_index();
+  const std::optional<double> fall_hz_per_s = trace.find_fall_hz_per_s(first, now);
+  if (!fall_hz_per_s) {
+    return 0;
+  }
+  std::vector<Governor> governors = governors_;
+  const double middle_hz = *trace.find_median(&TracePoint::deviation_hz, first, now);
+  const double imbalance_mw = get_inertia(now) * *fall_hz_per_s -
+                              get_damping_mw_per_hz() * middle_hz +
+                              compute_tail_mean(replay_trace(governors, trace), now - first + 1);
+  const double deviation_hz =
+      middle_hz - *fall_hz_per_s * to_seconds((now - first) * sample_period) / 2;
+  // The rest of the band allows for the error of the forecast.
+  const double goal_hz = 0.9 * (options_.steady_minimum_hz - options_.nominal_hz);
+  constexpr int level_count = 16;
+  for (int level = 0; level < level_count; ++level) {
+    const double shed_mw = imbalance_mw * level / level_count;
+    if (imbalance_mw <= 0 || predict_minimum_hz(governors, now, deviation_hz,
+                                                imbalance_mw - shed_mw, deadline) > goal_hz) {
+      return shed_mw;
+    }
+  }
+  return imbalance_mw;
+}
+
+bool is_emergency(const Trace& trace, double deviation_hz, const ShedSchedule& schedule) {
+  const double max_start_hz = schedule.emergency_fall_hz / 3;
+  if (!(deviation_hz < max_start_hz - schedule.emergency_fall_hz)) {
+    return false;
+  }
+  const double start_hz = find_earlier_level(trace, &TracePoint::deviation_hz).value_or(0);
+  return deviation_hz < std::clamp(start_hz, 0.0, max_start_hz) - schedule.emergency_fall_hz;
+}
+
+}  // namespace zomara

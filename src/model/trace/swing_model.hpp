@@ -1,0 +1,68 @@
+#pragma once
+
+#include "model/signatures/unit_states.hpp"
+#include "model/trace/trace.hpp"
+
+namespace zomara {
+
+/// The grid as one machine with nameplate governors: 2 E / f0 * df/dt = generation - load.
+class SwingModel {
+ public:
+  SwingModel(const wire::GridModel& model, const UnitStates& units, const SystemOptions& options,
+             double load_mw);
+
+  /// The unit gives no inertia and no response from `index` on. No value undoes that.
+  void set_trip(std::size_t unit, std::optional<SampleIndex> index);
+
+  /// 2 E / f0, in MW for each Hz/s.
+  double get_inertia(SampleIndex index) const;
+
+  /// The most inertia that the trip of a unit of up to `max_output_mw` would remove.
+  double get_largest_unit_inertia(double max_output_mw) const;
+
+  double get_load_mw() const { return load_mw_; }
+  double get_nominal_hz() const { return options_.nominal_hz; }
+
+  /// The governors' response to `trace`, for each sample from its oldest.
+  std::vector<float> replay_governors(const Trace& trace) const;
+
+  /// A lower bound of the imbalance that remains after `first`, which assumes that a unit has
+  /// tripped unseen. It needs no signature and no onset. It is 0 unless frequency is falling.
+  double bound_imbalance_mw(const Trace& trace, SampleIndex first) const;
+
+  /// The load to shed now so that frequency stays in the steady band from `deadline` on. It is at
+  /// most the imbalance, as measured after `first`.
+  double compute_recovery_mw(const Trace& trace, SampleIndex first, SampleIndex deadline) const;
+
+ private:
+  struct Governor {
+    std::size_t unit = 0;
+    double output_mw = 0;
+    double inertia = 0;
+    double gain_mw_per_hz = 0;
+    double min_mw = 0;
+    double max_mw = 0;
+    double servo_share = 0;  ///< How far each lag moves in one step.
+    double turbine_share = 0;
+    SampleIndex trip_index = std::numeric_limits<SampleIndex>::max();
+    double servo_mw = 0;
+    double turbine_mw = 0;
+  };
+
+  static double advance_governors(std::vector<Governor>& governors, SampleIndex index,
+                                  double deviation_hz);
+  static std::vector<float> replay_trace(std::vector<Governor>& governors, const Trace& trace);
+  double get_damping_mw_per_hz() const { return load_mw_ / options_.nominal_hz; }
+  double predict_minimum_hz(std::vector<Governor> governors, SampleIndex now, double deviation_hz,
+                            double imbalance_mw, SampleIndex deadline) const;
+
+  SystemOptions options_;
+  double load_mw_;
+  std::vector<Governor> governors_;
+};
+
+/// Whether `deviation_hz` is an emergency, measured from nominal or from a higher earlier
+/// frequency.
+bool is_emergency(const Trace& trace, double deviation_hz, const ShedSchedule& schedule);
+
+}  // namespace zomara

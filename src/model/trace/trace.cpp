@@ -1,0 +1,101 @@
+#include "model/trace/trace.hpp"
+
+#include <algorithm>
+#include <span>
+
+namespace zomara {
+namespace {
+
+constexpr int long_baseline_count = count_samples(500ms);
+
+/// An eighth of a swing at 0.8 Hz, over which it is nearly straight.
+constexpr std::size_t short_baseline_count = 8;
+
+/// With fewer samples, a fitted slope is worse than none.
+constexpr std::size_t min_slope_count = 5;
+
+Baseline fit_line(std::span<const double> values, double noise_sigma) {
+  const auto count = static_cast<double>(values.size());
+  const double centre = (count - 1) / 2;
+  const double spread = count * (count * count - 1) / 12;
+  Baseline line{.level_sigma = noise_sigma / std::sqrt(count), .slope_sigma = noise_sigma / 4};
+  for (std::size_t age = 0; age < values.size(); ++age) {
+    line.level += values[age] / count;
+    line.slope += values.size() < min_slope_count ? 0 : values[age] * (centre - age) / spread;
+  }
+  if (values.size() >= min_slope_count) {
+    line.level += centre * line.slope;
+    line.level_sigma *= 2;
+    line.slope_sigma = noise_sigma / std::sqrt(spread);
+  }
+  return line;
+}
+
+}  // namespace
+
+void Trace::add_point(SampleIndex index, const TracePoint& point) {
+  first_index_ = std::min(first_index_, index);
+  for (SampleIndex gap = std::max(newest_index_ + 1, index - capacity); gap < index; ++gap) {
+    points_[gap & (capacity - 1)] = {};
+  }
+  points_[index & (capacity - 1)] = point;
+  newest_index_ = index;
+}
+
+double select_middle(std::vector<double>& values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return values.size() % 2 == 1 ? *middle
+                                : (*middle + *std::max_element(values.begin(), middle)) / 2;
+}
+
+std::optional<double> Trace::find_median(float TracePoint::*member, SampleIndex first,
+                                         SampleIndex last) const {
+  std::vector<double> values;
+  for (SampleIndex index = first; index <= last; ++index) {
+    if (get_point(index).is_valid()) {
+      values.push_back(get_point(index).*member);
+    }
+  }
+  return values.empty() ? std::nullopt : std::optional(select_middle(values));
+}
+
+std::optional<double> Trace::find_fall_hz_per_s(SampleIndex first, SampleIndex last) const {
+  const SampleIndex lag = std::max<SampleIndex>(1, (last - first) / 4);
+  std::vector<double> falls_hz;
+  for (SampleIndex index = first; index + lag <= last; ++index) {
+    const double fall_hz = get_point(index).deviation_hz - get_point(index + lag).deviation_hz;
+    if (!std::isnan(fall_hz)) {
+      falls_hz.push_back(fall_hz);
+    }
+  }
+  if (falls_hz.empty() || 2 * std::ssize(falls_hz) <= last - first - lag) {
+    return std::nullopt;
+  }
+  return select_middle(falls_hz) / to_seconds(lag * sample_period);
+}
+
+Baseline fit_baseline(const std::vector<double>& values, double noise_sigma) {
+  const Baseline whole = fit_line(values, noise_sigma);
+  Baseline recent =
+      fit_line(std::span(values).first(std::min(values.size(), short_baseline_count)), noise_sigma);
+  const double slope_change = std::abs(recent.slope - whole.slope);
+  if (slope_change < 3 * recent.slope_sigma) {
+    return whole;
+  }
+  // The quantity is swinging, so its slope will go on changing.
+  recent.slope_sigma = std::hypot(recent.slope_sigma, slope_change);
+  return recent;
+}
+
+int count_baseline_samples(const Trace& trace, SampleIndex onset, int jump_count) {
+  int count = 0;
+  while (count < long_baseline_count && trace.get_point(onset - count - 1).is_valid()) {
+    if (trace.get_point(onset - ++count).is_jump) {
+      return std::max(0, count - jump_count);
+    }
+  }
+  return count;
+}
+
+}  // namespace zomara

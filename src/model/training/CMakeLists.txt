@@ -1,0 +1,1 @@
+zomara_add_library(training PUBLIC zomara::signatures PRIVATE zomara::ac zomara::trace Eigen3::Eigen)

@@ -1,0 +1,239 @@
+#include "model/training/loss_simulation.hpp"
+
+#include <numbers>
+#include <numeric>
+
+#include "common/core/time.hpp"
+#include "model/ac/system.hpp"
+
+namespace zomara {
+namespace {
+
+/// What a utility does not know about its own grid. A range that is too wide costs some speed, and
+/// one that is too narrow gives a confident wrong answer.
+const AcParameterRanges uncertainty{.motor_share = {0, 0.6},
+                                    .power_factor = {0.9, 0.98},
+                                    .capacitor_share = {0, 0.7},
+                                    .exciter_gain = {50, 450},
+                                    .line_resistance_ratio = {0.03, 0.27},
+                                    .common_reactance_error = 0.25,
+                                    .common_inertia_error = 0.02,
+                                    .load_dependence_error = 0.45,
+                                    .motor_error = 0.25,
+                                    .inertia_error = 0.12,
+                                    .line_reactance_error = 0.2,
+                                    .machine_reactance_error = 0.2,
+                                    .damping_error = 0.5,
+                                    .time_constant_error = 0.35,
+                                    .exciter_gain_error = 0.35,
+                                    .mvar_per_mw_error = 0.3};
+
+/// From nearly constant power to constant impedance.
+constexpr UniformRange load_voltage_exponent{0.4, 2.1};
+
+/// Outputs move this far, as a share, before the models are rebuilt.
+constexpr double output_error = 0.1;
+constexpr double reactive_error = 0.2;
+
+/// Line losses, as a share of generation. Load beyond the rest is supplied by unmetered sources.
+constexpr double typical_line_loss_share = 0.02;
+
+constexpr double period_s = to_seconds(sample_period);
+
+double sum_outputs_mw(const UnitOutputs& output_mw) {
+  return std::transform_reduce(output_mw.begin(), output_mw.end(), 0.0, std::plus(),
+                               [](std::optional<double> mw) { return mw.value_or(0); });
+}
+
+/// The source of the loss produces `size_mw`, and the other units keep the load unchanged.
+/// Unmetered generation that the source does not account for is at `unmetered_bus`, or else follows
+/// the load.
+AcOperatingPoint make_point(const Grid& grid, const ModelInputs& inputs,
+                            const wire::Hypothesis& hypothesis, double size_mw,
+                            std::optional<std::size_t> unmetered_bus) {
+  AcOperatingPoint point{inputs.bus_load_mw,
+                         std::vector<double>(grid.buses.size()),
+                         inputs.output_mw,
+                         {inputs.open_lines.begin(), inputs.open_lines.end()}};
+  const double load_mw = std::reduce(point.load_mw.begin(), point.load_mw.end());
+  const double supply_mw = load_mw / (1 - typical_line_loss_share);
+  double unmetered_mw = supply_mw - sum_outputs_mw(point.output_mw);
+  if (hypothesis.has_unit()) {
+    point.output_mw[hypothesis.unit()].reset();
+  } else {
+    point.injection_mw[hypothesis.bus()] = size_mw;
+    unmetered_mw -= size_mw;
+  }
+  unmetered_mw = std::max(unmetered_mw, 0.0);
+  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+    point.injection_mw[unmetered_bus.value_or(bus)] += unmetered_mw * point.load_mw[bus] / load_mw;
+  }
+  const double scale = std::max(0.0, supply_mw - unmetered_mw - size_mw) /
+                       std::max(sum_outputs_mw(point.output_mw), 1e-3);
+  for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
+    if (std::optional<double>& output_mw = point.output_mw[unit]) {
+      output_mw =
+          std::clamp(scale * *output_mw, grid.units[unit].get_min_mw(), grid.units[unit].max_mw);
+    }
+  }
+  if (hypothesis.has_unit()) {
+    point.output_mw[hypothesis.unit()] = size_mw;
+  }
+  return point;
+}
+
+/// Bus voltages at the instants of a simulation. They are 1 before the first, which is the loss.
+struct VoltageHistory {
+  std::vector<double> times_s;
+  std::vector<Eigen::VectorXcf> voltages_pu;
+};
+
+VoltageHistory record_voltages(AcSystem& system, std::size_t bus_count, double end_s) {
+  VoltageHistory history;
+  for (double time_s = 0, step_s = 0; time_s < end_s;) {
+    system.advance_time(step_s);
+    history.times_s.push_back(time_s += step_s);
+    Eigen::VectorXcf& voltages_pu = history.voltages_pu.emplace_back(bus_count);
+    for (std::size_t bus = 0; bus < bus_count; ++bus) {
+      voltages_pu[bus] = system.get_voltage_pu(to_id<BusId>(bus));
+    }
+    // Subtransient currents and motor slip settle within the first sample.
+    step_s = time_s < period_s - 1e-9 ? period_s / 4 : period_s / 2;
+  }
+  return history;
+}
+
+/// A protection-class phasor: the mean of the voltage over a window, with triangular weights.
+Eigen::VectorXcf measure_phasors(const VoltageHistory& history, double time_s, double window_s) {
+  constexpr int point_count = 32;
+  std::vector<float> weights(history.times_s.size());
+  float initial_weight = 0;
+  std::size_t next = 1;
+  for (int point = 0; point < point_count; ++point) {
+    const double position = (point + 0.5) / point_count;
+    const double weight = 4 * std::min(position, 1 - position) / point_count;
+    const double point_s = time_s - (1 - position) * window_s;
+    if (point_s < 0) {
+      initial_weight += weight;
+      continue;
+    }
+    while (history.times_s[next] < point_s) {
+      ++next;
+    }
+    const double share =
+        (history.times_s[next] - point_s) / (history.times_s[next] - history.times_s[next - 1]);
+    weights[next - 1] += weight * share;
+    weights[next] += weight * (1 - share);
+  }
+  Eigen::VectorXcf phasors =
+      Eigen::VectorXcf::Constant(history.voltages_pu.front().size(), initial_weight);
+  for (std::size_t index = 0; index <= next; ++index) {
+    if (weights[index] != 0) {
+      phasors += weights[index] * history.voltages_pu[index];
+    }
+  }
+  return phasors;
+}
+
+Eigen::MatrixXf measure_samples(const VoltageHistory& history, double delay_s, double window_s) {
+  const Eigen::Index bus_count = history.voltages_pu.front().size();
+  Eigen::MatrixXf values(bus_count, 2 * signature_length);
+  Eigen::ArrayXcf previous = Eigen::ArrayXcf::Ones(bus_count);
+  for (int sample = 0; sample < signature_length; ++sample) {
+    Eigen::ArrayXcf phasors = measure_phasors(history, delay_s + sample * period_s, window_s);
+    values.col(2 * sample) = (phasors * previous.conjugate()).arg() /
+                             static_cast<float>(2 * std::numbers::pi * period_s);
+    values.col(2 * sample + 1) = phasors.abs2().sqrt() - 1;
+    previous.swap(phasors);
+  }
+  return values;
+}
+
+}  // namespace
+
+std::vector<SimulatedLoss> simulate_losses(const Grid& grid, const SystemOptions& options,
+                                           const ModelInputs& inputs,
+                                           const wire::Hypothesis& hypothesis, int count,
+                                           Random& random) {
+  // Sizes and delays are stratified, since they cause most of the variation.
+  std::vector<int> delay_indexes(count);
+  std::iota(delay_indexes.begin(), delay_indexes.end(), 0);
+  random.shuffle(delay_indexes);
+  std::vector<SimulatedLoss> losses;
+  for (int index = 0; index < count; ++index) {
+    const double size_mw = hypothesis.mean_mw() + hypothesis.sigma_mw() * std::numbers::sqrt3 *
+                                                      ((2.0 * index + 1) / count - 1);
+    const double delay_s = period_s * (delay_indexes[index] + 0.5) / count;
+    AcParameterRanges ranges = uncertainty;
+    ranges.load_voltage_exponent =
+        random.draw_uniform(load_voltage_exponent.low, load_voltage_exponent.high);
+    AcParameters parameters = draw_ac_parameters(grid, options.nominal_hz, ranges, random);
+    for (Unit& unit : parameters.units) {
+      unit.inertia_h_s *= inputs.inertia_factor;
+    }
+    ModelInputs moved = inputs;
+    for (std::optional<double>& output_mw : moved.output_mw) {
+      if (output_mw) {
+        *output_mw *= random.draw_uniform(1 - output_error, 1 + output_error);
+      }
+    }
+    std::optional<std::size_t> unmetered_bus;
+    if (hypothesis.has_unit() && index % 2 == 0) {
+      unmetered_bus = random.draw_index(grid.buses.size());
+    }
+    AcOperatingPoint point = make_point(grid, moved, hypothesis, size_mw, unmetered_bus);
+    // A unit that has just started supplies fewer Mvar than its schedule.
+    const double source_share = index % 4 == 1 ? random.draw_uniform(0, 0.5) : 1;
+    for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
+      const bool is_source = hypothesis.has_unit() && hypothesis.unit() == unit;
+      const double share = random.draw_uniform(1 - reactive_error, 1 + reactive_error) *
+                           (is_source ? source_share : 1);
+      point.reactive_shares.push_back(grid.units[unit].is_synchronous() ? share : 1);
+    }
+    try {
+      AcSystem system(std::move(parameters), point);
+      if (hypothesis.has_unit()) {
+        system.trip_unit(UnitId{hypothesis.unit()});
+      } else {
+        const BusId bus{hypothesis.bus()};
+        system.set_injection_mw(bus, system.get_injection_mw(bus) - size_mw);
+      }
+      Eigen::MatrixXf values = measure_samples(
+          record_voltages(system, grid.buses.size(), delay_s + (signature_length - 1) * period_s),
+          delay_s, options.measurement_window_cycles / options.nominal_hz);
+      if (system.is_energized() && values.allFinite()) {
+        losses.push_back({size_mw, delay_s, std::move(values)});
+      }
+    } catch (const PowerFlowError&) {
+      continue;  // The real grid is running, so it is not this one.
+    }
+  }
+  return losses;
+}
+
+double compute_line_loss_share(const Grid& grid, const SystemOptions& options,
+                               const ModelInputs& inputs, const wire::Hypothesis& hypothesis) {
+  const double ratio =
+      std::midpoint(uncertainty.line_resistance_ratio.low, uncertainty.line_resistance_ratio.high);
+  Random random(0);
+  const AcParameters parameters = draw_ac_parameters(
+      grid, options.nominal_hz, {.line_resistance_ratio = {ratio, ratio}}, random);
+  AcOperatingPoint point = make_point(grid, inputs, hypothesis, hypothesis.mean_mw(), std::nullopt);
+  try {
+    const AcNetwork network(parameters, point.open_lines);
+    const double initial_scale = solve_power_flow(parameters, network, point).load_scale;
+    if (hypothesis.has_unit()) {
+      point.output_mw[hypothesis.unit()].reset();
+    } else {
+      point.injection_mw[hypothesis.bus()] -= hypothesis.mean_mw();
+    }
+    const double shed_mw =
+        (initial_scale - solve_power_flow(parameters, network, point).load_scale) *
+        std::reduce(point.load_mw.begin(), point.load_mw.end());
+    return 1 - shed_mw / hypothesis.mean_mw();
+  } catch (const PowerFlowError&) {
+    return 0;
+  }
+}
+
+}  // namespace zomara

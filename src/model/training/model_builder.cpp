@@ -1,0 +1,93 @@
+#include "model/training/model_builder.hpp"
+
+#include <cstring>
+
+#include "common/protocol/keys.hpp"
+#include "model/signatures/unit_states.hpp"
+#include "model/training/hypotheses.hpp"
+#include "model/training/signature_fit.hpp"
+#include "model/training/size_filter_fit.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr int simulations_per_hypothesis = 32;
+
+wire::GridModel describe_grid(const Grid& grid, const ModelInputs& inputs) {
+  wire::GridModel model;
+  for (std::size_t index = 0; index < grid.units.size(); ++index) {
+    const Unit& unit = grid.units[index];
+    wire::ModelUnit& entry = *model.add_units();
+    entry.set_is_online(inputs.output_mw[index].has_value());
+    entry.set_output_mw(inputs.output_mw[index].value_or(0));
+    entry.set_kinetic_energy_mw_s(unit.get_kinetic_energy_mw_s() * inputs.inertia_factor);
+    entry.set_max_mw(unit.max_mw);
+    entry.set_is_battery(unit.kind == UnitKind::battery);
+    entry.set_droop_pu(unit.droop_pu);
+    entry.set_primary_response_mw(unit.primary_response_mw);
+    entry.set_servo_time_s(unit.servo_time_s);
+    entry.set_turbine_time_s(unit.turbine_time_s);
+  }
+  for (const std::uint32_t unit : list_tabled_units(grid)) {
+    model.add_tabled_units(unit);
+  }
+  model.mutable_bus_load_mw()->Add(inputs.bus_load_mw.begin(), inputs.bus_load_mw.end());
+  model.mutable_open_lines()->Add(inputs.open_lines.begin(), inputs.open_lines.end());
+  return model;
+}
+
+}  // namespace
+
+std::vector<std::string> build_response_models(const Grid& grid, const SystemOptions& options,
+                                               const ModelInputs& inputs) {
+  wire::GridModel model = describe_grid(grid, inputs);
+  std::vector<bool> is_online;
+  for (const wire::ModelUnit& unit : model.units()) {
+    is_online.push_back(unit.is_online());
+  }
+  std::vector<bool> has_relay(grid.buses.size());
+  for (const Feeder& feeder : grid.feeders) {
+    has_relay[to_index(feeder.bus)] = true;
+  }
+
+  SizeFilterFit size_filter(BusGraph(grid, model), BusWeights(grid, model, is_online));
+  std::vector<std::vector<Signature>> signatures(grid.buses.size());
+
+  for (wire::Hypothesis& hypothesis : list_hypotheses(grid, inputs)) {
+    // Units share their draws, so that chance does not favour one of two similar units. The size
+    // filter needs as many different draws as possible.
+    Random random(hypothesis.has_unit() ? 0 : model.hypotheses_size());
+    std::vector<SimulatedLoss> losses =
+        simulate_losses(grid, options, inputs, hypothesis, simulations_per_hypothesis, random);
+    if (losses.size() < min_simulation_count) {
+      continue;
+    }
+    for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+      if (has_relay[bus]) {
+        signatures[bus].push_back(fit_signature(hypothesis, losses, bus));
+        continue;
+      }
+      for (SimulatedLoss& loss : losses) {
+        loss.values.row(bus).setConstant(std::numeric_limits<float>::quiet_NaN());
+      }
+    }
+    if (!hypothesis.has_unit()) {
+      size_filter.add_losses(model.hypotheses_size(), losses);
+    }
+    hypothesis.set_line_loss_share(compute_line_loss_share(grid, options, inputs, hypothesis));
+    *model.add_hypotheses() = std::move(hypothesis);
+  }
+  size_filter.write_filter(model);
+  std::uint64_t id = 0;
+  std::memcpy(&id, hash_content(model.SerializeAsString()).data(), sizeof id);
+  model.set_id(id);
+
+  std::vector<std::string> contents;
+  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+    contents.push_back(
+        has_relay[bus] ? serialize_response_model({model, std::move(signatures[bus])}) : "");
+  }
+  return contents;
+}
+
+}  // namespace zomara

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/core/grid.hpp"
+#include "common/core/options.hpp"
+
+namespace zomara {
+
+/// The state of the grid, as the control centre knows it.
+struct ModelInputs {
+  UnitOutputs output_mw;
+  std::vector<double> bus_load_mw;
+  std::vector<std::uint32_t> open_lines;  ///< Ascending.
+  double inertia_factor = 1;
+
+  bool operator==(const ModelInputs&) const = default;
+};
+
+/// Simulates every credible loss, and returns the serialized `ResponseModel` of each bus. It takes
+/// about a second, and is deterministic. A state with no power flow gives models with no
+/// hypothesis, with which only the rules that need no signature act.
+std::vector<std::string> build_response_models(const Grid& grid, const SystemOptions& options,
+                                               const ModelInputs& inputs);
+
+}  // namespace zomara

@@ -1,0 +1,178 @@
+#include "relay/estimation/loss_identifier.hpp"
+
+#include <algorithm>
+
+#include "model/signatures/vote_format.hpp"
+
+namespace zomara {
+namespace {
+
+/// Faults and switching outnumber losses by about e to this power.
+constexpr double min_evidence = 6;
+
+/// Voltage relief and swings can hide all but this share of the fall that a loss should cause.
+constexpr double min_fall_share = 0.2;
+
+constexpr double fall_sigmas = 3;
+
+/// A trace that is this many times farther from its signature than expected is something else.
+constexpr double max_error_ratio = 3;
+
+/// Even at the farthest bus, the samples of a loss's phase jump add up to its RoCoF times this.
+constexpr double min_phase_jump_s = 0.03;
+
+}  // namespace
+
+void LossIdentifier::set_model(std::shared_ptr<const ResponseModel> model) {
+  model_ = std::move(model);
+  for (ScoredOnset& entry : onsets_) {
+    entry.scorer.reset();
+  }
+  if (header_) {
+    units_.apply_header(model_->grid, *header_);
+  }
+}
+
+void LossIdentifier::set_header(std::shared_ptr<const wire::TableHeader> header) {
+  header_ = std::move(header);
+  if (model_) {
+    units_.apply_header(model_->grid, *header_);
+  }
+}
+
+void LossIdentifier::add_sample(SampleIndex index, double deviation_hz, double voltage_pu) {
+  const Onset onset{index, detector_.get_frequency_sigma_hz(), detector_.get_voltage_sigma_pu()};
+  // A jump that follows a short gap may have begun in it.
+  const SampleIndex earliest_index = trace_.get_newest_index() + 1;
+  if (index - earliest_index > ShedSchedule::max_fault_count) {
+    detector_.add_gap();
+  }
+  const bool is_jump = detector_.add_sample(deviation_hz, voltage_pu);
+  trace_.add_point(index,
+                   {static_cast<float>(deviation_hz), static_cast<float>(voltage_pu), is_jump});
+  std::erase_if(onsets_, [&](const ScoredOnset& entry) {
+    return index - entry.onset.index > signature_length + schedule_.get_settling_count();
+  });
+  if (is_jump) {
+    if (earliest_index - std::exchange(last_jump_index_, index) > ShedSchedule::max_fault_count) {
+      first_jump_index_ = earliest_index;
+    }
+    add_onset(onset);
+  }
+}
+
+/// The fall that follows a loss has jumps of its own.
+void LossIdentifier::add_onset(const Onset& onset) {
+  const int count = count_baseline_samples(trace_, onset.index, schedule_.jump_count);
+  if (count > 0 && std::ranges::none_of(onsets_, [&](const ScoredOnset& entry) {
+        return has_fallen(entry, onset.index - 1, 0);
+      })) {
+    // The lower of two levels, so that neither the end of an earlier jump nor a trend passes for a
+    // fall.
+    const auto find_level_hz = [&](int sample_count) {
+      return *trace_.find_median(&TracePoint::deviation_hz, onset.index - sample_count,
+                                 onset.index - 1);
+    };
+    onsets_.push_back(
+        {onset, std::min(find_level_hz(signature_length), find_level_hz(signature_length / 4))});
+  }
+}
+
+/// A phase jump alone moves fewer samples than this requires.
+bool LossIdentifier::has_fallen(const ScoredOnset& entry, SampleIndex last, double fall_hz) const {
+  const double threshold_hz =
+      entry.baseline_hz - std::max(fall_hz, fall_sigmas * entry.onset.frequency_sigma_hz);
+  for (int age = 0; age <= schedule_.jump_count; ++age) {
+    if (!(trace_.get_point(last - age).deviation_hz < threshold_hz)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/// A loss takes frequency below the line between the samples around its onset. A swing does not.
+bool LossIdentifier::has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s) const {
+  const SampleIndex first = entry.onset.index - 2;
+  const int count = schedule_.jump_count + 2;
+  double sum_hz = 0;
+  for (int offset = 1; offset < count; ++offset) {
+    sum_hz += std::lerp(trace_.get_point(first).deviation_hz,
+                        trace_.get_point(first + count).deviation_hz,
+                        static_cast<float>(offset) / count) -
+              trace_.get_point(first + offset).deviation_hz;
+  }
+  // From a steady state no swing can begin, and a missing sample proves nothing.
+  const bool is_steady =
+      count_baseline_samples(trace_, entry.onset.index, schedule_.jump_count) >= signature_length &&
+      std::abs(trace_.find_fall_hz_per_s(first - signature_length / 2, first).value_or(0)) <
+          rocof_hz_per_s / 4 &&
+      std::abs(trace_.find_fall_hz_per_s(first - signature_length, first - signature_length / 2)
+                   .value_or(0)) < rocof_hz_per_s / 4;
+  return is_steady ||
+         !(sum_hz < min_phase_jump_s * rocof_hz_per_s + count * entry.onset.frequency_sigma_hz);
+}
+
+bool LossIdentifier::has_falling_onset() const {
+  return std::ranges::any_of(onsets_, [this](const ScoredOnset& entry) {
+    return trace_.get_point(trace_.get_newest_index()).deviation_hz <
+           entry.baseline_hz - fall_sigmas * entry.onset.frequency_sigma_hz;
+  });
+}
+
+const SignatureScorer& LossIdentifier::score_onset(ScoredOnset& entry) {
+  if (!entry.scorer) {
+    entry.scorer = std::make_unique<SignatureScorer>(model_, units_, options_, trace_, entry.onset);
+  }
+  entry.scorer->score_samples(trace_);
+  return *entry.scorer;
+}
+
+bool LossIdentifier::write_vote(wire::LossVote& vote) {
+  bool has_vote = false;
+  for (ScoredOnset& entry : onsets_) {
+    wire::LossVote candidate;
+    if (get_grid_model() != nullptr &&
+        trace_.get_newest_index() - entry.onset.index < signature_length - schedule_.jump_count &&
+        score_onset(entry).write_vote(candidate) &&
+        (!has_vote || candidate.evidence() > vote.evidence())) {
+      vote.Swap(&candidate);
+      has_vote = true;
+    }
+  }
+  return has_vote;
+}
+
+std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
+  for (ScoredOnset& entry : onsets_) {
+    const SampleIndex count = trace_.get_newest_index() - entry.onset.index + 1;
+    if (get_grid_model() == nullptr || count <= 2 * schedule_.jump_count ||
+        !has_fallen(entry, trace_.get_newest_index(), 0)) {
+      continue;
+    }
+    LossPosterior posterior = score_onset(entry).compute_posterior();
+    if (!(posterior.evidence > -min_evidence)) {
+      continue;
+    }
+    const LossComponent best =
+        std::ranges::max(posterior.components, {}, &LossComponent::probability);
+    const double rocof_hz_per_s =
+        best.mean_mw * compute_rocof_per_mw(model_->grid, units_,
+                                            model_->grid.hypotheses(best.hypothesis_index),
+                                            options_.nominal_hz);
+    const double fall_s =
+        to_seconds((best.shed_sample > 0 ? best.shed_sample : count) * sample_period);
+    // Early openings leave few samples of evidence, but then the whole fall remains.
+    const bool is_evident = posterior.evidence > min_evidence;
+    const bool is_brief =
+        best.is_tabled && best.shed_sample > 0 && best.shed_sample < signature_length / 2;
+    const double share = is_evident ? min_fall_share : 3 * min_fall_share;
+    if ((is_evident || is_brief) && best.error_ratio < max_error_ratio &&
+        has_phase_jump(entry, rocof_hz_per_s) &&
+        has_fallen(entry, trace_.get_newest_index(), share * rocof_hz_per_s * fall_s)) {
+      return IdentifiedLoss{entry.onset.index, std::move(posterior)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace zomara

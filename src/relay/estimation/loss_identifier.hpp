@@ -1,0 +1,73 @@
+#pragma once
+
+#include "model/trace/jump_detector.hpp"
+#include "relay/estimation/signature_scorer.hpp"
+
+namespace zomara {
+
+struct IdentifiedLoss {
+  SampleIndex onset_index = 0;
+  LossPosterior posterior;
+};
+
+/// Keeps one relay's trace, finds its jumps and explains them. Signatures are scored only on
+/// request, so a relay that needs no estimate spends nothing on one.
+class LossIdentifier {
+ public:
+  explicit LossIdentifier(const SystemOptions& options)
+      : options_(options), schedule_(options), detector_(schedule_.jump_count) {}
+
+  void set_model(std::shared_ptr<const ResponseModel> model);
+  void set_header(std::shared_ptr<const wire::TableHeader> header);
+
+  /// Takes a sample that supervision has not blocked.
+  void add_sample(SampleIndex index, double deviation_hz, double voltage_pu);
+
+  /// Returns false unless the trace since a recent jump resembles a loss.
+  bool write_vote(wire::LossVote& vote);
+
+  /// Returns a recent loss that both a signature and a lasting fall of frequency show.
+  std::optional<IdentifiedLoss> find_loss();
+
+  /// Whether frequency is below its level before a recent jump.
+  bool has_falling_onset() const;
+
+  /// The recent jumps have been acted on.
+  void clear_onsets() { onsets_.clear(); }
+
+  double get_noise_hz() const { return detector_.get_frequency_sigma_hz(); }
+  const Trace& get_trace() const { return trace_; }
+  SampleIndex get_last_jump_index() const { return last_jump_index_; }
+  /// The first of the newest jumps that followed each other within the duration of a line fault.
+  SampleIndex get_first_jump_index() const { return first_jump_index_; }
+  /// Null until both a model and a header have been set.
+  const wire::GridModel* get_grid_model() const {
+    return model_ && header_ ? &model_->grid : nullptr;
+  }
+  const UnitStates& get_units() const { return units_; }
+
+ private:
+  struct ScoredOnset {
+    Onset onset;
+    double baseline_hz = 0;
+    std::unique_ptr<SignatureScorer> scorer;
+  };
+
+  void add_onset(const Onset& onset);
+  const SignatureScorer& score_onset(ScoredOnset& entry);
+  bool has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s) const;
+  bool has_fallen(const ScoredOnset& entry, SampleIndex last, double fall_hz) const;
+
+  SystemOptions options_;
+  ShedSchedule schedule_;
+  JumpDetector detector_;
+  Trace trace_;
+  SampleIndex first_jump_index_ = to_sample_index(distant_past);
+  SampleIndex last_jump_index_ = to_sample_index(distant_past);
+  std::vector<ScoredOnset> onsets_;  ///< Oldest first.
+  std::shared_ptr<const ResponseModel> model_;
+  std::shared_ptr<const wire::TableHeader> header_;
+  UnitStates units_;
+};
+
+}  // namespace zomara

@@ -1,0 +1,299 @@
+#include "relay/estimation/signature_scorer.hpp"
+
+#include <Eigen/Core>
+#include <numbers>
+
+#include "model/signatures/vote_format.hpp"
+
+namespace zomara {
+namespace {
+
+/// The factors of a signature, and the errors of the level and the slope of each baseline.
+constexpr int state_size = factor_count + 4;
+using State = Eigen::Matrix<float, state_size, 1>;
+
+/// A weak loss can pass the jump detector up to this many samples after it began.
+constexpr int max_onset_lag = 2;
+
+/// The degrees of freedom of Student's distribution: the real grid may be outside the simulated
+/// ones.
+constexpr double tail_freedom = 8;
+
+/// The error of a sample that no factor describes, as a share of its value.
+constexpr float relative_error = 0.01F;
+
+/// An explanation whose log-likelihood is this far below the best is dropped.
+constexpr double pruning_margin = 16;
+
+/// The probability that openings first disturb a sample, inside and outside their scheduled time.
+constexpr double scheduled_shed_probability = 0.25;
+constexpr double unscheduled_shed_probability = 0.002;
+
+/// The fleet's estimate may be on the other side of a threshold if ours is within this share of it.
+constexpr double threshold_margin = 0.2;
+
+/// One signature, aligned to one first sample: a Kalman filter whose state is constant.
+struct Track {
+  int hypothesis_index = 0;
+  int vote_index = 0;
+  bool is_tabled = false;
+  SampleIndex first_index = 0;
+  double log_prior = 0;
+  State mean = State::Zero();
+  Eigen::Matrix<float, state_size, state_size> covariance =
+      Eigen::Matrix<float, state_size, state_size>::Identity();
+  double squared_error = 0;
+  double variance_product = 1;
+  double log_likelihood = 0;  ///< Less that of another disturbance.
+
+  void add_value(const SignatureRow& row, State loadings, float value, float noise_variance) {
+    loadings.head<factor_count>() =
+        Eigen::Map<const Eigen::Matrix<std::int8_t, factor_count, 1>>(row.loadings.data())
+            .cast<float>() *
+        row.scale.get_value();
+    const State gain = covariance.lazyProduct(loadings);
+    const float variance = std::max(loadings.dot(gain), 0.0F) + noise_variance +
+                           row.residual.get_value() * row.residual.get_value() +
+                           relative_error * relative_error * row.mean * row.mean;
+    const float error = value - row.mean - loadings.dot(mean);
+    mean += gain * (error / variance);
+    covariance.noalias() -= (gain / variance).lazyProduct(gain.transpose());
+    squared_error += error * error / variance;
+    variance_product *= variance / noise_variance;
+  }
+};
+
+/// Frequency or voltage, as a change from its baseline.
+struct Channel {
+  float TracePoint::*member = nullptr;
+  double noise_sigma = 0;
+  Baseline baseline;
+  double unit = 1;
+  double previous = 0;
+  double previous_change = 0;
+  double peak = 0;
+
+  /// The log-likelihood of `value` in any disturbance but a loss, such as a fault or switching: it
+  /// returns to its baseline, stays, keeps its slope, or moves by a share of its largest excursion.
+  double score_other_disturbance(double value) {
+    const auto compute_density = [this](double error, double scale) {
+      return noise_sigma / (std::numbers::pi * scale * (1 + error * error / (scale * scale)));
+    };
+    const double change = value - std::exchange(previous, value);
+    const double curvature = change - std::exchange(previous_change, change);
+    peak = std::max(peak, std::abs(value));
+    return std::log(0.1 * compute_density(value, noise_sigma) +
+                    0.1 * compute_density(change, noise_sigma) +
+                    0.4 * compute_density(curvature, 2 * noise_sigma + 0.01 * peak) +
+                    0.4 * compute_density(change, noise_sigma + 0.3 * peak));
+  }
+};
+
+}  // namespace
+
+struct SignatureScorer::Implementation {
+  std::shared_ptr<const ResponseModel> model;
+  ShedSchedule schedule;
+  std::vector<double> rocof_per_mw;  ///< By hypothesis.
+  SampleIndex onset_index = 0;
+  SampleIndex first_index = 0;
+  SampleIndex next_index = 0;
+  std::array<Channel, 2> channels;
+  int value_count = 0;
+  double log_normalizer = 0;  ///< Of Student's density.
+  double other_log_likelihood = 0;
+  std::vector<Track> tracks;
+  /// Tracks as they were when openings may have begun. Each probability is still a logarithm.
+  std::vector<LossComponent> disturbed;
+
+  void add_tracks(Track track) {
+    for (track.first_index = first_index; track.first_index <= onset_index; ++track.first_index) {
+      tracks.push_back(track);
+    }
+  }
+
+  LossComponent describe_track(const Track& track) const {
+    const wire::Hypothesis& hypothesis = model->grid.hypotheses(track.hypothesis_index);
+    // A poor fit widens the estimate.
+    const double scale =
+        std::max(1.0, (tail_freedom + track.squared_error) / (tail_freedom + value_count));
+    return {.probability = track.log_prior + track.log_likelihood,
+            .mean_mw = hypothesis.mean_mw() + hypothesis.sigma_mw() * track.mean[0],
+            .sigma_mw =
+                hypothesis.sigma_mw() * std::sqrt(scale * std::max(track.covariance(0, 0), 1e-6F)),
+            .hypothesis_index = track.hypothesis_index,
+            .is_tabled = track.is_tabled,
+            .error_ratio = std::sqrt(scale)};
+  }
+
+  int get_fleet_sample(const LossComponent& loss, double size_factor) const {
+    return schedule.get_fleet_sample(
+        size_factor * loss.mean_mw * rocof_per_mw[loss.hypothesis_index], loss.is_tabled);
+  }
+
+  int get_last_shed_sample(const LossComponent& loss) const {
+    return get_fleet_sample(loss, 1 - threshold_margin) + schedule.get_visible_count();
+  }
+
+  /// Openings may begin at the next sample, after which a signature no longer applies.
+  void branch_tracks() {
+    for (const Track& track : tracks) {
+      const auto sample = static_cast<int>(next_index - track.first_index + 1);
+      if (sample < schedule.jump_count + schedule.min_breaker_count) {
+        continue;
+      }
+      LossComponent& loss = disturbed.emplace_back(describe_track(track));
+      const bool is_scheduled =
+          sample >= get_fleet_sample(loss, 1 + threshold_margin) + schedule.min_breaker_count &&
+          sample <= get_last_shed_sample(loss) + schedule.max_breaker_count + 1;
+      // Later openings are those of relays that have found the loss overdue.
+      loss.is_overdue = sample > get_last_shed_sample(loss) + 1;
+      loss.probability +=
+          std::log(is_scheduled ? scheduled_shed_probability : unscheduled_shed_probability);
+      loss.shed_sample = static_cast<int>(next_index - onset_index + 1);
+    }
+  }
+
+  void score_point(const TracePoint& point) {
+    const auto elapsed = static_cast<double>(next_index - first_index + 1);
+    for (int index = 0; index < 2; ++index) {
+      Channel& channel = channels[index];
+      const Baseline& baseline = channel.baseline;
+      const double value =
+          (point.*channel.member - baseline.level - elapsed * baseline.slope) / channel.unit;
+      other_log_likelihood += channel.score_other_disturbance(value);
+      State loadings = State::Zero();
+      loadings[factor_count + 2 * index] = baseline.level_sigma;
+      loadings[factor_count + 2 * index + 1] = elapsed * baseline.slope_sigma;
+      for (Track& track : tracks) {
+        const SampleIndex sample = next_index - track.first_index;
+        const Signature& signature = model->signatures[track.hypothesis_index];
+        track.add_value(sample < 0 ? SignatureRow() : signature[2 * sample + index], loadings,
+                        value, channel.noise_sigma * channel.noise_sigma);
+      }
+    }
+    value_count += 2;
+    const double exponent = (tail_freedom + value_count) / 2;
+    log_normalizer += std::log((exponent - 1) / (tail_freedom * std::numbers::pi));
+    for (Track& track : tracks) {
+      track.log_likelihood = log_normalizer - other_log_likelihood -
+                             std::log(track.variance_product) / 2 -
+                             exponent * std::log1p(track.squared_error / tail_freedom);
+    }
+  }
+
+  void prune_tracks() {
+    double best = 0;
+    for (const Track& track : tracks) {
+      best = std::max(best, track.log_likelihood);
+    }
+    for (const LossComponent& loss : disturbed) {
+      best = std::max(best, loss.probability);
+    }
+    const double threshold = best - pruning_margin;
+    std::erase_if(tracks, [&](const Track& track) { return !(track.log_likelihood > threshold); });
+    std::erase_if(disturbed,
+                  [&](const LossComponent& loss) { return loss.probability < threshold; });
+  }
+};
+
+SignatureScorer::SignatureScorer(std::shared_ptr<const ResponseModel> model,
+                                 const UnitStates& units, const SystemOptions& options,
+                                 const Trace& trace, const Onset& onset)
+    : implementation_(new Implementation{std::move(model), ShedSchedule(options)}) {
+  Implementation& state = *implementation_;
+  const int available_count = count_baseline_samples(trace, onset.index, state.schedule.jump_count);
+  const int lag = std::min(max_onset_lag, available_count / 2);
+  state.onset_index = onset.index;
+  state.next_index = state.first_index = onset.index - lag;
+  state.channels = {Channel{&TracePoint::deviation_hz, onset.frequency_sigma_hz},
+                    Channel{&TracePoint::voltage_pu, onset.voltage_sigma_pu}};
+  for (Channel& channel : state.channels) {
+    std::vector<double> values;
+    for (int age = lag + 1; age <= available_count; ++age) {
+      values.push_back(trace.get_point(onset.index - age).*channel.member);
+    }
+    channel.baseline = fit_baseline(values, channel.noise_sigma);
+  }
+  state.channels[1].unit = state.channels[1].baseline.level;
+
+  const wire::GridModel& grid = state.model->grid;
+  for (const wire::Hypothesis& hypothesis : grid.hypotheses()) {
+    state.rocof_per_mw.push_back(compute_rocof_per_mw(grid, units, hypothesis, options.nominal_hz));
+  }
+  for (const Candidate& candidate : list_candidates(grid, units, to_sample_time(onset.index))) {
+    const wire::Hypothesis& hypothesis = grid.hypotheses(candidate.hypothesis_index);
+    Track track{.hypothesis_index = candidate.hypothesis_index,
+                .vote_index = candidate.vote_index,
+                .is_tabled = candidate.is_tabled,
+                .log_prior = std::log(candidate.probability)};
+    track.mean[0] = (candidate.size.mean_mw - hypothesis.mean_mw()) / hypothesis.sigma_mw();
+    track.covariance(0, 0) = std::pow(candidate.size.sigma_mw / hypothesis.sigma_mw(), 2);
+    state.add_tracks(track);
+  }
+}
+
+SignatureScorer::~SignatureScorer() = default;
+
+void SignatureScorer::score_samples(const Trace& trace) {
+  Implementation& state = *implementation_;
+  for (; state.next_index <= trace.get_newest_index(); ++state.next_index) {
+    if (state.tracks.empty() || std::ranges::any_of(state.tracks, [&](const Track& track) {
+          return state.next_index - track.first_index >= signature_length;
+        })) {
+      return;
+    }
+    state.branch_tracks();
+    if (trace.get_point(state.next_index).is_valid()) {
+      state.score_point(trace.get_point(state.next_index));
+    }
+    state.prune_tracks();
+  }
+}
+
+bool SignatureScorer::is_loss_possible() const {
+  return !implementation_->tracks.empty() || !implementation_->disturbed.empty();
+}
+
+LossPosterior SignatureScorer::compute_posterior() const {
+  const Implementation& state = *implementation_;
+  LossPosterior posterior{.components = state.disturbed};
+  for (const Track& track : state.tracks) {
+    LossComponent& loss = posterior.components.emplace_back(state.describe_track(track));
+    loss.is_overdue = state.next_index - track.first_index >=
+                      std::min(state.get_last_shed_sample(loss), signature_length - max_onset_lag);
+  }
+  double total = 0;
+  for (LossComponent& loss : posterior.components) {
+    total += loss.probability = std::exp(loss.probability);
+  }
+  for (LossComponent& loss : posterior.components) {
+    loss.probability /= total;
+  }
+  posterior.evidence = std::log(total);
+  return posterior;
+}
+
+bool SignatureScorer::write_vote(wire::LossVote& vote) const {
+  const Implementation& state = *implementation_;
+  const auto best = std::ranges::max_element(state.tracks, {}, &Track::log_likelihood);
+  if (best == state.tracks.end() || best->log_likelihood < -pruning_margin / 2) {
+    return false;
+  }
+  std::vector<VoteEntry> entries(count_vote_entries(state.model->grid));
+  for (const Track& track : state.tracks) {
+    const VoteEntry entry = VoteEntry::encode_values(best->log_likelihood - track.log_likelihood,
+                                                     track.mean[0], track.covariance(0, 0));
+    if (entry.get_cost() < entries[track.vote_index].get_cost()) {
+      entries[track.vote_index] = entry;
+    }
+  }
+  vote.set_model_id(state.model->grid.id());
+  vote.set_onset_index(state.onset_index);
+  vote.set_sample_index(state.next_index - 1);
+  vote.set_evidence(best->log_likelihood);
+  vote.set_entries(entries.data(), entries.size() * sizeof(VoteEntry));
+  return true;
+}
+
+}  // namespace zomara
