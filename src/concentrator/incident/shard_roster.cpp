@@ -36,7 +36,9 @@ std::uint32_t ShardRoster::Relay::find_rank(std::uint64_t order_id) const {
     return 0;
   }
   const wire::RankPosition& position = row->positions(*index);
-  return position.is_blocked() || position.is_shadowed() ? 0 : position.rank();
+  // With no armed load to displace, rounds count shadowed relays, and so get their true size.
+  const bool has_armed_load = slice->header().orders(*index).sheddable_mw() > 0;
+  return position.is_blocked() || (position.is_shadowed() && has_armed_load) ? 0 : position.rank();
 }
 
 ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,

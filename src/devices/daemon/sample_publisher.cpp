@@ -8,14 +8,19 @@
 namespace zomara {
 
 std::size_t SamplePublisher::add_stream(std::vector<FeederId> feeders, GridTime now) {
-  streams_.push_back(
-      {std::move(feeders), std::max(floor_to_sample(now), to_grid_time(layout_.newest_sample_ns))});
+  const GridTime time = std::max(floor_to_sample(now), to_grid_time(layout_.newest_sample_ns));
+  streams_.push_back({std::move(feeders), time, time});
   return streams_.size() - 1;
 }
 
 void SamplePublisher::publish_sample(std::size_t stream_index, const StreamSample& sample,
                                      GridTime now) {
   Stream& stream = streams_[stream_index];
+  stream.received_time = sample.time;
+  write_readings(stream, sample, now);
+}
+
+void SamplePublisher::write_readings(Stream& stream, const StreamSample& sample, GridTime now) {
   if (sample.time <= stream.published_time) {
     return;
   }
@@ -39,10 +44,11 @@ void SamplePublisher::publish_sample(std::size_t stream_index, const StreamSampl
 
 void SamplePublisher::fill_missing_samples(GridTime now) {
   // An interpolated sample needs a frame that is stamped up to one sample period after it.
-  const GridTime time = floor_to_sample(now - max_frame_age - sample_period);
-  for (std::size_t index = 0; index < streams_.size(); ++index) {
-    if (streams_[index].published_time < time) {
-      publish_sample(index, {time, std::vector<Measurement>(streams_[index].feeders.size())}, now);
+  const GridTime overdue_time = floor_to_sample(now - max_frame_age - sample_period);
+  for (Stream& stream : streams_) {
+    if (stream.received_time < overdue_time) {
+      write_readings(stream,
+                     {floor_to_sample(now), std::vector<Measurement>(stream.feeders.size())}, now);
     }
   }
 }
@@ -53,6 +59,8 @@ bool SamplePublisher::is_newest_sample_complete() const {
 
 void SamplePublisher::announce_samples() {
   if (std::exchange(has_unannounced_samples_, false)) {
+    // Relays measure their wait for a core from this time, which must exclude a stream's delay.
+    layout_.announcement_ns = to_nanoseconds(std::chrono::steady_clock::now());
     layout_.announce_sample(newest_time_);
   }
 }

@@ -16,8 +16,8 @@ class SamplePublisher {
 
   void publish_sample(std::size_t stream_index, const StreamSample& sample, GridTime now);
 
-  /// Publishes invalid samples for the instants that can no longer arrive. The relays of a lost
-  /// stream thus keep reporting and logging their breakers.
+  /// Publishes an invalid sample for each stream that is overdue, so its relays keep reporting
+  /// their breakers. It is a current sample, because concentrators would wait for a late one.
   void fill_missing_samples(GridTime now);
 
   bool has_unannounced_samples() const { return has_unannounced_samples_; }
@@ -30,7 +30,10 @@ class SamplePublisher {
   struct Stream {
     std::vector<FeederId> feeders;
     GridTime published_time;
+    GridTime received_time;  ///< Of the newest sample from the device.
   };
+
+  void write_readings(Stream& stream, const StreamSample& sample, GridTime now);
 
   BusLayout& layout_;
   const BreakerBank& bank_;

@@ -188,7 +188,8 @@ class Relay::Implementation {
       model_fetcher_.set_hash(slice_.model_hash());
     }
     if (table_.accept_table(now.monotonic, slice_.header(), *row)) {
-      protection_.set_table(make_relay_header(slice_.header(), *row), *row, table_.get_expiry());
+      protection_.set_table(make_relay_header(slice_.header(), *row),
+                            make_relay_row(slice_.header(), *row), table_.get_expiry());
     }
     return true;
   }

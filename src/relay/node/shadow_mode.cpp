@@ -81,4 +81,13 @@ std::shared_ptr<wire::TableHeader> make_relay_header(const wire::TableHeader& he
   return result;
 }
 
+wire::TableRow make_relay_row(const wire::TableHeader& header, wire::TableRow row) {
+  for (int index = 0; index < row.positions_size(); ++index) {
+    if (header.orders(index).sheddable_mw() <= 0) {
+      row.mutable_positions(index)->clear_is_shadowed();
+    }
+  }
+  return row;
+}
+
 }  // namespace zomara

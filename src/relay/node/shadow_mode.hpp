@@ -43,4 +43,8 @@ class ShadowMode {
 std::shared_ptr<wire::TableHeader> make_relay_header(const wire::TableHeader& header,
                                                      const wire::TableRow& row);
 
+/// Returns `row` as the decision uses it. Under an order with no armed load, rounds count shadowed
+/// relays, so they decide exactly as armed ones.
+wire::TableRow make_relay_row(const wire::TableHeader& header, wire::TableRow row);
+
 }  // namespace zomara

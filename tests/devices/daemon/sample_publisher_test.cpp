@@ -61,7 +61,15 @@ TEST_F(SamplePublisherTest, LostStreamBlocksOnlyItsOwnRelay) {
     }
     EXPECT_EQ(relays[1].get_lag(std::chrono::steady_clock::now()), 0s);
   }
-  EXPECT_GE(invalid_count, 24);
+  EXPECT_EQ(invalid_count, 30);
+  EXPECT_EQ(relays[1].get_last_read_time(), now);
+  std::optional<Sample> sample;
+  for (int count = 0; count < 4; ++count) {
+    publisher.publish_sample(1, {now - 40ms, {{49.6, 1, 2}}}, now);
+    advance_sample(feeders);
+    sample = relays[1].read_sample(now);
+  }
+  EXPECT_NEAR(sample.value().frequency_hz, 49.6, 1e-4);
 }
 
 TEST_F(SamplePublisherTest, UnreachableBreakerIsUnknownAndBlocksItsRelay) {
