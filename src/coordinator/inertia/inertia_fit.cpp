@@ -126,7 +126,9 @@ Eigen::VectorXd InertiaFit::compute_swing_hz(const TripTrace& trace) const {
     const double loss_mw_s =
         trip_.loss_mw * std::max(0.0, to_seconds((sample + 1) * sample_period - trip_time_));
     // Measured frequency is late, so the value is shared between two later samples.
-    const double position = sample + 0.5 + 1 / options_.nominal_hz / to_seconds(sample_period);
+    const double position =
+        sample + 0.5 +
+        options_.measurement_window_cycles / 2 / options_.nominal_hz / to_seconds(sample_period);
     for (int late = static_cast<int>(position); late < position + 1 && late < trip_sample_count;
          ++late) {
       swing_hz[late] += (1 - std::abs(late - position)) * (relief_mw_s - loss_mw_s) * hz_per_mw_s_;

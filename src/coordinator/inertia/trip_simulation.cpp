@@ -15,8 +15,8 @@ class TripSimulation {
       : system_(std::move(system)),
         trip_(trip),
         time_(trip_time),
-        filter_(trip.bus_weights.size(), GridTime(trip_time), from_seconds(2 / options.nominal_hz),
-                0s),
+        filter_(trip.bus_weights.size(), GridTime(trip_time),
+                from_seconds(options.measurement_window_cycles / options.nominal_hz), 0s),
         phasors_pu_(trip.bus_weights.size(), 1) {}
 
   TripTrace simulate_samples(const std::vector<Duration>& opening_leads) && {

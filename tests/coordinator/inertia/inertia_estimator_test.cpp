@@ -108,18 +108,20 @@ TEST_F(InertiaEstimatorTest, MeasuresOnceAndFitsTheTimeOfTheTrip) {
   EXPECT_NEAR(to_seconds(measurements[0].onset - trip_time), 0, 0.004);
 }
 
-TEST_F(InertiaEstimatorTest, MeasuresWithSlowAndLateTelemetry) {
-  const PlantSettings settings{.output_mw = peak.output_mw,
-                               .inertia_scale = 0.8,
-                               .telemetry_period_s = 10,
-                               .telemetry_delay_s = 4};
-  TripRecording recording(grid, settings);
-  recording.schedule_trip(UnitId{0});
-  const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
-  ASSERT_EQ(measurements.size(), 1);
-  EXPECT_NEAR(measurements[0].factor.value /
-                  compute_true_factor(grid, settings, recording.plant.get_online_units()),
-              1, 0.05);
+TEST_F(InertiaEstimatorTest, MeasuresWithSlowTelemetryAt60HzAndWithOtherFilters) {
+  for (PlantSettings settings : {PlantSettings{.telemetry_period_s = 10, .telemetry_delay_s = 4},
+                                 PlantSettings{.nominal_hz = 60}, PlantSettings{.filter_cycles = 1},
+                                 PlantSettings{.filter_cycles = 4}}) {
+    SCOPED_TRACE(fmt::format("{} Hz, {} cycles", settings.nominal_hz, settings.filter_cycles));
+    settings.output_mw = peak.output_mw;
+    settings.inertia_scale = 0.8;
+    TripRecording recording(grid, settings);
+    recording.schedule_trip(UnitId{0});
+    const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
+    ASSERT_EQ(measurements.size(), 1);
+    const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
+    EXPECT_NEAR(measurements[0].factor.value / expected, 1, 0.05);
+  }
 }
 
 TEST_F(InertiaEstimatorTest, RejectsTripWithSecondLossInWindow) {

@@ -35,7 +35,10 @@ class TripRecording {
       : plant(grid, settings, start_time),
         grid_(grid),
         settings_(settings),
-        estimator_(grid, {.nominal_hz = settings.nominal_hz}, {}),
+        estimator_(grid,
+                   {.nominal_hz = settings.nominal_hz,
+                    .measurement_window_cycles = settings.filter_cycles},
+                   {}),
         random_(settings.seed, 99),
         filters_(grid.feeders.size(), LoadFilter(settings.nominal_hz)) {
     for (std::uint32_t index = 0; index < concentrator_count; ++index) {
