@@ -18,9 +18,10 @@ No option here was chosen by measurement.
 
 ## Naming the unit within 2 s
 
-Telemetry is scanned once a second and arrives 1 s late, so it alone can take the whole 2 s. One real
-trip reached the screen in 1.85 s. Alarms are therefore evaluated as soon as a unit's status changes,
-and until then `load_shed` names the unit that most relays identified, as a suspicion.
+Telemetry is scanned once a second and arrives 1 s late, so it alone can take the whole 2 s. Alarms are
+therefore evaluated as soon as a unit's status changes: two real trips reached the screen in 1.85 and
+1.99 s. Until then `load_shed` names the unit that most relays identified, as a suspicion. That took
+0.54 s in the one trip that tested it.
 
 ## What only screenshots showed
 
