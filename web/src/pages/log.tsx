@@ -3,7 +3,7 @@ import { Badge } from "../components/badge";
 import type { Column, TableProps } from "../components/data_table";
 import { DownloadButton } from "../components/download_button";
 import { PagedPanel } from "../components/paged_panel";
-import { formatNumber, formatReason, formatTime } from "../format";
+import { formatNames, formatNumber, formatReason, formatTime } from "../format";
 
 type LogEntry = Schemas["LogEntry"];
 
@@ -60,6 +60,7 @@ const auditTable: TableProps<Schemas["AuditEntry"]> = {
     { title: "Time (UTC)", width: "15em", renderCell: (entry) => formatTime(entry.time_s) },
     { title: "Operator", width: "11%", renderCell: (entry) => entry.operator },
     { title: "Command", width: "25%", renderCell: (entry) => entry.description },
+    { title: "Feeders", width: "10%", renderCell: (entry) => formatNames(entry.feeders) },
     {
       title: "Outcome",
       width: "8em",
