@@ -89,7 +89,7 @@ class Relay::Implementation {
     const BreakerState previous_breaker = std::exchange(breaker_, sample.breakers[breaker_index_]);
     event_log_.observe_breakers(now.monotonic, sample, commands_, load_filter_.get_load_mw());
     // A breaker that cannot be read is not stuck, and its command may yet explain an opening.
-    if (breaker_ != previous_breaker || (sample.unknown_breakers >> breaker_index_ & 1) == 0) {
+    if (breaker_ != previous_breaker || !is_breaker_unknown(sample)) {
       commands_.observe_breaker(sample.time, breaker_);
     }
     output.command = commands_.get_unexpired_trip(now.grid);
@@ -299,6 +299,19 @@ class Relay::Implementation {
                                          : wire::RELAY_ALARM_NONE);
   }
 
+  /// No round must count on a breaker whose device is unreachable.
+  ProtectionStatus get_protection_status(Now now, const Sample& sample) const {
+    ProtectionStatus status = protection_.get_status(now);
+    if (!status.is_sample_valid && is_breaker_unknown(sample)) {
+      status.readiness = Readiness::unable;
+    }
+    return status;
+  }
+
+  bool is_breaker_unknown(const Sample& sample) const {
+    return (sample.unknown_breakers >> breaker_index_ & 1) != 0;
+  }
+
   Report make_report(Now now, const Sample& sample) const {
     const double load_mw = load_filter_.get_load_mw();
     const GridTime steady_since =
@@ -320,7 +333,7 @@ class Relay::Implementation {
         .is_adaptive = has_fresh_table(now) && config_.options.scheme != Scheme::fixed_stages,
         .alarms = get_alarms(now),
         .load_age_ms = to_saturated_milliseconds<std::uint16_t>(load_filter_.get_age()),
-        .protection = protection_.get_status(now),
+        .protection = get_protection_status(now, sample),
     };
   }
 

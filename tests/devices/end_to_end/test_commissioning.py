@@ -101,10 +101,10 @@ def check_unit_trip(deployment):
                lambda: len(deployment.read_json("shadow")["feeders"]) == 1, 40)
     time.sleep(1)
     ranking = [row["feeder"] for row in deployment.list_items("table") if row["state"] == "armed"]
-    lost_pmus = deployment.pmus[:len(deployment.pmus) // 12]  # Within the 10% of the promises.
+    # A relay without measurements still follows the fleet's rounds, so order holds for it too.
+    lost_pmus = deployment.pmus[:len(deployment.pmus) // 12]
     for pmu in lost_pmus:
         pmu.fault.value = StreamFault.SILENT
-        ranking = [name for name in ranking if name not in get_names(deployment, pmu.feeders)]
     time.sleep(0.5)
     loss_mw = deployment.trip_largest_unit()
     time.sleep(10)

@@ -20,5 +20,15 @@ TEST_F(UnknownBreakerTest, IsNotReportedAndKeepsTheCauseOfItsOpening) {
   EXPECT_FALSE(record.has_opened_ns());
 }
 
+TEST_F(UnknownBreakerTest, TakesItsRelayOutOfRounds) {
+  deliver_message(sign_slice(make_slice(1)));
+  run_for(sample_period);
+  EXPECT_EQ(reports.back().report.protection.readiness, Readiness::ready);
+  frequency_hz = std::nan("");
+  unknown_breakers = 1 << own_index;
+  run_for(sample_period);
+  EXPECT_EQ(reports.back().report.protection.readiness, Readiness::unable);
+}
+
 }  // namespace
 }  // namespace zomara
