@@ -19,6 +19,9 @@ The load filter held its value for 5 s after any voltage change above 0.1%, 20 s
 | Never hold, and correct for voltage | Rejected on paper. A line fault would put several percent of error into the next table. |
 | Hold for at most 1 s beyond a 2% deviation, report that age, and otherwise correct | Kept. With constant-impedance load and an 8% dip, the error stays under 2%. |
 
+After 1 s without a usable sample the relay first reported no load. That disarmed healthy feeders in a supply interruption, which breaks
+promise 3. It now reports the true age, and the planner keeps the feeder armed with the estimate that it uses for an unheard one.
+
 ## Restarts of the source
 
 The plant saved a time 10 s ahead and always started from it, so six restarts gained 39 s. It now continues the clock that its host or a bridge

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/protocol/report.hpp"
-
 namespace zomara {
 namespace {
 
@@ -86,7 +84,6 @@ bool FleetState::is_reopening_breaker(GridTime now) const {
 
 bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
   if (relay.feeder() >= feeders_.size() || !is_valid_timestamp(relay.sample_ns(), now) ||
-      relay.load_age_ms() * 1ms > max_load_age ||
       !(std::abs(relay.load_mw()) <= max_feeder_load_mw)) {
     return false;
   }

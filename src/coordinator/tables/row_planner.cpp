@@ -4,6 +4,8 @@
 #include <map>
 #include <string_view>
 
+#include "common/protocol/report.hpp"
+
 namespace zomara {
 namespace {
 
@@ -74,33 +76,34 @@ TariffTrends compute_trends(const Grid& grid, const std::vector<PreviousRow>& pr
 }
 
 /// A feeder that is not heard follows its tariff from its load in the previous table. Once its
-/// last measurement is older than `table_max_age`, its own load history is preferred.
+/// last measurement is older than `table_max_age`, its own load history is preferred. A relay that
+/// is heard but cannot measure its load gets the same estimate, and stays armed.
 std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
                                      const std::vector<PreviousRow>& previous_rows,
                                      const LoadHistory& history, GridTime now) {
   std::vector<FeederRow> rows(grid.feeders.size());
-  std::vector<FeederId> unheard_feeders;
+  std::vector<FeederId> unmeasured_feeders;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const FeederStatus& status = fleet.get_feeders()[index];
     if (status.breaker.is_open) {
       continue;
     }
-    if (status.is_reporting(now)) {
+    if (status.is_reporting(now) && status.load_age <= max_load_age) {
       rows[index].load_mw = status.load_mw;
     } else {
-      unheard_feeders.push_back(to_id<FeederId>(index));
+      unmeasured_feeders.push_back(to_id<FeederId>(index));
     }
   }
   TariffTrends trends =
-      unheard_feeders.empty() ? TariffTrends() : compute_trends(grid, previous_rows, rows);
-  for (const FeederId feeder : unheard_feeders) {
+      unmeasured_feeders.empty() ? TariffTrends() : compute_trends(grid, previous_rows, rows);
+  for (const FeederId feeder : unmeasured_feeders) {
     const PreviousRow& previous = previous_rows[to_index(feeder)];
     double load_mw = previous.row.load_mw * trends[grid[feeder].tariff].get_ratio();
     // A previous load of 0 is a breaker that was last seen open, perhaps by another leader.
     if (now >= previous.may_act_until && load_mw != 0) {
       load_mw = history.estimate_load_mw(feeder, now).value_or(load_mw);
     }
-    rows[to_index(feeder)] = {.is_estimated = true, .load_mw = load_mw};
+    rows[to_index(feeder)] = {.is_estimated = !fleet[feeder].is_reporting(now), .load_mw = load_mw};
   }
   return rows;
 }
@@ -175,7 +178,8 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
                           is_returning(previous_rows[index], was_fleet_heard);
       row.state = is_new ? wire::FEEDER_SILENT : wire::FEEDER_ARMED;
       may_act_until = now + table_max_age;
-      measured_time = std::min(measured_time, status.report_time - status.load_age);
+      const Duration load_age = status.load_age <= max_load_age ? status.load_age : 0s;
+      measured_time = std::min(measured_time, status.report_time - load_age);
     } else if (can_shed && now < may_act_until) {
       row.state = wire::FEEDER_SILENT;
       // The row echoes the newest report, and a relay that is cut off one way still receives it.

@@ -38,15 +38,13 @@ void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
   }
   if (is_frequency_steady && std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {
     undisturbed_time_ = sample.time;
-  } else if (sample_count_ > 0 && sample.time - undisturbed_time_ <= max_load_age) {
-    age_ = sample.time - undisturbed_time_;
+  }
+  if (!is_usable || (sample_count_ > 0 && sample.time > undisturbed_time_ &&
+                     sample.time - undisturbed_time_ <= max_load_age)) {
+    age_ = sample.time - measured_time_;
     return;
   }
-  if (!is_usable) {
-    sample_count_ = 0;
-    load_mw_ = 0;
-    return;
-  }
+  measured_time_ = sample.time;
   // Load changes by about 1% for each 1% of frequency.
   const double frequency_ratio =
       std::clamp(sample.frequency_hz / nominal_hz_, 1 - max_frequency_correction,

@@ -15,8 +15,8 @@ class LoadFilter {
 
   explicit LoadFilter(double nominal_hz) : nominal_hz_(nominal_hz) {}
 
-  /// The estimate is held while the breaker is open, and for the first `max_load_age` of a
-  /// disturbed voltage or frequency. It is 0 after a longer time without a usable sample.
+  /// The estimate is held while the breaker is open or samples are unusable, and for the first
+  /// `max_load_age` of a disturbed voltage or frequency.
   void add_sample(const Sample& sample, bool is_breaker_open);
 
   double get_load_mw() const { return load_mw_; }
@@ -37,6 +37,7 @@ class LoadFilter {
   std::optional<double> recent_frequency_hz_;
   int sample_count_ = 0;  ///< In the estimate, up to `averaged_sample_count`.
   GridTime undisturbed_time_;
+  GridTime measured_time_;
   Duration age_{};
 };
 

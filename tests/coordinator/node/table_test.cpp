@@ -27,6 +27,14 @@ TEST_F(Tables, AreDatedByAHeldLoad) {
   EXPECT_EQ(rows[1].oldest_input_lead_ms(), 900);
 }
 
+TEST_F(Tables, KeepAFeederThatCannotBeMeasuredArmedAtItsLastLoad) {
+  feeders[0] = {.load_mw = 99, .load_age = 20s};
+  run_for(40s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+  EXPECT_EQ(rows[0].load_mw(), 10);
+  EXPECT_EQ(rows[1].oldest_input_lead_ms(), 0);
+}
+
 TEST_F(Tables, DisarmOpenExportingAndUnsheddableFeeders) {
   open_breaker(0);
   feeders[1].load_mw = -2;

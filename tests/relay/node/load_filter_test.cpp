@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
-#include "common/protocol/report.hpp"
 
 namespace zomara {
 namespace {
@@ -73,14 +72,12 @@ TEST_F(LoadFilterTest, MeasuresThroughALastingVoltageStepAndAdoptsItAsNormal) {
   EXPECT_NEAR(filter.get_load_mw(), 2 * 0.95 * 0.95, 0.01);
 }
 
-TEST_F(LoadFilterTest, GivesNoLoadOnceADeadSupplyOrSensorOutlastsTheHold) {
+TEST_F(LoadFilterTest, StatesTheTrueAgeWithADeadSupplyOrSensor) {
   for (const double voltage_pu : {0.0, std::nan("")}) {
     add_samples(50, 1);
-    add_samples(max_load_age / sample_period, 1, voltage_pu);
+    add_samples(500, 1, voltage_pu);
     EXPECT_NEAR(filter.get_load_mw(), 1, 0.01);
-    EXPECT_EQ(filter.get_age(), max_load_age);
-    add_samples(1, 1, voltage_pu);
-    EXPECT_EQ(filter.get_load_mw(), 0);
+    EXPECT_EQ(filter.get_age(), 10s);
   }
 }
 
