@@ -16,8 +16,6 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 SCHEME_COLORS = {"fixed_stages": "#d55e00", "local_rocof": "#999933", "adaptive": "#0072b2"}
 VARIANTS: dict[str, list[str]] = {
     "adaptive": [],
-    "adaptive, no line data": ["--set", "use_line_data=false"],
-    "adaptive, no notices": ["--set", "use_notices=false"],
     "local_rocof": ["--scheme", "local_rocof"],
     "fixed_stages": ["--scheme", "fixed_stages"],
 }

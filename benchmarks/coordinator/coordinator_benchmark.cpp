@@ -8,6 +8,7 @@
 #include "coordinator/node/table_slices.hpp"
 #include "coordinator/node/test_cluster.hpp"
 #include "coordinator/tables/row_planner.hpp"
+#include "support/mock_models.hpp"
 
 namespace zomara {
 namespace {
@@ -36,11 +37,11 @@ void sign_table(benchmark::State& state) {
   config.sign = [keys = derive_key_pair({})](SignatureKind kind, std::string_view payload) {
     return sign_payload(kind, payload, keys);
   };
-  const auto models = run_model_job(cluster.grid, cluster.options, {cluster.header.online_units()});
+  const auto models = make_mock_models(cluster.grid, {});
   Outbox outbox;
   for ([[maybe_unused]] const auto iteration : state) {
     outbox.clear();
-    send_table(config, leader.get_state(), leader.get_fleet().get_feeders(), *models, outbox);
+    send_table(config, leader.get_state(), leader.get_fleet().get_feeders(), models.get(), outbox);
   }
   for (const auto& [destination, message] : outbox) {
     state.counters["slice_bytes"] += destination.index == 0 ? message->ByteSizeLong() : 0;

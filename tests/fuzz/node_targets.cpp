@@ -91,22 +91,23 @@ bool run_coordinator_message(std::string_view input) {
 
 /// A model that parses must also be safe to estimate with.
 bool run_response_model(std::string_view input) {
-  const std::shared_ptr<const ResponseModel> model = parse_response_model(input);
+  std::shared_ptr<const ResponseModel> model = parse_response_model(input);
   if (model) {
-    Relay relay = make_relay(0, model);
+    Relay relay = make_relay(0, [&](std::string_view) { return model; });
     replay_inputs(relay, get_recording().relay_inputs);
   }
   return model != nullptr;
 }
 
+/// Returns the model that the recorded relay fetched.
 std::vector<std::string> make_model_seeds() {
-  get_recording();
-  const std::vector<double>& output_mw = get_small_grid().dispatches[0].output_mw;
-  std::uint64_t online_units = 0;
-  for (std::size_t unit = 0; unit < output_mw.size(); ++unit) {
-    online_units |= std::uint64_t{output_mw[unit] > 0} << unit;
-  }
-  return {build_response_models(get_small_grid(), online_units, {}).front()};
+  std::string seed;
+  Relay relay = make_relay(0, [&](std::string_view content) {
+    seed = content;
+    return parse_response_model(content);
+  });
+  replay_inputs(relay, get_recording().relay_inputs);
+  return {seed};
 }
 
 std::string consume_line(std::string_view& text) {

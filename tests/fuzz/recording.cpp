@@ -164,13 +164,10 @@ void StoredCoordinator::perform_requests(Now now, CoordinatorOutput& output) {
     for (const StoreRequest& request : std::exchange(output.store_requests, {})) {
       coordinator.handle_store_response(now, store.apply_request(request), output);
     }
-    // Building models is too slow to repeat, so a job for another commitment never finishes.
+    // Building models is too slow to repeat, so every job returns the first one's result.
     for (const ModelJob& job : std::exchange(output.model_jobs, {})) {
-      static const ModelJob first_job = job;
-      static const auto models = run_model_job(get_small_grid(), {}, first_job);
-      if (job.online_units == first_job.online_units) {
-        coordinator.handle_models(now, models, output);
-      }
+      static const auto models = run_model_job(get_small_grid(), {}, job);
+      coordinator.handle_models(now, models, output);
     }
   }
 }
@@ -185,13 +182,14 @@ const Grid& get_small_grid() {
   return grid;
 }
 
-Relay make_relay(std::uint32_t feeder, const std::shared_ptr<const ResponseModel>& model) {
+Relay make_relay(std::uint32_t feeder, const ModelParser& parse_model) {
   const Grid& grid = get_small_grid();
   // Every signature verifies, so that a mutated table reaches the code behind the check.
   const RelayServices services{.verify_signature = [](auto...) { return true; },
                                .parse_model =
-                                   [model](const std::string&, std::string_view content) {
-                                     return model ? model : parse_response_model(content);
+                                   [parse_model](const std::string&, std::string_view content) {
+                                     return parse_model ? parse_model(content)
+                                                        : parse_response_model(content);
                                    }};
   return Relay({.feeder = FeederId{feeder},
                 .substation_feeders = grid[grid.feeders[feeder].substation].feeders,

@@ -44,8 +44,10 @@ const Recording& get_recording();
 /// The built-in network and units, with 24 feeders.
 const Grid& get_small_grid();
 
-/// `model` replaces every response model that the relay receives, unless it is null.
-Relay make_relay(std::uint32_t feeder, const std::shared_ptr<const ResponseModel>& model = nullptr);
+using ModelParser = std::function<std::shared_ptr<const ResponseModel>(std::string_view content)>;
+
+/// `parse_model` replaces `parse_response_model`, unless it is null.
+Relay make_relay(std::uint32_t feeder, const ModelParser& parse_model = nullptr);
 Concentrator make_concentrator(std::uint32_t index);
 
 void deliver_message(Relay& node, Now now, NodeId sender, const wire::Message& message,

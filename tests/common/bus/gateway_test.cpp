@@ -24,7 +24,7 @@ MessagePointer make_immediate_message(const std::string& content) {
 
 MessagePointer make_broadcast_message(std::int64_t number) {
   auto message = std::make_shared<wire::Message>();
-  message->mutable_incident_status()->set_onset_ns(number);
+  message->mutable_incident_summary()->set_sent_ns(number);
   return message;
 }
 

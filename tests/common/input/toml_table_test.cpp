@@ -29,12 +29,12 @@ TEST(TomlTable, DeeplyNestedKeyIsRefused) {
 TEST(SystemOptionsFile, LimitsScaleWithNominalFrequencyAndRoundTrip) {
   const SystemOptions options = parse_options(
       format_system_options(parse_options("scheme = \"local_rocof\"\n[system]\nnominal_hz = "
-                                          "60\nmaximum_hz = 61\nuse_notices = false")));
+                                          "60\nmaximum_hz = 61\nstart_in_shadow = true")));
   EXPECT_EQ(options.scheme, Scheme::local_rocof);
   EXPECT_EQ(options.nominal_hz, 60);
   EXPECT_DOUBLE_EQ(options.minimum_hz, 58.56);
   EXPECT_EQ(options.maximum_hz, 61);
-  EXPECT_FALSE(options.use_notices);
+  EXPECT_TRUE(options.start_in_shadow);
 }
 
 TEST(SystemOptionsFile, UnorderedLimitsAreRefused) {

@@ -9,6 +9,7 @@
 #include "common/input/grid_files.hpp"
 #include "coordinator/api/service.hpp"
 #include "store/interface/memory_store.hpp"
+#include "support/mock_models.hpp"
 
 namespace zomara {
 
@@ -224,10 +225,8 @@ class ApiCluster {
           observe_store_response(node.coordinator);
         }
       }
-      for (const ModelJob job : output.model_jobs) {
-        auto& models = models_[job.online_units];
-        models = models ? models : run_model_job(grid, {.use_line_data = false}, job);
-        node.coordinator.handle_models(now, models, node.output);
+      for (const ModelJob& job : output.model_jobs) {
+        node.coordinator.handle_models(now, make_mock_models(grid, job), node.output);
       }
     }
     for (ApiResponse& response : std::exchange(api_output_, {})) {
@@ -295,7 +294,6 @@ class ApiCluster {
 
   MemoryStore store_;
   std::deque<Node> nodes_;
-  std::map<std::uint64_t, std::shared_ptr<const ModelSet>> models_;
   wire::Message unsent_log_;
   ApiOutput api_output_;
   std::map<std::uint64_t, HttpResponse> responses_;

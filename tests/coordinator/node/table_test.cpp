@@ -164,7 +164,7 @@ TEST_F(Tables, NameNewModelsAfterATripAndStillServeTheOld) {
     chunks.push_back(message.model_chunk().data());
   };
   deliver_message({Role::concentrator, 1}, request);
-  EXPECT_THAT(chunks, testing::ElementsAre("S2 with units 31"));
+  EXPECT_THAT(chunks, testing::ElementsAre("S2 with units 11111"));
 }
 
 TEST_F(Tables, IgnoreInvalidMessages) {

@@ -4,21 +4,12 @@
 
 #include <fmt/core.h>
 
-#include "coordinator/node/model_library.hpp"
+#include "support/mock_models.hpp"
 
 namespace zomara {
 namespace {
 
 constexpr NodeId first_concentrator{Role::concentrator, 0};
-
-std::shared_ptr<const ModelSet> make_mock_models(const Grid& grid, ModelJob job) {
-  auto set = std::make_shared<ModelSet>();
-  set->online_units = job.online_units;
-  for (const Bus& bus : grid.buses) {
-    set->models.emplace_back(fmt::format("{} with units {}", bus.name, job.online_units));
-  }
-  return set;
-}
 
 }  // namespace
 
@@ -253,7 +244,7 @@ std::optional<std::size_t> TestCluster::find_leader_index() const {
 
 void TestCluster::perform_output(std::size_t index, CoordinatorOutput& output) {
   TestNode& node = nodes[index];
-  for (const ModelJob job : std::exchange(output.model_jobs, {})) {
+  for (const ModelJob& job : std::exchange(output.model_jobs, {})) {
     node.coordinator->handle_models(now, make_mock_models(grid, job), output);
   }
   for (const StoreRequest& request : output.store_requests) {

@@ -1,12 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
-#include "common/input/files.hpp"
+#include "common/input/grid_files.hpp"
 #include "ops/replay/relay_replay.hpp"
-#include "ops/replay/trace_estimate.hpp"
-#include "relay/estimation/estimator_fixture.hpp"
+#include "sim/plant/plant.hpp"
 #include "support/input_error.hpp"
-#include "support/temporary_directory.hpp"
 
 namespace zomara {
 namespace {
@@ -15,18 +13,20 @@ constexpr double event_s = 0.507;
 constexpr int sample_count = 80;
 
 const RelayReplay& get_replay() {
-  static const RelayReplay replay(get_builtin_grid());
+  static const RelayReplay replay(load_grid());
   return replay;
 }
 
 Recording record_largest_trip() {
-  EstimatorFixture fixture;
-  fixture.schedule_event(event_s, UnitTrip{UnitId{0}});
+  const Grid grid = load_grid();
+  const GridTime start_time{1000s};
+  Plant plant(grid, {.output_mw = grid.dispatches[0].output_mw}, start_time);
+  plant.schedule_event(start_time + from_seconds(event_s), UnitTrip{UnitId{0}});
   Recording recording;
   for (int index = 0; index < sample_count; ++index) {
-    const Sample& sample = fixture.plant.get_samples().front();
+    const Sample& sample = plant.get_samples().front();
     recording.push_back({0.02 * index, sample.frequency_hz, sample.voltage_pu});
-    fixture.plant.advance_sample();
+    plant.advance_sample();
   }
   return recording;
 }
@@ -67,7 +67,7 @@ TEST(RelayReplay, OpensOnRampWithoutVoltageStepBeforeFixedStage) {
 }
 
 TEST(RelayReplay, RunsNamedFeederAtItsOwnRank) {
-  const Grid& grid = get_builtin_grid();
+  const Grid grid = load_grid();
   const Feeder& expensive = *std::ranges::max_element(grid.feeders, {}, [](const Feeder& feeder) {
     return feeder.is_sheddable ? feeder.continuity_price : 0;
   });
@@ -85,26 +85,6 @@ TEST(RelayReplay, StaysClosedOnSags) {
     EXPECT_EQ(get_replay().find_opening_time_s(make_sag_recording(random)), std::nullopt)
         << "seed " << seed;
   }
-}
-
-TEST(TraceEstimate, BracketsLossFromOutputsAndInertiaAlone) {
-  const Grid& grid = get_builtin_grid();
-  const auto estimates =
-      estimate_trace(record_largest_trip(), {grid.units, grid.dispatches.front().output_mw}, {});
-  ASSERT_FALSE(estimates.empty());
-  EXPECT_GT(estimates.front().cut_mw, 80);
-  for (const TraceEstimate& estimate : estimates) {
-    EXPECT_LT(estimate.lower_mw, 170);
-    EXPECT_GT(estimate.upper_mw, 170);
-    EXPECT_LT(estimate.cut_mw, 1.1 * 170);
-  }
-}
-
-TEST(TraceEstimate, RejectsUnitWithoutInertia) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "units.csv";
-  write_file(path, "unit,output_mw,kinetic_energy_mw_s\nG1,100,0\n");
-  EXPECT_INPUT_ERROR(load_unit_list(path), "line 2: kinetic_energy_mw_s");
 }
 
 }  // namespace

@@ -38,24 +38,24 @@ TEST_F(RelayTest, DiscardsSamplesQueuedDuringPause) {
   EXPECT_EQ(relay->get_counters().discarded_samples, 50);
 }
 
-TEST_F(RelayTest, IgnoresStatusesWhileItDrainsItsQueueAfterAPause) {
-  const auto replies_to_poll = [&] {
+TEST_F(RelayTest, IgnoresRoundsWhileItDrainsItsQueueAfterAPause) {
+  const auto follows_round = [&] {
     wire::Message message;
-    wire::IncidentStatus& status = *message.mutable_incident_status();
-    status.set_sent_ns(to_nanoseconds(now.grid));
-    status.set_as_of_ns(status.sent_ns());
-    status.set_onset_ns(status.sent_ns());
-    status.set_census_ns(status.sent_ns());
-    status.set_participation(wire::PARTICIPATION_AWAITED);
-    messages.clear();
+    message.mutable_incident_summary()->set_sent_ns(to_nanoseconds(now.grid));
+    wire::ShedRound& round = *message.mutable_incident_summary()->mutable_round();
+    round.set_rank(1);
+    round.set_amount_mw(10);
+    round.set_issued_ns(to_nanoseconds(now.grid));
+    round.set_expiry_ns(to_nanoseconds(now.grid + 100ms));
     deliver_message(message);
-    return !messages.empty();
+    return !commands.empty();
   };
+  deliver_message(sign_slice(make_slice(1)));
   advance_clock(2s);
   run_for(sample_period);
-  EXPECT_FALSE(replies_to_poll());
+  EXPECT_FALSE(follows_round());
   run_for(3 * sample_period);
-  EXPECT_TRUE(replies_to_poll());
+  EXPECT_TRUE(follows_round());
 }
 
 TEST_F(RelayTest, DatesLateSampleByItsOwnTime) {

@@ -1,6 +1,5 @@
 #include <cmath>
 
-#include "common/input/grid_files.hpp"
 #include "common/protocol/model_transfer.hpp"
 #include "model/signatures/response_model.hpp"
 #include "relay/node/relay_fixture.hpp"
@@ -119,7 +118,18 @@ TEST_F(TableTest, RejectsInvalidTablesAndKeepsAcceptingValidOnes) {
 }
 
 TEST_F(TableTest, FetchesModelFromSecondConcentratorDespiteLoss) {
-  const ChunkedModel model(build_response_models(load_grid(), 0b1111, {}).front());
+  ResponseModel content{.signatures = std::vector<Signature>(20)};
+  wire::ModelUnit& unit = *content.grid.add_units();
+  unit.set_droop_pu(0.05F);
+  unit.set_servo_time_s(1);
+  unit.set_turbine_time_s(1);
+  while (content.grid.hypotheses_size() < std::ssize(content.signatures)) {
+    wire::Hypothesis& hypothesis = *content.grid.add_hypotheses();
+    hypothesis.set_mean_mw(10);
+    hypothesis.set_sigma_mw(1);
+    hypothesis.set_probability(0.05F);
+  }
+  const ChunkedModel model(serialize_response_model(content));
   wire::TableSlice slice = make_slice(1);
   slice.set_model_hash(model.get_hash());
   deliver_message(sign_slice(slice));

@@ -73,10 +73,10 @@ TEST(Generator, EveryProfileDrawsValidScenariosForASmallGrid) {
 TEST(Generator, DrawsDependOnTheSeedAndNotOnTheOptions) {
   const Scenario base = make_base_scenario({});
   const Scenario other_base =
-      make_base_scenario({.scheme = "local_rocof", .assignments = {"use_notices=false"}});
+      make_base_scenario({.scheme = "local_rocof", .assignments = {"undervoltage_pu=0.5"}});
   Scenario other = generate_scenario(Profile::protection, other_base, 7);
   EXPECT_EQ(other.options.scheme, Scheme::local_rocof);
-  EXPECT_FALSE(other.options.use_notices);
+  EXPECT_EQ(other.options.undervoltage_pu, 0.5);
   other.options = base.options;
   EXPECT_EQ(format_scenario(other),
             format_scenario(generate_scenario(Profile::protection, base, 7)));
@@ -99,7 +99,7 @@ TEST(Generator, SelectsNamesThatContainCommas) {
 }
 
 TEST(Generator, RejectsBadOptions) {
-  EXPECT_THROW(make_base_scenario({.assignments = {"use_notices"}}), InputError);
+  EXPECT_THROW(make_base_scenario({.assignments = {"undervoltage_pu"}}), InputError);
   EXPECT_THROW(make_base_scenario({.assignments = {"unknown=1"}}), InputError);
   EXPECT_THROW(make_base_scenario({.assignments = {"plant.model_error=9"}}), InputError);
   EXPECT_THROW(parse_profile("unknown"), InputError);
