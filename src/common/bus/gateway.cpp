@@ -139,8 +139,15 @@ void Gateway::add_counters(CounterTotals& totals) const {
 
 void Gateway::forward_broadcasts(Now now, ControlChannel& channel) const {
   channel.receive_payloads(now, [&](NodeId sender, std::string_view payload) {
+    // A summary without a live round opens nothing, so it can wait for the next sample.
+    bool has_round = false;
+    const auto check_round = [&](NodeId, const wire::Message& message) {
+      has_round = now.grid < to_grid_time(message.incident_summary().round().expiry_ns());
+    };
     return sender.role == Role::concentrator &&
-           layout_->publish_broadcast(lane_, sender.index, channel.get_received_stamp(), payload);
+           channel.deliver_payload(check_round, sender, payload) &&
+           layout_->publish_broadcast(lane_, sender.index, channel.get_received_stamp(), payload,
+                                      has_round);
   });
 }
 

@@ -90,7 +90,7 @@ std::vector<PackedCommand> BusLayout::take_commands(Duration timeout, std::size_
 }
 
 bool BusLayout::publish_broadcast(std::size_t lane, std::uint32_t concentrator_index,
-                                  GridTime stamp, std::string_view payload) {
+                                  GridTime stamp, std::string_view payload, bool is_urgent) {
   if (concentrator_index >= max_concentrator_count || payload.size() > max_message_size) {
     return false;
   }
@@ -100,7 +100,7 @@ bool BusLayout::publish_broadcast(std::size_t lane, std::uint32_t concentrator_i
     Broadcast broadcast{stamp, static_cast<std::uint32_t>(payload.size())};
     payload.copy(broadcast.bytes.data(), payload.size());
     lanes.at(lane).broadcasts[concentrator_index].write_value(stamp_ns, broadcast);
-    if (store_maximum(newest_ns, stamp_ns) < stamp_ns) {
+    if (store_maximum(newest_ns, stamp_ns) < stamp_ns && is_urgent) {
       wake_trees[to_index(WakeClass::urgent)].wake_directly(get_broadcast_bit(concentrator_index));
     }
   }

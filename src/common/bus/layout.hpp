@@ -50,10 +50,10 @@ struct BusLayout {
   /// `timeout` for one.
   std::vector<PackedCommand> take_commands(Duration timeout, std::size_t lane = 0);
 
-  /// Wakes the urgent relays that wait for it, unless the other lane has. Returns false if
-  /// `concentrator_index` or the size of `payload` is out of range.
+  /// If `is_urgent`, it wakes the urgent relays that wait for it, unless the other lane has.
+  /// Returns false if `concentrator_index` or the size of `payload` is out of range.
   bool publish_broadcast(std::size_t lane, std::uint32_t concentrator_index, GridTime stamp,
-                         std::string_view payload);
+                         std::string_view payload, bool is_urgent);
 
   bool has_broadcast(std::uint32_t concentrator_index, GridTime after) const {
     return newest_broadcast_ns.at(concentrator_index) > to_nanoseconds(after);

@@ -192,6 +192,19 @@ TEST_F(GatewayTest, NoticesWakeAGatewayOnceAndStatusesDoNot) {
   EXPECT_EQ(layout->gateway_futex.get_count(), 1);
 }
 
+TEST_F(GatewayTest, OnlyASummaryWithALiveRoundWakesRelaysAndOnlyOnce) {
+  const auto layout = map_bus_layout(nodes.make_config(relay_ids[0]).runtime_directory);
+  for (const bool has_round : {false, true}) {
+    const MessagePointer message = make_broadcast_message(1);
+    message->mutable_incident_summary()->mutable_round()->set_expiry_ns(
+        to_nanoseconds(now.grid + (has_round ? 60ms : 0ms)));
+    send_to_relays(message);
+    buses[0].forward_control(now);
+    buses[1].forward_control(now);
+    EXPECT_EQ(layout->wake_trees[0].get_futex(1).get_count(), has_round ? 1 : 0);
+  }
+}
+
 TEST_F(GatewayTest, InjectedFaultsApplyToEachRelaysCopyOfABroadcast) {
   LinkConditionsWriter relay_links(nodes.make_config(relay_ids[0]).runtime_directory);
   const Impairment impairment{.loss_probability = 0.5, .delay = 20ms, .jitter = 5ms};
