@@ -1,6 +1,7 @@
 #include "common/input/system_options.hpp"
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include <fmt/format.h>
@@ -9,6 +10,39 @@
 
 namespace zomara {
 namespace {
+
+constexpr std::array<std::string_view, 8> removed_keys = {
+    "step_reference_mw", "use_breaker_positions", "use_fixed_rounds",     "use_fleet_step",
+    "use_line_data",     "use_notices",           "use_silent_allowance", "use_step_evidence"};
+
+/// The upper limits of the times keep a first round within the 400 ms that a signature covers.
+NumberRange get_option_range(std::string_view key) {
+  static const std::map<std::string_view, NumberRange> ranges = {
+      // The loss of a large unit lowers voltage too, and must not block the relays.
+      {"undervoltage_pu", {0.2, 0.85}},    {"min_breaker_time_s", {0.01, 0.2}},
+      {"max_breaker_time_s", {0.01, 0.2}}, {"measurement_window_cycles", {1, 6}},
+      {"network_delay_s", {0, 0.1}},       {"standalone_loss_mw", {1, 1e6}}};
+  return ranges.contains(key) ? ranges.at(key) : NumberRange{0, 1e6};
+}
+
+void reject_removed_keys(const TomlTable& table) {
+  for (const std::string_view key : removed_keys) {
+    if (table.contains(key)) {
+      table.throw_error(key, fmt::format("{} was removed with the estimator that used it; delete "
+                                         "it from [system] (see CHANGELOG.md)",
+                                         key));
+    }
+  }
+}
+
+void check_breaker_time_order(const SystemOptions& options, const TomlTable& table) {
+  if (options.min_breaker_time_s > options.max_breaker_time_s) {
+    table.throw_error(
+        table.contains("min_breaker_time_s") ? "min_breaker_time_s" : "max_breaker_time_s",
+        fmt::format("min_breaker_time_s ({}) must not exceed max_breaker_time_s ({})",
+                    options.min_breaker_time_s, options.max_breaker_time_s));
+  }
+}
 
 std::vector<std::string> format_assignments(const SystemOptions& options) {
   std::vector<std::string> lines;
@@ -57,10 +91,12 @@ SystemOptions read_system_options(const TomlTable& root) {
     if constexpr (std::is_same_v<Value, bool>) {
       value = table.get_boolean(key, value);
     } else {
-      value = table.get_number(key, {0, 1e6}, value);
+      value = table.get_number(key, get_option_range(key), value);
     }
   });
+  reject_removed_keys(table);
   table.reject_unknown_keys();
+  check_breaker_time_order(options, table);
   check_frequency_order(options, table);
   return options;
 }

@@ -42,5 +42,28 @@ TEST(SystemOptionsFile, UnorderedLimitsAreRefused) {
                      "line 2: minimum_hz (49.9) must be less than steady_minimum_hz (49.8)");
 }
 
+TEST(SystemOptionsFile, ProtectionSettingsInTheWrongUnitAreRefused) {
+  for (const std::string assignment :
+       {"undervoltage_pu = 70", "undervoltage_pu = 0", "min_breaker_time_s = 0",
+        "max_breaker_time_s = 80", "measurement_window_cycles = 0.04",
+        "measurement_window_cycles = 40", "network_delay_s = 20", "standalone_loss_mw = 0"}) {
+    EXPECT_INPUT_ERROR(parse_options("[system]\n" + assignment),
+                       "line 2: " + assignment.substr(0, assignment.find(' ')) + " must be from");
+  }
+}
+
+TEST(SystemOptionsFile, BreakerTimesMayBeEqualButNotReversed) {
+  EXPECT_INPUT_ERROR(parse_options("[system]\nmax_breaker_time_s = 0.04"),
+                     "line 2: min_breaker_time_s (0.05) must not exceed max_breaker_time_s (0.04)");
+  EXPECT_EQ(parse_options("[system]\nmax_breaker_time_s = 0.05").max_breaker_time_s, 0.05);
+}
+
+TEST(SystemOptionsFile, RemovedKeysNameTheUpgradeStep) {
+  EXPECT_INPUT_ERROR(parse_options("[system]\nstep_reference_mw = 170"),
+                     "line 2: step_reference_mw was removed");
+  EXPECT_INPUT_ERROR(parse_options("[system]\nuse_step_evidence = false"),
+                     "delete it from [system]");
+}
+
 }  // namespace
 }  // namespace zomara
