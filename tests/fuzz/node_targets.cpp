@@ -54,18 +54,21 @@ bool inject_message(std::string_view bytes, const std::vector<RecordedInput<Node
   return true;
 }
 
-/// Returns up to 8 evenly spaced messages of each type.
+/// Returns up to 8 evenly spaced messages of each type, or 32 of `only_type`.
 template <typename Node>
-std::vector<std::string> make_message_seeds(const std::vector<RecordedInput<Node>>& inputs) {
+std::vector<std::string> make_message_seeds(const std::vector<RecordedInput<Node>>& inputs,
+                                            std::optional<wire::Message::BodyCase> only_type = {}) {
   std::map<wire::Message::BodyCase, std::vector<std::uint16_t>> indexes_by_type;
   for (std::size_t index = 0; index < inputs.size(); ++index) {
-    if (inputs[index].message) {
-      indexes_by_type[inputs[index].message->body_case()].push_back(index);
+    const auto& message = inputs[index].message;
+    if (message && (!only_type || only_type == message->body_case())) {
+      indexes_by_type[message->body_case()].push_back(index);
     }
   }
   std::vector<std::string> seeds;
   for (const auto& [type, indexes] : indexes_by_type) {
-    for (std::size_t offset = 0; offset < indexes.size(); offset += indexes.size() / 8 + 1) {
+    for (std::size_t offset = 0; offset < indexes.size();
+         offset += indexes.size() / (only_type ? 32 : 8) + 1) {
       const RecordedInput<Node>& input = inputs[indexes[offset]];
       const Injection injection{indexes[offset], to_index(input.sender.role),
                                 static_cast<std::uint8_t>(input.sender.index)};
@@ -147,21 +150,21 @@ std::vector<std::string> make_api_seeds() {
       "GET\n/metrics\nviewer\n", "POST\n/api/v1/settings/preview\nviewer\n{\"reserve_credit\":1}"};
   for (const std::string target :
        {"view", "status", "frequency?since_s=1735689601.5", "coverage", "tables?after=1",
-        "table?search=F%30&state=armed&offset=1&limit=5", "tables/1/ranking", "log.csv",
-        "feeders/F001/history?since_s=0&until_s=1735689700", "log?offset=1&limit=2", "audit",
+        "table?search=H%61&state=armed&offset=1&limit=5", "tables/1/ranking", "log.csv",
+        "feeders/Harbour1/history?since_s=0&until_s=1735689700", "log?offset=1&limit=2", "audit",
         "incidents/1", "alarms", "settings", "restore"}) {
     seeds.push_back("GET\n/api/v1/" + target + "\nviewer\n");
   }
   const std::multimap<std::string, std::string> fields_by_target = {
-      {"restore", R"("feeders":["F001"])"},
+      {"restore", R"("feeders":["Harbour1"])"},
       {"shed", R"("mw":12.5)"},
       {"abort", R"("operator":"name")"},
       {"alarms/id/acknowledgement", R"("operator":"name")"},
-      {"tags", R"("feeders":["F002"],"is_tagged":true,"note":"work")"},
-      {"field-checks", R"("substation":"S01","open_feeders":["F001"],"note":"seen")"},
+      {"tags", R"("feeders":["Harbour2"],"is_tagged":true,"note":"work")"},
+      {"field-checks", R"("substation":"Harbour","open_feeders":["Harbour1"],"note":"seen")"},
       {"settings", R"("reserve_credit":0.5,"rotation_period_s":3600,"should_rotate":true)"},
       {"settings",
-       R"("feeders":["F003"],"continuity_price":9,"is_protected":false,"inhibit_duration_s":60)"}};
+       R"("feeders":["Harbour3"],"continuity_price":9,"is_protected":false,"inhibit_duration_s":60)"}};
   for (const auto& [target, fields] : fields_by_target) {
     seeds.push_back(
         fmt::format("POST\n/api/v1/{}\noperator\n{{\"request_id\":\"a\",{}}}", target, fields));
@@ -172,14 +175,28 @@ std::vector<std::string> make_api_seeds() {
 }  // namespace
 
 std::vector<FuzzTarget> list_node_targets() {
-  return {{"relay_message", run_relay_message,
-           [] { return make_message_seeds(get_recording().relay_inputs); }},
-          {"concentrator_message", run_concentrator_message,
-           [] { return make_message_seeds(get_recording().concentrator_inputs); }},
-          {"coordinator_message", run_coordinator_message,
-           [] { return make_message_seeds(get_recording().coordinator_inputs); }},
-          {"response_model", run_response_model, make_model_seeds},
-          {"api_request", run_api_request, make_api_seeds}};
+  return {
+      {"relay_message", run_relay_message,
+       [] { return make_message_seeds(get_recording().relay_inputs); }},
+      {"concentrator_message", run_concentrator_message,
+       [] { return make_message_seeds(get_recording().concentrator_inputs); }},
+      {"coordinator_message", run_coordinator_message,
+       [] { return make_message_seeds(get_recording().coordinator_inputs); }},
+      {"loss_vote", run_concentrator_message,
+       [] {
+         return make_message_seeds(get_recording().concentrator_inputs, wire::Message::kLossVote);
+       }},
+      {"shard_update", run_concentrator_message,
+       [] {
+         return make_message_seeds(get_recording().concentrator_inputs,
+                                   wire::Message::kShardUpdate);
+       }},
+      {"incident_summary", run_relay_message,
+       [] {
+         return make_message_seeds(get_recording().relay_inputs, wire::Message::kIncidentSummary);
+       }},
+      {"response_model", run_response_model, make_model_seeds},
+      {"api_request", run_api_request, make_api_seeds}};
 }
 
 }  // namespace zomara

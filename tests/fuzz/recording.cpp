@@ -12,7 +12,7 @@ namespace {
 
 constexpr ServerCounts server_counts{.concentrator_count = 2, .coordinator_count = 1};
 constexpr GridTime start_time{1'735'689'600s};
-constexpr GridTime trip_time = start_time + 4s + 7ms;
+constexpr GridTime trip_time = start_time + 6s + 7ms;
 constexpr GridTime end_time = trip_time + 1s;
 
 class Recorder {
@@ -130,25 +130,6 @@ class Recorder {
   Recording recording_;
 };
 
-Grid make_small_grid() {
-  constexpr std::uint32_t feeders_per_substation = 12;
-  Grid grid = load_grid();
-  grid.substations.resize(2);
-  grid.feeders.resize(grid.substations.size() * feeders_per_substation);
-  for (std::uint32_t index = 0; index < grid.feeders.size(); ++index) {
-    Feeder& feeder = grid.feeders[index];
-    feeder.substation = SubstationId{index / feeders_per_substation};
-    feeder.breaker_index = index % feeders_per_substation;
-    feeder.continuity_price = index + 1;
-    feeder.is_sheddable = true;
-    Substation& substation = grid.substations[to_index(feeder.substation)];
-    feeder.bus = substation.bus;
-    substation.feeders.resize(feeders_per_substation);
-    substation.feeders[feeder.breaker_index] = FeederId{index};
-  }
-  return grid;
-}
-
 }  // namespace
 
 StoredCoordinator::StoredCoordinator()
@@ -178,7 +159,7 @@ const Recording& get_recording() {
 }
 
 const Grid& get_small_grid() {
-  static const Grid grid = make_small_grid();
+  static const Grid grid = load_grid(ZOMARA_SOURCE_DIRECTORY "/examples/small-island");
   return grid;
 }
 

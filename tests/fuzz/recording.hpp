@@ -41,7 +41,7 @@ struct Recording {
 
 const Recording& get_recording();
 
-/// The built-in network and units, with 24 feeders.
+/// The grid of examples/small-island.
 const Grid& get_small_grid();
 
 using ModelParser = std::function<std::shared_ptr<const ResponseModel>(std::string_view content)>;

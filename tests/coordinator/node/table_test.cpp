@@ -152,10 +152,11 @@ TEST_F(Tables, AgeEveryRowFromTheOldestArmedReport) {
 }
 
 TEST_F(Tables, NameNewModelsAfterATripAndStillServeTheOld) {
+  run_for(2s);  // The first models are built from the first table.
   wire::Message request;
   request.mutable_model_request()->set_hash(model_hash);
   unit_output_mw[0] = 0;
-  run_for(2s);
+  run_for(3s);
   EXPECT_EQ(header.online_units(), 0b11110);
   EXPECT_EQ(header.kinetic_energy_mw_s(), 800);
   EXPECT_NE(model_hash, request.model_request().hash());

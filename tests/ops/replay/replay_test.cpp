@@ -2,6 +2,8 @@
 
 #include "common/core/random.hpp"
 #include "common/input/grid_files.hpp"
+#include "coordinator/tables/ranking.hpp"
+#include "model/signatures/shed_schedule.hpp"
 #include "ops/replay/relay_replay.hpp"
 #include "sim/plant/plant.hpp"
 #include "support/input_error.hpp"
@@ -17,6 +19,7 @@ const RelayReplay& get_replay() {
   return replay;
 }
 
+/// The trip as the feeder of rank 1 measures it.
 Recording record_largest_trip() {
   const Grid grid = load_grid();
   const GridTime start_time{1000s};
@@ -24,7 +27,7 @@ Recording record_largest_trip() {
   plant.schedule_event(start_time + from_seconds(event_s), UnitTrip{UnitId{0}});
   Recording recording;
   for (int index = 0; index < sample_count; ++index) {
-    const Sample& sample = plant.get_samples().front();
+    const Sample& sample = plant.get_samples()[compute_order(grid, {}, {}).feeders(0)];
     recording.push_back({0.02 * index, sample.frequency_hz, sample.voltage_pu});
     plant.advance_sample();
   }
@@ -53,9 +56,12 @@ Recording make_sag_recording(Random& random) {
   return recording;
 }
 
-TEST(RelayReplay, OpensOnUnitTrip) {
-  EXPECT_NEAR(get_replay().find_opening_time_s(record_largest_trip()).value_or(0), event_s + 0.1,
-              0.06);
+TEST(RelayReplay, OpensOnUnitTripOnceAConnectedFleetWouldHaveShed) {
+  const ShedSchedule schedule{SystemOptions()};
+  const int sample_count = schedule.jump_count + schedule.get_visible_count() + 1;
+  const double opening_s = get_replay().find_opening_time_s(record_largest_trip()).value_or(0);
+  EXPECT_GT(opening_s, event_s);
+  EXPECT_LE(opening_s, event_s + to_seconds(sample_count * sample_period));
 }
 
 TEST(RelayReplay, OpensOnRampWithoutVoltageStepBeforeFixedStage) {

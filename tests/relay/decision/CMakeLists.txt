@@ -1,1 +1,2 @@
-zomara_add_test(decision zomara::decision zomara::plant zomara::input zomara::study)
+zomara_add_test(decision zomara::decision zomara::input zomara::plant zomara::replay
+                zomara::training)

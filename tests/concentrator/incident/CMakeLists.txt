@@ -1,0 +1,1 @@
+zomara_add_test(incident zomara::incident zomara::input)

@@ -1,0 +1,287 @@
+#include "concentrator/incident/fleet_load.hpp"
+
+#include <gmock/gmock.h>
+
+#include "common/core/random.hpp"
+#include "common/input/grid_files.hpp"
+#include "common/protocol/outbox.hpp"
+#include "common/protocol/routing.hpp"
+#include "concentrator/incident/shard_roster.hpp"
+#include "support/synthetic_model.hpp"
+#include "support/table_rows.hpp"
+
+namespace zomara {
+namespace {
+
+using testing::ElementsAre;
+
+/// Every concentrator's roster, and the reports that feed them. Feeder i has rank i + 1.
+struct TestFleet {
+  struct Relay {
+    float load_mw = 2;
+    Readiness readiness = Readiness::ready;
+    bool is_reporting = true;
+    bool is_open = false;
+  };
+
+  explicit TestFleet(std::size_t relay_count = 0, std::uint32_t concentrator_count = 3)
+      : grid(load_grid({}, relay_count)), relays(grid.feeders.size()) {
+    for (std::uint32_t index = 0; index < concentrator_count; ++index) {
+      rosters.emplace_back(grid, SystemOptions(), index, concentrator_count);
+    }
+  }
+
+  void send_table() {
+    const auto slice = std::make_shared<wire::TableSlice>();
+    *slice->mutable_header() = make_synthetic_header(now);
+    for (std::uint32_t feeder = 0; feeder < relays.size(); ++feeder) {
+      (*slice->add_rows() = make_armed_row(feeder, feeder + 1, 0))
+          .set_load_mw(relays[feeder].load_mw);
+    }
+    for (ShardRoster& roster : rosters) {
+      roster.add_rows(slice);
+    }
+  }
+
+  void run_for(Duration duration) {
+    for (; duration > 0s; duration -= sample_period) {
+      now += sample_period;
+      for (const Substation& substation : grid.substations) {
+        send_reports(substation);
+      }
+    }
+  }
+
+  void send_reports(const Substation& substation) {
+    Report report{.sample_time = now};
+    for (const FeederId feeder : substation.feeders) {
+      report.protection.open_breakers |= std::uint64_t{relays[to_index(feeder)].is_open}
+                                         << grid[feeder].breaker_index;
+    }
+    const ConcentratorPair pair = get_concentrators(substation, rosters.size());
+    for (const FeederId feeder : substation.feeders) {
+      report.feeder = feeder;
+      report.protection.readiness = relays[to_index(feeder)].readiness;
+      if (relays[to_index(feeder)].is_reporting) {
+        rosters[get_report_destination(pair, grid[feeder].breaker_index, now).index].add_report(
+            now, report);
+      }
+    }
+  }
+
+  wire::ShardLoad write_load(std::uint32_t index, const std::set<std::uint32_t>& absent) const {
+    wire::ShardLoad load;
+    load.set_order_id(1);
+    load.mutable_absent_concentrators()->Add(absent.begin(), absent.end());
+    rosters[index].write_load(now, load);
+    EXPECT_TRUE(is_valid_load(load, now));
+    return load;
+  }
+
+  FleetLoad merge_loads(const std::set<std::uint32_t>& absent = {}) const {
+    FleetLoad fleet(relays.size());
+    for (std::uint32_t index = 0; index < rosters.size(); ++index) {
+      if (!absent.contains(index)) {
+        fleet.add_shard(write_load(index, absent));
+      }
+    }
+    return fleet;
+  }
+
+  /// Returns 0 if no feeder should open.
+  std::uint32_t select_rank(const ShedRequest& request) const {
+    const auto selection = merge_loads().select_rank(request);
+    return selection ? selection->rank : 0;
+  }
+
+  wire::ShedRound make_round(std::uint32_t rank) const {
+    wire::ShedRound round;
+    round.set_order_id(1);
+    round.set_rank(rank);
+    round.set_onset_ns(to_nanoseconds(now));
+    round.set_issued_ns(to_nanoseconds(now));
+    round.set_expiry_ns(to_nanoseconds(now + 60ms));
+    round.set_amount_mw(1);
+    round.set_reserved_mw(0.001F);
+    round.set_unit(max_unit_count - 1);
+    round.set_is_top_up(true);
+    return round;
+  }
+
+  /// Returns the feeders that both of their concentrators exclude.
+  std::set<std::uint32_t> issue_round(std::uint32_t rank) {
+    std::set<std::uint32_t> excluded_once;
+    std::set<std::uint32_t> excluded_twice;
+    for (ShardRoster& roster : rosters) {
+      wire::Message message;
+      wire::IncidentSummary& summary = *message.mutable_incident_summary();
+      summary.set_sent_ns(to_nanoseconds(now));
+      summary.set_deviation_hz(-1);
+      *summary.mutable_round() = make_round(rank);
+      roster.apply_round(summary);
+      EXPECT_LE(message.ByteSizeLong(), max_message_size);
+      std::uint32_t feeder = 0;
+      for (const std::uint32_t difference : summary.excluded_feeders()) {
+        feeder += difference;
+        (excluded_once.contains(feeder) ? excluded_twice : excluded_once).insert(feeder);
+      }
+    }
+    return excluded_twice;
+  }
+
+  Grid grid;
+  std::vector<Relay> relays;
+  std::vector<ShardRoster> rosters;
+  GridTime now{1'800'000'000s};
+};
+
+class FleetLoadTest : public testing::Test, protected TestFleet {
+ protected:
+  static constexpr ShedRequest request{.target_mw = 40, .limit_mw = 43};
+
+  FleetLoadTest() {
+    send_table();
+    run_for(1s);
+  }
+};
+
+TEST_F(FleetLoadTest, CountsEachFeederOnceWithOrWithoutAnAbsentConcentrator) {
+  for (const std::set<std::uint32_t>& absent : {std::set<std::uint32_t>{}, {0}, {1}, {2}}) {
+    const FleetLoad load = merge_loads(absent);
+    EXPECT_DOUBLE_EQ(load.get_coverage(), 1);
+    EXPECT_EQ(load.select_rank(request).value().rank, 20);
+    EXPECT_NEAR(load.select_rank(request).value().expected_mw, 40, 0.2);
+  }
+  EXPECT_LT(merge_loads({0, 1}).get_coverage(), 0.9);
+}
+
+TEST_F(FleetLoadTest, RoundsToTheNearestFeederWithinTheLimit) {
+  EXPECT_EQ(select_rank({.target_mw = 40.8, .limit_mw = 50}), 20);
+  EXPECT_EQ(select_rank({.target_mw = 41.2, .limit_mw = 50}), 21);
+  EXPECT_EQ(select_rank({.target_mw = 41.2, .limit_mw = 41.5}), 20);
+  EXPECT_EQ(select_rank({.target_mw = 0, .limit_mw = 50}), 0);
+}
+
+TEST_F(FleetLoadTest, ReplacesSilentRelaysOnlyOnceTheyCannotOpen) {
+  relays[1].is_reporting = relays[5].is_reporting = relays[6].is_reporting = false;
+  run_for(1s);
+  EXPECT_EQ(select_rank({.target_mw = 40, .limit_mw = 43, .may_silent_relays_open = true}), 21);
+  EXPECT_EQ(select_rank(request), 23);
+  EXPECT_THAT(issue_round(23), ElementsAre(1, 5, 6));
+}
+
+TEST_F(FleetLoadTest, CountsARoundUntilItsBreakersOpenAndThenReplacesAStuckOne) {
+  issue_round(20);
+  EXPECT_EQ(select_rank(request), 0);
+  std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::opening});
+  run_for(60ms);
+  EXPECT_EQ(select_rank(request), 0);
+  std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::unable, .is_open = true});
+  relays[7].is_open = false;
+  run_for(200ms);
+  const OpeningHistory openings = merge_loads().get_openings();
+  ASSERT_EQ(openings.size(), 1);
+  EXPECT_DOUBLE_EQ(openings.begin()->second.automatic_mw, 38);
+  EXPECT_EQ(select_rank({.target_mw = 2, .limit_mw = 5}), 21);
+}
+
+TEST_F(FleetLoadTest, NeighboursReportASilentRelaysOpeningApartFromAnOperators) {
+  relays[0] = {.is_reporting = false, .is_open = true};
+  relays[1] = relays[2] = {.readiness = Readiness::switched, .is_open = true};
+  run_for(100ms);
+  const OpeningHistory openings = merge_loads().get_openings();
+  ASSERT_EQ(openings.size(), 1);
+  EXPECT_DOUBLE_EQ(openings.begin()->second.automatic_mw, 2);
+  EXPECT_DOUBLE_EQ(openings.begin()->second.manual_mw, 4);
+}
+
+TEST_F(FleetLoadTest, RejectsImpossibleLoads) {
+  const std::vector<void (*)(wire::ShardLoad&)> mutations = {
+      [](auto& load) { load.set_pending_mw(NAN); },
+      [](auto& load) { load.mutable_available()->set_quantum_mw(INFINITY); },
+      [](auto& load) { load.add_opening_ages(1); },
+      [](auto& load) { load.set_sample_index(INT64_MIN); },
+      [](auto& load) { load.set_sample_index(INT64_MAX); }};
+  for (std::size_t index = 0; index < mutations.size(); ++index) {
+    wire::ShardLoad load = write_load(0, {});
+    mutations[index](load);
+    EXPECT_FALSE(is_valid_load(load, now)) << index;
+  }
+}
+
+TEST(ShardRoster, IsCurrentOnlyWithEveryRowAndRecentReports) {
+  TestFleet fleet;
+  fleet.run_for(1s);
+  EXPECT_FALSE(fleet.rosters[0].is_current(fleet.now));
+  fleet.send_table();
+  EXPECT_TRUE(fleet.rosters[0].is_current(fleet.now));
+  EXPECT_FALSE(fleet.rosters[0].is_current(fleet.now + 1s));
+}
+
+TEST(FleetLoad, LoadThatMayOpenNeverExceedsTheLimit) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Random random(seed);
+    TestFleet fleet;
+    for (TestFleet::Relay& relay : fleet.relays) {
+      relay.load_mw = random.draw_uniform(0.3, 3);
+    }
+    fleet.send_table();
+    fleet.run_for(300ms);
+    // A tenth of the relays stop and resume reporting at random times.
+    for (int step = 0; step < 25; ++step) {
+      for (std::size_t feeder = seed % 10; feeder < fleet.relays.size(); feeder += 10) {
+        fleet.relays[feeder].is_reporting ^= random.draw_bernoulli(0.08);
+      }
+      fleet.run_for(sample_period);
+    }
+    const double limit_mw = random.draw_uniform(10, 180);
+    const bool may_silent_relays_open = random.draw_bernoulli(0.5);
+    const std::uint32_t rank =
+        fleet.select_rank({.target_mw = limit_mw,
+                           .limit_mw = limit_mw,
+                           .may_silent_relays_open = may_silent_relays_open});
+    const std::set<std::uint32_t> excluded = fleet.issue_round(rank);
+    double possible_mw = 0;
+    for (std::uint32_t feeder = 0; feeder < rank; ++feeder) {
+      possible_mw +=
+          may_silent_relays_open || !excluded.contains(feeder) ? fleet.relays[feeder].load_mw : 0;
+    }
+    // A histogram rounds each bin to 8 bits.
+    EXPECT_LE(possible_mw, limit_mw + 0.1) << "seed " << seed;
+    EXPECT_GE(possible_mw, 0.9 * limit_mw - 6) << "seed " << seed;
+  }
+}
+
+TEST(ShardRoster, MessagesOfTheLargestFleetFitADatagram) {
+  TestFleet fleet(50'000, 32);
+  fleet.send_table();
+  fleet.run_for(100ms);
+  Random random(1);
+  // Each sample opens breakers and silences relays and a substation, which fills every field.
+  for (int step = 0; step <= listed_opening_count; ++step) {
+    for (const Substation& substation : fleet.grid.substations) {
+      const bool is_cut_off = random.draw_bernoulli(0.01);
+      for (const FeederId feeder : substation.feeders) {
+        TestFleet::Relay& relay = fleet.relays[to_index(feeder)];
+        relay.is_open |= random.draw_bernoulli(0.01);
+        relay.is_reporting &= !is_cut_off && !random.draw_bernoulli(0.02);
+      }
+    }
+    fleet.run_for(sample_period);
+  }
+  for (std::uint32_t index = 0; index < 24; ++index) {
+    wire::Message message;
+    wire::ShardUpdate& update = *message.mutable_shard_update();
+    update.set_sent_ns(to_nanoseconds(fleet.now));
+    update.set_is_disturbed(true);
+    *update.mutable_load() = fleet.write_load(index, {24, 25, 26, 27, 28, 29, 30, 31});
+    update.mutable_load()->set_opening_mw(1);
+    update.mutable_load()->set_pending_mw(1);
+    *update.mutable_round() = fleet.make_round(50'000);
+    EXPECT_LE(message.ByteSizeLong(), max_message_size);
+  }
+  EXPECT_FALSE(fleet.issue_round(50'000).empty());
+}
+
+}  // namespace
+}  // namespace zomara

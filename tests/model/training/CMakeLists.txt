@@ -1,0 +1,1 @@
+zomara_add_test(training zomara::training zomara::input zomara::plant zomara::replay)

@@ -1,0 +1,2 @@
+zomara_add_test(estimation zomara::estimation zomara::input zomara::plant zomara::replay
+                zomara::training)
