@@ -7,6 +7,7 @@
 
 #include "common/bus/node_clock.hpp"
 #include "common/config/client_config.hpp"
+#include "common/core/parallel.hpp"
 #include "common/http/server.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/runtime/config_reloader.hpp"
@@ -204,8 +205,12 @@ class CoordinatorDaemon {
       });
     }
     for (const ModelJob& job : output_.model_jobs) {
-      model_worker_.post_task(
-          [this, job] { model_sets_.post_item(run_model_job(grid_, config_.options, job)); });
+      // Relays wait only for the leader's models, and followers may share its cores.
+      const bool is_leader = coordinator_.get_status(now).leader_index == config_.self.id.index;
+      const std::size_t thread_count = is_leader ? get_available_core_count() : 1;
+      model_worker_.post_task([this, job, thread_count] {
+        model_sets_.post_item(run_model_job(grid_, config_.options, job, thread_count));
+      });
     }
     for (const std::string& line : output_.log_lines) {
       spdlog::info("{}", line);

@@ -33,7 +33,7 @@ struct ModelSet;
 using ModelJob = ModelInputs;
 
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
-                                              const ModelJob& job);
+                                              const ModelJob& job, std::size_t thread_count = 1);
 
 /// The coordinator appends to it, and its driver performs and clears it.
 struct CoordinatorOutput {

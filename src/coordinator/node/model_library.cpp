@@ -40,9 +40,9 @@ bool has_same_plant(const ModelInputs& left, const ModelInputs& right) {
 }  // namespace
 
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
-                                              const ModelJob& job) {
+                                              const ModelJob& job, std::size_t thread_count) {
   auto set = std::make_shared<ModelSet>();
-  for (const std::string& content : build_response_models(grid, options, job)) {
+  for (const std::string& content : build_response_models(grid, options, job, thread_count)) {
     set->models.emplace_back(content);
   }
   return set;

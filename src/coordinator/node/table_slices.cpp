@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/protocol/routing.hpp"
 #include "coordinator/node/model_library.hpp"
 #include "coordinator/tables/ranking.hpp"
 
@@ -138,15 +139,14 @@ class RowBuilder {
   wire::TableRow row_;
 };
 
-void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice, Outbox& outbox) {
+void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice,
+                const ConcentratorPair& concentrators, Outbox& outbox) {
   auto message = std::make_shared<wire::Message>();
   wire::SignedTableSlice& signed_slice = *message->mutable_table_slice();
   signed_slice.set_slice(slice.SerializeAsString());
   signed_slice.set_coordinator(config.index);
   signed_slice.set_signature(config.sign(SignatureKind::table_slice, signed_slice.slice()));
-  for (std::uint32_t index = 0; index < config.server_counts.concentrator_count; ++index) {
-    outbox.push_back({{Role::concentrator, index}, message});
-  }
+  send_to_each(concentrators, message, outbox);
 }
 
 }  // namespace
@@ -171,7 +171,8 @@ void send_table(const CoordinatorConfig& config, const CommittedState& state,
         }
         *slice.add_rows() = row;
       }
-      send_slice(config, slice, outbox);
+      send_slice(config, slice,
+                 get_concentrators(substation, config.server_counts.concentrator_count), outbox);
     }
   }
 }

@@ -8,8 +8,8 @@
 
 namespace zomara {
 
-/// Signs the newest table of `tables` in slices, and sends each to every concentrator. `reports` is
-/// the fleet as it was when that table was planned.
+/// Signs the newest table of `tables` in slices, and sends each to its two concentrators. `reports`
+/// is the fleet as it was when that table was planned.
 void send_table(const CoordinatorConfig& config, const CommittedState& state,
                 const std::vector<FeederStatus>& reports, const ModelSet* models, Outbox& outbox);
 

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "common/core/parallel.hpp"
 #include "common/protocol/keys.hpp"
 #include "model/signatures/unit_states.hpp"
 #include "model/training/hypotheses.hpp"
@@ -36,10 +37,48 @@ wire::GridModel describe_grid(const Grid& grid, const ModelInputs& inputs) {
   return model;
 }
 
+struct TrainedHypothesis {
+  wire::Hypothesis hypothesis;
+  std::vector<Signature> signatures;  ///< By bus.
+  std::vector<SimulatedLoss> losses;  ///< For the size filter. Buses without a relay are NaN.
+};
+
+/// Returns nothing if too few of the simulations have a power flow.
+std::optional<TrainedHypothesis> train_hypothesis(const Grid& grid, const SystemOptions& options,
+                                                  const ModelInputs& inputs,
+                                                  const std::vector<bool>& has_relay,
+                                                  const wire::Hypothesis& hypothesis,
+                                                  std::size_t index) {
+  // Units share their draws, so that chance does not favour one of two similar units. The size
+  // filter needs as many different draws as possible.
+  Random random(hypothesis.has_unit() ? 0 : index);
+  std::vector<SimulatedLoss> losses =
+      simulate_losses(grid, options, inputs, hypothesis, simulations_per_hypothesis, random);
+  if (losses.size() < min_simulation_count) {
+    return std::nullopt;
+  }
+  TrainedHypothesis result{hypothesis, std::vector<Signature>(grid.buses.size())};
+  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+    if (has_relay[bus]) {
+      result.signatures[bus] = fit_signature(hypothesis, losses, bus);
+      continue;
+    }
+    for (SimulatedLoss& loss : losses) {
+      loss.values.row(bus).setConstant(std::numeric_limits<float>::quiet_NaN());
+    }
+  }
+  if (!hypothesis.has_unit()) {
+    result.losses = std::move(losses);
+  }
+  result.hypothesis.set_line_loss_share(compute_line_loss_share(grid, options, inputs, hypothesis));
+  return result;
+}
+
 }  // namespace
 
 std::vector<std::string> build_response_models(const Grid& grid, const SystemOptions& options,
-                                               const ModelInputs& inputs) {
+                                               const ModelInputs& inputs,
+                                               std::size_t thread_count) {
   wire::GridModel model = describe_grid(grid, inputs);
   std::vector<bool> is_online;
   for (const wire::ModelUnit& unit : model.units()) {
@@ -50,42 +89,32 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
     has_relay[to_index(feeder.bus)] = true;
   }
 
-  SizeFilterFit size_filter(BusGraph(grid, model), BusWeights(grid, model, is_online));
-  std::vector<std::vector<Signature>> signatures(grid.buses.size());
+  const std::vector<wire::Hypothesis> hypotheses = list_hypotheses(grid, inputs);
+  std::vector<std::optional<TrainedHypothesis>> results(hypotheses.size());
+  run_in_parallel(hypotheses.size(), thread_count, [&](std::size_t index) {
+    results[index] = train_hypothesis(grid, options, inputs, has_relay, hypotheses[index], index);
+  });
+  std::erase(results, std::nullopt);
 
-  for (wire::Hypothesis& hypothesis : list_hypotheses(grid, inputs)) {
-    // Units share their draws, so that chance does not favour one of two similar units. The size
-    // filter needs as many different draws as possible.
-    Random random(hypothesis.has_unit() ? 0 : model.hypotheses_size());
-    std::vector<SimulatedLoss> losses =
-        simulate_losses(grid, options, inputs, hypothesis, simulations_per_hypothesis, random);
-    if (losses.size() < min_simulation_count) {
-      continue;
-    }
-    for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
-      if (has_relay[bus]) {
-        signatures[bus].push_back(fit_signature(hypothesis, losses, bus));
-        continue;
-      }
-      for (SimulatedLoss& loss : losses) {
-        loss.values.row(bus).setConstant(std::numeric_limits<float>::quiet_NaN());
-      }
-    }
-    if (!hypothesis.has_unit()) {
-      size_filter.add_losses(model.hypotheses_size(), losses);
-    }
-    hypothesis.set_line_loss_share(compute_line_loss_share(grid, options, inputs, hypothesis));
-    *model.add_hypotheses() = std::move(hypothesis);
+  SizeFilterFit size_filter(BusGraph(grid, model), BusWeights(grid, model, is_online));
+  for (const std::optional<TrainedHypothesis>& result : results) {
+    size_filter.add_losses(model.hypotheses_size(), result->losses);
+    *model.add_hypotheses() = result->hypothesis;
   }
   size_filter.write_filter(model);
   std::uint64_t id = 0;
   std::memcpy(&id, hash_content(model.SerializeAsString()).data(), sizeof id);
   model.set_id(id);
 
-  std::vector<std::string> contents;
+  std::vector<std::string> contents(grid.buses.size());
   for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
-    contents.push_back(
-        has_relay[bus] ? serialize_response_model({model, std::move(signatures[bus])}) : "");
+    if (has_relay[bus]) {
+      ResponseModel response{model};
+      for (const std::optional<TrainedHypothesis>& result : results) {
+        response.signatures.push_back(result->signatures[bus]);
+      }
+      contents[bus] = serialize_response_model(response);
+    }
   }
   return contents;
 }

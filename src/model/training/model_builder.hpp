@@ -19,9 +19,10 @@ struct ModelInputs {
 };
 
 /// Simulates every credible loss, and returns the serialized `ResponseModel` of each bus. It takes
-/// about a second, and is deterministic. A state with no power flow gives models with no
-/// hypothesis, with which only the rules that need no signature act.
+/// about a core-second, and `thread_count` does not change the result. A state with no power flow
+/// gives models with no hypothesis, with which only the rules that need no signature act.
 std::vector<std::string> build_response_models(const Grid& grid, const SystemOptions& options,
-                                               const ModelInputs& inputs);
+                                               const ModelInputs& inputs,
+                                               std::size_t thread_count = 1);
 
 }  // namespace zomara

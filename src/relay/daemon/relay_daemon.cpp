@@ -15,6 +15,7 @@
 #include "model/signatures/response_model.hpp"
 #include "relay/daemon/disk_thread.hpp"
 #include "relay/daemon/input_waiter.hpp"
+#include "relay/daemon/model_directory.hpp"
 #include "relay/daemon/overload_control.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
@@ -62,6 +63,7 @@ RelayServices make_relay_services(const NodeConfig& config) {
     }
     return model;
   };
+  services.model_cache = std::make_shared<ModelDirectory>(config.runtime_directory);
   return services;
 }
 

@@ -13,6 +13,7 @@
 
 namespace zomara {
 
+class HostModelCache;
 struct ResponseModel;
 
 struct RelayConfig {
@@ -25,7 +26,7 @@ struct RelayConfig {
   ServerCounts server_counts;
 };
 
-/// Pure but expensive functions. The driver supplies them, so a study can memoize them.
+/// What the driver supplies, so that a study can replace it.
 struct RelayServices {
   /// `coordinator_index` is below `ServerCounts::coordinator_count`.
   std::function<bool(SignatureKind kind, std::string_view payload, std::string_view signature,
@@ -36,6 +37,8 @@ struct RelayServices {
   std::function<std::shared_ptr<const ResponseModel>(const std::string& hash,
                                                      std::string_view content)>
       parse_model;
+
+  std::shared_ptr<HostModelCache> model_cache;  ///< May be null.
 };
 
 }  // namespace zomara

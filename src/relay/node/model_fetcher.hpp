@@ -5,25 +5,50 @@
 
 #include "common/protocol/model_transfer.hpp"
 #include "common/protocol/routing.hpp"
+#include "relay/node/host_model_cache.hpp"
 
 namespace zomara {
 
-/// Fetches the response model that the newest table names, from either concentrator.
+/// Obtains the response model that the newest table names: from the host's cache, or from either
+/// concentrator if no other relay of the host is fetching it.
 class ModelFetcher {
  public:
   static constexpr Duration request_interval = 100ms;
 
-  /// Starts a transfer, unless `hash` is empty or was the argument of the previous call.
-  void set_hash(const std::string& hash);
+  /// Relays read the cache at different phases of this period. If all verified a model at once,
+  /// their samples would wait.
+  static constexpr Duration cache_poll_period = 25 * sample_period;
 
-  void request_chunks(MonotonicTime now, const ConcentratorPair& concentrators, Outbox& outbox);
+  /// A claim lasts this long after its relay last received a chunk.
+  static constexpr Duration claim_timeout = 800ms;
+
+  /// A relay then ignores claims, so a cache that stores no model cannot keep it unarmed.
+  static constexpr Duration max_claim_wait = 5s;
+
+  /// Without a `cache`, the relay fetches every model itself.
+  ModelFetcher(FeederId feeder, std::shared_ptr<HostModelCache> cache);
+
+  /// Starts a transfer, unless `hash` is empty or was the argument of the previous call.
+  void set_hash(MonotonicTime now, const std::string& hash);
+
+  /// Returns the model once, if it appears in the cache. Otherwise it may request chunks.
+  std::shared_ptr<const ResponseModel> poll_model(Now now, const ConcentratorPair& concentrators,
+                                                  Outbox& outbox);
 
   /// Returns the model's verified content when `chunk` completes it.
   std::optional<std::string> add_chunk(const wire::ModelChunk& chunk);
 
  private:
+  /// Returns false while another relay holds the claim.
+  bool claim_transfer(Now now);
+  void request_chunks(const ConcentratorPair& concentrators, Outbox& outbox);
+
   std::optional<ModelAssembler> assembler_;
-  MonotonicTime next_request_time_ = MonotonicTime::min();
+  std::shared_ptr<HostModelCache> cache_;
+  Duration poll_phase_;
+  MonotonicTime start_time_;
+  MonotonicTime next_poll_time_;
+  bool has_claimed_ = false;
   std::size_t source_index_ = 0;
   int unanswered_request_count_ = 0;
   std::string hash_;

@@ -73,6 +73,7 @@ class Relay::Implementation {
         load_filter_(config_.options.nominal_hz),
         steady_monitor_(config_.options),
         event_log_(config_.substation_feeders, breaker_index_, disk, disk_writer_),
+        model_fetcher_(config_.feeder, services_.model_cache),
         block_(disk),
         shadow_(config_.options.start_in_shadow, disk) {
     check_disk_format(disk);
@@ -102,7 +103,7 @@ class Relay::Implementation {
     steady_monitor_.add_sample(sample.time, sample.frequency_hz, sample.frequency_hz);
     advance_log(now, output);
     shadow_.send_trip(now.monotonic, concentrators_, output.messages);
-    model_fetcher_.request_chunks(now.monotonic, concentrators_, output.messages);
+    install_model(model_fetcher_.poll_model(now, concentrators_, output.messages));
 
     const NodeId destination = get_report_destination(concentrators_, breaker_index_, sample.time);
     output.report = {destination, make_report(now, sample)};
@@ -185,7 +186,7 @@ class Relay::Implementation {
     shadow_.handle_table(now, slice_.header(), *row, disk_writer_);
     needs_model_ = config_.options.scheme == Scheme::adaptive && !slice_.model_hash().empty();
     if (needs_model_) {
-      model_fetcher_.set_hash(slice_.model_hash());
+      model_fetcher_.set_hash(now.monotonic, slice_.model_hash());
     }
     if (table_.accept_table(now.monotonic, slice_.header(), *row)) {
       protection_.set_table(make_relay_header(slice_.header(), *row),
@@ -195,14 +196,17 @@ class Relay::Implementation {
   }
 
   bool handle_chunk(const wire::ModelChunk& chunk) {
-    if (const std::optional<std::string> content = model_fetcher_.add_chunk(chunk)) {
-      std::shared_ptr<const ResponseModel> model = services_.parse_model(chunk.hash(), *content);
-      if (!model) {
-        return false;
-      }
-      protection_.set_model(std::move(model));
-      has_model_ = true;
+    const std::optional<std::string> content = model_fetcher_.add_chunk(chunk);
+    return !content || install_model(services_.parse_model(chunk.hash(), *content));
+  }
+
+  /// Returns false if `model` is null.
+  bool install_model(std::shared_ptr<const ResponseModel> model) {
+    if (!model) {
+      return false;
     }
+    protection_.set_model(std::move(model));
+    has_model_ = true;
     return true;
   }
 

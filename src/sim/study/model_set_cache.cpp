@@ -22,7 +22,7 @@ std::shared_ptr<const ModelSet> ModelSetCache::build_models(const Grid& grid,
     return match->models;
   }
   lock.unlock();
-  std::shared_ptr<const ModelSet> models = run_model_job(grid, options, {inputs});
+  std::shared_ptr<const ModelSet> models = run_model_job(grid, options, inputs, thread_count_);
   lock.lock();
   entries_.push_front({inputs, models});
   if (entries_.size() * grid.buses.size() > max_model_count) {

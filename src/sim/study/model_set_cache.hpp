@@ -14,6 +14,9 @@ struct ModelSet;
 /// Memoizes response models for studies that share one grid and one set of options. Thread-safe.
 class ModelSetCache {
  public:
+  /// Each build uses `thread_count` threads.
+  explicit ModelSetCache(std::size_t thread_count = 1) : thread_count_(thread_count) {}
+
   std::shared_ptr<const ModelSet> build_models(const Grid& grid, const SystemOptions& options,
                                                const ModelInputs& inputs);
 
@@ -23,6 +26,7 @@ class ModelSetCache {
     std::shared_ptr<const ModelSet> models;
   };
 
+  std::size_t thread_count_;
   std::mutex mutex_;
   std::list<Entry> entries_;  ///< The most recently used first.
 };

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "common/core/parallel.hpp"
 #include "common/protocol/telemetry_parts.hpp"
 #include "sim/scenario/scenario_executor.hpp"
 #include "sim/study/virtual_bus.hpp"
@@ -32,8 +33,11 @@ class Study {
     for (std::uint32_t index = 0; index < scenario.server_counts.concentrator_count; ++index) {
       concentrators_.emplace_back(environment_, index).apply_action(start);
     }
+    relay_services_.resize(scenario.grid->buses.size());
+    std::ranges::generate(relay_services_, make_study_relay_services);
     for (std::size_t index = 0; index < scenario.grid->feeders.size(); ++index) {
-      relays_.emplace_back(environment_, make_relay_config(index), relay_services_, concentrators_)
+      const RelayServices& services = relay_services_[to_index(scenario.grid->feeders[index].bus)];
+      relays_.emplace_back(environment_, make_relay_config(index), services, concentrators_)
           .apply_action(start);
     }
   }
@@ -167,7 +171,7 @@ class Study {
 
   Environment environment_;
   ScenarioExecutor executor_;
-  RelayServices relay_services_ = make_study_relay_services();
+  std::vector<RelayServices> relay_services_;  ///< By bus.
   // Tasks hold pointers to the nodes, and a deque never moves them.
   std::deque<VirtualCoordinator> coordinators_;
   std::deque<VirtualConcentrator> concentrators_;
@@ -179,7 +183,7 @@ class Study {
 }  // namespace
 
 RunRecord run_study(const Scenario& scenario, const LogHandler& handle_log) {
-  ModelSetCache models;
+  ModelSetCache models(get_available_core_count());
   return Study(scenario, models, handle_log).run_scenario();
 }
 

@@ -1,8 +1,6 @@
 #include "sim/study/virtual_relay.hpp"
 
-#include <map>
-
-#include "model/signatures/response_model.hpp"
+#include "sim/study/virtual_model_cache.hpp"
 
 namespace zomara {
 
@@ -81,16 +79,10 @@ RelayServices make_study_relay_services() {
                          std::uint32_t coordinator_index) {
     return signature == make_study_signature(kind, payload, coordinator_index);
   };
-  using ModelsByHash = std::map<std::string, std::weak_ptr<const ResponseModel>>;
-  const auto parse = [models = std::make_shared<ModelsByHash>()](const std::string& hash,
-                                                                 std::string_view content) {
-    std::shared_ptr<const ResponseModel> model = (*models)[hash].lock();
-    if (!model) {
-      (*models)[hash] = model = parse_response_model(content);
-    }
-    return model;
+  const auto parse = [](const std::string& /*hash*/, std::string_view content) {
+    return parse_response_model(content);
   };
-  return {verify, parse};
+  return {verify, parse, std::make_shared<VirtualModelCache>()};
 }
 
 }  // namespace zomara

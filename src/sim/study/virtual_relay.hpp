@@ -35,7 +35,7 @@ class VirtualRelay : public VirtualNode {
   DiskContents disk_snapshot_;
 };
 
-/// Relays that share the result share each parsed response model.
+/// Relays that share the result share one `HostModelCache`.
 RelayServices make_study_relay_services();
 
 }  // namespace zomara

@@ -1,13 +1,12 @@
 #include "sim/sweep/sweep.hpp"
 
-#include <sched.h>
-
 #include <atomic>
 #include <future>
 #include <mutex>
 
 #include <fmt/core.h>
 
+#include "common/core/parallel.hpp"
 #include "common/input/files.hpp"
 #include "sim/simulator/external_dynamics.hpp"
 #include "sim/study/model_set_cache.hpp"
@@ -16,11 +15,6 @@
 
 namespace zomara {
 namespace {
-
-std::size_t get_available_core_count() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 ScenarioResult study_scenario(const SweepSettings& settings, const Scenario& scenario,
                               ModelSetCache& models) {
