@@ -2,6 +2,11 @@ add_executable(plant_pipe plant_pipe.cpp)
 target_link_libraries(plant_pipe PRIVATE zomara_options zomara::input zomara::plant)
 set_target_properties(plant_pipe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
+# The test judges a shed in real time, which sanitized nodes are too slow for.
+if(ZOMARA_SANITIZERS)
+  return()
+endif()
+
 # Debian installs pymodbus for its own interpreter.
 add_test(NAME DevicesRealTime.Commissioning
          COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_commissioning.py
