@@ -199,8 +199,7 @@ class ApiCluster {
         Node& node = nodes_[destination.index];
         node.coordinator.handle_message(
             now, {Role::coordinator, sender.coordinator.get_config().index}, *message, node.output);
-      } else if (wire::TableSlice slice;
-                 destination.index == 0 && slice.ParseFromString(message->table_slice().slice())) {
+      } else if (wire::TableSlice slice; slice.ParseFromString(message->table_slice().slice())) {
         for (const wire::TableRow& row : slice.rows()) {
           table_rows[row.feeder()] = row;
         }
