@@ -97,3 +97,11 @@ function(zomara_embed_file target function file)
     COMMAND ${CMAKE_COMMAND} -DFUNCTION=${function} -DINPUT=${file} -DOUTPUT=${output} -P ${script})
   target_sources(${target} PRIVATE ${output})
 endfunction()
+
+# zomara_optimize_numerics(NAME) vectorizes a library's loops, and omits errno and the recovery of
+# infinities in complex arithmetic. NaN still propagates.
+function(zomara_optimize_numerics name)
+  target_compile_options(zomara_${name} PRIVATE $<$<CONFIG:Release>:-O3> -fno-math-errno
+                         -ffp-contract=off $<$<CXX_COMPILER_ID:GNU>:-fcx-limited-range>)
+  set_target_properties(zomara_${name} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
+endfunction()

@@ -102,6 +102,12 @@ void Authenticator::replace_keys(const KeyPair& keys, const std::optional<KeyPai
   }
   keys_ = keys;
   alternate_keys_ = alternate_keys.value_or(KeyPair());
+  // A derivation takes 0.1 ms, and an incident's first summary goes to every bus node.
+  for (const PeerKeys& peer : peers) {
+    if (self_.role == Role::concentrator && peer.id.role == Role::bus) {
+      find_session(peer.id);
+    }
+  }
 }
 
 bool Authenticator::seal_envelope(GridTime now, NodeId destination, std::string_view payload,

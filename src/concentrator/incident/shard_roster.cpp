@@ -30,6 +30,10 @@ constexpr std::size_t max_excluded_count = 600;
 }  // namespace
 
 std::uint32_t ShardRoster::Relay::find_rank(std::uint64_t order_id) const {
+  return order_id == first_order_id ? first_rank : read_rank(order_id);
+}
+
+std::uint32_t ShardRoster::Relay::read_rank(std::uint64_t order_id) const {
   const std::optional<int> index =
       slice ? find_order_index(slice->header(), order_id) : std::nullopt;
   if (!index || row->state() == wire::FEEDER_DISARMED) {
@@ -73,6 +77,8 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
     if (!relay.slice || slice->header().planned_ns() > relay.slice->header().planned_ns()) {
       relay.slice = slice;
       relay.row = &row;
+      relay.first_order_id = row.positions().empty() ? 0 : slice->header().orders(0).order_id();
+      relay.first_rank = relay.read_rank(relay.first_order_id);
       relay.load_mw = relay.is_open || row.load_mw() == 0 ? relay.load_mw : row.load_mw();
     }
   }

@@ -40,6 +40,8 @@ class ShardRoster {
     std::uint32_t station = 0;
     std::shared_ptr<const wire::TableSlice> slice;
     const wire::TableRow* row = nullptr;
+    std::uint64_t first_order_id = 0;  ///< With its rank, so that most passes read no slice.
+    std::uint32_t first_rank = 0;
     float load_mw = 0;  ///< The last tabled value while it was closed.
     Readiness readiness = Readiness::unable;
     GridTime report_time = distant_past;
@@ -57,6 +59,7 @@ class ShardRoster {
     }
     /// Returns 0 if the order does not arm it.
     std::uint32_t find_rank(std::uint64_t order_id) const;
+    std::uint32_t read_rank(std::uint64_t order_id) const;
   };
 
   struct Station {

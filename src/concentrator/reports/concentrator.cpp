@@ -74,6 +74,8 @@ class Concentrator::Implementation {
     bool is_valid = false;
     if (sender.role == Role::relay && message.has_loss_vote()) {
       is_valid = incidents_.handle_vote(now.grid, FeederId{sender.index}, message.loss_vote());
+    } else if (sender.role == Role::relay && message.has_heartbeat_boot_id()) {
+      is_valid = true;
     } else if (sender.role == Role::relay && shard_.find_feeder(sender.index) != nullptr) {
       is_valid = handle_relay_message(now, FeederId{sender.index}, message, outbox);
     } else if (sender.role == Role::coordinator && sender.index < coordinators_.size()) {

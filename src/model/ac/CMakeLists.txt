@@ -1,1 +1,2 @@
 zomara_add_library(ac PUBLIC zomara::core PRIVATE Eigen3::Eigen)
+zomara_optimize_numerics(ac)

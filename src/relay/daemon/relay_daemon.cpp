@@ -1,6 +1,7 @@
 #include "relay/daemon/relay_daemon.hpp"
 
 #include <algorithm>
+#include <mutex>
 
 #include <spdlog/spdlog.h>
 
@@ -17,6 +18,7 @@
 #include "relay/daemon/input_waiter.hpp"
 #include "relay/daemon/model_directory.hpp"
 #include "relay/daemon/overload_control.hpp"
+#include "relay/daemon/resident_memory.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
 
@@ -28,6 +30,8 @@ constexpr Duration disk_load_timeout = 1s;
 constexpr int max_batches_per_iteration = 8;
 /// A relay that has tripped stays urgent this long, because its signals let others top up the cut.
 constexpr Duration urgency_hold_time = 300ms;
+/// Scoring an onset takes 3.5 KB for each hypothesis, and replacing a model takes two copies of it.
+constexpr std::size_t scoring_heap_size = 1 << 20;
 
 static_assert(BusSubscriber::max_backlog_count * sample_period >= PauseDetector::min_pause,
               "A stall that the relay does not treat as a pause must lose no sample");
@@ -81,6 +85,7 @@ class RelayDaemon {
   /// An unprivileged thread cannot regain a priority that it gave up. So the deferred class has its
   /// own thread, and one thread at a time runs the relay.
   void run_loop() {
+    std::once_flag heap_flag;
     WorkerThread deferred_thread;
     deferred_thread.post_task([] { set_thread_priority(ThreadPriority::deferred); });
     set_thread_priority(ThreadPriority::fleet);
@@ -88,6 +93,7 @@ class RelayDaemon {
       if (wake_class_ == WakeClass::deferred) {
         deferred_thread.run_task([this] { run_until_class_changes(); });
       } else {
+        std::call_once(heap_flag, prefault_heap, scoring_heap_size);
         run_until_class_changes();
       }
     }

@@ -14,9 +14,13 @@ void make_memory_resident(std::size_t heap_size) {
   // The first two threads to start, which read the disk, get their own arenas. Later ones share the
   // resident heap.
   mallopt(M_ARENA_MAX, 3);
-  const auto reserve = std::make_unique_for_overwrite<char[]>(heap_size);
-  explicit_bzero(reserve.get(), heap_size);
+  prefault_heap(heap_size);
   mlockall(MCL_CURRENT);
+}
+
+void prefault_heap(std::size_t size) {
+  const auto reserve = std::make_unique_for_overwrite<char[]>(size);
+  explicit_bzero(reserve.get(), size);
 }
 
 }  // namespace zomara

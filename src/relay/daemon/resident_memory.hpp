@@ -9,4 +9,7 @@ namespace zomara {
 /// mapping a sparse file. The program stays pageable if it exceeds RLIMIT_MEMLOCK.
 void make_memory_resident(std::size_t heap_size);
 
+/// After `make_memory_resident`, lets the next `size` bytes be allocated without a page fault.
+void prefault_heap(std::size_t size);
+
 }  // namespace zomara

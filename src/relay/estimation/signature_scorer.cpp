@@ -32,6 +32,40 @@ constexpr double unscheduled_shed_probability = 0.002;
 /// The fleet's estimate may be on the other side of a threshold if ours is within this share of it.
 constexpr double threshold_margin = 0.2;
 
+constexpr SignatureRow row_before_loss;
+
+struct alignas(64) Covariance : Eigen::Matrix<float, state_size, state_size> {};
+
+/// Applies one measurement to `covariance`, sets the Kalman gain `weights`, and returns the
+/// variance of the innovation. Every instruction set gives the same result.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+[[gnu::target_clones("avx2", "default")]]
+#endif
+float update_covariance(float* __restrict covariance, const float* __restrict loadings,
+                        float measurement_variance, float* __restrict weights) {
+  // Eigen selects its vector width at compile time, so it cannot serve the clones.
+  using Half [[gnu::vector_size(sizeof(State) / 2), gnu::aligned(4)]] = float;
+  auto* halves = reinterpret_cast<Half*>(covariance);
+  Half upper_gain{};
+  Half lower_gain{};
+  for (std::size_t column = 0; column < state_size; ++column) {
+    upper_gain += halves[2 * column] * loadings[column];
+    lower_gain += halves[2 * column + 1] * loadings[column];
+  }
+  const auto* loading_halves = reinterpret_cast<const Half*>(loadings);
+  const Half terms = upper_gain * loading_halves[0] + lower_gain * loading_halves[1];
+  const float sum =
+      (terms[0] + terms[4] + (terms[1] + terms[5])) + (terms[2] + terms[6] + (terms[3] + terms[7]));
+  const float variance = std::max(sum, 0.0F) + measurement_variance;
+  reinterpret_cast<Half*>(weights)[0] = upper_gain / variance;
+  reinterpret_cast<Half*>(weights)[1] = lower_gain / variance;
+  for (std::size_t column = 0; column < state_size; ++column) {
+    halves[2 * column] -= upper_gain * weights[column];
+    halves[2 * column + 1] -= lower_gain * weights[column];
+  }
+  return variance;
+}
+
 /// One signature, aligned to one first sample: a Kalman filter whose state is constant.
 struct Track {
   int hypothesis_index = 0;
@@ -40,24 +74,22 @@ struct Track {
   SampleIndex first_index = 0;
   double log_prior = 0;
   State mean = State::Zero();
-  Eigen::Matrix<float, state_size, state_size> covariance =
-      Eigen::Matrix<float, state_size, state_size>::Identity();
+  std::reference_wrapper<Covariance> covariance;  ///< Stored apart, so that pruning moves little.
   double squared_error = 0;
   double variance_product = 1;
   double log_likelihood = 0;  ///< Less that of another disturbance.
 
   void add_value(const SignatureRow& row, State loadings, float value, float noise_variance) {
-    loadings.head<factor_count>() =
-        Eigen::Map<const Eigen::Matrix<std::int8_t, factor_count, 1>>(row.loadings.data())
-            .cast<float>() *
-        row.scale.get_value();
-    const State gain = covariance.lazyProduct(loadings);
-    const float variance = std::max(loadings.dot(gain), 0.0F) + noise_variance +
-                           row.residual.get_value() * row.residual.get_value() +
-                           relative_error * relative_error * row.mean * row.mean;
+    for (int factor = 0; factor < factor_count; ++factor) {
+      loadings[factor] = row.loadings[factor] * row.scale.get_value();
+    }
+    float variance = noise_variance + row.residual.get_value() * row.residual.get_value() +
+                     relative_error * relative_error * row.mean * row.mean;
+    State weights;
+    variance =
+        update_covariance(covariance.get().data(), loadings.data(), variance, weights.data());
     const float error = value - row.mean - loadings.dot(mean);
-    mean += gain * (error / variance);
-    covariance.noalias() -= (gain / variance).lazyProduct(gain.transpose());
+    mean += weights * error;
     squared_error += error * error / variance;
     variance_product *= variance / noise_variance;
   }
@@ -102,13 +134,14 @@ struct SignatureScorer::Implementation {
   int value_count = 0;
   double log_normalizer = 0;  ///< Of Student's density.
   double other_log_likelihood = 0;
+  std::vector<Covariance> covariances;  ///< Reserved once, because tracks refer to them.
   std::vector<Track> tracks;
   /// Tracks as they were when openings may have begun. Each probability is still a logarithm.
   std::vector<LossComponent> disturbed;
 
   void add_tracks(Track track) {
     for (track.first_index = first_index; track.first_index <= onset_index; ++track.first_index) {
-      tracks.push_back(track);
+      tracks.emplace_back(track).covariance = covariances.emplace_back(track.covariance);
     }
   }
 
@@ -156,20 +189,31 @@ struct SignatureScorer::Implementation {
 
   void score_point(const TracePoint& point) {
     const auto elapsed = static_cast<double>(next_index - first_index + 1);
+    std::array<float, 2> values{};
+    std::array<State, 2> loadings{State::Zero(), State::Zero()};
     for (int index = 0; index < 2; ++index) {
       Channel& channel = channels[index];
       const Baseline& baseline = channel.baseline;
       const double value =
           (point.*channel.member - baseline.level - elapsed * baseline.slope) / channel.unit;
       other_log_likelihood += channel.score_other_disturbance(value);
-      State loadings = State::Zero();
-      loadings[factor_count + 2 * index] = baseline.level_sigma;
-      loadings[factor_count + 2 * index + 1] = elapsed * baseline.slope_sigma;
-      for (Track& track : tracks) {
-        const SampleIndex sample = next_index - track.first_index;
-        const Signature& signature = model->signatures[track.hypothesis_index];
-        track.add_value(sample < 0 ? SignatureRow() : signature[2 * sample + index], loadings,
-                        value, channel.noise_sigma * channel.noise_sigma);
+      values[index] = value;
+      loadings[index][factor_count + 2 * index] = baseline.level_sigma;
+      loadings[index][factor_count + 2 * index + 1] = elapsed * baseline.slope_sigma;
+    }
+    // A signature is read once in an incident, so no cache holds it.
+    for (const Track& track : tracks) {
+      const SampleIndex sample = std::max<SampleIndex>(next_index - track.first_index, 0);
+      __builtin_prefetch(
+          &model->signatures[track.hypothesis_index][2 * sample + 1].loadings.back());
+    }
+    for (Track& track : tracks) {
+      const SampleIndex sample = next_index - track.first_index;
+      const Signature& signature = model->signatures[track.hypothesis_index];
+      for (int index = 0; index < 2; ++index) {
+        const double sigma = channels[index].noise_sigma;
+        track.add_value(sample < 0 ? row_before_loss : signature[2 * sample + index],
+                        loadings[index], values[index], sigma * sigma);
       }
     }
     value_count += 2;
@@ -221,12 +265,17 @@ SignatureScorer::SignatureScorer(std::shared_ptr<const ResponseModel> model,
   for (const wire::Hypothesis& hypothesis : grid.hypotheses()) {
     state.rocof_per_mw.push_back(compute_rocof_per_mw(grid, units, hypothesis, options.nominal_hz));
   }
-  for (const Candidate& candidate : list_candidates(grid, units, to_sample_time(onset.index))) {
+  const auto candidates = list_candidates(grid, units, to_sample_time(onset.index));
+  state.tracks.reserve(candidates.size() * (lag + 1));
+  state.covariances.reserve(state.tracks.capacity());
+  Covariance prior{Covariance::Identity()};
+  for (const Candidate& candidate : candidates) {
     const wire::Hypothesis& hypothesis = grid.hypotheses(candidate.hypothesis_index);
     Track track{.hypothesis_index = candidate.hypothesis_index,
                 .vote_index = candidate.vote_index,
                 .is_tabled = candidate.is_tabled,
-                .log_prior = std::log(candidate.probability)};
+                .log_prior = std::log(candidate.probability),
+                .covariance = prior};
     track.mean[0] = (candidate.size.mean_mw - hypothesis.mean_mw()) / hypothesis.sigma_mw();
     track.covariance(0, 0) = std::pow(candidate.size.sigma_mw / hypothesis.sigma_mw(), 2);
     state.add_tracks(track);

@@ -151,7 +151,7 @@ class Relay::Implementation {
                                           disk_writer_);
         return true;
       case wire::Message::kTableSlice:
-        return handle_slice(now, message.table_slice());
+        return handle_slice(now, message.table_slice(), output.messages);
       case wire::Message::kModelChunk:
         return handle_chunk(message.model_chunk());
       case wire::Message::kSwitchOrder:
@@ -167,7 +167,7 @@ class Relay::Implementation {
            services_.verify_signature(kind, payload, message.signature(), message.coordinator());
   }
 
-  bool handle_slice(Now now, const wire::SignedTableSlice& message) {
+  bool handle_slice(Now now, const wire::SignedTableSlice& message, Outbox& outbox) {
     if (!slice_signature_.empty() && message.signature() == slice_signature_) {
       return true;  // The other concentrator's copy.
     }
@@ -191,6 +191,12 @@ class Relay::Implementation {
     if (table_.accept_table(now.monotonic, slice_.header(), *row)) {
       protection_.set_table(make_relay_header(slice_.header(), *row),
                             make_relay_row(slice_.header(), *row), table_.get_expiry());
+    }
+    // Each side derives the session key at its first message, which must not be a vote.
+    if (row->is_voter()) {
+      auto heartbeat = std::make_shared<wire::Message>();
+      heartbeat->set_heartbeat_boot_id(to_index(boot_id_));
+      send_to_all_concentrators(heartbeat, outbox);
     }
     return true;
   }
@@ -239,10 +245,16 @@ class Relay::Implementation {
     return true;
   }
 
+  void send_to_all_concentrators(const std::shared_ptr<const wire::Message>& message,
+                                 Outbox& outbox) const {
+    for (std::uint32_t index = 0; index < config_.server_counts.concentrator_count; ++index) {
+      outbox.push_back({{Role::concentrator, index}, message});
+    }
+  }
+
   void apply_decision(Now now, const ProtectionOutput& decision, RelayOutput& output) {
-    for (std::uint32_t index = 0; decision.vote && index < config_.server_counts.concentrator_count;
-         ++index) {
-      output.messages.push_back({{Role::concentrator, index}, decision.vote});
+    if (decision.vote) {
+      send_to_all_concentrators(decision.vote, output.messages);
     }
     // An adaptive trip follows the ranking, in which a block takes effect for the fleet at once.
     if (decision.trip &&
