@@ -20,9 +20,9 @@ class ModelBuilder : public testing::Test {
   ModelInputs inputs = make_model_inputs(grid);
 };
 
-TEST_F(ModelBuilder, IsDeterministicAndGivesEveryBusOneModelId) {
+TEST_F(ModelBuilder, IsIndependentOfThreadCountAndGivesEveryBusOneModelId) {
   const std::vector<std::string> contents = build_response_models(grid, {}, inputs);
-  EXPECT_TRUE(contents == build_response_models(grid, {}, inputs));
+  EXPECT_TRUE(contents == build_response_models(grid, {}, inputs, 3));
   ASSERT_EQ(contents.size(), grid.buses.size());
   const std::uint64_t id = build_first_model().grid.id();
   for (const std::string& content : contents) {
