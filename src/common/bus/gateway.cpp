@@ -111,7 +111,7 @@ void Gateway::serve_notices(const std::stop_token& stop) {
 }
 
 void Gateway::serve_reports(const std::stop_token& stop) {
-  set_thread_priority(ThreadPriority::server);
+  set_thread_priority(ThreadPriority::urgent);  // A round excludes a relay whose reports are late.
   while (!stop.stop_requested()) {
     forward_outbound(Channel::report);
     std::this_thread::sleep_for(get_time_until_poll(lane_));

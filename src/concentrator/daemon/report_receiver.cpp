@@ -37,14 +37,23 @@ bool ReportReceiver::receive_reports(Now now) {
 }
 
 void ReportReceiver::receive_until_stopped(const std::stop_token& stop, const HostClock& clock) {
-  // A storm must not starve the coordinator and the store on the same host.
-  set_thread_priority(ThreadPriority::server);
+  // A round excludes a relay whose reports are late, so they are urgent. A backlog is not: a storm
+  // must not starve the coordinator and the store on the same host.
+  std::optional<ThreadPriority> priority;
+  MonotonicTime wake_time = clock.get_now().monotonic;
   while (!stop.stop_requested()) {
     const Now now = clock.get_now();
+    const ThreadPriority required = now.monotonic - wake_time < batching_delay
+                                        ? ThreadPriority::urgent
+                                        : ThreadPriority::server;
+    if (std::exchange(priority, required) != required) {
+      set_thread_priority(required);
+    }
     if (!receive_reports(now)) {
       std::this_thread::sleep_for(batching_delay);
       wait_until_readable({channel_.get_descriptor()}, std::min(now.monotonic + stop_poll_period,
                                                                 channel_.get_next_release_time()));
+      wake_time = clock.get_now().monotonic;
     }
   }
 }
