@@ -32,6 +32,9 @@ std::set<fs::path> list_startup_files(const NodeConfig& config) {
   if (const auto tls = uses_store(role) ? config.tls : config.get_listener_tls()) {
     paths = {tls->authority, tls->certificate, tls->private_key};
   }
+  if (config.grid_directory.empty()) {  // The built-in grid has no files.
+    return paths;
+  }
   if (role == Role::coordinator || role == Role::concentrator || role == Role::plant ||
       operates_devices(config)) {
     for (const fs::directory_entry& entry : fs::directory_iterator(config.grid_directory)) {
