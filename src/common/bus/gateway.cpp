@@ -119,7 +119,7 @@ void Gateway::serve_reports(const std::stop_token& stop) {
 }
 
 void Gateway::serve_inbound(const std::stop_token& stop) {
-  set_thread_priority(ThreadPriority::urgent);
+  set_thread_priority(ThreadPriority::fleet);
   while (!stop.stop_requested()) {
     if (forward_inbound()) {
       // In the real-time class, a flood would keep the core from relays.

@@ -29,7 +29,7 @@ struct SchedulingRule {
 /// Indexed by `ThreadPriority`.
 constexpr std::array<SchedulingRule, 6> rules = {{
     {.real_time_priority = 2, .privileged_nice = -15, .time_slice = 300us},
-    {.real_time_priority = 1, .privileged_nice = -15},
+    {.real_time_priority = 2, .privileged_nice = -15},
     {.real_time_priority = 1, .policy = SCHED_BATCH, .privileged_nice = -8, .nice_increment = 7},
     {.privileged_nice = -15, .nice_increment = 7},
     {.policy = SCHED_BATCH, .privileged_nice = -4, .nice_increment = 14},

@@ -7,8 +7,8 @@ namespace zomara {
 /// needs (journal/two-core-cluster.md).
 enum class ThreadPriority {
   process_bus,
-  /// One thread that the whole fleet's trip path depends on. In the real-time class it queues
-  /// behind the `fleet` threads that have woken, so it handles their messages as one batch.
+  /// One thread that the whole fleet's trip path depends on. It preempts the `fleet` threads,
+  /// because relays that receive no summary decide alone, and then open out of order.
   urgent,
   /// A relay that a cut can reach. It does not preempt the thread that wakes it, so a fan-out
   /// finishes in one pass.

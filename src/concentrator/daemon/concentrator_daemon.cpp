@@ -51,7 +51,7 @@ class ConcentratorDaemon {
         send_messages();
       }
       if (has_more) {
-        std::this_thread::yield();  // Relays on this host have the same real-time priority.
+        std::this_thread::yield();  // The process bus has the same real-time priority.
       } else if (control_.get_next_release_time() != MonotonicTime::max()) {
         std::this_thread::sleep_until(
             std::chrono::ceil<ImpairmentTick>(clock_.get_now().monotonic));
