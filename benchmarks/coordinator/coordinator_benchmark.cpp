@@ -94,8 +94,18 @@ void trim_full_log(benchmark::State& state) {
 }
 
 BENCHMARK(trim_full_log)->Iterations(1)->Unit(benchmark::kMillisecond);
-BENCHMARK(plan_table)->Arg(460)->Arg(2'000)->Arg(10'000)->Unit(benchmark::kMillisecond);
-BENCHMARK(sign_table)->Arg(460)->Arg(2'000)->Arg(10'000)->Unit(benchmark::kMillisecond);
+BENCHMARK(plan_table)
+    ->Arg(460)
+    ->Arg(2'000)
+    ->Arg(10'000)
+    ->Arg(50'000)
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK(sign_table)
+    ->Arg(460)
+    ->Arg(2'000)
+    ->Arg(10'000)
+    ->Arg(50'000)
+    ->Unit(benchmark::kMillisecond);
 BENCHMARK(measure_growth)
     ->Args({460, 192})
     ->Args({10'000, 36})

@@ -13,6 +13,10 @@ constexpr double tolerance_pu = 1e-8;
 constexpr double max_angle_step_rad = 1;
 constexpr double max_voltage_step_pu = 0.05;
 
+// A large mismatch that does not halve in this many iterations has no solution.
+constexpr int max_stalled_count = 15;
+constexpr double min_stalled_mismatch_pu = 0.1;
+
 /// The fixed capacitors that a bus with a low voltage is given.
 double compute_support_mvar(double voltage_pu) { return 2000 * std::max(0.0, 0.98 - voltage_pu); }
 
@@ -75,13 +79,23 @@ class PowerFlowSolver {
   }
 
   PowerFlow solve_flow() && {
-    for (int iteration = 0; iteration < max_iteration_count && flow_.load_scale > 0; ++iteration) {
-      if (linearize_equations() < tolerance_pu) {
+    double target_mismatch_pu = std::numeric_limits<double>::max();
+    int stalled_count = 0;
+    for (int iteration = 0; iteration < max_iteration_count && stalled_count < max_stalled_count &&
+                            flow_.load_scale > 0;
+         ++iteration) {
+      const double mismatch_pu = linearize_equations();
+      if (mismatch_pu < tolerance_pu) {
         for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
           flow_.capacitor_mvar[bus] = flow_.capacitor_mvar[bus] * flow_.load_scale +
                                       compute_support_mvar(buses_[bus].voltage_pu);
         }
         return std::move(flow_);
+      }
+      ++stalled_count;
+      if (mismatch_pu < target_mismatch_pu) {
+        target_mismatch_pu = std::max(mismatch_pu / 2, min_stalled_mismatch_pu);
+        stalled_count = 0;
       }
       apply_newton_step(iteration);
     }
