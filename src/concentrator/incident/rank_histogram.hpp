@@ -24,8 +24,22 @@ class RankHistogram {
   }
 
   void add_message(const wire::RankHistogram& message) {
-    for (std::size_t bin = 0; bin < std::min(message.bins().size(), bins_mw_.size()); ++bin) {
-      bins_mw_[bin] += message.quantum_mw() * static_cast<std::uint8_t>(message.bins()[bin]);
+    if (message.bins().empty()) {
+      return;
+    }
+    const auto get_bin_mw = [&](std::size_t bin) {
+      return bin < message.bins().size()
+                 ? message.quantum_mw() * static_cast<std::uint8_t>(message.bins()[bin])
+                 : 0;
+    };
+    if (const std::size_t width = std::max(1U, message.bin_width()); width != bin_width_) {
+      for (std::size_t index = 0; index < bins_mw_.size() * bin_width_; ++index) {
+        bins_mw_[index / bin_width_] += get_bin_mw(index / width) / width;
+      }
+      return;
+    }
+    for (std::size_t bin = 0; bin < bins_mw_.size(); ++bin) {
+      bins_mw_[bin] += get_bin_mw(bin);
     }
   }
 
@@ -33,6 +47,7 @@ class RankHistogram {
     const float quantum_mw = std::ranges::max(bins_mw_) / 255;
     if (quantum_mw > 0) {
       message.set_quantum_mw(quantum_mw);
+      message.set_bin_width(bin_width_);
       for (const float mw : bins_mw_) {
         message.mutable_bins()->push_back(static_cast<char>(std::lrint(mw / quantum_mw)));
       }

@@ -66,6 +66,12 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
   const auto is_valid_position = [this](const wire::RankPosition& position) {
     return position.rank() <= grid_->feeders.size();
   };
+  if (slice->header().feeder_count() > tabled_feeder_count_) {
+    tabled_feeder_count_ = slice->header().feeder_count();
+    untabled_relay_count_ = std::ranges::count_if(relays_, [this](const Relay& relay) {
+      return to_index(relay.feeder) >= tabled_feeder_count_;
+    });
+  }
   for (const wire::TableRow& row : slice->rows()) {
     const auto entry = relay_indexes_.find(row.feeder());
     if (entry == relay_indexes_.end() || row.positions_size() != slice->header().orders_size() ||
@@ -127,7 +133,7 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
 }
 
 bool ShardRoster::is_current(GridTime now) const {
-  return row_count_ == relays_.size() &&
+  return row_count_ + untabled_relay_count_ >= relays_.size() &&
          (relays_.empty() ||
           (now - arrival_time_ <= overdue_time && now - first_arrival_time_ > overdue_time));
 }

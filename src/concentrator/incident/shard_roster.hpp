@@ -79,6 +79,8 @@ class ShardRoster {
   std::vector<NodeId> relay_ids_;
   std::unordered_map<std::uint32_t, std::uint32_t> relay_indexes_;  ///< By feeder.
   std::size_t row_count_ = 0;
+  std::uint32_t tabled_feeder_count_ = 0;
+  std::size_t untabled_relay_count_ = 0;  ///< Added feeders that the leader does not know yet.
   GridTime arrival_time_ = distant_past;
   GridTime first_arrival_time_ = distant_past;  ///< Of an unbroken stream of reports.
   SampleIndex last_opening_index_ = to_sample_index(distant_past);

@@ -194,6 +194,7 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     table.add_rows(encode_row(row));
     total_mw += row.load_mw;
   }
+  table.mutable_header()->set_feeder_count(table.rows_size());
   table.mutable_header()->set_planned_ns(to_nanoseconds(now));
   table.mutable_header()->set_measured_ns(to_nanoseconds(measured_time));
   table.mutable_header()->set_load_mw(static_cast<float>(total_mw));

@@ -283,5 +283,41 @@ TEST(ShardRoster, MessagesOfTheLargestFleetFitADatagram) {
   EXPECT_FALSE(fleet.issue_round(50'000).empty());
 }
 
+TEST(FeederAddition, RosterNeedsNoRowForAFeederThatTheLeaderLacks) {
+  TestFleet fleet;
+  fleet.run_for(200ms);
+  const auto count_current_rosters = [&](std::uint32_t feeder_count, std::uint32_t row_count) {
+    const auto slice = std::make_shared<wire::TableSlice>();
+    *slice->mutable_header() = make_synthetic_header(fleet.now);
+    slice->mutable_header()->set_feeder_count(feeder_count);
+    for (std::uint32_t feeder = 0; feeder < row_count; ++feeder) {
+      *slice->add_rows() = make_armed_row(feeder, feeder + 1, 0);
+    }
+    return std::ranges::count_if(fleet.rosters, [&](ShardRoster& roster) {
+      roster.add_rows(slice);
+      return roster.is_current(fleet.now);
+    });
+  };
+  EXPECT_EQ(count_current_rosters(459, 458), 1);
+  EXPECT_EQ(count_current_rosters(459, 459), 3);
+  EXPECT_EQ(count_current_rosters(460, 460), 3);
+}
+
+TEST(FeederAddition, HistogramsOfDifferentBinWidthsKeepLoadAtItsRank) {
+  const auto convert_histogram = [](const RankHistogram& source, std::size_t rank_count) {
+    wire::RankHistogram message;
+    source.write_message(message);
+    RankHistogram result(rank_count, RankHistogram::fine_bin_count);
+    result.add_message(message);
+    return result;
+  };
+  RankHistogram narrow(512, RankHistogram::fine_bin_count);
+  narrow.add_load(100, 4);
+  const RankHistogram wide = convert_histogram(narrow, 513);
+  for (const RankHistogram& histogram : {wide, convert_histogram(wide, 512)}) {
+    EXPECT_NEAR(histogram.get_load_mw(99) + histogram.get_load_mw(100), 4, 1e-4);
+  }
+}
+
 }  // namespace
 }  // namespace zomara
