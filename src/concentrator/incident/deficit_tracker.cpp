@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "concentrator/incident/loss_locator.hpp"
 #include "concentrator/incident/shard_roster.hpp"
 
 namespace zomara {
@@ -26,6 +27,12 @@ constexpr double min_drop_s = 0.05;
 
 /// Voltage relief can hide all but this share of a loss.
 constexpr double min_fall_share = 0.2;
+
+/// With voltage relief, a loss is rarely more than this many times the power that inertia gives.
+constexpr double max_relief_ratio = 2.5;
+
+/// The error of a loss that is computed from bus angles and nameplate reactances.
+constexpr double flow_relative_sigma = 0.14;
 
 /// The votes name a unit before its turn only if nothing smaller is nearly as likely.
 constexpr double max_early_relative_sigma = 0.025;
@@ -202,7 +209,7 @@ void DeficitTracker::add_frame(BusFrame frame) {
   }
   const Trace& means = trace_.get_means();
   const bool is_shedding = index <= round_index_ + schedule_.get_settling_count() ||
-                           sum_automatic_mw(index - schedule_.jump_count - 1) > 0;
+                           sum_automatic_mw(index - 2 * schedule_.jump_count) > 0;
   const bool is_rising =
       means.get_point(index).deviation_hz > means.get_point(index - 1).deviation_hz;
   const bool is_own_jump =
@@ -214,18 +221,29 @@ void DeficitTracker::add_frame(BusFrame frame) {
   if (index - cleared_index_ < transient_count) {
     return;
   }
-  if (!disturbances_.empty()) {
+  if (!disturbances_.empty() && !disturbances_.back().explanation) {
     Disturbance& newest = disturbances_.back();
-    // Until an unexplained disturbance is acted on, only its net effect matters.
     const bool is_recent = index - newest.last_index < ShedSchedule::max_fault_count;
-    if (!newest.explanation && (!newest.round_index || is_recent) &&
-        index - newest.first_index <= ShedSchedule::lasting_loss_count) {
+    const bool is_held =
+        !newest.round_index && index - newest.first_index <= ShedSchedule::lasting_loss_count;
+    if (is_held && trace_.is_undisturbed(newest.first_index - 1, index - 1) &&
+        index - newest.last_index > schedule_.jump_count) {
+      disturbances_.pop_back();
+    } else if (is_recent || (is_held && !(newest.balance &&
+                                          newest.balance->mean_mw > 2 * ShedSchedule::min_loss_mw &&
+                                          !trace_.has_fault(newest.first_index - 2, index - 1)))) {
+      // Until an unexplained disturbance is sized, only its net effect matters.
+      newest.first_index = std::max(newest.first_index, index - max_balance_count);
       newest.last_index = index;
       newest.size.reset();
+      newest.is_inertia_known = false;
       return;
     }
   }
   disturbances_.push_back({earliest_index, index});
+  disturbances_.back().may_reverse =
+      means.get_point(earliest_index - 2).deviation_hz > schedule_.surplus_hz &&
+      sum_automatic_mw(index - ShedSchedule::overshoot_count) == 0;
 }
 
 void DeficitTracker::clear_disturbances() {
@@ -242,7 +260,9 @@ void DeficitTracker::add_load(SampleIndex now, const FleetLoad& load) {
   for (Disturbance& disturbance : disturbances_) {
     if (!disturbance.is_final) {
       disturbance.unobserved_mw = load.sum_unobserved_mw(disturbance.round_rank);
-      disturbance.shed_mw = sum_automatic_mw(disturbance.first_index);
+      disturbance.shed_mw = sum_automatic_mw(disturbance.first_index) -
+                            sum_automatic_mw(disturbance.round_index.value_or(now) +
+                                             schedule_.get_visible_count() + 1);
       disturbance.restored_mw = std::transform_reduce(
           openings_.lower_bound(disturbance.first_index - transient_count),
           openings_.upper_bound(disturbance.last_index + transient_count), 0.0, std::plus(),
@@ -278,7 +298,12 @@ void DeficitTracker::update_sizes() {
   if (first_open == disturbances_.end() || !std::exchange(has_new_evidence_, false)) {
     return;
   }
-  explain_by_votes(disturbances_.back());
+  Disturbance& newest = disturbances_.back();
+  explain_by_votes(newest, newest.last_index);
+  if (newest.first_index < newest.last_index) {
+    explain_by_votes(newest, newest.first_index);
+  }
+  explain_by_angles(newest);
   const SampleIndex now = trace_.get_means().get_newest_index();
   if (now - fitted_index_ >= fit_period_count &&
       now - first_open->last_index >= min_balance_count) {
@@ -298,8 +323,7 @@ bool DeficitTracker::has_risen(const Disturbance& disturbance) const {
   return rise_hz_per_s > ShedSchedule::safe_surplus_share * schedule_.urgent_hz_per_s / 2;
 }
 
-void DeficitTracker::explain_by_votes(Disturbance& disturbance) {
-  const SampleIndex onset = disturbance.last_index;
+void DeficitTracker::explain_by_votes(Disturbance& disturbance, SampleIndex onset) {
   const auto sample_count = static_cast<int>(trace_.get_means().get_newest_index() - onset + 1);
   if (disturbance.explanation || sample_count < schedule_.jump_count ||
       sample_count > signature_length) {
@@ -324,20 +348,38 @@ void DeficitTracker::explain_by_votes(Disturbance& disturbance) {
       size.mean_mw * compute_rocof_per_mw(*model, units_, hypothesis, options_.nominal_hz);
   const bool is_certain =
       loss->is_tabled && size.sigma_mw < max_early_relative_sigma * size.mean_mw;
-  if (sample_count < schedule_.get_fleet_sample(rocof_hz_per_s, is_certain)) {
+  // Outside the simulated sizes a signature is extrapolated, and the power balance is better.
+  const bool is_in_range = size.mean_mw > get_min_explained_mw() &&
+                           size.mean_mw < 1.15 * swing_model_->get_largest_rating_mw();
+  const bool may_be_load = disturbance.may_reverse && !follows_fault &&
+                           !(is_certain && rocof_hz_per_s > schedule_.urgent_hz_per_s);
+  if (sample_count < schedule_.get_fleet_sample(rocof_hz_per_s, is_certain) || !is_in_range ||
+      may_be_load) {
     return;
   }
-  // Once the phase jump has passed, the frequency of the whole grid must have fallen accordingly.
-  const Trace& means = trace_.get_means();
-  const double fall_hz = means.get_point(onset - 2).deviation_hz -
-                         means.get_point(means.get_newest_index()).deviation_hz;
-  if (!(fall_hz >
-        min_fall_share * rocof_hz_per_s * to_seconds((sample_count - 1) * sample_period))) {
+  if (!(trace_.measure_fall_hz(onset) >
+        min_fall_share * rocof_hz_per_s *
+            to_seconds(std::min(sample_count - 1, schedule_.jump_count) * sample_period))) {
+    return;
+  }
+  if (follows_fault && !(measure_inertial_mw(disturbance) > min_fall_share * size.mean_mw)) {
+    return;
+  }
+  // The angles overrule votes that name another source, or a size far below the flows of a fault.
+  const LocatedLoss located = follows_fault ? LocatedLoss()
+                                            : locate_loss(*grid_, trace_, units_, onset - 2,
+                                                          onset + schedule_.jump_count - 1);
+  const bool is_other_unit = sample_count > size_filter_length && located.unit &&
+                             to_index(grid_->units[*located.unit].bus) != hypothesis.bus();
+  if (is_other_unit || located.rough_mw > 2 * (size.mean_mw + ShedSchedule::min_loss_mw)) {
     return;
   }
   if (const auto output_mw =
           hypothesis.has_unit() ? std::nullopt : trace_.apply_size_filter(*model, onset)) {
     const double filtered_mw = hypothesis.size_offset_mw() + hypothesis.size_gain() * *output_mw;
+    if (std::abs(filtered_mw - size.mean_mw) > size.mean_mw / 3) {
+      return;
+    }
     size = {std::lerp(size.mean_mw, filtered_mw, size_filter_weight),
             std::max(model->size_relative_sigma() * filtered_mw,
                      std::abs(filtered_mw - size.mean_mw) / 3)};
@@ -361,10 +403,73 @@ void DeficitTracker::explain_by_votes(Disturbance& disturbance) {
   }
   disturbance.size = size;
   disturbance.explanation = {size};
+  disturbance.last_index = onset;
   if (hypothesis.has_unit()) {
     disturbance.explanation->unit = hypothesis.unit();
     set_trip(hypothesis.unit(), onset);
   }
+}
+
+/// The mean power that inertia has given since the last jump, if frequency was steady until then.
+double DeficitTracker::measure_inertial_mw(const Disturbance& disturbance) const {
+  const Trace& means = trace_.get_means();
+  const SampleIndex now = means.get_newest_index();
+  const double fall_hz =
+      means.get_point(disturbance.first_index - 2).deviation_hz - means.get_point(now).deviation_hz;
+  return swing_model_->get_inertia(now) * fall_hz /
+         to_seconds((now - disturbance.last_index) * sample_period);
+}
+
+void DeficitTracker::explain_by_angles(Disturbance& disturbance) {
+  const Trace& means = trace_.get_means();
+  const SampleIndex now = means.get_newest_index();
+  const SampleIndex age = now - disturbance.last_index;
+  if (disturbance.explanation || age < size_filter_length + 1 || age > min_balance_count) {
+    return;
+  }
+  const LocatedLoss loss = locate_loss(*grid_, trace_, units_, disturbance.first_index - 2,
+                                       disturbance.last_index + schedule_.jump_count);
+  // A phase jump that has not been undone moves angles too, but not frequency.
+  const double inertia = swing_model_->get_inertia(now);
+  const double inertial_mw = measure_inertial_mw(disturbance);
+  const bool is_real = inertial_mw > min_fall_share * loss.rough_mw;
+  if (age == size_filter_length + 1) {
+    // Machines at the bus hide part of a step.
+    disturbance.largest_step_mw =
+        std::max(disturbance.largest_step_mw,
+                 (loss.is_located && !loss.is_unitless ? 2 : 1) * loss.rough_mw);
+  }
+  // Until the power balance is ready, the flows give a rough size to a loss that cannot wait for
+  // it.
+  const double rough_mw = std::min(
+      {loss.rough_mw, max_relief_ratio * inertial_mw, swing_model_->get_largest_rating_mw()});
+  if (is_real && loss.is_located && !disturbance.balance && age > size_filter_length + 2 &&
+      rough_mw > 1.5 * schedule_.urgent_hz_per_s * inertia) {
+    disturbance.size = {rough_mw, flow_relative_sigma * rough_mw};
+    disturbance.may_reverse |= trace_.has_fault(disturbance.first_index - 2, now);
+  }
+  disturbance.is_inertia_known |= is_real && loss.is_unitless;
+  const bool is_due = disturbance.first_index < disturbance.last_index ||
+                      age + 1 >= schedule_.get_fleet_sample(1.3 * loss.rough_mw / inertia, false);
+  const bool may_be_load =
+      disturbance.may_reverse && !trace_.has_fault(disturbance.first_index - 2, now);
+  if (!is_real || !is_due || may_be_load || !loss.unit || !is_online_[*loss.unit] ||
+      loss.rough_mw < get_min_explained_mw()) {
+    return;
+  }
+  const std::optional<PowerEstimate> output =
+      units_.predict_output(*loss.unit, to_sample_time(now));
+  if (output && output->sigma_mw < output->mean_mw / 5 && !has_risen(disturbance)) {
+    disturbance.size = output;
+    disturbance.explanation = {*output, loss.unit};
+    set_trip(*loss.unit, disturbance.first_index);
+  }
+}
+
+/// Smaller losses are hard to tell from load switching, and the power balance sizes them better.
+double DeficitTracker::get_min_explained_mw() const {
+  return ShedSchedule::min_loss_mw +
+         std::min(1.3 * ShedSchedule::min_loss_mw, header_.load_mw() / 50.0);
 }
 
 BalanceWindow DeficitTracker::make_window(std::size_t first_open) const {
@@ -387,6 +492,14 @@ BalanceWindow DeficitTracker::make_window(std::size_t first_open) const {
       window.terms[index].is_transient |=
           index < offset + transient_count && mw > header_.load_mw() / 200;
     }
+  }
+  // A unit that has tripped unseen would make the flows, and so the losses, wrong.
+  if (std::any_of(disturbances_.begin() + first_open, disturbances_.end(),
+                  [this](const Disturbance& item) {
+                    return !item.explanation && !item.is_inertia_known &&
+                           to_sample_time(item.last_index) >= units_.get_telemetry_time();
+                  })) {
+    return window;
   }
   std::vector<double> injections_mw(grid_->buses.size());
   for (std::size_t unit = 0; unit < is_online_.size(); ++unit) {
@@ -418,7 +531,8 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
     const Disturbance& disturbance = disturbances_[first + step];
     const double size_mw = rough[step].mean_mw;
     window.disturbance_mw = std::max(window.disturbance_mw, std::abs(size_mw));
-    if (!disturbance.explanation && telemetry_index <= disturbance.last_index) {
+    if (!disturbance.explanation && !disturbance.is_inertia_known &&
+        telemetry_index <= disturbance.last_index) {
       window.steps[step].max_lost_inertia = swing_model_->get_largest_unit_inertia(1.3 * size_mw);
     }
     if (disturbance.explanation) {
@@ -436,18 +550,27 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
     if (age < (disturbance.explanation ? 2 : 1) * min_balance_count) {
       break;
     }
+    disturbance.may_reverse |=
+        !disturbance.size && trace_.has_fault(disturbance.first_index - 2,
+                                              disturbance.last_index + schedule_.jump_count);
     disturbance.size = fit[step];
     // The explanation may be wrong, or another step may be hidden in this one.
     const PowerEstimate prior =
         std::exchange(window.steps[step].prior, {0, swing_model_->get_load_mw() / 2});
-    const PowerEstimate measured = disturbance.explanation
-                                       ? fit_power_balance(means, *swing_model_, window)[step]
-                                       : *disturbance.size;
+    PowerEstimate measured = disturbance.explanation
+                                 ? fit_power_balance(means, *swing_model_, window)[step]
+                                 : *disturbance.size;
     window.steps[step].prior = prior;
+    if (!disturbance.explanation && telemetry_index <= disturbance.last_index) {
+      measured.sigma_mw = disturbance.size->sigma_mw =
+          std::hypot(measured.sigma_mw, min_relative_sigma * measured.mean_mw);
+    }
     disturbance.balance = measured;
 
     if (std::abs(measured.mean_mw - prior.mean_mw) >
-        2.5 * std::hypot(measured.sigma_mw, prior.sigma_mw)) {
+        (disturbance.explanation && disturbance.explanation->unit ? 3.5 : 2.5) *
+            std::hypot(measured.sigma_mw,
+                       std::max(prior.sigma_mw, min_relative_sigma * prior.mean_mw))) {
       disturbance.size = {
           std::lerp(measured.mean_mw, prior.mean_mw,
                     measured.sigma_mw / std::abs(measured.mean_mw - prior.mean_mw) / 2),

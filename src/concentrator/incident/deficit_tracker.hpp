@@ -52,7 +52,10 @@ class DeficitTracker {
   void confirm_trip(std::uint32_t unit, const UnitStates& previous);
   bool has_dropped(SampleIndex index) const;
   bool has_risen(const Disturbance& disturbance) const;
-  void explain_by_votes(Disturbance& disturbance);
+  void explain_by_votes(Disturbance& disturbance, SampleIndex onset);
+  double measure_inertial_mw(const Disturbance& disturbance) const;
+  void explain_by_angles(Disturbance& disturbance);
+  double get_min_explained_mw() const;
   BalanceWindow make_window(std::size_t first_open) const;
   void fit_sizes(std::size_t first_open);
 

@@ -21,6 +21,9 @@ struct Disturbance {
   /// The rise of the deficit, less any load that opened unseen. It is negative for a loss of load.
   std::optional<PowerEstimate> size;
   std::optional<PowerEstimate> balance;  ///< The same, from the power balance alone.
+  bool may_reverse = false;              ///< It came with a fault, or after a loss of load.
+  bool is_inertia_known = false;         ///< The angles show a loss at a bus that has no unit.
+  double largest_step_mw = 0;            ///< By the bus angles, or 0 before they show one.
   bool is_final = false;
 
   /// When the first round for it was issued, and through which rank.

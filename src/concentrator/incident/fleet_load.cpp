@@ -3,6 +3,11 @@
 #include <numeric>
 
 namespace zomara {
+namespace {
+
+constexpr double cut_off_reach = 0.8;
+
+}  // namespace
 
 FleetLoad::FleetLoad(std::size_t rank_count)
     : rank_count_(rank_count),
@@ -40,11 +45,19 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
   double expected_mw = opening_mw_;
   double possible_mw = opening_mw_ + pending_mw_;
   bool is_within_request = request.target_mw > 0;
+  std::optional<std::uint32_t> reach_rank = request.reach_rank;
   for (std::uint32_t rank = 1;
        rank <= rank_count_ && (is_within_request || rank <= commanded_rank_); ++rank) {
     const double available_mw = available_.get_load_mw(rank);
-    const double uncertain_mw = unconfirmed_.get_load_mw(rank) +
-                                (request.may_silent_relays_open ? silent_.get_load_mw(rank) : 0);
+    // Cut-off relays stop short of the amount, unless too little opens for them to see it.
+    if (request.is_first_round && !reach_rank && possible_mw >= cut_off_reach * request.target_mw &&
+        expected_mw >= request.target_mw / 2) {
+      reach_rank = rank - 1;
+    }
+    const bool is_within_reach = rank <= reach_rank.value_or(rank);
+    const double uncertain_mw =
+        unconfirmed_.get_load_mw(rank) +
+        (request.may_silent_relays_open && is_within_reach ? silent_.get_load_mw(rank) : 0);
     possible_mw += available_mw + uncertain_mw;
     is_within_request = is_within_request && possible_mw <= request.limit_mw &&
                         expected_mw + available_mw / 2 < request.target_mw;
@@ -53,7 +66,7 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
                                 expected_mw <= request.order_limit_mw;
     if ((is_within_request && available_mw + (request.is_first_round ? uncertain_mw : 0) > 0) ||
         restores_order) {
-      selection = {rank, expected_mw};
+      selection = {rank, expected_mw, reach_rank};
     }
   }
   return selection;
@@ -66,7 +79,11 @@ bool is_valid_load(const wire::ShardLoad& load, GridTime now) {
                     load.silent().quantum_mw() + load.unobserved().quantum_mw() +
                     std::reduce(load.automatic_mw().begin(), load.automatic_mw().end()) +
                     std::reduce(load.manual_mw().begin(), load.manual_mw().end());
-  return std::isfinite(sum) && load.automatic_mw_size() == load.opening_ages_size() &&
+  const float lowest_quantum_mw =
+      std::min({load.available().quantum_mw(), load.unconfirmed().quantum_mw(),
+                load.silent().quantum_mw(), load.unobserved().quantum_mw()});
+  return std::isfinite(sum) && lowest_quantum_mw >= 0 &&
+         load.automatic_mw_size() == load.opening_ages_size() &&
          load.manual_mw_size() == load.opening_ages_size() && load.sample_index() >= 0 &&
          load.sample_index() <= to_sample_index(now + 1s);
 }

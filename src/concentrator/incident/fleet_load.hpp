@@ -23,6 +23,7 @@ struct ShedRequest {
   /// Ranks below one that a cut-off relay has opened may be added up to this, to keep the order.
   double order_limit_mw = 0;
   bool may_silent_relays_open = false;
+  std::optional<std::uint32_t> reach_rank;  ///< As the first round found it.
   bool is_first_round = false;  ///< It is issued even for silent relays alone, which may hear it.
 };
 
@@ -31,7 +32,8 @@ class FleetLoad {
  public:
   struct Selection {
     std::uint32_t rank = 0;
-    double expected_mw = 0;  ///< With the load that is opening already.
+    double expected_mw = 0;                   ///< With the load that is opening already.
+    std::optional<std::uint32_t> reach_rank;  ///< Cut-off relays above it stay closed.
   };
 
   explicit FleetLoad(std::size_t rank_count);

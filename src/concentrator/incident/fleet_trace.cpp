@@ -19,13 +19,20 @@ constexpr int swing_count = count_samples(1500ms);
 constexpr double curvature_ratio = 7;
 constexpr double min_curvature_hz = 0.003;
 
+constexpr double switching_hz = 0.02;
+constexpr double switching_pu = 0.003;
+
+/// Inverters stop below 0.9 pu, perhaps at a bus that has no relay.
+constexpr double fault_voltage_ratio = 0.93;
+
 /// The size filter tolerates the interpolation of this share of the inertia.
-constexpr double max_missing_inertia = 0.05;
+constexpr double max_missing_inertia = 0.1;
 
 }  // namespace
 
 FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options)
     : grid_(&grid),
+      undervoltage_pu_(options.undervoltage_pu),
       jump_count_(ShedSchedule(options).jump_count),
       has_relay_(grid.buses.size()),
       detector_(jump_count_, median_noise_scale) {
@@ -59,7 +66,12 @@ void FleetTrace::add_means(const Frame& frame, bool is_jump) {
 bool FleetTrace::add_frame(BusFrame readings) {
   Frame frame{std::move(readings)};
   std::vector<float> valid_hz;
-  for (const float deviation_hz : frame.deviations_hz) {
+  frame.raw_hz = frame.deviations_hz;
+  for (std::size_t bus = 0; bus < frame.raw_hz.size(); ++bus) {
+    if (frame.voltages_pu[bus] < undervoltage_pu_) {
+      frame.deviations_hz[bus] = frame.voltages_pu[bus] = std::nanf("");
+    }
+    const float deviation_hz = frame.deviations_hz[bus];
     frame.is_missing.push_back(std::isnan(deviation_hz));
     if (!std::isnan(deviation_hz)) {
       valid_hz.push_back(deviation_hz);
@@ -140,6 +152,60 @@ const FleetTrace::Frame* FleetTrace::find_frame(SampleIndex index) const {
   return frame != frames_.end() && frame->index == index ? &*frame : nullptr;
 }
 
+double FleetTrace::measure_spread_hz() const {
+  double spread_hz = 0;
+  for (auto frame = frames_.rbegin();
+       frame != frames_.rend() && frame - frames_.rbegin() < swing_count / 2; ++frame) {
+    spread_hz =
+        std::max<double>(spread_hz, means_.get_point(frame->index).deviation_hz - frame->lowest_hz);
+  }
+  return spread_hz;
+}
+
+double FleetTrace::measure_fall_hz(SampleIndex onset) const {
+  const auto get_fall_hz = [&](SampleIndex index) {
+    return means_.get_point(onset - 2).deviation_hz - means_.get_point(index).deviation_hz;
+  };
+  const SampleIndex now = means_.get_newest_index();
+  if (now - onset >= jump_count_) {
+    return get_fall_hz(now);
+  }
+  // A triangular filter spreads a jump over three samples a, b and c, with 2 (sqrt a + sqrt c)^2 =
+  // a + b + c. A sag distorts that, so the jump's part of the third sample is taken half as large
+  // again.
+  const double first_hz = get_fall_hz(now - 2);
+  const double root = std::sqrt(3 * first_hz + get_fall_hz(now - 1)) - 2 * std::sqrt(first_hz);
+  return jump_count_ == 3 ? get_fall_hz(now) - 1.5 * root * std::max(root, 0.0) : 0;
+}
+
+bool FleetTrace::is_undisturbed(SampleIndex first, SampleIndex last) const {
+  const TracePoint& start = means_.get_point(first);
+  for (SampleIndex index = first; index < last; ++index) {
+    const TracePoint& point = means_.get_point(index);
+    if (!(std::abs(point.deviation_hz - start.deviation_hz) < switching_hz &&
+          std::abs(point.voltage_pu - start.voltage_pu) < switching_pu)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool FleetTrace::has_fault(SampleIndex first, SampleIndex last) const {
+  const Frame* start = find_frame(first);
+  for (SampleIndex index = first; index <= last; ++index) {
+    const Frame* frame = find_frame(index);
+    if (start == nullptr || frame == nullptr) {
+      return true;
+    }
+    for (std::size_t bus = 0; bus < has_relay_.size(); ++bus) {
+      if (frame->voltages_pu[bus] < fault_voltage_ratio * start->voltages_pu[bus]) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 std::optional<double> FleetTrace::apply_size_filter(const wire::GridModel& model,
                                                     SampleIndex onset) const {
   const int baseline_count = count_baseline_samples(means_, onset, jump_count_);
@@ -181,37 +247,74 @@ std::optional<double> FleetTrace::apply_size_filter(const wire::GridModel& model
   return output_mw;
 }
 
-void FleetTrace::add_line_losses(const std::vector<double>& injections_mw,
-                                 std::vector<BalanceTerms>& terms) const {
-  const SampleIndex first = means_.get_newest_index() - std::ssize(terms) + 1;
-  // A gap loses a bus's angle for the rest of the window.
-  std::vector<bool> has_gap(has_relay_.size());
-  for (SampleIndex index = first; index <= means_.get_newest_index(); ++index) {
-    const Frame* frame = find_frame(index);
-    if (frame == nullptr) {
-      return;
-    }
-    std::transform(has_gap.begin(), has_gap.end(), frame->is_missing.begin(), has_gap.begin(),
-                   std::logical_or());
+/// Returns the bus angles at each sample from `first`, against their mean and their earlier values.
+std::vector<std::vector<float>> FleetTrace::integrate_angles(SampleIndex first) const {
+  const SampleIndex count = means_.get_newest_index() - first + 1;
+  if (count <= 0 || count > std::ssize(frames_) || frames_.end()[-count].index != first) {
+    return {};
   }
-  // Angles are relative to the present, from which losses differ by 2 P'a + a'Ba times R/X.
-  constexpr double rad_per_hz = 2 * std::numbers::pi * to_seconds(sample_period);
+  // A gap loses a bus's angle for the whole window.
   std::vector<float> angles_rad(has_relay_.size());
-  auto frame = frames_.rbegin();
-  for (auto term = terms.rbegin(); term != terms.rend(); ++term, ++frame) {
+  for (auto frame = frames_.end() - count; frame != frames_.end(); ++frame) {
     for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
-      angles_rad[bus] =
-          has_gap[bus] ? std::nanf("") : angles_rad[bus] - rad_per_hz * frame->deviations_hz[bus];
+      angles_rad[bus] += 0 * frame->raw_hz[bus];
     }
-    graph_->fill_missing_values(angles_rad);
+  }
+  constexpr double rad_per_hz = 2 * std::numbers::pi * to_seconds(sample_period);
+  std::vector<std::vector<float>> history;
+  for (auto frame = frames_.end() - count; frame != frames_.end(); ++frame) {
+    for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
+      angles_rad[bus] += rad_per_hz * frame->raw_hz[bus];
+    }
+    std::vector<float>& relative_rad = history.emplace_back(angles_rad);
+    graph_->fill_missing_values(relative_rad);
     const double mean_rad =
-        std::inner_product(angles_rad.begin(), angles_rad.end(), weights_->load.begin(), 0.0);
-    for (float& angle_rad : angles_rad) {
+        std::inner_product(relative_rad.begin(), relative_rad.end(), weights_->load.begin(), 0.0);
+    for (float& angle_rad : relative_rad) {
       angle_rad -= mean_rad;
     }
-    term->line_loss_mw =
+  }
+  return history;
+}
+
+std::vector<std::vector<float>> FleetTrace::compute_export_changes(SampleIndex before,
+                                                                   SampleIndex first) const {
+  std::vector<std::vector<float>> history = integrate_angles(before + 1);
+  history.erase(history.begin(), history.begin() + std::clamp<SampleIndex>(first - before - 1, 0,
+                                                                           std::ssize(history)));
+  auto frame = frames_.end() - std::ssize(history);
+  for (std::vector<float>& values : history) {
+    values = graph_->compute_exports_mw(values);
+    // At a low voltage the same angles carry less power.
+    std::ranges::transform(
+        values, (frame++)->voltages_pu, values.begin(),
+        [](float mw, float voltage_pu) { return mw * std::min(1.0F, voltage_pu * voltage_pu); });
+  }
+  return history;
+}
+
+bool FleetTrace::is_seen_at(BusId source, std::size_t bus) const {
+  const std::size_t index = to_index(source);
+  return index == bus ||
+         (graph_->are_adjacent(index, bus) &&
+          std::any_of(frames_.end() - std::min<SampleIndex>(swing_count, std::ssize(frames_)),
+                      frames_.end(),
+                      [index](const Frame& frame) { return std::isnan(frame.raw_hz[index]); }));
+}
+
+/// With a the angles less the present ones, losses differ from the present by 2 P'a + a'Ba times
+/// R/X.
+void FleetTrace::add_line_losses(const std::vector<double>& injections_mw,
+                                 std::vector<BalanceTerms>& terms) const {
+  std::vector<std::vector<float>> history =
+      integrate_angles(means_.get_newest_index() - std::ssize(terms) + 1);
+  for (std::size_t index = 0; index < history.size(); ++index) {
+    std::vector<float>& angles_rad = history[index];
+    std::ranges::transform(angles_rad, history.back(), angles_rad.begin(), std::minus());
+    const std::vector<float> exports_mw = graph_->compute_exports_mw(angles_rad);
+    terms[index].line_loss_mw =
         2 * std::inner_product(angles_rad.begin(), angles_rad.end(), injections_mw.begin(), 0.0) +
-        graph_->sum_squared_angles(angles_rad);
+        std::inner_product(angles_rad.begin(), angles_rad.end(), exports_mw.begin(), 0.0);
   }
 }
 

@@ -28,8 +28,29 @@ class FleetTrace {
   /// The frequency that two buses have stayed below for longer than a phase jump lasts.
   double get_lowest_deviation_hz() const;
 
+  /// How far the lowest bus has been below the mean in the last swing.
+  double measure_spread_hz() const;
+
+  /// How far the mean frequency has fallen since `onset`, beyond what a phase jump alone explains.
+  double measure_fall_hz(SampleIndex onset) const;
+
+  /// Whether the means have moved no more than load switching moves them, from `first` to `last`.
+  bool is_undisturbed(SampleIndex first, SampleIndex last) const;
+
+  /// Whether some bus's voltage fell as far from `first` to `last` as makes inverters stop.
+  bool has_fault(SampleIndex first, SampleIndex last) const;
+
   /// The output of the size filter for a loss at `onset`, if its samples are nearly complete.
   std::optional<double> apply_size_filter(const wire::GridModel& model, SampleIndex onset) const;
+
+  /// For each sample from `first`, how much more each bus exports than at `before`. It is empty if
+  /// a frame is missing.
+  std::vector<std::vector<float>> compute_export_changes(SampleIndex before,
+                                                         SampleIndex first) const;
+
+  /// Whether a change of export at `source` appears at `bus`, as it does next to a bus with no
+  /// reading.
+  bool is_seen_at(BusId source, std::size_t bus) const;
 
   /// Sets `line_loss_mw` of each of `terms`, which end at the newest sample. Bus angles follow from
   /// their frequencies, and `injections_mw` are those of the present.
@@ -39,14 +60,18 @@ class FleetTrace {
  private:
   struct Frame : BusFrame {
     std::vector<bool> is_missing;  ///< By bus. Such a value is interpolated.
+    std::vector<float>
+        raw_hz;  ///< By bus. It includes readings at low voltage, which keep the angle.
     float lowest_hz = 0;
   };
 
+  std::vector<std::vector<float>> integrate_angles(SampleIndex first) const;
   bool detect_jump(const BusFrame& frame);
   const Frame* find_frame(SampleIndex index) const;
   void add_means(const Frame& frame, bool is_jump);
 
   const Grid* grid_;
+  double undervoltage_pu_;
   int jump_count_;
   std::vector<bool> has_relay_;  ///< By bus.
   std::optional<BusGraph> graph_;

@@ -1,6 +1,7 @@
 #include "concentrator/incident/incident_monitor.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/protocol/table_orders.hpp"
 
@@ -21,6 +22,15 @@ constexpr Duration round_lifetime = 60ms;
 
 /// With less of the fleet in view the sums mean nothing, and relays do better alone.
 constexpr double min_coverage = 0.9;
+
+/// Above this a phasor's angle is still measured.
+constexpr double min_angle_voltage_pu = 0.1;
+
+constexpr Duration max_history = 15s;
+
+/// A vote with this much evidence may become a cut-off relay's decision, unless a summary prevents
+/// it.
+constexpr double alarming_evidence = 3;
 
 /// An order that becomes active does not apply to a loss that is being shed.
 constexpr Duration order_hold_time = 2s;
@@ -44,7 +54,15 @@ IncidentMonitor::IncidentMonitor(const Grid& grid, const SystemOptions& options,
   }
 }
 
-void IncidentMonitor::handle_slice(const std::shared_ptr<const wire::TableSlice>& slice) {
+void IncidentMonitor::handle_slice(GridTime now,
+                                   const std::shared_ptr<const wire::TableSlice>& slice) {
+  const wire::TableHeader& header = slice->header();
+  if (to_grid_time(header.planned_ns()) > now + 1s || header.telemetry_ns() < 0 ||
+      to_grid_time(header.telemetry_ns()) > now + 1s ||
+      !std::isfinite(std::reduce(header.unit_output_mw().begin(), header.unit_output_mw().end(),
+                                 header.load_mw()))) {
+    return;
+  }
   roster_.add_rows(slice);
   if (slice->header().orders_size() > 0 &&
       slice->header().planned_ns() > tracker_.get_header().planned_ns()) {
@@ -55,10 +73,14 @@ void IncidentMonitor::handle_slice(const std::shared_ptr<const wire::TableSlice>
 void IncidentMonitor::handle_report(GridTime now, const Report& report, bool has_sensor_alarm) {
   roster_.add_report(now, report);
   const bool is_valid = report.protection.is_sample_valid;
-  frames_.add_reading(
-      now, to_sample_index(report.sample_time), (*grid_)[report.feeder].bus,
-      is_valid && !has_sensor_alarm ? report.frequency_hz - options_.nominal_hz : std::nanf(""),
-      report.voltage_pu);
+  const bool is_in_fault = report.voltage_pu > min_angle_voltage_pu &&
+                           report.voltage_pu < options_.undervoltage_pu &&
+                           std::abs(report.frequency_hz / options_.nominal_hz - 1) < 0.25;
+  frames_.add_reading(now, to_sample_index(report.sample_time), (*grid_)[report.feeder].bus,
+                      (is_valid || is_in_fault) && !has_sensor_alarm
+                          ? report.frequency_hz - options_.nominal_hz
+                          : std::nanf(""),
+                      report.voltage_pu);
   if (is_valid && report.frequency_hz < (options_.nominal_hz + options_.steady_minimum_hz) / 2) {
     low_reading_time_ = now;
   }
@@ -66,10 +88,14 @@ void IncidentMonitor::handle_report(GridTime now, const Report& report, bool has
 
 bool IncidentMonitor::handle_vote(GridTime now, FeederId sender, const wire::LossVote& vote) {
   const bool is_valid = to_index(sender) < grid_->feeders.size() &&
-                        std::isfinite(vote.evidence()) &&
+                        std::isfinite(vote.evidence()) && vote.onset_index() >= 0 &&
+                        vote.onset_index() <= vote.sample_index() &&
                         vote.sample_index() <= to_sample_index(now) + 1;
   if (is_valid) {
     tracker_.add_vote((*grid_)[sender].bus, vote);
+    if (vote.evidence() > alarming_evidence && vote.sample_index() - 4 > vote.onset_index()) {
+      low_reading_time_ = now;
+    }
   }
   return is_valid;
 }
@@ -108,9 +134,11 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
   }
   if (now - accounted_time_ > listed_opening_count / 2 * sample_period) {
     tracker_.clear_disturbances();
+    gap_time_ = now;
   }
   const bool is_disturbed =
-      policy_.is_disturbed(tracker_) || now - low_reading_time_ < 2 * peer_timeout ||
+      policy_.is_disturbed(tracker_) ||
+      now - low_reading_time_ < signature_length * sample_period ||
       to_sample_index(now) - roster_.get_last_opening_index() < listed_opening_count;
   if (!is_disturbed && now - peer_disturbed_time_ > peer_timeout) {
     accounted_time_ = now;
@@ -153,13 +181,19 @@ void IncidentMonitor::update_own_load(GridTime now) {
   own.load.set_order_id(get_active_order(tracker_.get_header(), order_time).order_id());
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
-    if (now - peer.update_time > peer_timeout) {
+    const bool is_absent = now - peer.update_time > peer_timeout;
+    const bool is_known = !is_absent && std::cmp_less(index, peer.load.return_indexes_size());
+    own.load.add_return_indexes(index == index_ ? roster_.get_return_index()
+                                : is_known      ? peer.load.return_indexes(static_cast<int>(index))
+                                                : 0);
+    if (is_absent) {
       own.load.add_absent_concentrators(index);
     } else if (now - peer.load_time <= peer_timeout &&
                find_order_index(tracker_.get_header(), peer.load.order_id())) {
       own.load.set_order_id(std::max(own.load.order_id(), peer.load.order_id()));
     }
   }
+  own.load.set_history_s(std::min<Duration>(now - gap_time_, max_history) / 1s);
   roster_.write_load(now, own.load);
 }
 
@@ -173,12 +207,25 @@ std::optional<FleetLoad> IncidentMonitor::merge_loads(GridTime now) const {
       continue;
     }
     if (now - peer.load_time > peer_timeout || peer.load.order_id() != own.order_id() ||
-        !std::ranges::equal(peer.load.absent_concentrators(), own.absent_concentrators())) {
+        !std::ranges::equal(peer.load.absent_concentrators(), own.absent_concentrators()) ||
+        !std::ranges::equal(peer.load.return_indexes(), own.return_indexes())) {
       return std::nullopt;
     }
     fleet.add_shard(peer.load);
   }
   return fleet.get_coverage() >= min_coverage ? std::optional(std::move(fleet)) : std::nullopt;
+}
+
+/// The largest of several estimates would be too large, so only one is used: that of the first
+/// present concentrator with the longest history. Two may lead briefly, and their rounds then
+/// merge.
+bool IncidentMonitor::is_leading() const {
+  const wire::ShardLoad& own = peers_[index_].load;
+  return std::ranges::none_of(peer_ids_, [&](NodeId peer) {
+    return std::ranges::count(own.absent_concentrators(), peer.index) == 0 &&
+           std::pair(peers_[peer.index].load.history_s(), index_) >
+               std::pair(own.history_s(), peer.index);
+  });
 }
 
 bool IncidentMonitor::issue_round(GridTime now) {
@@ -192,7 +239,7 @@ bool IncidentMonitor::issue_round(GridTime now) {
       options_.scheme == Scheme::adaptive && !options_.naive_independent_shares;
   std::optional<wire::ShedRound> round =
       load && is_adaptive ? policy_.plan_round(tracker_, *load) : std::nullopt;
-  if (!round) {
+  if (!round || !is_leading()) {
     return false;
   }
   round->set_order_id(peers_[index_].load.order_id());
@@ -225,9 +272,8 @@ void IncidentMonitor::send_update(GridTime now, wire::ShardUpdate update, Outbox
 }
 
 void IncidentMonitor::send_summary(GridTime now, Outbox& outbox) {
-  const Trace& means = tracker_.get_trace().get_means();
   summary_.set_sent_ns(to_nanoseconds(now));
-  summary_.set_deviation_hz(means.get_point(means.get_newest_index()).deviation_hz);
+  summary_.set_deviation_hz(tracker_.get_trace().get_lowest_deviation_hz());
   auto message = std::make_shared<wire::Message>();
   *message->mutable_incident_summary() = summary_;
   send_to_each(roster_.get_relays(), message, outbox);

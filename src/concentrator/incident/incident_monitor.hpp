@@ -16,7 +16,7 @@ class IncidentMonitor {
                   std::uint32_t concentrator_count);
 
   void set_model(const wire::GridModel& model) { tracker_.set_model(model); }
-  void handle_slice(const std::shared_ptr<const wire::TableSlice>& slice);
+  void handle_slice(GridTime now, const std::shared_ptr<const wire::TableSlice>& slice);
 
   /// `report` is the newest of a relay of this shard.
   void handle_report(GridTime now, const Report& report, bool has_sensor_alarm);
@@ -37,6 +37,7 @@ class IncidentMonitor {
 
   void update_own_load(GridTime now);
   std::optional<FleetLoad> merge_loads(GridTime now) const;
+  bool is_leading() const;
   bool adopt_round(GridTime now, const wire::ShedRound& round);
   bool issue_round(GridTime now);
   void send_update(GridTime now, wire::ShardUpdate update, Outbox& outbox) const;
@@ -53,6 +54,7 @@ class IncidentMonitor {
   ShedPolicy policy_;
   wire::IncidentSummary summary_;
   GridTime peer_disturbed_time_ = distant_past;
+  GridTime gap_time_ = distant_past;
   GridTime low_reading_time_ = distant_past;
   GridTime accounted_time_ = distant_past;  ///< When no opening could last have been missed.
 };

@@ -13,9 +13,9 @@ namespace {
 /// A relay reports to each of its two concentrators at every second sample.
 constexpr Duration report_period = 2 * sample_period;
 
-/// One missing report makes a relay unconfirmed, and four exclude it from rounds.
+/// One missing report makes a relay unconfirmed, and three exclude it from rounds.
 constexpr Duration overdue_time = report_period + 6ms;
-constexpr Duration exclusion_time = 4 * report_period + sample_period / 2;
+constexpr Duration exclusion_time = 3 * report_period + sample_period / 2;
 
 /// A relay that returns is counted after this time. Two concentrators can date that, or its
 /// exclusion, a report apart, so around both it is unconfirmed.
@@ -47,7 +47,9 @@ std::uint32_t ShardRoster::Relay::read_rank(std::uint64_t order_id) const {
 
 ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
                          std::uint32_t concentrator_index, std::uint32_t concentrator_count)
-    : grid_(&grid), opening_timeout_(ShedSchedule(options).opening_timeout) {
+    : grid_(&grid),
+      concentrator_index_(concentrator_index),
+      opening_timeout_(ShedSchedule(options).opening_timeout) {
   for (const SubstationId id : list_served_substations(
            grid, {Role::concentrator, concentrator_index}, concentrator_count)) {
     const ConcentratorPair pair = get_concentrators(grid[id], concentrator_count);
@@ -91,6 +93,9 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
 }
 
 void ShardRoster::add_report(GridTime now, const Report& report) {
+  if (now - arrival_time_ > listed_opening_count / 4 * sample_period) {
+    return_index_ = to_sample_index(now);
+  }
   // If every relay was silent, this concentrator was, and its relays are not returning ones.
   if (now - std::exchange(arrival_time_, now) > overdue_time) {
     first_arrival_time_ = now;
@@ -115,8 +120,8 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
   if (report.sample_time <= station.read_time) {
     return;
   }
-  const bool is_first_reading =
-      std::exchange(station.read_time, report.sample_time) == distant_past;
+  const bool is_first_reading = station.read_time == distant_past;
+  station.read_time = report.sample_time;
   station.arrival_time = now;
   const std::uint64_t mask = report.protection.open_breakers;
   if (std::exchange(station.open_breakers, mask) == mask) {
@@ -175,6 +180,21 @@ bool ShardRoster::may_still_open(GridTime now, const Relay& relay) const {
   return stations_[relay.station].read_time < deadline && now < deadline + exclusion_time;
 }
 
+/// Each of two concentrators counts half of an opening, unless one was away when it may have
+/// happened.
+float ShardRoster::get_opening_share(const Relay& relay, const wire::ShardLoad& load) const {
+  if (load.return_indexes().empty()) {
+    return 0.5;
+  }
+  const SampleIndex own_index = load.return_indexes(static_cast<int>(concentrator_index_));
+  const SampleIndex partner_index = load.return_indexes(static_cast<int>(relay.partner));
+  if (own_index == partner_index ||
+      relay.opening_index > std::max(own_index, partner_index) + count_samples(report_period)) {
+    return 0.5;
+  }
+  return own_index < partner_index ? 1 : 0;
+}
+
 void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
   const std::size_t rank_count = grid_->feeders.size();
   RankHistogram available(rank_count, RankHistogram::fine_bin_count);
@@ -191,7 +211,8 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
     const SampleIndex age = load.sample_index() - relay.opening_index;
     if (age >= 0 && age < listed_opening_count) {
       opened_mw[age][relay.readiness == Readiness::switched || !relay.is_open ? 1 : 0] +=
-          relay.is_open ? signed_mw : -signed_mw;
+          (is_shared ? get_opening_share(relay, load) : 1) *
+          (relay.is_open ? relay.load_mw : -relay.load_mw);
     }
     const std::uint32_t rank = relay.find_rank(load.order_id());
     if (rank == 0 || relay.readiness == Readiness::switched) {
@@ -215,7 +236,7 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       } else {
         load.set_opening_mw(load.opening_mw() + signed_mw);
       }
-    } else if (!relay.is_follower() || silence > exclusion_time + admission_time) {
+    } else if (!relay.is_follower() || silence > exclusion_time + sample_period) {
       const bool is_stuck =
           relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
       silent.add_load(rank, is_stuck ? 0 : mw);

@@ -25,12 +25,13 @@ class ShardRoster {
   bool is_current(GridTime now) const;
 
   SampleIndex get_last_opening_index() const { return last_opening_index_; }
+  SampleIndex get_return_index() const { return return_index_; }
   const std::vector<NodeId>& get_relays() const { return relay_ids_; }
 
   /// Expects the relays that `summary.round()` counts to open, and lists the others in `summary`.
   void apply_round(wire::IncidentSummary& summary);
 
-  /// `load` has its order and its absent concentrators, and gets its other fields.
+  /// `load` has its order, absent concentrators and return indexes, and gets its other fields.
   void write_load(GridTime now, wire::ShardLoad& load) const;
 
  private:
@@ -71,8 +72,11 @@ class ShardRoster {
 
   void read_breakers(GridTime now, Station& station, const Report& report);
   bool may_still_open(GridTime now, const Relay& relay) const;
+  float get_opening_share(const Relay& relay, const wire::ShardLoad& load) const;
 
   const Grid* grid_;
+  std::uint32_t concentrator_index_;
+  SampleIndex return_index_ = 0;  ///< The end of the newest gap in which openings cannot be dated.
   Duration opening_timeout_;
   std::vector<Relay> relays_;  ///< By substation, in breaker order.
   std::vector<Station> stations_;

@@ -9,13 +9,13 @@ constexpr double min_loss_mw = ShedSchedule::min_loss_mw;
 
 /// Whole feeders cannot resolve a share of a small loss, which may be exceeded by this much
 /// instead.
-constexpr double max_excess_mw = 2.5;
+constexpr double max_excess_mw = 2.7;
 
 /// The lower bound is this many standard deviations under the estimate.
 constexpr double bound_sigmas = 3;
 
 /// In an emergency there is little time to correct an under-shed either.
-constexpr double emergency_sigmas = 2.3;
+constexpr double emergency_sigmas = 2.5;
 
 constexpr double min_round_share = 0.02;
 
@@ -34,10 +34,17 @@ constexpr int max_return_count = count_samples(15s);
 constexpr int emergency_window_count = count_samples(200ms);
 constexpr int recovery_window_count = count_samples(1s);
 
+/// Governors take the rest of a ramp, which allows for the error of their model.
+constexpr double ramp_share = 0.8;
+
+double add_tolerance(double mw) {
+  return std::max(ShedSchedule::max_shed_ratio * mw, mw + max_excess_mw);
+}
+
 bool is_significant(const PowerEstimate& size) {
   // A surplus only prevents shedding, so it needs less proof than a deficit.
-  return size.mean_mw > std::max(min_loss_mw, bound_sigmas * size.sigma_mw) ||
-         -size.mean_mw > std::max(min_loss_mw, size.sigma_mw);
+  return size.mean_mw > std::max(min_loss_mw, min_loss_mw / 1.5 + bound_sigmas * size.sigma_mw) ||
+         -size.mean_mw > std::max(0.8 * min_loss_mw, size.sigma_mw);
 }
 
 }  // namespace
@@ -55,6 +62,9 @@ bool ShedPolicy::is_disturbed(const DeficitTracker& tracker) const {
 /// An unexplained loss may be generation that returns, so it waits while frequency leaves time.
 bool ShedPolicy::is_released(const Disturbance& disturbance, SampleIndex now) const {
   return disturbance.explanation || disturbance.round_index ||
+         (!disturbance.may_reverse &&
+          disturbance.size->mean_mw >
+              2 * min_loss_mw + bound_sigmas * disturbance.size->sigma_mw) ||
          now - disturbance.first_index >= ShedSchedule::lasting_loss_count;
 }
 
@@ -68,6 +78,12 @@ ShedPolicy::Incident ShedPolicy::sum_incident(const DeficitTracker& tracker) con
   for (const Disturbance& disturbance : tracker.get_disturbances()) {
     if (!disturbance.size || !is_significant(disturbance.explanation ? disturbance.explanation->size
                                                                      : *disturbance.size)) {
+      continue;
+    }
+    // The power balance adds slow changes of load to a step, and the angles do not.
+    if (disturbance.largest_step_mw > 0 && disturbance.largest_step_mw < min_loss_mw &&
+        disturbance.size->mean_mw > 0 && disturbance.size->mean_mw < 2 * min_loss_mw &&
+        !disturbance.explanation) {
       continue;
     }
     if (incident.last != nullptr &&
@@ -92,7 +108,7 @@ ShedPolicy::Incident ShedPolicy::sum_incident(const DeficitTracker& tracker) con
       incident.deficit_mw -= returned_mw;
       incident.deficit_mw *= incident.deficit_mw < min_loss_mw + returned_mw / 4 ? 0 : 1;
       surplus_mw -= mw + held_mw + returned_mw;
-    } else if (!is_unit && surplus_mw > 0 && mw < 1.25 * surplus_mw + min_loss_mw) {
+    } else if (!is_unit && surplus_mw > 0 && mw < 1.3 * surplus_mw + min_loss_mw / 2) {
       surplus_mw = std::max(0.0, surplus_mw - mw);  // Dropped load has returned.
     } else if (!is_released(disturbance, now)) {
       incident.held_mw += mw;
@@ -115,7 +131,7 @@ ShedPolicy::Incident ShedPolicy::sum_incident(const DeficitTracker& tracker) con
 /// Cut-off relays act on an identified loss once they have seen the fleet's openings or their
 /// absence, and on any other when it has lasted.
 bool ShedPolicy::may_silent_relays_open(const Disturbance& disturbance, SampleIndex now) const {
-  if (disturbance.size->mean_mw + disturbance.unobserved_mw < options_.standalone_loss_mw / 2) {
+  if (disturbance.size->mean_mw + disturbance.unobserved_mw < standalone_mw_ / 2) {
     return false;
   }
   const SampleIndex round_index = disturbance.round_index.value_or(now);
@@ -124,12 +140,31 @@ bool ShedPolicy::may_silent_relays_open(const Disturbance& disturbance, SampleIn
                              round_index - disturbance.first_index < signature_length;
   SampleIndex decision_index = disturbance.first_index + ShedSchedule::standalone_count;
   if (is_identified) {
-    const bool is_visible = disturbance.shed_mw > disturbance.size->mean_mw / 3;
+    const bool is_visible = disturbance.shed_mw > 0.8 * disturbance.size->mean_mw;
     decision_index = std::max(
         round_index + schedule_.jump_count + schedule_.get_visible_count() + 1,
         disturbance.first_index + (is_visible ? 0 : signature_length + schedule_.jump_count));
   }
   return now <= decision_index + schedule_.max_breaker_count;
+}
+
+/// What governors supplied before the first loss is a gradual loss, and part of the deficit.
+double ShedPolicy::measure_earlier_mw(const DeficitTracker& tracker,
+                                      const Incident& incident) const {
+  const Trace& means = tracker.get_trace().get_means();
+  const SampleIndex start = std::max<SampleIndex>(
+      0, incident.first->first_index - means.get_oldest_index() - schedule_.jump_count);
+  if (!(means.get_point(means.get_oldest_index() + start).deviation_hz <
+        -schedule_.surplus_hz / 2)) {
+    return 0;
+  }
+  const std::vector<float> response_mw = tracker.get_swing_model().replay_governors(means);
+  // A swing of the governors does not last for half of its period.
+  const float lasting_mw =
+      2 * *std::min_element(
+              response_mw.begin() + std::max<SampleIndex>(0, start - 3 * recovery_window_count),
+              response_mw.begin() + start + 1);
+  return std::max(0.0, ramp_share * std::min(response_mw[start], lasting_mw) - min_loss_mw);
 }
 
 ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
@@ -139,13 +174,15 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
     return {.order_limit_mw = incident.held_mw};
   }
   const wire::TableHeader& header = tracker.get_header();
-  const double shed_mw = tracker.sum_automatic_mw(incident.first->first_index);
+  const Disturbance& last = *incident.last;
+  const double urgent_mw = schedule_.urgent_hz_per_s * tracker.get_swing_model().get_inertia(now);
+  const double shed_mw =
+      tracker.sum_automatic_mw(incident.first->first_index) - measure_earlier_mw(tracker, incident);
   const double bound_mw =
       incident.deficit_mw -
-      (is_in_emergency_ ? emergency_sigmas : bound_sigmas) * std::sqrt(incident.open_variance);
-  const auto add_tolerance = [](double mw) {
-    return std::max(ShedSchedule::max_shed_ratio * mw, mw + max_excess_mw);
-  };
+      (is_in_emergency_ || (last.explanation && last.size->mean_mw > urgent_mw) ? emergency_sigmas
+                                                                                : bound_sigmas) *
+          std::sqrt(incident.open_variance);
   ShedRequest request{
       .target_mw = target_share * incident.deficit_mw -
                    header.reserve_credit() * header.dependable_reserve_mw() - shed_mw,
@@ -154,17 +191,22 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
       .may_silent_relays_open = may_silent_relays_open(*incident.last, now) ||
                                 may_silent_relays_open(*incident.first, now),
       .is_first_round = !incident.last->round_index};
+  // Only the power balance shows whether unobserved relays have opened.
+  if (!request.may_silent_relays_open && !last.balance && !is_in_emergency_) {
+    request.limit_mw -= last.unobserved_mw;
+  }
   // A loss that leaves time, and that no telemetry sizes, is completed once the balance confirms
   // it.
-  const Disturbance& last = *incident.last;
-  const double urgent_mw = schedule_.urgent_hz_per_s * tracker.get_swing_model().get_inertia(now);
-  if (!last.balance && last.size->mean_mw < urgent_mw &&
+  if (!last.balance && last.size->mean_mw < std::min(urgent_mw, 2.5 * standalone_mw_) &&
       last.size->sigma_mw > min_round_share * last.size->mean_mw) {
     request.target_mw -= unconfirmed_share * last.size->mean_mw;
   }
   // A jump that has not been sized yet may be the return of an unexplained loss.
+  const Trace& means = tracker.get_trace().get_means();
+  const bool is_high = !last.round_index && last.may_reverse &&
+                       means.get_point(now).deviation_hz > schedule_.surplus_hz / 2;
   const bool may_have_returned =
-      !incident.last->explanation && !tracker.get_disturbances().back().size;
+      !last.explanation && (is_high || !tracker.get_disturbances().back().size);
   // Each round disturbs the trace, so small additions wait for the final size.
   const bool is_negligible =
       incident.open_variance > 0 && !request.is_first_round &&
@@ -181,23 +223,32 @@ double ShedPolicy::size_emergency(const DeficitTracker& tracker) {
   const SampleIndex first = now - emergency_window_count;
   const double fall_hz_per_s = means.find_fall_hz_per_s(first, now).value_or(0);
   // Connected relays must not act later than one that is cut off, which has no network delay.
+  // The cap keeps the phase jumps of a fault from passing for a fall.
+  const double sustained_hz = tracker.get_trace().get_lowest_deviation_hz();
   const double lowest_hz =
-      tracker.get_trace().get_lowest_deviation_hz() -
-      std::max(fall_hz_per_s, 0.0) * to_seconds(schedule_.jump_count * sample_period);
+      sustained_hz -
+      std::clamp(fall_hz_per_s * to_seconds(2 * schedule_.jump_count * sample_period), 0.0,
+                 std::abs(sustained_hz) / 2);
   const bool was_in_emergency =
       std::exchange(is_in_emergency_, is_emergency(means, lowest_hz, schedule_));
   if (is_in_emergency_ && !was_in_emergency &&
       now - emergency_index_ > ShedSchedule::standalone_count) {
     emergency_index_ = now;
   }
+  const auto& disturbances = tracker.get_disturbances();
+  const bool is_explained = !disturbances.empty() && disturbances.back().explanation;
   const bool is_first_round =
-      now - tracker.get_last_shed_index() > ShedSchedule::standalone_count &&
-      !tracker.get_disturbances().empty() && !tracker.get_disturbances().back().explanation;
-  if (!is_in_emergency_ || first < tracker.get_last_shed_index() ||
-      !(is_first_round || schedule_.threatens_minimum(lowest_hz, fall_hz_per_s))) {
+      !is_explained && !disturbances.empty() && !disturbances.back().round_index;
+  if (!is_in_emergency_ ||
+      !(is_first_round ||
+        schedule_.threatens_minimum(lowest_hz, is_explained ? fall_hz_per_s / 2 : fall_hz_per_s))) {
     return 0;
   }
-  return tracker.get_swing_model().bound_imbalance_mw(means, first);
+  // The window is valid only if its openings are small beside the imbalance.
+  const double opened_mw = tracker.sum_automatic_mw(first - schedule_.jump_count);
+  const double bound_mw = tracker.get_swing_model().bound_imbalance_mw(
+      means, first, !disturbances.empty() && disturbances.back().is_inertia_known);
+  return opened_mw < bound_mw / 2 ? bound_mw - opened_mw : 0;
 }
 
 double ShedPolicy::size_recovery(const DeficitTracker& tracker, const Incident& incident) const {
@@ -210,33 +261,40 @@ double ShedPolicy::size_recovery(const DeficitTracker& tracker, const Incident& 
   }
   const SwingModel& model = tracker.get_swing_model();
   const auto& disturbances = tracker.get_disturbances();
-  const SampleIndex last_jump = disturbances.empty() ? first : disturbances.back().last_index;
-  const bool is_low = means.find_median(&TracePoint::deviation_hz, now - emergency_window_count,
-                                        now) < options_.steady_minimum_hz - options_.nominal_hz;
-  // A single step is sized by the power balance. A run of them is a ramp.
-  const auto open_count = std::ranges::count(disturbances, false, &Disturbance::is_final);
-  const bool is_ramp =
-      disturbances.size() > 2 && now - disturbances.end()[-3].first_index < settling_count;
-  if (is_ramp && is_low) {
-    return model.compute_recovery_mw(means, first, now + settling_count);
-  }
-  if (incident.held_mw > 0 ||
-      (open_count == 1 && (last_jump > first || (incident.last != nullptr &&
-                                                 may_silent_relays_open(*incident.last, now))))) {
+  const double deviation_hz =
+      means.find_median(&TracePoint::deviation_hz, now - emergency_window_count, now).value_or(0);
+  const bool is_low = deviation_hz < 0.92 * (options_.steady_minimum_hz - options_.nominal_hz);
+  // The power balance sizes a single step. Jumps that go on for longer than a fault are a ramp.
+  const bool is_step = !disturbances.empty() && !disturbances.back().is_final &&
+                       disturbances.back().last_index - disturbances.back().first_index <=
+                           ShedSchedule::lasting_loss_count &&
+                       (!disturbances.back().size || is_significant(*disturbances.back().size));
+  if (is_step) {
     return 0;
   }
-  if (incident.last == nullptr || open_count > 1) {
-    return is_low && incident.open_variance == 0
-               ? model.compute_recovery_mw(means, first, now + settling_count)
-               : 0;
+  // After a surplus, governors take frequency below the band and back by themselves.
+  bool follows_surplus = false;
+  for (SampleIndex index = now - ShedSchedule::incident_count; index < now;
+       index += recovery_window_count) {
+    follows_surplus |= means.find_median(&TracePoint::deviation_hz, index,
+                                         index + emergency_window_count) > schedule_.surplus_hz;
   }
-  // Within an incident, only a forecast that leaves the band uses the rest of the tolerance.
-  const SampleIndex deadline = std::max(incident.last->first_index + ShedSchedule::incident_count,
-                                        now + 2 * recovery_window_count);
-  const double room_mw =
-      incident.deficit_mw + std::max(0.07 * incident.deficit_mw, max_excess_mw / 2) -
-      incident.last->size->sigma_mw - tracker.sum_automatic_mw(incident.first->first_index);
-  return std::min(model.compute_recovery_mw(means, first, deadline), room_mw);
+  RecoveryGoal goal{now + (follows_surplus ? settling_count : recovery_window_count)};
+  const bool is_ramp =
+      is_low && (incident.last == nullptr ||
+                 now - disturbances.back().last_index < ShedSchedule::max_fault_count ||
+                 model.bound_imbalance_mw(means, first) > incident.deficit_mw / 4);
+  if (is_ramp || incident.last == nullptr) {
+    return is_ramp ? ramp_share * model.compute_recovery_mw(means, first, goal) : 0;
+  }
+  const double earlier_mw = measure_earlier_mw(tracker, incident);
+  goal = make_incident_goal(incident.last->first_index, now,
+                            add_tolerance(incident.deficit_mw) + earlier_mw -
+                                1.5 * incident.last->size->sigma_mw -
+                                min_round_share * incident.deficit_mw / 2 - max_excess_mw / 2 -
+                                tracker.sum_automatic_mw(incident.first->first_index));
+  goal.margin_hz = std::min(tracker.get_trace().measure_spread_hz(), schedule_.surplus_hz) / 2;
+  return model.compute_recovery_mw(means, first, goal);
 }
 
 void ShedPolicy::update_top_up(const DeficitTracker& tracker, const Incident& incident) {
@@ -255,16 +313,25 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
                                                       const FleetLoad& load) {
   const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
   const Incident incident = sum_incident(tracker);
+  standalone_mw_ = schedule_.get_standalone_mw(tracker.get_header().load_mw());
   update_top_up(tracker, incident);
-  const ShedRequest request = request_deficit(tracker, incident);
+  ShedRequest request = request_deficit(tracker, incident);
+  // The first round's reach holds only if cut-off relays could see that round open.
+  if (!request.is_first_round && incident.last != nullptr &&
+      incident.last->shed_mw > ShedSchedule::cut_off_share * incident.last->size->mean_mw) {
+    request.reach_rank = reach_rank_;
+  }
   std::optional<FleetLoad::Selection> selection = load.select_rank(request);
+  if (request.is_first_round) {
+    reach_rank_ = selection ? selection->reach_rank : std::nullopt;
+  }
   const Disturbance* cause = incident.last;
   bool is_top_up =
       cause == nullptr || !cause->explanation || now - cause->last_index > signature_length;
   if (now - top_up_index_ < ShedSchedule::max_fault_count) {
     const double mw = top_up_mw_ - tracker.sum_automatic_mw(top_up_index_);
     const bool may_open = now - emergency_index_ <= schedule_.get_settling_count();
-    const auto top_up = load.select_rank({mw, mw + max_excess_mw, 1.3 * mw, may_open});
+    const auto top_up = load.select_rank({mw, mw + max_excess_mw / 2, 1.3 * mw, may_open});
     if (top_up && (!selection || top_up->rank > selection->rank)) {
       selection = top_up;
       is_top_up = true;
@@ -288,7 +355,7 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
   }
   if (incident.first != nullptr &&
       incident.first->size->mean_mw + bound_sigmas * incident.first->size->sigma_mw >=
-          options_.standalone_loss_mw &&
+          standalone_mw_ &&
       may_silent_relays_open(*incident.first, now + schedule_.get_settling_count())) {
     round.set_reserved_mw(
         ShedSchedule::cut_off_share *

@@ -29,6 +29,7 @@ class ShedPolicy {
   Incident sum_incident(const DeficitTracker& tracker) const;
   bool is_released(const Disturbance& disturbance, SampleIndex now) const;
   bool may_silent_relays_open(const Disturbance& disturbance, SampleIndex now) const;
+  double measure_earlier_mw(const DeficitTracker& tracker, const Incident& incident) const;
   ShedRequest request_deficit(const DeficitTracker& tracker, const Incident& incident) const;
   void update_top_up(const DeficitTracker& tracker, const Incident& incident);
   double size_emergency(const DeficitTracker& tracker);
@@ -41,6 +42,8 @@ class ShedPolicy {
   bool is_in_emergency_ = false;
   SampleIndex top_up_index_ = to_sample_index(distant_past);
   double top_up_mw_ = 0;
+  double standalone_mw_ = 0;
+  std::optional<std::uint32_t> reach_rank_;
 };
 
 }  // namespace zomara

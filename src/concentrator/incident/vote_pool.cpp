@@ -24,6 +24,10 @@ constexpr double max_mean_cost = 6;
 /// disturbance.
 constexpr double min_mean_evidence = 5;
 
+/// No single vote may outweigh the others.
+constexpr double max_evidence = 60;
+constexpr double min_size_sigma = 0.12;
+
 struct Tally {
   double mean_cost = 0;
   double largest_cost = 0;
@@ -48,7 +52,10 @@ Tally count_votes(const std::vector<const wire::LossVote*>& votes, const Candida
     tally.largest_cost =
         std::max(tally.largest_cost, std::min<double>(entry.get_cost(), 2 * vote->evidence()));
     if (!entry.is_rejected()) {
-      const double weight = 1 / (entry.get_size_sigma() * entry.get_size_sigma());
+      const double weight = std::pow(
+          std::max(entry.get_size_sigma(),
+                   std::min(min_size_sigma, candidate.size.sigma_mw / hypothesis.sigma_mw())),
+          -2);
       precision += weight;
       weighted_size += weight * entry.get_size();
     }
@@ -96,7 +103,7 @@ std::optional<PooledLoss> VotePool::pool_votes(const wire::GridModel& model,
         vote.entries().size() == count_vote_entries(model) * sizeof(VoteEntry)) {
       votes.push_back(&vote);
       complete_count += vote.sample_index() >= onset + sample_count - 1 ? 1 : 0;
-      evidence += vote.evidence();
+      evidence += std::clamp<double>(vote.evidence(), -max_evidence, max_evidence);
     }
   }
   const std::vector<Candidate> candidates = list_candidates(model, units, to_sample_time(onset));

@@ -154,7 +154,7 @@ class Concentrator::Implementation {
         break;
       }
     }
-    incidents_.handle_slice(std::move(slice));
+    incidents_.handle_slice(now.grid, std::move(slice));
     return true;
   }
 

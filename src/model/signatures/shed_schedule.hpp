@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 #include "common/core/options.hpp"
@@ -61,8 +62,12 @@ struct ShedSchedule {
   /// Half way between load switching, which opens nothing, and the smallest loss that must be shed.
   static constexpr double min_loss_mw = 7.5;
 
+  /// After a shed, governors can hold frequency above nominal for this long.
+  static constexpr int overshoot_count = count_samples(30s);
+
   explicit ShedSchedule(const SystemOptions& options)
-      : jump_count(
+      : standalone_loss_mw(options.standalone_loss_mw),
+        jump_count(
             count_samples(from_seconds(options.measurement_window_cycles / options.nominal_hz)) +
             1),
         min_breaker_count(count_samples(from_seconds(options.min_breaker_time_s))),
@@ -70,6 +75,7 @@ struct ShedSchedule {
         round_trip_count(count_samples(from_seconds(2 * options.network_delay_s))),
         opening_timeout(from_seconds(options.max_breaker_time_s) + sample_period),
         urgent_hz_per_s((options.nominal_hz - options.minimum_hz) / urgent_time_s),
+        surplus_hz((options.steady_maximum_hz - options.nominal_hz) / 2),
         emergency_fall_hz(0.46 * (options.nominal_hz - options.minimum_hz)) {}
 
   /// The sample at which connected relays shed an identified loss. Any wait beyond their own need
@@ -95,12 +101,22 @@ struct ShedSchedule {
            -0.85 * urgent_hz_per_s * urgent_time_s;
   }
 
+  /// The smallest loss for which cut-off relays act at once. On a small grid it is a share of the
+  /// load.
+  double get_standalone_mw(double load_mw) const {
+    return std::min(standalone_loss_mw, load_mw / 10);
+  }
+
+  double standalone_loss_mw;
   int jump_count;  ///< The frequency samples that one phase jump disturbs.
   int min_breaker_count;
   int max_breaker_count;
   int round_trip_count;
   Duration opening_timeout;  ///< From a trip command until a sample shows the opening.
   double urgent_hz_per_s;
+
+  /// A loss that begins this far above nominal may be the return of load that had dropped.
+  double surplus_hz;
 
   /// Nothing waits for an explanation after this fall, which is just under half of the allowed one.
   double emergency_fall_hz;

@@ -81,15 +81,18 @@ void BusGraph::fill_missing_values(std::span<float> values) const {
   }
 }
 
-double BusGraph::sum_squared_angles(std::span<const float> angles_rad) const {
-  float sum_mw = 0;
+std::vector<float> BusGraph::compute_exports_mw(std::span<const float> angles_rad) const {
+  std::vector<float> exports_mw(angles_rad.size());
   for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
     for (const Neighbor& neighbor : neighbors_[bus]) {
-      const float angle_rad = angles_rad[bus] - angles_rad[neighbor.bus];
-      sum_mw += neighbor.mw_per_rad * angle_rad * angle_rad;
+      exports_mw[bus] += neighbor.mw_per_rad * (angles_rad[bus] - angles_rad[neighbor.bus]);
     }
   }
-  return sum_mw / 2;
+  return exports_mw;
+}
+
+bool BusGraph::are_adjacent(std::size_t bus, std::size_t other_bus) const {
+  return std::ranges::count(neighbors_[bus], other_bus, &Neighbor::bus) > 0;
 }
 
 }  // namespace zomara

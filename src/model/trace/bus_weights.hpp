@@ -33,8 +33,10 @@ class BusGraph {
   /// Replaces each NaN by the value that the bus would have with no source or load of its own.
   void fill_missing_values(std::span<float> values) const;
 
-  /// The sum over lines of susceptance times the squared angle across them, in MW.
-  double sum_squared_angles(std::span<const float> angles_rad) const;
+  /// The MW that each bus exports into its lines at these angles.
+  std::vector<float> compute_exports_mw(std::span<const float> angles_rad) const;
+
+  bool are_adjacent(std::size_t bus, std::size_t other_bus) const;
 
  private:
   struct Neighbor {

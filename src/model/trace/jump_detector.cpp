@@ -4,7 +4,7 @@ namespace zomara {
 namespace {
 
 /// Noise passes this about once an hour. A false jump costs only computation.
-constexpr double jump_sigmas = 4.5;
+constexpr double jump_sigmas = 5;
 
 // A critically damped alpha-beta filter that averages about six samples.
 constexpr double level_gain = 0.3;
@@ -43,8 +43,13 @@ bool JumpDetector::add_sample(double deviation_hz, double voltage_pu) {
     voltage_.set_level(voltage_pu);
     return false;
   }
-  const double score = std::max(std::abs(frequency_.add_value(deviation_hz)),
-                                std::abs(voltage_.add_value(voltage_pu)));
+  const double frequency_score = frequency_.add_value(deviation_hz);
+  const double voltage_score = voltage_.add_value(voltage_pu);
+  // Beside large units a loss lowers both quantities only slightly, over two samples.
+  const double sum = frequency_score + voltage_score;
+  const double score =
+      std::max({std::abs(frequency_score), std::abs(voltage_score), -(sum + previous_sum_) / 2});
+  previous_sum_ = score > jump_sigmas ? 0 : sum;
   remaining_count_ = score > jump_sigmas ? jump_count_ - 1 : 0;
   return score > jump_sigmas;
 }

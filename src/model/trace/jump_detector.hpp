@@ -46,6 +46,7 @@ class JumpDetector {
  private:
   int jump_count_;
   int remaining_count_ = 1;  ///< Samples to which no prediction applies.
+  double previous_sum_ = 0;
   NoiseTracker frequency_;
   NoiseTracker voltage_;
 };

@@ -29,6 +29,7 @@ constexpr double unbounded_sigma = 1e4;
 // above the residual, because errors last for a whole swing (journal/deficit-estimation.md).
 constexpr double disturbance_error_s = 0.03;
 constexpr double load_error_s = 0.002;
+constexpr double typical_residual = 0.2;  ///< As a share of that error.
 
 }  // namespace
 
@@ -59,6 +60,7 @@ std::vector<PowerEstimate> fit_power_balance(const Trace& trace, const SwingMode
   Eigen::VectorXd row = Eigen::VectorXd::Zero(size);
   row[offset_term] = 1;
   double energy_mw_s = 0;
+  std::vector<std::pair<Eigen::VectorXd, double>> rows;
   TracePoint previous{0, static_cast<float>(reference_pu)};
   for (SampleIndex index = window.first; index <= trace.get_newest_index(); ++index) {
     const BalanceTerms terms =
@@ -95,15 +97,24 @@ std::vector<PowerEstimate> fit_power_balance(const Trace& trace, const SwingMode
                                  std::pow(load_error_s * model.get_load_mw(), 2) + 1e-6);
       information.selfadjointView<Eigen::Lower>().rankUpdate(row, weight);
       moments += weight * energy_mw_s * row;
+      rows.emplace_back(std::sqrt(weight) * row, std::sqrt(weight) * energy_mw_s);
     }
   }
 
   const Eigen::MatrixXd covariance =
       information.ldlt().solve(Eigen::MatrixXd::Identity(size, size));
+  const Eigen::VectorXd solution = covariance * moments;
+  double mean_square = 0;
+  for (const auto& [terms, energy] : rows) {
+    mean_square += std::pow(terms.dot(solution) - energy, 2) / rows.size();
+  }
+  // A trace that the equation fits badly, such as a forced oscillation, says less.
+  const double variance_ratio =
+      std::max(1.0, std::pow(std::sqrt(mean_square) / typical_residual, 1.6));
   std::vector<PowerEstimate> sizes;
   for (int step = term_count; step < size; step += terms_per_step) {
     sizes.push_back(
-        {covariance.col(step).dot(moments), std::sqrt(std::max(covariance(step, step), 0.0))});
+        {solution[step], std::sqrt(variance_ratio * std::max(covariance(step, step), 0.0))});
   }
   return sizes;
 }

@@ -20,8 +20,7 @@ constexpr double max_voltage_exponent = 1.5;
 /// The share of the nameplate response that governors certainly give.
 constexpr double min_governor_share = 0.7;
 
-/// A forecast covers one period of the governors' swing after its deadline.
-constexpr int forecast_count = count_samples(10s);
+constexpr double max_round_share = 0.75;
 
 double compute_tail_mean(const std::vector<float>& values, SampleIndex count) {
   count = std::min(count, std::ssize(values));
@@ -42,10 +41,11 @@ SwingModel::SwingModel(const wire::GridModel& model, const UnitStates& units,
     : options_(options), load_mw_(load_mw) {
   for (std::size_t index = 0; index < units.get_states().size(); ++index) {
     const UnitStates::State& state = units.get_states()[index];
+    const wire::ModelUnit& unit = model.units(static_cast<int>(index));
+    largest_rating_mw_ = std::max<double>(largest_rating_mw_, unit.max_mw());
     if (!state.is_online) {
       continue;
     }
-    const wire::ModelUnit& unit = model.units(static_cast<int>(index));
     const double floor_mw = unit.is_battery() ? -unit.max_mw() : 0;
     const double response_mw = unit.primary_response_mw();
     governors_.push_back({.unit = index,
@@ -117,7 +117,8 @@ std::vector<float> SwingModel::replay_governors(const Trace& trace) const {
   return replay_trace(governors, trace);
 }
 
-double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first) const {
+double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first,
+                                      bool is_inertia_known) const {
   const SampleIndex now = trace.get_newest_index();
   const double fall_hz_per_s = trace.find_fall_hz_per_s(first, now).value_or(0);
   if (fall_hz_per_s <= 0) {
@@ -127,30 +128,34 @@ double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first) con
   const double earlier_pu = find_earlier_level(trace, &TracePoint::voltage_pu).value_or(voltage_pu);
   const double inertial_mw =
       fall_hz_per_s *
-      std::max(get_inertia(now) - get_largest_unit_inertia(load_mw_), get_inertia(now) / 2);
+      std::max(get_inertia(now) - (is_inertia_known ? 0 : get_largest_unit_inertia(load_mw_)),
+               get_inertia(now) / 2);
   // A fault can lower the measured voltage by more than any relief of load.
   const double dip_mw = std::min(load_mw_ * (1 - voltage_pu / earlier_pu), inertial_mw / 2);
-  return std::max(
-      0.0, inertial_mw + std::min(min_voltage_exponent * dip_mw, max_voltage_exponent * dip_mw) +
-               min_governor_share * compute_tail_mean(replay_governors(trace), now - first + 1));
+  const double bound_mw =
+      inertial_mw + std::min(min_voltage_exponent * dip_mw, max_voltage_exponent * dip_mw) +
+      min_governor_share * compute_tail_mean(replay_governors(trace), now - first + 1);
+  // A larger deficit is several losses, or a phase jump, and can wait for the next round.
+  return std::clamp(bound_mw, 0.0, max_round_share * largest_rating_mw_);
 }
 
 double SwingModel::predict_minimum_hz(std::vector<Governor> governors, SampleIndex now,
                                       double deviation_hz, double imbalance_mw,
-                                      SampleIndex deadline) const {
+                                      const RecoveryGoal& goal) const {
   const double inertia = get_inertia(now);
   double minimum_hz = std::numeric_limits<double>::max();
-  for (SampleIndex index = now; index < deadline + forecast_count; index += step_count) {
+  for (SampleIndex index = now; index < std::max(goal.deadline + step_count, goal.horizon);
+       index += step_count) {
     deviation_hz += step_s / inertia *
                     (advance_governors(governors, index, deviation_hz) - imbalance_mw -
                      get_damping_mw_per_hz() * deviation_hz);
-    minimum_hz = index < deadline ? minimum_hz : std::min(minimum_hz, deviation_hz);
+    minimum_hz = index < goal.deadline ? minimum_hz : std::min(minimum_hz, deviation_hz);
   }
   return minimum_hz;
 }
 
 double SwingModel::compute_recovery_mw(const Trace& trace, SampleIndex first,
-                                       SampleIndex deadline) const {
+                                       const RecoveryGoal& goal) const {
   const SampleIndex now = trace.get_newest_index();
   const std::optional<double> fall_hz_per_s = trace.find_fall_hz_per_s(first, now);
   if (!fall_hz_per_s) {
@@ -164,16 +169,22 @@ double SwingModel::compute_recovery_mw(const Trace& trace, SampleIndex first,
   const double deviation_hz =
       middle_hz - *fall_hz_per_s * to_seconds((now - first) * sample_period) / 2;
   // The rest of the band allows for the error of the forecast.
-  const double goal_hz = 0.9 * (options_.steady_minimum_hz - options_.nominal_hz);
+  const double goal_hz = 0.85 * (options_.steady_minimum_hz - options_.nominal_hz) + goal.margin_hz;
+  const double max_mw = std::max(0.0, goal.max_mw.value_or(imbalance_mw));
   constexpr int level_count = 16;
-  for (int level = 0; level < level_count; ++level) {
-    const double shed_mw = imbalance_mw * level / level_count;
-    if (imbalance_mw <= 0 || predict_minimum_hz(governors, now, deviation_hz,
-                                                imbalance_mw - shed_mw, deadline) > goal_hz) {
+  for (int level = 0; level < level_count && max_mw > 0; ++level) {
+    const double shed_mw = max_mw * level / level_count;
+    if (predict_minimum_hz(governors, now, deviation_hz, imbalance_mw - shed_mw, goal) > goal_hz) {
       return shed_mw;
     }
   }
-  return imbalance_mw;
+  return max_mw;
+}
+
+RecoveryGoal make_incident_goal(SampleIndex onset, SampleIndex now, double max_mw) {
+  const SampleIndex end = onset + ShedSchedule::incident_count;
+  return {end, now + count_samples(end - now < count_samples(1s) ? 6s : 4s),
+          now + count_samples(200ms) < end ? max_mw : 0};
 }
 
 bool is_emergency(const Trace& trace, double deviation_hz, const ShedSchedule& schedule) {

@@ -5,6 +5,18 @@
 
 namespace zomara {
 
+/// Frequency is in the steady band from `deadline` until `horizon`, if that is later.
+struct RecoveryGoal {
+  SampleIndex deadline = 0;
+  SampleIndex horizon = 0;
+  std::optional<double> max_mw;  ///< The default is the imbalance.
+  double margin_hz = 0;
+};
+
+/// The goal for an incident whose last loss was at `onset`. A shed damps the governors' swing only
+/// after its crest, so the goal looks no further than that, except at the end of the incident.
+RecoveryGoal make_incident_goal(SampleIndex onset, SampleIndex now, double max_mw);
+
 /// The grid as one machine with nameplate governors: 2 E / f0 * df/dt = generation - load.
 class SwingModel {
  public:
@@ -20,6 +32,7 @@ class SwingModel {
   /// The most inertia that the trip of a unit of up to `max_output_mw` would remove.
   double get_largest_unit_inertia(double max_output_mw) const;
 
+  double get_largest_rating_mw() const { return largest_rating_mw_; }
   double get_load_mw() const { return load_mw_; }
   double get_nominal_hz() const { return options_.nominal_hz; }
 
@@ -28,11 +41,11 @@ class SwingModel {
 
   /// A lower bound of the imbalance that remains after `first`, which assumes that a unit has
   /// tripped unseen. It needs no signature and no onset. It is 0 unless frequency is falling.
-  double bound_imbalance_mw(const Trace& trace, SampleIndex first) const;
+  double bound_imbalance_mw(const Trace& trace, SampleIndex first,
+                            bool is_inertia_known = false) const;
 
-  /// The load to shed now so that frequency stays in the steady band from `deadline` on. It is at
-  /// most the imbalance, as measured after `first`.
-  double compute_recovery_mw(const Trace& trace, SampleIndex first, SampleIndex deadline) const;
+  /// The least load to shed now so that frequency meets `goal`, from the imbalance after `first`.
+  double compute_recovery_mw(const Trace& trace, SampleIndex first, const RecoveryGoal& goal) const;
 
  private:
   struct Governor {
@@ -54,10 +67,11 @@ class SwingModel {
   static std::vector<float> replay_trace(std::vector<Governor>& governors, const Trace& trace);
   double get_damping_mw_per_hz() const { return load_mw_ / options_.nominal_hz; }
   double predict_minimum_hz(std::vector<Governor> governors, SampleIndex now, double deviation_hz,
-                            double imbalance_mw, SampleIndex deadline) const;
+                            double imbalance_mw, const RecoveryGoal& goal) const;
 
   SystemOptions options_;
   double load_mw_;
+  double largest_rating_mw_ = 0;
   std::vector<Governor> governors_;
 };
 

@@ -13,6 +13,9 @@ namespace {
 /// After three missing summaries from each concentrator, the relay decides alone.
 constexpr Duration connection_timeout = 3 * ShedSchedule::summary_period + sample_period / 2;
 
+/// The load of a fault budget of feeders of twice the mean size.
+constexpr double max_failed_share = 0.2;
+
 bool is_excluded(const wire::IncidentSummary& summary, FeederId feeder) {
   std::uint64_t index = 0;
   return std::ranges::any_of(summary.excluded_feeders(), [&](std::uint32_t difference) {
@@ -107,14 +110,16 @@ struct Protection::Implementation {
 
   /// A round is a claim. A relay refuses it if its own trace is complete and shows no loss. A
   /// relay that is blocked has no such evidence, and follows, so that order holds in a fault.
-  bool contradicts_round(const wire::ShedRound& round) const {
+  bool contradicts_round(const wire::ShedRound& round, const ArmedPosition& position) const {
     const Trace& trace = identifier.get_trace();
     const double inertia =
         2 * tables.get_newest().header->kinetic_energy_mw_s() / settings.options.nominal_hz;
     const SampleIndex first = sample_index - ShedSchedule::max_fault_count;
     // A smaller loss can be lost in one relay's noise.
-    if (round.amount_mw() < inertia * schedule.urgent_hz_per_s / 2 || has_incident() ||
-        identifier.get_last_jump_index() >= first) {
+    const double failed_mw = max_failed_share * tables.get_newest().header->load_mw();
+    if (std::max<double>(round.amount_mw(), position.preceding_mw - failed_mw) <
+            inertia * schedule.urgent_hz_per_s / 2 ||
+        has_incident() || identifier.get_last_jump_index() >= first) {
       return false;
     }
     const double quiet_hz = (settings.options.nominal_hz - settings.options.steady_minimum_hz) / 4;
@@ -141,7 +146,7 @@ struct Protection::Implementation {
     if (!position && tables.get_newest().row.state() != wire::FEEDER_DISARMED) {
       position = tables.get_latched().find_position(now.monotonic, round.order_id());
     }
-    if (!position || contradicts_round(round)) {
+    if (!position || contradicts_round(round, *position)) {
       return;
     }
     tables.add_shed_amount(now.grid, std::max(0.0, step.mw - round_amount_mw));
@@ -174,6 +179,7 @@ struct Protection::Implementation {
   StandaloneScheme standalone;
 
   SampleIndex sample_index = 0;
+  std::int64_t blocked_count = 0;
   SampleQuality quality = SampleQuality::blocked;
   std::uint64_t open_breakers = ~std::uint64_t{0};
   SampleIndex last_opening_index = to_sample_index(distant_past);
@@ -216,9 +222,14 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
     state.apply_adaptive_scheme(now, sample, output);
   }
   if (state.quality != SampleQuality::valid) {
-    state.fixed_stage.reset_timer();
+    // A short gap only pauses the timer.
+    if (state.quality == SampleQuality::decaying ||
+        ++state.blocked_count > state.schedule.jump_count) {
+      state.fixed_stage.reset_timer();
+    }
     return;
   }
+  state.blocked_count = 0;
   if (state.scheme == Scheme::local_rocof) {
     state.apply_rocof_scheme(now, sample, output);
   }
@@ -235,10 +246,14 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
 void Protection::handle_summary(Now now, const wire::IncidentSummary& summary,
                                 ProtectionOutput& output) {
   Implementation& state = *implementation_;
-  const bool has_round = now.grid < to_grid_time(summary.round().expiry_ns());
+  const wire::ShedRound& round = summary.round();
+  const bool has_round = now.grid < to_grid_time(round.expiry_ns()) && round.onset_ns() >= 0 &&
+                         to_grid_time(round.onset_ns()) <= now.grid + sample_period &&
+                         std::isfinite(round.amount_mw() + round.reserved_mw());
   const auto position = state.tables.get_newest().find_active_position(now.monotonic, now.grid);
   // No round counts a shadowed relay, so with none it decides alone.
-  if (has_round || !position || !position->is_shadowed) {
+  const bool is_timely = to_grid_time(summary.sent_ns()) > now.grid - connection_timeout;
+  if (is_timely && (has_round || !position || !position->is_shadowed)) {
     state.summary_time = now.grid;
     state.fleet_deviation_hz = summary.deviation_hz();
   }
@@ -286,11 +301,11 @@ bool Protection::is_urgent(Now now) const {
   if (!position || state.scheme != Scheme::adaptive) {
     return state.scheme != Scheme::adaptive || !table.is_fresh(now.monotonic);
   }
-  // One loss reaches this far, past a fault budget of feeders of twice the mean size.
+  // One loss reaches this far.
   const auto& outputs_mw = table.header->unit_output_mw();
   const double largest_mw = outputs_mw.empty() ? 0 : std::ranges::max(outputs_mw);
-  return position->preceding_mw <
-         state.tables.get_shed_amount_mw() + largest_mw + 0.2 * table.header->load_mw();
+  return position->preceding_mw < state.tables.get_shed_amount_mw() + largest_mw +
+                                      max_failed_share * table.header->load_mw();
 }
 
 bool Protection::has_sensor_alarm() const { return implementation_->supervisor.has_alarm(); }

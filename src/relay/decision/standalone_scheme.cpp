@@ -33,6 +33,9 @@ constexpr int balance_window_count = count_samples(2s);
 /// A connected fleet leaves less than this share of the deficit, with line losses and our error.
 constexpr double max_connected_remainder = 0.2;
 
+/// With no network, this share of the deficit may be added to keep frequency in the steady band.
+constexpr double max_recovery_share = 0.055;
+
 /// The table position at which staying closed and opening are equally likely to break a promise.
 double compute_cut_off_amount_mw(const LossPosterior& posterior) {
   double low_mw = 0;
@@ -45,6 +48,21 @@ double compute_cut_off_amount_mw(const LossPosterior& posterior) {
     (required > forbidden + 1e-5 ? low_mw : high_mw) = mw;
   }
   return low_mw;
+}
+
+/// Local switching moves voltage by about 1% and phase by a third of a degree.
+constexpr double switching_pu = 0.014;
+constexpr double switching_hz = 0.045;
+bool exceeds_switching(const Trace& trace, SampleIndex first, SampleIndex last) {
+  const TracePoint& start = trace.get_point(first);
+  for (SampleIndex index = first; index <= last; ++index) {
+    const TracePoint& point = trace.get_point(index);
+    if (!(std::abs(point.deviation_hz - start.deviation_hz) < switching_hz &&
+          std::abs(point.voltage_pu - start.voltage_pu) < switching_pu)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// The highest of the newest samples, so that no phase jump can lower it.
@@ -78,6 +96,16 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
   if (now - inputs.last_shed_index > ShedSchedule::standalone_count) {
     emergency_mw_ = 0;
   }
+  // An opening that comes before any cut-off relay's can shows that the fleet was only late.
+  const int earliest_count =
+      schedule_.jump_count + schedule_.get_visible_count() + schedule_.min_breaker_count;
+  if (incident_ && now - incident_->onset_index + 1 < earliest_count) {
+    const Trace& trace = identifier.get_trace();
+    incident_->is_network_down &=
+        inputs.last_opening_index < incident_->onset_index &&
+        !(trace.get_point(now).deviation_hz >
+          trace.get_point(now - 1).deviation_hz + schedule_.surplus_hz / 4);
+  }
   if (std::optional<ShedStep> step = size_identified_loss(identifier, inputs)) {
     return step;
   }
@@ -93,7 +121,9 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
   }
   emergency_mw_ += emergency_mw;
   if (incident_) {
-    incident_->remainder.mean_mw -= responding_share * mw;
+    // Other relays may have added less.
+    incident_->remainder.mean_mw -= responding_share * mw / 2;
+    incident_->remainder.sigma_mw = std::hypot(incident_->remainder.sigma_mw, mw / 2);
   }
   return ShedStep{.mw = mw, .onset_index = incident_ ? incident_->onset_index : now};
 }
@@ -110,35 +140,41 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   const SampleIndex now = identifier.get_trace().get_newest_index();
   // Signatures describe the grid before the last loss. Only with no network are they still the best
   // guide.
-  if (now - inputs.last_shed_index < ShedSchedule::incident_count / 2 && emergency_mw_ == 0 &&
-      !(incident_ && incident_->is_network_down)) {
+  const bool has_shed =
+      now - inputs.last_shed_index < ShedSchedule::incident_count / 2 && emergency_mw_ == 0;
+  if (has_shed && !(incident_ && incident_->is_network_down)) {
     return std::nullopt;
   }
   const std::optional<IdentifiedLoss> loss = identifier.find_loss();
-  if (!loss || (incident_ && loss->onset_index < incident_->onset_index + 2 * signature_length)) {
+  if (!loss || (has_shed && loss->onset_index < inputs.last_shed_index + signature_length)) {
     return std::nullopt;
   }
   const LossPosterior& posterior = loss->posterior;
   const double overdue = posterior.sum_probability(std::mem_fn(&LossComponent::is_overdue));
-  const double disturbed = posterior.sum_probability(std::mem_fn(&LossComponent::shed_sample));
+  const double disturbed = posterior.sum_probability(std::mem_fn(&LossComponent::is_shed));
   const bool is_last_chance = disturbed > certainty || now - loss->onset_index >= signature_length;
   const LossComponent best =
       std::ranges::max(posterior.components, {}, &LossComponent::probability);
-  // After a fault, connected relays act at once only on a tabled unit, and not always then.
-  const bool follows_fault =
-      !incident_ && identifier.get_first_jump_index() < loss->onset_index - schedule_.jump_count;
-  if ((overdue < certainty && !is_last_chance) ||
-      (follows_fault && !(best.is_tabled && disturbed > certainty))) {
+  if (overdue < certainty && !is_last_chance) {
     return std::nullopt;
   }
+  // Connected relays wait after a fault or a loss of load, so their inaction then proves nothing.
+  const bool follows_fault =
+      identifier.get_first_jump_index() < loss->onset_index - schedule_.jump_count &&
+      exceeds_switching(identifier.get_trace(), identifier.get_first_jump_index() - 1,
+                        loss->onset_index - 2);
+  const bool follows_surplus = loss->initial_deviation_hz > schedule_.surplus_hz &&
+                               now - inputs.last_shed_index > ShedSchedule::overshoot_count;
+  const bool is_deferred = !has_shed && (follows_fault || follows_surplus) &&
+                           inputs.last_opening_index < loss->onset_index;
   identifier.clear_onsets();
 
   const wire::Hypothesis& hypothesis =
       identifier.get_grid_model()->hypotheses(best.hypothesis_index);
-  const bool is_large = posterior.compute_quantile_mw(0.99) >= options_.standalone_loss_mw &&
-                        posterior.compute_quantile_mw(0.5) >=
-                            options_.standalone_loss_mw * ShedSchedule::cut_off_share;
-  const bool is_network_down = is_large && overdue > 0.7;
+  const bool is_large =
+      posterior.compute_quantile_mw(0.5) >=
+      schedule_.get_standalone_mw(inputs.header->load_mw()) * ShedSchedule::cut_off_share;
+  const bool is_network_down = is_large && !is_deferred && overdue > 0.7;
   const double credit_mw = inputs.header->reserve_credit() * inputs.header->dependable_reserve_mw();
   const double deficit_mw = posterior.compute_quantile_mw(0.5);
   ShedStep step{is_large ? compute_cut_off_amount_mw(posterior) : 0, wire::RULE_OWN_BOUND,
@@ -150,6 +186,7 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   }
   const double sigma_mw =
       (posterior.compute_quantile_mw(0.95) - posterior.compute_quantile_mw(0.05)) / 3.3;
+  const bool is_first_loss = !incident_;
   incident_ = Incident{loss->onset_index,
                        make_swing_model(identifier, inputs),
                        deficit_mw,
@@ -164,7 +201,12 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   if (inputs.last_shed_index >= loss->onset_index) {
     step.mw = std::max(0.0, step.mw - emergency_mw_);
   }
-  return step;
+  if (is_deferred) {
+    incident_->deferred_mw = is_first_loss ? step.mw : 0;
+    step.mw = 0;
+    incident_->remainder.mean_mw = deficit_mw;
+  }
+  return step.mw > 0 ? std::optional(step) : std::nullopt;
 }
 
 /// A loss that no signature explains, such as one inside a line fault, is sized from its whole
@@ -174,11 +216,28 @@ double StandaloneScheme::size_lasting_loss(const LossIdentifier& identifier,
   const Trace& trace = identifier.get_trace();
   const SampleIndex now = trace.get_newest_index();
   const SampleIndex onset = identifier.get_first_jump_index();
+  if (incident_ && incident_->deferred_mw > 0 &&
+      now - incident_->onset_index == ShedSchedule::standalone_count) {
+    const SampleIndex first = incident_->onset_index;
+    // Frequency that had recovered before connected relays acted shows a loss that has ended.
+    const double fall_hz_per_s =
+        trace.find_fall_hz_per_s(first + emergency_window_count, first + 4 * emergency_window_count)
+            .value_or(0);
+    const bool has_lasted = inputs.last_opening_index > first || emergency_mw_ > 0 ||
+                            (fall_hz_per_s > 0 && trace.get_point(now).deviation_hz < 0);
+    const double mw = std::exchange(incident_->deferred_mw, 0) - emergency_mw_;
+    return has_lasted ? mw : 0;
+  }
   if (now - onset != ShedSchedule::standalone_count || incident_ ||
       (emergency_mw_ == 0 && now - inputs.last_shed_index < ShedSchedule::incident_count)) {
     return 0;
   }
   const auto find_level_hz = [&](SampleIndex index) {
+    // Beside a gap, the remaining samples may all belong to a phase jump.
+    if (!trace.get_point(index - 2).is_valid() ||
+        !trace.get_point(std::min(index + 2, now)).is_valid()) {
+      return std::nan("");
+    }
     return trace
         .find_median(&TracePoint::deviation_hz, index - schedule_.jump_count,
                      index + schedule_.jump_count)
@@ -189,6 +248,12 @@ double StandaloneScheme::size_lasting_loss(const LossIdentifier& identifier,
   for (SampleIndex index = onset; index <= now; ++index) {
     depth_hz = std::max(depth_hz, start_hz - find_level_hz(index));
   }
+  // No shed can undo a real fall this soon.
+  depth_hz = std::min(
+      depth_hz,
+      2 * (start_hz -
+           trace.find_median(&TracePoint::deviation_hz, onset + ShedSchedule::max_fault_count, now)
+               .value_or(0)));
   // Connected relays shed in an emergency, which ends the undisturbed fall.
   depth_hz = std::min(depth_hz, schedule_.emergency_fall_hz);
   SampleIndex last = onset;
@@ -199,11 +264,18 @@ double StandaloneScheme::size_lasting_loss(const LossIdentifier& identifier,
   while (first > onset && start_hz - find_level_hz(first - 1) > 0.1 * depth_hz) {
     --first;
   }
+  // Shed load raises the voltage above its earlier level. Generation that returns does not.
+  const double voltage_rise_pu =
+      trace.find_median(&TracePoint::voltage_pu, onset + ShedSchedule::max_fault_count, now)
+          .value_or(0) -
+      trace.find_median(&TracePoint::voltage_pu, onset - signature_length, onset - 1).value_or(2);
   const bool is_shedding =
-      inputs.last_opening_index > onset + signature_length || emergency_mw_ > 0;
+      inputs.last_opening_index > onset || emergency_mw_ > 0 ||
+      (voltage_rise_pu > switching_pu && last - onset < 2 * ShedSchedule::max_fault_count);
   const bool is_lasting = find_level_hz(now) < options_.steady_minimum_hz - options_.nominal_hz &&
                           last - onset > ShedSchedule::lasting_loss_count * 2 / 3;
-  if (last - first < schedule_.jump_count || !(is_shedding || is_lasting)) {
+  first = std::min(first, last - 2 * schedule_.jump_count);
+  if (depth_hz < schedule_.surplus_hz / 2 || !(is_shedding || is_lasting)) {
     return 0;
   }
   const SwingModel model = make_swing_model(identifier, inputs);
@@ -216,11 +288,11 @@ double StandaloneScheme::size_lasting_loss(const LossIdentifier& identifier,
       model.get_load_mw() * depth_hz / 2 / options_.nominal_hz;
   // The geometric mean of the two shares is equally far from breaking each promise.
   const double share = std::sqrt(ShedSchedule::cut_off_share * fleet_share);
-  if (!(deficit_mw > 0.85 * options_.standalone_loss_mw)) {
+  if (!(deficit_mw > 0.85 * schedule_.get_standalone_mw(inputs.header->load_mw()))) {
     return 0;
   }
   incident_ = Incident{onset, model, deficit_mw, 0, {deficit_mw - emergency_mw_, deficit_mw / 4}};
-  return share * deficit_mw - emergency_mw_;
+  return share * std::min(deficit_mw, model.get_largest_rating_mw()) - emergency_mw_;
 }
 
 double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
@@ -270,8 +342,22 @@ double StandaloneScheme::size_top_up(const Trace& trace, const StandaloneInputs&
   measured.mean_mw += incident.line_loss_mw;
   measured.sigma_mw =
       std::hypot(measured.sigma_mw, incident.line_loss_mw / 2, 0.03 * incident.deficit_mw);
-  incident.is_network_down |=
-      measured.mean_mw - 3 * measured.sigma_mw > max_connected_remainder * incident.deficit_mw;
+  if (!incident.is_network_down) {
+    const SampleIndex now = trace.get_newest_index();
+    const bool is_recovering =
+        trace.find_fall_hz_per_s(now - balance_window_count / 2, now) < -schedule_.surplus_hz;
+    const bool is_short =
+        trace.get_point(now).deviation_hz < -schedule_.surplus_hz &&
+        measured.mean_mw - 2 * measured.sigma_mw >
+            max_connected_remainder *
+                std::max(incident.deficit_mw,
+                         1.5 * schedule_.get_standalone_mw(inputs.header->load_mw()));
+    // Connected relays may be holding a further loss at one check, but not at two.
+    incident.is_network_down =
+        std::exchange(incident.was_short, is_short) && is_short && !is_recovering;
+    incident.remainder.sigma_mw =
+        incident.is_network_down ? measured.mean_mw : incident.remainder.sigma_mw;
+  }
   if (!incident.is_network_down) {
     return 0;
   }
@@ -279,7 +365,7 @@ double StandaloneScheme::size_top_up(const Trace& trace, const StandaloneInputs&
   const double gain = 1 / (1 + std::pow(measured.sigma_mw / prior.sigma_mw, 2));
   const double credit_mw = inputs.header->reserve_credit() * inputs.header->dependable_reserve_mw();
   // Each relay's amount only rises, so its errors would add up without this margin.
-  const double margin_mw = gain * measured.sigma_mw / 2;
+  const double margin_mw = gain * measured.sigma_mw / 2 + 0.025 * incident.deficit_mw;
   return (std::lerp(prior.mean_mw, measured.mean_mw, gain) - margin_mw - credit_mw) /
          responding_share;
 }
@@ -293,6 +379,15 @@ double StandaloneScheme::size_recovery(const LossIdentifier& identifier,
       trace.get_point(now).deviation_hz < options_.steady_minimum_hz - options_.nominal_hz;
   low_count_ = is_low ? low_count_ + 1 : 0;
   const SampleIndex first = now - count_samples(1200ms);
+  if (incident_ && incident_->is_network_down && now % emergency_window_count == 0 &&
+      now - incident_->onset_index > ShedSchedule::incident_count * 2 / 3 &&
+      first > inputs.last_shed_index + schedule_.get_settling_count()) {
+    const double room_mw = max_recovery_share * incident_->deficit_mw - incident_->recovery_mw;
+    const double mw = incident_->model.compute_recovery_mw(
+        trace, first, make_incident_goal(incident_->onset_index, now, room_mw));
+    incident_->recovery_mw += mw;
+    return mw;
+  }
   if (low_count_ < count_samples(3s) || low_count_ % count_samples(500ms) != 0 ||
       first < inputs.last_shed_index + schedule_.get_settling_count() ||
       (incident_ && now - incident_->onset_index < ShedSchedule::incident_count / 2)) {
@@ -302,7 +397,7 @@ double StandaloneScheme::size_recovery(const LossIdentifier& identifier,
                                          : now + ShedSchedule::incident_count * 3 / 4;
   return local_rocof_share *
          make_swing_model(identifier, inputs)
-             .compute_recovery_mw(trace, first, std::max(deadline, now + balance_window_count));
+             .compute_recovery_mw(trace, first, {std::max(deadline, now + balance_window_count)});
 }
 
 }  // namespace zomara

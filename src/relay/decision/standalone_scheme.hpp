@@ -43,7 +43,10 @@ class StandaloneScheme {
     double line_loss_mw = 0;
     PowerEstimate remainder;
     bool is_network_down = false;
+    bool was_short = false;  ///< At the last check.
     SampleIndex last_check_index = 0;
+    double recovery_mw = 0;
+    double deferred_mw = 0;  ///< To shed if the loss lasts.
   };
 
   std::optional<ShedStep> size_identified_loss(LossIdentifier& identifier,

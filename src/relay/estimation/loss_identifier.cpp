@@ -15,6 +15,9 @@ constexpr double min_fall_share = 0.2;
 
 constexpr double fall_sigmas = 3;
 
+/// The width of the governors' deadband, within which frequency wanders freely.
+constexpr double min_fall_hz = 0.03;
+
 /// A trace that is this many times farther from its signature than expected is something else.
 constexpr double max_error_ratio = 3;
 
@@ -54,7 +57,12 @@ void LossIdentifier::add_sample(SampleIndex index, double deviation_hz, double v
     return index - entry.onset.index > signature_length + schedule_.get_settling_count();
   });
   if (is_jump) {
-    if (earliest_index - std::exchange(last_jump_index_, index) > ShedSchedule::max_fault_count) {
+    const bool is_fall_unsized =
+        index - first_jump_index_ <= ShedSchedule::standalone_count &&
+        trace_.get_point(earliest_index - 2).deviation_hz <
+            trace_.get_point(first_jump_index_ - 2).deviation_hz - 2 * min_fall_hz;
+    if (earliest_index - std::exchange(last_jump_index_, index) > ShedSchedule::max_fault_count &&
+        !is_fall_unsized) {
       first_jump_index_ = earliest_index;
     }
     add_onset(onset);
@@ -63,6 +71,15 @@ void LossIdentifier::add_sample(SampleIndex index, double deviation_hz, double v
 
 /// The fall that follows a loss has jumps of its own.
 void LossIdentifier::add_onset(const Onset& onset) {
+  // An earlier jump that came to nothing must not claim the fall that this one begins.
+  const double jump_hz =
+      trace_.get_point(onset.index - 1).deviation_hz - trace_.get_point(onset.index).deviation_hz;
+  std::erase_if(onsets_, [&](const ScoredOnset& entry) {
+    return jump_hz > min_fall_hz && onset.index - entry.onset.index > 2 * schedule_.jump_count &&
+           std::abs(trace_.get_point(onset.index - 1).deviation_hz - entry.baseline_hz) <
+               std::min(jump_hz / 4, min_fall_hz / 2) &&
+           !has_fallen(entry, onset.index - schedule_.jump_count, min_fall_hz / 2);
+  });
   const int count = count_baseline_samples(trace_, onset.index, schedule_.jump_count);
   if (count > 0 && std::ranges::none_of(onsets_, [&](const ScoredOnset& entry) {
         return has_fallen(entry, onset.index - 1, 0);
@@ -103,7 +120,7 @@ bool LossIdentifier::has_phase_jump(const ScoredOnset& entry, double rocof_hz_pe
   }
   // From a steady state no swing can begin, and a missing sample proves nothing.
   const bool is_steady =
-      count_baseline_samples(trace_, entry.onset.index, schedule_.jump_count) >= signature_length &&
+      trace_.get_point(first - signature_length).is_valid() &&
       std::abs(trace_.find_fall_hz_per_s(first - signature_length / 2, first).value_or(0)) <
           rocof_hz_per_s / 4 &&
       std::abs(trace_.find_fall_hz_per_s(first - signature_length, first - signature_length / 2)
@@ -143,34 +160,45 @@ bool LossIdentifier::write_vote(wire::LossVote& vote) {
 }
 
 std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
-  for (ScoredOnset& entry : onsets_) {
-    const SampleIndex count = trace_.get_newest_index() - entry.onset.index + 1;
-    if (get_grid_model() == nullptr || count <= 2 * schedule_.jump_count ||
-        !has_fallen(entry, trace_.get_newest_index(), 0)) {
-      continue;
+  const SampleIndex now = trace_.get_newest_index();
+  if (get_grid_model() == nullptr || std::ranges::none_of(onsets_, [&](const ScoredOnset& entry) {
+        return now - entry.onset.index >= 2 * schedule_.jump_count && has_fallen(entry, now, 0);
+      })) {
+    return std::nullopt;
+  }
+  const ScoredOnset* entry = nullptr;
+  LossPosterior posterior{.evidence = -min_evidence};
+  for (ScoredOnset& candidate : onsets_) {
+    if (LossPosterior other = score_onset(candidate).compute_posterior();
+        other.evidence > posterior.evidence) {
+      entry = &candidate;
+      posterior = std::move(other);
     }
-    LossPosterior posterior = score_onset(entry).compute_posterior();
-    if (!(posterior.evidence > -min_evidence)) {
-      continue;
-    }
-    const LossComponent best =
-        std::ranges::max(posterior.components, {}, &LossComponent::probability);
-    const double rocof_hz_per_s =
-        best.mean_mw * compute_rocof_per_mw(model_->grid, units_,
-                                            model_->grid.hypotheses(best.hypothesis_index),
-                                            options_.nominal_hz);
-    const double fall_s =
-        to_seconds((best.shed_sample > 0 ? best.shed_sample : count) * sample_period);
-    // Early openings leave few samples of evidence, but then the whole fall remains.
-    const bool is_evident = posterior.evidence > min_evidence;
-    const bool is_brief =
-        best.is_tabled && best.shed_sample > 0 && best.shed_sample < signature_length / 2;
-    const double share = is_evident ? min_fall_share : 3 * min_fall_share;
-    if ((is_evident || is_brief) && best.error_ratio < max_error_ratio &&
-        has_phase_jump(entry, rocof_hz_per_s) &&
-        has_fallen(entry, trace_.get_newest_index(), share * rocof_hz_per_s * fall_s)) {
-      return IdentifiedLoss{entry.onset.index, std::move(posterior)};
-    }
+  }
+  if (entry == nullptr) {
+    return std::nullopt;
+  }
+  const SampleIndex count = now - entry->onset.index + 1;
+  const LossComponent best =
+      std::ranges::max(posterior.components, {}, &LossComponent::probability);
+  const wire::Hypothesis& hypothesis = model_->grid.hypotheses(best.hypothesis_index);
+  const double rocof_hz_per_s =
+      best.mean_mw * compute_rocof_per_mw(model_->grid, units_, hypothesis, options_.nominal_hz);
+  const double fall_s =
+      to_seconds((best.shed_sample > 0 ? best.shed_sample : count) * sample_period);
+  // Early openings leave few samples of evidence, but then most of the fall must remain.
+  const bool is_evident = posterior.evidence > min_evidence;
+  const bool is_brief =
+      best.is_tabled && best.shed_sample > 0 && best.shed_sample < signature_length / 2;
+  const double fall_hz = std::max((posterior.evidence > 3 * min_evidence ? 0.5
+                                   : is_evident                          ? 1
+                                                                         : 3) *
+                                      min_fall_share * rocof_hz_per_s * fall_s,
+                                  min_fall_hz);
+  if (count > 2 * schedule_.jump_count && (is_evident || is_brief) &&
+      best.error_ratio < max_error_ratio && has_phase_jump(*entry, rocof_hz_per_s) &&
+      has_fallen(*entry, now, fall_hz)) {
+    return IdentifiedLoss{entry->onset.index, entry->baseline_hz, std::move(posterior)};
   }
   return std::nullopt;
 }

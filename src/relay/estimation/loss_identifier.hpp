@@ -7,6 +7,7 @@ namespace zomara {
 
 struct IdentifiedLoss {
   SampleIndex onset_index = 0;
+  double initial_deviation_hz = 0;
   LossPosterior posterior;
 };
 

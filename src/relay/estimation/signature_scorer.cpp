@@ -22,12 +22,19 @@ constexpr double tail_freedom = 8;
 /// The error of a sample that no factor describes, as a share of its value.
 constexpr float relative_error = 0.01F;
 
+/// No single bus has sized a loss better than this (journal/deficit-estimation.md).
+constexpr double min_relative_sigma = 0.055;
+
 /// An explanation whose log-likelihood is this far below the best is dropped.
 constexpr double pruning_margin = 16;
 
 /// The probability that openings first disturb a sample, inside and outside their scheduled time.
 constexpr double scheduled_shed_probability = 0.25;
 constexpr double unscheduled_shed_probability = 0.002;
+
+// Shedding a third of a loss raises frequency by its RoCoF times this, for a moment.
+constexpr double min_rise_s = 0.04;
+constexpr double rise_sigmas = 7;
 
 /// The fleet's estimate may be on the other side of a threshold if ours is within this share of it.
 constexpr double threshold_margin = 0.2;
@@ -152,8 +159,9 @@ struct SignatureScorer::Implementation {
         std::max(1.0, (tail_freedom + track.squared_error) / (tail_freedom + value_count));
     return {.probability = track.log_prior + track.log_likelihood,
             .mean_mw = hypothesis.mean_mw() + hypothesis.sigma_mw() * track.mean[0],
-            .sigma_mw =
+            .sigma_mw = std::max(
                 hypothesis.sigma_mw() * std::sqrt(scale * std::max(track.covariance(0, 0), 1e-6F)),
+                track.is_tabled ? 0 : min_relative_sigma * hypothesis.mean_mw()),
             .hypothesis_index = track.hypothesis_index,
             .is_tabled = track.is_tabled,
             .error_ratio = std::sqrt(scale)};
@@ -168,6 +176,10 @@ struct SignatureScorer::Implementation {
     return get_fleet_sample(loss, 1 - threshold_margin) + schedule.get_visible_count();
   }
 
+  int get_overdue_sample(const LossComponent& loss) const {
+    return std::min(get_last_shed_sample(loss), signature_length);
+  }
+
   /// Openings may begin at the next sample, after which a signature no longer applies.
   void branch_tracks() {
     for (const Track& track : tracks) {
@@ -176,14 +188,39 @@ struct SignatureScorer::Implementation {
         continue;
       }
       LossComponent& loss = disturbed.emplace_back(describe_track(track));
-      const bool is_scheduled =
+      loss.is_scheduled =
           sample >= get_fleet_sample(loss, 1 + threshold_margin) + schedule.min_breaker_count &&
           sample <= get_last_shed_sample(loss) + schedule.max_breaker_count + 1;
       // Later openings are those of relays that have found the loss overdue.
       loss.is_overdue = sample > get_last_shed_sample(loss) + 1;
       loss.probability +=
-          std::log(is_scheduled ? scheduled_shed_probability : unscheduled_shed_probability);
+          std::log(loss.is_scheduled ? scheduled_shed_probability : unscheduled_shed_probability);
       loss.shed_sample = static_cast<int>(next_index - onset_index + 1);
+      if (sample > signature_length) {
+        loss.probability = track.log_prior + track.log_likelihood;
+        loss.is_scheduled = false;
+      }
+    }
+    std::erase_if(tracks, [this](const Track& track) {
+      return next_index - track.first_index >= signature_length;
+    });
+  }
+
+  /// Checks each recent end of a track against the sample at `index`.
+  void confirm_openings(const Trace& trace, SampleIndex index) {
+    const auto get_hz = [&](int age) { return trace.get_point(index - age).deviation_hz; };
+    const bool has_slope = index - 4 >= onset_index + schedule.jump_count;
+    const double rise_hz = get_hz(0) - get_hz(2) - (has_slope ? get_hz(2) - get_hz(4) : 0);
+    for (LossComponent& loss : disturbed) {
+      const SampleIndex age = index - (onset_index + loss.shed_sample - 1);
+      const double threshold_hz =
+          std::max(rise_sigmas * channels[0].noise_sigma,
+                   min_rise_s * loss.mean_mw * rocof_per_mw[loss.hypothesis_index]);
+      loss.is_shed |= age >= 0 && rise_hz > threshold_hz;
+      if (age == 2 && loss.is_scheduled && !loss.is_shed) {
+        loss.probability += std::log(unscheduled_shed_probability / scheduled_shed_probability);
+      }
+      loss.is_overdue |= !loss.is_shed && index - onset_index + 1 >= get_overdue_sample(loss);
     }
   }
 
@@ -235,7 +272,12 @@ struct SignatureScorer::Implementation {
       best = std::max(best, loss.probability);
     }
     const double threshold = best - pruning_margin;
-    std::erase_if(tracks, [&](const Track& track) { return !(track.log_likelihood > threshold); });
+    std::erase_if(tracks, [&](const Track& track) {  // A loss of nothing fits any quiet trace.
+      const wire::Hypothesis& hypothesis = model->grid.hypotheses(track.hypothesis_index);
+      const bool is_nothing = !track.is_tabled && next_index > track.first_index + 1 &&
+                              -track.mean[0] * hypothesis.sigma_mw() > 0.7 * hypothesis.mean_mw();
+      return is_nothing || !(track.log_likelihood > threshold);
+    });
     std::erase_if(disturbed,
                   [&](const LossComponent& loss) { return loss.probability < threshold; });
   }
@@ -287,21 +329,13 @@ SignatureScorer::~SignatureScorer() = default;
 void SignatureScorer::score_samples(const Trace& trace) {
   Implementation& state = *implementation_;
   for (; state.next_index <= trace.get_newest_index(); ++state.next_index) {
-    if (state.tracks.empty() || std::ranges::any_of(state.tracks, [&](const Track& track) {
-          return state.next_index - track.first_index >= signature_length;
-        })) {
-      return;
-    }
     state.branch_tracks();
     if (trace.get_point(state.next_index).is_valid()) {
       state.score_point(trace.get_point(state.next_index));
     }
+    state.confirm_openings(trace, state.next_index);
     state.prune_tracks();
   }
-}
-
-bool SignatureScorer::is_loss_possible() const {
-  return !implementation_->tracks.empty() || !implementation_->disturbed.empty();
 }
 
 LossPosterior SignatureScorer::compute_posterior() const {
@@ -309,8 +343,7 @@ LossPosterior SignatureScorer::compute_posterior() const {
   LossPosterior posterior{.components = state.disturbed};
   for (const Track& track : state.tracks) {
     LossComponent& loss = posterior.components.emplace_back(state.describe_track(track));
-    loss.is_overdue = state.next_index - track.first_index >=
-                      std::min(state.get_last_shed_sample(loss), signature_length - max_onset_lag);
+    loss.is_overdue = state.next_index - track.first_index >= state.get_overdue_sample(loss);
   }
   double total = 0;
   for (LossComponent& loss : posterior.components) {

@@ -27,9 +27,6 @@ class SignatureScorer {
   /// Reads the samples that `trace` has gained, up to the length of a signature.
   void score_samples(const Trace& trace);
 
-  /// False once every signature has been rejected.
-  bool is_loss_possible() const;
-
   LossPosterior compute_posterior() const;
 
   /// Returns false unless the undisturbed trace resembles a loss.
