@@ -94,10 +94,12 @@ class DeploymentWriter {
     for (const NodeId node : plan.nodes) {
       write_node(node, host);
     }
-    if (data_ == DeploymentData::create && !host.is_testbed) {
-      create_host_data(host, "seed = 1\nduration_s = 1\n" +
-                                 format_string_field("dispatch", deployment_.dispatch) +
-                                 format_system_options(deployment_.options));
+    if (!host.is_testbed) {
+      create_host_data(host,
+                       "seed = 1\nduration_s = 1\n" +
+                           format_string_field("dispatch", deployment_.dispatch) +
+                           format_system_options(deployment_.options),
+                       data_);
     }
     save_host_config(host);
   }
@@ -235,8 +237,12 @@ void sync_file_system(const fs::path& directory) {
 
 }  // namespace
 
-void create_host_data(const HostConfig& host, std::string_view plant_settings) {
+void create_host_data(const HostConfig& host, std::string_view plant_settings,
+                      DeploymentData data) {
   for (const NodeId node : host.nodes) {
+    if (data == DeploymentData::omit && node.role != Role::plant) {
+      continue;
+    }
     const fs::path directory = host.get_data_directory(node);
     fs::create_directories(directory);
     if (node.role == Role::store) {

@@ -17,7 +17,8 @@ void write_deployment(const Deployment& deployment, const std::filesystem::path&
                       DeploymentData data = DeploymentData::create, DeploymentSecrets secrets = {});
 
 /// Creates the data of a host that has never run: a store member that may form a new store, and
-/// `plant_settings` if the host runs the plant.
-void create_host_data(const HostConfig& host, std::string_view plant_settings);
+/// `plant_settings` if the host runs the plant. With `omit` it writes only the latter.
+void create_host_data(const HostConfig& host, std::string_view plant_settings,
+                      DeploymentData data = DeploymentData::create);
 
 }  // namespace zomara

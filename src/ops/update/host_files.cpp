@@ -50,6 +50,7 @@ void check_revision(const HostConfig& installed, const HostConfig& next) {
 
 void install_file(const fs::path& path, const std::string& content) {
   if (!fs::exists(path) || read_file(path) != content) {
+    fs::create_directories(path.parent_path());
     write_durable_file(path, content);
   }
 }
@@ -57,8 +58,14 @@ void install_file(const fs::path& path, const std::string& content) {
 }  // namespace
 
 HostFiles read_next_revision(const HostConfig& installed, const fs::path& directory) {
-  check_revision(installed, load_host_config(directory));
+  const HostConfig next = load_host_config(directory);
+  check_revision(installed, next);
   HostFiles files;
+  const fs::path plant_settings =
+      next.get_data_directory({Role::plant, 0}) / plant_settings_file_name;
+  if (fs::exists(plant_settings)) {
+    files[plant_settings.lexically_relative(next.directory)] = read_file(plant_settings);
+  }
   for (const char* subdirectory : {"", "nodes", "grid"}) {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory / subdirectory)) {
       if (entry.is_regular_file()) {

@@ -88,7 +88,7 @@ TEST_F(DeploymentTest, ExistingOutputIsKept) {
   const std::string content = read_file(relay_file);
   EXPECT_INPUT_ERROR(write_deployment(load_edited(), output_directory), "is not empty");
   EXPECT_EQ(read_file(relay_file), content);
-  EXPECT_FALSE(fs::exists(output_directory / "centre/data"));
+  EXPECT_FALSE(fs::exists(output_directory / "centre/data/store-0"));
 }
 
 TEST_F(DeploymentTest, UnknownFormatVersionIsRefused) {

@@ -33,6 +33,17 @@ TEST_F(StoppedHostUpdate, RetiredRelayLosesItsKeyAndKeepsItsData) {
   EXPECT_INPUT_ERROR(apply_revision("1/field"), "revision 1 is older");
 }
 
+TEST_F(StoppedHostUpdate, PlantGetsNewSettingsAndKeepsItsState) {
+  const fs::path data_directory = directory / "1/centre/data/plant-0";
+  const std::string settings = read_file(data_directory / "plant.toml");
+  write_file(data_directory / "plant.toml", settings + "[system]\nremoved_key = 1\n");
+  write_file(data_directory / "state.toml", "breakers");
+  write_revision();
+  EXPECT_TRUE(update_host({directory / "1/centre", directory / "2/centre"}));
+  EXPECT_EQ(read_file(data_directory / "plant.toml"), settings);
+  EXPECT_EQ(read_file(data_directory / "state.toml"), "breakers");
+}
+
 TEST_F(StoppedHostUpdate, RefusesWrongFilesAndChangesNothing) {
   write_revision(true);
   write_revision(true);
