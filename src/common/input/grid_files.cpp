@@ -22,6 +22,9 @@ std::string_view get_built_in_units();
 
 namespace {
 
+/// A grid's lowest load is rarely under this share of its peak.
+constexpr double min_load_share = 1.0 / 3;
+
 struct GridFile {
   std::string_view name;
   std::string_view (*get_built_in_text)();
@@ -184,12 +187,15 @@ class GridReader {
   void read_dispatches() {
     NameIndex names("dispatch", max_dispatch_count);
     std::vector<std::vector<bool>> has_row;
-    for (const CsvRow& row :
-         read_rows(dispatch_file, {"dispatch", "unit", "output_mw"}, {"online"})) {
+    std::vector<const CsvRow*> first_rows;
+    const std::vector<CsvRow> rows =
+        read_rows(dispatch_file, {"dispatch", "unit", "output_mw"}, {"online"});
+    for (const CsvRow& row : rows) {
       if (!names.contains_name(row)) {
         grid_.dispatches.push_back(
             {to_lower_case(names.define_name(row)), std::vector<double>(grid_.units.size())});
         has_row.emplace_back(grid_.units.size());
+        first_rows.push_back(&row);
       }
       const auto dispatch = names.resolve_name<std::size_t>(row, "dispatch");
       const auto unit = units_.resolve_name<std::size_t>(row, "unit");
@@ -199,6 +205,38 @@ class GridReader {
       }
       has_row[dispatch][unit] = true;
       read_output(row, to_id<UnitId>(unit), grid_.dispatches[dispatch]);
+    }
+    check_dispatch_names(first_rows, has_row);
+  }
+
+  /// A misspelled name takes one row out of a dispatch, and makes it a dispatch of its own.
+  void check_dispatch_names(const std::vector<const CsvRow*>& first_rows,
+                            const std::vector<std::vector<bool>>& has_row) const {
+    double peak_mw = 0;
+    for (const Feeder& feeder : grid_.feeders) {
+      peak_mw += feeder.peak_mw;
+    }
+    std::vector<std::size_t> single_row_dispatches;
+    std::vector<bool> is_omitted(grid_.units.size());
+    for (std::size_t dispatch = 0; dispatch < has_row.size(); ++dispatch) {
+      if (std::ranges::count(has_row[dispatch], true) == 1) {
+        single_row_dispatches.push_back(dispatch);
+        continue;
+      }
+      for (std::size_t unit = 0; unit < is_omitted.size(); ++unit) {
+        is_omitted[unit] = is_omitted[unit] || !has_row[dispatch][unit];
+      }
+    }
+    for (const std::size_t dispatch : single_row_dispatches) {
+      const CsvRow& row = *first_rows[dispatch];
+      const auto unit = units_.resolve_name<std::size_t>(row, "unit");
+      const double output_mw = grid_.dispatches[dispatch].output_mw[unit];
+      if (is_omitted[unit] && output_mw < min_load_share * peak_mw) {
+        row.throw_error(fmt::format(
+            "dispatch \"{}\" has only this row, with {} MW for a peak load of {:.0f} MW; correct "
+            "its name, or confirm it with a second row whose output_mw is 0",
+            row.get_text("dispatch"), output_mw, peak_mw));
+      }
     }
   }
 

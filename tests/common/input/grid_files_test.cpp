@@ -26,6 +26,26 @@ TEST(GridFiles, InconsistentRowsAreRefused) {
   EXPECT_INPUT_ERROR(load_grid("/nonexistent"), "substations.csv: cannot read");
 }
 
+TEST(GridFiles, MisspelledDispatchNameIsRefusedOnEveryRow) {
+  const TemporaryDirectory directory;
+  copy_grid_files({}, directory.get_path());
+  const std::string text = read_file(directory / "dispatch.csv");
+  int line_number = 1;
+  for (std::size_t end = text.find('\n'); end + 1 < text.size(); end = text.find('\n', end + 1)) {
+    write_file(directory / "dispatch.csv", std::string(text).insert(end + 1, "x"));
+    const std::string expected =
+        "dispatch.csv line " + std::to_string(++line_number) + ": dispatch \"x";
+    EXPECT_INPUT_ERROR(load_grid(directory.get_path()), expected);
+  }
+  EXPECT_EQ(line_number, 36);
+}
+
+TEST(GridFiles, IntendedDispatchOfOneUnitLoads) {
+  // No other dispatch omits G01, so this row cannot belong to one of them.
+  EXPECT_EQ(load_grid_with_row("dispatch.csv", "storm,G01,100").dispatches.size(), 4);
+  EXPECT_EQ(load_grid_with_row("dispatch.csv", "storm,G06,40\nstorm,G01,0").dispatches.size(), 4);
+}
+
 Grid load_grid_with_units(const std::string& unit_rows, const std::string& dispatch_rows) {
   const TemporaryDirectory directory;
   copy_grid_files({}, directory.get_path());
