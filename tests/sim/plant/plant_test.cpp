@@ -1,4 +1,5 @@
 #include "sim/plant/plant_fixture.hpp"
+#include "support/inverter_grid.hpp"
 
 namespace zomara {
 namespace {
@@ -108,6 +109,55 @@ TEST_F(PlantTest, GridCollapsesWithoutShedding) {
   EXPECT_EQ(plant.get_record().losses.size(), grid.units.size());
   EXPECT_EQ(get_frequency_hz(plant), 0);
   EXPECT_EQ(plant.get_samples()[0].voltage_pu, 0);
+}
+
+TEST_F(PlantTest, CondenserAndChargingBatterySupportTheGridThroughTrip) {
+  constexpr std::size_t tripped_unit = 1;
+  constexpr std::size_t condenser = 4;
+  constexpr std::size_t battery = 7;
+  Grid mixed_grid = grid;
+  mixed_grid.units[battery] = make_inverter_grid().units[battery];
+  mixed_grid.units[condenser].kind = UnitKind::condenser;
+  mixed_grid.units[condenser].max_mw = mixed_grid.units[condenser].primary_response_mw = 0;
+  settings.output_mw[condenser] = 0;
+  settings.output_mw[battery] = -20;
+
+  struct TripResult {
+    double fall_hz = 0;             ///< After 300 ms, before any breaker opens.
+    wire::UnitTelemetry telemetry;  ///< Measured 1 s after the trip.
+  };
+  const auto simulate_trip = [&] {
+    Plant plant(mixed_grid, settings, start_time);
+    plant.schedule_event(start_time + 1s, UnitTrip{to_id<UnitId>(tripped_unit)});
+    advance_until(plant, 980ms);
+    EXPECT_NEAR(get_frequency_hz(plant), 50, 1e-5);
+    advance_until(plant, 1300ms);
+    TripResult result{50 - get_frequency_hz(plant)};
+    double shed_mw = 0;
+    for (std::size_t feeder = 0; shed_mw < 0.95 * settings.output_mw[tripped_unit]; feeder += 5) {
+      plant.command_breaker(plant.get_time(), make_command(feeder, BreakerOperation::open, 0));
+      shed_mw += plant.get_feeder_mw(to_id<FeederId>(feeder));
+    }
+    advance_until(plant, 2500ms);
+    while (!plant.get_telemetry()) {
+      plant.advance_sample();
+    }
+    result.telemetry = *plant.get_telemetry();
+    advance_until(plant, 60s);
+    EXPECT_NEAR(get_frequency_hz(plant), 50, 0.05);
+    EXPECT_EQ(plant.get_record().losses.size(), 1);
+    return result;
+  };
+  const TripResult without_condenser = simulate_trip();
+  settings.idle_units = {to_id<UnitId>(condenser)};
+  const TripResult result = simulate_trip();
+
+  // The condenser adds 317 MW s to about 2,780 MW s of machines and motors.
+  EXPECT_NEAR(result.fall_hz / without_condenser.fall_hz, 0.9, 0.05);
+  EXPECT_TRUE(result.telemetry.is_online(condenser));
+  EXPECT_EQ(result.telemetry.output_mw(condenser), 0);
+  // The battery's droop is 16 MW for each Hz, so it still charges, at a lower rate.
+  EXPECT_NEAR(result.telemetry.output_mw(battery), -20 + 16 * result.fall_hz, 1.5);
 }
 
 TEST_F(PlantTest, SensorNoiseHasTheStatedStandardDeviation) {
