@@ -219,6 +219,14 @@ class BusLoads:
     def get_feeder_voltages(self) -> np.ndarray:
         return self.system.Bus.v.v[: len(self.tap)] / self.tap
 
+    def compute_load_ratios(self, speed: np.ndarray) -> np.ndarray:
+        """Returns the MW that each bus's feeders draw, divided by their demand."""
+        loads, voltage = self.loads, self.get_feeder_voltages()
+        limited = np.maximum(voltage, MIN_CONSTANT_POWER_VOLTAGE_PU)
+        static = limited + (loads.impedance_share * limited - loads.power_share) * (limited - 1)
+        static *= (voltage / limited) ** 2 * (1 + loads.frequency_factor * speed)
+        return static + loads.motor_share * (self.system.Motor3.p.v / self.motor_power - static)
+
     def set_inputs(self, demand: np.ndarray, injection: np.ndarray, speed: np.ndarray) -> None:
         self.resize_motors(self.compute_motor_power(demand))
         loads, model, count = self.loads, self.system.PQ, len(demand)

@@ -129,6 +129,7 @@ class Simulation:
         unit_speeds[self.machines.indexes] = rotor_speeds = self.machines.get_speeds()
         return {
             "voltage_pu": self.loads.get_feeder_voltages(),
+            "feeder_load_ratio": self.loads.compute_load_ratios(self.bus_speeds),
             "angle_rad": self.system.Bus.a.v[: self.parameters.bus_count] - self.initial_angle,
             "frequency_hz": nominal_hz * (1 + self.bus_speeds),
             "unit_mw": BASE_MVA * output * self.is_online,

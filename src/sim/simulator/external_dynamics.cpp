@@ -118,6 +118,9 @@ class ExternalDynamics : public Dynamics {
                   .unit_mw = decode_array(reply, "unit_mw", unit_count),
                   .unit_hz = decode_array(reply, "unit_hz", unit_count, frequency_range),
                   .coi_hz = decode_number(reply["coi_hz"], "coi_hz", frequency_range)};
+      if (reply.contains("feeder_load_ratio")) {
+        outputs_.load_factor = decode_array(reply, "feeder_load_ratio", bus_count, {-100, 100});
+      }
       return outputs_;
     } catch (const InputError& error) {
       throw SimulatorError(program_,

@@ -77,6 +77,16 @@ TEST_F(Simulator, SendsNameplateValuesAndEndsInput) {
   EXPECT_TRUE(step["setpoint_mw"].at(5).is_null());
 }
 
+TEST_F(Simulator, FeederSensorsFollowOptionalLoadRatio) {
+  const std::string ratios = nlohmann::json(std::vector(grid.buses.size(), 0.5)).dump();
+  use_simulator(settings,
+                write_program(fmt::format(R"('{}' | sed -u 's/^{{/{{"feeder_load_ratio": {}, /')",
+                                          single_mass, ratios)));
+  Plant plant(grid, settings, GridTime(1h));
+  plant.advance_sample();
+  EXPECT_NEAR(plant.get_samples()[0].load_mw / plant.get_feeder_mw(FeederId{0}), 0.5, 0.02);
+}
+
 TEST_F(Simulator, ExchangesLinesLargerThanPipeBuffer) {
   const std::string line(1'000'000, 'x');
   EXPECT_EQ(SimulatorProcess(find_simulator("cat"), 60s).exchange_line(line), line);
