@@ -94,7 +94,9 @@ class CoordinatorDaemon {
                                                      body_size);
                      }}) {
     coordinator_.get_server_monitor().set_nodes(clock.get_now().grid, list_monitored_nodes(config));
-    model_worker_.post_task([] { set_thread_priority(ThreadPriority::background); });
+    for (WorkerThread* worker : {&model_worker_, &trip_worker_}) {
+      worker->post_task([] { set_thread_priority(ThreadPriority::background); });
+    }
   }
 
   void run_loop() {
@@ -129,6 +131,9 @@ class CoordinatorDaemon {
     }
     while (const std::optional<StoreResponse> response = store_responses_.take_item()) {
       coordinator_.handle_store_response(clock_.get_now(), *response, output_);
+    }
+    while (auto measurement = trip_measurements_.take_item()) {
+      coordinator_.handle_trip_measurement(std::move(*measurement), output_);
     }
     while (auto models = model_sets_.take_item()) {
       coordinator_.handle_models(clock_.get_now(), std::move(*models), output_);
@@ -212,6 +217,13 @@ class CoordinatorDaemon {
         model_sets_.post_item(run_model_job(grid_, config_.options, job, thread_count));
       });
     }
+    for (const TripJob& trip : output_.trip_jobs) {
+      trip_worker_.post_task([this, trip] {
+        if (std::optional<TripMeasurement> measurement = fit_trip(grid_, config_.options, *trip)) {
+          trip_measurements_.post_item(std::move(*measurement));
+        }
+      });
+    }
     for (const std::string& line : output_.log_lines) {
       spdlog::info("{}", line);
     }
@@ -236,10 +248,11 @@ class CoordinatorDaemon {
   }
 
   CounterTotals get_counters() const {
-    CounterTotals totals{{"http_requests_dropped", requests_.get_refused_count()},
-                         {"store_requests_dropped", store_.get_dropped_count()},
-                         {"results_dropped",
-                          store_responses_.get_dropped_count() + model_sets_.get_dropped_count()}};
+    CounterTotals totals{
+        {"http_requests_dropped", requests_.get_refused_count()},
+        {"store_requests_dropped", store_.get_dropped_count()},
+        {"results_dropped", store_responses_.get_dropped_count() + model_sets_.get_dropped_count() +
+                                trip_measurements_.get_dropped_count()}};
     control_.get_counters().add_to(totals);
     return totals;
   }
@@ -264,6 +277,7 @@ class CoordinatorDaemon {
   WakeEvent wake_event_;
   Mailbox<StoreResponse> store_responses_{wake_event_, max_queued_result_count};
   Mailbox<std::shared_ptr<const ModelSet>> model_sets_{wake_event_, max_queued_result_count};
+  Mailbox<TripMeasurement> trip_measurements_{wake_event_, max_queued_result_count};
   Mailbox<std::uint32_t> peer_exits_{wake_event_, max_queued_result_count};
   RequestQueue requests_{config_};
 
@@ -271,6 +285,7 @@ class CoordinatorDaemon {
   EtcdClient store_;
   ExitDetector exit_detector_;
   WorkerThread model_worker_;
+  WorkerThread trip_worker_;  ///< Separate, so that a fit never delays the models.
   HttpServer http_server_;
 };
 

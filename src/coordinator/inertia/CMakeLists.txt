@@ -1,1 +1,1 @@
-zomara_add_library(inertia PUBLIC zomara::protocol PRIVATE zomara::ac Eigen3::Eigen)
+zomara_add_library(inertia PUBLIC zomara::protocol zomara::ac PRIVATE Eigen3::Eigen)

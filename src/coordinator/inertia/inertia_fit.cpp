@@ -2,41 +2,10 @@
 
 #include <Eigen/Cholesky>
 
-#include "coordinator/inertia/trip_simulation.hpp"
-
 namespace zomara {
 namespace {
 
-// The remainder is linear in the inertia only over a small range. A first pass of simulations finds
-// that range, and a second covers it.
-constexpr int first_pass_count = 48;
-constexpr int second_pass_count = 96;
-constexpr double second_pass_inertia_error = 0.15;
-
-/// The errors that planning data may have.
-constexpr AcParameterRanges model_ranges{.load_voltage_exponent = 1.2,
-                                         .motor_share = {0, 0.7},
-                                         .power_factor = {0.9, 0.99},
-                                         .capacitor_share = {0, 0.8},
-                                         .exciter_gain = {50, 450},
-                                         .line_resistance_ratio = {0.03, 0.35},
-                                         .common_reactance_error = 0.35,
-                                         .common_inertia_error = 0.35,
-                                         .load_dependence_error = 0.9,
-                                         .motor_error = 0.4,
-                                         .inertia_error = 0.15,
-                                         .line_reactance_error = 0.2,
-                                         .machine_reactance_error = 0.25,
-                                         .damping_error = 0.6,
-                                         .time_constant_error = 0.4,
-                                         .exciter_gain_error = 0.4,
-                                         .mvar_per_mw_error = 0.3};
-
-/// The samples that show the phase jump, from which the time of the trip is fitted.
-constexpr int onset_sample_count = 5;
-constexpr double max_trip_time_error_s = 0.003;
-/// Of the mean time of the openings that one sample shows.
-constexpr double max_opening_time_error_s = 0.005;
+constexpr int min_member_count = 24;
 
 // Standard deviations of the recording's errors (journal/inertia-on-the-ac-grid.md).
 constexpr double frequency_sigma_hz = 0.0005;
@@ -50,11 +19,6 @@ constexpr double power_relative_sigma = 0.01;        ///< The gain of the MW tra
 /// Differences of structure from the real grid, which the simulations cannot show.
 constexpr double model_relative_sigma = 0.01;
 
-constexpr double max_misfit = 1.5;
-/// A fit further from the nameplates than this is wrong itself.
-constexpr double min_plausible_factor = 0.6;
-constexpr double max_plausible_factor = 1.5;
-
 constexpr int stacked_size = 2 * trip_sample_count;
 
 /// Voltage is not in the swing equation, but it shows which of the perturbed models apply.
@@ -65,53 +29,34 @@ Eigen::VectorXd stack_channels(const Eigen::ArrayXd& frequency_hz,
   return values;
 }
 
-AcParameters scale_inertia(AcParameters parameters, double factor) {
-  for (Unit& unit : parameters.units) {
-    unit.inertia_h_s *= factor;
-  }
-  return parameters;
-}
+class InertiaFit {
+ public:
+  InertiaFit(const Grid& grid, const SystemOptions& options, const RecordedTrip& trip,
+             const TripEnsemble& ensemble, LoadResponse load_response)
+      : options_(options),
+        trip_(trip),
+        ensemble_(ensemble),
+        load_response_(load_response),
+        hz_per_mw_s_(options.nominal_hz / (2 * sum_remaining_energy_mw_s(grid.units, trip))) {}
 
-}  // namespace
+  std::optional<InertiaSolution> solve_least_squares() const;
 
-InertiaFit::InertiaFit(const Grid& grid, const SystemOptions& options, RecordedTrip trip)
-    : grid_(grid),
-      options_(options),
-      trip_(std::move(trip)),
-      hz_per_mw_s_(options.nominal_hz / (2 * sum_remaining_energy_mw_s(grid.units))),
-      trip_time_(fit_trip_time()) {}
+ private:
+  Eigen::VectorXd compute_swing_hz(const TripTrace& trace) const;
+  Eigen::MatrixXd compute_noise_covariance() const;
 
-double InertiaFit::sum_remaining_energy_mw_s(const std::vector<Unit>& units) const {
-  double energy_mw_s = 0;
-  for (std::size_t unit = 0; unit < units.size(); ++unit) {
-    if (trip_.point.output_mw[unit] && unit != to_index(trip_.unit)) {
-      energy_mw_s += units[unit].get_kinetic_energy_mw_s();
-    }
-  }
-  return energy_mw_s;
-}
-
-/// Returns the time at which the typical model's first samples correlate best with the recorded
-/// ones.
-Duration InertiaFit::fit_trip_time() const {
-  const AcSystem system(
-      scale_inertia(make_typical_ac_parameters(grid_, options_.nominal_hz), central_factor_),
-      trip_.point);
-  std::pair<double, Duration> best;
-  for (Duration time = 0s; time < (onset_sample_count - 2) * sample_period; time += 1ms) {
-    const TripTrace trace =
-        simulate_trip(system, options_, trip_, time,
-                      std::vector<Duration>(onset_sample_count, sample_period / 2));
-    best = std::max(
-        best,
-        {trace.frequency_hz.matrix().normalized().dot(trip_.trace.frequency_hz.matrix()), time});
-  }
-  return best.second;
-}
+  const SystemOptions& options_;
+  const RecordedTrip& trip_;
+  const TripEnsemble& ensemble_;
+  LoadResponse load_response_;
+  double hz_per_mw_s_;  ///< At nameplate inertia.
+};
 
 /// The frequency that the measured imbalance gives at nameplate inertia, stacked on a voltage of 0.
 Eigen::VectorXd InertiaFit::compute_swing_hz(const TripTrace& trace) const {
   Eigen::VectorXd swing_hz = Eigen::VectorXd::Zero(stacked_size);
+  const Eigen::ArrayXd& load_pu =
+      load_response_ == LoadResponse::measured ? trace.load_pu : trace.voltage_pu;
   auto opening = trip_.openings.begin();
   double shed_mw = 0;
   double previous_relief_mw = 0;
@@ -120,11 +65,12 @@ Eigen::VectorXd InertiaFit::compute_swing_hz(const TripTrace& trace) const {
     for (; opening != trip_.openings.end() && opening->sample == sample; ++opening) {
       shed_mw += opening->mw;
     }
-    const double relief_mw = shed_mw - (trace.initial_load_mw - shed_mw) * trace.load_pu[sample];
+    const double relief_mw = shed_mw - (trace.initial_load_mw - shed_mw) * load_pu[sample];
     relief_mw_s +=
         (relief_mw + std::exchange(previous_relief_mw, relief_mw)) / 2 * to_seconds(sample_period);
     const double loss_mw_s =
-        trip_.loss_mw * std::max(0.0, to_seconds((sample + 1) * sample_period - trip_time_));
+        trip_.loss_mw *
+        std::max(0.0, to_seconds((sample + 1) * sample_period - ensemble_.trip_time));
     // Measured frequency is late, so the value is shared between two later samples.
     const double position =
         sample + 0.5 +
@@ -135,48 +81,6 @@ Eigen::VectorXd InertiaFit::compute_swing_hz(const TripTrace& trace) const {
     }
   }
   return swing_hz;
-}
-
-void InertiaFit::simulate_perturbed_model() {
-  AcParameterRanges ranges = model_ranges;
-  if (attempt_count_ >= first_pass_count) {
-    ranges.common_inertia_error = second_pass_inertia_error;
-  }
-  AcParameters parameters = scale_inertia(
-      draw_ac_parameters(grid_, options_.nominal_hz, ranges, random_), central_factor_);
-  const double inverse_factor =
-      sum_remaining_energy_mw_s(grid_.units) / sum_remaining_energy_mw_s(parameters.units);
-  const Duration time =
-      trip_time_ + from_seconds(random_.draw_uniform(-1, 1) * max_trip_time_error_s);
-  std::vector<Duration> opening_leads(trip_sample_count, sample_period / 2);
-  for (const RecordedOpening& opening : trip_.openings) {
-    opening_leads[opening.sample] =
-        sample_period / 2 + from_seconds(random_.draw_uniform(-1, 1) * max_opening_time_error_s);
-  }
-  const TripTrace trace =
-      simulate_trip({std::move(parameters), trip_.point}, options_, trip_, time, opening_leads);
-  const bool has_collapsed = (trace.voltage_pu < -0.5).any();
-  if (!has_collapsed) {
-    remainders_.emplace_back(stack_channels(trace.frequency_hz, trace.voltage_pu) -
-                             inverse_factor * compute_swing_hz(trace));
-    inverse_factors_.push_back(inverse_factor);
-  }
-}
-
-bool InertiaFit::add_simulation() {
-  try {
-    simulate_perturbed_model();
-  } catch (const PowerFlowError&) {
-    // The real grid carried this dispatch, so it does not resemble this draw.
-  }
-  if (++attempt_count_ == first_pass_count) {
-    central_factor_ = std::clamp(solve_least_squares().value_or(Solution()).factor.value,
-                                 min_plausible_factor, max_plausible_factor);
-    trip_time_ = fit_trip_time();
-    remainders_.clear();
-    inverse_factors_.clear();
-  }
-  return attempt_count_ < first_pass_count + second_pass_count;
 }
 
 Eigen::MatrixXd InertiaFit::compute_noise_covariance() const {
@@ -210,17 +114,20 @@ Eigen::MatrixXd InertiaFit::compute_noise_covariance() const {
   return covariance;
 }
 
-std::optional<InertiaFit::Solution> InertiaFit::solve_least_squares() const {
-  const auto count = std::ssize(remainders_);
-  if (count < first_pass_count / 2) {
+std::optional<InertiaSolution> InertiaFit::solve_least_squares() const {
+  const auto count = std::ssize(ensemble_.members);
+  if (count < min_member_count) {
     return std::nullopt;
   }
   Eigen::MatrixXd remainders(stacked_size, count);
+  Eigen::VectorXd inverse_factors(count);
   for (Eigen::Index index = 0; index < count; ++index) {
-    remainders.col(index) = remainders_[index];
+    const SimulatedTrip& member = ensemble_.members[index];
+    inverse_factors[index] = member.inverse_factor;
+    remainders.col(index) = stack_channels(member.trace.frequency_hz, member.trace.voltage_pu) -
+                            member.inverse_factor * compute_swing_hz(member.trace);
   }
   // The remainder depends on inertia too, through the periods of the swings.
-  const auto inverse_factors = Eigen::VectorXd::Map(inverse_factors_.data(), count);
   const Eigen::VectorXd deviations = inverse_factors.array() - inverse_factors.mean();
   const Eigen::VectorXd slope = remainders * deviations / deviations.squaredNorm();
   remainders -= slope * inverse_factors.transpose();
@@ -246,17 +153,16 @@ std::optional<InertiaFit::Solution> InertiaFit::solve_least_squares() const {
   const double relative_sigma =
       std::hypot(factor * std::sqrt(variance), power_relative_sigma, model_relative_sigma);
   return std::isfinite(relative_sigma + misfit)
-             ? std::optional(Solution{{factor, relative_sigma}, misfit})
+             ? std::optional(InertiaSolution{{factor, relative_sigma}, misfit})
              : std::nullopt;
 }
 
-std::optional<InertiaFactor> InertiaFit::compute_factor() const {
-  const std::optional<Solution> solution = solve_least_squares();
-  if (!solution || solution->misfit > max_misfit || solution->factor.value < min_plausible_factor ||
-      solution->factor.value > max_plausible_factor) {
-    return std::nullopt;
-  }
-  return solution->factor;
+}  // namespace
+
+std::optional<InertiaSolution> fit_inertia(const Grid& grid, const SystemOptions& options,
+                                           const RecordedTrip& trip, const TripEnsemble& ensemble,
+                                           LoadResponse load_response) {
+  return InertiaFit(grid, options, trip, ensemble, load_response).solve_least_squares();
 }
 
 }  // namespace zomara

@@ -30,6 +30,7 @@ struct RecordedOpening {
 /// What the control centre recorded of one unit trip from a steady state. Sample 0 is one period
 /// after time 0, and the trip is within the first few samples.
 struct RecordedTrip {
+  GridTime start_time;  ///< Time 0.
   UnitId unit{};
   double loss_mw = 0;
   AcOperatingPoint point;

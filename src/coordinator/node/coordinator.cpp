@@ -178,6 +178,14 @@ void Coordinator::handle_models(Now now, std::shared_ptr<const ModelSet> models,
   implementation_->advance_protocol(now, output);
 }
 
+void Coordinator::handle_trip_measurement(TripMeasurement measurement, CoordinatorOutput& output) {
+  if (!measurement.uses_feeder_mw) {
+    output.log_lines.emplace_back(
+        "feeder MW during the trip contradicts frequency and voltage; the inertia fit omits it");
+  }
+  implementation_->node.trip_measurement = std::move(measurement);
+}
+
 void Coordinator::handle_command(Now now, OperatorCommand command, CoordinatorOutput& output) {
   if (!implementation_->node.replica.has_lease(now)) {
     return output.command_results.push_back(make_not_leader_result(command.request_id));

@@ -52,6 +52,7 @@ class Coordinator {
   bool handle_telemetry(Now now, const wire::UnitTelemetry& telemetry, CoordinatorOutput& output);
   void handle_store_response(Now now, const StoreResponse& response, CoordinatorOutput& output);
   void handle_models(Now now, std::shared_ptr<const ModelSet> models, CoordinatorOutput& output);
+  void handle_trip_measurement(TripMeasurement measurement, CoordinatorOutput& output);
   void handle_command(Now now, OperatorCommand command, CoordinatorOutput& output);
   /// Optional: the driver has evidence that the process of coordinator `index` has exited.
   void handle_peer_exit(Now now, std::uint32_t index, CoordinatorOutput& output);

@@ -10,6 +10,7 @@
 #include "common/core/options.hpp"
 #include "common/protocol/keys.hpp"
 #include "common/protocol/outbox.hpp"
+#include "coordinator/inertia/trip_fit.hpp"
 #include "coordinator/node/command.hpp"
 #include "model/training/model_builder.hpp"
 #include "store/interface/transaction.hpp"
@@ -35,11 +36,16 @@ using ModelJob = ModelInputs;
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
                                               const ModelJob& job, std::size_t thread_count = 1);
 
+/// Slow work. The driver calls `fit_trip` on any thread, and passes a result to
+/// `handle_trip_measurement`. Nothing waits for it.
+using TripJob = std::shared_ptr<const RecordedTrip>;
+
 /// The coordinator appends to it, and its driver performs and clears it.
 struct CoordinatorOutput {
   Outbox messages;
   std::vector<StoreRequest> store_requests;  ///< Each needs one `handle_store_response`.
   std::vector<ModelJob> model_jobs;          ///< Each needs one `handle_models`.
+  std::vector<TripJob> trip_jobs;
   std::vector<CommandResult> command_results;
   std::vector<std::string> log_lines;  ///< Rare events, for the daemon's log.
 
@@ -47,6 +53,7 @@ struct CoordinatorOutput {
     messages.clear();
     store_requests.clear();
     model_jobs.clear();
+    trip_jobs.clear();
     command_results.clear();
     log_lines.clear();
   }

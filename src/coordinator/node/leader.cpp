@@ -15,10 +15,10 @@ constexpr Duration switching_period = 100ms;
 constexpr Duration onset_tolerance = 5s;
 
 void add_inertia(const Observations& node, WriteBatch& batch) {
-  if (!node.inertia_measurement) {
+  if (!node.trip_measurement) {
     return;
   }
-  const InertiaMeasurement& measurement = *node.inertia_measurement;
+  const TripMeasurement& measurement = *node.trip_measurement;
   stored::Inertia inertia = get_inertia_or_prior(node.get_state().inertia);
   if (measurement.onset - to_grid_time(inertia.onset_ns()) > onset_tolerance) {
     const InertiaFactor factor =
@@ -27,6 +27,13 @@ void add_inertia(const Observations& node, WriteBatch& batch) {
     inertia.set_relative_sigma(factor.relative_sigma);
     inertia.set_trip_count(inertia.trip_count() + 1);
     inertia.set_onset_ns(to_nanoseconds(measurement.onset));
+    inertia.clear_parameters();
+    for (const auto& [parameter, estimate] : measurement.parameters) {
+      stored::Inertia::Parameter& entry = *inertia.add_parameters();
+      entry.set_id(to_index(parameter));
+      entry.set_value(estimate.value);
+      entry.set_sigma(estimate.sigma);
+    }
     batch.push_back({Stream::inertia, inertia.SerializeAsString()});
   }
 }

@@ -16,6 +16,9 @@ constexpr double max_moved_share = 0.1;
 /// A change of loading must last this long, so that an incident and its telemetry cause one job.
 constexpr Duration loading_delay = 4s;
 
+/// The composition of the load follows the time of day, so a trip shows it only for this long.
+constexpr Duration max_load_estimate_age = 2h;
+
 bool has_similar_loading(const ModelInputs& left, const ModelInputs& right) {
   double load_mw = 0;
   double moved_load_mw = 0;
@@ -34,7 +37,22 @@ bool has_similar_loading(const ModelInputs& left, const ModelInputs& right) {
 bool has_same_plant(const ModelInputs& left, const ModelInputs& right) {
   constexpr auto is_online = &std::optional<double>::has_value;
   return std::ranges::equal(left.output_mw, right.output_mw, {}, is_online, is_online) &&
-         left.open_lines == right.open_lines && left.inertia_factor == right.inertia_factor;
+         left.open_lines == right.open_lines && left.inertia_factor == right.inertia_factor &&
+         left.inertia_relative_sigma == right.inertia_relative_sigma &&
+         left.parameters == right.parameters;
+}
+
+void add_trip_estimates(const stored::Inertia& inertia, GridTime time, ModelInputs& inputs) {
+  inputs.inertia_factor = inertia.factor();
+  inputs.inertia_relative_sigma = inertia.relative_sigma();
+  const bool is_load_current = time - to_grid_time(inertia.onset_ns()) <= max_load_estimate_age;
+  for (const CommonParameter parameter : common_parameters) {
+    const auto entry = std::ranges::find(inertia.parameters(), to_index(parameter),
+                                         &stored::Inertia::Parameter::id);
+    if (entry != inertia.parameters().end() && (is_load_current || !is_load_parameter(parameter))) {
+      inputs.parameters[parameter] = {entry->value(), entry->sigma()};
+    }
+  }
 }
 
 }  // namespace
@@ -51,8 +69,10 @@ std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOpti
 ModelInputs read_model_inputs(const Grid& grid, const CommittedState& state) {
   const stored::TableRows& table = state.tables.rows.back();
   ModelInputs inputs{.bus_load_mw = std::vector<double>(grid.buses.size()),
-                     .open_lines = list_out_of_service_lines(grid, state.settings),
-                     .inertia_factor = table.header().inertia_factor()};
+                     .open_lines = list_out_of_service_lines(grid, state.settings)};
+  if (state.inertia) {
+    add_trip_estimates(*state.inertia, to_grid_time(table.header().planned_ns()), inputs);
+  }
   const UnitState units = read_unit_state(table);
   for (std::size_t unit = 0; unit < units.output_mw.size(); ++unit) {
     inputs.output_mw.push_back(units.is_online(unit) ? std::optional(units.output_mw[unit])

@@ -87,13 +87,13 @@ Observations::Observations(CoordinatorConfig coordinator_config)
       units(*config.grid),
       frequency(config.options, config.server_counts.concentrator_count),
       incidents(frequency, units, replica.get_state()),
-      inertia(*config.grid, config.options, config.server_counts) {}
+      trips(*config.grid, config.server_counts) {}
 
 bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace) {
   if (!frequency.add_trace(now, concentrator.index, trace)) {
     return false;
   }
-  inertia.add_trace(concentrator, trace);
+  trips.add_trace(concentrator, trace);
   return true;
 }
 
@@ -107,7 +107,7 @@ bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& teleme
     open_lines.assign(telemetry.open_lines().begin(), telemetry.open_lines().end());
     open_lines_time = time;
   }
-  inertia.add_telemetry(telemetry);
+  trips.add_telemetry(telemetry);
   return true;
 }
 
@@ -124,7 +124,7 @@ bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
     return false;
   }
   fleet.add_opening(record);
-  inertia.add_opening(record);
+  trips.add_opening(record);
   // An invalid reason must not keep the opening out of the log.
   wire::LogRecord queued = record;
   if (!is_valid_reason(*config.grid, record.reason())) {
@@ -191,8 +191,8 @@ void Observations::follow_tables(std::vector<ModelJob>& jobs) {
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
   follow_tables(output.model_jobs);
   if (replica.has_lease(now)) {
-    if (const std::optional<InertiaMeasurement> measurement = inertia.poll_measurement(now.grid)) {
-      inertia_measurement = measurement;
+    if (TripJob trip = trips.poll_trip(now.grid)) {
+      output.trip_jobs.push_back(std::move(trip));
     }
   }
   if (replica.is_loaded()) {

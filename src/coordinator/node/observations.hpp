@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "common/protocol/telemetry_parts.hpp"
-#include "coordinator/inertia/inertia_estimator.hpp"
+#include "coordinator/inertia/trip_recorder.hpp"
 #include "coordinator/node/alarm_monitor.hpp"
 #include "coordinator/node/device_monitor.hpp"
 #include "coordinator/node/driver.hpp"
@@ -63,8 +63,8 @@ struct Observations {
   FrequencyMonitor frequency;
   ModelLibrary models;
   IncidentRecorder incidents;
-  InertiaEstimator inertia;
-  std::optional<InertiaMeasurement> inertia_measurement;  ///< The newest.
+  TripRecorder trips;
+  std::optional<TripMeasurement> trip_measurement;  ///< The newest.
   ServerMonitor servers;
   AlarmMonitor alarms;
   CoordinatorCounters counters;

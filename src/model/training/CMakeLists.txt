@@ -1,2 +1,2 @@
-zomara_add_library(training PUBLIC zomara::signatures PRIVATE zomara::ac zomara::trace Eigen3::Eigen)
+zomara_add_library(training PUBLIC zomara::signatures zomara::ac PRIVATE zomara::trace Eigen3::Eigen)
 zomara_optimize_numerics(training)

@@ -45,6 +45,54 @@ double sum_outputs_mw(const UnitOutputs& output_mw) {
                                [](std::optional<double> mw) { return mw.value_or(0); });
 }
 
+/// The width of the range of `parameter` when no trip has measured it.
+double get_default_width(CommonParameter parameter) {
+  switch (parameter) {
+    case CommonParameter::load_voltage_exponent:
+      return load_voltage_exponent.high * (1 + uncertainty.load_dependence_error) -
+             load_voltage_exponent.low * (1 - uncertainty.load_dependence_error);
+    case CommonParameter::motor_share:
+      return uncertainty.motor_share.high - uncertainty.motor_share.low;
+    case CommonParameter::line_reactance_factor:
+      return 2 * uncertainty.common_reactance_error;
+  }
+  return 0;
+}
+
+/// Returns the common error that, with each unit's own, gives total inertia its measured sigma.
+double compute_common_inertia_error(const Grid& grid, const ModelInputs& inputs) {
+  Eigen::VectorXd energies_mw_s(grid.units.size());
+  for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
+    energies_mw_s[unit] = inputs.output_mw[unit] ? grid.units[unit].get_kinetic_energy_mw_s() : 0;
+  }
+  const double units_error =
+      uncertainty.inertia_error * energies_mw_s.norm() / std::max(energies_mw_s.sum(), 1e-3);
+  // A uniform error of at most e has a variance of e^2 / 3.
+  const double squared_error =
+      3 * std::pow(inputs.inertia_relative_sigma, 2) - std::pow(units_error, 2);
+  return std::max(std::sqrt(std::max(squared_error, 0.0)), uncertainty.common_inertia_error);
+}
+
+/// Draws from `uncertainty`, and from the range of a recorded trip where that is narrower.
+AcParameters draw_parameters(const Grid& grid, const SystemOptions& options,
+                             const ModelInputs& inputs, Random& random) {
+  AcParameterRanges ranges = uncertainty;
+  ranges.common_inertia_error = compute_common_inertia_error(grid, inputs);
+  ranges.load_voltage_exponent =
+      random.draw_uniform(load_voltage_exponent.low, load_voltage_exponent.high);
+  AcParameters parameters = draw_ac_parameters(grid, options.nominal_hz, ranges, random);
+  for (Unit& unit : parameters.units) {
+    unit.inertia_h_s *= inputs.inertia_factor;
+  }
+  for (const auto& [parameter, estimate] : inputs.parameters) {
+    const UniformRange range = compute_confidence_range(parameter, estimate);
+    if (range.high - range.low < get_default_width(parameter)) {
+      set_common_parameter(grid, parameter, random.draw_uniform(range.low, range.high), parameters);
+    }
+  }
+  return parameters;
+}
+
 /// The source of the loss produces `size_mw`, and the other units keep the load unchanged.
 /// Unmetered generation that the source does not account for is at `unmetered_bus`, or else follows
 /// the load.
@@ -164,13 +212,7 @@ std::vector<SimulatedLoss> simulate_losses(const Grid& grid, const SystemOptions
     const double size_mw = hypothesis.mean_mw() + hypothesis.sigma_mw() * std::numbers::sqrt3 *
                                                       ((2.0 * index + 1) / count - 1);
     const double delay_s = period_s * (delay_indexes[index] + 0.5) / count;
-    AcParameterRanges ranges = uncertainty;
-    ranges.load_voltage_exponent =
-        random.draw_uniform(load_voltage_exponent.low, load_voltage_exponent.high);
-    AcParameters parameters = draw_ac_parameters(grid, options.nominal_hz, ranges, random);
-    for (Unit& unit : parameters.units) {
-      unit.inertia_h_s *= inputs.inertia_factor;
-    }
+    AcParameters parameters = draw_parameters(grid, options, inputs, random);
     ModelInputs moved = inputs;
     for (std::optional<double>& output_mw : moved.output_mw) {
       if (output_mw) {

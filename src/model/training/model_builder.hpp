@@ -5,6 +5,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
+#include "model/ac/common_parameters.hpp"
 
 namespace zomara {
 
@@ -13,7 +14,11 @@ struct ModelInputs {
   UnitOutputs output_mw;
   std::vector<double> bus_load_mw;
   std::vector<std::uint32_t> open_lines;  ///< Ascending.
+
+  // What recorded trips have measured.
   double inertia_factor = 1;
+  double inertia_relative_sigma = 0;  ///< 0 before the first trip.
+  ParameterEstimates parameters;
 
   bool operator==(const ModelInputs&) const = default;
 };

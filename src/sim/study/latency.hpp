@@ -25,6 +25,7 @@ inline constexpr LatencyRange network_latency{250us, 1ms};
 inline constexpr LatencyRange http_latency{500us, 2ms};
 inline constexpr LatencyRange disk_sync_latency{2ms, 30ms};
 inline constexpr LatencyRange process_start_latency{10ms, 100ms};
+inline constexpr LatencyRange trip_fit_latency{250ms, 1s};
 inline constexpr LatencyRange model_build_latency{1200ms, 2s};
 /// Each way between a coordinator and the instant at which a transaction applies.
 inline constexpr LatencyRange store_latency{1ms, 5ms};

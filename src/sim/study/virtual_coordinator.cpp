@@ -74,6 +74,9 @@ void VirtualCoordinator::perform_output() {
   for (const ModelJob& job : output_.model_jobs) {
     start_model_job(job);
   }
+  for (const TripJob& trip : output_.trip_jobs) {
+    start_trip_job(trip);
+  }
   for (ApiResponse& response : responses_) {
     send_response(std::move(response));
   }
@@ -101,6 +104,16 @@ void VirtualCoordinator::start_model_job(const ModelJob& job) {
         get_now(), environment_.models.build_models(*scenario.grid, scenario.options, job),
         output_);
     perform_output();
+  });
+}
+
+void VirtualCoordinator::start_trip_job(const TripJob& trip) {
+  run_after(trip_fit_latency.draw_latency(environment_.random), [this, trip] {
+    const Scenario& scenario = environment_.scenario;
+    if (auto measurement = fit_trip(*scenario.grid, scenario.options, *trip)) {
+      coordinator_->handle_trip_measurement(std::move(*measurement), output_);
+      perform_output();
+    }
   });
 }
 

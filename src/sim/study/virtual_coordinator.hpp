@@ -34,6 +34,7 @@ class VirtualCoordinator : public VirtualNode {
   void perform_output();
   void submit_store_request(StoreRequest request);
   void start_model_job(const ModelJob& job);
+  void start_trip_job(const TripJob& trip);
   void send_response(ApiResponse response);
 
   std::optional<Coordinator> coordinator_;

@@ -4,7 +4,9 @@
 
 #include "common/protocol/routing.hpp"
 #include "concentrator/reports/trace_builder.hpp"
-#include "coordinator/inertia/inertia_estimator.hpp"
+#include "coordinator/inertia/recorded_trip.hpp"
+#include "coordinator/inertia/trip_fit.hpp"
+#include "coordinator/inertia/trip_recorder.hpp"
 #include "relay/node/load_filter.hpp"
 #include "sim/plant/plant.hpp"
 #include "sim/plant/true_parameters.hpp"
@@ -25,7 +27,7 @@ inline double compute_true_factor(const Grid& grid, const PlantSettings& setting
   return true_mw_s / nameplate_mw_s;
 }
 
-/// Feeds an `InertiaEstimator` from the plant through the concentrators' trace code, with 15% of
+/// Feeds a `TripRecorder` from the plant through the concentrators' trace code, with 15% of
 /// reports lost. An oracle sheds the deficit, so the result does not depend on the shed decision.
 class TripRecording {
  public:
@@ -35,10 +37,7 @@ class TripRecording {
       : plant(grid, settings, start_time),
         grid_(grid),
         settings_(settings),
-        estimator_(grid,
-                   {.nominal_hz = settings.nominal_hz,
-                    .measurement_window_cycles = settings.filter_cycles},
-                   {}),
+        recorder_(grid),
         random_(settings.seed, 99),
         filters_(grid.feeders.size(), LoadFilter(settings.nominal_hz)) {
     for (std::uint32_t index = 0; index < concentrator_count; ++index) {
@@ -60,12 +59,26 @@ class TripRecording {
     return time;
   }
 
-  std::vector<InertiaMeasurement> collect_measurements() {
-    std::vector<InertiaMeasurement> measurements;
-    while (plant.get_time() < start_time + 11s + from_seconds(settings_.telemetry_period_s)) {
+  std::vector<RecordedTrip> collect_trips() {
+    std::vector<RecordedTrip> trips;
+    while (plant.get_time() <
+           start_time + 8s +
+               from_seconds(settings_.telemetry_period_s + settings_.telemetry_delay_s)) {
       plant.advance_sample();
-      feed_estimator();
-      if (const auto measurement = estimator_.poll_measurement(plant.get_time())) {
+      feed_recorder();
+      if (const auto trip = recorder_.poll_trip(plant.get_time())) {
+        trips.push_back(*trip);
+      }
+    }
+    return trips;
+  }
+
+  std::vector<TripMeasurement> collect_measurements() {
+    const SystemOptions options{.nominal_hz = settings_.nominal_hz,
+                                .measurement_window_cycles = settings_.filter_cycles};
+    std::vector<TripMeasurement> measurements;
+    for (const RecordedTrip& trip : collect_trips()) {
+      if (const auto measurement = fit_trip(grid_, options, trip)) {
         measurements.push_back(*measurement);
       }
     }
@@ -96,7 +109,7 @@ class TripRecording {
     }
   }
 
-  void feed_estimator() {
+  void feed_recorder() {
     for (const BreakerRecord& opening : plant.take_record().breakers) {
       wire::LogRecord record;
       record.set_feeder(to_index(opening.feeder));
@@ -104,7 +117,7 @@ class TripRecording {
       if (random_.draw_bernoulli(0.9)) {
         record.set_load_mw(static_cast<float>(filters_[record.feeder()].get_load_mw()));
       }
-      estimator_.add_opening(record);
+      recorder_.add_opening(record);
     }
     for (std::size_t index = 0; index < grid_.feeders.size(); ++index) {
       send_report(to_id<FeederId>(index), plant.get_samples()[index]);
@@ -114,17 +127,17 @@ class TripRecording {
       const std::array coordinators{NodeId{Role::coordinator, 0}};
       builders_[index].send_trace(plant.get_time(), shards_[index], coordinators, outbox);
       for (const OutgoingMessage& item : outbox) {
-        estimator_.add_trace({Role::concentrator, index}, item.message->frequency_trace());
+        recorder_.add_trace({Role::concentrator, index}, item.message->frequency_trace());
       }
     }
     if (plant.get_telemetry()) {
-      estimator_.add_telemetry(*plant.get_telemetry());
+      recorder_.add_telemetry(*plant.get_telemetry());
     }
   }
 
   const Grid& grid_;
   PlantSettings settings_;
-  InertiaEstimator estimator_;
+  TripRecorder recorder_;
   Random random_;
   std::vector<LoadFilter> filters_;
   std::vector<Shard> shards_;

@@ -1,5 +1,6 @@
 #include "common/input/grid_files.hpp"
 #include "coordinator/node/armed_cluster.hpp"
+#include "coordinator/node/model_library.hpp"
 
 namespace zomara {
 namespace {
@@ -166,6 +167,30 @@ TEST_F(Tables, NameNewModelsAfterATripAndStillServeTheOld) {
   };
   deliver_message({Role::concentrator, 1}, request);
   EXPECT_THAT(chunks, testing::ElementsAre("S2 with units 11111"));
+}
+
+TEST_F(Tables, ModelsUseStoredTripEstimatesUntilThoseOfTheLoadExpire) {
+  const ParameterEstimates estimates{{CommonParameter::motor_share, {0.4, 0.06}},
+                                     {CommonParameter::line_reactance_factor, {1.1, 0.08}}};
+  CoordinatorOutput output;
+  get_leader().handle_trip_measurement({now.grid, {0.8, 0.03}, estimates}, output);
+  run_for(2s);
+  restart_all_nodes();
+  run_until_table();
+  CommittedState state = get_leader().get_state();
+  const ModelInputs inputs = read_model_inputs(grid, state);
+  EXPECT_EQ(inputs.parameters, estimates);
+  EXPECT_NEAR(inputs.inertia_factor, 0.8, 0.005);
+  EXPECT_NEAR(inputs.inertia_relative_sigma, 0.03, 0.001);
+
+  state.inertia->set_onset_ns(to_nanoseconds(now.grid - 121min));
+  EXPECT_THAT(read_model_inputs(grid, state).parameters,
+              testing::ElementsAre(testing::Key(CommonParameter::line_reactance_factor)));
+
+  // A record of format 1, with a factor of 0.75 and a trip count of 1.
+  ASSERT_TRUE(state.inertia->ParseFromArray("\x09\0\0\0\0\0\0\xe8\x3f\x18\x01", 11));
+  EXPECT_EQ(read_model_inputs(grid, state).inertia_factor, 0.75);
+  EXPECT_TRUE(read_model_inputs(grid, state).parameters.empty());
 }
 
 TEST_F(Tables, IgnoreInvalidMessages) {

@@ -53,6 +53,20 @@ TEST_F(ModelBuilder, EverySourceHasASignatureThatFollowsTheSwingEquation) {
   EXPECT_EQ(sources.size(), grid.units.size() + grid.buses.size());
 }
 
+TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheSize) {
+  const double default_sigma = build_first_model().grid.size_relative_sigma();
+  inputs.inertia_relative_sigma = 0.001;
+  inputs.parameters = {{CommonParameter::motor_share, {0.3, 0.2}}};
+  EXPECT_EQ(build_first_model().grid.size_relative_sigma(), default_sigma);
+
+  inputs.parameters = {{CommonParameter::motor_share, {0.3, 0.03}},
+                       {CommonParameter::load_voltage_exponent, {1.2, 0.1}}};
+  EXPECT_LT(build_first_model().grid.size_relative_sigma(), default_sigma);
+
+  inputs.inertia_relative_sigma = 0.1;
+  EXPECT_GT(build_first_model().grid.size_relative_sigma(), default_sigma);
+}
+
 TEST_F(ModelBuilder, StateWithNoPowerFlowGivesAValidModelWithNoHypothesis) {
   for (Line& line : grid.lines) {
     line.reactance_pu = 1000;

@@ -1,4 +1,4 @@
-#include "coordinator/inertia/inertia_estimator.hpp"
+#include "coordinator/inertia/trip_recorder.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -6,7 +6,6 @@
 #include <set>
 
 #include "common/protocol/routing.hpp"
-#include "coordinator/inertia/inertia_fit.hpp"
 #include "coordinator/inertia/trace_history.hpp"
 
 namespace zomara {
@@ -23,31 +22,15 @@ constexpr int lead_sample_count = 2;
 
 /// After a longer gap the unit's output at the trip is not known.
 constexpr Duration max_telemetry_gap = 15s;
-/// How much the factor may change between trips.
-constexpr double drift_relative_sigma = 0.015;
 
 std::int64_t to_sample(std::int64_t time_ns) { return Duration(time_ns) / sample_period; }
 
 }  // namespace
 
-InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFactor& measurement) {
-  // A Kalman update of the logarithm. An innovation larger than the prior allows shows that the
-  // prior was wrong, as a nameplate can be, so its variance is raised to match.
-  const double innovation = std::log(measurement.value / prior.value);
-  const double prior_sigma =
-      std::max(std::hypot(prior.relative_sigma, drift_relative_sigma), std::abs(innovation));
-  const double gain =
-      std::pow(prior_sigma / std::hypot(prior_sigma, measurement.relative_sigma), 2);
-  return {prior.value * std::exp(gain * innovation), std::sqrt(gain) * measurement.relative_sigma};
-}
-
-class InertiaEstimator::Implementation {
+class TripRecorder::Implementation {
  public:
-  Implementation(const Grid& grid, const SystemOptions& options, std::uint32_t concentrator_count)
-      : grid_(grid),
-        options_(options),
-        histories_(concentrator_count),
-        openings_(grid.feeders.size()) {}
+  Implementation(const Grid& grid, std::uint32_t concentrator_count)
+      : grid_(grid), histories_(concentrator_count), openings_(grid.feeders.size()) {}
 
   void add_trace(NodeId concentrator, const wire::FrequencyTrace& trace) {
     if (concentrator.index < histories_.size()) {
@@ -87,24 +70,13 @@ class InertiaEstimator::Implementation {
     }
   }
 
-  std::optional<InertiaMeasurement> poll_measurement(GridTime now) {
-    if (!fit_) {
-      if (pending_ && now >= to_grid_time(pending_->offline_ns) + recording_time) {
-        start_fit(*pending_);
-        pending_.reset();
-      }
-      return std::nullopt;
+  std::shared_ptr<const RecordedTrip> poll_trip(GridTime now) {
+    if (!pending_ || now < to_grid_time(pending_->offline_ns) + recording_time) {
+      return nullptr;
     }
-    if (fit_->add_simulation()) {
-      return std::nullopt;
-    }
-    const std::optional<InertiaFactor> factor = fit_->compute_factor();
-    const GridTime onset = fit_start_time_ + fit_->get_trip_time();
-    fit_.reset();
-    if (!factor) {
-      return std::nullopt;
-    }
-    return InertiaMeasurement{onset, *factor};
+    std::shared_ptr<const RecordedTrip> trip = complete_trip(*pending_);
+    pending_.reset();
+    return trip;
   }
 
  private:
@@ -144,25 +116,21 @@ class InertiaEstimator::Implementation {
     return PendingTrip{std::move(trip), before.measured_ns(), after.measured_ns()};
   }
 
-  void start_fit(PendingTrip& pending) {
+  std::shared_ptr<const RecordedTrip> complete_trip(PendingTrip& pending) const {
     const std::optional<std::int64_t> onset = find_onset(pending);
     if (!onset) {
-      return;
+      return nullptr;
     }
     const std::int64_t first = *onset - lead_sample_count;
     RecordedTrip& trip = pending.trip;
     const double peak_mw =
         std::accumulate(trip.point.load_mw.begin(), trip.point.load_mw.end(), 0.0);
     if (!collect_traces(first, peak_mw, trip)) {
-      return;
+      return nullptr;
     }
     collect_openings(first, trip.trace.initial_load_mw / peak_mw, trip);
-    fit_start_time_ = GridTime((first - 1) * sample_period);
-    try {
-      fit_.emplace(grid_, options_, std::move(trip));
-    } catch (const PowerFlowError&) {
-      // The grid files cannot explain this dispatch, so the trip gives no measurement.
-    }
+    trip.start_time = GridTime((first - 1) * sample_period);
+    return std::make_shared<RecordedTrip>(std::move(trip));
   }
 
   /// Returns the onset that most concentrators show.
@@ -224,36 +192,31 @@ class InertiaEstimator::Implementation {
   }
 
   const Grid& grid_;
-  SystemOptions options_;
   std::vector<TraceHistory> histories_;  ///< By concentrator.
   std::vector<Opening> openings_;        ///< By feeder: its newest.
   wire::UnitTelemetry telemetry_;
   std::optional<PendingTrip> pending_;
-  std::optional<InertiaFit> fit_;
-  GridTime fit_start_time_;  ///< Time 0 of the recording in `fit_`.
 };
 
-InertiaEstimator::InertiaEstimator(const Grid& grid, const SystemOptions& options,
-                                   const ServerCounts& server_counts)
-    : implementation_(
-          std::make_unique<Implementation>(grid, options, server_counts.concentrator_count)) {}
+TripRecorder::TripRecorder(const Grid& grid, const ServerCounts& server_counts)
+    : implementation_(std::make_unique<Implementation>(grid, server_counts.concentrator_count)) {}
 
-InertiaEstimator::~InertiaEstimator() = default;
+TripRecorder::~TripRecorder() = default;
 
-void InertiaEstimator::add_trace(NodeId concentrator, const wire::FrequencyTrace& trace) {
+void TripRecorder::add_trace(NodeId concentrator, const wire::FrequencyTrace& trace) {
   implementation_->add_trace(concentrator, trace);
 }
 
-void InertiaEstimator::add_telemetry(const wire::UnitTelemetry& telemetry) {
+void TripRecorder::add_telemetry(const wire::UnitTelemetry& telemetry) {
   implementation_->add_telemetry(telemetry);
 }
 
-void InertiaEstimator::add_opening(const wire::LogRecord& record) {
+void TripRecorder::add_opening(const wire::LogRecord& record) {
   implementation_->add_opening(record);
 }
 
-std::optional<InertiaMeasurement> InertiaEstimator::poll_measurement(GridTime now) {
-  return implementation_->poll_measurement(now);
+std::shared_ptr<const RecordedTrip> TripRecorder::poll_trip(GridTime now) {
+  return implementation_->poll_trip(now);
 }
 
 }  // namespace zomara

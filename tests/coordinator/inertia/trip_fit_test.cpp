@@ -1,4 +1,4 @@
-#include "coordinator/inertia/inertia_estimator.hpp"
+#include "coordinator/inertia/trip_fit.hpp"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -14,9 +14,23 @@ struct TrialResult {
   double relative_error = 0;
   double relative_sigma = 0;
   bool is_measured = false;
+  int missed_range_count = 0;
 };
 
-class InertiaEstimatorTest : public testing::Test {
+/// Returns how many of the measured ranges exclude the plant's true value.
+int count_missed_ranges(const Grid& grid, const PlantSettings& settings,
+                        const TripMeasurement& measurement) {
+  const AcParameters truth = draw_true_parameters(grid, settings);
+  int count = 0;
+  for (const auto& [parameter, estimate] : measurement.parameters) {
+    const UniformRange range = compute_confidence_range(parameter, estimate);
+    const double value = get_common_parameter(grid, parameter, truth).value();
+    count += value < range.low || value > range.high ? 1 : 0;
+  }
+  return count;
+}
+
+class TripFitTest : public testing::Test {
  protected:
   /// Draws a dispatch, a unit with an output in [min_mw, max_mw), a nameplate error and the plant's
   /// settings. Returns the error of the estimate after that unit's trip.
@@ -35,13 +49,13 @@ class InertiaEstimatorTest : public testing::Test {
     TripRecording recording(grid, settings);
     recording.schedule_trip(to_id<UnitId>(unit));
     InertiaFactor estimate{1, 0.03};
-    const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
-    for (const InertiaMeasurement& measurement : measurements) {
+    const std::vector<TripMeasurement> measurements = recording.collect_measurements();
+    for (const TripMeasurement& measurement : measurements) {
       estimate = update_inertia_factor(estimate, measurement.factor);
     }
     const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
-    return {std::abs(estimate.value / expected - 1), estimate.relative_sigma,
-            !measurements.empty()};
+    return {std::abs(estimate.value / expected - 1), estimate.relative_sigma, !measurements.empty(),
+            measurements.empty() ? 0 : count_missed_ranges(grid, settings, measurements[0])};
   }
 
   void print_error_distribution(double min_mw, double max_mw) const {
@@ -50,21 +64,23 @@ class InertiaEstimatorTest : public testing::Test {
     std::vector<double> errors;
     int measured_count = 0;
     int covered_count = 0;
+    int missed_range_count = 0;
     double sigma_sum = 0;
     for (std::uint64_t seed = first_seed; seed < first_seed + trial_count; ++seed) {
       const TrialResult result = measure_error(seed, min_mw, max_mw);
       errors.push_back(result.relative_error);
       measured_count += result.is_measured ? 1 : 0;
       covered_count += result.relative_error < 2 * result.relative_sigma ? 1 : 0;
+      missed_range_count += result.missed_range_count;
       sigma_sum += result.relative_sigma;
     }
     std::ranges::sort(errors);
     fmt::print(
         "{} to {} MW: median {:.4f}, maximum {:.4f}, mean sigma {:.4f}; of {}: {} measured, {} "
-        "within 5%, {} within 2 sigma\n",
+        "within 5%, {} within 2 sigma; {} ranges exclude the truth\n",
         min_mw, max_mw, errors[errors.size() / 2], errors.back(), sigma_sum / trial_count,
         trial_count, measured_count, std::ranges::lower_bound(errors, 0.05) - errors.begin(),
-        covered_count);
+        covered_count, missed_range_count);
     EXPECT_GT(covered_count, 0.9 * measured_count);
   }
 
@@ -72,13 +88,13 @@ class InertiaEstimatorTest : public testing::Test {
   const PlantSettings peak{.output_mw = grid.dispatches.front().output_mw};
 };
 
-TEST_F(InertiaEstimatorTest, CorrectsNameplateErrorAfterOneTrip) {
+TEST_F(TripFitTest, CorrectsNameplateErrorAfterOneTrip) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
   }
 }
 
-TEST_F(InertiaEstimatorTest, CorrectsNameplateErrorOnGridWithInverters) {
+TEST_F(TripFitTest, CorrectsNameplateErrorOnGridWithInverters) {
   grid = make_inverter_grid();
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
@@ -86,29 +102,29 @@ TEST_F(InertiaEstimatorTest, CorrectsNameplateErrorOnGridWithInverters) {
 }
 
 // These are the source of the figures in docs/inertia.md. Each takes a few minutes.
-TEST_F(InertiaEstimatorTest, DISABLED_PrintsLargeTripErrorDistribution) {
+TEST_F(TripFitTest, DISABLED_PrintsLargeTripErrorDistribution) {
   print_error_distribution(100, 200);
 }
 
-TEST_F(InertiaEstimatorTest, DISABLED_PrintsSmallTripErrorDistribution) {
+TEST_F(TripFitTest, DISABLED_PrintsSmallTripErrorDistribution) {
   print_error_distribution(20, 60);
   print_error_distribution(60, 100);
 }
 
-TEST_F(InertiaEstimatorTest, DISABLED_PrintsInverterGridErrorDistribution) {
+TEST_F(TripFitTest, DISABLED_PrintsInverterGridErrorDistribution) {
   grid = make_inverter_grid();
   print_error_distribution(100, 200);
 }
 
-TEST_F(InertiaEstimatorTest, MeasuresOnceAndFitsTheTimeOfTheTrip) {
+TEST_F(TripFitTest, MeasuresOnceAndFitsTheTimeOfTheTrip) {
   TripRecording recording(grid, peak);
   const GridTime trip_time = recording.schedule_trip(UnitId{0});
-  const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
+  const std::vector<TripMeasurement> measurements = recording.collect_measurements();
   ASSERT_EQ(measurements.size(), 1);
   EXPECT_NEAR(to_seconds(measurements[0].onset - trip_time), 0, 0.004);
 }
 
-TEST_F(InertiaEstimatorTest, MeasuresWithSlowTelemetryAt60HzAndWithOtherFilters) {
+TEST_F(TripFitTest, MeasuresWithSlowTelemetryAt60HzAndWithOtherFilters) {
   for (PlantSettings settings : {PlantSettings{.telemetry_period_s = 10, .telemetry_delay_s = 4},
                                  PlantSettings{.nominal_hz = 60}, PlantSettings{.filter_cycles = 1},
                                  PlantSettings{.filter_cycles = 4}}) {
@@ -117,34 +133,84 @@ TEST_F(InertiaEstimatorTest, MeasuresWithSlowTelemetryAt60HzAndWithOtherFilters)
     settings.inertia_scale = 0.8;
     TripRecording recording(grid, settings);
     recording.schedule_trip(UnitId{0});
-    const std::vector<InertiaMeasurement> measurements = recording.collect_measurements();
+    const std::vector<TripMeasurement> measurements = recording.collect_measurements();
     ASSERT_EQ(measurements.size(), 1);
     const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
     EXPECT_NEAR(measurements[0].factor.value / expected, 1, 0.05);
   }
 }
 
-TEST_F(InertiaEstimatorTest, RejectsTripWithSecondLossInWindow) {
+TEST_F(TripFitTest, NarrowedRangesContainTheTruth) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    const PlantSettings settings{.seed = seed, .output_mw = peak.output_mw};
+    TripRecording recording(grid, settings);
+    recording.schedule_trip(UnitId{0});
+    const TripMeasurement measurement = recording.collect_measurements().at(0);
+    EXPECT_EQ(count_missed_ranges(grid, settings, measurement), 0);
+    // The simulated models have standard deviations of 0.78, 0.2 and 0.2.
+    EXPECT_LT(measurement.parameters.at(CommonParameter::load_voltage_exponent).sigma, 0.5);
+    EXPECT_LT(measurement.parameters.at(CommonParameter::motor_share).sigma, 0.1);
+    EXPECT_LT(measurement.parameters.at(CommonParameter::line_reactance_factor).sigma, 0.1);
+  }
+}
+
+TEST_F(TripFitTest, OmitsParameterThatTheFilesState) {
+  for (Bus& bus : grid.buses) {
+    bus.motor_share = 0.3;
+  }
+  TripRecording recording(grid, peak);
+  recording.schedule_trip(UnitId{0});
+  const ParameterEstimates estimates = recording.collect_measurements().at(0).parameters;
+  EXPECT_FALSE(estimates.contains(CommonParameter::motor_share));
+  EXPECT_TRUE(estimates.contains(CommonParameter::load_voltage_exponent));
+}
+
+TEST_F(TripFitTest, WrongFeederMwChangesNoRangeAndWidensTheSigma) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    SCOPED_TRACE(seed);
+    const PlantSettings settings{
+        .seed = seed, .output_mw = peak.output_mw, .model_error = 0.5, .inertia_scale = 0.8};
+    TripRecording recording(grid, settings);
+    recording.schedule_trip(UnitId{0});
+    RecordedTrip trip = recording.collect_trips().at(0);
+    const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
+    const TripMeasurement reference = fit_trip(grid, {}, trip).value();
+    EXPECT_TRUE(reference.uses_feeder_mw);
+
+    // A frozen value, and a static load of constant current.
+    for (const double exponent : {0.0, 1.0}) {
+      trip.trace.load_pu = exponent * trip.trace.voltage_pu;
+      const TripMeasurement measurement = fit_trip(grid, {}, trip).value();
+      EXPECT_FALSE(measurement.uses_feeder_mw);
+      EXPECT_EQ(measurement.parameters, reference.parameters);
+      EXPECT_GT(measurement.factor.relative_sigma, reference.factor.relative_sigma);
+      EXPECT_NEAR(measurement.factor.value / expected, 1, 0.05);
+    }
+  }
+}
+
+TEST_F(TripFitTest, RejectsTripWithSecondLossInWindow) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) + 500ms,
                                  GenerationLoss{BusId{3}, 30});
   EXPECT_TRUE(recording.collect_measurements().empty());
 }
 
-TEST_F(InertiaEstimatorTest, RejectsTripInsideVoltageSag) {
+TEST_F(TripFitTest, RejectsTripInsideVoltageSag) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) - 60ms,
                                  VoltageSag{BusId{3}, 0.5, -15, 0.15});
   EXPECT_TRUE(recording.collect_measurements().empty());
 }
 
-TEST_F(InertiaEstimatorTest, RejectsImplausibleFactor) {
+TEST_F(TripFitTest, RejectsImplausibleFactor) {
   TripRecording recording(grid, {.output_mw = peak.output_mw, .inertia_scale = 2});
   recording.schedule_trip(UnitId{0});
   EXPECT_TRUE(recording.collect_measurements().empty());
 }
 
-TEST_F(InertiaEstimatorTest, IgnoresLossOfUnknownSize) {
+TEST_F(TripFitTest, IgnoresLossOfUnknownSize) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(TripRecording::start_time + 2s, GenerationLoss{BusId{3}, 30});
   EXPECT_TRUE(recording.collect_measurements().empty());

@@ -1,0 +1,116 @@
+#include "coordinator/inertia/trip_ensemble.hpp"
+
+#include <numeric>
+
+#include "coordinator/inertia/trip_simulation.hpp"
+
+namespace zomara {
+namespace {
+
+/// The errors that planning data may have.
+constexpr AcParameterRanges model_ranges{.load_voltage_exponent = 1.5,
+                                         .motor_share = {0, 0.7},
+                                         .power_factor = {0.9, 0.99},
+                                         .capacitor_share = {0, 0.8},
+                                         .exciter_gain = {50, 450},
+                                         .line_resistance_ratio = {0.03, 0.35},
+                                         .common_reactance_error = 0.35,
+                                         .load_dependence_error = 0.9,
+                                         .motor_error = 0.4,
+                                         .inertia_error = 0.15,
+                                         .line_reactance_error = 0.2,
+                                         .machine_reactance_error = 0.25,
+                                         .damping_error = 0.6,
+                                         .time_constant_error = 0.4,
+                                         .exciter_gain_error = 0.4,
+                                         .mvar_per_mw_error = 0.3};
+
+/// The samples that show the phase jump, from which the time of the trip is fitted.
+constexpr int onset_sample_count = 5;
+constexpr double max_trip_time_error_s = 0.003;
+/// Of the mean time of the openings that one sample shows.
+constexpr double max_opening_time_error_s = 0.005;
+
+AcParameters scale_inertia(AcParameters parameters, double factor) {
+  for (Unit& unit : parameters.units) {
+    unit.inertia_h_s *= factor;
+  }
+  return parameters;
+}
+
+/// Returns the time at which the typical model's first samples correlate best with the recorded
+/// ones.
+Duration fit_trip_time(const Grid& grid, const SystemOptions& options, const RecordedTrip& trip,
+                       double central_factor) {
+  const AcSystem system(
+      scale_inertia(make_typical_ac_parameters(grid, options.nominal_hz), central_factor),
+      trip.point);
+  std::pair<double, Duration> best;
+  for (Duration time = 0s; time < (onset_sample_count - 2) * sample_period; time += 1ms) {
+    const TripTrace trace = simulate_trip(
+        system, options, trip, time, std::vector<Duration>(onset_sample_count, sample_period / 2));
+    best = std::max(
+        best,
+        {trace.frequency_hz.matrix().normalized().dot(trip.trace.frequency_hz.matrix()), time});
+  }
+  return best.second;
+}
+
+SimulatedTrip simulate_member(const Grid& grid, const SystemOptions& options,
+                              const RecordedTrip& trip, Duration trip_time, AcParameters parameters,
+                              Random& random) {
+  SimulatedTrip member{.inverse_factor = sum_remaining_energy_mw_s(grid.units, trip) /
+                                         sum_remaining_energy_mw_s(parameters.units, trip)};
+  for (const CommonParameter parameter : common_parameters) {
+    if (const std::optional<double> value = get_common_parameter(grid, parameter, parameters)) {
+      member.parameters[parameter] = *value;
+    }
+  }
+  const Duration time =
+      trip_time + from_seconds(random.draw_uniform(-1, 1) * max_trip_time_error_s);
+  std::vector<Duration> opening_leads(trip_sample_count, sample_period / 2);
+  for (const RecordedOpening& opening : trip.openings) {
+    opening_leads[opening.sample] =
+        sample_period / 2 + from_seconds(random.draw_uniform(-1, 1) * max_opening_time_error_s);
+  }
+  member.trace =
+      simulate_trip({std::move(parameters), trip.point}, options, trip, time, opening_leads);
+  return member;
+}
+
+}  // namespace
+
+double sum_remaining_energy_mw_s(const std::vector<Unit>& units, const RecordedTrip& trip) {
+  double energy_mw_s = 0;
+  for (std::size_t unit = 0; unit < units.size(); ++unit) {
+    if (trip.point.output_mw[unit] && unit != to_index(trip.unit)) {
+      energy_mw_s += units[unit].get_kinetic_energy_mw_s();
+    }
+  }
+  return energy_mw_s;
+}
+
+TripEnsemble simulate_ensemble(const Grid& grid, const SystemOptions& options,
+                               const RecordedTrip& trip, UniformRange inertia_factors, int count,
+                               Random& random) {
+  TripEnsemble ensemble{
+      fit_trip_time(grid, options, trip, std::midpoint(inertia_factors.low, inertia_factors.high))};
+  for (int index = 0; index < count; ++index) {
+    const double factor = random.draw_uniform(inertia_factors.low, inertia_factors.high);
+    AcParameters parameters =
+        scale_inertia(draw_ac_parameters(grid, options.nominal_hz, model_ranges, random), factor);
+    try {
+      SimulatedTrip member =
+          simulate_member(grid, options, trip, ensemble.trip_time, std::move(parameters), random);
+      const bool has_collapsed = (member.trace.voltage_pu < -0.5).any();
+      if (!has_collapsed) {
+        ensemble.members.push_back(std::move(member));
+      }
+    } catch (const PowerFlowError&) {
+      continue;  // The real grid carried this dispatch, so it does not resemble this draw.
+    }
+  }
+  return ensemble;
+}
+
+}  // namespace zomara

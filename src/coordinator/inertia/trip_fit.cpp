@@ -1,0 +1,104 @@
+#include "coordinator/inertia/trip_fit.hpp"
+
+#include <algorithm>
+
+#include "coordinator/inertia/inertia_fit.hpp"
+#include "coordinator/inertia/parameter_fit.hpp"
+
+namespace zomara {
+namespace {
+
+// A trace is linear in the inertia only over a small range. A first pass of simulations finds that
+// range, and a second covers it.
+constexpr int first_pass_count = 48;
+constexpr UniformRange first_pass_factors{0.65, 1.35};
+constexpr int second_pass_count = 128;
+constexpr double second_pass_inertia_error = 0.15;
+
+constexpr double max_misfit = 1.5;
+/// A fit further from the nameplates than this is wrong itself.
+constexpr double min_plausible_factor = 0.6;
+constexpr double max_plausible_factor = 1.5;
+
+/// Correct feeder MW moves an estimate by a part of its error, so by well under its sigma.
+constexpr double max_load_effect_sigmas = 1.5;
+
+/// How much the factor may change between trips.
+constexpr double drift_relative_sigma = 0.015;
+
+bool is_plausible(const InertiaSolution& solution) {
+  return solution.misfit <= max_misfit && solution.factor.value >= min_plausible_factor &&
+         solution.factor.value <= max_plausible_factor;
+}
+
+/// Returns whether the feeder MW of `trace` describes the same grid as `estimates`, which come from
+/// frequency and voltage. MW that is filtered, polled slowly or computed from a formula does not.
+bool is_load_consistent(const TripTrace& trace, const TripEnsemble& ensemble,
+                        const ParameterEstimates& estimates) {
+  const ParameterEstimates with_load = fit_parameters(trace, ensemble, LoadResponse::measured);
+  return std::ranges::all_of(estimates, [&](const auto& entry) {
+    const auto& [parameter, estimate] = entry;
+    return std::abs(with_load.at(parameter).value - estimate.value) <=
+           max_load_effect_sigmas * estimate.sigma;
+  });
+}
+
+TripEnsemble simulate_passes(const Grid& grid, const SystemOptions& options,
+                             const RecordedTrip& trip) {
+  Random random(1);
+  const TripEnsemble first_pass =
+      simulate_ensemble(grid, options, trip, first_pass_factors, first_pass_count, random);
+  const InertiaSolution solution =
+      fit_inertia(grid, options, trip, first_pass, LoadResponse::assumed)
+          .value_or(InertiaSolution());
+  const double factor =
+      std::clamp(solution.factor.value, min_plausible_factor, max_plausible_factor);
+  const UniformRange factors{factor * (1 - second_pass_inertia_error),
+                             factor * (1 + second_pass_inertia_error)};
+  return simulate_ensemble(grid, options, trip, factors, second_pass_count, random);
+}
+
+}  // namespace
+
+std::optional<TripMeasurement> fit_trip(const Grid& grid, const SystemOptions& options,
+                                        const RecordedTrip& trip) {
+  TripEnsemble ensemble;
+  try {
+    ensemble = simulate_passes(grid, options, trip);
+  } catch (const PowerFlowError&) {
+    return std::nullopt;  // The grid files cannot explain this dispatch.
+  }
+  const auto without_load = fit_inertia(grid, options, trip, ensemble, LoadResponse::assumed);
+  if (!without_load || !is_plausible(*without_load)) {
+    return std::nullopt;
+  }
+  TripMeasurement measurement{trip.start_time + ensemble.trip_time, without_load->factor,
+                              fit_parameters(trip.trace, ensemble, LoadResponse::assumed)};
+  const auto with_load = fit_inertia(grid, options, trip, ensemble, LoadResponse::measured);
+  if (!with_load || !is_plausible(*with_load)) {
+    return measurement;
+  }
+  const double difference =
+      std::abs(std::log(with_load->factor.value / without_load->factor.value));
+  if (difference <= max_load_effect_sigmas * without_load->factor.relative_sigma &&
+      is_load_consistent(trip.trace, ensemble, measurement.parameters)) {
+    // An error of the feeder MW that passes these checks still separates the two fits.
+    measurement.factor = {with_load->factor.value,
+                          std::hypot(with_load->factor.relative_sigma, difference)};
+    measurement.uses_feeder_mw = true;
+  }
+  return measurement;
+}
+
+InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFactor& measurement) {
+  // A Kalman update of the logarithm. An innovation larger than the prior allows shows that the
+  // prior was wrong, as a nameplate can be, so its variance is raised to match.
+  const double innovation = std::log(measurement.value / prior.value);
+  const double prior_sigma =
+      std::max(std::hypot(prior.relative_sigma, drift_relative_sigma), std::abs(innovation));
+  const double gain =
+      std::pow(prior_sigma / std::hypot(prior_sigma, measurement.relative_sigma), 2);
+  return {prior.value * std::exp(gain * innovation), std::sqrt(gain) * measurement.relative_sigma};
+}
+
+}  // namespace zomara

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "common/core/grid.hpp"
+#include "common/core/options.hpp"
+#include "common/core/time.hpp"
+#include "common/protocol/field.pb.h"
+#include "common/protocol/telemetry.pb.h"
+
+namespace zomara {
+
+struct RecordedTrip;
+
+/// Assembles the record of each unit trip. It does no I/O and keeps 40 s of input.
+/// Inputs may be duplicated or reordered, and invalid values are ignored.
+class TripRecorder {
+ public:
+  /// `grid` must outlive the recorder.
+  explicit TripRecorder(const Grid& grid, const ServerCounts& server_counts = {});
+  ~TripRecorder();
+
+  void add_trace(NodeId concentrator, const wire::FrequencyTrace& trace);
+  void add_telemetry(const wire::UnitTelemetry& telemetry);
+  /// Takes each record of each `LogAppend`, committed or not.
+  void add_opening(const wire::LogRecord& record);
+
+  /// Returns each usable trip once, about 5 s after it, and otherwise null.
+  std::shared_ptr<const RecordedTrip> poll_trip(GridTime now);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zomara
