@@ -60,3 +60,4 @@ So a mixed fleet saved the grid, and is outside the promises.
 
 The plant then refused to start: a removed `[system]` key was also in `data/plant-0/plant.toml`, which no revision
 replaced. A changed `dispatch` never reached the plant for the same reason. Revisions now include that file.
+With it the upgraded hosts started on the same data: 460 relays were adaptive, and the log listed all 65 open breakers.
