@@ -24,7 +24,7 @@ BusBridge::BusBridge(const NodeConfig& config)
       clock_(config.runtime_directory),
       clock_filter_(generate_boot_id()),
       clock_channel_(config, Channel::clock, {}),
-      frame_channel_(config, Channel::process_bus, GridTime::max()),
+      frame_channel_(config, Channel::process_bus, GridTime::max(), {.use_receive_offload = true}),
       command_thread_(std::bind_front(&BusBridge::forward_commands, this)),
       receive_thread_(std::bind_front(&BusBridge::receive_from_plant, this)) {}
 

@@ -8,6 +8,21 @@
 #include "common/transport/wait.hpp"
 
 namespace zomara {
+namespace {
+
+/// 50,000 relays need 1,700 frame parts at each sample, so they share datagrams if the MTU allows.
+SocketOptions make_frame_options(const NodeConfig& config) {
+  std::size_t size = 60'000;
+  for (const Peer& peer : config.peers) {
+    if (peer.id.role == Role::bus) {
+      size =
+          std::min(size, get_route_payload_size(get_channel_endpoint(peer, Channel::process_bus)));
+    }
+  }
+  return {.max_concatenated_size = size};
+}
+
+}  // namespace
 
 bool RemoteHosts::has_bridge(const NodeConfig& config) {
   return std::ranges::any_of(config.peers, [&](const Peer& peer) {
@@ -22,7 +37,7 @@ RemoteHosts::RemoteHosts(const NodeConfig& config, const Grid& grid, const HostC
       bridges_(config),
       last_command_by_feeder_(grid.feeders.size()),
       clock_channel_(config, Channel::clock, {}),
-      frame_channel_(config, Channel::process_bus, GridTime::max()) {
+      frame_channel_(config, Channel::process_bus, GridTime::max(), make_frame_options(config)) {
   plan_frames(config);
 }
 
@@ -75,8 +90,8 @@ Duration RemoteHosts::recover_clock_offset() {
 void RemoteHosts::start_receiving() { frame_channel_.set_start_time(clock_.get_now().grid); }
 
 void RemoteHosts::send_frames(GridTime time, std::span<const Reading> readings) {
-  const std::scoped_lock lock(frame_channel_mutex_);
   if (const auto config = config_updates_.take_update()) {
+    const std::scoped_lock lock(frame_channel_mutex_);
     plan_frames(*config);
   }
   const Now now = clock_.get_now();
@@ -92,11 +107,23 @@ void RemoteHosts::send_frames(GridTime time, std::span<const Reading> readings) 
                             ? readings[feeder]
                             : Reading{.breaker = readings[feeder].breaker};
       }
-      const std::string payload = encode_frame_part(part);
-      for (const Peer& bridge : bridges_.get_nodes(host)) {
-        frame_channel_.queue_payload(now, bridge.id, payload);
-      }
     }
+    send_frame(now, host, 0);
+  }
+  // A relay needs only the first copy.
+  for (const auto& [host, parts] : frame_by_host_) {
+    send_frame(now, host, 1);
+  }
+}
+
+void RemoteHosts::send_frame(Now now, std::uint32_t host, std::size_t lane) {
+  const auto& bridges = bridges_.get_nodes(host);
+  if (lane >= bridges.size()) {
+    return;
+  }
+  const std::scoped_lock lock(frame_channel_mutex_);
+  for (const FramePart& part : frame_by_host_.at(host)) {
+    frame_channel_.queue_payload(now, bridges[lane].id, encode_frame_part(part));
   }
   frame_channel_.flush_payloads(now);
 }

@@ -42,6 +42,7 @@ class RemoteHosts {
 
  private:
   void plan_frames(const NodeConfig& config);
+  void send_frame(Now now, std::uint32_t host, std::size_t lane);
   bool is_bridge_of(NodeId sender, std::uint32_t feeder) const;
 
   std::vector<Substation> substations_;

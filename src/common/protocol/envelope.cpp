@@ -55,6 +55,14 @@ Key derive_directed_key(const SharedSecret& secret, Channel channel, NodeId send
 
 }  // namespace
 
+std::string_view consume_envelope(std::string_view& bytes) {
+  const auto header = parse_struct<Header>(bytes.substr(0, sizeof(Header)));
+  const std::string_view envelope =
+      header ? bytes.substr(0, envelope_overhead + header->payload_size) : bytes;
+  bytes.remove_prefix(envelope.size());
+  return envelope;
+}
+
 std::optional<Role> get_claimed_role(std::string_view datagram) {
   const std::optional<Header> header = consume_struct<Header>(datagram);
   return header ? std::optional(header->sender_role) : std::nullopt;

@@ -53,6 +53,9 @@ struct OpenedEnvelope {
   GridTime stamp;            ///< Set only if accepted.
 };
 
+/// Removes the first of the concatenated envelopes in `bytes`, or all that remains of a cut one.
+std::string_view consume_envelope(std::string_view& bytes);
+
 /// The role in the header of `datagram`, not authenticated. It serves only fault injection.
 std::optional<Role> get_claimed_role(std::string_view datagram);
 

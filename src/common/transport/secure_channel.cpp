@@ -78,8 +78,12 @@ bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
   const Impairment impairment = get_relay_impairment();
   const bool is_impaired = impairment != Impairment{};
   const auto handle_datagram = [&](const RoutedEnvelope& envelope) {
-    const std::string_view datagram = envelope.bytes;
-    if (is_impaired && get_claimed_role(datagram) == Role::relay) {
+    std::string_view datagram = envelope.bytes;
+    if (channel_ == Channel::process_bus && self_.role == Role::bus) {
+      while (!datagram.empty()) {
+        deliver_datagram(now, consume_envelope(datagram), handle_payload);
+      }
+    } else if (is_impaired && get_claimed_role(datagram) == Role::relay) {
       inbound_link_.add_datagram(now.monotonic, impairment, self_, datagram);
     } else {
       deliver_datagram(now, datagram, handle_payload);

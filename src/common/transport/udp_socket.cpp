@@ -83,6 +83,19 @@ sockaddr_in to_socket_address(const Endpoint& endpoint) {
   return address;
 }
 
+std::size_t get_route_payload_size(const Endpoint& endpoint) {
+  constexpr int header_size = 28;  // IPv4 and UDP.
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address = to_socket_address(endpoint);
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      getsockopt(descriptor.get(), IPPROTO_IP, IP_MTU, &mtu, &size) != 0) {
+    return 0;
+  }
+  return mtu - header_size;
+}
+
 UdpSocket::UdpSocket(const Endpoint& endpoint, const SocketOptions& options,
                      ChannelCounters& counters)
     : descriptor_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
@@ -108,7 +121,11 @@ UdpSocket::UdpSocket(const Endpoint& endpoint, const SocketOptions& options,
 }
 
 void UdpSocket::queue_datagram(const sockaddr_in& destination, std::string_view datagram) {
-  if (can_extend_burst(destination, datagram.size())) {
+  if (!bursts_.empty() && bursts_.back().datagram_count == 1 &&
+      is_same_address(bursts_.back().destination, destination) &&
+      bursts_.back().datagram_size + datagram.size() <= options_.max_concatenated_size) {
+    bursts_.back().datagram_size += datagram.size();
+  } else if (can_extend_burst(destination, datagram.size())) {
     ++bursts_.back().datagram_count;
   } else {
     if (bursts_.size() == max_batch_size) {

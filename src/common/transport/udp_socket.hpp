@@ -21,6 +21,9 @@ inline bool is_same_address(const sockaddr_in& left, const sockaddr_in& right) {
   return left.sin_port == right.sin_port && left.sin_addr.s_addr == right.sin_addr.s_addr;
 }
 
+/// The largest UDP payload that the route to `endpoint` carries unfragmented; 0 without a route.
+std::size_t get_route_payload_size(const Endpoint& endpoint);
+
 struct SocketOptions {
   /// The most buffers that one system call receives.
   std::size_t receive_batch_size = 64;
@@ -28,6 +31,9 @@ struct SocketOptions {
   bool use_receive_offload = false;
   /// Passes consecutive datagrams of one size and destination as one buffer (UDP GSO).
   bool use_send_offload = true;
+  /// Concatenates consecutive datagrams for one destination, up to this size. The receiver must be
+  /// able to split them, and needs `use_receive_offload` for its large buffers.
+  std::size_t max_concatenated_size = 0;
 };
 
 /// A UDP socket that never blocks and moves datagrams in batches. Not thread-safe.

@@ -49,7 +49,8 @@ ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
                          std::uint32_t concentrator_index, std::uint32_t concentrator_count)
     : grid_(&grid),
       concentrator_index_(concentrator_index),
-      opening_timeout_(ShedSchedule(options).opening_timeout) {
+      opening_timeout_(ShedSchedule(options).opening_timeout),
+      relay_indexes_(grid.feeders.size(), grid.feeders.size()) {
   for (const SubstationId id : list_served_substations(
            grid, {Role::concentrator, concentrator_index}, concentrator_count)) {
     const ConcentratorPair pair = get_concentrators(grid[id], concentrator_count);
@@ -75,12 +76,12 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
     });
   }
   for (const wire::TableRow& row : slice->rows()) {
-    const auto entry = relay_indexes_.find(row.feeder());
-    if (entry == relay_indexes_.end() || row.positions_size() != slice->header().orders_size() ||
+    if (row.feeder() >= relay_indexes_.size() || relay_indexes_[row.feeder()] >= relays_.size() ||
+        row.positions_size() != slice->header().orders_size() ||
         !std::ranges::all_of(row.positions(), is_valid_position) || !std::isfinite(row.load_mw())) {
       continue;
     }
-    Relay& relay = relays_[entry->second];
+    Relay& relay = relays_[relay_indexes_[row.feeder()]];
     row_count_ += relay.slice ? 0 : 1;
     if (!relay.slice || slice->header().planned_ns() > relay.slice->header().planned_ns()) {
       relay.slice = slice;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <unordered_map>
+#include <vector>
 
 #include "common/core/grid.hpp"
 #include "common/protocol/incident.pb.h"
@@ -81,7 +81,7 @@ class ShardRoster {
   std::vector<Relay> relays_;  ///< By substation, in breaker order.
   std::vector<Station> stations_;
   std::vector<NodeId> relay_ids_;
-  std::unordered_map<std::uint32_t, std::uint32_t> relay_indexes_;  ///< By feeder.
+  std::vector<std::uint32_t> relay_indexes_;  ///< By feeder; out of range if served elsewhere.
   std::size_t row_count_ = 0;
   std::uint32_t tabled_feeder_count_ = 0;
   std::size_t untabled_relay_count_ = 0;  ///< Added feeders that the leader does not know yet.

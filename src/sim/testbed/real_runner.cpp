@@ -55,6 +55,7 @@ struct Destination {
 
   const ControlClient& client;
   HostUsage start_usage;
+  std::vector<HostAction> actions;  ///< Not yet sent.
   std::atomic<int> pending_request_count = 0;
   asio::thread_pool thread{1};  ///< One thread keeps the requests in order.
 };
@@ -75,7 +76,11 @@ class RealRunner {
                              .start_delay = get_start_delay(scenario),
                              .fault_lead = fault_lead}),
         plant_(access_.plant),
-        hosts_(access_.hosts.begin(), access_.hosts.end()) {}
+        hosts_(access_.hosts.begin(), access_.hosts.end()) {
+    for (const Peer& peer : access_.plant_config.peers) {
+      address_by_node_[peer.id] = peer.address;
+    }
+  }
 
   RealRun execute_scenario(const ProgressHandler& handle_progress) {
     const auto work = asio::make_work_guard(completions_);
@@ -158,9 +163,15 @@ class RealRunner {
   }
 
   void perform_action(const HostAction& action) {
-    host_actions_.push_back(action);
-    if (host_actions_.size() == InjectFaults::max_action_count) {
-      flush_host_actions();
+    // Every host enforces an isolation, but a signal goes only to its node's host.
+    const auto* control = std::get_if<ControlNode>(&action);
+    const auto address = control != nullptr && control->operation != NodeOperation::set_isolation
+                             ? address_by_node_.find(control->node)
+                             : address_by_node_.end();
+    for (Destination& host : hosts_) {
+      if (address == address_by_node_.end() || address->second == host.client.endpoint.address) {
+        host.actions.push_back(action);
+      }
     }
   }
 
@@ -205,11 +216,14 @@ class RealRunner {
 
   void flush_host_actions() {
     for (Destination& host : hosts_) {
-      if (!host_actions_.empty()) {
-        post_request(host, InjectFaults{host_actions_}, [](EmptyReply) {});
+      for (auto begin = host.actions.begin(); begin != host.actions.end();) {
+        const auto end =
+            std::ranges::next(begin, InjectFaults::max_action_count, host.actions.end());
+        post_request(host, InjectFaults{{begin, end}}, [](EmptyReply) {});
+        begin = end;
       }
+      host.actions.clear();
     }
-    host_actions_.clear();
   }
 
   /// A host that is unreachable must not accumulate requests, each with its own timeout.
@@ -279,7 +293,7 @@ class RealRunner {
   ExecutorOutput output_;
   RunProgress progress_;
   RealRun run_;
-  std::vector<HostAction> host_actions_;
+  std::map<NodeId, std::string> address_by_node_;
   std::vector<SchedulePlantEvent> plant_events_;
   std::size_t plant_events_size_ = 0;
   asio::io_context completions_;

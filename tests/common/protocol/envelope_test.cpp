@@ -44,6 +44,18 @@ class EnvelopeTest : public testing::Test {
   Authenticator receiver = start_receiver();
 };
 
+TEST_F(EnvelopeTest, SplitsConcatenatedEnvelopesAndKeepsATruncatedEnd) {
+  const std::string first = seal_payload(start_time, "a");
+  const std::string second = seal_payload(start_time, "longer");
+  for (std::size_t size = 1; size <= second.size(); ++size) {
+    const std::string datagram = first + second.substr(0, size);
+    std::string_view bytes = datagram;
+    EXPECT_EQ(consume_envelope(bytes), first);
+    EXPECT_EQ(consume_envelope(bytes), second.substr(0, size));
+    EXPECT_TRUE(bytes.empty());
+  }
+}
+
 TEST_F(EnvelopeTest, DeliversSenderAndPayloadOnce) {
   const std::string payload(max_message_size, 'x');
   const std::string datagram = seal_payload(start_time, payload);
