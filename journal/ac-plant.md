@@ -26,3 +26,10 @@ The first run matched the calibration table within 1 mHz and 0.002 pu. `ac_bench
 - The four dependences of load are drawn once for the grid. A draw for each bus would average out, and be easier.
 - Local switching as a free random walk would reach 20% in a day, so a step that would pass 2% is reversed.
 - Changes reach the dynamics on a 0.1 ms grid, never early, so thousands of breakers cost at most 200 steps a sample.
+
+## A solution next to a corner
+
+The built-in grid had no power flow for 14 of 300,000 seeds, so a sweep of 20,000 would usually have lost a scenario. I first suspected
+the stall limit; raising it fixed none. In the three that were traced, the mismatch cycled between 1e-7 and 2e-6 pu. The Jacobian took the slope of
+the Mvar curves from a finite difference of 1e-7 pu, which straddles a corner when the solution is that close to one. With the exact derivative,
+600,000 of 600,000 converge.

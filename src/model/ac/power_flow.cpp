@@ -17,8 +17,14 @@ constexpr double max_voltage_step_pu = 0.05;
 constexpr int max_stalled_count = 15;
 constexpr double min_stalled_mismatch_pu = 0.1;
 
+constexpr double min_scheduled_reactive_pu = -0.3;
+constexpr double max_scheduled_reactive_pu = 0.4;
+constexpr double support_mvar_per_pu = 2000;
+
 /// The fixed capacitors that a bus with a low voltage is given.
-double compute_support_mvar(double voltage_pu) { return 2000 * std::max(0.0, 0.98 - voltage_pu); }
+double compute_support_mvar(double voltage_pu) {
+  return support_mvar_per_pu * std::max(0.0, 0.98 - voltage_pu);
+}
 
 Eigen::Vector2d to_vector(Complex power) { return {power.real(), power.imag()}; }
 
@@ -36,9 +42,18 @@ struct FlowBus {
   double voltage_pu = 1;
   double angle_rad = 0;
 
-  double compute_reactive_supply(double at_voltage_pu) const {
-    return unit_rating * compute_scheduled_reactive_pu(at_voltage_pu) +
-           compute_support_mvar(at_voltage_pu) / network_base_mva;
+  double compute_reactive_supply() const {
+    return unit_rating * compute_scheduled_reactive_pu(voltage_pu) +
+           compute_support_mvar(voltage_pu) / network_base_mva;
+  }
+
+  /// By voltage. A finite difference would be wrong for a solution next to a corner of the curves.
+  double compute_supply_derivative() const {
+    const double scheduled_pu = compute_scheduled_reactive_pu(voltage_pu);
+    const bool is_regulating =
+        scheduled_pu > min_scheduled_reactive_pu && scheduled_pu < max_scheduled_reactive_pu;
+    return (is_regulating ? -unit_rating / voltage_droop_pu : 0) -
+           (compute_support_mvar(voltage_pu) > 0 ? support_mvar_per_pu / network_base_mva : 0);
   }
 };
 
@@ -109,17 +124,14 @@ class PowerFlowSolver {
   /// Fills the Jacobian and both right-hand sides. Returns the norm of the mismatch.
   double linearize_equations() {
     constexpr Complex j(0, 1);
-    constexpr double difference_pu = 1e-7;
     jacobian_.assign(network_.solver.get_entry_count(), Eigen::Matrix2d::Zero());
     for (std::size_t index = 0; index < buses_.size(); ++index) {
       const FlowBus& bus = buses_[index];
       flow_.voltages_pu[index] = std::polar(bus.voltage_pu, bus.angle_rad);
       const Complex self_power =
           std::conj(network_.admittance[index]) * bus.voltage_pu * bus.voltage_pu;
-      const double supply = bus.compute_reactive_supply(bus.voltage_pu);
-      const double supply_slope =
-          (bus.compute_reactive_supply(bus.voltage_pu * (1 + difference_pu)) - supply) /
-          difference_pu;
+      const double supply = bus.compute_reactive_supply();
+      const double supply_slope = bus.compute_supply_derivative() * bus.voltage_pu;
       mismatches_[index] =
           to_vector(Complex(bus.generation, supply) - flow_.load_scale * bus.load - self_power);
       scale_effects_[index] = to_vector(-bus.load);
@@ -191,7 +203,8 @@ AcOperatingPoint make_operating_point(const Grid& grid, const Dispatch& dispatch
 }
 
 double compute_scheduled_reactive_pu(double bus_voltage_pu) {
-  return std::clamp((1.05 - bus_voltage_pu) / voltage_droop_pu, -0.3, 0.4);
+  return std::clamp((1.05 - bus_voltage_pu) / voltage_droop_pu, min_scheduled_reactive_pu,
+                    max_scheduled_reactive_pu);
 }
 
 PowerFlow solve_power_flow(const AcParameters& parameters, const AcNetwork& network,

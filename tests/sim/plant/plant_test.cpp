@@ -26,6 +26,13 @@ TEST_F(PlantTest, SourceOfGenerationLossProducesFromTheStart) {
   EXPECT_NEAR(get_frequency_hz(plant), 50, 1e-6);
 }
 
+TEST_F(PlantTest, StartsWithVoltageNextToCornerOfMvarSchedule) {
+  const PlantSettings night{.seed = 70'000'134, .output_mw = grid.dispatches[2].output_mw};
+  Plant plant(grid, night, start_time);
+  advance_until(plant, 100ms);
+  EXPECT_NEAR(get_frequency_hz(plant), 50, 0.001);
+}
+
 TEST_F(PlantTest, ResumesInSteadyStateWithOpenBreakers) {
   const double base_mw = Plant(grid, settings, start_time).get_feeder_mw(FeederId{1});
   std::vector<BreakerState> breakers(grid.feeders.size());
