@@ -98,10 +98,9 @@ function(zomara_embed_file target function file)
   target_sources(${target} PRIVATE ${output})
 endfunction()
 
-# zomara_optimize_numerics(NAME) vectorizes a library's loops, and omits errno and the recovery of
-# infinities in complex arithmetic. NaN still propagates.
+# zomara_optimize_numerics(NAME) vectorizes a library's loops without changing their results.
 function(zomara_optimize_numerics name)
   target_compile_options(zomara_${name} PRIVATE $<$<CONFIG:Release>:-O3> -fno-math-errno
-                         -ffp-contract=off $<$<CXX_COMPILER_ID:GNU>:-fcx-limited-range>)
+                                                -ffp-contract=off)
   set_target_properties(zomara_${name} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 endfunction()
