@@ -5,6 +5,8 @@ project(zomara VERSION 0.2.0 LANGUAGES C CXX
 option(ZOMARA_TESTS "Build the tests" ON)
 option(ZOMARA_BENCHMARKS "Build the microbenchmarks" OFF)
 set(ZOMARA_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+# Off because it makes each scenario test five times slower. Turn it on after changing a solver.
+option(ZOMARA_SANITIZE_SOLVERS "Use AddressSanitizer in src/model/ac and training too" OFF)
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)

@@ -34,9 +34,15 @@ function(zomara_add_program name)
   install(TARGETS ${name})
 endfunction()
 
-# zomara_add_test(NAME LIBRARY...) declares build/tests/NAME_test, with the CTest label NAME.
-# Test suites whose names end in RealTime start real processes, so CTest runs them alone.
+# zomara_add_test(NAME [CONCURRENT] LIBRARY...) declares build/tests/NAME_test, with the CTest label
+# NAME. Test suites whose names end in RealTime start real processes, so CTest runs them alone, or
+# with CONCURRENT one for each 8 jobs.
 function(zomara_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test CONCURRENT "" "")
+  set(scheduling RUN_SERIAL TRUE)
+  if(test_CONCURRENT)
+    set(scheduling PROCESSORS 8)
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES
@@ -47,13 +53,14 @@ function(zomara_add_test name)
                              ZOMARA_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
   target_compile_options(${name}_test PRIVATE -O1)
   target_precompile_headers(${name}_test REUSE_FROM zomara_test_headers)
-  target_link_libraries(${name}_test PRIVATE zomara_options ${ARGN} GTest::gmock_main rapidcheck)
+  target_link_libraries(${name}_test PRIVATE zomara_options ${test_UNPARSED_ARGUMENTS}
+                        GTest::gmock_main rapidcheck)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        TEST_FILTER "-*RealTime.*" NO_PRETTY_VALUES
                        PROPERTIES LABELS ${name} ENVIRONMENT RC_PARAMS=seed=1)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        TEST_FILTER "*RealTime.*" NO_PRETTY_VALUES
-                       PROPERTIES LABELS real_time RUN_SERIAL TRUE)
+                       PROPERTIES LABELS real_time ${scheduling})
 endfunction()
 
 # zomara_add_benchmark(NAME LIBRARY...) declares build/benchmarks/NAME_benchmark.
@@ -103,4 +110,15 @@ function(zomara_optimize_numerics name)
   target_compile_options(zomara_${name} PRIVATE $<$<CONFIG:Release>:-O3> -fno-math-errno
                                                 -ffp-contract=off)
   set_target_properties(zomara_${name} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
+endfunction()
+
+# In an AddressSanitizer build, TARGET keeps only the bounds checks of Eigen and the standard
+# library. Instrumented, one set of signatures takes 17 s (journal/build-time.md).
+function(zomara_exempt_from_asan target)
+  if(ZOMARA_SANITIZERS MATCHES address AND NOT ZOMARA_SANITIZE_SOLVERS)
+    target_compile_options(${target} PRIVATE -O2 -fno-sanitize=all)
+    # Eigen selects this allocator in instrumented files, and every file must use the same one.
+    target_compile_definitions(${target} PRIVATE EIGEN_MALLOC_ALREADY_ALIGNED=0)
+    set_target_properties(${target} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
+  endif()
 endfunction()
