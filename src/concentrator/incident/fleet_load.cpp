@@ -54,11 +54,11 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
         expected_mw >= request.target_mw / 2) {
       reach_rank = rank - 1;
     }
-    const bool is_within_reach = rank <= reach_rank.value_or(rank);
+    const bool counts_silent = request.may_silent_relays_open && rank <= reach_rank.value_or(rank);
     const double uncertain_mw =
-        unconfirmed_.get_load_mw(rank) +
-        (request.may_silent_relays_open && is_within_reach ? silent_.get_load_mw(rank) : 0);
-    possible_mw += available_mw + uncertain_mw;
+        unconfirmed_.get_load_mw(rank) + (counts_silent ? silent_.get_load_mw(rank) : 0);
+    possible_mw += available_mw + unconfirmed_.get_earliest_load_mw(rank) +
+                   (counts_silent ? silent_.get_earliest_load_mw(rank) : 0);
     is_within_request = is_within_request && possible_mw <= request.limit_mw &&
                         expected_mw + available_mw / 2 < request.target_mw;
     expected_mw += available_mw;

@@ -23,6 +23,11 @@ class RankHistogram {
     return bins_mw_[(rank - 1) / bin_width_] / bin_width_;
   }
 
+  /// A bin's whole load at its first rank, so that a sum from rank 1 is an upper bound.
+  double get_earliest_load_mw(std::uint32_t rank) const {
+    return (rank - 1) % bin_width_ == 0 ? bins_mw_[(rank - 1) / bin_width_] : 0;
+  }
+
   void add_message(const wire::RankHistogram& message) {
     if (message.bins().empty()) {
       return;

@@ -45,6 +45,8 @@ Tally count_votes(const std::vector<const wire::LossVote*>& votes, const Candida
   Tally tally;
   double precision = 1e-9;
   double weighted_size = 0;
+  std::array<double, 2> largest_weights{};  // Descending.
+  double heaviest_size = 0;
   for (const wire::LossVote* vote : votes) {
     VoteEntry entry;
     std::memcpy(&entry, vote->entries().data() + candidate.vote_index * sizeof entry, sizeof entry);
@@ -58,8 +60,17 @@ Tally count_votes(const std::vector<const wire::LossVote*>& votes, const Candida
           -2);
       precision += weight;
       weighted_size += weight * entry.get_size();
+      largest_weights[1] = std::max(largest_weights[1], std::min(weight, largest_weights[0]));
+      if (weight > largest_weights[0]) {
+        largest_weights[0] = weight;
+        heaviest_size = entry.get_size();
+      }
     }
   }
+  // No bus outweighs every other, so one bad vote cannot set the size.
+  const double excess_weight = largest_weights[1] > 0 ? largest_weights[0] - largest_weights[1] : 0;
+  precision -= excess_weight;
+  weighted_size -= excess_weight * heaviest_size;
   tally.size = {hypothesis.mean_mw() + hypothesis.sigma_mw() * weighted_size / precision,
                 hypothesis.sigma_mw() * std::min(1.0, std::sqrt(votes.size() / precision))};
   return tally;

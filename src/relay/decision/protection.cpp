@@ -189,6 +189,7 @@ struct Protection::Implementation {
   double fleet_deviation_hz = 0;
 
   double round_amount_mw = 0;
+  std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
 };
 
 Protection::Protection(const ProtectionSettings& settings)
@@ -251,8 +252,17 @@ void Protection::handle_summary(Now now, const wire::IncidentSummary& summary,
                          to_grid_time(round.onset_ns()) <= now.grid + sample_period &&
                          std::isfinite(round.amount_mw() + round.reserved_mw());
   const auto position = state.tables.get_newest().find_active_position(now.monotonic, now.grid);
+  // A link that is slower than a round's whole lifetime must not stop the relay from deciding
+  // alone.
+  state.live_round_ns = std::max(state.live_round_ns, has_round ? round.issued_ns() : 0);
+  const bool has_missed_round =
+      round.issued_ns() > state.live_round_ns && round.issued_ns() < round.expiry_ns();
+  const Duration max_age =
+      has_missed_round
+          ? std::min(connection_timeout, Duration(round.expiry_ns() - round.issued_ns()))
+          : connection_timeout;
+  const bool is_timely = to_grid_time(summary.sent_ns()) > now.grid - max_age;
   // No round counts a shadowed relay, so with none it decides alone.
-  const bool is_timely = to_grid_time(summary.sent_ns()) > now.grid - connection_timeout;
   if (is_timely && (has_round || !position || !position->is_shadowed)) {
     state.summary_time = now.grid;
     state.fleet_deviation_hz = summary.deviation_hz();

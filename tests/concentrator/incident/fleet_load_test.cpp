@@ -275,6 +275,7 @@ TEST(ShardRoster, MessagesOfTheLargestFleetFitADatagram) {
     update.set_sent_ns(to_nanoseconds(fleet.now));
     update.set_is_disturbed(true);
     *update.mutable_load() = fleet.write_load(index, {24, 25, 26, 27, 28, 29, 30, 31});
+    update.mutable_load()->set_history_s(1);
     update.mutable_load()->set_opening_mw(1);
     update.mutable_load()->set_pending_mw(1);
     *update.mutable_round() = fleet.make_round(50'000);

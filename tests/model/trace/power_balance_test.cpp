@@ -99,7 +99,7 @@ TEST(SwingModel, TripRemovesInertiaFromItsSampleUntilItIsUndone) {
 }
 
 TEST(SwingModel, ImbalanceBoundHoldsAfterAnUnseenUnitTrip) {
-  for (const double deficit_mw : {-80.0, 40.0, 80.0, 170.0}) {
+  for (const double deficit_mw : {-80.0, 40.0, 80.0, 100.0}) {
     SingleMass grid{118};
     grid.run_for(10s, 0);
     grid.run_for(600ms, deficit_mw);

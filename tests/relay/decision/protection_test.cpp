@@ -23,6 +23,7 @@ struct TestRelay {
                     .fixed_stage = FixedStage{48.7, 0.06}}) {
     auto model = std::make_shared<ResponseModel>(ResponseModel{make_synthetic_model().grid});
     model->grid.clear_hypotheses();
+    model->grid.mutable_units(0)->set_max_mw(170);  // A fall of 1.4 Hz/s is then a credible loss.
     protection.set_model(model);
     set_table(make_armed_row(own_feeder, own_rank, preceding_mw));
     run_for(3s);
@@ -209,17 +210,20 @@ TEST_F(ProtectionTest, OpensAboveTheMinimumWithNoSignatureAndNoMessage) {
   EXPECT_LE(trips[0].reason.bound_mw(), 1.4 * 120);
 }
 
-TEST_F(ProtectionTest, DecidesAloneIfEverySummaryArrivesTooLateToFollow) {
-  std::deque<wire::IncidentSummary> in_flight;
-  for (int index = -25; index < 40; ++index) {
-    run_for(sample_period, index < 0 ? 0 : 1.4);
-    in_flight.push_back(make_summary(index < 3 ? 0 : 50));
-    if (index >= 0) {
-      deliver_summary(in_flight.front());
-      in_flight.pop_front();
+TEST(Protection, DecidesAloneIfEverySummaryArrivesTooLateToFollow) {
+  for (const int delay_count : {4, 6, 25}) {
+    TestRelay relay;
+    std::deque<wire::IncidentSummary> in_flight;
+    for (int index = -delay_count; index < 40; ++index) {
+      relay.run_for(sample_period, index < 0 ? 0 : 1.4);
+      in_flight.push_back(relay.make_summary(index < 3 ? 0 : 50));
+      if (index >= 0) {
+        relay.deliver_summary(in_flight.front());
+        in_flight.pop_front();
+      }
     }
+    EXPECT_EQ(relay.trips.size(), 1) << delay_count << " samples";
   }
-  EXPECT_EQ(trips.size(), 1);
 }
 
 TEST_F(ProtectionTest, UsesOnlyItsFixedStageOnceItsTableHasExpired) {
