@@ -139,7 +139,7 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
   };
   const auto match = std::ranges::min_element(disturbances_, {}, compute_mismatch);
   if (match == disturbances_.end() || std::isinf(compute_mismatch(*match))) {
-    return set_trip(unit, to_sample_index(units_.get_telemetry_time()));
+    return add_hidden_trip(unit, previous);
   }
   set_trip(unit, match->first_index);
   const std::optional<PowerEstimate> output =
@@ -163,6 +163,20 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
                  ? explanation->unit != unit || output->sigma_mw < explanation->size.sigma_mw
                  : is_consistent) {
     explanation = {*output, unit};
+  }
+}
+
+/// The jump of a small trip can be lost among those of openings. The power balance then checks it.
+void DeficitTracker::add_hidden_trip(std::uint32_t unit, const UnitStates& previous) {
+  const SampleIndex telemetry_index = to_sample_index(units_.get_telemetry_time());
+  const auto later = openings_.upper_bound(telemetry_index);
+  const SampleIndex index = later == openings_.begin() ? 0 : std::prev(later)->first;
+  const bool is_hidden = !disturbances_.empty() && index > disturbances_.back().last_index &&
+                         to_sample_time(index + transient_count) > previous.get_telemetry_time();
+  const std::optional<PowerEstimate> output = previous.predict_output(unit, to_sample_time(index));
+  set_trip(unit, is_hidden ? index : telemetry_index);
+  if (is_hidden && output && output->sigma_mw < output->mean_mw / 5) {
+    disturbances_.push_back({index, index, Explanation{*output, unit}});
   }
 }
 
@@ -362,7 +376,12 @@ void DeficitTracker::explain_by_votes(Disturbance& disturbance, SampleIndex onse
             to_seconds(std::min(sample_count - 1, schedule_.jump_count) * sample_period))) {
     return;
   }
-  if (follows_fault && !(measure_inertial_mw(disturbance) > min_fall_share * size.mean_mw)) {
+  const double ambient_mw = measure_ambient_mw(disturbance);
+  const double inertial_mw = sample_count > schedule_.jump_count || follows_fault
+                                 ? measure_inertial_mw({disturbance.first_index, onset})
+                                 : 2 * min_fall_share * size.mean_mw;
+  if (!(inertial_mw > min_fall_share * size.mean_mw + ambient_mw) ||
+      size.mean_mw < 2 * ambient_mw) {
     return;
   }
   // The angles overrule votes that name another source, or a size far below the flows of a fault.
@@ -414,10 +433,32 @@ void DeficitTracker::explain_by_votes(Disturbance& disturbance, SampleIndex onse
 double DeficitTracker::measure_inertial_mw(const Disturbance& disturbance) const {
   const Trace& means = trace_.get_means();
   const SampleIndex now = means.get_newest_index();
-  const double fall_hz =
-      means.get_point(disturbance.first_index - 2).deviation_hz - means.get_point(now).deviation_hz;
+  // The phase jump of an opening raises a few samples.
+  float start_hz = means.get_point(disturbance.first_index - 2).deviation_hz;
+  if (disturbance.first_index - get_last_shed_index() < transient_count) {
+    for (int age = 3; age <= transient_count; ++age) {
+      start_hz = std::fmin(start_hz, means.get_point(disturbance.first_index - age).deviation_hz);
+    }
+  }
+  const double fall_hz = start_hz - means.get_point(now).deviation_hz;
   return swing_model_->get_inertia(now) * fall_hz /
          to_seconds((now - disturbance.last_index) * sample_period);
+}
+
+/// The power that inertia gave in the swings before a disturbance. After a shed, those are
+/// expected.
+double DeficitTracker::measure_ambient_mw(const Disturbance& disturbance) const {
+  const SampleIndex end = disturbance.first_index - 2;
+  if (end - round_index_ < ShedSchedule::overshoot_count) {
+    return 0;
+  }
+  double fall_hz_per_s = 0;
+  for (SampleIndex last = end; last > end - baseline_count; last -= fit_period_count) {
+    fall_hz_per_s =
+        std::max(fall_hz_per_s,
+                 trace_.get_means().find_fall_hz_per_s(last - signature_length, last).value_or(0));
+  }
+  return swing_model_->get_inertia(end) * fall_hz_per_s;
 }
 
 void DeficitTracker::explain_by_angles(Disturbance& disturbance) {
@@ -432,17 +473,18 @@ void DeficitTracker::explain_by_angles(Disturbance& disturbance) {
   // A phase jump that has not been undone moves angles too, but not frequency.
   const double inertia = swing_model_->get_inertia(now);
   const double inertial_mw = measure_inertial_mw(disturbance);
-  const bool is_real = inertial_mw > min_fall_share * loss.rough_mw;
-  if (age == size_filter_length + 1) {
-    // Machines at the bus hide part of a step.
-    disturbance.largest_step_mw =
-        std::max(disturbance.largest_step_mw,
-                 (loss.is_located && !loss.is_unitless ? 2 : 1) * loss.rough_mw);
+  const bool is_real =
+      inertial_mw > min_fall_share * loss.rough_mw + measure_ambient_mw(disturbance);
+  if (age == size_filter_length + 1 || age == signature_length) {
+    disturbance.largest_step_mw = std::max(disturbance.largest_step_mw, loss.rough_mw);
   }
   // Until the power balance is ready, the flows give a rough size to a loss that cannot wait for
   // it.
   const double rough_mw = std::min(
-      {loss.rough_mw, max_relief_ratio * inertial_mw, swing_model_->get_largest_rating_mw()});
+      {loss.rough_mw, max_relief_ratio * inertial_mw,
+       2 * max_relief_ratio * inertia *
+           means.find_fall_hz_per_s(disturbance.last_index + schedule_.jump_count, now).value_or(0),
+       swing_model_->get_largest_rating_mw()});
   if (is_real && loss.is_located && !disturbance.balance && age > size_filter_length + 2 &&
       rough_mw > 1.5 * schedule_.urgent_hz_per_s * inertia) {
     disturbance.size = {rough_mw, flow_relative_sigma * rough_mw};
@@ -554,6 +596,13 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
         !disturbance.size && trace_.has_fault(disturbance.first_index - 2,
                                               disturbance.last_index + schedule_.jump_count);
     disturbance.size = fit[step];
+    // A slow recovery of voltage after a fault looks like relief of load, so the fall must agree.
+    if (disturbance.may_reverse && !disturbance.explanation &&
+        now - round_index_ > ShedSchedule::overshoot_count &&
+        trace_.has_fault(disturbance.first_index - 2, disturbance.last_index)) {
+      disturbance.size->mean_mw = std::min(
+          fit[step].mean_mw, std::max(0.0, measure_inertial_mw(disturbance)) / min_fall_share);
+    }
     // The explanation may be wrong, or another step may be hidden in this one.
     const PowerEstimate prior =
         std::exchange(window.steps[step].prior, {0, swing_model_->get_load_mw() / 2});
@@ -567,10 +616,15 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
     }
     disturbance.balance = measured;
 
-    if (std::abs(measured.mean_mw - prior.mean_mw) >
-        (disturbance.explanation && disturbance.explanation->unit ? 3.5 : 2.5) *
-            std::hypot(measured.sigma_mw,
-                       std::max(prior.sigma_mw, min_relative_sigma * prior.mean_mw))) {
+    // Frequency that is above its earlier level refutes a larger deficit.
+    const bool is_refuted = disturbance.explanation && measured.mean_mw > prior.mean_mw &&
+                            means.get_point(now).deviation_hz >
+                                means.get_point(disturbance.first_index - 2).deviation_hz;
+    if (!is_refuted &&
+        std::abs(measured.mean_mw - prior.mean_mw) >
+            (disturbance.explanation && disturbance.explanation->unit ? 3.5 : 2.5) *
+                std::hypot(measured.sigma_mw,
+                           std::max(prior.sigma_mw, min_relative_sigma * prior.mean_mw))) {
       disturbance.size = {
           std::lerp(measured.mean_mw, prior.mean_mw,
                     measured.sigma_mw / std::abs(measured.mean_mw - prior.mean_mw) / 2),

@@ -54,6 +54,8 @@ class DeficitTracker {
   bool has_risen(const Disturbance& disturbance) const;
   void explain_by_votes(Disturbance& disturbance, SampleIndex onset);
   double measure_inertial_mw(const Disturbance& disturbance) const;
+  double measure_ambient_mw(const Disturbance& disturbance) const;
+  void add_hidden_trip(std::uint32_t unit, const UnitStates& previous);
   void explain_by_angles(Disturbance& disturbance);
   double get_min_explained_mw() const;
   BalanceWindow make_window(std::size_t first_open) const;

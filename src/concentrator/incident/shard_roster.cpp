@@ -157,7 +157,8 @@ void ShardRoster::apply_round(wire::IncidentSummary& summary) {
     relay.has_missed_round =
         time > relay.round_expiry && time - relay.round_expiry < missed_round_time;
     const bool is_counted = relay.is_follower() && time - relay.arrival_time < exclusion_time &&
-                            time - relay.ready_time >= admission_time;
+                            time - relay.ready_time >= admission_time &&
+                            relay.arrival_time > relay.ready_time;
     if (is_counted || excluded.size() == max_excluded_count) {
       relay.round_expiry = to_grid_time(round.expiry_ns());
     } else {

@@ -41,6 +41,21 @@ double add_tolerance(double mw) {
   return std::max(ShedSchedule::max_shed_ratio * mw, mw + max_excess_mw);
 }
 
+/// The RoCoF, in Hz/s, from the lowest of some earlier samples to the highest of the newest. No
+/// phase jump can raise it.
+double measure_sustained_fall(const Trace& means, int jump_count) {
+  const SampleIndex now = means.get_newest_index();
+  float earlier_hz = std::nanf("");
+  float newest_hz = std::nanf("");
+  for (int age = 0; age <= jump_count; ++age) {
+    earlier_hz =
+        std::fmin(earlier_hz, means.get_point(now - emergency_window_count - age).deviation_hz);
+    newest_hz = std::fmax(newest_hz, means.get_point(now - age).deviation_hz);
+  }
+  return (earlier_hz - newest_hz) /
+         to_seconds((emergency_window_count - jump_count) * sample_period);
+}
+
 bool is_significant(const PowerEstimate& size) {
   // A surplus only prevents shedding, so it needs less proof than a deficit.
   return size.mean_mw > std::max(min_loss_mw, min_loss_mw / 1.5 + bound_sigmas * size.sigma_mw) ||
@@ -82,7 +97,7 @@ ShedPolicy::Incident ShedPolicy::sum_incident(const DeficitTracker& tracker) con
     }
     // The power balance adds slow changes of load to a step, and the angles do not.
     if (disturbance.largest_step_mw > 0 && disturbance.largest_step_mw < min_loss_mw &&
-        disturbance.size->mean_mw > 0 && disturbance.size->mean_mw < 2 * min_loss_mw &&
+        disturbance.size->mean_mw > 0 && disturbance.size->mean_mw < 4 * min_loss_mw &&
         !disturbance.explanation) {
       continue;
     }
@@ -108,7 +123,7 @@ ShedPolicy::Incident ShedPolicy::sum_incident(const DeficitTracker& tracker) con
       incident.deficit_mw -= returned_mw;
       incident.deficit_mw *= incident.deficit_mw < min_loss_mw + returned_mw / 4 ? 0 : 1;
       surplus_mw -= mw + held_mw + returned_mw;
-    } else if (!is_unit && surplus_mw > 0 && mw < 1.3 * surplus_mw + min_loss_mw / 2) {
+    } else if (!is_unit && surplus_mw > 0 && mw < 1.2 * surplus_mw + min_loss_mw) {
       surplus_mw = std::max(0.0, surplus_mw - mw);  // Dropped load has returned.
     } else if (!is_released(disturbance, now)) {
       incident.held_mw += mw;
@@ -148,14 +163,31 @@ bool ShedPolicy::may_silent_relays_open(const Disturbance& disturbance, SampleIn
   return now <= decision_index + schedule_.max_breaker_count;
 }
 
+/// Whether cut-off relays may take the network to be down before they see a round issued now.
+bool ShedPolicy::is_late(const DeficitTracker& tracker, const Disturbance& disturbance) const {
+  const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
+  const double rocof_hz_per_s =
+      disturbance.size->mean_mw / tracker.get_swing_model().get_inertia(now);
+  return now - disturbance.first_index >
+         schedule_.get_fleet_sample(rocof_hz_per_s,
+                                    disturbance.explanation && disturbance.explanation->unit);
+}
+
 /// What governors supplied before the first loss is a gradual loss, and part of the deficit.
 double ShedPolicy::measure_earlier_mw(const DeficitTracker& tracker,
                                       const Incident& incident) const {
   const Trace& means = tracker.get_trace().get_means();
   const SampleIndex start = std::max<SampleIndex>(
       0, incident.first->first_index - means.get_oldest_index() - schedule_.jump_count);
-  if (!(means.get_point(means.get_oldest_index() + start).deviation_hz <
-        -schedule_.surplus_hz / 2)) {
+  const double deviation_hz = means.get_point(means.get_oldest_index() + start).deviation_hz;
+  // After a step, governors swing for much longer than this window.
+  const bool follows_step =
+      std::ranges::any_of(tracker.get_disturbances(), [&](const Disturbance& item) {
+        const SampleIndex age = incident.first->first_index - item.first_index;
+        return age > 0 && age < ShedSchedule::overshoot_count && item.size &&
+               (item.explanation || item.size->mean_mw < -2 * min_loss_mw);
+      });
+  if (follows_step || !(deviation_hz < -schedule_.surplus_hz / 2)) {
     return 0;
   }
   const std::vector<float> response_mw = tracker.get_swing_model().replay_governors(means);
@@ -164,7 +196,9 @@ double ShedPolicy::measure_earlier_mw(const DeficitTracker& tracker,
       2 * *std::min_element(
               response_mw.begin() + std::max<SampleIndex>(0, start - 3 * recovery_window_count),
               response_mw.begin() + start + 1);
-  return std::max(0.0, ramp_share * std::min(response_mw[start], lasting_mw) - min_loss_mw);
+  const bool is_low = deviation_hz < options_.steady_minimum_hz - options_.nominal_hz;
+  return std::max(0.0, (is_low ? response_mw[start] : std::min(response_mw[start], lasting_mw)) -
+                           min_loss_mw / 2);
 }
 
 ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
@@ -177,7 +211,8 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
   const Disturbance& last = *incident.last;
   const double urgent_mw = schedule_.urgent_hz_per_s * tracker.get_swing_model().get_inertia(now);
   const double shed_mw =
-      tracker.sum_automatic_mw(incident.first->first_index) - measure_earlier_mw(tracker, incident);
+      tracker.sum_automatic_mw(incident.first->first_index) -
+      std::max(0.0, ramp_share * measure_earlier_mw(tracker, incident) - min_loss_mw / 2);
   const double bound_mw =
       incident.deficit_mw -
       (is_in_emergency_ || (last.explanation && last.size->mean_mw > urgent_mw) ? emergency_sigmas
@@ -248,7 +283,9 @@ double ShedPolicy::size_emergency(const DeficitTracker& tracker) {
   const double opened_mw = tracker.sum_automatic_mw(first - schedule_.jump_count);
   const double bound_mw = tracker.get_swing_model().bound_imbalance_mw(
       means, first, !disturbances.empty() && disturbances.back().is_inertia_known);
-  return opened_mw < bound_mw / 2 ? bound_mw - opened_mw : 0;
+  const double sustained_share =
+      std::min(1.0, 1.3 * measure_sustained_fall(means, schedule_.jump_count) / fall_hz_per_s);
+  return opened_mw < bound_mw / 2 ? sustained_share * bound_mw - opened_mw : 0;
 }
 
 double ShedPolicy::size_recovery(const DeficitTracker& tracker, const Incident& incident) const {
@@ -320,6 +357,9 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
   if (!request.is_first_round && incident.last != nullptr &&
       incident.last->shed_mw > ShedSchedule::cut_off_share * incident.last->size->mean_mw) {
     request.reach_rank = reach_rank_;
+  }
+  if (request.is_first_round && is_late(tracker, *incident.last)) {
+    request.reach_rank = std::numeric_limits<std::uint32_t>::max();
   }
   std::optional<FleetLoad::Selection> selection = load.select_rank(request);
   if (request.is_first_round) {

@@ -30,6 +30,7 @@ class ShedPolicy {
   bool is_released(const Disturbance& disturbance, SampleIndex now) const;
   bool may_silent_relays_open(const Disturbance& disturbance, SampleIndex now) const;
   double measure_earlier_mw(const DeficitTracker& tracker, const Incident& incident) const;
+  bool is_late(const DeficitTracker& tracker, const Disturbance& disturbance) const;
   ShedRequest request_deficit(const DeficitTracker& tracker, const Incident& incident) const;
   void update_top_up(const DeficitTracker& tracker, const Incident& incident);
   double size_emergency(const DeficitTracker& tracker);

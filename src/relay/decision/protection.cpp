@@ -16,6 +16,9 @@ constexpr Duration connection_timeout = 3 * ShedSchedule::summary_period + sampl
 /// The load of a fault budget of feeders of twice the mean size.
 constexpr double max_failed_share = 0.2;
 
+/// The frequency noise of a protection-class measurement.
+constexpr double typical_noise_hz = 0.001;
+
 bool is_excluded(const wire::IncidentSummary& summary, FeederId feeder) {
   std::uint64_t index = 0;
   return std::ranges::any_of(summary.excluded_feeders(), [&](std::uint32_t difference) {
@@ -118,7 +121,8 @@ struct Protection::Implementation {
     // A smaller loss can be lost in one relay's noise.
     const double failed_mw = max_failed_share * tables.get_newest().header->load_mw();
     if (std::max<double>(round.amount_mw(), position.preceding_mw - failed_mw) <
-            inertia * schedule.urgent_hz_per_s / 2 ||
+            inertia * schedule.urgent_hz_per_s / 2 *
+                std::clamp(identifier.get_noise_hz() / typical_noise_hz, 1.0, 3.0) ||
         has_incident() || identifier.get_last_jump_index() >= first) {
       return false;
     }

@@ -24,6 +24,9 @@ constexpr double max_error_ratio = 3;
 /// Even at the farthest bus, the samples of a loss's phase jump add up to its RoCoF times this.
 constexpr double min_phase_jump_s = 0.03;
 
+/// Even beside large units, a loss lowers voltage by this much at once.
+constexpr double min_voltage_step_pu = 0.002;
+
 }  // namespace
 
 void LossIdentifier::set_model(std::shared_ptr<const ResponseModel> model) {
@@ -121,6 +124,9 @@ bool LossIdentifier::has_phase_jump(const ScoredOnset& entry, double rocof_hz_pe
   // From a steady state no swing can begin, and a missing sample proves nothing.
   const bool is_steady =
       trace_.get_point(first - signature_length).is_valid() &&
+      trace_.find_median(&TracePoint::voltage_pu, first + count - 1, first + count + 1) <
+          trace_.find_median(&TracePoint::voltage_pu, first - count, first).value_or(0) -
+              min_voltage_step_pu &&
       std::abs(trace_.find_fall_hz_per_s(first - signature_length / 2, first).value_or(0)) <
           rocof_hz_per_s / 4 &&
       std::abs(trace_.find_fall_hz_per_s(first - signature_length, first - signature_length / 2)
