@@ -83,6 +83,7 @@ TEST_P(FailedSyncTest, EveryConfirmedWriteSurvivesAPowerLoss) {
   start_relay(directory);
   DiskContents expected;
   for (int index = 0; disk.syncs_until_failure >= 0; ++index) {
+    ASSERT_LE(index, sync_index) << "a write was confirmed without a sync";
     const DiskWrite write = {{"format", "1"}, {std::to_string(index), "value"}};
     for (bool is_durable = false; !is_durable;) {
       if (restarts) {

@@ -45,6 +45,25 @@ TEST_F(SwitchOrderTest, RefusesCloseOutsideSteadyBand) {
   EXPECT_TRUE(commands.empty());
 }
 
+/// A rise of frequency begins no incident, so only the steady band refuses this order.
+TEST_F(SwitchOrderTest, RefusesCloseUntilOneSecondAfterAnOverFrequency) {
+  open_breaker(own_index);
+  frequency_hz = 50.3;
+  run_for(3s);
+  deliver_message(make_order(true, 1));
+  EXPECT_TRUE(commands.empty());
+  while (frequency_hz > config.options.steady_maximum_hz) {
+    frequency_hz -= 0.0003;
+    run_for(sample_period);
+  }
+  run_for(800ms);
+  deliver_message(make_order(true, 1));
+  EXPECT_TRUE(commands.empty());
+  run_for(600ms);
+  deliver_message(make_order(true, 1));
+  EXPECT_EQ(commands.size(), 1);
+}
+
 TEST_F(SwitchOrderTest, RefusesCloseQueuedDuringPause) {
   open_breaker(own_index);
   run_for(sample_period);
