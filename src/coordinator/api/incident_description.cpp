@@ -13,9 +13,9 @@
 namespace zomara::api {
 namespace {
 
-/// Indexed by `wire::TripRule`.
+/// Indexed by `wire::TripRule`, in which 3 is reserved.
 constexpr std::array<const char*, wire::TripRule_ARRAYSIZE> rule_names = {
-    "unknown", "own_bound", "fleet_bound", "watermark", "top_up", "fixed_stage"};
+    "unknown", "own_bound", "fleet_bound", "unknown", "top_up", "fixed_stage"};
 static_assert(rule_names.back() != nullptr);
 
 std::optional<double> select_value(bool has_value, double value) {

@@ -17,33 +17,21 @@ constexpr std::size_t row_overhead_size = 3;
 /// Each feeder's position in one order, by feeder.
 using Positions = std::vector<wire::RankPosition>;
 
-struct PrecedingLoad {
-  double total_mw = 0;
-  double silent_mw = 0;
-
-  void add_feeder(wire::FeederState state, double load_mw) {
-    total_mw += load_mw;
-    silent_mw += state == wire::FEEDER_SILENT ? load_mw : 0;
-  }
-};
-
 Positions compute_positions(const SystemOptions& options, const stored::TableRows& table,
                             const stored::Order& order) {
   const Ranking ranking = build_ranking(table, order);
   Positions positions(table.rows_size());
   std::uint32_t rank = 0;
-  PrecedingLoad armed;
-  PrecedingLoad armed_or_shadowed;
+  double counted_mw = 0;
+  double counted_or_shadowed_mw = 0;
   for (const RankedFeeder& entry : ranking) {
-    const PrecedingLoad& preceding = entry.shadow_state ? armed_or_shadowed : armed;
+    const double preceding_mw = entry.shadow_state ? counted_or_shadowed_mw : counted_mw;
     wire::RankPosition& position = positions[to_index(entry.feeder)];
     position.set_rank(++rank);
-    position.set_preceding_mw(static_cast<float>(preceding.total_mw));
-    position.set_preceding_silent_mw(static_cast<float>(preceding.silent_mw));
+    position.set_preceding_mw(static_cast<float>(preceding_mw));
     position.set_is_shadowed(entry.shadow_state.has_value());
-    armed.add_feeder(entry.state, entry.get_counted_mw());
-    armed_or_shadowed.add_feeder(entry.shadow_state.value_or(entry.state),
-                                 entry.get_counted_mw() + entry.get_shadowed_mw());
+    counted_mw += entry.get_counted_mw();
+    counted_or_shadowed_mw += entry.get_counted_mw() + entry.get_shadowed_mw();
   }
   for (const std::uint32_t feeder : order.blocked_feeders()) {
     positions[feeder].set_is_blocked(true);

@@ -166,7 +166,6 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
   stored::TableRows table;
   GridTime measured_time = now;
   double total_mw = 0;
-  double export_mw = 0;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     FeederRow& row = rows[index];
     const FeederStatus& status = fleet.get_feeders()[index];
@@ -189,7 +188,6 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     }
     if (row.state == wire::FEEDER_SILENT) {
       table.add_silent_remaining_ms((may_act_until - now) / 1ms);
-      export_mw += std::max(-row.load_mw, 0.0);
     }
     table.add_rows(encode_row(row));
     total_mw += row.load_mw;
@@ -198,7 +196,6 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
   table.mutable_header()->set_planned_ns(to_nanoseconds(now));
   table.mutable_header()->set_measured_ns(to_nanoseconds(measured_time));
   table.mutable_header()->set_load_mw(static_cast<float>(total_mw));
-  table.mutable_header()->set_openable_export_mw(static_cast<float>(export_mw));
   return table;
 }
 

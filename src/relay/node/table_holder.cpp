@@ -19,7 +19,7 @@ bool has_finite_values(const wire::TableHeader& header, const wire::TableRow& ro
     sum += order.sheddable_mw();
   }
   for (const wire::RankPosition& position : row.positions()) {
-    sum += position.preceding_mw() + position.preceding_silent_mw();
+    sum += position.preceding_mw();
   }
   return std::isfinite(sum);
 }

@@ -112,7 +112,7 @@ TEST_F(Tables, CountASilentRelayUntilItsTableHasExpired) {
   feeders[0].is_reporting = false;
   run_for(29s);
   EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
-  EXPECT_EQ(rows[1].positions(0).preceding_silent_mw(), 10);
+  EXPECT_EQ(rows[1].positions(0).preceding_mw(), 10 * (rows[1].positions(0).rank() - 1));
   EXPECT_EQ(get_sheddable_mw(), 110);
   run_for(3s);
   EXPECT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
