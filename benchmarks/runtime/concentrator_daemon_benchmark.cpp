@@ -49,7 +49,8 @@ class RelayChannels {
 
   void add_relay(NodeId id, const KeyPair& keys) {
     authenticators_.emplace_back(id, keys, channel_, GridTime())
-        .add_peer(concentrator_id, concentrator_.public_key);
+        .replace_keys(keys, std::nullopt,
+                      std::array{PeerKeys{concentrator_id, concentrator_.public_key}});
   }
 
   void queue_payload(GridTime now, FeederId sender, std::string_view payload) {

@@ -21,7 +21,7 @@ const std::filesystem::path source_directory = ZOMARA_SOURCE_DIRECTORY;
 /// A node that is its own peer, and the one datagram that it has sealed.
 struct SealedDatagram {
   SealedDatagram() {
-    authenticator.add_peer({}, keys.public_key);
+    authenticator.replace_keys(keys, std::nullopt, std::array{PeerKeys{{}, keys.public_key}});
     authenticator.seal_envelope(now, {}, "payload", bytes);
   }
 

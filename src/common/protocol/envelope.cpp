@@ -81,10 +81,6 @@ Authenticator::Authenticator(NodeId self, const KeyPair& keys, Channel channel, 
       boot_id_(generate_boot_id()),
       keys_(keys) {}
 
-void Authenticator::add_peer(NodeId peer, const PublicKey& public_key) {
-  sessions_.add_value(peer).keys = {.state = KeyState::pending, .public_key = public_key};
-}
-
 void Authenticator::replace_keys(const KeyPair& keys, const std::optional<KeyPair>& alternate_keys,
                                  std::span<const PeerKeys> peers) {
   NodeMap<Session> previous_sessions = std::exchange(sessions_, {});

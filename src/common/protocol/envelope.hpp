@@ -76,8 +76,6 @@ class Authenticator {
 
   void set_start_time(GridTime start_time) { start_time_ = start_time; }
 
-  void add_peer(NodeId peer, const PublicKey& public_key);
-
   /// Replaces every key and peer. A peer that remains keeps its sequence numbers. A datagram is
   /// sent under both nodes' keys, and is also accepted under both nodes' alternate keys.
   void replace_keys(const KeyPair& keys, const std::optional<KeyPair>& alternate_keys,

@@ -18,13 +18,15 @@ class EnvelopeTest : public testing::Test {
  protected:
   Authenticator start_sender(Channel channel = Channel::control) const {
     Authenticator authenticator(sender_id, sender_keys, channel, start_time);
-    authenticator.add_peer(receiver_id, receiver_keys.public_key);
+    authenticator.replace_keys(sender_keys, std::nullopt,
+                               std::array{PeerKeys{receiver_id, receiver_keys.public_key}});
     return authenticator;
   }
 
   Authenticator start_receiver(GridTime time = start_time) const {
     Authenticator authenticator(receiver_id, receiver_keys, Channel::control, time);
-    authenticator.add_peer(sender_id, sender_keys.public_key);
+    authenticator.replace_keys(receiver_keys, std::nullopt,
+                               std::array{PeerKeys{sender_id, sender_keys.public_key}});
     return authenticator;
   }
 
@@ -127,12 +129,14 @@ TEST_F(EnvelopeTest, RejectsAnotherChannel) {
 
 TEST_F(EnvelopeTest, KeyIsBoundToTheReceiversId) {
   Authenticator other({Role::concentrator, 2}, receiver_keys, Channel::control, start_time);
-  other.add_peer(sender_id, sender_keys.public_key);
+  other.replace_keys(receiver_keys, std::nullopt,
+                     std::array{PeerKeys{sender_id, sender_keys.public_key}});
   EXPECT_EQ(other.open_envelope(start_time, seal_payload()).status, EnvelopeStatus::forged);
 }
 
 TEST_F(EnvelopeTest, RefusesAnInvalidPublicKey) {
-  sender.add_peer({Role::store, 0}, PublicKey{});
+  sender.replace_keys(sender_keys, std::nullopt,
+                      std::array{PeerKeys{{Role::store, 0}, PublicKey{}}});
   std::string datagram(envelope_overhead, '\0');
   EXPECT_FALSE(sender.seal_envelope(start_time, {Role::store, 0}, "", datagram));
 }

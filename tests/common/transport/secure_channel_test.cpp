@@ -52,7 +52,8 @@ TEST_F(ChannelTest, CountsAndDropsEachKindOfBadDatagram) {
   const NodeConfig concentrator = nodes.make_config(concentrator_id);
   const auto seal_payload = [&](NodeId sender, GridTime stamp, std::string_view payload) {
     Authenticator authenticator(sender, relay.keys, Channel::control, stamp);
-    authenticator.add_peer(concentrator_id, concentrator.keys.public_key);
+    authenticator.replace_keys(relay.keys, std::nullopt,
+                               std::array{PeerKeys{concentrator_id, concentrator.keys.public_key}});
     std::string datagram(payload.size() + envelope_overhead, '\0');
     authenticator.seal_envelope(stamp, concentrator_id, payload, datagram);
     return datagram;
