@@ -120,20 +120,20 @@ BENCHMARK(receive_reports)
     ->UseManualTime()
     ->Unit(benchmark::kMillisecond);
 
-constexpr std::size_t notice_size = 64;
+constexpr std::size_t summary_size = 64;
 
 /// With `sealed` 0 it sends the same number of bare datagrams, which is the kernel's share.
-void fan_out_notice(benchmark::State& state) {
+void fan_out_summary(benchmark::State& state) {
   Shard shard(state.range(0), Channel::control, {.receive_batch_size = 1});
   ControlChannel channel(shard.config, shard.now.grid);
   ChannelCounters counters;
   UdpSocket bare_socket({shard.config.self.address, 0}, {}, counters);
   sockaddr_in address = to_socket_address(shard.config.self.get_endpoint());
-  const std::string bare_datagram(notice_size + envelope_overhead, 'n');
+  const std::string bare_datagram(summary_size + envelope_overhead, 'n');
   const auto message = std::make_shared<wire::Message>();
-  message->mutable_model_chunk()->set_data(std::string(notice_size - 4, 'n'));
+  message->mutable_model_chunk()->set_data(std::string(summary_size - 4, 'n'));
   Outbox outbox;
-  const auto send_notice = [&] {
+  const auto send_summary = [&] {
     for (const Peer& relay : shard.config.peers) {
       if (state.range(1) != 0) {
         outbox.push_back({relay.id, message});
@@ -145,21 +145,21 @@ void fan_out_notice(benchmark::State& state) {
     channel.send_messages(shard.now, outbox);
     bare_socket.flush_datagrams();
   };
-  send_notice();  // Derives the keys.
+  send_summary();  // Derives the keys.
   for (auto _ : state) {
     for (SecureChannel& relay : shard.relays) {
       if (!relay.receive_payloads(shard.now, [](NodeId, std::string_view) { return true; })) {
-        state.SkipWithError("a relay received no notice");
+        state.SkipWithError("a relay received no summary");
         return;
       }
     }
-    state.SetIterationTime(time_call_s(send_notice));
+    state.SetIterationTime(time_call_s(send_summary));
   }
   state.SetItemsProcessed(state.iterations() * state.range(0));
 }
 
 // A shard is 307 of 460 relays with 3 concentrators, and 1,667 of 10,000 with 12.
-BENCHMARK(fan_out_notice)
+BENCHMARK(fan_out_summary)
     ->ArgNames({"relays", "sealed"})
     ->ArgsProduct({{307, 1667, 10'000}, {0, 1}})
     ->Iterations(20)

@@ -9,7 +9,7 @@
 namespace zomara {
 namespace {
 
-/// The pause after sending notices, in which the next bundles accumulate.
+/// The pause after sending votes, in which the next bundles accumulate.
 constexpr Duration batching_delay = 400us;
 /// Each lane takes deferrable envelopes at this period, and the lanes are in antiphase.
 constexpr Duration poll_period = 10ms;

@@ -25,6 +25,15 @@ struct OutgoingMessage {
 /// Node logic appends to it, and its driver sends and clears it.
 using Outbox = std::vector<OutgoingMessage>;
 
+inline std::vector<NodeId> list_node_ids(Role role, std::uint32_t node_count) {
+  std::vector<NodeId> ids;
+  ids.reserve(node_count);
+  for (std::uint32_t index = 0; index < node_count; ++index) {
+    ids.push_back({role, index});
+  }
+  return ids;
+}
+
 inline void send_to_each(std::span<const NodeId> destinations,
                          const std::shared_ptr<const wire::Message>& message, Outbox& outbox) {
   for (const NodeId destination : destinations) {

@@ -8,7 +8,7 @@
 namespace zomara {
 
 /// Spreads the messages of one kind over time. The table or the summary of a large fleet is
-/// hundreds to thousands of datagrams. In one burst they would delay notices, and overflow a
+/// hundreds to thousands of datagrams. In one burst they would delay rounds, and overflow a
 /// transmit queue.
 class BurstPacer {
  public:

@@ -17,21 +17,13 @@ namespace {
 /// The present commitment, and the two before it for relays that are still fetching.
 constexpr std::size_t cached_models_per_bus = 3;
 
-std::vector<NodeId> list_coordinators(const ServerCounts& server_counts) {
-  std::vector<NodeId> coordinators;
-  for (std::uint32_t index = 0; index < server_counts.coordinator_count; ++index) {
-    coordinators.push_back({Role::coordinator, index});
-  }
-  return coordinators;
-}
-
 }  // namespace
 
 class Concentrator::Implementation {
  public:
   Implementation(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
                  std::uint32_t index)
-      : coordinators_(list_coordinators(server_counts)),
+      : coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
         incidents_(grid, options, index, server_counts.concentrator_count),
         tables_(grid.feeders.size()),

@@ -15,7 +15,7 @@ namespace zomara {
 class LogForwarder {
  public:
   /// A substation gets its acknowledgements at this interval. Substations differ in phase, because
-  /// one burst to the whole fleet would delay notices.
+  /// one burst to the whole fleet would delay rounds.
   static constexpr Duration acknowledgement_period = 50ms;
 
   /// `grid` must outlive the forwarder.

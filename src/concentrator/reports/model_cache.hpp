@@ -11,7 +11,7 @@
 namespace zomara {
 
 /// Fetches each response model once from the leader, and serves it to relays at a limited rate.
-/// The whole fleet asks for new models just after a unit trips, and notices must not wait for that.
+/// The whole fleet asks for new models just after a unit trips, and rounds must not wait for that.
 class ShardModelCache {
  public:
   static constexpr std::size_t max_chunks_per_tick = 64;

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "concentrator/reports/median.hpp"
+#include "common/core/median.hpp"
 
 namespace zomara {
 namespace {

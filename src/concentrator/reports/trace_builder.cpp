@@ -3,7 +3,7 @@
 #include <cmath>
 #include <limits>
 
-#include "concentrator/reports/median.hpp"
+#include "common/core/median.hpp"
 
 namespace zomara {
 namespace {

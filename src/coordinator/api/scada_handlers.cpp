@@ -4,11 +4,11 @@
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/request_body.hpp"
 #include "coordinator/tables/line_status.hpp"
+#include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara::api {
 namespace {
 
-constexpr Duration max_telemetry_age = 30s;
 /// Above any overload, and far below a value in kW.
 constexpr double max_output_per_rating = 2;
 

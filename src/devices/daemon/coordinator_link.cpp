@@ -28,11 +28,9 @@ std::vector<std::shared_ptr<wire::Message>> make_messages(const std::vector<Feed
 }  // namespace
 
 CoordinatorLink::CoordinatorLink(const NodeConfig& config, GridTime now, BreakerBank& bank)
-    : bank_(bank), control_(config, now) {
-  for (std::uint32_t index = 0; index < config.server_counts.coordinator_count; ++index) {
-    coordinators_.push_back({Role::coordinator, index});
-  }
-}
+    : bank_(bank),
+      control_(config, now),
+      coordinators_(list_node_ids(Role::coordinator, config.server_counts.coordinator_count)) {}
 
 void CoordinatorLink::add_fault(wire::DeviceKind kind, DeviceFault fault) {
   // A description can quote names that a device sent.

@@ -1,3 +1,3 @@
 zomara_add_library(replay PUBLIC zomara::core
-                   PRIVATE zomara::ac zomara::training zomara::input zomara::decision zomara::relay
+                   PRIVATE zomara::training zomara::input zomara::decision zomara::relay
                            zomara::tables)

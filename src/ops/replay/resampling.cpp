@@ -4,6 +4,7 @@
 #include <complex>
 #include <numbers>
 
+#include "common/core/median.hpp"
 #include "common/core/time.hpp"
 
 namespace zomara {
@@ -68,11 +69,7 @@ std::optional<std::complex<double>> measure_phasor(std::span<const SourceSample>
 
 }  // namespace
 
-double compute_median(std::vector<double> values) {
-  const auto middle = values.begin() + std::ssize(values) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
+double compute_median(std::vector<double> values) { return select_median(std::span(values)); }
 
 double compute_sample_interval_s(std::span<const SourceSample> samples) {
   std::vector<double> intervals_s;

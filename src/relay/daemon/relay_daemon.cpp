@@ -139,8 +139,8 @@ class RelayDaemon {
 
   void handle_inputs(Now wake_time) {
     overload_.record_lag(wake_time.grid, bus_.update_host_lag(std::chrono::steady_clock::now()));
-    // Older samples precede messages, since a relay follows a notice only on its own evidence.
-    // The newest follows them, so that its decision uses the newest incident status.
+    // Older samples precede messages, since a relay checks a round against its own trace.
+    // The newest follows them, so that its decision uses the newest incident summary.
     while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
     }
     receive_messages(wake_time);

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "common/core/error.hpp"
+#include "common/core/prefetch.hpp"
 #include "common/core/steady_monitor.hpp"
 #include "relay/decision/protection.hpp"
 #include "relay/log/event_log.hpp"
@@ -15,8 +16,6 @@
 #include "relay/node/shadow_mode.hpp"
 #include "relay/node/switch_order.hpp"
 #include "relay/node/table_holder.hpp"
-
-#include "common/core/prefetch.hpp"
 
 namespace zomara {
 namespace {
@@ -68,6 +67,8 @@ class Relay::Implementation {
                        std::ssize(config_.substation_feeders)),
         concentrators_(get_concentrators(config_.substation_feeders.front(),
                                          config_.server_counts.concentrator_count)),
+        all_concentrators_(
+            list_node_ids(Role::concentrator, config_.server_counts.concentrator_count)),
         protection_(make_protection_settings(config_)),
         table_(boot_id),
         load_filter_(config_.options.nominal_hz),
@@ -196,7 +197,7 @@ class Relay::Implementation {
     if (row->is_voter()) {
       auto heartbeat = std::make_shared<wire::Message>();
       heartbeat->set_heartbeat_boot_id(to_index(boot_id_));
-      send_to_all_concentrators(heartbeat, outbox);
+      send_to_each(all_concentrators_, heartbeat, outbox);
     }
     return true;
   }
@@ -245,16 +246,9 @@ class Relay::Implementation {
     return true;
   }
 
-  void send_to_all_concentrators(const std::shared_ptr<const wire::Message>& message,
-                                 Outbox& outbox) const {
-    for (std::uint32_t index = 0; index < config_.server_counts.concentrator_count; ++index) {
-      outbox.push_back({{Role::concentrator, index}, message});
-    }
-  }
-
   void apply_decision(Now now, const ProtectionOutput& decision, RelayOutput& output) {
     if (decision.vote) {
-      send_to_all_concentrators(decision.vote, output.messages);
+      send_to_each(all_concentrators_, decision.vote, output.messages);
     }
     // An adaptive trip follows the ranking, in which a block takes effect for the fleet at once.
     if (decision.trip &&
@@ -359,6 +353,7 @@ class Relay::Implementation {
   std::uint32_t breaker_index_;
   std::int64_t status_offset_;  ///< In samples.
   ConcentratorPair concentrators_;
+  std::vector<NodeId> all_concentrators_;
   GridTime sample_time_ = GridTime::min();
   BreakerState breaker_;
 

@@ -19,7 +19,7 @@ struct OutgoingReport {
 
 /// The driver performs the members in this order and clears them after every call.
 struct RelayOutput {
-  Outbox messages;  ///< First, because a shed notice precedes its trip command.
+  Outbox messages;  ///< First, because the fleet's round waits for the votes.
   std::optional<BreakerCommand> command;
   std::optional<OutgoingReport> report;
   /// Must not block the caller. The driver answers with `handle_write_completion`, and the relay
