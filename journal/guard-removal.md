@@ -1,42 +1,46 @@
 # Guard removal
 
-A passing test shows nothing unless it can fail. Each guard below was removed by one edit, its
-library's tests were rebuilt and run without the real-time suites, and the edit was reverted. Every
-suite passed before the first edit. The tables name the first test that failed. All 54 removals now
-fail a test: 44 at commit `fde1d77`, seven with the tests of `b1c49d4`, and three with real-time tests.
+A passing test shows nothing unless it can fail. Each guard below was removed in turn at commit
+`a3dd321`, and its library's tests were run without the real-time suites. One uncommitted edit put
+every removal behind an environment variable, so one build served all 31. Each named test passes
+with no removal selected. Existing tests detected 29 removals, and two needed new tests.
 
-## Log, table age and notices
+## Log and table age
 
 | Guard | Edit | Test that fails |
 |---|---|---|
-| The relay's fsync | `synchronous = OFF` in `runtime_relay/database.cpp` | `DiskThreadTest.ConfirmedWriteSurvivesAPowerLoss` |
-| A record is sent only after its sync | No `is_pending` check in `relay/breaker_log.cpp` | `EventLogTest.ReportsNothingUntilSlowWriteCompletes` |
-| So is the breaker's position | No `is_synced` check in `relay/event_log.cpp` | `EventLogTest.ReportsNothingUntilSlowWriteCompletes` |
-| Table age limit | Expiry after 24 h in `relay/table_holder.cpp` | `TableTest.AgeCountsFromOldestInputNotFromDelivery` |
-| Age limit of the latched table | No `is_fresh` check in `protection/table_latch.cpp` | `Protection.UsesItsFixedStageOnceItsTableHasExpired` |
+| The relay's fsync | `synchronous = OFF` in `relay/daemon/database.cpp` | `DiskThreadTest.ConfirmedWriteSurvivesAPowerLoss` |
+| A record is sent only after its sync | No `is_pending` check in `relay/log/breaker_log.cpp` | `EventLogTest.ReportsNothingUntilSlowWriteCompletes` |
+| So is the breaker's position | `BreakerLog::is_synced` is always true | `EventLogTest.ReportsNothingUntilSlowWriteCompletes` |
+| Table age limit | 24 h more in `relay/node/table_holder.cpp` | `TableTest.UsesOnlyFixedStageAfterExpiry` |
+| The decision obeys it | 24 h more in `Protection::set_table` | `ProtectionTest.UsesOnlyItsFixedStageOnceItsTableHasExpired` |
+| So does the latched table | No `is_fresh` check in `relay/decision/table_latch.cpp` | `TableLatchTest.NewerTableDoesNotExtendTheLatchedOne` |
 | Idempotent append | `LogWriter` ignores `contains_record` | `ReplicatedLog.ListsAnOpeningOnceWhenTheLeaderFailsBeforeItAcknowledges` |
-| Idempotent apply | `EventLog::apply_record` always appends | `Capacity.RestartedNodeHasTheSameLogAfterRandomTrims` |
-| Sending notices | No `set_notice` call | `Protection.OpensInsideSixtyPercentWithNoMessageAndSendsANotice` |
-| Following notices | No `follow_notice` call | `Protection.FollowsOnlyAFreshNoticeThatCoversAndCountsIt` |
+| Idempotent append and queue | `contains_record` is always false | `ReplicatedLog.BecomesCompleteAgainAfterABackupIsRestored` |
+| Idempotent apply | `EventLog::add_entry` always appends | `ReplicatedLog.UpgradesANeighboursRecordAndKeepsItsCommitTime` |
 
-## Leases and notices
+## Rounds
 
-Each edit made one condition always hold.
+| Guard | Edit | Test that fails |
+|---|---|---|
+| Concentrators send summaries | `send_summary` sends nothing | `Study/ScenarioFile.HoldsEveryPromise/largest_unit_trip` |
+| Summaries carry the round | `send_summary` clears it | `Study/ScenarioFile.HoldsEveryPromise/largest_unit_trip` |
+| Relays follow rounds | No `follow_round` call | `ProtectionTest.FollowsARoundThroughItsRankAndRecordsTheReason` |
+| A round expires | Ignore `expiry_ns` | `ProtectionTest.RefusesAnExpiredRoundAndOneOfAnotherOrder` |
+| A quiet trace refuses a round | No `contradicts_round` call | `ProtectionTest.RefusesARoundWhileItsOwnTraceIsQuiet` |
+| Rounds that queued during a pause are ignored | No `is_draining` check | `RelayTest.IgnoresRoundsWhileItDrainsItsQueueAfterAPause` |
 
-| Guard | Test that fails |
-|---|---|
-| A lease expires | `Protection.FollowsOnlyAFreshNoticeThatCoversAndCountsIt` |
-| An awaited or excluded relay has no lease | `FleetProtocol.NeitherOverShedsNorBreaksTheOrderUnderRandomFaults` |
-| A relay opens on the fleet's load only when acknowledged | `Protection.OpensOnTheFleetsLoadOnlyWhenItIsAcknowledged` |
-| A relay is replaced only after its last lease | `OverdueRelay.IsReplaceableOnlyAfterItsLastLeaseAndTheBreakerTime` |
-| An exclusion outlasts every load that omits the relay | `FleetProtocol.NeitherOverShedsNorBreaksTheOrderUnderRandomFaults` |
-| Both concentrators agree on an exclusion | `OverdueRelay.IsExcludedOnlyOnceARunningPeerAgrees` |
-| The fleet's estimates can reject a notice | `IncidentAggregator.LetsManyCurrentEstimatesOverruleTheSendersNeighbours` |
-| A notice needs a second relay with a probable loss | `FleetEvidence.SupportsACutOnlyIfAnotherRelayFindsALossProbable` |
-| A proposal needs five buses | `IncidentAggregator.AcceptsAProposalOnlyAsFarAsFiveBusesSupportIt` |
-| A notice names the follower's order | `Protection.FollowsOnlyANoticeInItsOwnOrder` |
-| A relay that missed a cut does not lead | `Protection.DoesNotLeadAfterACutThatItMissed` |
-| Statuses that queued during a pause are ignored | `RelayTest.IgnoresStatusesWhileItDrainsItsQueueAfterAPause` |
+With no summaries, relays decide alone: they shed 94.4% of the deficit and hold frequency, but break
+the order. Summaries without rounds are worse. They inhibit the standalone scheme, and the nadir is
+48.465 Hz.
+
+## Undervoltage blocking
+
+| Guard | Edit | Test that fails |
+|---|---|---|
+| At the relay | A threshold of 0 in `SampleSupervisor` | `ProtectionTest.UndervoltageBlocksEveryLocalElement` |
+| A decaying bus above the threshold | No `detect_decay` call | `Supervision.NeverAcceptsTheFrequencyOfADecayingBus` |
+| At the concentrator | No threshold in `FleetTrace::add_frame` | `FleetTrace.IgnoresTheFrequencyOfBusesBelowTheUndervoltageSetting` (new) |
 
 ## Restore interlocks
 
@@ -50,16 +54,31 @@ Each edit made one condition always hold.
 | Every breaker read since the incident | `RestoreInterlock.NeedsEveryBreakerReadSinceTheIncident` |
 | Every counted opening committed | `RestoreInterlock.NeedsEveryOpeningCommitted` |
 | Fresh unit telemetry | `RestoreInterlock.NeedsFreshTelemetry` |
-| Headroom | `RestoreInterlock.NeedsHeadroomForColdLoadAboveTheReserve` |
+| Headroom for the next feeder | `RestoreInterlock.NeedsHeadroomForColdLoadAboveTheReserve` |
+| Headroom for the whole step | `Restore.StopsAtTheSpinningReserveDespiteLateTelemetry` |
 | Spinning reserve | `RestoreInterlock.NeedsHeadroomForColdLoadAboveTheReserve` |
 | No do-not-close tag | `Restore.NeverClosesATaggedFeeder` |
-| Opened by this system | `Restore.NeverClosesAFeederThatSomethingElseOpened` |
-| No excursion since the restore began | `Restore.ExcursionEndsOrdersBeforeACommitAndTheRestoreDoesNotResume` |
-| Accepted only once a breaker has closed | `Restore.IsAcceptedOnlyOnceABreakerHasClosed` |
+| No tags lost with the store | `StoreRollback.ReplacedStoreContinuesTheVersionsAndBlocksRestoreUntilAcknowledged` |
 | At the relay: no incident | `SwitchOrderTest.RefusesCloseDuringIncident` |
-| At the relay: steady frequency | `SwitchOrderTest.RefusesCloseOutsideSteadyBand` |
+| At the relay: steady frequency | `SwitchOrderTest.RefusesCloseUntilOneSecondAfterAnOverFrequency` (new) |
 
-## Other hazards of the design
+## Defects of the tests
+
+- **The relay's steady frequency.** `RefusesCloseOutsideSteadyBand` detected this removal under the
+  previous estimator, and no longer does: its step to 49.7 Hz also trips the incident check. The new
+  test uses over-frequency.
+- **Undervoltage at the concentrator.** No unit test detected it. The scenario files were not tried.
+- **An endless test.** Without the fsync, `FailedSyncTest` wrote forever while it waited for the sync
+  that it had set to fail. It now asserts that each write has a sync.
+
+## The first pass
+
+These removals were made at `fde1d77` and `b1c49d4`, with one edit and one build each, and were not
+repeated. Paths and tests are those of that code, whose shed decision used leases and notices. That
+pass also removed 12 guards of the leases and notices, and a test failed for each; `dd4a1ec` has the
+table.
+
+### Other hazards of the design
 
 | Guard | Edit | Test that fails |
 |---|---|---|
@@ -78,9 +97,12 @@ Each edit made one condition always hold.
 | A close names its operation count | Accept any count | `SwitchOrderTest.DelayedCloseDoesNotUndoLaterOpening` |
 | A cold start waits for every store member | Wait for none | `MembershipRules.MajorityWaitsForAbsentMemberUnlessDeclaredLost` |
 | The most complete log founds the store | Ignore the last term | `MembershipRules.LastTermOutranksLastIndex` |
+| Only this system's openings are restored | Always true | `Restore.NeverClosesAFeederThatSomethingElseOpened` |
+| No excursion since the restore began | Always true | `Restore.ExcursionEndsOrdersBeforeACommitAndTheRestoreDoesNotResume` |
+| A restore is accepted only once a breaker has closed | Always true | `Restore.IsAcceptedOnlyOnceABreakerHasClosed` |
 | Writes are fenced by compare-and-swap | No comparison | `Capacity.RestartedNodeHasTheSameLogAfterRandomTrims` |
 
-## Real-time guards
+### Real-time guards
 
 Three more guards were removed, and only the named test was run.
 
@@ -90,7 +112,7 @@ Three more guards were removed, and only the named test was run.
 | A store member rejoins as a learner | `become_voter` restarts etcd on any existing log | `RecoveryRealTime.OldDiskDoesNotVoteWithLaggingMember` |
 | Short deadlines on a paused etcd leader | One more hour for a transaction in `etcd/client.cpp` | `ClientRealTime.RequestToPausedMembersEndsAtItsOwnTimeoutAndKeepsTheConnection` |
 
-## Removals that no test detected at first
+### Removals that no test detected at first
 
 - **A follower's own evidence.** The test used a quiet trace. That has no incident, so the notice
   never reached the check. The new test uses a shallow line fault, which begins one.
