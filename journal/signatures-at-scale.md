@@ -27,6 +27,23 @@ Session keys were derived at the first message, which takes two scalar multiplic
 that for 70 voters and 100 bus nodes during its first incident. Voters now send a heartbeat with each table, and keys
 for bus nodes are derived at the start. We found this by reading, and did not measure it.
 
+### Random trips still fail with privileges
+
+`zomara bench` on seeds from 95000000, with ten or more clusters at once on separate cores:
+
+| Cores | Scheduling | Seeds | Broken |
+|---|---|---|---|
+| 2 | Without privileges | 0 to 20 | 0 of 21; opening to commit p99 274 ms |
+| 2 | With privileges | 21 to 29 | 4 of 9 |
+| 2 | The same, with relays outside the real-time class; not kept | 21 to 26 twice, 27 to 29 | 9 of 15 |
+| 2 | And concentrators and gateways too; not kept | The same | 4 of 15 |
+| 4 | With privileges | 21 to 26 | 2 of 9 |
+
+We had guessed that real-time relays starve the report threads, and the third row does not support that. The first row has
+other seeds, so it does not isolate the effect of privileges. Builds may have competed with the last three rows. On 4 cores both
+failures were a cut-off relay that never opened; the same scenarios hold in virtual time. On 2 cores the order broke too.
+The cause was not found.
+
 ## Building the models
 
 | Change | 40 buses | 200 buses |
@@ -36,7 +53,10 @@ for bus nodes are derived at the start. We found this by reading, and did not me
 | Abandon a power flow whose mismatch has not halved in 15 iterations | One flow fails, so no gain | 7.3 |
 | A task for each hypothesis, on 4 threads: wall time | 0.43 s | 2.2 s |
 
-The models were identical in every byte. At 200 buses, 1,192 of 5,836 power flows have no solution, and each ran
+The models were identical in every byte. Limited-range arithmetic was then removed, because clang-tidy rejects its option; the
+remaining gain was within the noise: 1.44 to 1.65 s against 1.32 to 1.71.
+
+At 200 buses, 1,192 of 5,836 power flows have no solution, and each ran
 200 iterations. On four grids, none that converged went 10 iterations without halving.
 
 The rest of the profile is flat: the network solution is 22%, and no other function passes 8%. A large gain needs fewer
