@@ -165,7 +165,8 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
                         loss->onset_index - 2);
   const bool follows_surplus = loss->initial_deviation_hz > schedule_.surplus_hz &&
                                now - inputs.last_shed_index > ShedSchedule::overshoot_count;
-  const bool is_deferred = !has_shed && (follows_fault || follows_surplus) &&
+  const bool is_fleet_shedding = disturbed > certainty && best.is_tabled;
+  const bool is_deferred = !has_shed && !is_fleet_shedding && (follows_fault || follows_surplus) &&
                            inputs.last_opening_index < loss->onset_index;
   identifier.clear_onsets();
 

@@ -24,9 +24,6 @@ constexpr double max_error_ratio = 3;
 /// Even at the farthest bus, the samples of a loss's phase jump add up to its RoCoF times this.
 constexpr double min_phase_jump_s = 0.03;
 
-/// Even beside large units, a loss lowers voltage by this much at once.
-constexpr double min_voltage_step_pu = 0.002;
-
 }  // namespace
 
 void LossIdentifier::set_model(std::shared_ptr<const ResponseModel> model) {
@@ -111,7 +108,8 @@ bool LossIdentifier::has_fallen(const ScoredOnset& entry, SampleIndex last, doub
 }
 
 /// A loss takes frequency below the line between the samples around its onset. A swing does not.
-bool LossIdentifier::has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s) const {
+bool LossIdentifier::has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s,
+                                    bool is_corroborated) const {
   const SampleIndex first = entry.onset.index - 2;
   const int count = schedule_.jump_count + 2;
   double sum_hz = 0;
@@ -121,17 +119,14 @@ bool LossIdentifier::has_phase_jump(const ScoredOnset& entry, double rocof_hz_pe
                         static_cast<float>(offset) / count) -
               trace_.get_point(first + offset).deviation_hz;
   }
-  // From a steady state no swing can begin, and a missing sample proves nothing.
+  // Only a forced swing can begin from a steady state, and a missing sample proves nothing.
   const bool is_steady =
       trace_.get_point(first - signature_length).is_valid() &&
-      trace_.find_median(&TracePoint::voltage_pu, first + count - 1, first + count + 1) <
-          trace_.find_median(&TracePoint::voltage_pu, first - count, first).value_or(0) -
-              min_voltage_step_pu &&
       std::abs(trace_.find_fall_hz_per_s(first - signature_length / 2, first).value_or(0)) <
           rocof_hz_per_s / 4 &&
       std::abs(trace_.find_fall_hz_per_s(first - signature_length, first - signature_length / 2)
                    .value_or(0)) < rocof_hz_per_s / 4;
-  return is_steady ||
+  return (is_steady && is_corroborated) ||
          !(sum_hz < min_phase_jump_s * rocof_hz_per_s + count * entry.onset.frequency_sigma_hz);
 }
 
@@ -194,15 +189,24 @@ std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
       to_seconds((best.shed_sample > 0 ? best.shed_sample : count) * sample_period);
   // Early openings leave few samples of evidence, but then most of the fall must remain.
   const bool is_evident = posterior.evidence > min_evidence;
-  const bool is_brief =
-      best.is_tabled && best.shed_sample > 0 && best.shed_sample < signature_length / 2;
+  const bool is_brief = (best.is_tabled || (best.is_shed && posterior.evidence > 0)) &&
+                        best.shed_sample > 0 && best.shed_sample < signature_length / 2;
   const double fall_hz = std::max((posterior.evidence > 3 * min_evidence ? 0.5
                                    : is_evident                          ? 1
-                                                                         : 3) *
+                                                                         : 2) *
                                       min_fall_share * rocof_hz_per_s * fall_s,
                                   min_fall_hz);
   if (count > 2 * schedule_.jump_count && (is_evident || is_brief) &&
-      best.error_ratio < max_error_ratio && has_phase_jump(*entry, rocof_hz_per_s) &&
+      best.error_ratio < max_error_ratio &&
+      has_phase_jump(
+          *entry, rocof_hz_per_s,
+          is_brief ||
+              posterior.evidence >
+                  2 * min_evidence *
+                      std::max(1.0, 1.4 *
+                                        static_cast<double>(best.shed_sample > 0 ? best.shed_sample
+                                                                                 : count) /
+                                        signature_length)) &&
       has_fallen(*entry, now, fall_hz)) {
     return IdentifiedLoss{entry->onset.index, entry->baseline_hz, std::move(posterior)};
   }

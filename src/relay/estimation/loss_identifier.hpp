@@ -56,7 +56,7 @@ class LossIdentifier {
 
   void add_onset(const Onset& onset);
   const SignatureScorer& score_onset(ScoredOnset& entry);
-  bool has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s) const;
+  bool has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s, bool is_corroborated) const;
   bool has_fallen(const ScoredOnset& entry, SampleIndex last, double fall_hz) const;
 
   SystemOptions options_;
