@@ -26,3 +26,24 @@ unit tests, about 350 s in `./test`, 53 s on the package and 193 s on sanitized 
 18 minutes, against an aim of 15. It stopped at two console tests that still expected four interlocks and
 a 12 s retry, so the last two steps were timed separately. `./demo` on 2 cores of a busy machine still took
 10 minutes, packages included, for a larger program.
+
+## Signatures under the sanitizers
+
+One set of signatures takes 1.5 s in a release build and 17 s under AddressSanitizer. Each of over 100
+scenario tests builds several sets, which would have added about 5,000 CPU-seconds.
+
+| `src/model/ac` and `training` | One set | `largest-unit-trip.toml` |
+|---|---|---|
+| Instrumented, `-Og` | 17.1 s | Not measured |
+| Instrumented, `-O2` | 14.6 s | 49 s |
+| Not instrumented, `-O2`, with Eigen's and libstdc++'s assertions | 2.4 s | 14 s |
+
+The first guess, that Eigen was slow because `-Og` inlines little, was wrong: the profile is flat, and the
+cost is the check of each load. g++ 12 also crashed at `-O2` until those libraries stopped using the header
+precompiled at `-Og`. Running only a few scenarios instead would have left the rare paths of relays and
+concentrators unchecked, and those read the network, so the third row is the default.
+`-DZOMARA_SANITIZE_SOLVERS=ON` gives the first. Eigen picks another allocator in instrumented files, so the
+two libraries select that one explicitly.
+
+The store's 23 real-time tests wait on mostly idle processes, at addresses of their own. Four at a time
+they take 28 s, against a sum of 104 s, and CI runs them in three builds. Tests of relay fleets still run alone.
