@@ -76,11 +76,23 @@ void LossIdentifier::add_onset(const Onset& onset) {
       trace_.get_point(onset.index - 1).deviation_hz - trace_.get_point(onset.index).deviation_hz;
   std::erase_if(onsets_, [&](const ScoredOnset& entry) {
     return jump_hz > min_fall_hz && onset.index - entry.onset.index > 2 * schedule_.jump_count &&
-           std::abs(trace_.get_point(onset.index - 1).deviation_hz - entry.baseline_hz) <
-               std::min(jump_hz / 4, min_fall_hz / 2) &&
-           !has_fallen(entry, onset.index - schedule_.jump_count, min_fall_hz / 2);
+           measure_excursion_hz(entry, entry.onset.index + schedule_.jump_count, onset.index - 1) <
+               std::min(jump_hz / 4, min_fall_hz / 2);
   });
   const int count = count_baseline_samples(trace_, onset.index, schedule_.jump_count);
+  // A loss can begin within the jump of local switching, and then shares its baseline.
+  if (count == 0 && !onsets_.empty() &&
+      onset.index - onsets_.back().onset.index == schedule_.jump_count) {
+    const ScoredOnset& earlier = onsets_.back();
+    const double fall_hz = earlier.baseline_hz - trace_.get_point(onset.index).deviation_hz;
+    if (earlier.onset.skipped_count == 0 &&
+        fall_hz > min_fall_hz + 2 * measure_excursion_hz(earlier, earlier.onset.index,
+                                                         earlier.onset.index + 1)) {
+      onsets_.push_back({{onset.index, earlier.onset.frequency_sigma_hz,
+                          earlier.onset.voltage_sigma_pu, schedule_.jump_count},
+                         earlier.baseline_hz});
+    }
+  }
   if (count > 0 && std::ranges::none_of(onsets_, [&](const ScoredOnset& entry) {
         return has_fallen(entry, onset.index - 1, 0);
       })) {
@@ -93,6 +105,16 @@ void LossIdentifier::add_onset(const Onset& onset) {
     onsets_.push_back(
         {onset, std::min(find_level_hz(signature_length), find_level_hz(signature_length / 4))});
   }
+}
+
+double LossIdentifier::measure_excursion_hz(const ScoredOnset& entry, SampleIndex first,
+                                            SampleIndex last) const {
+  double excursion_hz = 0;
+  for (SampleIndex index = first; index <= last; ++index) {
+    excursion_hz =
+        std::fmax(excursion_hz, std::abs(trace_.get_point(index).deviation_hz - entry.baseline_hz));
+  }
+  return excursion_hz;
 }
 
 /// A phase jump alone moves fewer samples than this requires.

@@ -57,6 +57,7 @@ class LossIdentifier {
   void add_onset(const Onset& onset);
   const SignatureScorer& score_onset(ScoredOnset& entry);
   bool has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s, bool is_corroborated) const;
+  double measure_excursion_hz(const ScoredOnset& entry, SampleIndex first, SampleIndex last) const;
   bool has_fallen(const ScoredOnset& entry, SampleIndex last, double fall_hz) const;
 
   SystemOptions options_;

@@ -25,6 +25,9 @@ constexpr float relative_error = 0.01F;
 /// No single bus has sized a loss better than this (journal/deficit-estimation.md).
 constexpr double min_relative_sigma = 0.055;
 
+/// The step that local switching leaves in voltage.
+constexpr double switching_sigma_pu = 0.006;
+
 /// An explanation whose log-likelihood is this far below the best is dropped.
 constexpr double pruning_margin = 16;
 
@@ -288,7 +291,8 @@ SignatureScorer::SignatureScorer(std::shared_ptr<const ResponseModel> model,
                                  const Trace& trace, const Onset& onset)
     : implementation_(new Implementation{std::move(model), ShedSchedule(options)}) {
   Implementation& state = *implementation_;
-  const int available_count = count_baseline_samples(trace, onset.index, state.schedule.jump_count);
+  const int available_count =
+      count_baseline_samples(trace, onset.index - onset.skipped_count, state.schedule.jump_count);
   const int lag = std::min(max_onset_lag, available_count / 2);
   state.onset_index = onset.index;
   state.next_index = state.first_index = onset.index - lag;
@@ -297,10 +301,11 @@ SignatureScorer::SignatureScorer(std::shared_ptr<const ResponseModel> model,
   for (Channel& channel : state.channels) {
     std::vector<double> values;
     for (int age = lag + 1; age <= available_count; ++age) {
-      values.push_back(trace.get_point(onset.index - age).*channel.member);
+      values.push_back(trace.get_point(onset.index - onset.skipped_count - age).*channel.member);
     }
     channel.baseline = fit_baseline(values, channel.noise_sigma);
   }
+  state.channels[1].baseline.level_sigma += onset.skipped_count > 0 ? switching_sigma_pu : 0;
   state.channels[1].unit = state.channels[1].baseline.level;
 
   const wire::GridModel& grid = state.model->grid;

@@ -14,6 +14,7 @@ struct Onset {
   SampleIndex index = 0;
   double frequency_sigma_hz = 0;
   double voltage_sigma_pu = 0;
+  int skipped_count = 0;  ///< Samples of local switching between the baseline and the onset.
 };
 
 /// Scores the trace that follows one onset against every signature of the bus.
