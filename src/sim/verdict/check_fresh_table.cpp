@@ -110,7 +110,7 @@ void check_fixed_stages(const RecordIndex& run, ViolationList& violations) {
       if (interval && must_use_stage(run, feeder, *interval) &&
           !run.is_open(feeder, interval->end_s + breaker_allowance_s)) {
         violations.add_violation("missed_stage",
-                                 "{} had no fresh table and stayed closed below its {} Hz stage",
+                                 "{} had no fresh table and stayed closed below its {:g} Hz stage",
                                  run.get_name(feeder), threshold_hz);
       }
     }

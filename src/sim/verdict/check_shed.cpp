@@ -95,7 +95,7 @@ void check_recovery(const RecordIndex& run, const RecordedIncident& incident,
   if (run.get_frequency(start_s, incident.end_s).empty() ||
       run.get_frequency_range(start_s, incident.end_s).min_hz < limit_hz) {
     violations.add_violation("no_recovery",
-                             "incident at {:.2f} s: frequency did not hold {} Hz from {:.2f} s",
+                             "incident at {:.2f} s: frequency did not hold {:g} Hz from {:.2f} s",
                              incident.start_s, limit_hz, start_s);
   }
 }

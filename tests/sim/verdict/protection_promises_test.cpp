@@ -60,6 +60,12 @@ TEST_F(VerdictTest, ChecksFrequencyLimitsAndRecovery) {
   EXPECT_EQ(list_violation_kinds(), (Kinds{"incomplete_frequency", "no_recovery"}));
 }
 
+TEST_F(VerdictTest, RoundsScaledFrequencyLimitInMessage) {
+  scenario.options.steady_minimum_hz = 49.8 * (60.0 / 50.0);
+  EXPECT_THAT(format_verdict(judge_run(scenario, record)),
+              testing::HasSubstr("did not hold 59.76 Hz"));
+}
+
 TEST_F(VerdictTest, DetectsFalseOpeningUnlessOwnSensorFailed) {
   add_opening(7, 39.5);
   EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
