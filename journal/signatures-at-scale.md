@@ -99,4 +99,4 @@ relays closed. The kernel's autogroups divide the cores between sessions, whatev
 threads starved. The same seeds held at 6,000 with each host in its own autogroup on a quieter machine; 7,000 was not repeated.
 
 The servers and plant of a 50,000-relay deployment also ran, with 6,003 of the relays. All were armed. The plant's thread used
-45% of a core, the leader's 36%, and each of 16 concentrators 17%. `docs/scaling.md` extrapolates from these.
+45% of a core, the leader's 36%, and each of 16 concentrators 17%. `docs/deployment.md` extrapolates from these.

@@ -9,7 +9,7 @@
 
 namespace zomara {
 
-/// Serves `PhasorStreams` over TCP on its own thread; see docs/phasor-output.md. The protocol has
+/// Serves `PhasorStreams` over TCP on its own thread; see docs/api.md. The protocol has
 /// no authentication, so the server listens on loopback only.
 class PhasorServer {
  public:

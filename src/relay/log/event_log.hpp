@@ -11,7 +11,7 @@
 
 namespace zomara {
 
-/// A relay's write-ahead log of the openings in its substation; see docs/event-log.md. Every
+/// A relay's write-ahead log of the openings in its substation; see docs/storage.md. Every
 /// breaker position that the relay reports comes from here, and only once it is synced.
 class RelayEventLog {
  public:
