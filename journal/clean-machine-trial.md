@@ -93,3 +93,41 @@ install left Debian's own `etcd.service` running, so the manual now masks it fir
 The guest did not boot with KVM, and under plain emulation on a busy host it made almost no progress.
 `-icount shift=0,sleep=off` ties the guest's clock to its instructions, and worked. So this trial says nothing
 about speed.
+
+## With the AC plant and the new decision
+
+Commit 0caa647 was cloned into a new root of the same kind, with nothing beside the clone. The root also got the
+certificates of the package cache. Other work shared the cores, and paused the build at times.
+
+| Step, as a user who is not root | Cores | Time | Result |
+|---|---|---|---|
+| The package installation of `./demo` | 4 | 124 s | Complete, with Debian's own npm |
+| Its configure and build | 4 | 226 s (808 CPU-seconds) | All programs, with no compiler warning |
+| `./demo` itself after that, without scheduling privileges | 2 | 24 s | Every promise held; 168.2 of 170 MW shed, relief in 161 ms |
+
+`./test` was not run there. The manual's commands ran outside the root, with programs built at 78f493b.
+
+| Commands | Result |
+|---|---|
+| `validate`, `init` with `--from`, `--reissue` and `--rotate-keys`, `study`, `judge`, `replay`, three `import-matpower` | Worked |
+| `up`, `fail`, `trip`, `heal`, `start`, the operator commands, both `curl` examples, report and COMTRADE | Worked |
+| `store status`, `backup`, `restore`, then `up` and an `apply` with no change | Worked; the log was complete |
+| `sweep`, `study` and `compare-plant` with an existing ANDES environment | Worked |
+| `tools/api/check`; the API benchmark at 80 ms | Passed; 84 ms at 10,000 relays and 93 ms at 50,000 |
+| The store benchmark, stopped after two cases | At worst 96 ms after a kill of the leader, and 871 ms after a pause |
+| `bench --testbed --lost-hosts 1`, 920 relays as two loopback hosts | Ran. Seed 735124256 did not recover to 49.8 Hz, and was excluded because the oracle also failed |
+| `sweep` of each profile, with one or two seeds | `events_faults` seed 1 over-shed |
+| `sweep` of the small island, 20 seeds | Seed 6 did not recover, and seed 10 broke the order |
+| `sweep` of the IEEE 57-bus case, 6 seeds | Seed 2 shed before its first loss. The plant was at 59.27 Hz at time 0; the cause was not traced |
+| The naive designs without their option | `shared-queue.toml` broke the order, with an inversion of 211 ms |
+
+The trial corrected these:
+
+- The manual listed `zomara history` without its required feeder.
+- Its `bench --testbed` example was refused, because the options must repeat the deployment's relay and server counts.
+- It did not say that `tools/api/check` needs `promtool`.
+- A verdict at 60 Hz printed its limit as 59.75999999999999 Hz.
+
+Not tried: the package and its unit, `apply` with a new revision, `store start-without`, creating the ANDES environment,
+`run --simulator`, a sweep by `compare_schemes.py`, `check_changes.py`, the inertia distribution, the console's tests,
+`scripts/lint` and `scripts/fuzz`.
