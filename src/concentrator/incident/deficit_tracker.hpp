@@ -47,6 +47,21 @@ class DeficitTracker {
   SampleIndex get_last_shed_index() const;
 
  private:
+  /// Voltage relief can hide all but this share of a loss.
+  static constexpr double min_fall_share = 0.2;
+
+  /// The power balance needs this long before a disturbance, and at least and at most this long
+  /// after.
+  static constexpr int baseline_count = count_samples(1500ms);
+  static constexpr int min_balance_count = count_samples(600ms);
+  static constexpr int full_balance_count = count_samples(2600ms);
+  static constexpr int max_balance_count = count_samples(4s);
+  static constexpr int fit_period_count = count_samples(100ms);
+
+  // No trace gives a size better than the inertia is known, or than load wanders meanwhile.
+  static constexpr double min_relative_sigma = 0.035;
+  static constexpr double wander_share = 0.0012;
+
   void rebuild_models();
   void set_trip(std::uint32_t unit, std::optional<SampleIndex> index);
   void confirm_trip(std::uint32_t unit, const UnitStates& previous);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "concentrator/incident/deficit_tracker.hpp"
+#include "concentrator/incident/frequency_rules.hpp"
 
 namespace zomara {
 
@@ -8,7 +8,8 @@ namespace zomara {
 /// cannot, so what may open stays within the tolerance of a lower bound of the net deficit.
 class ShedPolicy {
  public:
-  explicit ShedPolicy(const SystemOptions& options) : options_(options), schedule_(options) {}
+  explicit ShedPolicy(const SystemOptions& options)
+      : options_(options), schedule_(options), frequency_rules_(options) {}
 
   /// Whether a round may be needed soon.
   bool is_disturbed(const DeficitTracker& tracker) const;
@@ -17,32 +18,13 @@ class ShedPolicy {
   std::optional<wire::ShedRound> plan_round(const DeficitTracker& tracker, const FleetLoad& load);
 
  private:
-  /// The losses that are less than 10 s apart, up to the newest.
-  struct Incident {
-    const Disturbance* first = nullptr;
-    const Disturbance* last = nullptr;
-    double deficit_mw = 0;
-    double open_variance = 0;  ///< Of the sizes that are not final.
-    double held_mw = 0;        ///< Further losses that may yet return.
-  };
-
-  Incident sum_incident(const DeficitTracker& tracker) const;
-  bool is_released(const Disturbance& disturbance, SampleIndex now) const;
   bool may_silent_relays_open(const Disturbance& disturbance, SampleIndex now) const;
-  double measure_earlier_mw(const DeficitTracker& tracker, const Incident& incident) const;
   bool is_late(const DeficitTracker& tracker, const Disturbance& disturbance) const;
-  ShedRequest request_deficit(const DeficitTracker& tracker, const Incident& incident) const;
-  void update_top_up(const DeficitTracker& tracker, const Incident& incident);
-  double size_emergency(const DeficitTracker& tracker);
-  double size_recovery(const DeficitTracker& tracker, const Incident& incident) const;
+  ShedRequest request_deficit(const DeficitTracker& tracker, const NetDeficit& incident) const;
 
   SystemOptions options_;
   ShedSchedule schedule_;
-  SampleIndex evaluated_index_ = 0;
-  SampleIndex emergency_index_ = to_sample_index(distant_past);  ///< When the newest began.
-  bool is_in_emergency_ = false;
-  SampleIndex top_up_index_ = to_sample_index(distant_past);
-  double top_up_mw_ = 0;
+  FrequencyRules frequency_rules_;
   double standalone_mw_ = 0;
   std::optional<std::uint32_t> reach_rank_;
 };

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "concentrator/incident/net_deficit.hpp"
+
+namespace zomara {
+
+/// The emergency and recovery rules, which act on the course of frequency and need no identified
+/// loss.
+class FrequencyRules {
+ public:
+  explicit FrequencyRules(const SystemOptions& options) : options_(options), schedule_(options) {}
+
+  /// Evaluates both rules, once for each sample.
+  void update_top_up(const DeficitTracker& tracker, const NetDeficit& incident);
+
+  /// What the newest evaluation still needs, if it is recent.
+  std::optional<ShedRequest> request_top_up(const DeficitTracker& tracker) const;
+
+  bool is_in_emergency() const { return is_in_emergency_; }
+
+ private:
+  double size_emergency(const DeficitTracker& tracker);
+  double size_recovery(const DeficitTracker& tracker, const NetDeficit& incident) const;
+
+  SystemOptions options_;
+  ShedSchedule schedule_;
+  SampleIndex evaluated_index_ = 0;
+  SampleIndex emergency_index_ = to_sample_index(distant_past);  ///< When the newest began.
+  bool is_in_emergency_ = false;
+  SampleIndex top_up_index_ = to_sample_index(distant_past);
+  double top_up_mw_ = 0;
+};
+
+}  // namespace zomara

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "concentrator/incident/deficit_tracker.hpp"
+
+namespace zomara {
+
+/// Whole feeders cannot resolve a share of a small loss, which may be exceeded by this much
+/// instead.
+inline constexpr double max_excess_mw = 2.7;
+
+/// The lower bound is this many standard deviations under the estimate.
+inline constexpr double bound_sigmas = 3;
+
+/// A smaller share of the deficit does not justify a round.
+inline constexpr double min_round_share = 0.02;
+
+/// The amount of a loss is settled within this time. Only frequency can add to it later.
+inline constexpr int settling_count = count_samples(6s);
+
+/// Governors take the rest of a ramp, which allows for the error of their model.
+inline constexpr double ramp_share = 0.8;
+
+/// The losses that are less than 10 s apart, up to the newest, less the load that has dropped.
+struct NetDeficit {
+  const Disturbance* first = nullptr;
+  const Disturbance* last = nullptr;
+  double deficit_mw = 0;
+  double open_variance = 0;  ///< Of the sizes that are not final.
+  double held_mw = 0;        ///< Further losses that may yet return.
+};
+
+/// The most that may open for a deficit of `mw`.
+double add_tolerance(double mw);
+
+/// Whether `size` is beyond load switching.
+bool is_significant(const PowerEstimate& size);
+
+NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& schedule);
+
+/// The gradual loss before `incident`, which must have a loss.
+double measure_earlier_mw(const DeficitTracker& tracker, const NetDeficit& incident,
+                          const SystemOptions& options);
+
+}  // namespace zomara
