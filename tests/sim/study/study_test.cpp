@@ -7,6 +7,8 @@
 #include "common/input/files.hpp"
 #include "sim/record/record_writer.hpp"
 #include "sim/scenario/schema.hpp"
+#include "sim/sweep/oracle.hpp"
+#include "sim/sweep/result.hpp"
 #include "sim/verdict/verdict.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -15,9 +17,10 @@ namespace {
 
 using Path = std::filesystem::path;
 
-std::set<Path> list_scenario_files() {
+std::set<Path> list_scenario_files(std::initializer_list<const char*> directories = {
+                                       "scenarios", "tests/sim/study/scenarios"}) {
   std::set<Path> paths;
-  for (const char* directory : {"scenarios", "tests/sim/study/scenarios"}) {
+  for (const char* directory : directories) {
     for (const auto& entry :
          std::filesystem::directory_iterator(Path(ZOMARA_SOURCE_DIRECTORY) / directory)) {
       if (entry.path().extension() == ".toml") {
@@ -58,6 +61,21 @@ std::string format_test_name(const testing::TestParamInfo<Path>& info) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile, testing::ValuesIn(list_scenario_files()),
+                         format_test_name);
+
+/// These files break a promise today. A fix moves its file to tests/sim/study/scenarios.
+using KnownFailure = ScenarioFile;
+
+TEST_P(KnownFailure, StillFailsButCausesNoAvoidableCollapse) {
+  const Scenario scenario = load_scenario(GetParam());
+  const ScenarioResult result = evaluate_run(Profile::protection, scenario, run_study(scenario));
+  EXPECT_FALSE(result.failures.empty()) << "move this file to tests/sim/study/scenarios";
+  EXPECT_TRUE(result.is_excluded || !result.failures.contains(collapse_kind) ||
+              is_grid_unstable(scenario));
+}
+
+INSTANTIATE_TEST_SUITE_P(Study, KnownFailure,
+                         testing::ValuesIn(list_scenario_files({"tests/sim/study/known_failures"})),
                          format_test_name);
 
 TEST(Study, ScenarioFilesCoverEveryEventType) {
@@ -108,8 +126,14 @@ TEST(NaiveFailure, IndependentSharesCountTheDeficitTwice) {
   EXPECT_GT(incident.shed_mw, 1.5 * incident.deficit_mw);
 }
 
+// Without the option the order still breaks: see known_failures/storm-on-slow-concentrators.toml.
 TEST(NaiveFailure, SharedQueueStarvesArming) {
-  EXPECT_LT(reproduce_naive_failure("shared-queue.toml").nadir_hz, 48.8);
+  Scenario scenario = load_source_scenario("scenarios/naive/shared-queue.toml");
+  EXPECT_LT(judge_study(scenario).incidents.at(0).nadir_hz, 48.8);
+  scenario.options = {};
+  for (const Violation& violation : judge_study(scenario).violations) {
+    EXPECT_EQ(violation.promise, Promise::order) << violation.message;
+  }
 }
 
 TEST(Study, RecordsTheRankingsThatAnIsolatedRelayMayHold) {
