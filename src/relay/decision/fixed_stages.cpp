@@ -19,9 +19,16 @@ constexpr double reset_margin_hz = 0.1;
 /// One loss reaches at most the first 25. The others prevent a collapse after several.
 constexpr int stage_count = 38;
 constexpr double staged_load_share = 0.76;
-constexpr double stage_step_hz = 0.01;
+
 /// Only a fast fall reaches the last stages, and it overshoots by more, so they are farther apart.
-constexpr double stage_step_growth_hz = 0.0005;
+struct StageSpacing {
+  double step_hz = 0;
+  double growth_hz = 0;
+};
+// The backstop has less room above the units' own protection (journal/fixed-stages.md).
+constexpr StageSpacing backstop_spacing{0.01, 0.0005};
+constexpr StageSpacing baseline_spacing{0.0333, 0.00027};
+
 /// Under an adaptive scheme the first stage is this far below `minimum_hz`, and so below the nadir
 /// of every incident that the scheme handles.
 constexpr double backstop_margin_hz = 0.02;
@@ -54,6 +61,8 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
   }
   const double stage_mw = staged_load_share * total_mw / stage_count;
   std::vector<std::optional<FixedStage>> stages(grid.feeders.size());
+  const StageSpacing spacing =
+      options.scheme == Scheme::fixed_stages ? baseline_spacing : backstop_spacing;
   double preceding_mw = 0;
   for (const std::size_t index : ranking) {
     const Feeder& feeder = grid.feeders[index];
@@ -61,7 +70,7 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
       const double stage_index = std::floor(preceding_mw / stage_mw);
       stages[index] = {get_first_threshold_hz(options) -
                            options.nominal_hz / SystemOptions().nominal_hz * stage_index *
-                               (stage_step_hz + stage_index * stage_step_growth_hz),
+                               (spacing.step_hz + stage_index * spacing.growth_hz),
                        stage_delay_s};
       preceding_mw += feeder.peak_mw;
     }
