@@ -40,3 +40,25 @@ its nadir is 48.04 Hz. The first 25 are unchanged.
 
 **A burst of line faults.** Phase jumps in consecutive samples kept one reading low for the four samples of the delay, and 16 feeders opened
 with no loss. A stage now also needs a copy of the reading, limited to 8 Hz/s, to be below its threshold. That delays no real fall.
+
+## On the AC plant
+
+With the spacing above, the baseline passed 51.5 Hz in 126 of 505 `relief` scenarios, and collapsed in 55. Seeds 1 to 60:
+
+| First stage | Step, growth | Range, Hz | Mean shed error |
+|---|---|---|---|
+| 49.2 Hz | 0.03, 0.0005 | 48.49 to 50.92 | 9% |
+| 49.2 Hz | 0.045, 0 | 48.40 to 50.58 | 13% |
+| 49.2 Hz | 0.06, 0 | 48.28 to 50.32 | 22% |
+| 48.78 Hz | 0.01, 0.0005 | 48.30 to 51.43 | 15% |
+| 48.78 Hz | 0.025, 0.0005 | 48.15 to 50.58 | 15% |
+| 48.78 Hz | 0.035, 0 | 48.11 to 50.56 | 18% |
+| 48.78 Hz | 0.045, 0 | 48.04 to 50.38 | 25% |
+| 48.78 Hz | 0.055, 0 | 47.96 to 50.23 | 30% |
+
+The baseline now uses 0.0333 and 0.00027. On new seeds it leaves 48.0 to 51.5 Hz in 2 of 560 `relief` scenarios, and breaks
+a promise in 13 of 840 `protection` ones. Steps of 0.025 Hz for the backstop turned `stuck-relays-crash.toml`, three losses
+of 277 MW, from a 47.7 Hz nadir into a collapse, so the backstop is unchanged.
+
+Alone, the backstop passed 51.5 Hz in 28 of 400 new `relief` scenarios (`--scheme fixed_stages --set minimum_hz=48.17`, with its
+spacing). Steps of 0.018, 0.022 and 0.025 Hz gave 6, 10 and 5 of 160, and each collapsed that scenario file. Spacing is not the fix.

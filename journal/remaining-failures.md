@@ -85,3 +85,31 @@ from one trace each; only the first was confirmed by a fix. 60777321, 60783842, 
 
 All seven have a block of failed ranks at the cheap end of the ranking, and in five it had been absent for
 over 18 s.
+
+## The same families on the AC plant
+
+Everything above describes the deleted decision. At `bbe9ea6`, `corner_cases` from seed 70000000 broke as follows, apart from
+what the oracle excludes. None has been shown to be beyond what a relay can know.
+
+| Family | Broken |
+|---|---|
+| `complete_restore`, `loss_at_restore_step`, `two_absent_blocks` | 0 of 56 |
+| `beyond_capacity`, `blackout_in_restore`, `returning_block` | 1 of 17, 14 and 24 |
+| `loss_at_manual_step` | 2 of 25 |
+| `unit_start_in_isolation` | 6 of 22 |
+| `load_rise_in_isolation` | 12 of 17 |
+| `server_restart` | 19 of 26 |
+| `three_trips` | 17 of 17, all collapses |
+
+Open faults, most harmful first:
+
+| Profile and seed | What happens |
+|---|---|
+| `events_faults` 70000625, 70001883, 70002203, 70002556 | Generation stops in a fault with a phase jump of -19 to -28 degrees. 115 to 168 MW opens for 45 to 90 MW, and units trip on over-frequency. Probably the sag looks like the voltage relief of a large loss. |
+| `quiet` 125, 146, 192 | False openings. The first two are a 5 MW step and a fault during a forced oscillation. |
+| `relief` 70002325, 70004192 | G13 trips on its own protection within a second of a loss of about 160 MW, and others follow. |
+| `protection` 2193, 4592; `relief` 457 | G01 and G02 trip before any event, but the check for an unstable grid does not exclude them. |
+| `protection` 996, 5405, 5818 | A relay opens before rank 1 when a second loss follows a small one. Probably a cut-off relay acts before the fleet has a size. |
+| `faults` 70004131, 70008614, 70009216; 70004744 | A table ignores a price change; one omits a healthy feeder. Not traced. |
+| `quiet` 120 | A substation has no samples, and its feeders are unknown. The verdict counts them as healthy. |
+| 50,000 real relays | Order. In the one record read, rank 37 commanded 80 ms after the first relays. |
