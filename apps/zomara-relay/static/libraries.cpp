@@ -10,7 +10,7 @@
 // clang-format off
 #include <fmt/format-inl.h>
 #include <spdlog/spdlog.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 
 #include <spdlog/spdlog-inl.h>
 #include <spdlog/common-inl.h>
@@ -24,7 +24,7 @@
 #include <spdlog/logger-inl.h>
 #include <spdlog/sinks/sink-inl.h>
 #include <spdlog/sinks/ansicolor_sink-inl.h>
-#include <spdlog/sinks/stdout_sinks-inl.h>
+#include <spdlog/sinks/base_sink-inl.h>
 // clang-format on
 
 namespace fmt::detail {
@@ -34,8 +34,7 @@ template thousands_sep_result<char> thousands_sep_impl(locale_ref);
 template char decimal_point_impl(locale_ref);
 }  // namespace fmt::detail
 
-template class spdlog::sinks::stdout_sink_base<spdlog::details::console_mutex>;
-template class spdlog::sinks::stderr_sink<spdlog::details::console_mutex>;
+template class spdlog::sinks::base_sink<std::mutex>;
 
 // SQLite refers to dlopen for extensions, which the relay never loads.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)

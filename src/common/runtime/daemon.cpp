@@ -4,11 +4,11 @@
 #include <csignal>
 #include <string_view>
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include "common/core/error.hpp"
 #include "common/runtime/config_reloader.hpp"
+#include "common/runtime/log_sink.hpp"
 #include "common/transport/scheduling.hpp"
 #include "common/transport/wait.hpp"
 
@@ -61,7 +61,7 @@ void install_signal_handlers() {
 
 void configure_logging(const std::string& name) {
   spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+      std::make_shared<spdlog::logger>(name, std::make_shared<NonBlockingLogSink>(STDERR_FILENO)));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
 }
 

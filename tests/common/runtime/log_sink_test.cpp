@@ -1,0 +1,40 @@
+#include "common/runtime/log_sink.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <gmock/gmock.h>
+#include <spdlog/logger.h>
+
+namespace zomara {
+namespace {
+
+std::string read_available_text(const FileDescriptor& reader) {
+  std::string text(1 << 22, 0);
+  text.resize(::read(reader.get(), text.data(), text.size()));
+  return text;
+}
+
+TEST(NonBlockingLogSinkTest, DropsAndCountsLinesWhileTheReaderIsStopped) {
+  constexpr int line_count = 20'000;
+  for (const bool is_socket : {false, true}) {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(is_socket ? ::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) : ::pipe(ends.data()),
+              0);
+    const FileDescriptor reader(ends[0]);
+    const FileDescriptor writer(ends[1]);
+    spdlog::logger logger("relay:0", std::make_shared<NonBlockingLogSink>(writer.get()));
+    logger.set_pattern("%v");
+    for (int index = 0; index < line_count; ++index) {
+      logger.info("{:100}", index);
+    }
+    const auto dropped_count = line_count - std::ranges::count(read_available_text(reader), '\n');
+    logger.info("next");
+    EXPECT_EQ(read_available_text(reader),
+              fmt::format("the log was full; lines dropped: {}\nnext\n", dropped_count));
+    EXPECT_EQ(::fcntl(writer.get(), F_GETFL) & O_NONBLOCK, 0);
+  }
+}
+
+}  // namespace
+}  // namespace zomara
