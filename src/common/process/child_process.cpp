@@ -1,7 +1,9 @@
 #include "common/process/child_process.hpp"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -39,6 +41,12 @@ namespace {
   ::_exit(127);
 }
 
+/// A negative `timeout_ms` is unlimited.
+bool poll_process_exit(const FileDescriptor& pid_descriptor, int timeout_ms) {
+  pollfd request{pid_descriptor.get(), POLLIN};
+  return TEMP_FAILURE_RETRY(::poll(&request, 1, timeout_ms)) > 0;
+}
+
 }  // namespace
 
 ChildProcess::ChildProcess(const std::vector<std::string>& arguments, const SpawnOptions& options) {
@@ -64,20 +72,44 @@ ChildProcess::ChildProcess(const std::vector<std::string>& arguments, const Spaw
   }
 }
 
+ChildProcess::ChildProcess(pid_t pid)
+    : pid_(pid),
+      group_(-pid),
+      pid_descriptor_(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))) {
+  if (!pid_descriptor_.is_valid()) {
+    throw InputError("cannot adopt process {}: {}", pid, std::strerror(errno));
+  }
+}
+
 ChildProcess::~ChildProcess() {
   signal_group(SIGKILL);
+  if (pid_descriptor_.is_valid()) {
+    poll_process_exit(pid_descriptor_, -1);
+    return;
+  }
   while (::waitpid(group_, nullptr, 0) > 0 || errno == EINTR) {
   }
 }
 
-void ChildProcess::signal_group(int signal) const { ::kill(group_, signal); }
+void ChildProcess::signal_group(int signal) const {
+  // Another process reaps an adopted program, so its id can be reused once it has exited.
+  if (!pid_descriptor_.is_valid() || !poll_exit_status()) {
+    ::kill(group_, signal);
+  }
+}
 
 void ChildProcess::request_stop() const {
-  ::kill(pid_, SIGTERM);
+  if (!poll_exit_status()) {
+    ::kill(pid_, SIGTERM);
+  }
   signal_group(SIGCONT);
 }
 
 std::optional<int> ChildProcess::poll_exit_status() const {
+  if (pid_descriptor_.is_valid()) {
+    return poll_process_exit(pid_descriptor_, 0) ? std::optional(unknown_exit_status)
+                                                 : std::nullopt;
+  }
   // WNOWAIT keeps the process id reserved until the destructor has signalled the group.
   siginfo_t information{};
   if (::waitid(P_PID, pid_, &information, WEXITED | WNOHANG | WNOWAIT) != 0 ||

@@ -8,12 +8,13 @@
 #include <string>
 #include <vector>
 
+#include "common/core/file_descriptor.hpp"
 #include "common/core/time.hpp"
 
 namespace zomara {
 
 struct SpawnOptions {
-  /// The child gets this signal when the thread that started it ends, however it ends.
+  /// The child gets this signal when the thread that started it ends, however it ends. 0 is none.
   int parent_death_signal = SIGKILL;
   int output_descriptor = -1;  ///< For stdout and stderr; a negative value inherits them.
   /// If false, the child stays in the caller's process group, and "group" below is the child alone.
@@ -25,9 +26,15 @@ struct SpawnOptions {
 /// A program that leads its own process group. Destruction kills the group.
 class ChildProcess {
  public:
+  /// Only a parent can read an exit status, so an adopted program has this one.
+  static constexpr int unknown_exit_status = -1;
+
   /// `arguments[0]` is the program's path. Throws `InputError` if it cannot be started.
   explicit ChildProcess(const std::vector<std::string>& arguments,
                         const SpawnOptions& options = {});
+  /// Adopts the group leader `pid`, which another process started. Throws `InputError` if it
+  /// cannot.
+  explicit ChildProcess(pid_t pid);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();
@@ -47,7 +54,8 @@ class ChildProcess {
 
  private:
   pid_t pid_ = -1;
-  pid_t group_ = 0;  ///< As `kill` and `waitpid` name it.
+  pid_t group_ = 0;                ///< As `kill` and `waitpid` name it.
+  FileDescriptor pid_descriptor_;  ///< Valid for an adopted program.
 };
 
 /// The path of `name` in the directory of the running executable.

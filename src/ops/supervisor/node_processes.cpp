@@ -1,10 +1,14 @@
 #include "ops/supervisor/node_processes.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include <spdlog/spdlog.h>
 
+#include "common/config/node_status.hpp"
 #include "common/core/error.hpp"
+#include "ops/supervisor/running_nodes.hpp"
 
 namespace zomara {
 namespace {
@@ -13,6 +17,14 @@ constexpr Duration min_restart_delay = 100ms;
 constexpr Duration max_restart_delay = 5s;
 constexpr Duration healthy_uptime = 10s;
 constexpr std::size_t max_reported_failure_count = 20;
+
+/// Each adopted process needs a descriptor, and the usual soft limit is 1,024.
+void raise_descriptor_limit(std::size_t added_count) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = std::min<rlim_t>(limit.rlim_cur + added_count, limit.rlim_max);
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 }  // namespace
 
@@ -35,6 +47,38 @@ std::shared_ptr<const NodeProcesses::Nodes> NodeProcesses::get_nodes() const {
   return nodes_;
 }
 
+void NodeProcesses::adopt_running_nodes() {
+  const auto running_nodes = list_running_nodes(config_);
+  raise_descriptor_limit(running_nodes.size());
+  std::map<std::filesystem::path, NodeId> ids;
+  for (const NodeId id : config_.nodes) {
+    ids[config_.get_node_file(id).filename()] = id;
+  }
+  std::size_t adopted_count = 0;
+  for (const auto& [file_name, running] : running_nodes) {
+    try {
+      // A process without a status is starting, or is from a deployment that has been replaced.
+      const auto id = ids.find(file_name);
+      if (id == ids.end() ||
+          !load_node_status(config_.runtime_directory, id->second, running.pid)) {
+        ChildProcess(running.pid).signal_group(SIGKILL);
+        continue;
+      }
+      const std::shared_ptr<Node> node = get_nodes()->at(id->second);
+      const std::lock_guard lock(node->mutex);
+      node->process.emplace(running.pid);
+      node->state = State::supervised;
+      ++adopted_count;
+    } catch (const InputError& error) {
+      report_failure(error.what());
+    }
+  }
+  if (!running_nodes.empty()) {
+    spdlog::warn("adopted {} of the {} processes that the previous supervisor left", adopted_count,
+                 running_nodes.size());
+  }
+}
+
 void NodeProcesses::start_all() {
   {
     const std::lock_guard lock(failures_mutex_);
@@ -42,8 +86,8 @@ void NodeProcesses::start_all() {
   }
   for (const Role role : role_start_order) {
     for (const auto nodes = get_nodes(); const auto& [id, node] : *nodes) {
-      if (id.role == role) {
-        const std::lock_guard lock(node->mutex);
+      const std::lock_guard lock(node->mutex);
+      if (id.role == role && !node->process) {
         start_process(id, *node);
       }
     }
@@ -183,7 +227,8 @@ void NodeProcesses::start_process(NodeId id, Node& node) {
   try {
     node.process.emplace(
         std::vector<std::string>{get_sibling_program(fmt::format("zomara-{}", to_string(id.role))),
-                                 config_.get_node_file(id)});
+                                 config_.get_node_file(id)},
+        SpawnOptions{.parent_death_signal = config_.is_temporary ? SIGKILL : 0});
   } catch (const InputError& error) {
     // One node that cannot start must not stop the others.
     report_failure(error.what());
@@ -197,8 +242,10 @@ void NodeProcesses::start_process(NodeId id, Node& node) {
 void NodeProcesses::schedule_restart(NodeId id, Node& node, int exit_status) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   node.process.reset();
-  if (exit_status == 0 && now - node.start_time > min_restart_delay) {
-    node.start_time = now;  // It was asked to stop, as by `zomara apply`.
+  if ((exit_status == 0 || exit_status == ChildProcess::unknown_exit_status) &&
+      now - node.start_time > min_restart_delay) {
+    spdlog::info("{} exited and restarts", to_string(id));
+    node.start_time = now;  // `zomara apply` may have asked it to stop.
     return;
   }
   node.restart_delay = now - node.start_time > healthy_uptime ? 0s : 2 * node.restart_delay;

@@ -12,12 +12,18 @@
 namespace zomara {
 
 /// The processes of one host's nodes. Each node has its own lock, so starting one never delays a
-/// signal to another. A process ends with the thread that started it.
+/// signal to another. The processes outlive a supervisor that is killed, except on a temporary
+/// host, where each ends with the thread that started it.
 class NodeProcesses {
  public:
   /// `config` must outlive this object.
   explicit NodeProcesses(const HostConfig& config);
 
+  /// Takes over the processes that a killed supervisor left, and kills those that are not nodes of
+  /// `config`. The caller holds the host's directory.
+  void adopt_running_nodes();
+
+  /// Starts each node that has no process.
   void start_all();
 
   /// Sends SIGTERM, and SIGKILL to what still runs after `timeout`.

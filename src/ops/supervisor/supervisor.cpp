@@ -25,7 +25,14 @@ const WakeEvent& get_child_event() {
 HostSupervisor::HostSupervisor(const HostConfig& config)
     : config_(config), directories_(config), processes_(config) {
   install_signal_handlers();
+  // A closed terminal stops the host in order, unless `nohup` has started it.
+  struct sigaction action = {};
+  if (sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+    sigaction(SIGTERM, nullptr, &action);
+    sigaction(SIGHUP, &action, nullptr);
+  }
   configure_logging(config.name);
+  processes_.adopt_running_nodes();
 }
 
 void HostSupervisor::supervise_until_signal() {

@@ -10,7 +10,8 @@ namespace zomara {
 /// Owns a host's directories and node processes, and this process's signal handlers.
 class HostSupervisor {
  public:
-  /// Starts no node. `config` must outlive this object.
+  /// Adopts the nodes that a killed supervisor left, and starts none. `config` must outlive this
+  /// object.
   explicit HostSupervisor(const HostConfig& config);
 
   NodeProcesses& get_processes() { return processes_; }

@@ -1,1 +1,2 @@
-zomara_add_library(update PUBLIC zomara::config PRIVATE zomara::bus zomara::etcd spdlog::spdlog)
+zomara_add_library(update PUBLIC zomara::config
+                   PRIVATE zomara::bus zomara::etcd zomara::supervisor spdlog::spdlog)

@@ -12,6 +12,7 @@
 #include "common/core/error.hpp"
 #include "common/core/file_descriptor.hpp"
 #include "common/input/grid_files.hpp"
+#include "ops/supervisor/running_nodes.hpp"
 #include "ops/update/disturbance_monitor.hpp"
 #include "ops/update/host_files.hpp"
 #include "ops/update/node_monitor.hpp"
@@ -122,6 +123,10 @@ bool update_host(const UpdateOptions& options) {
                               ? HostFiles()
                               : read_next_revision(installed, options.revision_directory);
   become_owner(installed.directory);
+  if (!list_running_nodes(installed).empty() && lock_directory(installed.directory).is_valid()) {
+    throw InputError("{}: the nodes run without a supervisor; start `zomara up` first",
+                     installed.directory.string());
+  }
   if (!files.empty()) {
     install_host_files(files, installed.directory);
   }

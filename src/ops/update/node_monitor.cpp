@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <utility>
 
+#include "ops/supervisor/running_nodes.hpp"
 #include "store/etcd/client.hpp"
 
 namespace zomara {
@@ -16,29 +16,6 @@ namespace fs = std::filesystem;
 /// fails just after it starts.
 constexpr Duration settling_time = 2s;
 
-struct NodeProcess {
-  pid_t pid = 0;
-  bool is_program_replaced = false;
-};
-
-/// Returns this user's daemons by the canonical path of their node file.
-std::map<fs::path, NodeProcess> list_node_processes() {
-  std::map<fs::path, NodeProcess> processes;
-  for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
-    std::error_code error;  // A process can exit at any time.
-    const std::string program = fs::read_symlink(entry.path() / "exe", error).filename();
-    if (!program.starts_with("zomara-")) {
-      continue;
-    }
-    std::ifstream command_line(entry.path() / "cmdline");
-    std::string node_file;
-    std::getline(command_line.ignore(PATH_MAX, '\0'), node_file, '\0');
-    processes[fs::canonical(node_file, error)] = {std::stoi(entry.path().filename()),
-                                                  program.ends_with(" (deleted)")};
-  }
-  return processes;
-}
-
 std::size_t get_restart_order(const NodeConfig& config) {
   const auto& feeders = config.substation_feeders;
   return (std::ranges::find(role_start_order, config.self.id.role) - role_start_order.begin()) +
@@ -47,7 +24,7 @@ std::size_t get_restart_order(const NodeConfig& config) {
 
 }  // namespace
 
-NodeMonitor::NodeMonitor(const HostConfig& host) : runtime_directory_(host.runtime_directory) {
+NodeMonitor::NodeMonitor(const HostConfig& host) : host_(host) {
   for (const NodeId id : host.nodes) {
     const fs::path file = fs::canonical(host.get_node_file(id));
     const NodeConfig config = load_node_config(file);
@@ -68,17 +45,17 @@ NodeMonitor::~NodeMonitor() = default;
 
 std::vector<NodeObservation> NodeMonitor::observe_nodes(MonotonicTime now) {
   const bool is_store_complete = store_ && store_->count_serving_members() == store_count_;
-  std::map<fs::path, NodeProcess> processes = list_node_processes();
+  std::map<fs::path, RunningNode> processes = list_running_nodes(host_);
   std::vector<NodeObservation> observations;
   for (Node& node : nodes_) {
     NodeObservation& observation = observations.emplace_back(NodeObservation{node.id});
-    const auto [pid, is_program_replaced] = processes[node.file];
+    const auto [pid, is_program_replaced] = processes[node.file.filename()];
     bool is_ready = false;
     if (pid != 0 && pid != node.stopped_pid) {
       observation.pid = pid;
       observation.needs_restart = is_program_replaced;
       is_ready = is_program_replaced;  // Another release may write no status that this one reads.
-      if (const auto status = load_node_status(runtime_directory_, node.id, pid)) {
+      if (const auto status = load_node_status(host_.runtime_directory, node.id, pid)) {
         observation.needs_restart |= status->settings_hash != node.expected_status.settings_hash;
         observation.needs_reload =
             !is_program_replaced && status->file_hash != node.expected_status.file_hash;

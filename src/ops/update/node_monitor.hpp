@@ -37,7 +37,7 @@ class NodeMonitor {
     MonotonicTime in_service_time;
   };
 
-  std::filesystem::path runtime_directory_;
+  HostConfig host_;
   std::vector<Node> nodes_;
   std::unique_ptr<EtcdClient> store_;
   std::size_t store_count_ = 0;

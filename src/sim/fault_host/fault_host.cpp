@@ -25,7 +25,7 @@ class FaultHost {
     }
   }
 
-  /// A node ends with the thread that started it, so the nodes must stop before these threads.
+  /// A node may end with the thread that started it, so the nodes must stop before these threads.
   void stop_nodes(HostSupervisor& supervisor) {
     const std::lock_guard lock(mutex_);
     supervisor.stop_nodes();

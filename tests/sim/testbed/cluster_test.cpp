@@ -2,10 +2,12 @@
 
 #include <fstream>
 #include <list>
+#include <set>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "common/config/host_config.hpp"
 #include "common/core/file_descriptor.hpp"
 #include "common/input/files.hpp"
 #include "common/process/child_process.hpp"
@@ -40,6 +42,7 @@ class ClusterRealTime : public testing::Test {
       command.process->request_stop();
       command.wait_for_status();
     }
+    kill_processes();
   }
 
   const Command& start_command(std::vector<std::string> arguments) {
@@ -61,15 +64,25 @@ class ClusterRealTime : public testing::Test {
     return command.wait_for_status() == 0 ? command.read_output() : "";
   }
 
-  /// Counts the processes whose command line names the test's directory.
-  std::size_t count_processes() const {
-    std::size_t count = 0;
+  /// Returns the processes whose command line has a path that starts with `directory / prefix`.
+  std::set<pid_t> list_processes(const std::string& prefix = "") const {
+    std::set<pid_t> pids;
     for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
       std::string command_line;
       std::getline(std::ifstream(entry.path() / "cmdline"), command_line);
-      count += command_line.find(directory.get_path()) != std::string::npos ? 1 : 0;
+      if (command_line.find(directory / prefix) != std::string::npos) {
+        pids.insert(std::stoi(entry.path().filename()));
+      }
     }
-    return count;
+    return pids;
+  }
+
+  std::size_t count_processes() const { return list_processes().size(); }
+
+  void kill_processes(const std::string& prefix = "") const {
+    for (const pid_t pid : list_processes(prefix)) {
+      ::kill(pid, SIGKILL);
+    }
   }
 
   TemporaryDirectory directory;
@@ -96,6 +109,70 @@ TEST_F(SmallFleetRealTime, TwoRunsOfAnotherGridShareTheMachine) {
   EXPECT_EQ(second.wait_for_status(), 0) << second.read_output();
   EXPECT_THAT(read_file(directory / "first/nodes.log"),
               testing::Not(HasSubstr("exited with status")));
+}
+
+TEST_F(SmallFleetRealTime, NodesOutliveAKilledSupervisorAndTheNextAdoptsThem) {
+  write_file(directory / "hosts.toml",
+             fmt::format(R"(grid = "{}/examples/small-island"
+[[host]]
+name = "all"
+address = "{}"
+roles = ["plant", "relay", "store", "store", "store", "coordinator", "coordinator", "coordinator",
+         "concentrator", "concentrator", "concentrator"]
+)",
+                         ZOMARA_SOURCE_DIRECTORY, draw_loopback_address()));
+  ASSERT_NE(run_command({"init", directory / "hosts.toml", "-o", directory / "hosts"}), "");
+  HostConfig host = load_host_config(directory / "hosts/all");
+  const auto request_shed = [&] {
+    return !run_command({"shed", "1", "--config", directory / "hosts/client/operator.toml"})
+                .empty();
+  };
+  const Command& first = start_command({"up", "--config", host.directory});
+  ASSERT_TRUE(
+      wait_until([&] { return list_processes("hosts/all/nodes/relay-").size() == 48; }, 60s));
+  ASSERT_THAT(run_command({"apply", "--config", host.directory}),
+              HasSubstr("nodes run revision 1"));
+  std::set<pid_t> expected_relays = list_processes("hosts/all/nodes/relay-");
+
+  first.process->signal_group(SIGKILL);
+  first.wait_for_status();
+  EXPECT_TRUE(wait_until(request_shed, 30s));
+  EXPECT_EQ(list_processes("hosts/all/nodes/relay-"), expected_relays);
+  const Command& apply = start_command({"apply", "--config", host.directory});
+  EXPECT_EQ(apply.wait_for_status(), 2);
+  EXPECT_THAT(apply.read_output(), HasSubstr("without a supervisor"));
+
+  // Relay 45 leaves the host and relay 46 dies before the adoption, and relay 47 dies after it.
+  const auto list_relay = [&](int index) {
+    return list_processes(fmt::format("hosts/all/nodes/relay-{}.toml", index));
+  };
+  for (const int index : {45, 46, 47}) {
+    std::erase_if(expected_relays,
+                  [pids = list_relay(index)](pid_t pid) { return pids.contains(pid); });
+  }
+  std::erase(host.nodes, NodeId{Role::relay, 45});
+  save_host_config(host);
+  kill_processes("hosts/all/nodes/relay-46.toml");
+  const Command& second = start_command({"up", "--config", host.directory});
+  ASSERT_TRUE(
+      wait_until([&] { return second.read_output().find("Console") != std::string::npos; }, 30s));
+  const std::set<pid_t> adopted_relay = list_relay(47);
+  kill_processes("hosts/all/nodes/relay-47.toml");
+  EXPECT_TRUE(wait_until(
+      [&] {
+        const std::set<pid_t> relay = list_relay(47);
+        return list_relay(46).size() == 1 && relay.size() == 1 && relay != adopted_relay;
+      },
+      30s));
+  expected_relays.merge(list_relay(46));
+  expected_relays.merge(list_relay(47));
+  EXPECT_EQ(list_processes("hosts/all/nodes/relay-"), expected_relays);
+  EXPECT_THAT(second.read_output(), testing::Not(HasSubstr("exited with status")));
+
+  second.process->signal_group(SIGHUP);
+  EXPECT_EQ(second.wait_for_status(), 0);
+  EXPECT_EQ(count_processes(), 0);
+  EXPECT_FALSE(fs::exists(host.runtime_directory));
 }
 
 TEST_F(ClusterRealTime, KilledRunLeavesNoProcessOrKey) {
@@ -145,6 +222,7 @@ TEST_F(ClusterRealTime, StandInKeepsItsLogWhenEveryProcessIsKilled) {
   ASSERT_TRUE(wait_until(has_logged_opening, 60s));
   EXPECT_EQ(start_command({"up"}).wait_for_status(), 2);
   first_start.process->signal_group(SIGKILL);
+  kill_processes();
   ASSERT_TRUE(wait_until([&] { return count_processes() == 0; }, 60s));
   start_command({"up"});
   EXPECT_TRUE(wait_until(has_logged_opening, 60s));
