@@ -28,9 +28,7 @@ std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane)
       if (feeder >= max_feeder_count) {
         break;
       }
-      const auto& slot = layout.commands[feeder];
-      const auto command = slot.read_value(slot.get_stamp());
-      if (command && command->feeder == feeder) {
+      if (const auto command = layout.read_command(to_id<FeederId>(feeder))) {
         commands.push_back(*command);
       }
     }
@@ -77,6 +75,12 @@ void BusLayout::post_command(const PackedCommand& command) {
                                                                 << (command.feeder % bits_per_word);
   }
   command_futex.wake_waiters();
+}
+
+std::optional<PackedCommand> BusLayout::read_command(FeederId feeder) const {
+  const SharedSlot<PackedCommand>& slot = commands.at(to_index(feeder));
+  const std::optional<PackedCommand> command = slot.read_value(slot.get_stamp());
+  return command && command->feeder == to_index(feeder) ? command : std::nullopt;
 }
 
 std::vector<PackedCommand> BusLayout::take_commands(Duration timeout, std::size_t lane) {

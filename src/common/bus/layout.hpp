@@ -46,6 +46,9 @@ struct BusLayout {
   /// Replaces the feeder's previous command if a source has not taken it.
   void post_command(const PackedCommand& command);
 
+  /// Returns the feeder's newest command, whether or not a source has taken it.
+  std::optional<PackedCommand> read_command(FeederId feeder) const;
+
   /// Takes the commands that `lane` has not taken. If there are none, it first waits up to
   /// `timeout` for one.
   std::vector<PackedCommand> take_commands(Duration timeout, std::size_t lane = 0);

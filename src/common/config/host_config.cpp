@@ -18,7 +18,8 @@ std::filesystem::path HostConfig::get_node_file(NodeId node, std::string_view ex
 }
 
 std::filesystem::path HostConfig::get_data_directory(NodeId node) const {
-  return get_data_root() / get_file_stem(node);
+  // The active one of a host's device gateways writes their common operation counts.
+  return get_data_root() / (node.role == Role::devices ? "devices" : get_file_stem(node));
 }
 
 HostConfig load_host_config(const std::filesystem::path& directory) {

@@ -40,8 +40,8 @@ std::vector<NodeId> list_monitored_nodes(const NodeConfig& config) {
   std::vector<NodeId> nodes;
   for (const Peer& peer : config.peers) {
     const Role role = peer.id.role;
-    if (peer.id != config.self.id &&
-        (role == Role::store || role == Role::coordinator || role == Role::bus)) {
+    if (peer.id != config.self.id && (role == Role::store || role == Role::coordinator ||
+                                      role == Role::bus || role == Role::devices)) {
       nodes.push_back(peer.id);
     }
   }

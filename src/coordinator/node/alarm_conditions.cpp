@@ -52,6 +52,7 @@ void add_redundancy_alarms(GridTime now, const ServerMonitor& servers, std::vect
             {"store_degraded", critical, "Restart no other store member. Down or restarting"});
   add_alarm(Role::coordinator, {"coordinator_down", warning, "Coordinators down or restarting"});
   add_alarm(Role::bus, {"bus_down", warning, "Bus nodes down or restarting"});
+  add_alarm(Role::devices, {"device_gateway_down", warning, "Device gateways down or restarting"});
   if (servers.is_store_full) {
     alarms.push_back(
         {"store_full", critical, "The store has reached its quota (NOSPACE) and refuses writes."});

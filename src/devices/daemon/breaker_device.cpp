@@ -26,10 +26,11 @@ BreakerDevice::BreakerDevice(std::vector<FeederPoints> rows, const Grid& grid,
       blocks_(plan_poll(rows_)),
       thread_(std::bind_front(&BreakerDevice::run_until_stopped, this)) {}
 
-void BreakerDevice::queue_command(const BreakerCommand& command, GridTime sample_time) {
+void BreakerDevice::queue_command(const QueuedCommand& queued) {
   {
     const std::scoped_lock lock(mutex_);
-    commands_[command.feeder] = {command, sample_time};
+    QueuedCommand& entry = commands_[queued.command.feeder];
+    entry = {queued.command, queued.sample_time, queued.is_inherited || entry.is_inherited};
   }
   command_condition_.notify_one();
 }
@@ -110,6 +111,9 @@ void BreakerDevice::send_command(ModbusConnection& connection, const QueuedComma
   const auto coil =
       command.operation == BreakerOperation::open ? points.trip_coil : points.close_coil;
   const GridTime now = clock_.get_now().grid;
+  if (coil && queued.is_inherited) {
+    pulses_.try_emplace(*coil, Pulse{std::min(now, command.expiry) + pulse_duration});
+  }
   if (!coil || !bank_.get_tracker(command.feeder).accepts_command(now, command) ||
       pulses_[*coil].is_acknowledged) {
     return;

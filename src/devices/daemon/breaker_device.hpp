@@ -6,6 +6,12 @@
 
 namespace zomara {
 
+struct QueuedCommand {
+  BreakerCommand command;
+  GridTime sample_time;       ///< Of the relay's newest sample.
+  bool is_inherited = false;  ///< The previous gateway may have begun its pulse.
+};
+
 /// Polls and operates the breakers of one Modbus device on its own thread, so that a device that
 /// fails delays no other. A command waits for at most the one request in flight.
 class BreakerDevice {
@@ -14,17 +20,12 @@ class BreakerDevice {
   BreakerDevice(std::vector<FeederPoints> rows, const Grid& grid, const UtcClock& clock,
                 BreakerBank& bank);
 
-  /// Replaces the feeder's queued command. `sample_time` is of the relay's newest sample.
-  void queue_command(const BreakerCommand& command, GridTime sample_time);
+  /// Replaces the feeder's queued command.
+  void queue_command(const QueuedCommand& queued);
 
   std::optional<DeviceFault> find_fault(GridTime now) const;
 
  private:
-  struct QueuedCommand {
-    BreakerCommand command;
-    GridTime sample_time;
-  };
-
   /// A coil that may be on.
   struct Pulse {
     GridTime end_time;

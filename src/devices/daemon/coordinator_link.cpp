@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/runtime/heartbeat.hpp"
+
 namespace zomara {
 namespace {
 
@@ -27,8 +29,8 @@ std::vector<std::shared_ptr<wire::Message>> make_messages(const std::vector<Feed
 
 }  // namespace
 
-CoordinatorLink::CoordinatorLink(const NodeConfig& config, GridTime now, BreakerBank& bank)
-    : bank_(bank),
+CoordinatorLink::CoordinatorLink(const NodeConfig& config, GridTime now)
+    : config_(config),
       control_(config, now),
       coordinators_(list_node_ids(Role::coordinator, config.server_counts.coordinator_count)) {}
 
@@ -57,7 +59,12 @@ void CoordinatorLink::send_report(Now now) {
     spdlog::info("cleared: {}", description);
   }
   previous_descriptions_ = std::exchange(descriptions_, {});
-  if (const std::vector<FeederId> feeders = bank_.list_unconfirmed_feeders(); !feeders.empty()) {
+  append_heartbeats(config_, outbox_);
+  control_.send_messages(now, outbox_);
+}
+
+void CoordinatorLink::request_confirmations(Now now, const BreakerBank& bank) {
+  if (const std::vector<FeederId> feeders = bank.list_unconfirmed_feeders(); !feeders.empty()) {
     const auto add_feeder = [](wire::Message& message, std::uint32_t feeder) {
       message.mutable_breaker_states()->add_breakers()->set_feeder(feeder);
     };
@@ -68,14 +75,14 @@ void CoordinatorLink::send_report(Now now) {
   control_.send_messages(now, outbox_);
 }
 
-void CoordinatorLink::receive_confirmations(Now now) {
-  control_.receive_messages(now, [this](NodeId sender, const wire::Message& message) {
+void CoordinatorLink::receive_confirmations(Now now, BreakerBank& bank) {
+  control_.receive_messages(now, [&bank](NodeId sender, const wire::Message& message) {
     if (sender.role != Role::coordinator) {
       return;
     }
     for (const wire::BreakerSummary& breaker : message.breaker_states().breakers()) {
-      bank_.confirm_state(FeederId{breaker.feeder()},
-                          {breaker.operation_count(), breaker.is_open()});
+      bank.confirm_state(FeederId{breaker.feeder()},
+                         {breaker.operation_count(), breaker.is_open()});
     }
   });
 }

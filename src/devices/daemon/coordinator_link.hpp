@@ -12,16 +12,17 @@ class CoordinatorLink {
  public:
   static constexpr Duration report_period = 500ms;
 
-  CoordinatorLink(const NodeConfig& config, GridTime now, BreakerBank& bank);
+  CoordinatorLink(const NodeConfig& config, GridTime now);
 
   /// Adds `fault` to the next report.
   void add_fault(wire::DeviceKind kind, DeviceFault fault);
-  /// Sends the added faults and the requests for confirmation. Logs each fault's start and end.
+  /// Sends a heartbeat and the added faults. Logs each fault's start and end.
   void send_report(Now now);
-  void receive_confirmations(Now now);
+  void request_confirmations(Now now, const BreakerBank& bank);
+  void receive_confirmations(Now now, BreakerBank& bank);
 
  private:
-  BreakerBank& bank_;
+  const NodeConfig& config_;
   ControlChannel control_;
   std::vector<NodeId> coordinators_;
   Outbox outbox_;

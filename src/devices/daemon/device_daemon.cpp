@@ -3,16 +3,18 @@
 #include <deque>
 #include <utility>
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/runtime/daemon.hpp"
+#include "common/runtime/periodic_timer.hpp"
 #include "common/transport/scheduling.hpp"
 #include "devices/daemon/breaker_device.hpp"
 #include "devices/daemon/coordinator_link.hpp"
+#include "devices/daemon/gateway_lock.hpp"
 #include "devices/daemon/sample_publisher.hpp"
 #include "devices/daemon/stream_client.hpp"
 #include "devices/points/host_points.hpp"
@@ -42,43 +44,59 @@ std::vector<FeederPoints> load_host_points(const NodeConfig& config, const Grid&
 
 class DeviceDaemon {
  public:
-  DeviceDaemon(const NodeConfig& config, const Grid& grid, const std::vector<FeederPoints>& rows)
-      : config_(config), feeders_(list_feeders(rows)) {
+  DeviceDaemon(const NodeConfig& config, const Grid& grid, const std::vector<FeederPoints>& rows,
+               UtcClock& clock, CoordinatorLink& link)
+      : config_(config), feeders_(list_feeders(rows)), clock_(clock), link_(link) {
+    inherit_breaker_states(*layout_, clock_.get_now().grid, bank_);
     for (const auto& [address, group] : group_points(rows, &FeederPoints::breaker_device)) {
       BreakerDevice& device = devices_.emplace_back(group, grid, clock_, bank_);
       for (const FeederPoints& row : group) {
         device_by_feeder_[row.feeder] = &device;
       }
     }
+    inherit_commands();
     const GridTime now = clock_.get_now().grid;
     for (const auto& [address, group] : group_points(rows, &FeederPoints::stream)) {
       streams_.emplace_back(context_, clock_, StreamSession(group, config.options.nominal_hz, now),
+                            config.runtime_directory,
                             std::bind_front(&DeviceDaemon::publish_sample, this,
                                             publisher_.add_stream(list_feeders(group), now)));
     }
   }
 
-  void run_loop() {
+  void run_loop(GatewayLock& lock) {
     const std::jthread command_thread(std::bind_front(&DeviceDaemon::forward_commands, this));
     const auto work_guard = asio::make_work_guard(context_);
     set_thread_priority(ThreadPriority::process_bus);
     MonotonicTime report_time = clock_.get_now().monotonic + CoordinatorLink::report_period;
     while (!is_stop_requested()) {
+      lock.record_progress();
       const Now now = clock_.get_now();
       clock_.slew_clock(timer_period);
       std::ranges::for_each(streams_, &StreamClient::maintain_connection);
       publisher_.fill_missing_samples(now.grid);
       publisher_.announce_samples();
-      link_.receive_confirmations(now);
+      link_.receive_confirmations(now, bank_);
       if (now.monotonic >= report_time) {
         report_time = now.monotonic + CoordinatorLink::report_period;
         report_faults(now);
+        link_.request_confirmations(now, bank_);
       }
       context_.run_for(timer_period);
     }
   }
 
  private:
+  /// The previous gateway may have taken a command and not sent it, or not ended its pulse.
+  void inherit_commands() {
+    for (const auto& [feeder, device] : device_by_feeder_) {
+      const std::optional<PackedCommand> packed = layout_->read_command(feeder);
+      if (const auto command = packed ? unpack_command(*packed) : std::nullopt) {
+        device->queue_command({*command, to_grid_time(packed->sample_ns), /*is_inherited=*/true});
+      }
+    }
+  }
+
   void publish_sample(std::size_t stream_index, const StreamSample& sample) {
     const bool is_timer_running = publisher_.has_unannounced_samples();
     publisher_.publish_sample(stream_index, sample, clock_.get_now().grid);
@@ -101,7 +119,7 @@ class DeviceDaemon {
         const std::optional<BreakerCommand> command = unpack_command(packed);
         if (command && device_by_feeder_.contains(command->feeder)) {
           device_by_feeder_.at(command->feeder)
-              ->queue_command(*command, to_grid_time(packed.sample_ns));
+              ->queue_command({*command, to_grid_time(packed.sample_ns)});
         }
       }
     }
@@ -134,9 +152,9 @@ class DeviceDaemon {
   const NodeConfig& config_;
   std::vector<FeederId> feeders_;
   std::shared_ptr<BusLayout> layout_ = map_bus_layout(config_.runtime_directory);
-  UtcClock clock_{config_.runtime_directory};
+  UtcClock& clock_;
+  CoordinatorLink& link_;
   BreakerBank bank_{config_.data_directory, feeders_};
-  CoordinatorLink link_{config_, clock_.get_now().grid, bank_};
   SamplePublisher publisher_{*layout_, bank_};
   std::deque<BreakerDevice> devices_;
   std::map<FeederId, BreakerDevice*> device_by_feeder_;
@@ -145,11 +163,32 @@ class DeviceDaemon {
   std::deque<StreamClient> streams_;
 };
 
+/// Runs as the standby. Returns false if a stop is requested first.
+bool wait_for_lock(GatewayLock& lock, const UtcClock& clock, CoordinatorLink& link) {
+  PeriodicTimer timer(CoordinatorLink::report_period);
+  while (!lock.try_acquire()) {
+    if (const Now now = clock.get_now(); timer.consume_expiry(now)) {
+      link.send_report(now);
+    }
+    if (wait_for_stop(GatewayLock::poll_period)) {
+      return false;
+    }
+  }
+  spdlog::info("this gateway is active");
+  return true;
+}
+
 }  // namespace
 
 void serve_devices(const NodeConfig& config) {
   const Grid grid = load_grid(config.grid_directory, config.relay_count);
-  DeviceDaemon(config, grid, load_host_points(config, grid)).run_loop();
+  const std::vector<FeederPoints> rows = load_host_points(config, grid);
+  UtcClock clock(config.runtime_directory);
+  CoordinatorLink link(config, clock.get_now().grid);
+  GatewayLock lock(config.runtime_directory);
+  if (wait_for_lock(lock, clock, link)) {
+    DeviceDaemon(config, grid, rows, clock, link).run_loop(lock);
+  }
 }
 
 }  // namespace zomara

@@ -5,7 +5,7 @@
 namespace zomara {
 
 /// Connects the host's process bus to the devices of the point map, and gives the host its sample
-/// clock. It returns once a stop is requested.
+/// clock. While another gateway does that, it stands by. It returns once a stop is requested.
 void serve_devices(const NodeConfig& config);
 
 }  // namespace zomara

@@ -65,4 +65,16 @@ void SamplePublisher::announce_samples() {
   }
 }
 
+void inherit_breaker_states(const BusLayout& layout, GridTime now, BreakerBank& bank) {
+  for (const FeederId feeder : bank.list_unconfirmed_feeders()) {
+    for (int age = 0; age < int{BusLayout::ring_size}; ++age) {
+      const auto reading = layout.read_reading(feeder, floor_to_sample(now) - age * sample_period);
+      if (reading && (reading->breaker & unsaved_counter_flag) == 0) {
+        bank.confirm_state(feeder, unpack_breaker(reading->breaker));
+        break;
+      }
+    }
+  }
+}
+
 }  // namespace zomara

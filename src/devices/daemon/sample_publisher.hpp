@@ -42,4 +42,8 @@ class SamplePublisher {
   bool has_unannounced_samples_ = false;
 };
 
+/// Confirms each breaker of `bank` with the newest saved state that the previous gateway published,
+/// if that is still in the ring at `now`. A failover then needs no coordinator.
+void inherit_breaker_states(const BusLayout& layout, GridTime now, BreakerBank& bank);
+
 }  // namespace zomara

@@ -1,24 +1,52 @@
 #include "devices/daemon/stream_client.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "common/input/files.hpp"
+
 namespace zomara {
 namespace {
 
 namespace asio = boost::asio;
 
 constexpr std::size_t max_frame_size = 65'535;
+/// A spontaneous PMU repeats its configuration once a minute.
+constexpr Duration max_configuration_age = 65s;
 
 }  // namespace
 
 StreamClient::StreamClient(asio::io_context& context, const UtcClock& clock, StreamSession session,
+                           const std::filesystem::path& runtime_directory,
                            SampleHandler handle_sample)
     : clock_(clock),
       session_(std::move(session)),
+      configuration_path_(runtime_directory / fmt::format("stream-{}-{}",
+                                                          session_.get_address().address,
+                                                          session_.get_address().local_port)),
       handle_sample_(std::move(handle_sample)),
       is_tcp_(session_.get_address().scheme == "tcp"),
       device_(asio::ip::make_address(session_.get_address().address), session_.get_address().port),
       tcp_socket_(context),
       udp_socket_(context),
-      buffer_(max_frame_size) {}
+      buffer_(max_frame_size) {
+  load_configuration();
+}
+
+void StreamClient::load_configuration() {
+  std::error_code error;
+  const auto write_time = std::filesystem::last_write_time(configuration_path_, error);
+  if (!error && std::chrono::file_clock::now() - write_time < max_configuration_age) {
+    session_.handle_bytes(clock_.get_stream_time(), read_file(configuration_path_), output_);
+  }
+}
+
+void StreamClient::save_configuration(const std::string& frame) {
+  try {
+    write_file(configuration_path_, frame);  // The runtime directory is in memory.
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
 
 void StreamClient::maintain_connection() {
   if (!session_.needs_reconnection(clock_.get_now().grid)) {
@@ -86,6 +114,9 @@ void StreamClient::perform_output() {
   const StreamOutput output = std::exchange(output_, {});
   for (const StreamSample& sample : output.samples) {
     handle_sample_(sample);
+  }
+  if (output.configuration_frame) {
+    save_configuration(*output.configuration_frame);
   }
   for (const std::string& frame : output.command_frames) {
     ErrorCode error;

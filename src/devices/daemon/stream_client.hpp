@@ -18,7 +18,7 @@ class StreamClient {
   using SampleHandler = std::function<void(const StreamSample&)>;
 
   StreamClient(boost::asio::io_context& context, const UtcClock& clock, StreamSession session,
-               SampleHandler handle_sample);
+               const std::filesystem::path& runtime_directory, SampleHandler handle_sample);
 
   /// Call it periodically. It opens the first connection, and replaces one that has failed.
   void maintain_connection();
@@ -28,6 +28,8 @@ class StreamClient {
  private:
   using ErrorCode = boost::system::error_code;
 
+  void load_configuration();
+  void save_configuration(const std::string& frame);
   void connect_tcp();
   void open_udp();
   void receive_bytes();
@@ -37,6 +39,7 @@ class StreamClient {
 
   const UtcClock& clock_;
   StreamSession session_;
+  std::filesystem::path configuration_path_;
   SampleHandler handle_sample_;
   StreamOutput output_;
   bool is_tcp_;

@@ -50,8 +50,12 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
   if (frame.stream_id != address_.id) {
     fault_cause_ = fmt::format("a frame has IDCODE {}", frame.stream_id);
   } else if (frame.type == PhasorFrameType::configuration_2) {
-    decoder_.reset();
+    reset_decoder(output);
     decoder_.emplace(parse_configuration(frame.body), points_, nominal_hz_);
+    if (address_.local_port != 0) {
+      output.configuration_frame =
+          encode_phasor_frame(frame.type, address_.id, GridTime(now.utc), frame.body);
+    }
     fault_cause_.clear();
     send_request(now, PhasorRequest::start_data, output);
   } else if (frame.type == PhasorFrameType::data && decoder_) {
@@ -65,7 +69,7 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
   // The flag falls at a change in the 2011 edition, and rises at it in the 2005 edition.
   if (std::exchange(has_configuration_flag_, decoded.has_configuration_flag) !=
       decoded.has_configuration_flag) {
-    decoder_.reset();
+    reset_decoder(output);
     fault_cause_ = "the configuration changed, and no CFG-2 frame has followed";
     return send_request(now, PhasorRequest::send_configuration_2, output);
   }
@@ -85,6 +89,13 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
   }
   resampler_.add_frame({now.grid - age, std::move(decoded.measurements)},
                        decoder_->get_frame_period(), output.samples);
+}
+
+void StreamSession::reset_decoder(StreamOutput& output) {
+  decoder_.reset();
+  if (address_.local_port != 0) {
+    output.configuration_frame.emplace();
+  }
 }
 
 void StreamSession::send_request(StreamTime now, PhasorRequest request,

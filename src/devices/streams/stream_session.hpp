@@ -19,6 +19,9 @@ struct StreamTime {
 struct StreamOutput {
   std::vector<std::string> command_frames;
   std::vector<StreamSample> samples;
+  /// A spontaneous PMU's new CFG-2 frame, or an empty string once the previous one is invalid. The
+  /// next process passes it to `handle_bytes`, and so need not wait until the PMU repeats it.
+  std::optional<std::string> configuration_frame;
 };
 
 /// The client side of one IEEE C37.118.2 stream, without I/O. It outlasts its connections.
@@ -46,6 +49,7 @@ class StreamSession {
  private:
   void handle_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
   void handle_data_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
+  void reset_decoder(StreamOutput& output);
   void send_request(StreamTime now, PhasorRequest request, StreamOutput& output) const;
 
   DeviceAddress address_;

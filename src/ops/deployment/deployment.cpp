@@ -271,7 +271,11 @@ class DeploymentReader {
       } catch (const InputError& error) {
         tables_[index].throw_error("name", error.what());
       }
-      nodes.push_back({Role::devices, deployment_.hosts[index].index});
+      const std::uint32_t host_index = deployment_.hosts[index].index;
+      nodes.push_back({Role::devices, host_index});
+      if (std::ranges::count(nodes, Role::relay, &NodeId::role) > 0) {
+        nodes.push_back({Role::devices, std::uint32_t{max_host_count} + host_index});  // A standby.
+      }
     }
   }
 

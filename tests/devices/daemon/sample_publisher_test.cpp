@@ -93,5 +93,19 @@ TEST_F(SamplePublisherTest, OpeningIsUnsavedUntilTheDiskRecovers) {
       1);
 }
 
+TEST_F(SamplePublisherTest, SuccessorWithAnEmptyDiskContinuesOnlyRecentCounts) {
+  ASSERT_TRUE(wait_until([&] {
+    advance_sample(feeders, true);
+    return layout->read_reading(feeders[0], now).value().breaker == pack_breaker({1, true});
+  }));
+  BreakerBank successor(directory / "empty", feeders);
+  inherit_breaker_states(*layout, now + 1s, successor);
+  EXPECT_EQ(successor.list_unconfirmed_feeders(), feeders);
+  now += 3 * sample_period;
+  inherit_breaker_states(*layout, now, successor);
+  successor.add_reading(feeders[0], now, {true});
+  EXPECT_EQ(successor.get_tracker(feeders[0]).get_status(now, now), (BreakerStatus{{1, true}}));
+}
+
 }  // namespace
 }  // namespace zomara

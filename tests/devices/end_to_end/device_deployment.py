@@ -7,6 +7,7 @@ import json
 import multiprocessing
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -120,6 +121,12 @@ class DeviceDeployment(contextlib.ExitStack):
         self.trip_times_s[unit] = time.time()
         self.grid.send_command("trip_unit", list(unit_mw).index(unit))
         return unit_mw[unit]
+
+    def get_active_gateway_pid(self, host):
+        log = (self.directory / f"{host}.log").read_text()
+        node = re.findall(r"(devices:\d+) info: this gateway is active", log)[-1]
+        config = tomllib.loads((self.directory / "fleet" / host / "host.toml").read_text())
+        return int(Path(config["runtime_directory"], f"status-1-{node}").read_text().split()[0])
 
     def run_command(self, *arguments, must_succeed=True):
         """Returns the output of a `zomara` command, or None if it failed."""

@@ -106,8 +106,16 @@ def check_unit_trip(deployment):
     for pmu in lost_pmus:
         pmu.fault.value = StreamFault.SILENT
     time.sleep(0.5)
+    # Each host loses its active gateway: one at the loss, and one while trip coils are on.
+    north_pid, south_pid = map(deployment.get_active_gateway_pid, ("north", "south"))
+    os.kill(south_pid, signal.SIGSTOP)
     loss_mw = deployment.trip_largest_unit()
-    time.sleep(10)
+    end_time_s = time.monotonic() + 10
+    wait_until("a trip coil is on", lambda: any(deployment.breaker_servers[0].coils))
+    os.kill(north_pid, signal.SIGKILL)
+    wait_until("the failover raises an alarm",
+               lambda: "device_gateway_down" in deployment.run_command("alarms"))
+    time.sleep(end_time_s - time.monotonic())
     for pmu in lost_pmus:
         pmu.fault.value = StreamFault.NONE
     opened = get_names(deployment, grid.list_open_feeders())
@@ -130,12 +138,16 @@ def check_restore_after_disk_loss(deployment):
     grid = deployment.grid
     feeder = grid.list_open_feeders()[0]
     expected_keys = sorted(list_log_keys(deployment) + [(grid.feeders[feeder], 2)])
-    process_id = int(subprocess.check_output(
-        ["pgrep", "--parent", str(deployment.hosts["north"].pid), "zomara-devices"]))
-    shutil.rmtree(next(deployment.directory.glob("fleet/north/data/devices-*")))
-    os.kill(process_id, signal.SIGKILL)
+    process_ids = subprocess.check_output(
+        ["pgrep", "--parent", str(deployment.hosts["north"].pid), "zomara-devices"]).split()
+    # The pause outlasts the process bus's ring, so only the leader still has the counts.
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        shutil.rmtree(deployment.directory / "fleet/north/data/devices", ignore_errors=True)
+        for process_id in process_ids:
+            os.kill(int(process_id), signal_number)
+        time.sleep(0.5)
     wait_until("the counters are saved again",
-               lambda: list(deployment.directory.glob("fleet/north/data/devices-*/*.csv")))
+               lambda: list(deployment.directory.glob("fleet/north/data/devices/*.csv")))
     wait_until("the restore is accepted", lambda: deployment.run_command(
         "restore", "--feeders", grid.feeders[feeder], must_succeed=False), 30)
     wait_until("the breaker closes", lambda: feeder not in grid.list_open_feeders())

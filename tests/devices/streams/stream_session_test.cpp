@@ -100,6 +100,20 @@ struct StreamSessionTest : testing::Test {
   StreamOutput output;
 };
 
+TEST_F(StreamSessionTest, SavedConfigurationServesTheNextSessionUntilItChanges) {
+  rows[0].stream.local_port = 4713;
+  start_session();
+  const std::string saved_frame = output.configuration_frame.value();
+  session.emplace(rows, nominal_hz, now);
+  deliver_bytes(saved_frame);
+  session->start_connection({now}, output);
+  deliver_data(make_data());
+  EXPECT_NEAR(output.samples.at(0).measurements[0].frequency_hz, 49.9, 1e-5);
+  constexpr int configuration_change_flag = 0x400;
+  deliver_data(make_data(49.9, configuration_change_flag));
+  EXPECT_EQ(output.configuration_frame, "");
+}
+
 TEST_F(StreamSessionTest, DecodesEveryNumberFormat) {
   for (format = 0; format < 16; ++format) {
     SCOPED_TRACE(format);

@@ -18,7 +18,7 @@ struct DeviceDeploymentTest : testing::Test {
 
 TEST_F(DeviceDeploymentTest, EveryHostGetsThePointMapAndRelaysStartInShadow) {
   const Deployment deployment = load_deployment(path);
-  EXPECT_EQ(deployment.count_nodes(Role::devices), deployment.hosts.size());
+  EXPECT_EQ(deployment.count_nodes(Role::devices), 3 + 2 * 4);  // Relay hosts have a standby.
   write_deployment(deployment, directory / "fleet");
   EXPECT_TRUE(
       load_node_config(directory / "fleet/harbour/nodes/relay-0.toml").options.start_in_shadow);

@@ -1,0 +1,51 @@
+#include "devices/daemon/gateway_lock.hpp"
+
+#include <fcntl.h>
+
+#include <csignal>
+#include <cstring>
+
+#include <spdlog/spdlog.h>
+
+#include "common/core/error.hpp"
+#include "common/transport/shared_file.hpp"
+
+namespace zomara {
+
+GatewayLock::GatewayLock(const std::filesystem::path& runtime_directory)
+    : progress_(map_shared_file<Progress>(runtime_directory / "devices-progress")) {
+  const std::filesystem::path path = runtime_directory / "devices-lock";
+  lock_file_ = FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock_file_.is_valid()) {
+    throw InputError("{}: cannot open: {}", path.string(), std::strerror(errno));
+  }
+}
+
+bool GatewayLock::try_acquire() {
+  // Unlike `flock`, a POSIX record lock names its holder.
+  struct flock request = {.l_type = F_WRLCK};
+  if (::fcntl(lock_file_.get(), F_SETLK, &request) == 0) {
+    return true;
+  }
+  if (::fcntl(lock_file_.get(), F_GETLK, &request) != 0 || request.l_type == F_UNLCK ||
+      request.l_pid <= 0) {
+    return false;
+  }
+  const std::pair progress(request.l_pid, progress_->count.load());
+  const bool has_progressed = std::exchange(observed_progress_, progress) != progress;
+  stall_duration_ = has_progressed ? 0s : stall_duration_ + poll_period;
+  if (stall_duration_ == (progress_->pid == request.l_pid ? stall_timeout : startup_timeout)) {
+    static_assert(stall_timeout % poll_period == 0s && startup_timeout % poll_period == 0s);
+    ::kill(request.l_pid, SIGKILL);
+    spdlog::warn("killed the active gateway, process {}, which stalled for {} ms", request.l_pid,
+                 stall_duration_ / 1ms);
+  }
+  return false;
+}
+
+void GatewayLock::record_progress() {
+  ++progress_->count;
+  progress_->pid = pid_;
+}
+
+}  // namespace zomara
