@@ -2,7 +2,8 @@
 
 namespace zomara {
 
-MotorModel::MotorModel(const MotorParameters& motor, double nominal_rad_per_s)
+template <typename Real>
+MotorModel<Real>::MotorModel(const MotorParameters& motor, double nominal_rad_per_s)
     : acceleration_per_s_(0.5 / motor.inertia_h_s) {
   const double magnetizing_pu = motor.magnetizing_reactance_pu;
   const double rotor_pu = motor.rotor_reactance_pu + magnetizing_pu;
@@ -26,5 +27,7 @@ MotorModel::MotorModel(const MotorParameters& motor, double nominal_rad_per_s)
   load_torque_pu_ =
       (nominal_emf_pu_ * std::conj(current_pu)).real() / (nominal_speed_pu_ * nominal_speed_pu_);
 }
+
+template class MotorModel<double>;
 
 }  // namespace zomara

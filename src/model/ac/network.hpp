@@ -1,20 +1,24 @@
 #pragma once
 
+#include <span>
+
+#include "model/ac/operating_point.hpp"
+#include "model/ac/phasor_math.hpp"
 #include "model/ac/sparse_lu.hpp"
 
 namespace zomara {
 
-inline Complex invert_complex(Complex value) { return std::conj(value) / std::norm(value); }
-
-/// The matrices of the lines that are in service, in per unit and in the layout of `solver`.
+/// The matrices of the lines that are in service, in per unit and in the layout of `solver`. `Real`
+/// has double precision.
+template <typename Real>
 struct AcNetwork {
-  /// `open_lines` are indexes in `parameters.lines`.
-  AcNetwork(const AcParameters& parameters, const std::vector<std::size_t>& open_lines);
+  /// Each of `cases` is a lane.
+  explicit AcNetwork(std::span<const AcCase> cases);
 
-  std::vector<LineParameters> lines;
+  std::vector<LineParameters> lines;  ///< Of the first lane.
   SparseLu solver;
-  std::vector<Complex> admittance;
-  std::vector<double> susceptance;  ///< Of the series reactances alone.
+  std::vector<std::complex<Real>> admittance;
+  std::vector<Real> susceptance;  ///< Of the series reactances alone.
 };
 
 }  // namespace zomara

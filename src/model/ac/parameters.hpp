@@ -24,15 +24,18 @@ struct LineParameters {
 
 /// The load of one bus. With w the frequency deviation in per unit, its static part draws
 ///   P = P0 v^active_voltage_exponent (1 + active_frequency_gain w), and Q likewise.
-struct LoadParameters {
-  double motor_share = 0;
-  double mvar_per_mw = 0;
-  double capacitor_share = 0;  ///< Of the load's initial Mvar.
-  double active_voltage_exponent = 1;
-  double reactive_voltage_exponent = 2;
-  double active_frequency_gain = 1;
-  double reactive_frequency_gain = -1;
+template <typename Real>
+struct BasicLoadParameters {
+  Real motor_share = 0;
+  Real mvar_per_mw = 0;
+  Real capacitor_share = 0;  ///< Of the load's initial Mvar.
+  Real active_voltage_exponent = 1;
+  Real reactive_voltage_exponent = 2;
+  Real active_frequency_gain = 1;
+  Real reactive_frequency_gain = -1;
 };
+
+using LoadParameters = BasicLoadParameters<double>;
 
 /// A third-order induction motor, on its own rating.
 struct MotorParameters {

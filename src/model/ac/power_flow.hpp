@@ -5,25 +5,6 @@
 
 namespace zomara {
 
-struct AcOperatingPoint {
-  std::vector<double> load_mw;       ///< By bus, at nominal voltage and frequency, before scaling.
-  std::vector<double> injection_mw;  ///< By bus, or empty: constant power at unity power factor.
-  UnitOutputs output_mw;
-  std::vector<std::size_t> open_lines;  ///< Indexes of the lines that are out of service.
-
-  std::vector<double> reactive_shares;  ///< By unit, or empty: factors on the scheduled Mvar.
-
-  double get_reactive_share(std::size_t unit) const {
-    return reactive_shares.empty() ? 1 : reactive_shares[unit];
-  }
-  double get_injection_mw(std::size_t bus) const {
-    return injection_mw.empty() ? 0 : injection_mw[bus];
-  }
-};
-
-/// Every feeder at its `peak_mw`, no injection, and every line in service.
-AcOperatingPoint make_operating_point(const Grid& grid, const Dispatch& dispatch);
-
 /// The operating point has no steady state.
 class PowerFlowError : public InputError {
  public:
@@ -39,11 +20,22 @@ struct PowerFlow {
 /// The voltage change that moves a unit's scheduled Mvar by its rating.
 inline constexpr double voltage_droop_pu = 0.15;
 
-/// The Mvar that a unit is scheduled to supply, in per unit of its rating.
-double compute_scheduled_reactive_pu(double bus_voltage_pu);
+inline constexpr UniformRange scheduled_reactive_range_pu{-0.3, 0.4};
 
-/// Newton's method, with the load scale in the role of a slack bus. Throws `PowerFlowError`.
-PowerFlow solve_power_flow(const AcParameters& parameters, const AcNetwork& network,
-                           const AcOperatingPoint& point);
+/// The Mvar that a unit is scheduled to supply, in per unit of its rating.
+template <typename Real>
+Real compute_scheduled_reactive_pu(Real bus_voltage_pu) {
+  return simd::clamp((1.05 - bus_voltage_pu) * (1 / voltage_droop_pu),
+                     scheduled_reactive_range_pu.low, scheduled_reactive_range_pu.high);
+}
+
+/// Newton's method, with the load scale in the role of a slack bus. `network` is that of `cases`.
+/// Returns nothing for a case that has no solution, and throws `PowerFlowError` if none has one.
+template <typename Real>
+std::vector<std::optional<PowerFlow>> solve_power_flows(const AcNetwork<Real>& network,
+                                                        std::span<const AcCase> cases);
+
+/// Throws `PowerFlowError`.
+PowerFlow solve_power_flow(const AcCase& grid);
 
 }  // namespace zomara

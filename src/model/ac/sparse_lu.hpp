@@ -22,9 +22,13 @@ class SparseLu {
   /// The number of connected components.
   std::size_t count_islands() const;
 
-  /// The indexes of the entries (from_bus, to_bus) and (to_bus, from_bus).
-  std::pair<std::uint32_t, std::uint32_t> get_line_entries(std::size_t line) const {
-    return line_entries_[line];
+  /// Calls `function(row, column, entry)` for each entry off the diagonal, fill-in included.
+  template <typename Function>
+  void for_each_off_diagonal(Function function) const {
+    for (std::size_t edge = 0; edge < edges_.size(); ++edge) {
+      function(edges_[edge].pivot, edges_[edge].neighbor, get_upper_entry(edge));
+      function(edges_[edge].neighbor, edges_[edge].pivot, get_lower_entry(edge));
+    }
   }
 
   /// Adds a series element of `admittance` between the buses of `lines[index]`.
@@ -42,7 +46,7 @@ class SparseLu {
   void factorize_matrix(std::vector<Entry>& matrix, Invert invert) const {
     auto target = update_targets_.begin();
     for (const auto& [bus, begin, end] : pivots_) {
-      const Entry inverse = invert(matrix[bus]);
+      Entry inverse = invert(matrix[bus]);
       matrix[bus] = inverse;
       for (std::size_t edge = begin; edge < end; ++edge) {
         matrix[get_upper_entry(edge)] = inverse * matrix[get_upper_entry(edge)];

@@ -3,11 +3,11 @@
 #include <numbers>
 #include <utility>
 
+#include <boost/range/adaptor/filtered.hpp>
+#include <boost/range/adaptor/transformed.hpp>
+
 namespace zomara {
 namespace {
-
-/// Below 0.7 pu, static loads and sources of constant power are constant impedances.
-constexpr double min_squared_voltage = 0.7 * 0.7;
 
 /// Nothing saturates, so a self-excited grid would diverge. It is a blackout at 2.5 pu instead.
 constexpr double max_squared_voltage = 2.5 * 2.5;
@@ -23,188 +23,236 @@ constexpr double min_slope_interval_s = 0.002;
 /// The lag with which an inverter follows its Mvar schedule.
 constexpr double inverter_voltage_time_s = 0.2;
 
-/// Returns ln v, within 1e-5 from 0.7 to 1.4 pu. With `approximate_exp` it replaces `std::pow`,
-/// which would take half of the time of a step.
-inline double approximate_log_voltage(double squared_voltage) {
-  const double ratio = (squared_voltage - 1) / (squared_voltage + 1);
-  const double square = ratio * ratio;
-  return ratio * (1 + square * (1.0 / 3) + square * square * (1.0 / 5 + square * (1.0 / 7)));
+template <typename State>
+auto select_online(std::vector<std::optional<State>>& units) {
+  return units | boost::adaptors::filtered([](const auto& unit) { return unit.has_value(); }) |
+         boost::adaptors::transformed([](std::optional<State>& unit) -> State& { return *unit; });
 }
 
-inline double approximate_exp(double value) {
-  const double square = value * value;
-  return 1 + value + square * (0.5 + value * (1.0 / 6) + square * (1.0 / 24 + value * (1.0 / 120)));
-}
-
-/// The static load's conductance and susceptance, each relative to its nominal value.
-inline std::pair<double, double> compute_static_factors(const LoadParameters& load,
-                                                        double squared_voltage, double speed_pu) {
-  const double log_voltage =
-      approximate_log_voltage(std::max(squared_voltage, min_squared_voltage));
-  return {approximate_exp((load.active_voltage_exponent - 2) * log_voltage) *
-              (1 + load.active_frequency_gain * speed_pu),
-          approximate_exp((load.reactive_voltage_exponent - 2) * log_voltage) *
-              (1 + load.reactive_frequency_gain * speed_pu)};
-}
+/// A case that has a power flow.
+struct SolvedCase {
+  const AcParameters& parameters;
+  const AcOperatingPoint& point;
+  const PowerFlow& flow;
+};
 
 }  // namespace
 
-AcSystem::Constants::Constants(AcParameters values, const std::vector<std::size_t>& open_lines)
-    : parameters(std::move(values)),
-      nominal_rad_per_s(2 * std::numbers::pi * parameters.nominal_hz),
-      network(parameters, open_lines),
-      motor(parameters.motor, nominal_rad_per_s) {}
+template <typename Real>
+BasicAcSystem<Real>::Constants::Constants(std::span<const AcCase> cases)
+    : nominal_hz(cases.front().parameters.nominal_hz),
+      nominal_rad_per_s(2 * std::numbers::pi * nominal_hz),
+      units(cases.front().parameters.units),
+      network(cases),
+      motor(simd::gather_lanes<Real>(cases,
+                                     [this](const AcCase& lane) {
+                                       return MotorModel<double>(lane.parameters.motor,
+                                                                 nominal_rad_per_s);
+                                     })),
+      motor_mva_per_mw(simd::gather_lanes<Real>(
+          cases, [](const AcCase& lane) { return 1 / lane.parameters.motor.load_factor; })) {}
 
-AcSystem::AcSystem(AcParameters parameters, const AcOperatingPoint& point)
-    : constants_(std::make_shared<Constants>(std::move(parameters), point.open_lines)),
-      solution_(point.load_mw.size()),
-      bus_speeds_pu_(point.load_mw.size()) {
-  const PowerFlow flow = solve_power_flow(get_parameters(), constants_->network, point);
-  load_scale_ = flow.load_scale;
-  buses_.reserve(flow.voltages_pu.size());
-  for (const Complex voltage_pu : flow.voltages_pu) {
-    const std::size_t index = buses_.size();
-    const double tap_ratio = 1 / std::abs(voltage_pu);
-    buses_.push_back({.voltage_pu = voltage_pu,
-                      .inverse_initial_voltage = invert_complex(voltage_pu),
-                      .tap_ratio = tap_ratio,
-                      .load_mw = point.load_mw[index] * load_scale_,
-                      .injection_mw = point.get_injection_mw(index),
-                      .capacitor_mvar = flow.capacitor_mvar[index],
-                      .motor = constants_->motor.make_steady_state(voltage_pu * tap_ratio)});
+template <typename Real>
+BasicAcSystem<Real>::BasicAcSystem(std::span<const AcCase> cases)
+    : constants_(std::make_shared<Constants>(cases)),
+      buses_(cases.front().point.load_mw.size()),
+      units_(constants_->units.size()),
+      network_factors_(constants_->network.solver.get_entry_count()),
+      divider_factors_(network_factors_.size()),
+      solution_(buses_.size()),
+      bus_speeds_pu_(buses_.size()) {
+  const std::vector<std::optional<PowerFlow>> flows = solve_power_flows(constants_->network, cases);
+  is_energized_ =
+      simd::gather_lanes<Real>(flows, [](const auto& flow) { return flow ? 1.0 : 0.0; }) > 0;
+  // A lane with no power flow repeats one that has.
+  const std::size_t first_solved =
+      std::ranges::find_if(flows, &std::optional<PowerFlow>::has_value) - flows.begin();
+  std::vector<SolvedCase> lanes;
+  for (std::size_t lane = 0; lane < cases.size(); ++lane) {
+    const std::size_t index = flows[lane] ? lane : first_solved;
+    lanes.push_back({cases[index].parameters, cases[index].point, *flows[index]});
   }
-  units_.reserve(point.output_mw.size());
-  for (const Unit& unit : get_parameters().units) {
-    const std::size_t index = units_.size();
-    units_.push_back({GovernorLags(unit)});
-    if (const std::optional<double>& output_mw = point.output_mw[index]) {
-      const double voltage_pu = std::abs(flow.voltages_pu[to_index(unit.bus)]);
-      connect_unit(index, {*output_mw, point.get_reactive_share(index) * unit.rating_mva *
-                                           compute_scheduled_reactive_pu(voltage_pu)});
+  const auto gather_values = [&](auto function) {
+    return simd::gather_lanes<Real>(lanes, function);
+  };
+  load_scale_ = gather_values([](auto& lane) { return lane.flow.load_scale; });
+  simd::run_vectorized<Real>([&] {
+    for (std::size_t index = 0; index < buses_.size(); ++index) {
+      BusState& bus = buses_[index];
+      bus.voltage_pu = gather_values([&](auto& lane) { return lane.flow.voltages_pu[index]; });
+      bus.capacitor_mvar =
+          gather_values([&](auto& lane) { return lane.flow.capacitor_mvar[index]; });
+      bus.load = gather_values([&](auto& lane) { return lane.parameters.loads[index]; });
+      bus.load_mw =
+          load_scale_ * gather_values([&](auto& lane) { return lane.point.load_mw[index]; });
+      bus.injection_mw =
+          gather_values([&](auto& lane) { return lane.point.get_injection_mw(index); });
+      bus.inverse_initial_voltage = invert_complex(bus.voltage_pu);
+      bus.tap_ratio = 1 / simd::sqrt(simd::norm(bus.voltage_pu));
+      bus.motor = constants_->motor.make_steady_state(bus.voltage_pu * bus.tap_ratio);
     }
+  });
+  std::vector<UnitConnection> connections(lanes.size());
+  for (std::size_t index = 0; index < units_.size(); ++index) {
+    if (!cases.front().point.output_mw[index]) {
+      continue;
+    }
+    std::ranges::transform(lanes, connections.begin(), [&](const SolvedCase& lane) {
+      const Unit& unit = lane.parameters.units[index];
+      const Complex voltage_pu = lane.flow.voltages_pu[to_index(unit.bus)];
+      const double mvar = lane.point.get_reactive_share(index) * unit.rating_mva *
+                          compute_scheduled_reactive_pu(std::sqrt(simd::norm(voltage_pu)));
+      return UnitConnection{&unit, voltage_pu, {lane.point.output_mw[index].value(), mvar}};
+    });
+    connect_unit(index, connections);
   }
   update_commitment();
-  if (!is_energized()) {
+  if (!simd::is_any_set(is_energized_)) {
     throw PowerFlowError(
         "at least one synchronous machine must be online, because inverters follow the grid");
   }
   advance_time(0);
 }
 
-void AcSystem::connect_unit(std::size_t index, Complex power_mva) {
-  const Unit& unit = get_parameters().units[index];
-  const std::size_t bus = to_index(unit.bus);
-  UnitState& state = units_[index] = {GovernorLags(unit), true, power_mva.real()};
-  if (unit.is_synchronous()) {
-    state.machine.emplace(unit, buses_[bus].voltage_pu, power_mva / unit.rating_mva,
-                          bus_speeds_pu_[bus]);
-    state.susceptance_pu = unit.rating_mva / (network_base_mva * state.machine->get_reactance_pu());
-  } else {
+template <typename Real>
+void BasicAcSystem<Real>::connect_unit(std::size_t index, std::span<const UnitConnection> lanes) {
+  const auto gather_values = [&](auto function) {
+    return simd::gather_lanes<Real>(lanes, function);
+  };
+  Phasor power_mva = gather_values(&UnitConnection::power_mva);
+  UnitState& unit = units_[index].emplace(
+      UnitState{.bus = to_index(constants_->units[index].bus),
+                .governor = gather_values([&](auto& lane) {
+                  return Governor<double>(*lane.unit, constants_->nominal_hz);
+                }),
+                .rating_mva = gather_values([](auto& lane) { return lane.unit->rating_mva; }),
+                .setpoint_mw = power_mva.real()});
+  if (!constants_->units[index].is_synchronous()) {
     // The decay of the closed voltage loop at a short-circuit ratio of 1.
-    state.inverter_mvar = {power_mva.imag(), (1 + 1 / voltage_droop_pu) / inverter_voltage_time_s};
+    unit.inverter_mvar = {power_mva.imag(), (1 + 1 / voltage_droop_pu) / inverter_voltage_time_s};
+    return;
   }
+  unit.machine = gather_values([](const UnitConnection& lane) {
+    return SynchronousMachine<double>(*lane.unit, lane.bus_voltage_pu,
+                                      lane.power_mva / lane.unit->rating_mva, lane.speed_pu);
+  });
+  unit.susceptance_pu = unit.machine->get_susceptance_pu() * unit.rating_mva / network_base_mva;
+  unit.kinetic_energy_mw_s =
+      gather_values([](auto& lane) { return lane.unit->get_kinetic_energy_mw_s(); });
+  unit.damping_mw_per_pu =
+      unit.rating_mva * gather_values([](auto& lane) { return lane.unit->damping_pu; });
 }
 
-void AcSystem::trip_unit(UnitId unit) {
-  units_[to_index(unit)] = {GovernorLags(get_parameters().units[to_index(unit)])};
+template <typename Real>
+void BasicAcSystem<Real>::trip_unit(UnitId unit) {
+  units_[to_index(unit)].reset();
   update_commitment();
 }
 
-void AcSystem::synchronize_unit(UnitId unit) {
-  if (is_energized() && !is_online(unit)) {
-    connect_unit(to_index(unit), 0);
-    update_commitment();
-  }
-}
-
-void AcSystem::set_fault_admittance(BusId bus, Complex admittance_pu) {
-  buses_[to_index(bus)].fault_admittance_pu = admittance_pu;
-  has_new_inputs_ = has_new_topology_ = true;
-}
-
-void AcSystem::update_commitment() {
-  has_new_inputs_ = has_new_topology_ = true;
-  divider_factors_ = constants_->network.susceptance;
-  kinetic_energy_mw_s_ = 0;
-  for (std::size_t index = 0; index < units_.size(); ++index) {
-    const Unit& unit = get_parameters().units[index];
-    divider_factors_[to_index(unit.bus)] += units_[index].susceptance_pu;
-    kinetic_energy_mw_s_ += units_[index].machine ? unit.get_kinetic_energy_mw_s() : 0;
-  }
-  if (is_energized()) {
-    constants_->network.solver.factorize_matrix(divider_factors_,
-                                                [](double entry) { return 1 / entry; });
+template <typename Real>
+void BasicAcSystem<Real>::synchronize_unit(UnitId unit) {
+  if (is_online(unit) || !simd::is_any_set(is_energized_)) {
     return;
   }
-  for (UnitState& unit : units_) {
-    unit.is_online = false;
+  const Unit& data = constants_->units[to_index(unit)];
+  std::array<UnitConnection, simd::lane_count<Real>> lanes;
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    lanes[lane] = {.unit = &data,
+                   .bus_voltage_pu = simd::get_lane(buses_[to_index(data.bus)].voltage_pu, lane),
+                   .speed_pu = simd::get_lane(bus_speeds_pu_[to_index(data.bus)], lane)};
   }
+  connect_unit(to_index(unit), lanes);
+  update_commitment();
+}
+
+template <typename Real>
+void BasicAcSystem<Real>::set_fault_admittance(BusId bus, const Phasor& admittance_pu) {
+  buses_[to_index(bus)].fault_admittance_pu = admittance_pu;
+  has_new_inputs_ = is_energized_;
+  has_new_topology_ = true;
+}
+
+template <typename Real>
+void BasicAcSystem<Real>::update_commitment() {
+  simd::run_vectorized<Real>([&] {
+    std::vector<Wide> divider = constants_->network.susceptance;
+    kinetic_energy_mw_s_ = 0;
+    for (const UnitState& unit : select_online(units_)) {
+      divider[unit.bus] += simd::map_lanes<Wide>(unit.susceptance_pu);
+      kinetic_energy_mw_s_ += unit.kinetic_energy_mw_s;
+    }
+    constants_->network.solver.factorize_matrix(divider,
+                                                [](const Wide& entry) { return 1 / entry; });
+    std::ranges::transform(divider, divider_factors_.begin(),
+                           [](const Wide& entry) { return simd::map_lanes<Real>(entry); });
+  });
+  has_new_inputs_ = is_energized_ = is_energized_ && kinetic_energy_mw_s_ > 0;
+  has_new_topology_ = true;
+  if (simd::is_any_set(is_energized_)) {
+    return;
+  }
+  std::ranges::for_each(units_, [](auto& unit) { unit.reset(); });
   for (BusState& bus : buses_) {
-    bus.voltage_pu = 0;
+    bus.voltage_pu = Phasor();
   }
   coi_speed_pu_ = -1;
   std::ranges::fill(bus_speeds_pu_, coi_speed_pu_);
 }
 
-void AcSystem::advance_time(double step_s) {
-  if (!is_energized()) {
+template <typename Real>
+void BasicAcSystem<Real>::advance_time(const Real& step_s) {
+  if (!simd::is_any_set(is_energized_)) {
     return;
   }
-  if (std::exchange(has_new_inputs_, false)) {
-    update_bus_admittances();
-    solve_network();
-    update_derivatives(0);
-  }
-  if (step_s > 0) {
-    advance_states(step_s);
-    solve_network();
-    update_derivatives(1 / std::max(step_s, min_slope_interval_s));
-  }
-  const auto is_bounded = [](const BusState& bus) {
-    return std::norm(bus.voltage_pu) < max_squared_voltage;
-  };
-  if (!std::ranges::all_of(buses_, is_bounded)) {
-    for (UnitState& unit : units_) {
-      unit.machine.reset();
+  simd::run_vectorized<Real>([&] {
+    if (simd::is_any_set(has_new_inputs_)) {
+      update_bus_admittances();
+      solve_network(is_energized_ && std::exchange(has_new_inputs_, Mask{}));
+      update_derivatives(0);
     }
+    if (Mask is_stepping = step_s > 0; simd::is_any_set(is_stepping)) {
+      advance_states(step_s);
+      solve_network(is_energized_ && is_stepping);
+      update_derivatives(simd::select(is_stepping, 1 / simd::max(step_s, min_slope_interval_s), 0));
+    }
+    for (const BusState& bus : buses_) {
+      is_energized_ = is_energized_ && simd::norm(bus.voltage_pu) < max_squared_voltage;
+    }
+  });
+  if (!simd::is_any_set(is_energized_)) {
     update_commitment();
   }
 }
 
-void AcSystem::update_bus_admittances() {
-  const AcParameters& parameters = get_parameters();
-  const MotorModel& motor = constants_->motor;
-  for (std::size_t index = 0; index < buses_.size(); ++index) {
-    BusState& bus = buses_[index];
-    const LoadParameters& load = parameters.loads[index];
-    const double load_mw = std::max(0.0, bus.load_mw);
-    const double motor_mva = load_mw * load.motor_share / parameters.motor.load_factor;
-    const double static_mvar =
-        load_mw * load.mvar_per_mw - motor_mva * motor.get_nominal_reactive_pu();
-    const double pu_per_mva = bus.tap_ratio * bus.tap_ratio / network_base_mva;
-    bus.motor_current_scale = motor_mva * bus.tap_ratio / network_base_mva;
-    bus.static_admittance_pu = pu_per_mva * Complex(load_mw * (1 - load.motor_share), -static_mvar);
+template <typename Real>
+void BasicAcSystem<Real>::update_bus_admittances() {
+  const MotorModel<Real>& motor = constants_->motor;
+  for (BusState& bus : buses_) {
+    Real load_mw = simd::max(bus.load_mw, 0);
+    Real motor_mva = load_mw * bus.load.motor_share * constants_->motor_mva_per_mw;
+    Real static_mvar = load_mw * bus.load.mvar_per_mw - motor_mva * motor.get_nominal_reactive_pu();
+    Real pu_per_mva = bus.tap_ratio * bus.tap_ratio * (1 / network_base_mva);
+    bus.motor_current_scale = motor_mva * bus.tap_ratio * (1 / network_base_mva);
+    bus.static_admittance_pu =
+        pu_per_mva * Phasor(load_mw * (1 - bus.load.motor_share), -static_mvar);
     bus.linear_admittance_pu =
         bus.fault_admittance_pu +
-        pu_per_mva * (motor_mva * motor.get_admittance_pu() + Complex(0, bus.capacitor_mvar));
+        pu_per_mva * (motor_mva * motor.get_admittance_pu() + Phasor(0, bus.capacitor_mvar));
   }
-  for (std::size_t index = 0; index < units_.size(); ++index) {
-    buses_[to_index(parameters.units[index].bus)].linear_admittance_pu -=
-        Complex(0, units_[index].susceptance_pu);
+  for (const UnitState& unit : select_online(units_)) {
+    buses_[unit.bus].linear_admittance_pu -= Phasor(0, unit.susceptance_pu);
   }
 }
 
-void AcSystem::advance_states(double step_s) {
-  const double frame_speed_pu = coi_speed_pu_ + 0.5 * step_s * coi_acceleration_pu_per_s_;
-  frame_angle_rad_ += constants_->nominal_rad_per_s * step_s * frame_speed_pu;
-  frame_rotation_ = std::polar(1.0, frame_angle_rad_);
-  for (UnitState& unit : units_) {
-    if (!unit.is_online) {
-      continue;
-    }
+template <typename Real>
+void BasicAcSystem<Real>::advance_states(Real step_s) {
+  Real nominal_rad_per_s = constants_->nominal_rad_per_s;
+  Real frame_speed_pu = coi_speed_pu_ + 0.5 * step_s * coi_acceleration_pu_per_s_;
+  frame_rotation_ *= make_rotation(nominal_rad_per_s * step_s * frame_speed_pu);
+  for (UnitState& unit : select_online(units_)) {
     unit.governor.advance_time(step_s);
     if (unit.machine) {
-      unit.machine->advance_time(step_s, constants_->nominal_rad_per_s, frame_speed_pu);
+      unit.machine->advance_time(step_s, nominal_rad_per_s, frame_speed_pu);
     } else {
       unit.inverter_mvar.advance_time(step_s);
     }
@@ -217,71 +265,75 @@ void AcSystem::advance_states(double step_s) {
 }
 
 /// Computes all that depends on the states but not on the voltages.
-void AcSystem::update_sources() {
-  const Complex motor_admittance_pu = constants_->motor.get_admittance_pu();
+template <typename Real>
+void BasicAcSystem<Real>::update_sources() {
+  const Phasor& motor_admittance_pu = constants_->motor.get_admittance_pu();
   for (BusState& bus : buses_) {
     bus.source_current_pu = bus.motor_current_scale * motor_admittance_pu * bus.motor.emf_pu.value;
     // A bus whose feeders export is a source of constant power.
-    bus.constant_power_mva = std::min(0.0, bus.load_mw) - bus.injection_mw;
+    bus.constant_power_mva = {simd::min(bus.load_mw, 0) - bus.injection_mw, 0};
   }
-  std::ranges::fill(bus_speeds_pu_, 0);
-  double momentum = 0;
-  double damping_mw = 0;
-  double damping_mw_per_pu = 0;
-  for (std::size_t index = 0; index < units_.size(); ++index) {
-    const Unit& unit = get_parameters().units[index];
-    const UnitState& state = units_[index];
-    BusState& bus = buses_[to_index(unit.bus)];
-    if (state.machine) {
-      const Complex emf_pu = state.machine->get_emf_pu();
-      const double speed_pu = state.machine->get_speed_pu();
-      bus.source_current_pu += state.susceptance_pu * Complex(emf_pu.imag(), -emf_pu.real());
-      bus_speeds_pu_[to_index(unit.bus)] += state.susceptance_pu * speed_pu;
-      momentum += unit.get_kinetic_energy_mw_s() * speed_pu;
-      damping_mw += unit.damping_pu * unit.rating_mva * speed_pu;
-      damping_mw_per_pu += unit.damping_pu * unit.rating_mva;
+  std::ranges::fill(bus_speeds_pu_, Real{0});
+  Real momentum = 0;
+  Real damping_mw = 0;
+  Real damping_mw_per_pu = 0;
+  for (const UnitState& unit : select_online(units_)) {
+    BusState& bus = buses_[unit.bus];
+    if (unit.machine) {
+      Phasor emf_pu = unit.machine->get_emf_pu();
+      Real speed_pu = unit.machine->get_speed_pu();
+      bus.source_current_pu += unit.susceptance_pu * Phasor(emf_pu.imag(), -emf_pu.real());
+      bus_speeds_pu_[unit.bus] += unit.susceptance_pu * speed_pu;
+      momentum += unit.kinetic_energy_mw_s * speed_pu;
+      damping_mw += unit.damping_mw_per_pu * speed_pu;
+      damping_mw_per_pu += unit.damping_mw_per_pu;
     } else {
-      bus.constant_power_mva -= Complex(state.get_output_mw(), state.inverter_mvar.value);
+      bus.constant_power_mva -= Phasor(unit.get_output_mw(), unit.inverter_mvar.value);
     }
   }
   constants_->network.solver.solve_in_place(divider_factors_, bus_speeds_pu_);
   coi_speed_pu_ = momentum / kinetic_energy_mw_s_;
-  damping_speed_pu_ = damping_mw_per_pu > 0 ? damping_mw / damping_mw_per_pu : 0;
+  damping_speed_pu_ = simd::select(damping_mw_per_pu > 0, damping_mw / damping_mw_per_pu, 0);
 }
 
-inline Complex AcSystem::compute_admittance_pu(std::size_t index) const {
+template <typename Real>
+std::complex<Real> BasicAcSystem<Real>::compute_admittance_pu(std::size_t index) const {
   const BusState& bus = buses_[index];
-  const double squared_tap = bus.tap_ratio * bus.tap_ratio;
-  const double squared_voltage = std::norm(bus.voltage_pu) * squared_tap;
-  const auto [active, reactive] =
-      compute_static_factors(get_parameters().loads[index], squared_voltage, bus_speeds_pu_[index]);
-  Complex admittance_pu =
-      bus.linear_admittance_pu +
-      Complex(active * bus.static_admittance_pu.real(), reactive * bus.static_admittance_pu.imag());
-  if (bus.constant_power_mva != 0.0) {
-    admittance_pu +=
-        std::conj(bus.constant_power_mva) *
-        (squared_tap / (network_base_mva * std::max(squared_voltage, min_squared_voltage)));
-  }
-  return admittance_pu;
+  Real squared_tap = bus.tap_ratio * bus.tap_ratio;
+  Real squared_voltage = simd::norm(bus.voltage_pu) * squared_tap;
+  auto [active, reactive] =
+      compute_static_factors(bus.load, squared_voltage, bus_speeds_pu_[index]);
+  return bus.linear_admittance_pu +
+         Phasor(active * bus.static_admittance_pu.real(),
+                reactive * bus.static_admittance_pu.imag()) +
+         std::conj(bus.constant_power_mva) *
+             (squared_tap / (network_base_mva * simd::max(squared_voltage, min_squared_voltage)));
 }
 
-void AcSystem::factorize_network() {
-  network_factors_ = constants_->network.admittance;
+template <typename Real>
+void BasicAcSystem<Real>::factorize_network(Mask is_active) {
+  wide_network_factors_ = constants_->network.admittance;
   for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
-    network_factors_[bus] += buses_[bus].factorized_admittance_pu = compute_admittance_pu(bus);
+    Phasor& admittance_pu = buses_[bus].factorized_admittance_pu;
+    admittance_pu = simd::select(is_active, compute_admittance_pu(bus), admittance_pu);
+    wide_network_factors_[bus] += simd::map_lanes<Wide>(admittance_pu);
   }
-  constants_->network.solver.factorize_matrix(network_factors_, invert_complex);
+  constants_->network.solver.factorize_matrix(
+      wide_network_factors_, [](const auto& entry) { return invert_complex(entry); });
+  std::ranges::transform(wide_network_factors_, network_factors_.begin(),
+                         [](const auto& entry) { return simd::map_lanes<Real>(entry); });
 }
 
 /// A fixed-point iteration: the change of each bus's admittance since the factorization is a
 /// current source. Every load is an impedance at low voltage, so the iterates stay bounded. At the
 /// nose of a voltage collapse they converge slowly, and the next step continues from the last one.
-void AcSystem::solve_network() {
+template <typename Real>
+void BasicAcSystem<Real>::solve_network(Mask is_active) {
   update_sources();
-  for (int iteration = 1; iteration <= max_iteration_count; ++iteration) {
+  for (int iteration = 1; iteration <= max_iteration_count && simd::is_any_set(is_active);
+       ++iteration) {
     if (std::exchange(has_new_topology_, false) || iteration % iterations_per_factorization == 0) {
-      factorize_network();
+      factorize_network(is_active);
     }
     for (std::size_t index = 0; index < buses_.size(); ++index) {
       const BusState& bus = buses_[index];
@@ -291,78 +343,47 @@ void AcSystem::solve_network() {
     }
     constants_->network.solver.solve_in_place(network_factors_, solution_);
     // Under-relaxation damps the alternating iterates that a source at a weak bus causes.
-    const double relaxation = iteration > 2 * iterations_per_factorization ? 0.5 : 1;
-    double squared_correction = 0;
+    Real relaxation = iteration > 2 * iterations_per_factorization ? 0.5 : 1;
+    relaxation = simd::select(is_active, relaxation, 0);
+    Real squared_correction = 0;
     for (std::size_t index = 0; index < buses_.size(); ++index) {
-      const Complex correction_pu = solution_[index] - buses_[index].voltage_pu;
-      squared_correction = std::max(squared_correction, std::norm(correction_pu));
+      Phasor correction_pu = solution_[index] - buses_[index].voltage_pu;
+      squared_correction = simd::max(squared_correction, simd::norm(correction_pu));
       buses_[index].voltage_pu += relaxation * correction_pu;
     }
-    if (squared_correction < max_final_correction_pu * max_final_correction_pu) {
-      return;
-    }
+    is_active = is_active && squared_correction > max_final_correction_pu * max_final_correction_pu;
   }
 }
 
-void AcSystem::update_derivatives(double slope_gain_per_s) {
-  const double nominal_hz = get_parameters().nominal_hz;
-  const DerivativeContext context{constants_->nominal_rad_per_s, coi_speed_pu_, damping_speed_pu_,
+template <typename Real>
+void BasicAcSystem<Real>::update_derivatives(Real slope_gain_per_s) {
+  DerivativeContext<Real> context{constants_->nominal_rad_per_s, coi_speed_pu_, damping_speed_pu_,
                                   slope_gain_per_s};
   for (BusState& bus : buses_) {
     bus.voltage_slope += slope_gain_per_s * (bus.voltage_pu - bus.predicted_voltage_pu);
     constants_->motor.update_derivatives(bus.motor, bus.voltage_pu * bus.tap_ratio, context);
   }
-  double momentum_rate = 0;
-  for (std::size_t index = 0; index < units_.size(); ++index) {
-    UnitState& state = units_[index];
-    if (!state.is_online) {
-      continue;
-    }
-    const Unit& unit = get_parameters().units[index];
-    const Complex voltage_pu = buses_[to_index(unit.bus)].voltage_pu;
-    const double deviation_hz = get_unit_frequency_hz(to_id<UnitId>(index)) - nominal_hz;
-    state.governor.update_derivatives(
-        compute_droop_response_mw(unit, state.setpoint_mw, deviation_hz, nominal_hz),
-        slope_gain_per_s);
-    if (state.machine) {
-      state.machine->update_derivatives(voltage_pu, state.get_output_mw() / unit.rating_mva,
-                                        context);
-      momentum_rate += unit.get_kinetic_energy_mw_s() * state.machine->get_acceleration_pu_per_s();
+  Real momentum_rate = 0;
+  for (UnitState& unit : select_online(units_)) {
+    const Phasor& voltage_pu = buses_[unit.bus].voltage_pu;
+    unit.governor.update_derivatives(unit.setpoint_mw, constants_->nominal_hz * get_speed_pu(unit),
+                                     slope_gain_per_s);
+    if (unit.machine) {
+      unit.machine->update_derivatives(voltage_pu, unit.get_output_mw() / unit.rating_mva, context);
+      momentum_rate += unit.kinetic_energy_mw_s * unit.machine->get_acceleration_pu_per_s();
     } else {
-      const double scheduled_mvar =
-          unit.rating_mva * compute_scheduled_reactive_pu(std::sqrt(std::norm(voltage_pu)));
-      state.inverter_mvar.set_derivative(
-          (scheduled_mvar - state.inverter_mvar.value) / inverter_voltage_time_s, slope_gain_per_s);
+      Real scheduled_mvar =
+          unit.rating_mva * compute_scheduled_reactive_pu(simd::sqrt(simd::norm(voltage_pu)));
+      unit.inverter_mvar.set_derivative(
+          (scheduled_mvar - unit.inverter_mvar.value) / inverter_voltage_time_s, slope_gain_per_s);
     }
   }
   coi_acceleration_pu_per_s_ = momentum_rate / kinetic_energy_mw_s_;
 }
 
-double AcSystem::compute_load_factor(BusId bus) const {
-  const BusState& state = buses_[to_index(bus)];
-  const LoadParameters& load = get_parameters().loads[to_index(bus)];
-  const Complex voltage_pu = state.voltage_pu * state.tap_ratio;
-  const double squared_voltage = std::norm(voltage_pu);
-  if (state.load_mw < 0) {
-    return std::min(1.0, squared_voltage / min_squared_voltage);
-  }
-  const Complex motor_current_pu =
-      constants_->motor.get_admittance_pu() * (voltage_pu - state.motor.emf_pu.value);
-  const double motor_factor =
-      (voltage_pu * std::conj(motor_current_pu)).real() / get_parameters().motor.load_factor;
-  const double static_factor =
-      squared_voltage *
-      compute_static_factors(load, squared_voltage, bus_speeds_pu_[to_index(bus)]).first;
-  return static_factor + load.motor_share * (motor_factor - static_factor);
-}
-
-double AcSystem::get_unit_frequency_hz(UnitId unit) const {
-  const UnitState& state = units_[to_index(unit)];
-  if (state.machine) {
-    return to_hz(state.machine->get_speed_pu());
-  }
-  return state.is_online ? get_bus_frequency_hz(get_parameters().units[to_index(unit)].bus)
-                         : to_hz(0);
-}
+template class BasicAcSystem<double>;
+template class BasicAcSystem<simd::Float4>;
+template class BasicAcSystem<simd::Float8>;
+template class BasicAcSystem<simd::Float16>;
 
 }  // namespace zomara

@@ -5,143 +5,197 @@
 #include "model/ac/governor.hpp"
 #include "model/ac/motor.hpp"
 #include "model/ac/power_flow.hpp"
+#include "model/ac/static_load.hpp"
 
 namespace zomara {
 
 /// A phasor (RMS) simulation of machines, inverters and loads on an AC network. A copy is cheap,
 /// and continues independently. An input applies from the current instant; the outputs show it
 /// after the next `advance_time`, whose step may be 0.
-class AcSystem {
+///
+/// `Real` is `double` for one grid, or a `simd::Vector` of floats with a grid in each lane.
+template <typename Real>
+class BasicAcSystem {
  public:
-  /// Starts in steady state, with each load at `get_load_scale()` times `point.load_mw`.
-  /// Throws `PowerFlowError`.
-  AcSystem(AcParameters parameters, const AcOperatingPoint& point);
+  using Phasor = std::complex<Real>;
+
+  /// Starts in steady state, with each load at `get_load_scale()` times `point.load_mw`. A case
+  /// with no power flow is not energized. Throws `PowerFlowError` if none has one.
+  explicit BasicAcSystem(std::span<const AcCase> cases);
+  BasicAcSystem(AcParameters parameters, const AcOperatingPoint& point)
+      : BasicAcSystem(std::array{AcCase{std::move(parameters), point}}) {}
 
   /// `step_s` is at most 0.01, and may differ between calls.
-  void advance_time(double step_s);
+  void advance_time(const Real& step_s);
 
   /// The demand at nominal voltage and frequency. The load scale is not applied to `mw`.
-  void set_load_mw(BusId bus, double mw) { set_input(buses_[to_index(bus)].load_mw, mw); }
-  void set_injection_mw(BusId bus, double mw) { set_input(buses_[to_index(bus)].injection_mw, mw); }
-  void set_setpoint_mw(UnitId unit, double mw) {
-    set_input(units_[to_index(unit)].setpoint_mw, mw);
+  void set_load_mw(BusId bus, Real mw) { set_input(buses_[to_index(bus)].load_mw, mw); }
+  void set_injection_mw(BusId bus, Real mw) { set_input(buses_[to_index(bus)].injection_mw, mw); }
+  void set_setpoint_mw(UnitId unit, Real mw) {
+    if (std::optional<UnitState>& state = units_[to_index(unit)]) {
+      set_input(state->setpoint_mw, mw);
+    }
   }
 
   /// A fault through a reactance x has an `admittance_pu` of -j / x. 0 clears it.
-  void set_fault_admittance(BusId bus, Complex admittance_pu);
+  void set_fault_admittance(BusId bus, const Phasor& admittance_pu);
 
   void trip_unit(UnitId unit);
 
   /// Connects an offline unit at 0 MW and 0 Mvar. It has no effect in a blackout.
   void synchronize_unit(UnitId unit);
 
-  const AcParameters& get_parameters() const { return constants_->parameters; }
-  double get_load_scale() const { return load_scale_; }
-  double get_load_mw(BusId bus) const { return buses_[to_index(bus)].load_mw; }
-  double get_injection_mw(BusId bus) const { return buses_[to_index(bus)].injection_mw; }
-  bool is_online(UnitId unit) const { return units_[to_index(unit)].is_online; }
+  Real get_load_scale() const { return load_scale_; }
+  Real get_load_mw(BusId bus) const { return buses_[to_index(bus)].load_mw; }
+  Real get_injection_mw(BusId bus) const { return buses_[to_index(bus)].injection_mw; }
+  bool is_online(UnitId unit) const { return units_[to_index(unit)].has_value(); }
 
   /// False once the last synchronous machine has tripped or the voltage has diverged. Voltages and
-  /// frequencies are then 0.
-  bool is_energized() const { return kinetic_energy_mw_s_ > 0; }
+  /// frequencies are then 0, or undefined while another lane is energized.
+  bool is_energized(std::size_t lane = 0) const { return simd::to_array(is_energized_)[lane]; }
 
   /// The feeders' voltage against a reference that rotates at nominal frequency. It starts at 1 +
   /// 0j.
-  Complex get_voltage_pu(BusId bus) const {
+  Phasor get_voltage_pu(BusId bus) const {
     const BusState& state = buses_[to_index(bus)];
     return state.voltage_pu * state.inverse_initial_voltage * frame_rotation_;
   }
 
   /// The MW that the bus's load draws, divided by its demand at nominal voltage and frequency.
-  double compute_load_factor(BusId bus) const;
+  Real compute_load_factor(BusId bus) const {
+    const BusState& state = buses_[to_index(bus)];
+    Phasor voltage_pu = state.voltage_pu * state.tap_ratio;
+    Real squared_voltage = simd::norm(voltage_pu);
+    Phasor motor_current_pu =
+        constants_->motor.get_admittance_pu() * (voltage_pu - state.motor.emf_pu.value);
+    Real motor_factor =
+        (voltage_pu * std::conj(motor_current_pu)).real() * constants_->motor_mva_per_mw;
+    Real static_factor =
+        squared_voltage *
+        compute_static_factors(state.load, squared_voltage, bus_speeds_pu_[to_index(bus)]).first;
+    return simd::select(state.load_mw < 0, simd::min(squared_voltage / min_squared_voltage, 1),
+                        static_factor + state.load.motor_share * (motor_factor - static_factor));
+  }
 
   /// The mean of the rotor speeds, weighted by the frequency divider.
-  double get_bus_frequency_hz(BusId bus) const { return to_hz(bus_speeds_pu_[to_index(bus)]); }
-  double get_coi_frequency_hz() const { return to_hz(coi_speed_pu_); }
+  Real get_bus_frequency_hz(BusId bus) const { return to_hz(bus_speeds_pu_[to_index(bus)]); }
+  Real get_coi_frequency_hz() const { return to_hz(coi_speed_pu_); }
 
   /// Rotor speed, or the bus frequency for an inverter. It is nominal for an offline unit.
-  double get_unit_frequency_hz(UnitId unit) const;
+  Real get_unit_frequency_hz(UnitId unit) const {
+    const std::optional<UnitState>& state = units_[to_index(unit)];
+    return to_hz(state ? get_speed_pu(*state) : 0);
+  }
 
   /// Mechanical power, or an inverter's power order. It is 0 for an offline unit.
-  double get_unit_mw(UnitId unit) const { return units_[to_index(unit)].get_output_mw(); }
+  Real get_unit_mw(UnitId unit) const {
+    const std::optional<UnitState>& state = units_[to_index(unit)];
+    return state ? state->get_output_mw() : 0;
+  }
 
  private:
-  struct Constants {
-    Constants(AcParameters values, const std::vector<std::size_t>& open_lines);
+  using Mask = simd::Mask<Real>;
+  using Wide = simd::Wide<Real>;
 
-    AcParameters parameters;
+  struct Constants {
+    explicit Constants(std::span<const AcCase> cases);
+
+    double nominal_hz;
     double nominal_rad_per_s;
-    AcNetwork network;
-    MotorModel motor;
+    std::vector<Unit> units;  ///< Of the first lane. A unit that starts later has these values.
+    AcNetwork<Wide> network;
+    MotorModel<Real> motor;
+    Real motor_mva_per_mw;
   };
 
   struct BusState {
-    Complex voltage_pu;  ///< On the network's base, relative to the centre of inertia.
-    Complex voltage_slope;
-    Complex predicted_voltage_pu;
-    Complex inverse_initial_voltage;
-    double tap_ratio = 1;  ///< Feeder voltage over network voltage.
-    double load_mw = 0;
-    double injection_mw = 0;
-    double capacitor_mvar = 0;
-    Complex fault_admittance_pu;
-    MotorState motor;
+    Phasor voltage_pu;  ///< On the network's base, relative to the centre of inertia.
+    Phasor voltage_slope;
+    Phasor predicted_voltage_pu;
+    Phasor inverse_initial_voltage;
+    Real tap_ratio = 1;  ///< Feeder voltage over network voltage.
+    Real load_mw = 0;
+    Real injection_mw = 0;
+    Real capacitor_mvar = 0;
+    Phasor fault_admittance_pu;
+    BasicLoadParameters<Real> load;
+    MotorState<Real> motor;
 
     // The Norton equivalent of all that is connected to the bus, on the network's base.
-    Complex source_current_pu;
-    double motor_current_scale = 0;
-    Complex linear_admittance_pu;
-    Complex static_admittance_pu;  ///< At nominal feeder voltage and frequency.
-    Complex constant_power_mva;    ///< Drawn from the bus.
-    Complex factorized_admittance_pu;
+    Phasor source_current_pu;
+    Real motor_current_scale = 0;
+    Phasor linear_admittance_pu;
+    Phasor static_admittance_pu;  ///< At nominal feeder voltage and frequency.
+    Phasor constant_power_mva;    ///< Drawn from the bus.
+    Phasor factorized_admittance_pu;
   };
 
+  /// Of an online unit.
   struct UnitState {
-    GovernorLags governor;
-    bool is_online = false;
-    double setpoint_mw = 0;
-    std::optional<SynchronousMachine> machine;  ///< While a synchronous unit is online.
-    double susceptance_pu = 0;                  ///< Of the machine, on the network's base.
-    StateVariable<> inverter_mvar;
+    std::size_t bus = 0;
+    Governor<Real> governor;
+    Real rating_mva;
+    Real setpoint_mw;
+    StateVariable<Real> inverter_mvar;
 
-    double get_output_mw() const {
-      return is_online ? setpoint_mw + governor.get_response_mw() : 0;
-    }
+    // Of a synchronous unit.
+    std::optional<SynchronousMachine<Real>> machine;
+    Real susceptance_pu = 0;  ///< On the network's base.
+    Real kinetic_energy_mw_s = 0;
+    Real damping_mw_per_pu = 0;
+
+    Real get_output_mw() const { return setpoint_mw + governor.get_response_mw(); }
   };
 
-  double to_hz(double speed_pu) const { return get_parameters().nominal_hz * (1 + speed_pu); }
+  /// One lane of a unit that connects.
+  struct UnitConnection {
+    const Unit* unit = nullptr;
+    Complex bus_voltage_pu;
+    Complex power_mva;
+    double speed_pu = 0;
+  };
 
-  void set_input(double& input, double value) {
-    has_new_inputs_ |= input != value;
+  Real to_hz(Real speed_pu) const { return constants_->nominal_hz * (1 + speed_pu); }
+
+  Real get_speed_pu(const UnitState& unit) const {
+    return unit.machine ? unit.machine->get_speed_pu() : bus_speeds_pu_[unit.bus];
+  }
+
+  void set_input(Real& input, Real value) {
+    has_new_inputs_ = has_new_inputs_ || input != value;
     input = value;
   }
 
-  void connect_unit(std::size_t index, Complex power_mva);
+  void connect_unit(std::size_t index, std::span<const UnitConnection> lanes);
   void update_commitment();
   void update_bus_admittances();
-  void advance_states(double step_s);
+  void advance_states(Real step_s);
   void update_sources();
-  Complex compute_admittance_pu(std::size_t index) const;
-  void factorize_network();
-  void solve_network();
-  void update_derivatives(double slope_gain_per_s);
+  Phasor compute_admittance_pu(std::size_t index) const;
+  void factorize_network(Mask is_active);
+  void solve_network(Mask is_active);
+  void update_derivatives(Real slope_gain_per_s);
 
   std::shared_ptr<const Constants> constants_;
-  double load_scale_ = 1;
   std::vector<BusState> buses_;
-  std::vector<UnitState> units_;
-  std::vector<Complex> network_factors_;
-  std::vector<double> divider_factors_;
-  std::vector<Complex> solution_;
-  std::vector<double> bus_speeds_pu_;
-  double kinetic_energy_mw_s_ = 0;
-  double coi_speed_pu_ = 0;
-  double coi_acceleration_pu_per_s_ = 0;
-  double damping_speed_pu_ = 0;
-  double frame_angle_rad_ = 0;
-  Complex frame_rotation_ = 1;
-  bool has_new_inputs_ = true;
+  std::vector<std::optional<UnitState>> units_;
+  // Elimination subtracts nearly equal admittances, so only its results are rounded to `Real`.
+  std::vector<std::complex<Wide>> wide_network_factors_;
+  std::vector<Phasor> network_factors_;
+  std::vector<Real> divider_factors_;
+  std::vector<Phasor> solution_;
+  std::vector<Real> bus_speeds_pu_;
+  Real load_scale_ = 1;
+  Real kinetic_energy_mw_s_ = 0;
+  Real coi_speed_pu_ = 0;
+  Real coi_acceleration_pu_per_s_ = 0;
+  Real damping_speed_pu_ = 0;
+  Phasor frame_rotation_{1};
+  Mask is_energized_{};
+  Mask has_new_inputs_{};
   bool has_new_topology_ = true;
 };
+
+using AcSystem = BasicAcSystem<double>;
 
 }  // namespace zomara

@@ -4,7 +4,8 @@
 #include <numeric>
 
 #include "common/core/time.hpp"
-#include "model/ac/system.hpp"
+#include "model/ac/power_flow.hpp"
+#include "model/training/loss_measurement.hpp"
 
 namespace zomara {
 namespace {
@@ -130,73 +131,6 @@ AcOperatingPoint make_point(const Grid& grid, const ModelInputs& inputs,
   return point;
 }
 
-/// Bus voltages at the instants of a simulation. They are 1 before the first, which is the loss.
-struct VoltageHistory {
-  std::vector<double> times_s;
-  std::vector<Eigen::VectorXcf> voltages_pu;
-};
-
-VoltageHistory record_voltages(AcSystem& system, std::size_t bus_count, double end_s) {
-  VoltageHistory history;
-  for (double time_s = 0, step_s = 0; time_s < end_s;) {
-    system.advance_time(step_s);
-    history.times_s.push_back(time_s += step_s);
-    Eigen::VectorXcf& voltages_pu = history.voltages_pu.emplace_back(bus_count);
-    for (std::size_t bus = 0; bus < bus_count; ++bus) {
-      voltages_pu[bus] = system.get_voltage_pu(to_id<BusId>(bus));
-    }
-    // Subtransient currents and motor slip settle within the first sample.
-    step_s = time_s < period_s - 1e-9 ? period_s / 4 : period_s / 2;
-  }
-  return history;
-}
-
-/// A protection-class phasor: the mean of the voltage over a window, with triangular weights.
-Eigen::VectorXcf measure_phasors(const VoltageHistory& history, double time_s, double window_s) {
-  constexpr int point_count = 32;
-  std::vector<float> weights(history.times_s.size());
-  float initial_weight = 0;
-  std::size_t next = 1;
-  for (int point = 0; point < point_count; ++point) {
-    const double position = (point + 0.5) / point_count;
-    const double weight = 4 * std::min(position, 1 - position) / point_count;
-    const double point_s = time_s - (1 - position) * window_s;
-    if (point_s < 0) {
-      initial_weight += weight;
-      continue;
-    }
-    while (history.times_s[next] < point_s) {
-      ++next;
-    }
-    const double share =
-        (history.times_s[next] - point_s) / (history.times_s[next] - history.times_s[next - 1]);
-    weights[next - 1] += weight * share;
-    weights[next] += weight * (1 - share);
-  }
-  Eigen::VectorXcf phasors =
-      Eigen::VectorXcf::Constant(history.voltages_pu.front().size(), initial_weight);
-  for (std::size_t index = 0; index <= next; ++index) {
-    if (weights[index] != 0) {
-      phasors += weights[index] * history.voltages_pu[index];
-    }
-  }
-  return phasors;
-}
-
-Eigen::MatrixXf measure_samples(const VoltageHistory& history, double delay_s, double window_s) {
-  const Eigen::Index bus_count = history.voltages_pu.front().size();
-  Eigen::MatrixXf values(bus_count, 2 * signature_length);
-  Eigen::ArrayXcf previous = Eigen::ArrayXcf::Ones(bus_count);
-  for (int sample = 0; sample < signature_length; ++sample) {
-    Eigen::ArrayXcf phasors = measure_phasors(history, delay_s + sample * period_s, window_s);
-    values.col(2 * sample) = (phasors * previous.conjugate()).arg() /
-                             static_cast<float>(2 * std::numbers::pi * period_s);
-    values.col(2 * sample + 1) = phasors.abs2().sqrt() - 1;
-    previous.swap(phasors);
-  }
-  return values;
-}
-
 }  // namespace
 
 std::vector<SimulatedLoss> simulate_losses(const Grid& grid, const SystemOptions& options,
@@ -207,6 +141,7 @@ std::vector<SimulatedLoss> simulate_losses(const Grid& grid, const SystemOptions
   std::vector<int> delay_indexes(count);
   std::iota(delay_indexes.begin(), delay_indexes.end(), 0);
   random.shuffle(delay_indexes);
+  std::vector<AcCase> cases;
   std::vector<SimulatedLoss> losses;
   for (int index = 0; index < count; ++index) {
     const double size_mw = hypothesis.mean_mw() + hypothesis.sigma_mw() * std::numbers::sqrt3 *
@@ -232,24 +167,12 @@ std::vector<SimulatedLoss> simulate_losses(const Grid& grid, const SystemOptions
                            (is_source ? source_share : 1);
       point.reactive_shares.push_back(grid.units[unit].is_synchronous() ? share : 1);
     }
-    try {
-      AcSystem system(std::move(parameters), point);
-      if (hypothesis.has_unit()) {
-        system.trip_unit(UnitId{hypothesis.unit()});
-      } else {
-        const BusId bus{hypothesis.bus()};
-        system.set_injection_mw(bus, system.get_injection_mw(bus) - size_mw);
-      }
-      Eigen::MatrixXf values = measure_samples(
-          record_voltages(system, grid.buses.size(), delay_s + (signature_length - 1) * period_s),
-          delay_s, options.measurement_window_cycles / options.nominal_hz);
-      if (system.is_energized() && values.allFinite()) {
-        losses.push_back({size_mw, delay_s, std::move(values)});
-      }
-    } catch (const PowerFlowError&) {
-      continue;  // The real grid is running, so it is not this one.
-    }
+    cases.push_back({std::move(parameters), std::move(point)});
+    losses.push_back({size_mw, delay_s});
   }
+  measure_losses(cases, hypothesis, options.measurement_window_cycles / options.nominal_hz, losses);
+  // The real grid is running, so it is not one that has no power flow.
+  std::erase_if(losses, [](const SimulatedLoss& loss) { return loss.values.size() == 0; });
   return losses;
 }
 
@@ -262,16 +185,14 @@ double compute_line_loss_share(const Grid& grid, const SystemOptions& options,
       grid, options.nominal_hz, {.line_resistance_ratio = {ratio, ratio}}, random);
   AcOperatingPoint point = make_point(grid, inputs, hypothesis, hypothesis.mean_mw(), std::nullopt);
   try {
-    const AcNetwork network(parameters, point.open_lines);
-    const double initial_scale = solve_power_flow(parameters, network, point).load_scale;
+    const double initial_scale = solve_power_flow({parameters, point}).load_scale;
     if (hypothesis.has_unit()) {
       point.output_mw[hypothesis.unit()].reset();
     } else {
       point.injection_mw[hypothesis.bus()] -= hypothesis.mean_mw();
     }
-    const double shed_mw =
-        (initial_scale - solve_power_flow(parameters, network, point).load_scale) *
-        std::reduce(point.load_mw.begin(), point.load_mw.end());
+    const double shed_mw = (initial_scale - solve_power_flow({parameters, point}).load_scale) *
+                           std::reduce(point.load_mw.begin(), point.load_mw.end());
     return 1 - shed_mw / hypothesis.mean_mw();
   } catch (const PowerFlowError&) {
     return 0;

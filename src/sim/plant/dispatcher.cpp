@@ -75,8 +75,8 @@ void Dispatcher::apply_secondary_control(double frequency_hz, double nominal_hz,
   double imbalance_mw = -load_mw * deviation_hz / nominal_hz;
   for (std::size_t unit = 0; unit < setpoint_mw_.size(); ++unit) {
     if (const std::optional<double>& setpoint_mw = setpoint_mw_[unit]) {
-      imbalance_mw +=
-          compute_droop_response_mw(grid_.units[unit], *setpoint_mw, deviation_hz, nominal_hz);
+      imbalance_mw += Governor(grid_.units[unit], nominal_hz)
+                          .compute_droop_response_mw(*setpoint_mw, deviation_hz);
     }
   }
   change_dispatch(imbalance_mw * to_seconds(sample_period) / time_constant_s);

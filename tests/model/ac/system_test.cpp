@@ -140,5 +140,68 @@ TEST_F(AcSystemTest, RejectsIslandsAndOverloadedLines) {
   EXPECT_THROW(make_system(), PowerFlowError);
 }
 
+class AcLaneTest : public AcSystemTest {
+ protected:
+  /// Lane 1 has no power flow, and one line of each lane is nearly a short circuit.
+  AcLaneTest() {
+    grid = make_inverter_grid();
+    grid.lines[3].reactance_pu = 1e-6;
+    Random random(1);
+    for (int lane = 0; lane < 16; ++lane) {
+      cases.push_back({draw_ac_parameters(grid, 50,
+                                          {.motor_share = {0, 0.6},
+                                           .exciter_gain = {50, 400},
+                                           .common_reactance_error = 0.2,
+                                           .motor_error = 0.3,
+                                           .time_constant_error = 0.3},
+                                          random),
+                       point});
+    }
+    for (LineParameters& line : cases[1].parameters.lines) {
+      line.reactance_pu *= 100;
+    }
+  }
+
+  /// The voltage of `lane` 0.5 s after a trip, or 0 if it is not energized.
+  template <typename Real>
+  static Complex simulate_trip(std::span<const AcCase> lanes, std::size_t lane) {
+    BasicAcSystem<Real> system(lanes.first(std::min(lanes.size(), simd::lane_count<Real>)));
+    system.trip_unit(UnitId{3});
+    for (int step = 0; step < 50; ++step) {
+      system.advance_time(0.01);
+    }
+    return system.is_energized(lane) ? simd::get_lane(system.get_voltage_pu(BusId{9}), lane) : 0;
+  }
+
+  std::vector<AcCase> cases;
+};
+
+TEST_F(AcLaneTest, LanesAgreeWithDoublePrecision) {
+  for (const std::size_t lane : {0, 2, 3}) {
+    const Complex expected_pu = simulate_trip<double>(std::span(cases).subspan(lane), 0);
+    ASSERT_GT(std::abs(expected_pu - 1.0), 0.1);
+    EXPECT_LT(std::abs(simulate_trip<simd::Float4>(cases, lane) - expected_pu), 2e-5) << lane;
+  }
+  EXPECT_EQ(simulate_trip<simd::Float4>(cases, 1), 0.0);
+}
+
+TEST_F(AcLaneTest, LaneIsIndependentOfOtherLanesAndInstructionSet) {
+  const Complex expected_pu = simulate_trip<simd::Float4>(std::span(cases).subspan(2, 1), 0);
+  EXPECT_EQ(simulate_trip<simd::Float4>(cases, 2), expected_pu);
+  if (simd::get_native_lane_count() >= 8) {
+    EXPECT_EQ(simulate_trip<simd::Float8>(cases, 2), expected_pu);
+  }
+  if (simd::get_native_lane_count() >= 16) {
+    EXPECT_EQ(simulate_trip<simd::Float16>(cases, 2), expected_pu);
+  }
+}
+
+TEST(PhasorMath, AgreesWithStandardLibrary) {
+  for (double angle_rad = -3; angle_rad < 3; angle_rad += 0.01) {
+    EXPECT_NEAR(compute_angle_rad(std::polar(0.8, angle_rad)), angle_rad, 1e-6);
+    EXPECT_LT(std::abs(make_rotation(angle_rad / 10) - std::polar(1.0, angle_rad / 10)), 3e-9);
+  }
+}
+
 }  // namespace
 }  // namespace zomara

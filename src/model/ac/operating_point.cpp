@@ -1,0 +1,14 @@
+#include "model/ac/operating_point.hpp"
+
+namespace zomara {
+
+AcOperatingPoint make_operating_point(const Grid& grid, const Dispatch& dispatch) {
+  const std::vector<double> zeros(grid.buses.size());
+  AcOperatingPoint point{zeros, zeros, to_unit_outputs(dispatch.output_mw, dispatch.idle_units)};
+  for (const Feeder& feeder : grid.feeders) {
+    point.load_mw[to_index(feeder.bus)] += feeder.peak_mw;
+  }
+  return point;
+}
+
+}  // namespace zomara
