@@ -42,39 +42,47 @@ AcParameters scale_inertia(AcParameters parameters, double factor) {
 /// ones.
 Duration fit_trip_time(const Grid& grid, const SystemOptions& options, const RecordedTrip& trip,
                        double central_factor) {
-  const AcSystem system(
-      scale_inertia(make_typical_ac_parameters(grid, options.nominal_hz), central_factor),
-      trip.point);
-  std::pair<double, Duration> best;
+  std::vector<TripTiming> timings;
   for (Duration time = 0s; time < (onset_sample_count - 2) * sample_period; time += 1ms) {
-    const TripTrace trace = simulate_trip(
-        system, options, trip, time, std::vector<Duration>(onset_sample_count, sample_period / 2));
-    best = std::max(
-        best,
-        {trace.frequency_hz.matrix().normalized().dot(trip.trace.frequency_hz.matrix()), time});
+    timings.push_back({time, std::vector<Duration>(onset_sample_count, sample_period / 2)});
+  }
+  const std::vector cases(
+      timings.size(),
+      AcCase{scale_inertia(make_typical_ac_parameters(grid, options.nominal_hz), central_factor),
+             trip.point});
+  const auto traces = simulate_trips(cases, timings, options, trip);
+  std::pair<double, Duration> best;
+  for (std::size_t index = 0; index < traces.size(); ++index) {
+    if (const std::optional<TripTrace>& trace = traces[index]) {
+      best = std::max(
+          best, {trace->frequency_hz.matrix().normalized().dot(trip.trace.frequency_hz.matrix()),
+                 timings[index].trip_time});
+    } else {
+      throw PowerFlowError("the typical model has no power flow at the recorded dispatch");
+    }
   }
   return best.second;
 }
 
-SimulatedTrip simulate_member(const Grid& grid, const SystemOptions& options,
-                              const RecordedTrip& trip, Duration trip_time, AcParameters parameters,
-                              Random& random) {
-  SimulatedTrip member{.inverse_factor = sum_remaining_energy_mw_s(grid.units, trip) /
-                                         sum_remaining_energy_mw_s(parameters.units, trip)};
+TripTiming draw_timing(const RecordedTrip& trip, Duration trip_time, Random& random) {
+  TripTiming timing{trip_time + from_seconds(random.draw_uniform(-1, 1) * max_trip_time_error_s),
+                    std::vector<Duration>(trip_sample_count, sample_period / 2)};
+  for (const RecordedOpening& opening : trip.openings) {
+    timing.opening_leads[opening.sample] =
+        sample_period / 2 + from_seconds(random.draw_uniform(-1, 1) * max_opening_time_error_s);
+  }
+  return timing;
+}
+
+SimulatedTrip make_member(const Grid& grid, const RecordedTrip& trip,
+                          const AcParameters& parameters, TripTrace trace) {
+  SimulatedTrip member{std::move(trace), sum_remaining_energy_mw_s(grid.units, trip) /
+                                             sum_remaining_energy_mw_s(parameters.units, trip)};
   for (const CommonParameter parameter : common_parameters) {
     if (const std::optional<double> value = get_common_parameter(grid, parameter, parameters)) {
       member.parameters[parameter] = *value;
     }
   }
-  const Duration time =
-      trip_time + from_seconds(random.draw_uniform(-1, 1) * max_trip_time_error_s);
-  std::vector<Duration> opening_leads(trip_sample_count, sample_period / 2);
-  for (const RecordedOpening& opening : trip.openings) {
-    opening_leads[opening.sample] =
-        sample_period / 2 + from_seconds(random.draw_uniform(-1, 1) * max_opening_time_error_s);
-  }
-  member.trace =
-      simulate_trip({std::move(parameters), trip.point}, options, trip, time, opening_leads);
   return member;
 }
 
@@ -95,19 +103,22 @@ TripEnsemble simulate_ensemble(const Grid& grid, const SystemOptions& options,
                                Random& random) {
   TripEnsemble ensemble{
       fit_trip_time(grid, options, trip, std::midpoint(inertia_factors.low, inertia_factors.high))};
+  std::vector<AcCase> cases;
+  std::vector<TripTiming> timings;
   for (int index = 0; index < count; ++index) {
     const double factor = random.draw_uniform(inertia_factors.low, inertia_factors.high);
-    AcParameters parameters =
-        scale_inertia(draw_ac_parameters(grid, options.nominal_hz, model_ranges, random), factor);
-    try {
-      SimulatedTrip member =
-          simulate_member(grid, options, trip, ensemble.trip_time, std::move(parameters), random);
-      const bool has_collapsed = (member.trace.voltage_pu < -0.5).any();
-      if (!has_collapsed) {
-        ensemble.members.push_back(std::move(member));
-      }
-    } catch (const PowerFlowError&) {
-      continue;  // The real grid carried this dispatch, so it does not resemble this draw.
+    cases.push_back(
+        {scale_inertia(draw_ac_parameters(grid, options.nominal_hz, model_ranges, random), factor),
+         trip.point});
+    timings.push_back(draw_timing(trip, ensemble.trip_time, random));
+  }
+  auto traces = simulate_trips(cases, timings, options, trip);
+  for (int index = 0; index < count; ++index) {
+    // The real grid carried this dispatch and this trip, so it resembles no draw that does not.
+    if (std::optional<TripTrace>& trace = traces[index];
+        trace && (trace->voltage_pu > -0.5).all()) {
+      ensemble.members.push_back(
+          make_member(grid, trip, cases[index].parameters, std::move(*trace)));
     }
   }
   return ensemble;

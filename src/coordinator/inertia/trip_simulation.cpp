@@ -1,93 +1,115 @@
 #include "coordinator/inertia/trip_simulation.hpp"
 
-#include <numbers>
-#include <utility>
-
 #include "model/ac/phasor_filter.hpp"
+#include "model/ac/system.hpp"
 
 namespace zomara {
 namespace {
 
+/// Simulates one case in each lane of `Real`.
+template <typename Real>
 class TripSimulation {
  public:
-  TripSimulation(AcSystem system, const SystemOptions& options, const RecordedTrip& trip,
-                 Duration trip_time)
-      : system_(std::move(system)),
+  TripSimulation(std::span<const AcCase> cases, std::span<const TripTiming> timings,
+                 const SystemOptions& options, const RecordedTrip& trip)
+      : system_(cases),
+        timings_(timings),
         trip_(trip),
-        time_(trip_time),
-        filter_(trip.bus_weights.size(), GridTime(trip_time),
-                from_seconds(options.measurement_window_cycles / options.nominal_hz), 0s),
-        phasors_pu_(trip.bus_weights.size(), 1) {}
+        filter_(trip.bus_weights.size(), options.measurement_window_cycles / options.nominal_hz),
+        phasors_pu_(trip.bus_weights.size(), Real{1}),
+        traces_(cases.size()),
+        time_s_(simd::gather_lanes<Real>(timings,
+                                         [](auto& lane) { return to_seconds(lane.trip_time); })) {}
 
-  TripTrace simulate_samples(const std::vector<Duration>& opening_leads) && {
+  void simulate_samples(std::span<std::optional<TripTrace>> results) && {
+    Real initial_load_mw = 0;
     for (std::size_t bus = 0; bus < phasors_pu_.size(); ++bus) {
-      trace_.initial_load_mw += system_.get_load_mw(to_id<BusId>(bus));
+      initial_load_mw += system_.get_load_mw(to_id<BusId>(bus));
     }
     system_.trip_unit(trip_.unit);
-    advance_until(time_);
+    advance_until(time_s_);
     auto opening = trip_.openings.begin();
-    for (int sample = 0; sample < std::ssize(opening_leads); ++sample) {
-      const Duration sample_time = (sample + 1) * sample_period;
-      advance_until(sample_time - opening_leads[sample]);
+    for (int sample = 0; sample < std::ssize(timings_.front().opening_leads); ++sample) {
+      time_s_ -= to_seconds(sample_period);
+      advance_until(simd::gather_lanes<Real>(
+          timings_, [&](auto& lane) { return -to_seconds(lane.opening_leads[sample]); }));
       const auto first_opening = opening;
       for (; opening != trip_.openings.end() && opening->sample == sample; ++opening) {
         system_.set_load_mw(opening->bus, system_.get_load_mw(opening->bus) - opening->mw);
       }
       if (opening != first_opening) {
-        advance_until(time_);
+        advance_until(time_s_);
       }
-      if (sample_time > time_) {
-        advance_until(sample_time);
-        take_sample(sample);
+      Real weight = simd::select(time_s_ < 0, Real{1}, 0);  // It is 0 before the trip.
+      advance_until(0);
+      take_sample(sample, weight);
+    }
+    for (std::size_t lane = 0; lane < traces_.size(); ++lane) {
+      if (system_.is_energized(lane)) {
+        traces_[lane].initial_load_mw = simd::get_lane(initial_load_mw, lane);
+        results[lane] = std::move(traces_[lane]);
       }
     }
-    return std::move(trace_);
   }
 
  private:
-  void advance_until(Duration time) {
-    if (time < time_) {
-      return;
-    }
-    system_.advance_time(to_seconds(time - std::exchange(time_, time)));
-    std::vector<Complex>& voltages_pu = filter_.append_voltages(GridTime(time));
-    for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) {
-      voltages_pu[bus] = system_.get_voltage_pu(to_id<BusId>(bus));
-    }
+  void advance_until(Real time_s) {
+    Real step_s = simd::max(time_s - time_s_, 0);
+    time_s_ = simd::max(time_s_, time_s);
+    system_.advance_time(step_s);
+    system_.copy_voltages(filter_.append_voltages(step_s));
   }
 
-  void take_sample(int sample) {
-    const std::vector<Complex>& phasors_pu = filter_.compute_phasors();
-    double demand_mw = 0;
-    double change_mw = 0;
+  void take_sample(int sample, Real weight) {
+    const std::vector<std::complex<Real>>& phasors_pu = filter_.compute_phasors();
+    Real frequency_hz = 0;
+    Real voltage_pu = 0;
+    Real demand_mw = 0;
+    Real change_mw = 0;
     for (std::size_t index = 0; index < phasors_pu.size(); ++index) {
       const auto bus = to_id<BusId>(index);
-      const double cycles =
-          std::arg(phasors_pu[index] * std::conj(phasors_pu_[index])) / (2 * std::numbers::pi);
-      trace_.frequency_hz[sample] += trip_.bus_weights[index] * cycles / to_seconds(sample_period);
-      trace_.voltage_pu[sample] +=
-          trip_.bus_weights[index] * (std::sqrt(std::norm(phasors_pu[index])) - 1);
+      frequency_hz +=
+          trip_.bus_weights[index] * compute_deviation_hz(phasors_pu_[index], phasors_pu[index]);
+      voltage_pu += trip_.bus_weights[index] * (simd::sqrt(simd::norm(phasors_pu[index])) - 1);
       demand_mw += system_.get_load_mw(bus);
       change_mw += system_.get_load_mw(bus) * (system_.compute_load_factor(bus) - 1);
     }
-    trace_.load_pu[sample] = change_mw / demand_mw;
     phasors_pu_ = phasors_pu;
+    for (std::size_t lane = 0; lane < traces_.size(); ++lane) {
+      traces_[lane].frequency_hz[sample] = simd::get_lane(frequency_hz, lane);
+      traces_[lane].voltage_pu[sample] = simd::get_lane(voltage_pu, lane);
+      traces_[lane].load_pu[sample] = simd::get_lane(weight * change_mw / demand_mw, lane);
+    }
   }
 
-  AcSystem system_;
+  BasicAcSystem<Real> system_;
+  std::span<const TripTiming> timings_;
   const RecordedTrip& trip_;
-  Duration time_;
-  PhasorFilter filter_;
-  std::vector<Complex> phasors_pu_;  ///< At the previous sample.
-  TripTrace trace_;
+  PhasorFilter<Real> filter_;
+  std::vector<std::complex<Real>> phasors_pu_;  ///< At the previous sample.
+  std::vector<TripTrace> traces_;
+  Real time_s_;  ///< Of `system_`, from the present sample.
 };
 
 }  // namespace
 
-TripTrace simulate_trip(AcSystem system, const SystemOptions& options, const RecordedTrip& trip,
-                        Duration trip_time, const std::vector<Duration>& opening_leads) {
-  return TripSimulation(std::move(system), options, trip, trip_time)
-      .simulate_samples(opening_leads);
+std::vector<std::optional<TripTrace>> simulate_trips(std::span<const AcCase> cases,
+                                                     std::span<const TripTiming> timings,
+                                                     const SystemOptions& options,
+                                                     const RecordedTrip& trip) {
+  std::vector<std::optional<TripTrace>> traces(cases.size());
+  simd::for_each_batch(cases.size(), [&]<typename Real>(std::size_t first, std::size_t count) {
+    try {
+      simd::run_vectorized<Real>([&] {
+        TripSimulation<Real>(cases.subspan(first, count), timings.subspan(first, count), options,
+                             trip)
+            .simulate_samples(std::span(traces).subspan(first, count));
+      });
+    } catch (const PowerFlowError&) {
+      return;  // No case of this batch has a power flow.
+    }
+  });
+  return traces;
 }
 
 }  // namespace zomara

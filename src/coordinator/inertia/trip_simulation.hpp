@@ -2,14 +2,21 @@
 
 #include "common/core/options.hpp"
 #include "coordinator/inertia/recorded_trip.hpp"
-#include "model/ac/system.hpp"
 
 namespace zomara {
 
-/// Returns the samples that the fleet would record if the unit of `trip` left
-/// `system` at `trip_time`, and the same breakers opened. `opening_leads` has an entry for each
-/// sample to simulate: how long before that sample its breakers open.
-TripTrace simulate_trip(AcSystem system, const SystemOptions& options, const RecordedTrip& trip,
-                        Duration trip_time, const std::vector<Duration>& opening_leads);
+/// The instants that a recording leaves uncertain.
+struct TripTiming {
+  Duration trip_time{};  ///< From time 0 of the recording.
+  /// For each sample to simulate: how long before it the openings that it shows occurred.
+  std::vector<Duration> opening_leads;
+};
+
+/// Returns what the concentrators would have recorded of `trip` on each of `cases`, with its entry
+/// of `timings`. There is no trace for a case that has no power flow or ends in a blackout.
+std::vector<std::optional<TripTrace>> simulate_trips(std::span<const AcCase> cases,
+                                                     std::span<const TripTiming> timings,
+                                                     const SystemOptions& options,
+                                                     const RecordedTrip& trip);
 
 }  // namespace zomara

@@ -49,6 +49,7 @@ class ParameterSampler {
     const double resistance_ratio = draw_value(&AcParameterRanges::line_resistance_ratio);
     const double common_factor = draw_factor(ranges_.common_reactance_error);
     std::vector<LineParameters> result;
+    result.reserve(lines.size());
     for (const Line& line : lines) {
       const double reactance_pu =
           line.reactance_pu * common_factor * draw_factor(ranges_.line_reactance_error);
@@ -64,17 +65,19 @@ class ParameterSampler {
     const double motor_share = std::min(draw_value(&AcParameterRanges::motor_share), 1.0);
     const double power_factor = std::min(draw_value(&AcParameterRanges::power_factor), 1.0);
     const double capacitor_share = draw_value(&AcParameterRanges::capacitor_share);
-    LoadParameters common;
+    LoadParameters common{.mvar_per_mw = std::tan(std::acos(power_factor))};
     for (double* dependence : {&common.active_voltage_exponent, &common.reactive_voltage_exponent,
                                &common.active_frequency_gain, &common.reactive_frequency_gain}) {
       *dependence *= draw_factor(ranges_.load_dependence_error);
     }
     std::vector<LoadParameters> loads;
+    loads.reserve(buses.size());
     for (const Bus& bus : buses) {
       LoadParameters& load = loads.emplace_back(common);
       load.motor_share = bus.motor_share.value_or(motor_share);
-      load.mvar_per_mw = std::tan(std::acos(bus.power_factor.value_or(power_factor))) *
-                         draw_factor(ranges_.mvar_per_mw_error);
+      load.mvar_per_mw =
+          (bus.power_factor ? std::tan(std::acos(*bus.power_factor)) : common.mvar_per_mw) *
+          draw_factor(ranges_.mvar_per_mw_error);
       load.capacitor_share = bus.capacitor_share.value_or(capacitor_share);
       load.active_voltage_exponent *=
           bus.load_voltage_exponent.value_or(ranges_.load_voltage_exponent);

@@ -61,6 +61,13 @@ class BasicAcSystem {
     return state.voltage_pu * state.inverse_initial_voltage * frame_rotation_;
   }
 
+  /// Sets `voltages_pu` to `get_voltage_pu` of each bus.
+  void copy_voltages(std::span<Phasor> voltages_pu) const {
+    for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) {
+      voltages_pu[bus] = get_voltage_pu(to_id<BusId>(bus));
+    }
+  }
+
   /// The MW that the bus's load draws, divided by its demand at nominal voltage and frequency.
   Real compute_load_factor(BusId bus) const {
     const BusState& state = buses_[to_index(bus)];

@@ -23,9 +23,9 @@ Sensors::Sensors(const Grid& grid, const PlantSettings& settings, const FeederLo
       noise_random_(make_plant_random(settings, PlantStream::sensor_noise)),
       fault_random_(make_plant_random(settings, PlantStream::sensor_faults)),
       disturbances_(grid, settings, start_time),
-      filter_(grid.buses.size(), start_time,
-              from_seconds(settings.filter_cycles / settings.nominal_hz),
-              from_seconds(settings.sample_delay_ms / 1000)),
+      filter_(grid.buses.size(), settings.filter_cycles / settings.nominal_hz,
+              settings.sample_delay_ms / 1000),
+      filter_time_(start_time),
       readings_(grid.buses.size()) {
   const double max_gain_error = settings.has_voltage_errors ? 0.01 : 0;
   for (std::size_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
@@ -42,7 +42,8 @@ void Sensors::set_fault(GridTime time, const SensorFault& fault) {
 
 void Sensors::record_voltages(GridTime time, const DynamicsOutputs& state) {
   disturbances_.update_factors(time);
-  std::vector<Complex>& voltages_pu = filter_.append_voltages(time);
+  std::vector<Complex>& voltages_pu =
+      filter_.append_voltages(to_seconds(time - std::exchange(filter_time_, time)));
   for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) {
     const auto& [fault, switching] = disturbances_.get_factors(bus);
     voltages_pu[bus] =
@@ -90,7 +91,8 @@ void Sensors::read_feeder(std::size_t index) {
 }
 
 void Sensors::take_samples(GridTime time, const DynamicsOutputs& state) {
-  const std::vector<Complex>& phasors_pu = filter_.compute_phasors();
+  const std::vector<Complex>& phasors_pu =
+      filter_.compute_phasors(settings_.sample_delay_ms / 1000);
   for (std::size_t bus = 0; bus < phasors_pu.size(); ++bus) {
     read_bus(bus, phasors_pu[bus], state);
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "model/ac/parameters.hpp"
 #include "model/ac/phasor_filter.hpp"
 #include "sim/plant/feeder_loads.hpp"
 #include "sim/plant/voltage_disturbances.hpp"
@@ -53,7 +54,8 @@ class Sensors {
   Random noise_random_;
   Random fault_random_;
   VoltageDisturbances disturbances_;
-  PhasorFilter filter_;
+  PhasorFilter<> filter_;
+  GridTime filter_time_;  ///< Of the newest voltages.
   std::map<FeederId, ActiveFault> faults_;
   std::vector<BusReading> readings_;
   std::vector<double> voltage_gains_;
