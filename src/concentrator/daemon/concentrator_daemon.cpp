@@ -7,6 +7,7 @@
 #include "common/protocol/routing.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
+#include "common/runtime/heartbeat.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/transport/burst_pacer.hpp"
 #include "common/transport/control_channel.hpp"
@@ -86,6 +87,7 @@ class ConcentratorDaemon {
   void handle_timer(Now now) {
     if (counter_timer_.consume_expiry(now)) {
       update_counters();
+      append_heartbeats(config_, outbox_);
     }
     reports_.take_batch(batch_);
     concentrator_.handle_reports(now, batch_);

@@ -35,13 +35,11 @@ namespace {
 /// Far above the store requests and model jobs that `Coordinator` keeps outstanding.
 constexpr std::size_t max_queued_result_count = 65'536;
 
-/// Concentrators are monitored by their summaries.
 std::vector<NodeId> list_monitored_nodes(const NodeConfig& config) {
   std::vector<NodeId> nodes;
   for (const Peer& peer : config.peers) {
     const Role role = peer.id.role;
-    if (peer.id != config.self.id && (role == Role::store || role == Role::coordinator ||
-                                      role == Role::bus || role == Role::devices)) {
+    if (peer.id != config.self.id && role != Role::relay && role != Role::plant) {
       nodes.push_back(peer.id);
     }
   }
@@ -122,6 +120,8 @@ class CoordinatorDaemon {
           if (message.has_heartbeat_boot_id()) {
             coordinator_.get_server_monitor().add_heartbeat(clock_.get_now().grid, sender,
                                                             BootId{message.heartbeat_boot_id()});
+          } else if (message.has_is_unsupervised()) {
+            coordinator_.get_server_monitor().mark_unsupervised(clock_.get_now().grid, sender);
           } else {
             coordinator_.handle_message(clock_.get_now(), sender, message, output_);
           }

@@ -28,18 +28,19 @@ void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& al
                       fmt::format("Coordinator {} cannot read the store.", node.config.index)});
   }
   const std::vector<ConcentratorStatus>& concentrators = node.fleet.get_concentrators();
+  const auto failed_nodes = node.servers.list_failed_nodes(now.grid, Role::concentrator);
   for (std::size_t index = 0; index < concentrators.size(); ++index) {
-    if (now.grid - concentrators[index].summary_time > alarm_delay) {
+    if (now.grid - concentrators[index].summary_time > alarm_delay ||
+        std::ranges::count(failed_nodes, index, &NodeId::index) > 0) {
       alarms.push_back({fmt::format("concentrator_{}_unreachable", index), warning,
-                        fmt::format("Concentrator {} is unreachable.", index)});
+                        fmt::format("Concentrator {} is unreachable or restarting.", index)});
     }
   }
 }
 
 void add_redundancy_alarms(GridTime now, const ServerMonitor& servers, std::vector<Alarm>& alarms) {
-  const auto add_alarm = [&](Role role, Alarm alarm) {
+  const auto add_alarm = [&](const std::vector<NodeId>& nodes, Alarm alarm) {
     constexpr std::size_t max_named_count = 8;
-    const std::vector<NodeId> nodes = servers.list_failed_nodes(now, role);
     for (std::size_t index = 0; index < std::min(nodes.size(), max_named_count); ++index) {
       alarm.message += (index == 0 ? ": " : ", ") + to_string(nodes[index]);
     }
@@ -48,11 +49,16 @@ void add_redundancy_alarms(GridTime now, const ServerMonitor& servers, std::vect
       alarms.push_back(std::move(alarm));
     }
   };
-  add_alarm(Role::store,
+  add_alarm(servers.list_failed_nodes(now, Role::store),
             {"store_degraded", critical, "Restart no other store member. Down or restarting"});
-  add_alarm(Role::coordinator, {"coordinator_down", warning, "Coordinators down or restarting"});
-  add_alarm(Role::bus, {"bus_down", warning, "Bus nodes down or restarting"});
-  add_alarm(Role::devices, {"device_gateway_down", warning, "Device gateways down or restarting"});
+  add_alarm(servers.list_failed_nodes(now, Role::coordinator),
+            {"coordinator_down", warning, "Coordinators down or restarting"});
+  add_alarm(servers.list_failed_nodes(now, Role::bus),
+            {"bus_down", warning, "Bus nodes down or restarting"});
+  add_alarm(servers.list_failed_nodes(now, Role::devices),
+            {"device_gateway_down", warning, "Device gateways down or restarting"});
+  add_alarm(servers.list_unsupervised_nodes(now),
+            {"supervisor_down", warning, "`zomara up` is down on the hosts of these nodes"});
   if (servers.is_store_full) {
     alarms.push_back(
         {"store_full", critical, "The store has reached its quota (NOSPACE) and refuses writes."});

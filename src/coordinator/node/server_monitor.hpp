@@ -32,7 +32,7 @@ class ServerMonitor {
       Server& server = entry->second;
       const bool has_restarted = server.boot_id != BootId{} && server.boot_id != boot_id;
       server = {now + silence_timeout, has_restarted ? now + settling_time : server.settled_time,
-                boot_id};
+                boot_id, server.unsupervised_until};
     }
   }
 
@@ -46,6 +46,22 @@ class ServerMonitor {
     return nodes;
   }
 
+  void mark_unsupervised(GridTime now, NodeId node) {
+    if (const auto entry = servers_.find(node); entry != servers_.end()) {
+      entry->second.unsupervised_until = now + silence_timeout;
+    }
+  }
+
+  std::vector<NodeId> list_unsupervised_nodes(GridTime now) const {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, server] : servers_) {
+      if (now < server.unsupervised_until) {
+        nodes.push_back(node);
+      }
+    }
+    return nodes;
+  }
+
   bool is_store_full = false;  ///< etcd's NOSPACE alarm is active.
 
  private:
@@ -53,6 +69,7 @@ class ServerMonitor {
     GridTime deadline;
     GridTime settled_time;
     BootId boot_id{};
+    GridTime unsupervised_until;
   };
 
   std::map<NodeId, Server> servers_;

@@ -5,6 +5,7 @@
 #include "common/config/fields.hpp"
 #include "common/core/error.hpp"
 #include "common/runtime/daemon.hpp"
+#include "common/runtime/supervisor_liveness.hpp"
 #include "common/transport/wait.hpp"
 
 namespace zomara {
@@ -41,7 +42,9 @@ void HostSupervisor::supervise_until_signal() {
   action.sa_handler = [](int /*signal*/) { get_child_event().set_event(); };
   action.sa_flags = SA_RESTART | SA_NOCLDSTOP;
   sigaction(SIGCHLD, &action, nullptr);
+  SupervisorLiveness liveness(config_.runtime_directory);
   while (!is_stop_requested()) {
+    liveness.record_progress(std::chrono::steady_clock::now());
     get_child_event().clear_event();
     reload_node_list();
     processes_.restart_failed_nodes();

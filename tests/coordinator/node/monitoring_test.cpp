@@ -64,6 +64,27 @@ TEST_F(Alarms, NameASilentServerAndOneInACrashLoop) {
   EXPECT_TRUE(servers.list_failed_nodes(now.grid, Role::store).empty());
 }
 
+TEST_F(Alarms, NameARestartedConcentratorAndAHostWithoutASupervisor) {
+  constexpr NodeId concentrator{Role::concentrator, 0};
+  Coordinator& node = get_follower();
+  ServerMonitor& servers = node.get_server_monitor();
+  servers.set_nodes(now.grid, {concentrator});
+  servers.add_heartbeat(now.grid, concentrator, BootId{1});
+  servers.mark_unsupervised(now.grid, concentrator);
+  const auto run_concentrator = [&](int duration_s) {
+    for (int time_s = 0; time_s < duration_s; ++time_s) {
+      servers.add_heartbeat(now.grid, concentrator, BootId{2});
+      run_for(1s);
+    }
+  };
+  run_concentrator(2);
+  EXPECT_THAT(node.get_alarms(),
+              testing::UnorderedElementsAre(Field(&Alarm::id, "concentrator_0_unreachable"),
+                                            Field(&Alarm::id, "supervisor_down")));
+  run_concentrator(10);
+  EXPECT_TRUE(node.get_alarms().empty());
+}
+
 TEST_F(Alarms, AreCriticalOnceMoreThanATenthOfTheRelaysHaveFailed) {
   feeders[1].is_reporting = false;
   run_for(4s);

@@ -123,9 +123,9 @@ roles = ["plant", "relay", "store", "store", "store", "coordinator", "coordinato
                          ZOMARA_SOURCE_DIRECTORY, draw_loopback_address()));
   ASSERT_NE(run_command({"init", directory / "hosts.toml", "-o", directory / "hosts"}), "");
   HostConfig host = load_host_config(directory / "hosts/all");
+  const std::string client_file = directory / "hosts/client/operator.toml";
   const auto request_shed = [&] {
-    return !run_command({"shed", "1", "--config", directory / "hosts/client/operator.toml"})
-                .empty();
+    return !run_command({"shed", "1", "--config", client_file}).empty();
   };
   const Command& first = start_command({"up", "--config", host.directory});
   ASSERT_TRUE(
@@ -137,6 +137,12 @@ roles = ["plant", "relay", "store", "store", "store", "coordinator", "coordinato
   first.process->signal_group(SIGKILL);
   first.wait_for_status();
   EXPECT_TRUE(wait_until(request_shed, 30s));
+  EXPECT_TRUE(wait_until(
+      [&] {
+        return run_command({"alarms", "--config", client_file}).find("supervisor_down") !=
+               std::string::npos;
+      },
+      30s));
   EXPECT_EQ(list_processes("hosts/all/nodes/relay-"), expected_relays);
   const Command& apply = start_command({"apply", "--config", host.directory});
   EXPECT_EQ(apply.wait_for_status(), 2);
