@@ -33,3 +33,36 @@ The built-in grid had no power flow for 14 of 300,000 seeds, so a sweep of 20,00
 the stall limit; raising it fixed none. In the three that were traced, the mismatch cycled between 1e-7 and 2e-6 pu. The Jacobian took the slope of
 the Mvar curves from a finite difference of 1e-7 pu, which straddles a corner when the solution is that close to one. With the exact derivative,
 600,000 of 600,000 converge.
+
+## Grids that swing apart with no event
+
+Six generated scenarios lost units to their own protection, four before any event and two (G13 first) just after a loss. I expected two causes.
+With every event removed, all six trip units 5 to 18 s after the start. Each has 125 to 245 MW of later `generation_loss` sources, which produce
+from the start, near G01 and G02. Bus angles then span 51 to 64 degrees, and the slowest mode grows.
+
+The table has G01's swing after a pulse of 0.05 MW. For the last two columns, the drawn machine, line and load values were written into the grid, and
+both simulators used typical voltage and frequency dependences.
+
+| Scenario | Mode, Hz | Growth, 1/s | With 0.2 ms steps | Without the sources | Built-in, matched | ANDES, matched |
+|---|---|---|---|---|---|---|
+| `protection` 2193 | 0.35 | 0.897 | 0.896 | -0.45 | 0.968 | 0.967 |
+| `protection` 4003 | 0.59 | 0.331 | 0.331 | -0.34 | 0.364 | 0.367 |
+| `protection` 4592 | 0.48 | 0.835 | 0.834 | -0.16 | 0.758 | 0.758 |
+| `relief` 457 | 0.40 | 1.005 | 1.005 | -0.21 | 1.007 | 1.006 |
+| `relief` 70002325 | 0.56 | 0.838 | 0.837 | -0.06 | 0.884 | 0.883 |
+| `relief` 70004192 | 0.54 | 0.731 | 0.730 | -0.16 | 0.728 | 0.727 |
+
+So this is physics: exciters with no stabilizers on a heavily loaded corridor. The oracle's exact shed survived all six, which is why none was excluded.
+But its plant started at time 0, whereas a study's runs for about 4 s while the fleet arms, and the swing grows up to 50-fold meanwhile.
+
+## A start past the nose
+
+`protection` seed 2 on the IEEE 57-bus case was at 59.27 Hz at time 0. This one was a defect. A 241 MW source at a weak bus, with the capacitors that the
+power flow adds, is on the lower branch of its power-voltage curve although the voltage is 0.94 pu. The fixed-point iteration diverges from such a solution,
+and reached 0.45 pu within a tenth of a second. ANDES, which uses Newton's method, stays there.
+
+| Option | Result |
+|---|---|
+| Refuse the scenario | Not built. A real inverter could not run there, but the stated model can, and another simulator does |
+| Newton's method at every step | Not built. After a large disturbance it may converge to a lower branch that the grid was never on |
+| Newton's method while a grid that starts on the lower branch stays there | Kept. The case's mode decays at 0.746/s, against 0.744/s in ANDES |

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/ac/jacobian_block.hpp"
+
 namespace zomara {
 namespace {
 
@@ -21,33 +23,6 @@ template <typename Real>
 Real compute_support_mvar(Real voltage_pu) {
   return support_mvar_per_pu * simd::max(0.98 - voltage_pu, 0);
 }
-
-/// The derivatives of P + j Q. As a real 2 by 2 matrix, it acts on the vector angle + j relative
-/// change of voltage.
-template <typename Real>
-struct JacobianBlock {
-  std::complex<Real> by_angle;
-  std::complex<Real> by_voltage;
-
-  std::complex<Real> operator*(const std::complex<Real>& step) const {
-    return by_angle * step.real() + by_voltage * step.imag();
-  }
-
-  JacobianBlock operator*(const JacobianBlock& other) const {
-    return {*this * other.by_angle, *this * other.by_voltage};
-  }
-
-  void operator-=(const JacobianBlock& other) {
-    by_angle -= other.by_angle;
-    by_voltage -= other.by_voltage;
-  }
-
-  JacobianBlock compute_inverse() const {
-    Real scale = 1 / (by_angle.real() * by_voltage.imag() - by_voltage.real() * by_angle.imag());
-    return {{scale * by_voltage.imag(), -scale * by_angle.imag()},
-            {-scale * by_voltage.real(), scale * by_angle.real()}};
-  }
-};
 
 /// Powers are in per unit.
 template <typename Real>
@@ -195,7 +170,7 @@ class PowerFlowSolver {
   void apply_newton_step(int iteration) {
     // A source at bus 0 makes the Jacobian regular. The step of the load scale is the one that
     // leaves the angle of that bus unchanged, so the source supplies nothing.
-    jacobian_[0].by_angle += Phasor(1e3, 0);
+    jacobian_[0].by_real += Phasor(1e3, 0);
     network_.solver.factorize_matrix(jacobian_,
                                      [](const auto& block) { return block.compute_inverse(); });
     network_.solver.solve_in_place(jacobian_, mismatches_);
@@ -220,6 +195,7 @@ class PowerFlowSolver {
 
   const AcNetwork<Real>& network_;
   std::vector<FlowBus<Real>> buses_;
+  /// Of P + j Q, by angle + j relative change of voltage.
   std::vector<JacobianBlock<Real>> jacobian_;
   std::vector<Phasor> mismatches_;
   std::vector<Phasor> scale_effects_;

@@ -6,6 +6,8 @@
 #include <boost/range/adaptor/filtered.hpp>
 #include <boost/range/adaptor/transformed.hpp>
 
+#include "model/ac/newton_solver.hpp"
+
 namespace zomara {
 namespace {
 
@@ -297,10 +299,11 @@ void BasicAcSystem<Real>::update_sources() {
 }
 
 template <typename Real>
-std::complex<Real> BasicAcSystem<Real>::compute_admittance_pu(std::size_t index) const {
+std::complex<Real> BasicAcSystem<Real>::compute_admittance_pu(std::size_t index,
+                                                              const Phasor& voltage_pu) const {
   const BusState& bus = buses_[index];
   Real squared_tap = bus.tap_ratio * bus.tap_ratio;
-  Real squared_voltage = simd::norm(bus.voltage_pu) * squared_tap;
+  Real squared_voltage = simd::norm(voltage_pu) * squared_tap;
   auto [active, reactive] =
       compute_static_factors(bus.load, squared_voltage, bus_speeds_pu_[index]);
   return bus.linear_admittance_pu +
@@ -315,7 +318,8 @@ void BasicAcSystem<Real>::factorize_network(Mask is_active) {
   wide_network_factors_ = constants_->network.admittance;
   for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
     Phasor& admittance_pu = buses_[bus].factorized_admittance_pu;
-    admittance_pu = simd::select(is_active, compute_admittance_pu(bus), admittance_pu);
+    admittance_pu =
+        simd::select(is_active, compute_admittance_pu(bus, buses_[bus].voltage_pu), admittance_pu);
     wide_network_factors_[bus] += simd::map_lanes<Wide>(admittance_pu);
   }
   constants_->network.solver.factorize_matrix(
@@ -324,12 +328,38 @@ void BasicAcSystem<Real>::factorize_network(Mask is_active) {
                          [](const auto& entry) { return simd::map_lanes<Real>(entry); });
 }
 
+/// The iteration of `solve_network` diverges from a solution on the lower branch, so a grid that
+/// starts there uses this until it leaves. Returns false if it finds no solution. A vector does not
+/// try: its simulations start with the loss of such a source.
+template <typename Real>
+bool BasicAcSystem<Real>::solve_by_newton() {
+  is_on_lower_branch_ = false;
+  if constexpr (std::is_same_v<Real, double>) {
+    const auto compute_current_pu = [this](std::size_t bus, Complex voltage_pu) {
+      return buses_[bus].source_current_pu - compute_admittance_pu(bus, voltage_pu) * voltage_pu;
+    };
+    std::ranges::transform(buses_, solution_.begin(), &BusState::voltage_pu);
+    if (const auto solution =
+            find_nearest_solution(constants_->network, compute_current_pu, solution_)) {
+      for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
+        buses_[bus].voltage_pu = solution->voltages_pu[bus];
+      }
+      is_on_lower_branch_ = solution->is_on_lower_branch;
+      return true;
+    }
+  }
+  return false;
+}
+
 /// A fixed-point iteration: the change of each bus's admittance since the factorization is a
 /// current source. Every load is an impedance at low voltage, so the iterates stay bounded. At the
 /// nose of a voltage collapse they converge slowly, and the next step continues from the last one.
 template <typename Real>
 void BasicAcSystem<Real>::solve_network(Mask is_active) {
   update_sources();
+  if (is_on_lower_branch_ && solve_by_newton()) {
+    return;
+  }
   for (int iteration = 1; iteration <= max_iteration_count && simd::is_any_set(is_active);
        ++iteration) {
     if (std::exchange(has_new_topology_, false) || iteration % iterations_per_factorization == 0) {
@@ -337,9 +367,9 @@ void BasicAcSystem<Real>::solve_network(Mask is_active) {
     }
     for (std::size_t index = 0; index < buses_.size(); ++index) {
       const BusState& bus = buses_[index];
-      solution_[index] =
-          bus.source_current_pu +
-          (bus.factorized_admittance_pu - compute_admittance_pu(index)) * bus.voltage_pu;
+      solution_[index] = bus.source_current_pu + (bus.factorized_admittance_pu -
+                                                  compute_admittance_pu(index, bus.voltage_pu)) *
+                                                     bus.voltage_pu;
     }
     constants_->network.solver.solve_in_place(network_factors_, solution_);
     // Under-relaxation damps the alternating iterates that a source at a weak bus causes.

@@ -178,7 +178,8 @@ class BasicAcSystem {
   void update_bus_admittances();
   void advance_states(Real step_s);
   void update_sources();
-  Phasor compute_admittance_pu(std::size_t index) const;
+  Phasor compute_admittance_pu(std::size_t index, const Phasor& voltage_pu) const;
+  bool solve_by_newton();
   void factorize_network(Mask is_active);
   void solve_network(Mask is_active);
   void update_derivatives(Real slope_gain_per_s);
@@ -201,6 +202,7 @@ class BasicAcSystem {
   Mask is_energized_{};
   Mask has_new_inputs_{};
   bool has_new_topology_ = true;
+  bool is_on_lower_branch_ = true;  ///< See `NetworkSolution`. The first solution decides it.
 };
 
 using AcSystem = BasicAcSystem<double>;

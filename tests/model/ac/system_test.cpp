@@ -43,6 +43,19 @@ TEST_F(AcSystemTest, PerturbedSystemsStartInSteadyState) {
   }
 }
 
+TEST_F(AcSystemTest, SourcePastTheNoseOfAWeakBusStaysInSteadyState) {
+  const auto bus = to_id<BusId>(grid.buses.size());
+  grid.buses.emplace_back();
+  grid.lines.push_back({.from_bus = BusId{14}, .to_bus = bus, .reactance_pu = 0.9});
+  point.load_mw.push_back(0);
+  point.injection_mw.push_back(90);
+  AcSystem system = make_system();
+  system.set_injection_mw(BusId{0}, 0.01);
+  advance_by(system, 1, 0.005);
+  EXPECT_NEAR(system.get_coi_frequency_hz(), 50, 0.001);
+  EXPECT_NEAR(std::abs(system.get_voltage_pu(bus)), 1, 0.001);
+}
+
 TEST_F(AcSystemTest, LongStepsAgreeWithShortSteps) {
   AcSystem coarse = make_system();
   coarse.trip_unit(UnitId{0});
