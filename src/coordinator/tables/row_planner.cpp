@@ -130,19 +130,6 @@ bool is_newly_closed(const PreviousRow& previous, const FeederStatus& status, Gr
          now - status.closing_time < max_arming_delay;
 }
 
-/// The reverse holds for a relay that returns after it was disarmed: others could shed past it on a
-/// table that omits its load. Its first table counts that load, and it acts only on the next. If
-/// most relays were not heard, as after a wide-area outage, it is needed at once instead.
-bool is_returning(const PreviousRow& previous, bool was_fleet_heard) {
-  return was_fleet_heard && previous.row.state == wire::FEEDER_DISARMED &&
-         previous.row.is_estimated && previous.row.load_mw > 0;
-}
-
-bool were_most_relays_heard(const std::vector<PreviousRow>& previous_rows) {
-  const auto is_measured = [](const PreviousRow& previous) { return !previous.row.is_estimated; };
-  return 2 * std::ranges::count_if(previous_rows, is_measured) > std::ssize(previous_rows);
-}
-
 /// A feeder that starts to export must keep acting while a cut-off relay may hold a table that arms
 /// it, or that relay would open out of order. It is silent meanwhile, because each further table
 /// that armed it would restart the wait.
@@ -162,7 +149,6 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     delay_loads(now, rows);
   }
   const bool has_old_table = may_hold_old_table(fleet, previous_rows, now);
-  const bool was_fleet_heard = were_most_relays_heard(previous_rows);
   stored::TableRows table;
   GridTime measured_time = now;
   double total_mw = 0;
@@ -173,8 +159,7 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     const bool is_closed = row.is_estimated ? row.load_mw != 0 : !status.breaker.is_open;
     GridTime may_act_until = previous_rows[index].may_act_until;
     if (can_shed && !row.is_estimated) {
-      const bool is_new = is_newly_closed(previous_rows[index], status, now) ||
-                          is_returning(previous_rows[index], was_fleet_heard);
+      const bool is_new = is_newly_closed(previous_rows[index], status, now);
       row.state = is_new ? wire::FEEDER_SILENT : wire::FEEDER_ARMED;
       may_act_until = now + table_max_age;
       const Duration load_age = status.load_age <= max_load_age ? status.load_age : 0s;

@@ -77,6 +77,15 @@ TEST_F(Tables, LetAReclosedFeederActBeforeTheyArmIt) {
   EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
 }
 
+TEST_F(Tables, ArmADisarmedRelayAsSoonAsItReportsAgain) {
+  feeders[0].is_reporting = false;
+  run_for(32s);
+  ASSERT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+  feeders[0].is_reporting = true;
+  ASSERT_TRUE(run_until([&] { return rows[0].state() != wire::FEEDER_DISARMED; }, 2s));
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+}
+
 TEST_F(Tables, StayYoungWhileRelaysFail) {
   for (MockFeeder& feeder : feeders) {
     feeder.is_reporting = false;
