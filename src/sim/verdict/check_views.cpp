@@ -22,6 +22,15 @@ std::vector<Position> list_positions(const Grid& grid, const ViewRow& view) {
   return positions;
 }
 
+/// Breaker positions arrive with the samples, so a relay that receives none sees no breaker.
+bool has_missing_samples(const RecordIndex& run, FeederId relay, double start_s, double end_s) {
+  return std::ranges::any_of(run.scenario.events, [&](const ScenarioEvent& event) {
+    return event.type == EventType::sensor_fault && event.state == SensorState::missing &&
+           event.at_s <= end_s && start_s <= run.scenario.get_end_s(event) &&
+           run.is_selected(event, relay);
+  });
+}
+
 void check_unknown_feeders(const RecordIndex& run, const ViewRow& view,
                            const std::vector<Position>& positions, ViolationList& violations) {
   const double oldest_s = view.received_s - max_view_age_s;
@@ -34,8 +43,13 @@ void check_unknown_feeders(const RecordIndex& run, const ViewRow& view,
                                substation.name);
     }
   }
+  const auto can_read_breakers = [&](FeederId relay) {
+    return !run.has_fault(relay, oldest_s, view.received_s) &&
+           !has_missing_samples(run, relay, oldest_s, view.received_s);
+  };
   for (const FeederId feeder : view.unknown) {
-    if (!run.has_fault(feeder, oldest_s, view.received_s)) {
+    if (!run.has_fault(feeder, oldest_s, view.received_s) &&
+        std::ranges::any_of(run.grid[run.grid[feeder].substation].feeders, can_read_breakers)) {
       violations.add_violation("healthy_unknown", "view at {:.2f} s shows healthy {} as unknown",
                                view.received_s, run.get_name(feeder));
     }

@@ -82,6 +82,24 @@ TEST_F(VerdictTest, ChecksUnknownFeeders) {
   EXPECT_EQ(list_violation_kinds(), (Kinds{"healthy_unknown", "unreachable_known"}));
 }
 
+TEST_F(VerdictTest, AllowsAnUnknownFeederOnlyIfNoRelayOfItsSubstationReceivesSamples) {
+  add_views();
+  record.views[62].unknown = {FeederId{4}};
+  scenario.events.push_back({.at_s = 60,
+                             .type = EventType::sensor_fault,
+                             .duration_s = 3,
+                             .relays = {.feeders = {FeederId{4}, FeederId{5}, FeederId{6}}},
+                             .state = SensorState::missing});
+  EXPECT_EQ(list_violation_kinds(), Kinds{"healthy_unknown"});
+  scenario.events.back().relays.feeders.push_back(FeederId{7});
+  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  scenario.events.back().state = SensorState::nan;
+  EXPECT_EQ(list_violation_kinds(), Kinds{"healthy_unknown"});
+  scenario.events.back().state = SensorState::missing;
+  record.views[66].unknown = {FeederId{4}};
+  EXPECT_EQ(list_violation_kinds(), Kinds{"healthy_unknown"});
+}
+
 TEST_F(VerdictTest, AllowsKnownSubstationThatLosesOnlyInboundTraffic) {
   add_views();
   isolate_relays(4, 7, 60);

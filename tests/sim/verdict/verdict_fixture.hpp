@@ -24,6 +24,7 @@ class VerdictTest : public testing::Test {
     record.losses.push_back({40, "G1", 40});
     for (std::uint32_t index = 0; index < 8; ++index) {
       grid->feeders.push_back({.name = "F" + std::to_string(index), .peak_mw = 10});
+      grid->feeders.back().substation = SubstationId{index / 4};
       grid->substations[index / 4].feeders.push_back(FeederId{index});
       record.fixed_stages.emplace_back();
       get_ranking().push_back({index + 1, FeederId{index}, RankingState::armed, 10, 1.0 * index});
