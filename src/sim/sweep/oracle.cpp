@@ -18,6 +18,8 @@ constexpr Duration command_delay = 170ms;
 constexpr double max_follow_up_s = 2.1;
 /// The last feeder may pass the deficit by this much, which is inside every tolerance.
 constexpr double max_excess_mw = 0.8 * get_shed_tolerance_mw(0);
+/// Load wander alone separates the substations of a stable grid by a few mHz.
+constexpr double max_spread_hz = 0.1;
 
 std::vector<bool> find_inoperable_feeders(const RunRecord& record, double time_s) {
   std::vector<bool> is_inoperable(record.initial_ranking.size());
@@ -134,9 +136,15 @@ Verdict run_oracle(const Scenario& scenario, const RunRecord& record) {
   return best;
 }
 
+bool has_swing_before_loss(const RunRecord& record) {
+  const auto row = std::ranges::find_if(record.frequency, [](const FrequencyRow& sample) {
+    return sample.max_hz - sample.min_hz > max_spread_hz;
+  });
+  return row != record.frequency.end() &&
+         (record.losses.empty() || row->time_s < record.losses.front().time_s);
+}
+
 bool is_grid_unstable(const Scenario& scenario) {
-  // Load wander alone separates the substations of a stable grid by a few mHz.
-  constexpr double max_spread_hz = 0.1;
   Plant plant(*scenario.grid, scenario.plant, GridTime());
   while (plant.get_time() < GridTime(from_seconds(scenario.duration_s))) {
     plant.advance_sample();

@@ -11,6 +11,9 @@ namespace zomara {
 /// or paused or whose breaker is stuck.
 Verdict run_oracle(const Scenario& scenario, const RunRecord& record);
 
+/// True if the machines already swung against each other before the first loss of the run.
+bool has_swing_before_loss(const RunRecord& record);
+
 /// True if the scenario's machines swing against each other with no event at all.
 bool is_grid_unstable(const Scenario& scenario);
 

@@ -109,11 +109,14 @@ ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const Run
     const Verdict oracle = run_oracle(scenario, record);
     result.oracle_failures = list_failures(oracle);
     result.is_excluded = is_excluded(verdict, oracle);
-    if ((!oracle.is_passed() || verdict.false_opening_count > 0) && is_grid_unstable(scenario)) {
-      result.oracle_failures["unstable_grid"] = "the machines swing apart with no event";
-      result.is_excluded =
-          std::ranges::count(verdict.violations, Promise::log, &Violation::promise) == 0;
-    }
+  }
+  // The plant of a run starts some seconds before time 0, so its swing can outgrow the oracle's.
+  const bool may_be_unstable = !result.oracle_failures.empty() || verdict.false_opening_count > 0 ||
+                               (!verdict.is_passed() && has_swing_before_loss(record));
+  if (may_be_unstable && is_grid_unstable(scenario)) {
+    result.oracle_failures["unstable_grid"] = "the machines swing apart with no event";
+    result.is_excluded =
+        std::ranges::count(verdict.violations, Promise::log, &Violation::promise) == 0;
   }
   return result;
 }
