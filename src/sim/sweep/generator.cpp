@@ -103,6 +103,29 @@ void draw_blackout(ScenarioDraft& draft) {
   add_blackout(draft, loss_s - draft.draw_value(0.01, 0.5));
 }
 
+/// Every table has expired before the loss.
+void draw_fallback(ScenarioDraft& draft) {
+  draw_dispatch(draft, draft.draw_choice({0.0, 0.15}));
+  draw_plant_settings(draft);
+  if (draft.draw_bernoulli(0.5)) {
+    draft.add_event(EventType::isolate, 0).relays.text = "all";
+  } else {
+    add_power_loss(draft, 0);
+  }
+  const double loss_s = table_max_age_s + draft.draw_value(0.5, 1.5);
+  const double minimum_mw = draft.draw_choice({0.0, scale_mw(draft.get_grid(), relief_loss_mw)});
+  const double loss_mw = add_loss(draft, loss_s, {minimum_mw});
+  // Frequency can go on rising or falling for longer than an adaptive shed needs to recover.
+  draft.end_after_loss(loss_s + loss_recovery_s);
+  add_load_swings(draft, 0, loss_s / 2);
+  if (draft.draw_bernoulli(0.1)) {
+    add_line_fault(draft, loss_s + draft.draw_value(0, 1));
+  }
+  if (draft.draw_bernoulli(0.7)) {
+    add_incident_relay_faults(draft, loss_s, loss_mw);
+  }
+}
+
 void draw_line_outage(ScenarioDraft& draft) {
   draw_protection(draft);
   if (const std::size_t line_count = draft.get_grid().lines.size(); line_count > 0) {
@@ -153,6 +176,15 @@ void add_operator_commands(ScenarioDraft& draft, double loss_s) {
   draft.add_event(EventType::restore, loss_s + draft.draw_value(33, 42));
 }
 
+/// With every server down, no request can be committed, and its 35 s are not promised.
+void postpone_price_changes(Scenario& scenario, double start_s, double end_s) {
+  for (ScenarioEvent& event : scenario.events) {
+    if (event.type == EventType::set_price && start_s < event.at_s && event.at_s < end_s) {
+      event.at_s = ScenarioDraft::round_value(end_s);
+    }
+  }
+}
+
 void draw_faults(ScenarioDraft& draft) {
   draw_dispatch(draft, 0);
   const double loss_s = draft.draw_value(2, 12);
@@ -175,6 +207,7 @@ void draw_faults(ScenarioDraft& draft) {
     const double outage_s = draft.draw_value(0.5, 8);
     add_repeated_server_faults(draft, 0, start_s - 5);
     add_power_loss(draft, start_s).duration_s = outage_s;
+    postpone_price_changes(draft.scenario, start_s - 1, start_s + outage_s + 4);
     add_repeated_server_faults(draft, start_s + outage_s + 15, duration_s);
   } else {
     add_repeated_server_faults(draft, 0, duration_s);
@@ -263,6 +296,8 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_corner_case(draft);
     case Profile::line_outage:
       return draw_line_outage(draft);
+    case Profile::fallback:
+      return draw_fallback(draft);
     default:
       return draw_relief(draft, profile);
   }
