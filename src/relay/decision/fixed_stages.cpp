@@ -2,43 +2,95 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 #include <tuple>
 #include <utility>
 
+#include "model/signatures/shed_schedule.hpp"
+
 namespace zomara {
 namespace {
 
-/// No grid falls faster. The phase jumps of a burst of line faults can appear to.
-constexpr double max_rocof_hz_per_s = 8;
+// Frequencies are for 50 Hz, and scale with `nominal_hz`. journal/fixed-stages.md has the studies.
+
+constexpr int stage_count = 38;
+constexpr double staged_load_share = 0.76;
+/// The load of the relays that may have failed.
+constexpr double failed_load_share = 0.1;
+
+// Below the backstop's pickup: the stage that completes the shed for the largest single loss, and
+// the last, which is just above the units' own protection.
+constexpr double design_depth_hz = 0.69;
+constexpr double last_depth_hz = 1.11;
+
+/// Under an adaptive scheme the pickup is this far below `minimum_hz`, and so below the nadir of
+/// every incident that the scheme handles.
+constexpr double backstop_margin_hz = 0.02;
+/// As the only scheme, stages begin this share of the way from `nominal_hz` to `minimum_hz`.
+constexpr double baseline_pickup_share = 2.0 / 3;
 
 /// A phase jump disturbs at most three samples; the delay requires a fourth.
 constexpr double stage_delay_s = 0.06;
 /// The phase shifts of other openings raise the reading, so within this margin a timer only pauses.
 constexpr double reset_margin_hz = 0.1;
-/// One loss reaches at most the first 25. The others prevent a collapse after several.
-constexpr int stage_count = 38;
-constexpr double staged_load_share = 0.76;
 
-/// Only a fast fall reaches the last stages, and it overshoots by more, so they are farther apart.
-struct StageSpacing {
-  double step_hz = 0;
-  double growth_hz = 0;
-};
-// The backstop has less room above the units' own protection (journal/fixed-stages.md).
-constexpr StageSpacing backstop_spacing{0.01, 0.0005};
-constexpr StageSpacing baseline_spacing{0.0333, 0.00027};
+/// A stage leads the fall by about the time that the measurement, the delay and the breaker take.
+constexpr double lead_s = 0.22;
+/// A voltage dip hides part of the deficit. The overvoltage after a large shed adds load for a few
+/// seconds, and shedding for that load would end in an over-frequency.
+constexpr double voltage_gain_hz = 2;
+constexpr double max_advance_hz = 0.55;
+constexpr double max_restraint_hz = 0.2;
 
-/// Under an adaptive scheme the first stage is this far below `minimum_hz`, and so below the nadir
-/// of every incident that the scheme handles.
-constexpr double backstop_margin_hz = 0.02;
-/// As the only scheme, stages begin this share of the way from `nominal_hz` to `minimum_hz`.
-constexpr double baseline_first_stage_share = 2.0 / 3;
+/// If frequency stays below the pickup for this long, each second brings one more stage forward.
+constexpr Duration stall_timeout = 5s;
 
-double get_first_threshold_hz(const SystemOptions& options) {
+/// After this long without samples, the other stages have acted on the fall that the relay missed.
+constexpr Duration max_sample_gap = 500ms;
+constexpr int retry_count = 1s / sample_period - 1;
+
+/// Five summaries in a row may be lost.
+constexpr Duration blocking_lifetime = 6 * ShedSchedule::summary_period + sample_period;
+
+double get_scale(const SystemOptions& options) {
+  return options.nominal_hz / SystemOptions().nominal_hz;
+}
+
+double get_backstop_pickup_hz(const SystemOptions& options) {
+  return options.minimum_hz - get_scale(options) * backstop_margin_hz;
+}
+
+double get_pickup_hz(const SystemOptions& options) {
   return options.scheme == Scheme::fixed_stages
-             ? std::lerp(options.nominal_hz, options.minimum_hz, baseline_first_stage_share)
-             : options.minimum_hz - backstop_margin_hz;
+             ? std::lerp(options.nominal_hz, options.minimum_hz, baseline_pickup_share)
+             : get_backstop_pickup_hz(options);
+}
+
+/// The share of the load whose stages must cover the largest unit at the lightest dispatch.
+double compute_design_share(const Grid& grid) {
+  double largest_mw = 0;
+  double lightest_mw = std::numeric_limits<double>::infinity();
+  for (const Dispatch& dispatch : grid.dispatches) {
+    largest_mw = std::max(largest_mw, std::ranges::max(dispatch.output_mw));
+    lightest_mw =
+        std::min(lightest_mw, std::reduce(dispatch.output_mw.begin(), dispatch.output_mw.end()));
+  }
+  return std::min(staged_load_share, largest_mw / lightest_mw + failed_load_share);
+}
+
+/// Stages that are close together open before the earlier ones have taken effect, and over-shed. So
+/// those that one loss can reach are as far apart as its nadir allows.
+FixedStage make_stage(const SystemOptions& options, double preceding_share, double design_share) {
+  const double scale = get_scale(options);
+  const double design_hz = get_backstop_pickup_hz(options) - scale * design_depth_hz;
+  const double last_hz = get_backstop_pickup_hz(options) - scale * last_depth_hz;
+  const double stage_hz =
+      preceding_share <= design_share
+          ? std::lerp(get_pickup_hz(options), design_hz, preceding_share / design_share)
+          : std::lerp(design_hz, last_hz,
+                      (preceding_share - design_share) / (staged_load_share - design_share));
+  return {stage_hz - scale * max_restraint_hz, stage_delay_s};
 }
 
 }  // namespace
@@ -61,45 +113,99 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
   }
   const double stage_mw = staged_load_share * total_mw / stage_count;
   std::vector<std::optional<FixedStage>> stages(grid.feeders.size());
-  const StageSpacing spacing =
-      options.scheme == Scheme::fixed_stages ? baseline_spacing : backstop_spacing;
+  const double design_share = compute_design_share(grid);
   double preceding_mw = 0;
   for (const std::size_t index : ranking) {
     const Feeder& feeder = grid.feeders[index];
     if (feeder.is_sheddable && feeder.peak_mw > 0 && preceding_mw < stage_count * stage_mw) {
-      const double stage_index = std::floor(preceding_mw / stage_mw);
-      stages[index] = {get_first_threshold_hz(options) -
-                           options.nominal_hz / SystemOptions().nominal_hz * stage_index *
-                               (spacing.step_hz + stage_index * spacing.growth_hz),
-                       stage_delay_s};
+      stages[index] = make_stage(options, std::floor(preceding_mw / stage_mw) * stage_mw / total_mw,
+                                 design_share);
       preceding_mw += feeder.peak_mw;
     }
   }
   return stages;
 }
 
-bool FixedStageTimer::handle_sample(const Sample& sample) {
-  if (std::isfinite(sample.frequency_hz)) {
-    const double max_step_hz =
-        max_rocof_hz_per_s *
-        to_seconds(std::max<Duration>(sample_period,
-                                      sample.time - std::exchange(sample_time_, sample.time)));
-    const double previous_hz = plausible_hz_.value_or(sample.frequency_hz);
-    plausible_hz_ =
-        std::clamp(sample.frequency_hz, previous_hz - max_step_hz, previous_hz + max_step_hz);
-  }
-  if (!stage_ || !(sample.frequency_hz < stage_->threshold_hz + reset_margin_hz)) {
-    below_count_ = 0;
+FixedStageElement::FixedStageElement(std::optional<FixedStage> stage, const SystemOptions& options)
+    : stage_(stage),
+      scale_(get_scale(options)),
+      pickup_hz_(std::max(get_pickup_hz(options), stage.value_or(FixedStage()).threshold_hz)),
+      max_blocked_count_(ShedSchedule(options).jump_count) {}
+
+bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality quality) {
+  if (!stage_) {
     return false;
   }
-  if (sample.frequency_hz >= stage_->threshold_hz) {
+  if (sample.time - std::exchange(sample_time_, sample.time) > max_sample_gap) {
+    hold_count_ = LocalTrend::max_step_count;
+  }
+  if (quality != SampleQuality::blocked) {
+    trend_.add_sample(sample);
+  }
+  if (quality != SampleQuality::valid) {
+    // A short gap only pauses the timers.
+    if (quality == SampleQuality::decaying || blocked_count_ == max_blocked_count_) {
+      below_count_ = 0;
+      pickup_time_ = {};
+    } else {
+      ++blocked_count_;
+    }
     return false;
   }
-  if (below_count_ * sample_period >= from_seconds(stage_->delay_s)) {
-    return plausible_hz_ < stage_->threshold_hz;
+  blocked_count_ = 0;
+  const double frequency_hz = sample.frequency_hz;
+  pickup_time_ = frequency_hz < pickup_hz_ ? pickup_time_ + sample_period : Duration();
+  // The delay may run before the pickup, so that a fast fall does not wait for it afterwards.
+  const bool is_normal = frequency_hz > pickup_hz_ + LocalTrend::max_rocof_hz_per_s * stage_delay_s;
+  if (!is_normal && hold_count_ == 0) {
+    return compare_thresholds(frequency_hz);
   }
-  ++below_count_;
+  hold_count_ = std::max(0, hold_count_ - 1);
+  below_count_ = 0;
+  reset_thresholds(frequency_hz);
   return false;
+}
+
+void FixedStageElement::record_trip() { hold_count_ = retry_count; }
+
+/// If frequency passed a threshold while the breaker could not open, later stages have replaced
+/// its load. Opening now would add to that, so the element requires a further fall.
+void FixedStageElement::reset_thresholds(double frequency_hz) {
+  const double restraint_hz = scale_ * max_restraint_hz;
+  const auto lower_if_passed = [&](double threshold_hz) {
+    return frequency_hz < threshold_hz ? frequency_hz - restraint_hz : threshold_hz;
+  };
+  compensated_threshold_hz_ = lower_if_passed(stage_->threshold_hz + restraint_hz);
+  plain_threshold_hz_ = lower_if_passed(stage_->threshold_hz);
+}
+
+bool FixedStageElement::compare_thresholds(double frequency_hz) {
+  const double fall_hz_per_s = trend_.compute_fall_hz_per_s(LocalTrend::max_step_count);
+  const double advance_hz =
+      std::min(lead_s * fall_hz_per_s + scale_ * voltage_gain_hz * trend_.get_voltage_dip(),
+               scale_ * max_advance_hz);
+  const double stall_s = std::max(0.0, to_seconds(pickup_time_ - stall_timeout));
+  const double threshold_hz =
+      std::max(compensated_threshold_hz_ + advance_hz, plain_threshold_hz_) +
+      scale_ * backstop_step_hz * stall_s;
+  if (frequency_hz >= threshold_hz) {
+    below_count_ = frequency_hz < threshold_hz + reset_margin_hz ? below_count_ : 0;
+    return false;
+  }
+  if (below_count_ * sample_period < from_seconds(stage_->delay_s)) {
+    ++below_count_;
+    return false;
+  }
+  return std::max(frequency_hz, trend_.compute_frequency_hz(fall_hz_per_s)) < pickup_hz_;
+}
+
+void StageBlocking::add_report(GridTime now, std::uint32_t concentrator, bool is_frequency_normal) {
+  expiry_by_concentrator_[concentrator] = is_frequency_normal ? now + blocking_lifetime : now;
+}
+
+bool StageBlocking::is_blocking(GridTime now) const {
+  return std::ranges::count_if(expiry_by_concentrator_,
+                               [now](const auto& item) { return now < item.second; }) >= 2;
 }
 
 }  // namespace zomara

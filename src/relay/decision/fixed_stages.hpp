@@ -1,15 +1,17 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
-#include "common/core/process_bus.hpp"
+#include "relay/decision/local_trend.hpp"
+#include "relay/supervision/sample_supervisor.hpp"
 
 namespace zomara {
 
-/// The relay opens once frequency has stayed below `threshold_hz` for `delay_s`.
+/// The relay opens at the latest once frequency has stayed below `threshold_hz` for `delay_s`.
 struct FixedStage {
   double threshold_hz = 0;
   double delay_s = 0;
@@ -20,23 +22,46 @@ struct FixedStage {
 std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
                                                            const SystemOptions& options);
 
-/// A definite-time under-frequency element.
-class FixedStageTimer {
+/// An under-frequency element whose threshold is compensated for RoCoF and voltage. It never
+/// operates above the pickup frequency, which all stages share.
+class FixedStageElement {
  public:
-  explicit FixedStageTimer(std::optional<FixedStage> stage) : stage_(stage) {}
+  FixedStageElement(std::optional<FixedStage> stage, const SystemOptions& options);
 
-  /// Returns whether frequency has now been below the stage's threshold for its delay, in total,
-  /// since it was last clearly above it.
-  bool handle_sample(const Sample& sample);
+  /// Takes every sample. Returns whether the element operates.
+  bool handle_sample(const Sample& sample, SampleQuality quality);
 
-  /// Call it instead for a sample that supervision rejects.
-  void reset_timer() { below_count_ = 0; }
+  /// Call it after a trip command. If the breaker stays closed, later stages replace its load.
+  void record_trip();
 
  private:
+  void reset_thresholds(double frequency_hz);
+  bool compare_thresholds(double frequency_hz);
+
   std::optional<FixedStage> stage_;
-  int below_count_ = 0;
-  std::optional<double> plausible_hz_;  ///< The reading, limited in its rate of change.
+  double scale_;  ///< `nominal_hz` over 50 Hz.
+  double pickup_hz_;
+  int max_blocked_count_;
+  LocalTrend trend_;
   GridTime sample_time_;
+
+  double compensated_threshold_hz_ = 0;
+  double plain_threshold_hz_ = 0;
+  int below_count_ = 0;
+  int blocked_count_ = 0;
+  int hold_count_ = 0;      ///< Samples for which the element only observes.
+  Duration pickup_time_{};  ///< How long frequency has been below `pickup_hz_`.
+};
+
+/// A two-out-of-three vote against a failed sensor: the stage is blocked only while two
+/// concentrators report a normal frequency, so one faulty concentrator blocks nothing.
+class StageBlocking {
+ public:
+  void add_report(GridTime now, std::uint32_t concentrator, bool is_frequency_normal);
+  bool is_blocking(GridTime now) const;
+
+ private:
+  std::map<std::uint32_t, GridTime> expiry_by_concentrator_;
 };
 
 }  // namespace zomara

@@ -37,7 +37,7 @@ struct Protection::Implementation {
         supervisor(settings.options),
         identifier(settings.options),
         control(settings),
-        fixed_stage(settings.fixed_stage),
+        fixed_stage(settings.fixed_stage, settings.options),
         rocof(settings.options),
         standalone(settings.options) {}
 
@@ -103,11 +103,12 @@ struct Protection::Implementation {
   }
 
   void apply_rocof_scheme(Now now, const Sample& sample, ProtectionOutput& output) {
-    const double fall_hz_per_s = rocof.read_fall_hz_per_s(sample);
-    if (fall_hz_per_s > 0 && tables.get_latched().header) {
-      const double inertia =
-          2 * tables.get_latched().header->kinetic_energy_mw_s() / settings.options.nominal_hz;
-      apply_step(now, {inertia * fall_hz_per_s, wire::RULE_OWN_BOUND, sample_index}, output);
+    if (const auto& header = tables.get_latched().header) {
+      const double mw =
+          rocof.estimate_step_mw(sample, header->kinetic_energy_mw_s(), header->load_mw());
+      if (mw > 0) {
+        apply_step(now, {mw, wire::RULE_OWN_BOUND, sample_index}, output);
+      }
     }
   }
 
@@ -178,19 +179,18 @@ struct Protection::Implementation {
   LossIdentifier identifier;
   TableLatch tables;
   TripControl control;
-  FixedStageTimer fixed_stage;
+  FixedStageElement fixed_stage;
+  StageBlocking stage_blocking;
   RocofScheme rocof;
   StandaloneScheme standalone;
 
   SampleIndex sample_index = 0;
-  std::int64_t blocked_count = 0;
   SampleQuality quality = SampleQuality::blocked;
   std::uint64_t open_breakers = ~std::uint64_t{0};
   SampleIndex last_opening_index = to_sample_index(distant_past);
   wire::LossVote vote;  ///< Reused, so that a quiet sample allocates nothing.
 
   GridTime summary_time = distant_past;
-  double fleet_deviation_hz = 0;
 
   double round_amount_mw = 0;
   std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
@@ -226,30 +226,20 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   if (state.quality != SampleQuality::blocked && state.scheme == Scheme::adaptive) {
     state.apply_adaptive_scheme(now, sample, output);
   }
-  if (state.quality != SampleQuality::valid) {
-    // A short gap only pauses the timer.
-    if (state.quality == SampleQuality::decaying ||
-        ++state.blocked_count > state.schedule.jump_count) {
-      state.fixed_stage.reset_timer();
-    }
-    return;
-  }
-  state.blocked_count = 0;
-  if (state.scheme == Scheme::local_rocof) {
+  if (state.quality == SampleQuality::valid && state.scheme == Scheme::local_rocof) {
     state.apply_rocof_scheme(now, sample, output);
   }
-  // A reading far below that of the whole fleet is a failed sensor.
-  const bool is_contradicted =
-      state.is_connected(now.grid) && state.fleet_deviation_hz > -state.schedule.emergency_fall_hz;
-  if (state.fixed_stage.handle_sample(sample) && !is_contradicted &&
+  if (state.fixed_stage.handle_sample(sample, state.quality) &&
+      !(state.is_connected(now.grid) && state.stage_blocking.is_blocking(now.grid)) &&
       state.control.may_trip_on_stage()) {
+    state.fixed_stage.record_trip();
     output.trip = state.control.command_trip(now.grid, TripMode::fallback, TableVersion{});
     output.trip->reason.set_rule(wire::RULE_FIXED_STAGE);
   }
 }
 
-void Protection::handle_summary(Now now, const wire::IncidentSummary& summary,
-                                ProtectionOutput& output) {
+void Protection::handle_summary(Now now, std::uint32_t concentrator,
+                                const wire::IncidentSummary& summary, ProtectionOutput& output) {
   Implementation& state = *implementation_;
   const wire::ShedRound& round = summary.round();
   const bool has_round = now.grid < to_grid_time(round.expiry_ns()) && round.onset_ns() >= 0 &&
@@ -269,7 +259,8 @@ void Protection::handle_summary(Now now, const wire::IncidentSummary& summary,
   // No round counts a shadowed relay, so with none it decides alone.
   if (is_timely && (has_round || !position || !position->is_shadowed)) {
     state.summary_time = now.grid;
-    state.fleet_deviation_hz = summary.deviation_hz();
+    state.stage_blocking.add_report(now.grid, concentrator,
+                                    summary.deviation_hz() > -state.schedule.emergency_fall_hz);
   }
   if (has_round && state.scheme == Scheme::adaptive) {
     state.follow_round(now, summary, output);

@@ -31,8 +31,9 @@ class Protection {
   /// Call it for every sample, while the breaker is open too.
   void handle_sample(Now now, const Sample& sample, ProtectionOutput& output);
 
-  /// `summary` comes from a concentrator. It can cause a trip between samples.
-  void handle_summary(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output);
+  /// `summary` can cause a trip between samples.
+  void handle_summary(Now now, std::uint32_t concentrator, const wire::IncidentSummary& summary,
+                      ProtectionOutput& output);
 
   /// The relay is about to command its breaker on an operator's order. That load is no part of any
   /// incident's amount.

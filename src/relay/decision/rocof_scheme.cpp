@@ -1,14 +1,27 @@
 #include "relay/decision/rocof_scheme.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace zomara {
 namespace {
 
-constexpr double pickup_hz = 0.012;
-constexpr double pickup_hz_per_s = 0.07;
-/// The phase spike has left the five-sample RoCoF window by this sample.
-constexpr std::size_t first_reading_count = 8;
+// journal/local-rocof.md has the search that chose these settings.
+
+/// Frequency supervises the element, this share of the way from `nominal_hz` to `minimum_hz`.
+constexpr double pickup_share = 0.25;
+constexpr double pickup_hz_per_s = 0.11;
+constexpr std::size_t window_step_count = 8;
+
+/// The tabled inertia still includes the unit that tripped.
+constexpr double first_gain = 0.95;
+/// Openings start swings, which a further reading must not shed for in full.
+constexpr double top_up_gain = 0.7;
+constexpr double load_voltage_exponent = 0.7;
+
+constexpr Duration top_up_period = 360ms;
+constexpr Duration incident_timeout = 10s;
 
 }  // namespace
 
@@ -16,40 +29,23 @@ constexpr std::size_t first_reading_count = 8;
 // not, so each relay adds a share for a deficit that others are already shedding.
 RocofScheme::RocofScheme(const SystemOptions& options)
     : nominal_hz_(options.nominal_hz),
-      reading_period_(options.naive_independent_shares ? 40ms : 1500ms) {}
+      pickup_hz_(std::lerp(options.nominal_hz, options.minimum_hz, pickup_share)),
+      reading_period_(options.naive_independent_shares ? 40ms : top_up_period) {}
 
-double RocofScheme::read_fall_hz_per_s(const Sample& sample) {
-  if (falling_count_ == 0) {
-    reference_hz_ = history_hz_.front();
-  }
-  std::shift_left(history_hz_.begin(), history_hz_.end(), 1);
-  history_hz_.back() = sample.frequency_hz;
-  falling_count_ = sample.frequency_hz < reference_hz_ - pickup_hz ? falling_count_ + 1 : 0;
-  if (falling_count_ < first_reading_count) {
+double RocofScheme::estimate_step_mw(const Sample& sample, double kinetic_energy_mw_s,
+                                     double load_mw) {
+  trend_.add_sample(sample);
+  if (sample.frequency_hz >= pickup_hz_ || sample.time - reading_time_ < reading_period_) {
     return 0;
   }
-  const double rocof_hz_per_s = get_rocof_hz_per_s();
-  if (rocof_hz_per_s > -pickup_hz_per_s || sample.frequency_hz > nominal_hz_) {
-    falling_count_ = 0;
-  } else if (!reading_time_ || sample.time - *reading_time_ >= reading_period_) {
-    reading_time_ = sample.time;
-    return -rocof_hz_per_s;
-  }
-  return 0;
-}
-
-/// The mean of the two middle slopes of the last five samples. A phase jump inside the window gives
-/// no reading, because some slope is then not negative.
-double RocofScheme::get_rocof_hz_per_s() const {
-  std::array<double, 4> steps_hz{};
-  for (std::size_t index = 0; index < steps_hz.size(); ++index) {
-    steps_hz[index] = history_hz_[index + 4] - history_hz_[index + 3];
-  }
-  std::sort(steps_hz.begin(), steps_hz.end());
-  if (steps_hz.back() > std::max(steps_hz.front() / 4, steps_hz.front() + pickup_hz)) {
+  const double fall_hz_per_s = trend_.compute_fall_hz_per_s(window_step_count);
+  if (fall_hz_per_s < pickup_hz_per_s || trend_.compute_frequency_hz(fall_hz_per_s) >= pickup_hz_) {
     return 0;
   }
-  return (steps_hz[1] + steps_hz[2]) / 2 / to_seconds(sample_period);
+  const bool is_first = sample.time - std::exchange(reading_time_, sample.time) > incident_timeout;
+  const double deficit_mw = 2 * kinetic_energy_mw_s / nominal_hz_ * fall_hz_per_s +
+                            load_voltage_exponent * load_mw * trend_.get_voltage_dip();
+  return (is_first ? first_gain : top_up_gain) * std::max(0.0, deficit_mw);
 }
 
 }  // namespace zomara

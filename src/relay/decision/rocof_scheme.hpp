@@ -1,31 +1,25 @@
 #pragma once
 
-#include <array>
-#include <cstddef>
-#include <optional>
-
 #include "common/core/options.hpp"
-#include "common/core/process_bus.hpp"
+#include "relay/decision/local_trend.hpp"
 
 namespace zomara {
 
-/// The textbook baseline: the deficit is the local RoCoF times the tabled inertia.
+/// The textbook baseline: the deficit is the local RoCoF times the tabled inertia, plus the load
+/// that the voltage dip relieves. Further readings top it up while frequency still falls.
 class RocofScheme {
  public:
   explicit RocofScheme(const SystemOptions& options);
 
-  /// Takes every sample. Returns a new reading of the fall of frequency, or 0.
-  double read_fall_hz_per_s(const Sample& sample);
+  /// Takes every valid sample. Returns the load to add to the shed amount, or 0.
+  double estimate_step_mw(const Sample& sample, double kinetic_energy_mw_s, double load_mw);
 
  private:
-  double get_rocof_hz_per_s() const;
-
   double nominal_hz_;
+  double pickup_hz_;
   Duration reading_period_;
-  std::array<double, 8> history_hz_{};  ///< Oldest first.
-  std::size_t falling_count_ = 0;
-  double reference_hz_ = 0;
-  std::optional<GridTime> reading_time_;
+  LocalTrend trend_;
+  GridTime reading_time_;
 };
 
 }  // namespace zomara

@@ -113,7 +113,7 @@ class Relay::Implementation {
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, RelayOutput& output) {
     counters_.pauses += pause_detector_.detect_pause(now) ? 1 : 0;
-    if (sender.role != Role::concentrator || !dispatch_message(now, message, output)) {
+    if (sender.role != Role::concentrator || !dispatch_message(now, sender, message, output)) {
       ++counters_.rejected_messages;
     }
   }
@@ -138,12 +138,12 @@ class Relay::Implementation {
 
  private:
   /// This and the handlers that it calls return false for an invalid message.
-  bool dispatch_message(Now now, const wire::Message& message, RelayOutput& output) {
+  bool dispatch_message(Now now, NodeId sender, const wire::Message& message, RelayOutput& output) {
     switch (message.body_case()) {
       case wire::Message::kIncidentSummary:
         if (!pause_detector_.is_draining(now)) {
           ProtectionOutput decision;
-          protection_.handle_summary(now, message.incident_summary(), decision);
+          protection_.handle_summary(now, sender.index, message.incident_summary(), decision);
           apply_decision(now, decision, output);
         }
         return true;

@@ -35,29 +35,121 @@ TEST(FixedStages, OpenCheaperFeedersFirst) {
   }
 }
 
-TEST(FixedStageTimer, IgnoresAPhaseSpikeOfThreeSamples) {
-  FixedStageTimer timer(FixedStage{.threshold_hz = 48.7, .delay_s = 0.06});
-  for (const double frequency_hz : {48.0, 47.0, 48.0, 50.0, 48.6, 48.6, 48.6}) {
-    EXPECT_FALSE(timer.handle_sample({.frequency_hz = frequency_hz}));
+TEST(FixedStages, ScaleWithTheNominalFrequency) {
+  const Grid grid = load_grid();
+  const auto stages = assign_fixed_stages(grid, {});
+  const auto scaled_stages = assign_fixed_stages(grid, {.nominal_hz = 60, .minimum_hz = 58.56});
+  for (std::size_t index = 0; index < stages.size(); ++index) {
+    EXPECT_NEAR(scaled_stages[index].value_or(FixedStage{}).threshold_hz,
+                1.2 * stages[index].value_or(FixedStage{}).threshold_hz, 1e-9);
   }
-  EXPECT_TRUE(timer.handle_sample({.frequency_hz = 48.6}));
 }
 
-TEST(FixedStageTimer, IgnoresAFallThatIsFasterThanAnyGridCanFall) {
-  FixedStageTimer timer(FixedStage{.threshold_hz = 48.7, .delay_s = 0.06});
-  timer.handle_sample({.frequency_hz = 50});
-  for (int count = 0; count < 8; ++count) {
-    EXPECT_FALSE(timer.handle_sample({.frequency_hz = 48}));
+constexpr double first_threshold_hz = 48.58;
+constexpr double middle_threshold_hz = 48.1;
+
+/// An element on a synthetic trace that begins with a second at `start_hz`.
+struct TestElement {
+  explicit TestElement(double threshold_hz, double start_hz = 50)
+      : element(FixedStage{threshold_hz, 0.06}, {}) {
+    sample.frequency_hz = start_hz;
+    EXPECT_FALSE(run_until_trip(1s));
   }
-  EXPECT_TRUE(timer.handle_sample({.frequency_hz = 48}));
+
+  bool run_until_trip(Duration timeout, double fall_hz_per_s = 0,
+                      SampleQuality quality = SampleQuality::valid) {
+    for (; timeout > 0s; timeout -= sample_period) {
+      sample.time += sample_period;
+      sample.frequency_hz -= fall_hz_per_s * to_seconds(sample_period);
+      if (element.handle_sample(sample, quality)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  FixedStageElement element;
+  Sample sample{.time = GridTime(1000s), .voltage_pu = 1};
+};
+
+double find_trip_hz(double threshold_hz, double fall_hz_per_s, double voltage_pu = 1) {
+  TestElement relay(threshold_hz, 49.2);
+  EXPECT_FALSE(relay.run_until_trip(from_seconds(0.3 / fall_hz_per_s), fall_hz_per_s));
+  relay.sample.voltage_pu = voltage_pu;
+  EXPECT_TRUE(relay.run_until_trip(10s, fall_hz_per_s));
+  return relay.sample.frequency_hz;
 }
 
-TEST(FixedStageTimer, PausesWhileTheReadingIsJustAboveItsThreshold) {
-  FixedStageTimer timer(FixedStage{.threshold_hz = 48.7, .delay_s = 0.06});
-  for (const double frequency_hz : {48.68, 48.68, 48.68, 48.74, 48.74}) {
-    EXPECT_FALSE(timer.handle_sample({.frequency_hz = frequency_hz}));
+TEST(FixedStageElement, OperatesEarlierInAFasterFall) {
+  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.2), 48.33, 0.01);
+  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 2), 48.6, 0.03);
+}
+
+TEST(FixedStageElement, NeverOperatesAboveTheMinimumFrequency) {
+  for (const double fall_hz_per_s : {0.2, 1.0, 3.0}) {
+    EXPECT_NEAR(find_trip_hz(first_threshold_hz, fall_hz_per_s, 0.8), 48.63, 0.15);
   }
-  EXPECT_TRUE(timer.handle_sample({.frequency_hz = 48.68}));
+}
+
+TEST(FixedStageElement, IsRestrainedByOvervoltageOnlyDownToItsThreshold) {
+  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.2, 1.05), 48.24, 0.01);
+  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.2, 1.3), middle_threshold_hz, 0.02);
+}
+
+TEST(FixedStageElement, IgnoresAPhaseJumpOfThreeSamplesJustAboveThePickup) {
+  TestElement relay(first_threshold_hz);
+  EXPECT_FALSE(relay.run_until_trip(1100ms, 1));
+  relay.sample.frequency_hz = 47;
+  EXPECT_FALSE(relay.run_until_trip(60ms));
+  relay.sample.frequency_hz = 49;
+  EXPECT_FALSE(relay.run_until_trip(1s));
+}
+
+TEST(FixedStageElement, IgnoresAFallThatIsFasterThanAnyGridCanFall) {
+  TestElement relay(first_threshold_hz);
+  relay.sample.frequency_hz = 48;
+  EXPECT_FALSE(relay.run_until_trip(140ms));
+  EXPECT_TRUE(relay.run_until_trip(40ms));
+}
+
+TEST(FixedStageElement, PausesItsDelayWhileTheReadingIsJustAboveItsThreshold) {
+  TestElement relay(middle_threshold_hz, 48.34);
+  for (const double frequency_hz : {48.28, 48.28, 48.28, 48.34, 48.34}) {
+    relay.sample.frequency_hz = frequency_hz;
+    EXPECT_FALSE(relay.run_until_trip(sample_period));
+  }
+  relay.sample.frequency_hz = 48.28;
+  EXPECT_TRUE(relay.run_until_trip(sample_period));
+}
+
+TEST(FixedStageElement, IgnoresSamplesThatAreNotValid) {
+  for (const SampleQuality quality : {SampleQuality::blocked, SampleQuality::decaying}) {
+    TestElement relay(first_threshold_hz);
+    EXPECT_FALSE(relay.run_until_trip(2s, 1, quality));
+    EXPECT_TRUE(relay.run_until_trip(100ms));
+  }
+}
+
+TEST(FixedStageElement, RequiresAFurtherFallAfterItMissedItsThreshold) {
+  TestElement restarted(first_threshold_hz, 48.4);
+  TestElement paused(first_threshold_hz);
+  paused.sample.time += 1s;
+  paused.sample.frequency_hz = 48.4;
+  TestElement stuck(first_threshold_hz);
+  ASSERT_TRUE(stuck.run_until_trip(2s, 1));
+  stuck.element.record_trip();
+  stuck.sample.frequency_hz = 48.4;
+  for (TestElement* relay : {&restarted, &paused, &stuck}) {
+    EXPECT_FALSE(relay->run_until_trip(3s));
+    EXPECT_TRUE(relay->run_until_trip(300ms, 0.5));
+  }
+}
+
+TEST(FixedStageElement, OperatesIfFrequencyStallsBelowThePickup) {
+  TestElement stalled(middle_threshold_hz, 48.36);
+  EXPECT_FALSE(stalled.run_until_trip(5500ms));
+  EXPECT_TRUE(stalled.run_until_trip(1s));
+  EXPECT_FALSE(TestElement(first_threshold_hz, 48.81).run_until_trip(60s));
 }
 
 }  // namespace

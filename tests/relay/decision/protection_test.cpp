@@ -20,7 +20,7 @@ struct TestRelay {
   explicit TestRelay(bool is_sheddable = true)
       : protection({.feeder = FeederId{own_feeder},
                     .is_sheddable = is_sheddable,
-                    .fixed_stage = FixedStage{48.7, 0.06}}) {
+                    .fixed_stage = FixedStage{48.3, 0.06}}) {
     auto model = std::make_shared<ResponseModel>(ResponseModel{make_synthetic_model().grid});
     model->grid.clear_hypotheses();
     model->grid.mutable_units(0)->set_max_mw(170);  // A fall of 1.4 Hz/s is then a credible loss.
@@ -74,9 +74,9 @@ struct TestRelay {
   }
 
   /// Returns whether `summary` causes a trip command.
-  bool deliver_summary(const wire::IncidentSummary& summary) {
+  bool deliver_summary(const wire::IncidentSummary& summary, std::uint32_t concentrator = 0) {
     ProtectionOutput output;
-    protection.handle_summary(now, summary, output);
+    protection.handle_summary(now, concentrator, summary, output);
     record_trip(output);
     return output.trip.has_value();
   }
@@ -237,6 +237,25 @@ TEST_F(ProtectionTest, UsesOnlyItsFixedStageOnceItsTableHasExpired) {
   ASSERT_EQ(trips.size(), 1);
   EXPECT_EQ(trips[0].command.mode, TripMode::fallback);
   EXPECT_EQ(trips[0].reason.rule(), wire::RULE_FIXED_STAGE);
+}
+
+TEST(Protection, BlocksItsFixedStageOnlyWhileTwoConcentratorsReportANormalFrequency) {
+  const auto count_trips = [](const std::vector<float>& reported_deviations_hz) {
+    TestRelay relay;
+    while (relay.frequency_hz > 48.3) {
+      wire::IncidentSummary summary = relay.make_summary(0);
+      for (std::uint32_t index = 0; index < reported_deviations_hz.size(); ++index) {
+        summary.set_deviation_hz(reported_deviations_hz[index]);
+        relay.deliver_summary(summary, index);
+      }
+      relay.run_for(40ms, 1);
+    }
+    return relay.trips.size();
+  };
+  EXPECT_EQ(count_trips({0, 0}), 0);
+  EXPECT_EQ(count_trips({0}), 1);
+  EXPECT_EQ(count_trips({-1.3F, 0}), 1);
+  EXPECT_EQ(count_trips({0, -1.3F}), 1);
 }
 
 TEST_F(ProtectionTest, FixedStageOperatesThroughIntermittentInvalidSamples) {
