@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <numeric>
 
 #include <spdlog/spdlog.h>
 
@@ -214,7 +215,11 @@ class CoordinatorDaemon {
       const bool is_leader = coordinator_.get_status(now).leader_index == config_.self.id.index;
       const std::size_t thread_count = is_leader ? get_available_core_count() : 1;
       model_worker_.post_task([this, job, thread_count] {
+        const MonotonicTime start_time = std::chrono::steady_clock::now();
         model_sets_.post_item(run_model_job(grid_, config_.options, job, thread_count));
+        spdlog::info("built response models for {:.0f} MW of load in {:.1f} s",
+                     std::reduce(job.bus_load_mw.begin(), job.bus_load_mw.end()),
+                     to_seconds(std::chrono::steady_clock::now() - start_time));
       });
     }
     for (const TripJob& trip : output_.trip_jobs) {

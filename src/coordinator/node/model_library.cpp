@@ -55,6 +55,19 @@ void add_trip_estimates(const stored::Inertia& inertia, GridTime time, ModelInpu
   }
 }
 
+/// Returns the load of the measured, closed feeders over their peak load, or 0 if there are none.
+double compute_load_ratio(const Grid& grid, const stored::TableRows& table) {
+  double load_mw = 0;
+  double peak_mw = 0;
+  for (int feeder = 0; feeder < table.rows_size(); ++feeder) {
+    if (const FeederRow row = decode_row(table.rows(feeder)); row.load_mw > 0) {
+      load_mw += row.load_mw;
+      peak_mw += grid.feeders[feeder].peak_mw;
+    }
+  }
+  return peak_mw > 0 ? load_mw / peak_mw : 0;
+}
+
 }  // namespace
 
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
@@ -79,9 +92,13 @@ ModelInputs read_model_inputs(const Grid& grid, const CommittedState& state) {
                                                      : std::nullopt);
   }
   inputs.output_mw.resize(grid.units.size());
+  // The first tables precede the reports of many relays, whose load is connected all the same.
+  const double load_ratio = compute_load_ratio(grid, table);
   for (int feeder = 0; feeder < table.rows_size(); ++feeder) {
+    const FeederRow row = decode_row(table.rows(feeder));
     inputs.bus_load_mw[to_index(grid.feeders[feeder].bus)] +=
-        decode_row(table.rows(feeder)).load_mw;
+        row.is_estimated && row.load_mw == 0 ? load_ratio * grid.feeders[feeder].peak_mw
+                                             : row.load_mw;
   }
   return inputs;
 }
