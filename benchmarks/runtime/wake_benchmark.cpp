@@ -46,7 +46,7 @@ struct FutexBus {
 struct TreeBus {
   void open_receiver(std::size_t index) { member = index; }
   void wait_for_sample() {
-    const Futex& futex = shared.tree.get_futex(member);
+    const Futex& futex = shared.tree.join_group(member);
     futex.wait_for_change(futex.get_count());
     shared.tree.propagate_wake(member);
   }

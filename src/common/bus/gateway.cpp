@@ -140,14 +140,15 @@ void Gateway::add_counters(CounterTotals& totals) const {
 void Gateway::forward_broadcasts(Now now, ControlChannel& channel) const {
   channel.receive_payloads(now, [&](NodeId sender, std::string_view payload) {
     // A summary without a live round opens nothing, so it can wait for the next sample.
-    bool has_round = false;
+    std::uint32_t wake_rank = 0;
     const auto check_round = [&](NodeId, const wire::Message& message) {
-      has_round = now.grid < to_grid_time(message.incident_summary().round().expiry_ns());
+      const wire::ShedRound& round = message.incident_summary().round();
+      wake_rank = now.grid < to_grid_time(round.expiry_ns()) ? round.rank() : 0;
     };
     return sender.role == Role::concentrator &&
            channel.deliver_payload(check_round, sender, payload) &&
            layout_->publish_broadcast(lane_, sender.index, channel.get_received_stamp(), payload,
-                                      has_round);
+                                      wake_rank);
   });
 }
 

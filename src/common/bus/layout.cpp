@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "common/protocol/packing.hpp"
 #include "common/transport/shared_file.hpp"
 
 namespace zomara {
@@ -94,36 +95,47 @@ std::vector<PackedCommand> BusLayout::take_commands(Duration timeout, std::size_
 }
 
 bool BusLayout::publish_broadcast(std::size_t lane, std::uint32_t concentrator_index,
-                                  GridTime stamp, std::string_view payload, bool is_urgent) {
+                                  GridTime stamp, std::string_view payload,
+                                  std::uint32_t wake_rank) {
   if (concentrator_index >= max_concentrator_count || payload.size() > max_message_size) {
     return false;
   }
   const std::int64_t stamp_ns = to_nanoseconds(stamp);
   std::atomic<std::int64_t>& newest_ns = newest_broadcast_ns[concentrator_index];
   if (stamp_ns > newest_ns) {
-    Broadcast broadcast{stamp, static_cast<std::uint32_t>(payload.size())};
-    payload.copy(broadcast.bytes.data(), payload.size());
+    BroadcastBuffer broadcast{payload.size()};
+    payload.copy(reinterpret_cast<char*>(&broadcast[1]), payload.size());
     lanes.at(lane).broadcasts[concentrator_index].write_value(stamp_ns, broadcast);
-    if (store_maximum(newest_ns, stamp_ns) < stamp_ns && is_urgent) {
-      wake_trees[to_index(WakeClass::urgent)].wake_directly(get_broadcast_bit(concentrator_index));
+    if (store_maximum(newest_ns, stamp_ns) < stamp_ns && wake_rank > 0) {
+      for (WakeTree& tree : wake_trees) {
+        tree.wake_directly(WakeTree::get_rank_group(wake_rank, rank_count),
+                           get_broadcast_bit(concentrator_index));
+      }
     }
   }
   return true;
 }
 
-std::optional<Broadcast> BusLayout::read_broadcast(std::uint32_t concentrator_index,
-                                                   GridTime after) const {
-  std::optional<Broadcast> newest;
-  for (const Lane& lane : lanes) {
-    const SharedSlot<Broadcast>& slot = lane.broadcasts.at(concentrator_index);
-    const std::int64_t stamp_ns = slot.get_stamp();
-    if (stamp_ns > to_nanoseconds(newest ? newest->stamp : after)) {
-      if (const std::optional<Broadcast> broadcast = slot.read_value(stamp_ns)) {
-        newest = broadcast;
-      }
+std::optional<Broadcast> BusLayout::read_broadcast(std::uint32_t concentrator_index, GridTime after,
+                                                   BroadcastBuffer& buffer) const {
+  static_assert(lane_count == 2);
+  std::array slots = {&lanes[0].broadcasts.at(concentrator_index),
+                      &lanes[1].broadcasts.at(concentrator_index)};
+  if (slots[0]->get_stamp() < slots[1]->get_stamp()) {
+    std::swap(slots[0], slots[1]);
+  }
+  // Every relay reads each broadcast with cold caches, so it copies only the words in use.
+  const std::span<std::uint64_t> words(buffer);
+  for (const SharedSlot<BroadcastBuffer>* slot : slots) {
+    const std::int64_t stamp_ns = slot->get_stamp();
+    if (stamp_ns > to_nanoseconds(after) && slot->read_prefix(stamp_ns, words.first(1)) &&
+        words[0] <= max_message_size &&
+        slot->read_prefix(stamp_ns, words.first(2 + words[0] / sizeof words[0]))) {
+      return Broadcast{to_grid_time(stamp_ns),
+                       view_bytes(buffer).substr(sizeof words[0], words[0])};
     }
   }
-  return newest;
+  return std::nullopt;
 }
 
 void BusLayout::notify_gateway() {

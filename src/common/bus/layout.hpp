@@ -18,18 +18,16 @@ namespace zomara {
 /// A concentrator's newest message for all the relays of its shard.
 struct Broadcast {
   GridTime stamp;
-  std::uint32_t size;
-  std::array<char, max_message_size> bytes;
-
-  std::string_view get_payload() const {
-    return std::string_view(bytes.data(), bytes.size()).substr(0, size);
-  }
+  std::string_view payload;
 };
+
+/// The size of a broadcast's payload, and then its bytes.
+using BroadcastBuffer = std::array<std::uint64_t, 2 + max_message_size / sizeof(std::uint64_t)>;
 
 /// A host's process bus in shared memory. Each source (the plant, or a bridge for each lane) writes
 /// the clock and its own lane's readings, and each relay its own command slot. Nothing blocks.
 struct BusLayout {
-  static constexpr std::uint64_t current_version = 3;
+  static constexpr std::uint64_t current_version = 4;
   static constexpr std::size_t ring_size = 16;
   static constexpr std::size_t bits_per_word = 64;
   static constexpr std::size_t max_concentrator_count = 32;
@@ -53,17 +51,19 @@ struct BusLayout {
   /// `timeout` for one.
   std::vector<PackedCommand> take_commands(Duration timeout, std::size_t lane = 0);
 
-  /// If `is_urgent`, it wakes the urgent relays that wait for it, unless the other lane has.
+  /// Wakes the relays up to `wake_rank` that wait for it, unless the other lane has.
   /// Returns false if `concentrator_index` or the size of `payload` is out of range.
   bool publish_broadcast(std::size_t lane, std::uint32_t concentrator_index, GridTime stamp,
-                         std::string_view payload, bool is_urgent);
+                         std::string_view payload, std::uint32_t wake_rank);
 
   bool has_broadcast(std::uint32_t concentrator_index, GridTime after) const {
     return newest_broadcast_ns.at(concentrator_index) > to_nanoseconds(after);
   }
 
-  /// Returns the concentrator's newest broadcast, if its stamp is later than `after`.
-  std::optional<Broadcast> read_broadcast(std::uint32_t concentrator_index, GridTime after) const;
+  /// Returns the concentrator's newest broadcast, if its stamp is later than `after`. Its payload
+  /// is in `buffer`.
+  std::optional<Broadcast> read_broadcast(std::uint32_t concentrator_index, GridTime after,
+                                          BroadcastBuffer& buffer) const;
 
   /// Wakes one gateway, unless one has been woken and has not yet read the relays' queues.
   void notify_gateway();
@@ -74,7 +74,8 @@ struct BusLayout {
   std::atomic<std::int64_t> newest_sample_ns;
   std::atomic<std::int64_t> announcement_ns;  ///< When it was announced, on the monotonic clock.
   std::array<std::atomic<std::int64_t>, max_concentrator_count> newest_broadcast_ns;
-  std::array<WakeTree, 2> wake_trees;  ///< By `WakeClass`.
+  std::atomic<std::uint32_t> rank_count;  ///< Of the table by which relays last chose their groups.
+  std::array<WakeTree, 3> wake_trees;     ///< By `WakeClass`.
   /// How long recent samples waited for their relays. A lost update is harmless.
   alignas(cache_line_size) std::atomic<std::int64_t> mean_lag_ns;
   alignas(cache_line_size) Futex gateway_futex;
@@ -86,7 +87,7 @@ struct BusLayout {
   struct Lane {
     std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1>
         posted_command_bits;
-    std::array<SharedSlot<Broadcast>, max_concentrator_count> broadcasts;
+    std::array<SharedSlot<BroadcastBuffer>, max_concentrator_count> broadcasts;
     std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
   };
   std::array<Lane, lane_count> lanes;

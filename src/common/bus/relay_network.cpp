@@ -54,11 +54,14 @@ void RelayNetwork::send_report(Now now, NodeId destination, const Report& report
 }
 
 void RelayNetwork::receive_shared_messages(Now now, const ControlChannel::Handler& handle_message) {
-  if (!queues_) {
-    return;
+  if (queues_) {
+    receive_broadcasts(now, handle_message);
+    receive_queued_messages(now, handle_message);
   }
-  receive_broadcasts(now, handle_message);
-  for (std::size_t lane = 0; lane < lane_count; ++lane) {
+}
+
+void RelayNetwork::receive_queued_messages(Now now, const ControlChannel::Handler& handle_message) {
+  for (std::size_t lane = 0; queues_ && lane < lane_count; ++lane) {
     if (EnvelopeQueue queue = queues_->get_inbound_queue(lane); !queue.is_empty()) {
       queue.take_envelopes([&](const RoutedEnvelope& envelope) {
         control_.deliver_envelope(now, envelope.bytes, handle_message);
@@ -74,12 +77,13 @@ void RelayNetwork::receive_broadcasts(Now now, const ControlChannel::Handler& ha
     if (!layout_->has_broadcast(sender.index, after)) {
       continue;
     }
-    if (const std::optional<Broadcast> broadcast = layout_->read_broadcast(sender.index, after)) {
+    BroadcastBuffer buffer;
+    if (const auto broadcast = layout_->read_broadcast(sender.index, after, buffer)) {
       broadcast_stamps_[index] = broadcast->stamp;
       // Injected loss and jitter are independent for each relay. The sender has applied the delay.
       Impairment impairment = conditions_.get_impairment();
       impairment.delay = {};
-      broadcast_link_.add_datagram(now.monotonic, impairment, sender, broadcast->get_payload());
+      broadcast_link_.add_datagram(now.monotonic, impairment, sender, broadcast->payload);
     }
   }
   broadcast_link_.release_datagrams(now.monotonic, [&](NodeId sender, std::string_view payload) {

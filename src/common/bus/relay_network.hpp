@@ -25,6 +25,9 @@ class RelayNetwork {
   /// Receives the deferrable messages, and the newest broadcast of each concentrator.
   void receive_shared_messages(Now now, const ControlChannel::Handler& handle_message);
 
+  /// Receives only the deferrable messages.
+  void receive_queued_messages(Now now, const ControlChannel::Handler& handle_message);
+
   /// Receives one batch from the socket. Returns true if more may be waiting.
   bool receive_datagrams(Now now, const ControlChannel::Handler& handle_message) {
     return control_.receive_messages(now, handle_message);

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 namespace zomara {
 
@@ -35,14 +36,19 @@ class SharedSlot {
 
   /// Returns nothing unless the slot holds the whole value that was written with `stamp`.
   std::optional<Value> read_value(std::int64_t stamp) const {
-    if (stamp == 0 || get_stamp() != stamp) {
-      return std::nullopt;
-    }
     Words words;
-    for (std::size_t index = 0; index < word_count; ++index) {
+    return read_prefix(stamp, words) ? std::optional(std::bit_cast<Value>(words)) : std::nullopt;
+  }
+
+  /// Like `read_value`, for only the first `words.size()` words. Returns false if it fails.
+  bool read_prefix(std::int64_t stamp, std::span<std::uint64_t> words) const {
+    if (stamp == 0 || get_stamp() != stamp || words.size() > word_count) {
+      return false;
+    }
+    for (std::size_t index = 0; index < words.size(); ++index) {
       words[index] = words_[index].load(std::memory_order_acquire);
     }
-    return get_stamp() == stamp ? std::optional(std::bit_cast<Value>(words)) : std::nullopt;
+    return get_stamp() == stamp;
   }
 
  private:

@@ -32,7 +32,7 @@ BusSubscriber::BusSubscriber(const NodeConfig& config)
       breakers_(substation_feeders_.size()) {}
 
 std::optional<Sample> BusSubscriber::read_sample(GridTime now) {
-  wake_tree_->propagate_wake(to_index(feeder_));
+  wake_tree_->propagate_wake(group_index_);
   constexpr Duration max_backlog = max_backlog_count * sample_period;
   const GridTime newest_time = to_grid_time(layout_->newest_sample_ns);
   if (newest_time - last_read_time_ > max_backlog) {
@@ -76,9 +76,14 @@ void BusSubscriber::send_command(const BreakerCommand& command, bool is_sample_d
   layout_->post_command(packed);
 }
 
-Futex& BusSubscriber::join_wake_class(WakeClass wake_class) {
-  wake_tree_ = &layout_->wake_trees.at(to_index(wake_class));
-  return wake_tree_->get_futex(to_index(feeder_));
+Futex& BusSubscriber::join_wake_group(const WakeGroup& group) {
+  wake_tree_ = &layout_->wake_trees.at(to_index(group.wake_class));
+  group_index_ = to_index(feeder_);
+  if (group.rank > 0) {
+    layout_->rank_count = group.rank_count;
+    group_index_ = WakeTree::get_rank_group(group.rank, group.rank_count);
+  }
+  return wake_tree_->join_group(group_index_);
 }
 
 std::uint32_t BusSubscriber::defer_samples(GridTime due_time) {

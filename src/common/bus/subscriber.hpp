@@ -12,6 +12,15 @@ namespace zomara {
 
 struct BusLayout;
 
+/// Selects the relays with which a relay is woken.
+struct WakeGroup {
+  WakeClass wake_class = WakeClass::deferred;
+  std::uint32_t rank = 0;
+  std::uint32_t rank_count = 0;  ///< 0 without a table.
+
+  bool operator==(const WakeGroup&) const = default;
+};
+
 /// A relay's end of the process bus. It never blocks.
 class BusSubscriber {
  public:
@@ -26,7 +35,7 @@ class BusSubscriber {
   void send_command(const BreakerCommand& command, bool is_sample_decision = false);
 
   /// Returns the futex on which the relay waits from now on. Its count changes with each sample.
-  Futex& join_wake_class(WakeClass wake_class);
+  Futex& join_wake_group(const WakeGroup& group);
 
   /// Returns the futex mask with which the relay sleeps through the samples before `due_time`.
   std::uint32_t defer_samples(GridTime due_time);
@@ -45,6 +54,7 @@ class BusSubscriber {
 
   std::shared_ptr<BusLayout> layout_;
   WakeTree* wake_tree_;
+  std::size_t group_index_ = 0;
   FeederId feeder_;
   std::vector<FeederId> substation_feeders_;
   std::vector<BreakerState> breakers_;

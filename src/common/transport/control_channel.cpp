@@ -19,6 +19,8 @@ Delivery get_delivery(const wire::Message& message) {
     case wire::Message::kIncidentSummary:
       return Delivery::broadcast;
     case wire::Message::kTableSlice:
+    case wire::Message::kLogAppend:
+    case wire::Message::kLogAcknowledgement:
       return Delivery::deferrable;
     case wire::Message::kRelayStatus:
       return message.relay_status().is_reopening() ? Delivery::immediate : Delivery::deferrable;

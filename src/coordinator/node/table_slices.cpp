@@ -14,6 +14,10 @@ namespace {
 constexpr std::size_t max_slice_size = max_message_size - 80;
 constexpr std::size_t row_overhead_size = 3;
 
+/// A concentrator needs three readings of a bus at each sample, and gets every second report. This
+/// many relays leave enough after the loss of a substation.
+constexpr std::size_t prompt_relays_per_bus = 16;
+
 /// Each feeder's position in one order, by feeder.
 using Positions = std::vector<wire::RankPosition>;
 
@@ -119,6 +123,11 @@ class RowBuilder {
     return row_;
   }
 
+  bool is_reporting(FeederId feeder) const {
+    return std::cmp_less(to_index(feeder), table_.rows_size()) &&
+           !decode_row(table_.rows(static_cast<int>(to_index(feeder)))).is_estimated;
+  }
+
  private:
   const stored::TableRows& table_;
   const CommittedState& state_;
@@ -144,7 +153,12 @@ void send_table(const CoordinatorConfig& config, const CommittedState& state,
   RowBuilder builder(*config.grid, config.options, state);
   wire::TableSlice slice;
   *slice.mutable_header() = state.tables.rows.back().header();
+  std::vector<std::size_t> relay_counts(config.grid->buses.size());
   for (const Substation& substation : config.grid->substations) {
+    std::size_t& relay_count = relay_counts[to_index(substation.bus)];
+    slice.set_is_redundant(relay_count >= prompt_relays_per_bus);
+    relay_count += std::ranges::count_if(
+        substation.feeders, [&](FeederId feeder) { return builder.is_reporting(feeder); });
     slice.set_model_hash(models == nullptr ? pending_model_hash
                                            : models->models[to_index(substation.bus)].get_hash());
     for (auto feeder = substation.feeders.begin(); feeder != substation.feeders.end();) {

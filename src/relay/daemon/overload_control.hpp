@@ -26,12 +26,12 @@ class OverloadControl {
   }
 
   /// The last sample of the batch that holds `sample_time`: that sample itself, if not batching.
-  GridTime get_batch_end(GridTime sample_time) const {
-    if (sample_time >= batching_until_) {
-      return sample_time;
-    }
-    return sample_time +
-           (batch_size - 1 - get_turn_index(sample_time) % batch_size) * sample_period;
+  /// With `may_defer_sample`, a batch has two samples even if the host does not lag.
+  GridTime get_batch_end(GridTime sample_time, bool is_urgent, bool may_defer_sample) const {
+    const std::int64_t size = !is_urgent && sample_time < batching_until_ ? batch_size
+                              : may_defer_sample                          ? 2
+                                                                          : 1;
+    return sample_time + (size - 1 - get_turn_index(sample_time) % size) * sample_period;
   }
 
  private:

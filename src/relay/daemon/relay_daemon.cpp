@@ -1,7 +1,6 @@
 #include "relay/daemon/relay_daemon.hpp"
 
 #include <algorithm>
-#include <mutex>
 
 #include <spdlog/spdlog.h>
 
@@ -71,6 +70,14 @@ RelayServices make_relay_services(const NodeConfig& config) {
   return services;
 }
 
+/// Adjacent breakers report to different concentrators. They share a phase, so that both
+/// concentrators get a prompt report from the substation at every sample.
+std::uint32_t get_batch_phase(const NodeConfig& config) {
+  const std::vector<FeederId>& feeders = config.substation_feeders;
+  const auto position = std::ranges::find(feeders, FeederId{config.self.id.index});
+  return to_index(feeders.front()) + (position - feeders.begin()) / 2;
+}
+
 class RelayDaemon {
  public:
   RelayDaemon(const NodeConfig& config, const HostClock& clock)
@@ -85,60 +92,72 @@ class RelayDaemon {
   /// An unprivileged thread cannot regain a priority that it gave up. So the deferred class has its
   /// own thread, and one thread at a time runs the relay.
   void run_loop() {
-    std::once_flag heap_flag;
     WorkerThread deferred_thread;
     deferred_thread.post_task([] { set_thread_priority(ThreadPriority::deferred); });
     set_thread_priority(ThreadPriority::fleet);
     while (!is_stop_requested()) {
-      if (wake_class_ == WakeClass::deferred) {
-        deferred_thread.run_task([this] { run_until_class_changes(); });
+      if (wake_group_.wake_class == WakeClass::deferred) {
+        deferred_thread.run_task([this] { run_until_group_changes(); });
       } else {
-        std::call_once(heap_flag, prefault_heap, scoring_heap_size);
-        run_until_class_changes();
+        run_until_group_changes();
       }
     }
   }
 
  private:
-  void run_until_class_changes() {
-    const WakeClass wake_class = wake_class_;
-    InputWaiter waiter(bus_.join_wake_class(wake_class), network_.get_descriptor());
+  void run_until_group_changes() {
+    const WakeGroup wake_group = wake_group_;
+    InputWaiter waiter(bus_.join_wake_group(wake_group), network_.get_descriptor());
     while (!is_stop_requested()) {
       const Now wake_time = clock_.get_now();
       handle_inputs(wake_time);
       const bool is_urgent = relay_.is_urgent(wake_time);
-      update_wake_class(wake_time, is_urgent);
-      if (wake_class_ != wake_class) {
+      const WakeConditions conditions = relay_.get_wake_conditions(wake_time);
+      update_wake_group(wake_time, is_urgent, conditions);
+      if (wake_group_ != wake_group) {
         return;
+      }
+      // A shed makes hundreds of relays urgent at once, when the host has no time for page faults.
+      if (wake_group.wake_class != WakeClass::deferred && !conditions.has_incident &&
+          !std::exchange(has_scoring_heap_, true)) {
+        prefault_heap(scoring_heap_size);
       }
       if (is_socket_readable_) {
         std::this_thread::yield();  // The real-time class would let a flood keep the core.
         continue;
       }
       const GridTime next_time = bus_.get_last_read_time() + sample_period;
-      const bool may_batch = !is_urgent && wake_class == WakeClass::deferred;
-      const std::uint32_t sample_mask =
-          bus_.defer_samples(may_batch ? overload_.get_batch_end(next_time) : next_time);
+      const std::uint32_t sample_mask = bus_.defer_samples(overload_.get_batch_end(
+          next_time, is_urgent || wake_group.wake_class != WakeClass::deferred,
+          conditions.may_defer_sample));
+      const std::uint32_t round_mask =
+          conditions.follows_rounds ? network_.get_broadcast_mask() : 0;
       const MonotonicTime release_time = network_.get_next_release_time();
-      waiter.wait_for_input(sample_mask | (is_urgent ? network_.get_broadcast_mask() : 0),
+      waiter.wait_for_input(sample_mask | round_mask,
                             release_time == MonotonicTime::max()
                                 ? std::nullopt
                                 : std::optional(release_time - wake_time.monotonic));
     }
   }
 
-  void update_wake_class(Now now, bool is_urgent) {
+  void update_wake_group(Now now, bool is_urgent, const WakeConditions& conditions) {
+    wake_group_.rank = conditions.rank;
+    wake_group_.rank_count = conditions.rank_count;
     // With no tables the whole fleet is urgent, and must not starve the servers that would arm it.
     if (is_urgent && relay_.has_fresh_table(now)) {
       urgent_until_ = now.grid + urgency_hold_time;
-      wake_class_ = WakeClass::urgent;
+      wake_group_.wake_class = conditions.is_voter ? WakeClass::voter : WakeClass::urgent;
     } else if (now.grid >= urgent_until_ && !relay_.is_logging(now)) {
-      wake_class_ = WakeClass::deferred;
+      wake_group_.wake_class = WakeClass::deferred;
     }
   }
 
   void handle_inputs(Now wake_time) {
     overload_.record_lag(wake_time.grid, bus_.update_host_lag(std::chrono::steady_clock::now()));
+    // Otherwise the first sample of a pair could log an opening that is already acknowledged.
+    if (wake_time.grid - bus_.get_last_read_time() < 3 * sample_period) {
+      network_.receive_queued_messages(wake_time, handle_message_);
+    }
     // Older samples precede messages, since a relay checks a round against its own trace.
     // The newest follows them, so that its decision uses the newest incident summary.
     while (wake_time.grid - bus_.get_last_read_time() >= 2 * sample_period && read_sample()) {
@@ -154,16 +173,10 @@ class RelayDaemon {
   }
 
   void receive_messages(Now wake_time) {
-    const ControlChannel::Handler handle_message = [this](NodeId sender,
-                                                          const wire::Message& message) {
-      const Now now = clock_.get_now();
-      relay_.handle_message(now, sender, message, output_);
-      perform_output(now);
-    };
-    network_.receive_shared_messages(wake_time, handle_message);
+    network_.receive_shared_messages(wake_time, handle_message_);
     is_socket_readable_ |= InputWaiter::consume_socket_signal();
     for (int batch = 0; is_socket_readable_ && batch < max_batches_per_iteration; ++batch) {
-      is_socket_readable_ = network_.receive_datagrams(clock_.get_now(), handle_message);
+      is_socket_readable_ = network_.receive_datagrams(clock_.get_now(), handle_message_);
     }
   }
 
@@ -211,11 +224,18 @@ class RelayDaemon {
   Relay relay_;
   RelayOutput output_;
   PeriodicTimer drop_report_timer_{drop_report_period};
-  OverloadControl overload_{config_.self.id.index};
+  OverloadControl overload_{get_batch_phase(config_)};
   GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
-  WakeClass wake_class_ = WakeClass::deferred;
+  WakeGroup wake_group_;
   GridTime urgent_until_;
   bool is_socket_readable_ = false;
+  bool has_scoring_heap_ = false;
+  const ControlChannel::Handler handle_message_ = [this](NodeId sender,
+                                                         const wire::Message& message) {
+    const Now now = clock_.get_now();
+    relay_.handle_message(now, sender, message, output_);
+    perform_output(now);
+  };
 };
 
 }  // namespace

@@ -104,7 +104,11 @@ class Relay::Implementation {
     steady_monitor_.add_sample(sample.time, sample.frequency_hz, sample.frequency_hz);
     advance_log(now, output);
     shadow_.send_trip(now.monotonic, concentrators_, output.messages);
-    install_model(model_fetcher_.poll_model(now, concentrators_, output.messages));
+    // Verifying a model takes as long as 15 samples, so a host's relays must not do it before a
+    // round.
+    if (!has_model_ || table_conditions_.is_voter || !protection_.is_sizing_loss()) {
+      install_model(model_fetcher_.poll_model(now, concentrators_, output.messages));
+    }
 
     const NodeId destination = get_report_destination(concentrators_, breaker_index_, sample.time);
     output.report = {destination, make_report(now, sample)};
@@ -129,6 +133,22 @@ class Relay::Implementation {
   }
 
   bool is_urgent(Now now) const { return protection_.is_urgent(now); }
+
+  WakeConditions get_wake_conditions(Now now) const {
+    WakeConditions conditions = table_conditions_;
+    const ProtectionStatus status = protection_.get_status(now);
+    const bool is_connected = status.readiness == Readiness::connected;
+    conditions.follows_rounds = is_connected || status.readiness == Readiness::ready;
+    conditions.has_incident = protection_.has_incident();
+    // A connected relay opens only on a round, and no local rule acts within two samples of a jump.
+    const bool may_decide =
+        !is_connected && (protection_.is_sizing_loss() || !status.is_sample_valid ||
+                          steady_monitor_.get_last_excursion() == sample_time_);
+    conditions.may_defer_sample = is_redundant_ && !conditions.is_voter && has_fresh_table(now) &&
+                                  status.readiness != Readiness::opening &&
+                                  !(may_decide && is_urgent(now));
+    return conditions;
+  }
 
   bool is_logging(Now now) const {
     return event_log_.has_active_record() && !disk_writer_.has_alarm(now.monotonic);
@@ -192,6 +212,11 @@ class Relay::Implementation {
     if (table_.accept_table(now.monotonic, slice_.header(), *row)) {
       protection_.set_table(make_relay_header(slice_.header(), *row),
                             make_relay_row(slice_.header(), *row), table_.get_expiry());
+      table_conditions_ = {
+          .rank = std::ranges::min(row->positions(), {}, &wire::RankPosition::rank).rank(),
+          .rank_count = slice_.header().feeder_count(),
+          .is_voter = row->is_voter()};
+      is_redundant_ = slice_.is_redundant() && needs_model_;
     }
     // Each side derives the session key at its first message, which must not be a vote.
     if (row->is_voter()) {
@@ -362,6 +387,8 @@ class Relay::Implementation {
   TableHolder table_;
   bool needs_model_ = false;
   bool has_model_ = false;
+  bool is_redundant_ = false;
+  WakeConditions table_conditions_;
   LoadFilter load_filter_;
   SteadyMonitor steady_monitor_;
   CommandTracker commands_;
@@ -401,6 +428,10 @@ void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& outpu
 bool Relay::has_fresh_table(Now now) const { return implementation_->has_fresh_table(now); }
 
 bool Relay::is_urgent(Now now) const { return implementation_->is_urgent(now); }
+
+WakeConditions Relay::get_wake_conditions(Now now) const {
+  return implementation_->get_wake_conditions(now);
+}
 
 bool Relay::is_logging(Now now) const { return implementation_->is_logging(now); }
 

@@ -42,6 +42,18 @@ struct RelayCounters {
   std::uint64_t failed_writes = 0;
 };
 
+/// Which inputs the driver must deliver at once.
+struct WakeConditions {
+  std::uint32_t rank = 0;  ///< The lowest in any order of the newest table, or 0 without one.
+  std::uint32_t rank_count = 0;
+  bool is_voter = false;
+  bool follows_rounds = false;  ///< A round that reaches `rank` may open the breaker.
+  bool has_incident = false;
+  /// No trip, vote, log record or bus reading is delayed if the next sample waits for the one
+  /// after.
+  bool may_defer_sample = false;
+};
+
 /// One feeder's relay. It does no I/O and needs no timer: samples drive it.
 class Relay {
  public:
@@ -64,6 +76,8 @@ class Relay {
 
   /// False while a delay of a few samples cannot delay a trip.
   bool is_urgent(Now now) const;
+
+  WakeConditions get_wake_conditions(Now now) const;
 
   /// True while the commit of an opening waits for this relay, unless its disk or the store fails.
   bool is_logging(Now now) const;

@@ -192,16 +192,21 @@ TEST_F(GatewayTest, NoticesWakeAGatewayOnceAndStatusesDoNot) {
   EXPECT_EQ(layout->gateway_futex.get_count(), 1);
 }
 
-TEST_F(GatewayTest, OnlyASummaryWithALiveRoundWakesRelaysAndOnlyOnce) {
+TEST_F(GatewayTest, OnlyALiveRoundWakesRelaysOnlyOnceAndOnlyToItsRank) {
   const auto layout = map_bus_layout(nodes.make_config(relay_ids[0]).runtime_directory);
+  layout->rank_count = 10 * WakeTree::group_count;
   for (const bool has_round : {false, true}) {
     const MessagePointer message = make_broadcast_message(1);
+    message->mutable_incident_summary()->mutable_round()->set_rank(11);
     message->mutable_incident_summary()->mutable_round()->set_expiry_ns(
         to_nanoseconds(now.grid + (has_round ? 60ms : 0ms)));
     send_to_relays(message);
     buses[0].forward_control(now);
     buses[1].forward_control(now);
-    EXPECT_EQ(layout->wake_trees[0].get_futex(1).get_count(), has_round ? 1 : 0);
+    for (WakeTree& tree : layout->wake_trees) {
+      EXPECT_EQ(tree.join_group(1).get_count(), has_round ? 1 : 0);
+      EXPECT_EQ(tree.join_group(2).get_count(), 0);
+    }
   }
 }
 

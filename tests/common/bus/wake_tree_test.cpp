@@ -18,7 +18,7 @@ TEST(WakeTreeRealTime, WakesEveryMemberThoughMostNeverPropagate) {
   std::vector<std::jthread> members;
   for (std::size_t member = 0; member < member_count; ++member) {
     members.emplace_back([&, member] {
-      const Futex& futex = tree.get_futex(member);
+      const Futex& futex = tree.join_group(member);
       for (std::uint32_t round = 0; round < round_count; ++round) {
         while (futex.get_count() == round) {
           futex.wait_for_change(round, 20s);

@@ -1,6 +1,7 @@
 #include "common/input/grid_files.hpp"
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/node/model_library.hpp"
+#include "coordinator/node/table_slices.hpp"
 
 namespace zomara {
 namespace {
@@ -200,6 +201,49 @@ TEST_F(Tables, ModelsUseStoredTripEstimatesUntilThoseOfTheLoadExpire) {
   ASSERT_TRUE(state.inertia->ParseFromArray("\x09\0\0\0\0\0\0\xe8\x3f\x18\x01", 11));
   EXPECT_EQ(read_model_inputs(grid, state).inertia_factor, 0.75);
   EXPECT_TRUE(read_model_inputs(grid, state).parameters.empty());
+}
+
+TEST_F(Tables, ModelsIncludeTheLoadOfRelaysThatHaveNotReported) {
+  CommittedState state = get_leader().get_state();
+  stored::TableRows& table = state.tables.rows.back();
+  std::vector<double> expected_mw(grid.buses.size());
+  for (int index = 0; index < table.rows_size(); ++index) {
+    const Feeder& feeder = grid.feeders[index];
+    const bool has_reported = index < table.rows_size() / 2;
+    const double load_mw = index == 0 ? 0 : feeder.peak_mw / 2;  // Feeder 0 is open.
+    table.set_rows(
+        index, encode_row({.is_estimated = !has_reported, .load_mw = has_reported ? load_mw : 0}));
+    expected_mw[to_index(feeder.bus)] += load_mw;
+  }
+  EXPECT_THAT(read_model_inputs(grid, state).bus_load_mw,
+              testing::Pointwise(testing::DoubleNear(0.01), expected_mw));
+}
+
+TEST(TableSlices, OnlyRelaysBeyondTheFirstSixteenOfABusAreRedundant) {
+  TestCluster cluster(load_grid({}, 2000));
+  cluster.run_until_table();
+  const Coordinator& leader = cluster.get_leader();
+  Outbox outbox;
+  send_table(leader.get_config(), leader.get_state(), leader.get_fleet().get_feeders(), nullptr,
+             outbox);
+  std::map<BusId, std::set<std::uint32_t>> prompt_feeders;
+  std::set<BusId> redundant_buses;
+  for (const OutgoingMessage& item : outbox) {
+    wire::TableSlice slice;
+    ASSERT_TRUE(slice.ParseFromString(item.message->table_slice().slice()));
+    for (const wire::TableRow& row : slice.rows()) {
+      const BusId bus = cluster.grid.feeders[row.feeder()].bus;
+      if (slice.is_redundant()) {
+        redundant_buses.insert(bus);
+      } else {
+        prompt_feeders[bus].insert(row.feeder());
+      }
+    }
+  }
+  EXPECT_FALSE(redundant_buses.empty());
+  for (const BusId bus : redundant_buses) {
+    EXPECT_GE(prompt_feeders[bus].size(), 16);
+  }
 }
 
 TEST_F(Tables, IgnoreInvalidMessages) {

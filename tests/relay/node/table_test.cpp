@@ -117,7 +117,7 @@ TEST_F(TableTest, RejectsInvalidTablesAndKeepsAcceptingValidOnes) {
   EXPECT_EQ(read_reported_version(), 2);
 }
 
-TEST_F(TableTest, FetchesModelFromSecondConcentratorDespiteLoss) {
+ChunkedModel make_chunked_model() {
   ResponseModel content{.signatures = std::vector<Signature>(20)};
   wire::ModelUnit& unit = *content.grid.add_units();
   unit.set_droop_pu(0.05F);
@@ -129,7 +129,53 @@ TEST_F(TableTest, FetchesModelFromSecondConcentratorDespiteLoss) {
     hypothesis.set_sigma_mw(1);
     hypothesis.set_probability(0.05F);
   }
-  const ChunkedModel model(serialize_response_model(content));
+  return ChunkedModel(serialize_response_model(content));
+}
+
+TEST_F(TableTest, RedundantRelayDefersSamplesUnlessItVotesOrMayDecideAlone) {
+  const ChunkedModel model = make_chunked_model();
+  std::uint64_t version = 0;
+  const auto deliver_table = [&](bool is_redundant, bool is_voter) {
+    wire::TableSlice slice = make_slice(++version);
+    slice.set_model_hash(model.get_hash());
+    slice.set_is_redundant(is_redundant);
+    slice.mutable_header()->add_unit_output_mw(1000);
+    slice.mutable_rows(0)->set_is_voter(is_voter);
+    deliver_message(sign_slice(slice));
+  };
+  const auto may_defer = [&] { return relay->get_wake_conditions(now).may_defer_sample; };
+  deliver_table(true, false);
+  EXPECT_FALSE(may_defer());
+  for (int step = 0; step < 100; ++step) {
+    frequency_hz = 50 + 0.001 * (step % 3);
+    run_for(sample_period);
+    Outbox chunks;
+    for (const OutgoingMessage& item : std::exchange(messages, {})) {
+      if (item.message->has_model_request()) {
+        model.answer_request({}, item.message->model_request(), chunks);
+      }
+    }
+    std::ranges::for_each(chunks, [&](const auto& chunk) { deliver_message(*chunk.message); });
+  }
+  deliver_table(false, false);
+  EXPECT_FALSE(may_defer());
+  deliver_table(true, true);
+  EXPECT_FALSE(may_defer());
+  deliver_table(true, false);
+  EXPECT_TRUE(may_defer());
+
+  frequency_hz = 49.9;
+  run_for(sample_period);
+  EXPECT_FALSE(may_defer());
+  wire::Message summary;
+  summary.mutable_incident_summary()->set_sent_ns(to_nanoseconds(now.grid));
+  deliver_message(summary);
+  EXPECT_TRUE(may_defer());
+  EXPECT_TRUE(relay->get_wake_conditions(now).follows_rounds);
+}
+
+TEST_F(TableTest, FetchesModelFromSecondConcentratorDespiteLoss) {
+  const ChunkedModel model = make_chunked_model();
   wire::TableSlice slice = make_slice(1);
   slice.set_model_hash(model.get_hash());
   deliver_message(sign_slice(slice));
