@@ -43,8 +43,9 @@ constexpr double voltage_gain_hz = 2;
 constexpr double max_advance_hz = 0.55;
 constexpr double max_restraint_hz = 0.2;
 
-/// If frequency stays below the pickup for this long, each second brings one more stage forward.
+/// If frequency stays below the pickup for this long, thresholds rise by about a stage a second.
 constexpr Duration stall_timeout = 5s;
+constexpr double stall_hz_per_s = 0.03;
 
 /// After this long without samples, the other stages have acted on the fall that the relay missed.
 constexpr Duration max_sample_gap = 500ms;
@@ -187,7 +188,7 @@ bool FixedStageElement::compare_thresholds(double frequency_hz) {
   const double stall_s = std::max(0.0, to_seconds(pickup_time_ - stall_timeout));
   const double threshold_hz =
       std::max(compensated_threshold_hz_ + advance_hz, plain_threshold_hz_) +
-      scale_ * backstop_step_hz * stall_s;
+      scale_ * stall_hz_per_s * stall_s;
   if (frequency_hz >= threshold_hz) {
     below_count_ = frequency_hz < threshold_hz + reset_margin_hz ? below_count_ : 0;
     return false;
