@@ -23,8 +23,10 @@ std::map<fs::path, RunningNode> list_running_nodes(const HostConfig& host) {
     std::string argument;
     std::getline(command_line.ignore(PATH_MAX, '\0'), argument, '\0');
     const fs::path node_file = argument;
+    // In a container, the same path is another directory.
+    const fs::path directory = entry.path() / "root" / node_file.parent_path().relative_path();
     // A node leads its group. Its child has the same command line until it calls exec.
-    if (::getpgid(pid) == pid && fs::equivalent(node_file.parent_path(), node_directory, error)) {
+    if (::getpgid(pid) == pid && fs::equivalent(directory, node_directory, error)) {
       nodes[node_file.filename()] = {pid, program.ends_with(" (deleted)")};
     }
   }
