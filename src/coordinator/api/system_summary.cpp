@@ -1,5 +1,6 @@
 #include "coordinator/api/system_summary.hpp"
 
+#include "common/protocol/report.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/interlocks.hpp"
 
@@ -101,8 +102,14 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
     last_known_shed_mw += status.is_known(now) ? 0 : load_mw;
     shed_customer_count += (*config.grid)[feeder].customer_count;
   } else {
-    connected_mw += get_last_load_mw(coordinator, feeder);
+    const double load_mw = get_last_load_mw(coordinator, feeder);
+    connected_mw += load_mw;
+    last_known_connected_mw += is_load_measured(status, now) ? 0 : load_mw;
   }
+}
+
+bool is_load_measured(const FeederStatus& status, GridTime now) {
+  return status.is_reporting(now) && status.load_age <= max_load_age;
 }
 
 const SystemSummary& SummaryCache::get_summary(const Coordinator& coordinator, Now now) {

@@ -19,6 +19,7 @@ struct FleetTotals {
   std::size_t unknown_count = 0;
   std::size_t last_known_open_count = 0;  ///< Of `unknown_count`.
   double connected_mw = 0;
+  double last_known_connected_mw = 0;  ///< Of `connected_mw`: not measured now.
   double shed_mw = 0;
   long shed_customer_count = 0;
   double last_known_shed_mw = 0;            ///< Of `shed_mw`.
@@ -55,5 +56,8 @@ class SummaryCache {
 
 /// Returns null unless this coordinator has loaded a table.
 const stored::TableRecord* find_newest_table(const Coordinator& coordinator, Now now);
+
+/// False while the relay is unreachable, or has had no usable sample for `max_load_age`.
+bool is_load_measured(const FeederStatus& status, GridTime now);
 
 }  // namespace zomara::api

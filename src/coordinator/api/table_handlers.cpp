@@ -89,6 +89,7 @@ Json encode_table_row(const ApiRequest& request, const Ranking& ranking, std::si
   const LastKnownPosition& last_known = request.get_summary().positions[to_index(id)];
   Json row = encode_ranked_feeder(request.grid, ranking, index);
   row["cumulative_mw"] = round_value(cumulative_mw);
+  row["is_estimated"] = !last_known.is_open && !is_load_measured(status, now);
   row["substation"] = request.grid[feeder.substation].name;
   row["tariff"] = feeder.tariff;
   row["customer_count"] = feeder.customer_count;

@@ -138,7 +138,8 @@ SwitchingResult describe_start(const SwitchingContext& context, const wire::Swit
   const wire::SwitchingProgram& program = state.restore();
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   return make_acceptance(fmt::format(
-      "Restore started{}. Feeders still open: {}, of which {} are unavailable. Headroom: {:.1f} "
+      "Restore started{}. Open feeders left in its scope: {}, of which {} are unavailable. "
+      "Headroom: {:.1f} "
       "MW.",
       program.has_requested_mw() ? fmt::format(" for up to {:g} MW", program.requested_mw()) : "",
       feeders.all.size(), feeders.all.size() - feeders.available.size(),

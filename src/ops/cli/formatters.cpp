@@ -117,6 +117,11 @@ std::string format_status(const Json& status) {
         "Load         {connected_mw} MW connected, {shed_mw} MW shed ({shed_customer_count} "
         "customers)\n",
         status.at("fleet"));
+    if (status.at("fleet").value("last_known_connected_mw", 0.0) != 0) {
+      text += format_fields(
+          "             LAST KNOWN, not measured now: {last_known_connected_mw} MW connected\n",
+          status.at("fleet"));
+    }
     if (status.at("fleet").at("unknown_count") != 0) {
       text += format_fields(
           "             LAST KNOWN for the unknown breakers: {last_known_open_count} open, "
@@ -155,8 +160,8 @@ std::string format_ranked_table(const Json& page) {
   return format_fields("Table version {version}\n", page) +
          format_page(
              page,
-             {"rank", "feeder", "substation", "continuity_price", "load_mw", "cumulative_mw",
-              "state", "is_shadowed", "breaker", "relay_mode", "table_age_s"},
+             {"rank", "feeder", "substation", "continuity_price", "load_mw", "is_estimated",
+              "cumulative_mw", "state", "is_shadowed", "breaker", "relay_mode", "table_age_s"},
              "No feeder matches.");
 }
 

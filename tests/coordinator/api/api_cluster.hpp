@@ -164,6 +164,7 @@ class ApiCluster {
   float frequency_hz = 50;
   bool is_fleet_connected = true;
   bool has_plant = true;
+  Duration first_load_age{};  ///< For how long the first feeder's relay has held its load.
   std::map<std::uint32_t, wire::TableRow> table_rows;  ///< The newest that was sent, by feeder.
   std::uint32_t reachable_concentrator_count = 2;      ///< Of 3, so one alarm is active.
   bool is_store_available = true;
@@ -252,6 +253,7 @@ class ApiCluster {
       relay.set_table_version(std::min(
           max_relay_version, nodes_[0].coordinator.get_state().tables.get_newest_version()));
       relay.set_mode(wire::RELAY_ADAPTIVE);
+      relay.set_load_age_ms(index == 0 ? first_load_age / 1ms : 0);
       wire::BreakerSummary& breaker = *message.mutable_fleet_summary()->add_breakers();
       breaker.set_feeder(index);
       breaker.set_read_ns(to_nanoseconds(now.grid));

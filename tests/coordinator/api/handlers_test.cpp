@@ -83,6 +83,18 @@ TEST_F(Handlers, TableFiltersByBreakerRelayModeAndSubstation) {
             R"(breaker must be open, closed or unknown, got "x")");
 }
 
+TEST_F(Handlers, MarksAHeldLoadAndThatOfAnUnreachableRelay) {
+  EXPECT_EQ(read_json("/status")["fleet"]["last_known_connected_mw"], 0);
+  first_load_age = 2s;
+  breakers.pop_back();
+  advance_time(2s);
+  EXPECT_NEAR(read_json("/status")["fleet"]["last_known_connected_mw"].get<double>(),
+              grid.feeders.front().peak_mw + grid.feeders.back().peak_mw, 1e-3);
+  for (const std::string feeder : {"F001", "F002", "F460"}) {
+    EXPECT_EQ(read_json("/table?search=" + feeder)["items"][0]["is_estimated"], feeder != "F002");
+  }
+}
+
 TEST_F(Handlers, ClearedAlarmLeavesTheActiveListAndLimitsItsFeeders) {
   simulate_incident();
   std::ranges::for_each(breakers, [](BreakerState& breaker) { breaker.is_open = false; });

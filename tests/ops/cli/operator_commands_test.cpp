@@ -73,6 +73,12 @@ TEST_F(OperatorCommands, EveryReadPrintsTextAndJson) {
   EXPECT_EQ(cluster.read_json("/audit")["total_count"], 1);
 }
 
+TEST_F(OperatorCommands, StatusMarksAHeldLoad) {
+  EXPECT_THAT(run_zomara("status"), testing::Not(HasSubstr("LAST KNOWN")));
+  cluster.first_load_age = 2s;
+  EXPECT_THAT(run_zomara("status"), HasSubstr("LAST KNOWN, not measured now"));
+}
+
 TEST_F(OperatorCommands, ExitCodeSeparatesAcceptanceRefusalAndBadInput) {
   cluster.simulate_incident();
   EXPECT_THAT(run_zomara("restore --all", 1), HasSubstr("Refused (frequency_not_steady)"));

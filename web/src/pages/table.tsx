@@ -71,7 +71,11 @@ function makeColumns(selectFeeder: (feeder: string) => void): Column<Row>[] {
       renderCell: (row) => row.continuity_price,
     },
     { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },
-    { title: "Load MW", isNumeric: true, renderCell: (row) => formatNumber(row.load_mw, 2) },
+    {
+      title: "Load MW",
+      isNumeric: true,
+      renderCell: (row) => (row.is_estimated ? "about " : "") + formatNumber(row.load_mw, 2),
+    },
     {
       title: "Cumulative MW",
       isNumeric: true,

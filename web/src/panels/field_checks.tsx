@@ -25,7 +25,9 @@ const columns: Column<Schemas["FieldCheck"]>[] = [
 function BreakerForm({ substation, onAccepted }: { substation: string; onAccepted: () => void }) {
   const { data } = useResource<Schemas["TablePage"]>("/table", { substation }, FEEDER_PERIOD_MS);
   if (!data) return <p class="empty">Loading the feeders of {substation}.</p>;
-  const feeders = data.items.map((row) => row.feeder).sort();
+  const feeders = data.items
+    .map((row) => row.feeder)
+    .sort(new Intl.Collator("en", { numeric: true }).compare);
 
   function makeCommand(values: FormValues): Command {
     const openFeeders = feeders.filter((_, index) => values[`position_${index}`] === "open");

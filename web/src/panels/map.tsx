@@ -52,7 +52,7 @@ function hasUnarmedRelay(fleet: FleetTotals) {
 
 function describeFleet(fleet: FleetTotals) {
   return (
-    `${formatNumber(fleet.connected_mw, 1, "MW")} connected, ${formatNumber(fleet.shed_mw, 1, "MW")} shed. ` +
+    `${formatNumber(fleet.connected_mw, 1, "MW")} connected${fleet.last_known_connected_mw ? " (last known)" : ""}, ${formatNumber(fleet.shed_mw, 1, "MW")} shed. ` +
     `Of ${fleet.feeder_count} feeders: ${fleet.armed_count} armed, ${fleet.open_count} open, ${fleet.unknown_count} unknown, of which ${fleet.last_known_open_count} last known open.`
   );
 }
