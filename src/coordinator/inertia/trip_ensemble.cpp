@@ -7,29 +7,19 @@
 namespace zomara {
 namespace {
 
-/// The errors that planning data may have.
-constexpr AcParameterRanges model_ranges{.load_voltage_exponent = 1.5,
-                                         .motor_share = {0, 0.7},
-                                         .power_factor = {0.9, 0.99},
-                                         .capacitor_share = {0, 0.8},
-                                         .exciter_gain = {50, 450},
-                                         .line_resistance_ratio = {0.03, 0.35},
-                                         .common_reactance_error = 0.35,
-                                         .load_dependence_error = 0.9,
-                                         .motor_error = 0.4,
-                                         .inertia_error = 0.15,
-                                         .line_reactance_error = 0.2,
-                                         .machine_reactance_error = 0.25,
-                                         .damping_error = 0.6,
-                                         .time_constant_error = 0.4,
-                                         .exciter_gain_error = 0.4,
-                                         .mvar_per_mw_error = 0.3};
+// Two things act like inertia in the first seconds, and differ between types of plant by more than
+// `planning_uncertainty`. These are their largest ratios to the typical value, either way.
+/// A high-pressure stage is faster than the turbine's lag, and a water column slower. It applies
+/// once to the whole grid and once to each unit.
+constexpr double max_turbine_time_ratio = 2;
+/// A motor with less slip gives up its kinetic energy sooner.
+constexpr double max_motor_slip_ratio = 1.7;
 
 /// The samples that show the phase jump, from which the time of the trip is fitted.
 constexpr int onset_sample_count = 5;
 constexpr double max_trip_time_error_s = 0.003;
 /// Of the mean time of the openings that one sample shows.
-constexpr double max_opening_time_error_s = 0.005;
+constexpr double max_opening_time_error_s = 0.007;
 
 AcParameters scale_inertia(AcParameters parameters, double factor) {
   for (Unit& unit : parameters.units) {
@@ -62,6 +52,27 @@ Duration fit_trip_time(const Grid& grid, const SystemOptions& options, const Rec
     }
   }
   return best.second;
+}
+
+AcParameters draw_model(const Grid& grid, const SystemOptions& options,
+                        const EnsembleRanges& ranges, Random& random) {
+  const auto draw_value = [&](UniformRange range) {
+    return random.draw_uniform(range.low, range.high);
+  };
+  const auto draw_ratio = [&](double max_ratio) {
+    return std::pow(max_ratio, draw_value({-1, 1}));
+  };
+  AcParameters parameters =
+      draw_ac_parameters(grid, options.nominal_hz, planning_uncertainty, random);
+  for (const auto& [parameter, range] : ranges.parameters) {
+    set_common_parameter(grid, parameter, draw_value(range), parameters);
+  }
+  parameters.motor.rotor_resistance_pu *= draw_ratio(max_motor_slip_ratio);
+  const double turbine_time_ratio = draw_ratio(max_turbine_time_ratio);
+  for (Unit& unit : parameters.units) {
+    unit.turbine_time_s *= turbine_time_ratio * draw_ratio(max_turbine_time_ratio);
+  }
+  return scale_inertia(std::move(parameters), draw_value(ranges.inertia_factor));
 }
 
 TripTiming draw_timing(const RecordedTrip& trip, Duration trip_time, Random& random) {
@@ -99,17 +110,14 @@ double sum_remaining_energy_mw_s(const std::vector<Unit>& units, const RecordedT
 }
 
 TripEnsemble simulate_ensemble(const Grid& grid, const SystemOptions& options,
-                               const RecordedTrip& trip, UniformRange inertia_factors, int count,
+                               const RecordedTrip& trip, const EnsembleRanges& ranges, int count,
                                Random& random) {
-  TripEnsemble ensemble{
-      fit_trip_time(grid, options, trip, std::midpoint(inertia_factors.low, inertia_factors.high))};
+  TripEnsemble ensemble{fit_trip_time(
+      grid, options, trip, std::midpoint(ranges.inertia_factor.low, ranges.inertia_factor.high))};
   std::vector<AcCase> cases;
   std::vector<TripTiming> timings;
   for (int index = 0; index < count; ++index) {
-    const double factor = random.draw_uniform(inertia_factors.low, inertia_factors.high);
-    cases.push_back(
-        {scale_inertia(draw_ac_parameters(grid, options.nominal_hz, model_ranges, random), factor),
-         trip.point});
+    cases.push_back({draw_model(grid, options, ranges, random), trip.point});
     timings.push_back(draw_timing(trip, ensemble.trip_time, random));
   }
   auto traces = simulate_trips(cases, timings, options, trip);

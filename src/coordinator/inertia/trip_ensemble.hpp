@@ -25,10 +25,16 @@ struct TripEnsemble {
 /// Returns the kinetic energy of the `units` that are online after `trip`.
 double sum_remaining_energy_mw_s(const std::vector<Unit>& units, const RecordedTrip& trip);
 
-/// Draws `count` models, each with a common factor on inertia from `inertia_factors`, and omits
-/// those that collapse or have no power flow. Throws `PowerFlowError` if the typical one has none.
+/// The ranges of the properties that a trip measures.
+struct EnsembleRanges {
+  UniformRange inertia_factor;
+  std::map<CommonParameter, UniformRange> parameters;
+};
+
+/// Draws `count` models, and omits those that collapse or have no power flow. Throws
+/// `PowerFlowError` if the typical one has none.
 TripEnsemble simulate_ensemble(const Grid& grid, const SystemOptions& options,
-                               const RecordedTrip& trip, UniformRange inertia_factors, int count,
+                               const RecordedTrip& trip, const EnsembleRanges& ranges, int count,
                                Random& random);
 
 }  // namespace zomara

@@ -8,11 +8,14 @@
 namespace zomara {
 namespace {
 
-// A trace is linear in the inertia only over a small range. A first pass of simulations finds that
-// range, and a second covers it.
-constexpr int first_pass_count = 48;
-constexpr UniformRange first_pass_factors{0.65, 1.35};
-constexpr int second_pass_count = 128;
+// A trace is linear in the measured properties only over small ranges. A first pass of simulations
+// finds those ranges, and a second covers them.
+constexpr int first_pass_count = 160;
+const EnsembleRanges first_pass_ranges{{0.65, 1.35},
+                                       {{CommonParameter::load_voltage_exponent, {0.15, 2.85}},
+                                        {CommonParameter::motor_share, {0, 0.7}},
+                                        {CommonParameter::line_reactance_factor, {0.65, 1.35}}}};
+constexpr int second_pass_count = 384;
 constexpr double second_pass_inertia_error = 0.15;
 
 constexpr double max_misfit = 1.5;
@@ -43,37 +46,38 @@ bool is_load_consistent(const TripTrace& trace, const TripEnsemble& ensemble,
   });
 }
 
-TripEnsemble simulate_passes(const Grid& grid, const SystemOptions& options,
-                             const RecordedTrip& trip) {
-  Random random(1);
-  const TripEnsemble first_pass =
-      simulate_ensemble(grid, options, trip, first_pass_factors, first_pass_count, random);
-  const InertiaSolution solution =
-      fit_inertia(grid, options, trip, first_pass, LoadResponse::assumed)
-          .value_or(InertiaSolution());
-  const double factor =
-      std::clamp(solution.factor.value, min_plausible_factor, max_plausible_factor);
-  const UniformRange factors{factor * (1 - second_pass_inertia_error),
-                             factor * (1 + second_pass_inertia_error)};
-  return simulate_ensemble(grid, options, trip, factors, second_pass_count, random);
+EnsembleRanges narrow_ranges(double inertia_factor, const ParameterEstimates& estimates) {
+  const double factor = std::clamp(inertia_factor, min_plausible_factor, max_plausible_factor);
+  EnsembleRanges ranges{
+      {factor * (1 - second_pass_inertia_error), factor * (1 + second_pass_inertia_error)}};
+  for (const auto& [parameter, estimate] : estimates) {
+    ranges.parameters[parameter] = compute_confidence_range(parameter, estimate);
+  }
+  return ranges;
 }
 
-}  // namespace
-
-std::optional<TripMeasurement> fit_trip(const Grid& grid, const SystemOptions& options,
-                                        const RecordedTrip& trip) {
-  TripEnsemble ensemble;
-  try {
-    ensemble = simulate_passes(grid, options, trip);
-  } catch (const PowerFlowError&) {
-    return std::nullopt;  // The grid files cannot explain this dispatch.
+/// Throws `PowerFlowError`.
+std::optional<TripMeasurement> fit_in_two_passes(const Grid& grid, const SystemOptions& options,
+                                                 const RecordedTrip& trip) {
+  Random random(1);
+  const TripEnsemble first_pass =
+      simulate_ensemble(grid, options, trip, first_pass_ranges, first_pass_count, random);
+  const auto first_solution = fit_inertia(grid, options, trip, first_pass, LoadResponse::assumed);
+  if (!first_solution) {
+    return std::nullopt;
   }
+  // A regression on the second pass would count the trace twice, and understate each sigma.
+  const ParameterEstimates estimates =
+      fit_parameters(trip.trace, first_pass, LoadResponse::assumed);
+  const TripEnsemble ensemble =
+      simulate_ensemble(grid, options, trip, narrow_ranges(first_solution->factor.value, estimates),
+                        second_pass_count, random);
   const auto without_load = fit_inertia(grid, options, trip, ensemble, LoadResponse::assumed);
   if (!without_load || !is_plausible(*without_load)) {
     return std::nullopt;
   }
   TripMeasurement measurement{trip.start_time + ensemble.trip_time, without_load->factor,
-                              fit_parameters(trip.trace, ensemble, LoadResponse::assumed)};
+                              estimates};
   const auto with_load = fit_inertia(grid, options, trip, ensemble, LoadResponse::measured);
   if (!with_load || !is_plausible(*with_load)) {
     return measurement;
@@ -81,13 +85,24 @@ std::optional<TripMeasurement> fit_trip(const Grid& grid, const SystemOptions& o
   const double difference =
       std::abs(std::log(with_load->factor.value / without_load->factor.value));
   if (difference <= max_load_effect_sigmas * without_load->factor.relative_sigma &&
-      is_load_consistent(trip.trace, ensemble, measurement.parameters)) {
+      is_load_consistent(trip.trace, first_pass, estimates)) {
     // An error of the feeder MW that passes these checks still separates the two fits.
     measurement.factor = {with_load->factor.value,
                           std::hypot(with_load->factor.relative_sigma, difference)};
     measurement.uses_feeder_mw = true;
   }
   return measurement;
+}
+
+}  // namespace
+
+std::optional<TripMeasurement> fit_trip(const Grid& grid, const SystemOptions& options,
+                                        const RecordedTrip& trip) {
+  try {
+    return fit_in_two_passes(grid, options, trip);
+  } catch (const PowerFlowError&) {
+    return std::nullopt;  // The grid files cannot explain this dispatch.
+  }
 }
 
 InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFactor& measurement) {

@@ -90,6 +90,25 @@ struct AcParameterRanges {
   double mvar_per_mw_error = 0;
 };
 
+/// What a utility does not know about its own grid. A range that is too wide costs some speed, and
+/// one that is too narrow gives a confident wrong answer.
+inline constexpr AcParameterRanges planning_uncertainty{.motor_share = {0, 0.6},
+                                                        .power_factor = {0.9, 0.98},
+                                                        .capacitor_share = {0, 0.7},
+                                                        .exciter_gain = {50, 450},
+                                                        .line_resistance_ratio = {0.03, 0.27},
+                                                        .common_reactance_error = 0.25,
+                                                        .common_inertia_error = 0.02,
+                                                        .load_dependence_error = 0.45,
+                                                        .motor_error = 0.25,
+                                                        .inertia_error = 0.12,
+                                                        .line_reactance_error = 0.2,
+                                                        .machine_reactance_error = 0.2,
+                                                        .damping_error = 0.5,
+                                                        .time_constant_error = 0.35,
+                                                        .exciter_gain_error = 0.35,
+                                                        .mvar_per_mw_error = 0.3};
+
 /// The files' values, and typical ones where the files state none.
 AcParameters make_typical_ac_parameters(const Grid& grid, double nominal_hz);
 
