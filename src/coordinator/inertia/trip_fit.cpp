@@ -56,6 +56,15 @@ EnsembleRanges narrow_ranges(double inertia_factor, const ParameterEstimates& es
   return ranges;
 }
 
+/// Drops the third of `members` whose voltage is furthest from that of `trace`. Their exciters and
+/// loads are in another regime, such as at a field limit.
+void keep_nearest_members(const TripTrace& trace, std::vector<SimulatedTrip>& members) {
+  std::ranges::stable_sort(members, {}, [&](const SimulatedTrip& member) {
+    return (member.trace.voltage_pu - trace.voltage_pu).square().sum();
+  });
+  members.resize(members.size() - members.size() / 3);
+}
+
 /// Throws `PowerFlowError`.
 std::optional<TripMeasurement> fit_in_two_passes(const Grid& grid, const SystemOptions& options,
                                                  const RecordedTrip& trip) {
@@ -69,9 +78,10 @@ std::optional<TripMeasurement> fit_in_two_passes(const Grid& grid, const SystemO
   // A regression on the second pass would count the trace twice, and understate each sigma.
   const ParameterEstimates estimates =
       fit_parameters(trip.trace, first_pass, LoadResponse::assumed);
-  const TripEnsemble ensemble =
+  TripEnsemble ensemble =
       simulate_ensemble(grid, options, trip, narrow_ranges(first_solution->factor.value, estimates),
                         second_pass_count, random);
+  keep_nearest_members(trip.trace, ensemble.members);
   const auto without_load = fit_inertia(grid, options, trip, ensemble, LoadResponse::assumed);
   if (!without_load || !is_plausible(*without_load)) {
     return std::nullopt;

@@ -190,6 +190,22 @@ TEST_F(TripFitTest, WrongFeederMwChangesNoRangeAndWidensTheSigma) {
   }
 }
 
+TEST_F(TripFitTest, FastTurbinesAreNotMistakenForInertia) {
+  Grid true_grid = grid;
+  for (Unit& unit : true_grid.units) {
+    unit.turbine_time_s /= 2;
+  }
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const PlantSettings settings{.seed = seed, .output_mw = peak.output_mw, .inertia_scale = 1.2};
+    TripRecording recording(true_grid, settings);
+    recording.schedule_trip(UnitId{0});
+    RecordedTrip trip = recording.collect_trips().at(0);
+    trip.trace.load_pu.setZero();
+    const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
+    EXPECT_NEAR(fit_trip(grid, {}, trip).value().factor.value / expected, 1, 0.05) << seed;
+  }
+}
+
 TEST_F(TripFitTest, RejectsTripWithSecondLossInWindow) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) + 500ms,
