@@ -8,6 +8,8 @@ namespace {
 /// A frame this close to a sample instant is that sample, so rounding never costs a frame's delay.
 constexpr Duration time_tolerance = 250us;
 
+}  // namespace
+
 StreamSample interpolate_sample(const StreamSample& before, const StreamSample& after,
                                 GridTime time) {
   const double share = to_seconds(time - before.time) / to_seconds(after.time - before.time);
@@ -21,8 +23,6 @@ StreamSample interpolate_sample(const StreamSample& before, const StreamSample& 
   }
   return sample;
 }
-
-}  // namespace
 
 void Resampler::add_frame(StreamSample frame, Duration frame_period,
                           std::vector<StreamSample>& samples) {

@@ -4,6 +4,9 @@
 
 namespace zomara {
 
+StreamSample interpolate_sample(const StreamSample& before, const StreamSample& after,
+                                GridTime time);
+
 /// Converts frames at any rate to samples at multiples of `sample_period`. It interpolates between
 /// consecutive frames, and never across a lost one.
 class Resampler {

@@ -32,6 +32,10 @@ struct PlantSettings {
   double telemetry_period_s = 1;
   double telemetry_delay_s = 1;
 
+  // Of PMUs between the plant and the relays. Only a study has them.
+  double frames_per_s = 50;
+  double frame_latency_ms = 0;  ///< The longest, from a frame's time stamp until its arrival.
+
   // Only tests turn these off. A scenario file cannot.
   bool has_load_noise = true;      ///< The feeders' wander.
   bool has_voltage_errors = true;  ///< The sensors' gain errors, and local switching.

@@ -44,6 +44,8 @@ void visit_plant_keys(Settings& plant, Visitor&& visit) {
   visit("voltage_noise_pu", plant.voltage_noise_pu, NumberRange{0, 0.1});
   visit("line_reactance_scale", plant.line_reactance_scale, NumberRange{0.25, 4});
   visit("filter_cycles", plant.filter_cycles, NumberRange{0.5, 20});
+  visit("frames_per_s", plant.frames_per_s, NumberRange{25, 120});
+  visit("frame_latency_ms", plant.frame_latency_ms, NumberRange{0, 100});
   visit("sample_delay_ms", plant.sample_delay_ms, NumberRange{0, 1000});
   visit("frequency_resolution_hz", plant.frequency_resolution_hz, NumberRange{0, 1});
   visit("min_breaker_time_ms", plant.min_breaker_time_ms, NumberRange{20, 1000});

@@ -20,6 +20,8 @@ struct LatencyRange {
 
 /// From the sample instant until the relays have computed on it.
 inline constexpr LatencyRange sample_latency{500us, 2500us};
+/// How much the latency of a PMU's frames varies.
+inline constexpr Duration frame_jitter = 10ms;
 inline constexpr LatencyRange breaker_command_latency{50us, 2ms};
 inline constexpr LatencyRange network_latency{250us, 1ms};
 inline constexpr LatencyRange http_latency{500us, 2ms};

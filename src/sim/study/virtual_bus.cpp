@@ -3,41 +3,39 @@
 #include "common/core/missing_sample.hpp"
 
 namespace zomara {
-namespace {
 
-/// A copy of every relay's sample that stays valid after the plant advances.
-struct SampleSnapshot {
-  SampleSnapshot(const Grid& grid, std::vector<Sample> plant_samples)
-      : samples(std::move(plant_samples)), breakers(grid.substations.size()) {
-    for (std::size_t index = 0; index < samples.size(); ++index) {
-      std::vector<BreakerState>& states = breakers[to_index(grid.feeders[index].substation)];
-      if (states.empty()) {
-        states.assign(samples[index].breakers.begin(), samples[index].breakers.end());
-      }
-      samples[index].breakers = states;
-    }
-  }
-
-  std::vector<Sample> samples;
-  std::vector<std::vector<BreakerState>> breakers;  ///< By substation.
-};
-
-}  // namespace
-
-void VirtualBus::publish_samples() {
-  const GridTime time =
-      environment_.scheduler.get_time() + sample_latency.draw_latency(environment_.random);
-  if (environment_.scenario.max_relay_lag_ms > 0) {
-    publish_lagged_samples(time, from_seconds(environment_.scenario.max_relay_lag_ms / 1000));
-  } else {
-    environment_.scheduler.schedule_at(
-        time, [this] { deliver_samples(environment_.plant.get_samples(), 0, 1); });
+VirtualBus::VirtualBus(Environment& environment, std::deque<VirtualRelay>& relays)
+    : environment_(environment), relays_(relays) {
+  const PlantSettings& plant = environment.scenario.plant;
+  if (plant.frames_per_s != PlantSettings().frames_per_s || plant.frame_latency_ms > 0) {
+    stream_.emplace(plant.frames_per_s);
   }
 }
 
-void VirtualBus::publish_lagged_samples(GridTime earliest_time, Duration max_lag) {
-  const auto snapshot = std::make_shared<SampleSnapshot>(*environment_.scenario.grid,
-                                                         environment_.plant.get_samples());
+void VirtualBus::publish_samples() {
+  const Scenario& scenario = environment_.scenario;
+  const GridTime time =
+      environment_.scheduler.get_time() + sample_latency.draw_latency(environment_.random);
+  if (!stream_ && scenario.max_relay_lag_ms == 0) {
+    return environment_.scheduler.schedule_at(
+        time, [this] { deliver_samples(environment_.plant.get_samples(), 0, 1); });
+  }
+  const auto snapshot =
+      std::make_shared<SampleSnapshot>(*scenario.grid, environment_.plant.get_samples());
+  if (!stream_) {
+    return publish_lagged_samples(time, snapshot);
+  }
+  const Duration max_latency = from_seconds(scenario.plant.frame_latency_ms / 1000);
+  for (const VirtualStream::Delivery& delivery : stream_->add_samples(snapshot)) {
+    const Duration latency =
+        LatencyRange{max_latency - frame_jitter, max_latency}.draw_latency(environment_.random);
+    publish_lagged_samples(std::max(time, delivery.frame_time + latency), delivery.snapshot);
+  }
+}
+
+void VirtualBus::publish_lagged_samples(GridTime earliest_time,
+                                        const std::shared_ptr<SampleSnapshot>& snapshot) {
+  const Duration max_lag = from_seconds(environment_.scenario.max_relay_lag_ms / 1000);
   for (std::size_t group = 0; group < lag_group_count; ++group) {
     const Duration lag = LatencyRange{{}, max_lag}.draw_latency(environment_.random);
     delivery_times_[group] = std::max(delivery_times_[group], earliest_time + lag);
