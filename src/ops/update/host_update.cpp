@@ -9,6 +9,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/bus/layout.hpp"
 #include "common/core/error.hpp"
 #include "common/core/file_descriptor.hpp"
 #include "common/input/grid_files.hpp"
@@ -69,6 +70,22 @@ void request_reloads(const std::vector<NodeObservation>& nodes) {
   }
 }
 
+void check_running_nodes(const HostConfig& host) {
+  if (lock_directory(host.directory).is_valid()) {
+    if (!list_running_nodes(host).empty()) {
+      throw InputError("{}: the nodes run without a supervisor; start `zomara up` first",
+                       host.directory.string());
+    }
+    return;
+  }
+  try {
+    map_bus_layout(host.runtime_directory);
+  } catch (const InputError& error) {
+    throw InputError("{}: this release cannot run beside the host's nodes; see CHANGELOG.md ({})",
+                     host.directory.string(), error.what());
+  }
+}
+
 bool update_nodes(const HostConfig& host, const UpdateOptions& options) {
   // Every host has a bus node or the plant, and relays sort first.
   const NodeConfig server = load_node_config(host.get_node_file(std::ranges::max(host.nodes)));
@@ -123,10 +140,7 @@ bool update_host(const UpdateOptions& options) {
                               ? HostFiles()
                               : read_next_revision(installed, options.revision_directory);
   become_owner(installed.directory);
-  if (!list_running_nodes(installed).empty() && lock_directory(installed.directory).is_valid()) {
-    throw InputError("{}: the nodes run without a supervisor; start `zomara up` first",
-                     installed.directory.string());
-  }
+  check_running_nodes(installed);
   if (!files.empty()) {
     install_host_files(files, installed.directory);
   }

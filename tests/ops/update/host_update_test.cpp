@@ -1,6 +1,7 @@
 #include "ops/update/host_update.hpp"
 
 #include "ops/deployment/deployment_fixture.hpp"
+#include "ops/supervisor/host_directories.hpp"
 #include "support/input_error.hpp"
 
 namespace zomara {
@@ -56,6 +57,18 @@ TEST_F(StoppedHostUpdate, RefusesWrongFilesAndChangesNothing) {
   for (const char* path : {"host.toml", "nodes/relay-0.toml", "nodes/concentrator-0.toml"}) {
     EXPECT_EQ(read_file(host_directory / path), read_file(directory / "1/field" / path));
   }
+}
+
+TEST_F(StoppedHostUpdate, MustBeStoppedIfItsProcessBusHasAnotherFormat) {
+  const HostConfig host = load_host_config(host_directory);
+  write_revision();
+  {
+    const HostDirectories supervisor_lock(host);
+    write_file(host.runtime_directory / "process-bus", "\1");
+    EXPECT_INPUT_ERROR(apply_revision("2/field"), "cannot run beside the host's nodes");
+    EXPECT_EQ(load_host_config(host_directory).revision, 1);
+  }
+  EXPECT_TRUE(apply_revision("2/field"));
 }
 
 }  // namespace
