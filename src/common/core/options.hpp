@@ -35,6 +35,9 @@ struct SystemOptions {
   double measurement_window_cycles = 2;  ///< The length of the phasor filter.
   double network_delay_s = 0.02;         ///< The longest one-way delay for which order is exact.
 
+  double frames_per_s = 50;    ///< Of the slowest PMU.
+  double frame_latency_s = 0;  ///< The longest from a frame's time stamp until its arrival.
+
   /// The smallest loss for which a relay with no network sheds before frequency is low.
   double standalone_loss_mw = 40;
 
@@ -59,6 +62,8 @@ void visit_options(Options& options, Visitor&& visit) {
   visit("min_breaker_time_s", options.min_breaker_time_s);
   visit("max_breaker_time_s", options.max_breaker_time_s);
   visit("measurement_window_cycles", options.measurement_window_cycles);
+  visit("frames_per_s", options.frames_per_s);
+  visit("frame_latency_s", options.frame_latency_s);
   visit("network_delay_s", options.network_delay_s);
   visit("standalone_loss_mw", options.standalone_loss_mw);
   visit("naive_load_lag_s", options.naive_load_lag_s);

@@ -21,6 +21,7 @@ NumberRange get_option_range(std::string_view key) {
       // The loss of a large unit lowers voltage too, and must not block the relays.
       {"undervoltage_pu", {0.2, 0.85}},    {"min_breaker_time_s", {0.01, 0.2}},
       {"max_breaker_time_s", {0.01, 0.2}}, {"measurement_window_cycles", {1, 6}},
+      {"frames_per_s", {25, 120}},         {"frame_latency_s", {0, 0.1}},
       {"network_delay_s", {0, 0.1}},       {"standalone_loss_mw", {1, 1e6}}};
   return ranges.contains(key) ? ranges.at(key) : NumberRange{0, 1e6};
 }

@@ -14,8 +14,8 @@ namespace {
 constexpr Duration report_period = 2 * sample_period;
 
 /// One missing report makes a relay unconfirmed, and three exclude it from rounds.
-constexpr Duration overdue_time = report_period + 6ms;
-constexpr Duration exclusion_time = 3 * report_period + sample_period / 2;
+constexpr Duration min_overdue_time = report_period + 6ms;
+constexpr Duration min_exclusion_time = 3 * report_period + sample_period / 2;
 
 /// A relay that returns is counted after this time. Two concentrators can date that, or its
 /// exclusion, a report apart, so around both it is unconfirmed.
@@ -50,6 +50,9 @@ ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
     : grid_(&grid),
       concentrator_index_(concentrator_index),
       opening_timeout_(ShedSchedule(options).opening_timeout),
+      sample_delay_(get_sample_delay(options)),
+      overdue_time_(min_overdue_time + get_sample_jitter(options)),
+      exclusion_time_(min_exclusion_time + get_sample_jitter(options)),
       relay_indexes_(grid.feeders.size(), grid.feeders.size()) {
   for (const SubstationId id : list_served_substations(
            grid, {Role::concentrator, concentrator_index}, concentrator_count)) {
@@ -98,15 +101,15 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
     return_index_ = to_sample_index(now);
   }
   // If every relay was silent, this concentrator was, and its relays are not returning ones.
-  if (now - std::exchange(arrival_time_, now) > overdue_time) {
+  if (now - std::exchange(arrival_time_, now) > overdue_time_) {
     first_arrival_time_ = now;
   }
   Relay& relay = relays_[relay_indexes_.at(to_index(report.feeder))];
-  const bool was_follower = now - first_arrival_time_ < exclusion_time ||
-                            (relay.is_follower() && now - relay.arrival_time < exclusion_time);
+  const bool was_follower = now - first_arrival_time_ < exclusion_time_ ||
+                            (relay.is_follower() && now - relay.arrival_time < exclusion_time_);
   const Readiness readiness = report.protection.readiness;
   if (readiness == Readiness::opening && relay.readiness != Readiness::opening) {
-    relay.command_time = report.sample_time;
+    relay.command_time = report.sample_time + sample_delay_;
   }
   const Duration round_age = report.sample_time - relay.round_expiry;
   relay.has_missed_round = round_age > 0s && round_age < missed_round_time;
@@ -141,7 +144,7 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
 bool ShardRoster::is_current(GridTime now) const {
   return row_count_ + untabled_relay_count_ >= relays_.size() &&
          (relays_.empty() ||
-          (now - arrival_time_ <= overdue_time && now - first_arrival_time_ > overdue_time));
+          (now - arrival_time_ <= overdue_time_ && now - first_arrival_time_ > overdue_time_));
 }
 
 void ShardRoster::apply_round(wire::IncidentSummary& summary) {
@@ -156,7 +159,7 @@ void ShardRoster::apply_round(wire::IncidentSummary& summary) {
     }
     relay.has_missed_round =
         time > relay.round_expiry && time - relay.round_expiry < missed_round_time;
-    const bool is_counted = relay.is_follower() && time - relay.arrival_time < exclusion_time &&
+    const bool is_counted = relay.is_follower() && time - relay.arrival_time < exclusion_time_ &&
                             time - relay.ready_time >= admission_time &&
                             relay.arrival_time > relay.ready_time;
     if (is_counted || excluded.size() == max_excluded_count) {
@@ -179,7 +182,7 @@ bool ShardRoster::may_still_open(GridTime now, const Relay& relay) const {
   }
   const GridTime deadline =
       (has_commanded ? relay.command_time : relay.round_expiry - sample_period) + opening_timeout_;
-  return stations_[relay.station].read_time < deadline && now < deadline + exclusion_time;
+  return stations_[relay.station].read_time < deadline && now < deadline + exclusion_time_;
 }
 
 /// Each of two concentrators counts half of an opening, unless one was away when it may have
@@ -222,27 +225,27 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
     }
     const Duration silence = now - relay.arrival_time;
     if (now - relay.round_expiry > 1s &&
-        (relay.is_open ? age < listed_opening_count / 4 && silence > exclusion_time
-                       : relay.readiness == Readiness::opening && silence < exclusion_time)) {
+        (relay.is_open ? age < listed_opening_count / 4 && silence > exclusion_time_
+                       : relay.readiness == Readiness::opening && silence < exclusion_time_)) {
       load.set_commanded_rank(std::max(load.commanded_rank(), rank));
     }
     if (relay.is_open) {
       continue;
     }
-    if (now - stations_[relay.station].arrival_time > overdue_time + sample_period) {
+    if (now - stations_[relay.station].arrival_time > overdue_time_ + sample_period) {
       unobserved.add_load(rank, mw);
     }
     if (may_still_open(now, relay)) {
-      if (silence > overdue_time && relay.readiness != Readiness::opening) {
+      if (silence > overdue_time_ && relay.readiness != Readiness::opening) {
         load.set_pending_mw(load.pending_mw() + mw);
       } else {
         load.set_opening_mw(load.opening_mw() + signed_mw);
       }
-    } else if (!relay.is_follower() || silence > exclusion_time + sample_period) {
+    } else if (!relay.is_follower() || silence > exclusion_time_ + sample_period) {
       const bool is_stuck =
           relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
       silent.add_load(rank, is_stuck ? 0 : mw);
-    } else if (silence > overdue_time || now - relay.ready_time < 2 * admission_time) {
+    } else if (silence > overdue_time_ || now - relay.ready_time < 2 * admission_time) {
       unconfirmed.add_load(rank, mw);
     } else {
       available.add_load(rank, mw);

@@ -78,6 +78,9 @@ class ShardRoster {
   std::uint32_t concentrator_index_;
   SampleIndex return_index_ = 0;  ///< The end of the newest gap in which openings cannot be dated.
   Duration opening_timeout_;
+  Duration sample_delay_;
+  Duration overdue_time_;
+  Duration exclusion_time_;
   std::vector<Relay> relays_;  ///< By substation, in breaker order.
   std::vector<Station> stations_;
   std::vector<NodeId> relay_ids_;

@@ -57,7 +57,7 @@ class DeviceDaemon {
     inherit_commands();
     const GridTime now = clock_.get_now().grid;
     for (const auto& [address, group] : group_points(rows, &FeederPoints::stream)) {
-      streams_.emplace_back(context_, clock_, StreamSession(group, config.options.nominal_hz, now),
+      streams_.emplace_back(context_, clock_, StreamSession(group, config.options, now),
                             config.runtime_directory,
                             std::bind_front(&DeviceDaemon::publish_sample, this,
                                             publisher_.add_stream(list_feeders(group), now)));

@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "common/core/error.hpp"
+#include "common/core/frame_timing.hpp"
 
 namespace zomara {
 namespace {
@@ -93,16 +94,22 @@ std::complex<double> read_phasor(std::string_view body, const ChannelLayout& cha
 }  // namespace
 
 FrameDecoder::FrameDecoder(const StreamConfiguration& configuration,
-                           const std::vector<MeasurementPoints>& points, double nominal_hz)
+                           const std::vector<MeasurementPoints>& points,
+                           const SystemOptions& options)
     : time_base_(configuration.time_base), body_size_(configuration.body_size) {
   const int rate = configuration.frames_per_second;
   if (rate < min_frames_per_second || rate > max_frames_per_second) {
     throw InputError("DATA_RATE must be from {} to {}, got {}", min_frames_per_second,
                      max_frames_per_second, rate);
   }
+  // The response models and the shed schedule allow for no more interpolation than this.
+  if (get_interpolation_delay(rate) > get_interpolation_delay(options.frames_per_s)) {
+    throw InputError("DATA_RATE is {0}, and frames_per_s is {1}; set it to {0}", rate,
+                     options.frames_per_s);
+  }
   frame_period_ = Duration(1s) / rate;
   for (const MeasurementPoints& feeder_points : points) {
-    bindings_.emplace_back(configuration, feeder_points, nominal_hz);
+    bindings_.emplace_back(configuration, feeder_points, options.nominal_hz);
   }
 }
 

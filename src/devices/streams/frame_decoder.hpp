@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/core/options.hpp"
 #include "common/synchrophasor/framing.hpp"
 #include "devices/points/point_map.hpp"
 #include "devices/streams/configuration.hpp"
@@ -23,7 +24,7 @@ class FrameDecoder {
   /// Throws `InputError` for an unsupported rate. A feeder is always invalid if `configuration`
   /// lacks its points or has another nominal frequency.
   FrameDecoder(const StreamConfiguration& configuration,
-               const std::vector<MeasurementPoints>& points, double nominal_hz);
+               const std::vector<MeasurementPoints>& points, const SystemOptions& options);
 
   /// Throws `InputError` if `frame` does not fit the configuration.
   DecodedFrame decode_frame(const PhasorFrame& frame) const;

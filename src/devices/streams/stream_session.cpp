@@ -13,8 +13,9 @@ constexpr Duration max_frame_lead = 10ms;
 
 }  // namespace
 
-StreamSession::StreamSession(const std::vector<FeederPoints>& rows, double nominal_hz, GridTime now)
-    : address_(rows.front().stream), nominal_hz_(nominal_hz), valid_times_(rows.size(), now) {
+StreamSession::StreamSession(const std::vector<FeederPoints>& rows, const SystemOptions& options,
+                             GridTime now)
+    : address_(rows.front().stream), options_(options), valid_times_(rows.size(), now) {
   for (const FeederPoints& row : rows) {
     feeders_.push_back(row.feeder);
     points_.push_back(row.measurement);
@@ -51,7 +52,7 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
     fault_cause_ = fmt::format("a frame has IDCODE {}", frame.stream_id);
   } else if (frame.type == PhasorFrameType::configuration_2) {
     reset_decoder(output);
-    decoder_.emplace(parse_configuration(frame.body), points_, nominal_hz_);
+    decoder_.emplace(parse_configuration(frame.body), points_, options_);
     if (address_.local_port != 0) {
       output.configuration_frame =
           encode_phasor_frame(frame.type, address_.id, GridTime(now.utc), frame.body);

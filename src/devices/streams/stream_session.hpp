@@ -28,7 +28,7 @@ struct StreamOutput {
 class StreamSession {
  public:
   /// Every row of `rows` names the same stream.
-  StreamSession(const std::vector<FeederPoints>& rows, double nominal_hz, GridTime now);
+  StreamSession(const std::vector<FeederPoints>& rows, const SystemOptions& options, GridTime now);
 
   /// Call it when a connection attempt begins. Send `output` once the connection is open.
   void start_connection(StreamTime now, StreamOutput& output);
@@ -53,7 +53,7 @@ class StreamSession {
   void send_request(StreamTime now, PhasorRequest request, StreamOutput& output) const;
 
   DeviceAddress address_;
-  double nominal_hz_;
+  SystemOptions options_;
   std::vector<FeederId> feeders_;
   std::vector<MeasurementPoints> points_;
   std::vector<GridTime> valid_times_;  ///< Of each feeder's newest valid measurement.

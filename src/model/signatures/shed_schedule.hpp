@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/core/frame_timing.hpp"
 #include "common/core/options.hpp"
 #include "common/core/time.hpp"
 #include "model/signatures/response_model.hpp"
@@ -69,10 +70,11 @@ struct ShedSchedule {
       : standalone_loss_mw(options.standalone_loss_mw),
         jump_count(
             count_samples(from_seconds(options.measurement_window_cycles / options.nominal_hz)) +
-            1),
+            1 + static_cast<int>(get_interpolation_delay(options.frames_per_s) / sample_period)),
         min_breaker_count(count_samples(from_seconds(options.min_breaker_time_s))),
         max_breaker_count(count_samples(from_seconds(options.max_breaker_time_s))),
-        round_trip_count(count_samples(from_seconds(2 * options.network_delay_s))),
+        round_trip_count(
+            count_samples(from_seconds(2 * options.network_delay_s) + get_sample_delay(options))),
         opening_timeout(from_seconds(options.max_breaker_time_s) + sample_period),
         urgent_hz_per_s((options.nominal_hz - options.minimum_hz) / urgent_time_s),
         surplus_hz((options.steady_maximum_hz - options.nominal_hz) / 2),

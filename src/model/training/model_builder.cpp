@@ -5,6 +5,7 @@
 #include "common/core/parallel.hpp"
 #include "common/protocol/keys.hpp"
 #include "model/signatures/unit_states.hpp"
+#include "model/training/frame_interpolation.hpp"
 #include "model/training/hypotheses.hpp"
 #include "model/training/signature_fit.hpp"
 #include "model/training/size_filter_fit.hpp"
@@ -54,6 +55,7 @@ std::optional<TrainedHypothesis> train_hypothesis(const Grid& grid, const System
   Random random(hypothesis.has_unit() ? 0 : index);
   std::vector<SimulatedLoss> losses =
       simulate_losses(grid, options, inputs, hypothesis, simulations_per_hypothesis, random);
+  interpolate_between_frames(losses, options.frames_per_s, random);
   if (losses.size() < min_simulation_count) {
     return std::nullopt;
   }

@@ -261,7 +261,12 @@ class DeploymentReader {
                           fmt::format("{} is for the simulated plant, and excludes points", key));
       }
     }
-    deployment_.options.start_in_shadow = true;
+    SystemOptions& options = deployment_.options;
+    options.start_in_shadow = true;
+    if (!root_.get_table("system").contains("frame_latency_s")) {
+      // The limit of a P-class PMU, whose filter is no shorter at a higher rate.
+      options.frame_latency_s = 2 / std::min(options.frames_per_s, options.nominal_hz);
+    }
     deployment_.point_map = read_file(point_map_path_);
     const auto rows = parse_point_map(deployment_.point_map, point_map_path_, *deployment_.grid);
     for (std::uint32_t index = 0; index < deployment_.hosts.size(); ++index) {

@@ -10,6 +10,7 @@ import random
 import re
 import shutil
 import signal
+import ssl
 import subprocess
 import tempfile
 import threading
@@ -65,7 +66,7 @@ class DeviceDeployment(contextlib.ExitStack):
             for index in range(process_count):
                 self.start_process(serve_devices, servers[index::process_count])
 
-    def write_files(self):
+    def write_point_map(self, path):
         text = ("feeder,stream,voltage_channel,nominal_kv,load_channel,"
                 "breaker_device,closed_point,open_point,trip_coil,close_coil\n")
         for pmu, breakers in zip(self.pmus, self.breaker_servers):
@@ -73,10 +74,14 @@ class DeviceDeployment(contextlib.ExitStack):
                 name, first, second = self.grid.feeders[feeder], 2 * index, 2 * index + 1
                 text += (f"{name},{pmu.url},V1,{NOMINAL_KV},I1 {name},{breakers.url},"
                          f"discrete:{first},discrete:{second},{first},{second}\n")
-        (self.directory / "points.csv").write_text(text)
+        path.write_text(text)
+
+    def write_files(self):
+        self.write_point_map(self.directory / "points.csv")
         text = (f'grid = "{self.options.grid}"\npoints = "points.csv"\n'
                 f'scheme = "{self.options.scheme}"\n'
-                f"[system]\nnominal_hz = {self.options.nominal_hz}\n")
+                f"[system]\nnominal_hz = {self.options.nominal_hz}\n"
+                f"frames_per_s = {min(self.options.frame_rates)}\n")
         first_port = self.options.first_port
         for index, (name, roles) in enumerate(HOST_ROLES.items()):
             text += (f'[[host]]\nname = "{name}"\naddress = "127.0.0.1"\n'
@@ -89,29 +94,44 @@ class DeviceDeployment(contextlib.ExitStack):
         self.write_files()
         self.run_command("init", "deployment.toml", "--output", "fleet")
         for name in HOST_ROLES:
-            log = self.enter_context(open(self.directory / f"{name}.log", "w"))
-            self.hosts[name] = self.enter_context(subprocess.Popen(
-                [self.options.programs / "zomara", "up", "--config", f"fleet/{name}"],
-                cwd=self.directory, stdout=log, stderr=log))
-            self.callback(self.hosts[name].terminate)
+            self.start_host(name)
+        self.start_telemetry()
+
+    def start_host(self, name):
+        log = self.enter_context(open(self.directory / f"{name}.log", "w"))
+        self.hosts[name] = self.enter_context(subprocess.Popen(
+            [self.options.programs / "zomara", "up", "--config", f"fleet/{name}"],
+            cwd=self.directory, stdout=log, stderr=log))
+        self.callback(self.hosts[name].terminate)
+
+    def read_scada_account(self):
+        """Returns the URL of a random coordinator, and the token."""
+        config = tomllib.loads((self.directory / "fleet/client/ems.toml").read_text())
+        coordinator = random.choice(config["coordinator"])
+        scheme = "http" if coordinator["address"] == "127.0.0.1" else "https"
+        return "{}://{address}:{port}".format(scheme, **coordinator), config["token"]
+
+    def start_telemetry(self):
         stop_event = threading.Event()
         self.callback(stop_event.set)
         threading.Thread(target=self.post_telemetry, args=(stop_event,)).start()
 
     def post_telemetry(self, stop_event):
         """Acts as SCADA: once a second and one second late, to any one coordinator."""
-        config = tomllib.loads((self.directory / "fleet/client/ems.toml").read_text())
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         while not stop_event.wait(1):
             body = {"measured_s": time.time() - 1, "units": []}
             for unit, output_mw in self.grid.unit_mw.items():
                 is_online = output_mw > 0 and body["measured_s"] < self.trip_times_s.get(unit, 9e9)
                 body["units"].append(
                     {"unit": unit, "is_online": is_online, "output_mw": output_mw * is_online})
-            coordinator = random.choice(config["coordinator"])
-            request = urllib.request.Request(
-                "http://{address}:{port}/api/v1/telemetry".format(**coordinator),
-                json.dumps(body).encode(), {"Authorization": f"Bearer {config['token']}"})
+            url, token = self.read_scada_account()
+            request = urllib.request.Request(f"{url}/api/v1/telemetry", json.dumps(body).encode(),
+                                             {"Authorization": f"Bearer {token}"})
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            if url.startswith("https"):
+                context.load_verify_locations(self.directory / "fleet/client/authority.pem")
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                                 urllib.request.HTTPSHandler(context=context))
             with contextlib.suppress(OSError):
                 opener.open(request, timeout=1).close()
 
@@ -147,9 +167,9 @@ class DeviceDeployment(contextlib.ExitStack):
 
 
 @contextlib.contextmanager
-def start_deployment(description, scheme="adaptive"):
+def start_deployment(description, scheme="adaptive", parents=(), deployment_type=DeviceDeployment):
     """Parses the command line, and runs the devices and hosts until the context ends."""
-    parser = argparse.ArgumentParser(description=description)
+    parser = argparse.ArgumentParser(description=description, parents=parents)
     for name, default in (("--programs", "build"), ("--plant", "build/tests/plant_pipe"),
                           ("--grid", "data/zomara")):
         parser.add_argument(name, type=lambda text: Path(text).resolve(), default=default)
@@ -161,7 +181,7 @@ def start_deployment(description, scheme="adaptive"):
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="zomara-devices-"))
     print(f"A failure leaves its files in {directory}", flush=True)
-    with DeviceDeployment(options, directory) as deployment:
+    with deployment_type(options, directory) as deployment:
         deployment.start_devices()
         deployment.start_hosts()
         yield deployment

@@ -95,29 +95,14 @@ def check_device_faults(deployment):
         wait_for_alarm(alarm_id, [])
 
 
-def check_unit_trip(deployment):
+def list_armed_feeders(deployment):
+    return [row["feeder"] for row in deployment.list_items("table") if row["state"] == "armed"]
+
+
+def check_shed(deployment, loss_mw, ranking, faulty_feeders=(), earlier_feeders=()):
+    """Judges the newest trip after 10 s. `earlier_feeders` had opened once before it."""
     grid, nominal_hz = deployment.grid, deployment.options.nominal_hz
-    wait_until("all but the cheapest feeder are armed",
-               lambda: len(deployment.read_json("shadow")["feeders"]) == 1, 40)
-    time.sleep(1)
-    ranking = [row["feeder"] for row in deployment.list_items("table") if row["state"] == "armed"]
-    # A relay without measurements still follows the fleet's rounds, so order holds for it too.
-    lost_pmus = deployment.pmus[:len(deployment.pmus) // 12]
-    for pmu in lost_pmus:
-        pmu.fault.value = StreamFault.SILENT
-    time.sleep(0.5)
-    # Each host loses its active gateway: one at the loss, and one while trip coils are on.
-    north_pid, south_pid = map(deployment.get_active_gateway_pid, ("north", "south"))
-    os.kill(south_pid, signal.SIGSTOP)
-    loss_mw = deployment.trip_largest_unit()
-    end_time_s = time.monotonic() + 10
-    wait_until("a trip coil is on", lambda: any(deployment.breaker_servers[0].coils))
-    os.kill(north_pid, signal.SIGKILL)
-    wait_until("the failover raises an alarm",
-               lambda: "device_gateway_down" in deployment.run_command("alarms"))
-    time.sleep(end_time_s - time.monotonic())
-    for pmu in lost_pmus:
-        pmu.fault.value = StreamFault.NONE
+    time.sleep(max(deployment.trip_times_s.values()) + 10 - time.time())
     opened = get_names(deployment, grid.list_open_feeders())
     shed_mw = sum(grid.get_sample(feeder).connected_mw for feeder in grid.list_open_feeders())
     print(f"loss {loss_mw:.1f} MW, shed {shed_mw:.1f} MW on {len(opened)} feeders, nadir "
@@ -128,10 +113,36 @@ def check_unit_trip(deployment):
     assert abs(shed_mw / loss_mw - 1) <= 0.1
     assert grid.nadir_hz.value > 0.976 * nominal_hz
     assert grid.get_frequency_hz() > 0.996 * nominal_hz
-    assert opened == set(ranking[:len(opened)])
-    assert list_log_keys(deployment) == sorted((feeder, 1) for feeder in opened)
-    assert {entry["cause"] for entry in deployment.list_items("log")} == {"adaptive"}
+    assert set(ranking[:max(map(ranking.index, opened))]) - opened <= set(faulty_feeders)
+    earlier_keys = [(feeder, 1) for feeder in earlier_feeders]
+    keys = [(feeder, 1 + (feeder in earlier_feeders)) for feeder in opened]
+    assert list_log_keys(deployment) == sorted(earlier_keys + keys)
+    assert {entry["cause"] for entry in deployment.list_items("log")
+            if entry["feeder"] not in {*faulty_feeders, *earlier_feeders}} == {"adaptive"}
     assert not any(any(server.coils) for server in deployment.breaker_servers)
+
+
+def check_unit_trip(deployment):
+    wait_until("all but the cheapest feeder are armed",
+               lambda: len(deployment.read_json("shadow")["feeders"]) == 1, 40)
+    time.sleep(1)
+    ranking = list_armed_feeders(deployment)
+    # A relay without measurements still follows the fleet's rounds, so order holds for it too.
+    lost_pmus = deployment.pmus[:len(deployment.pmus) // 12]
+    for pmu in lost_pmus:
+        pmu.fault.value = StreamFault.SILENT
+    time.sleep(0.5)
+    # Each host loses its active gateway: one at the loss, and one while trip coils are on.
+    north_pid, south_pid = map(deployment.get_active_gateway_pid, ("north", "south"))
+    os.kill(south_pid, signal.SIGSTOP)
+    loss_mw = deployment.trip_largest_unit()
+    wait_until("a trip coil is on", lambda: any(deployment.breaker_servers[0].coils))
+    os.kill(north_pid, signal.SIGKILL)
+    wait_until("the failover raises an alarm",
+               lambda: "device_gateway_down" in deployment.run_command("alarms"))
+    check_shed(deployment, loss_mw, ranking)
+    for pmu in lost_pmus:
+        pmu.fault.value = StreamFault.NONE
 
 
 def check_restore_after_disk_loss(deployment):

@@ -78,7 +78,7 @@ struct StreamSessionTest : testing::Test {
   }
 
   void start_session() {
-    session.emplace(rows, nominal_hz, now);
+    session.emplace(rows, options, now);
     output = {};
     session->start_connection({now}, output);
     deliver_frame(PhasorFrameType::configuration_2, make_configuration());
@@ -90,7 +90,7 @@ struct StreamSessionTest : testing::Test {
 
   int format = 15;
   int rate = 50;
-  double nominal_hz = 50;
+  SystemOptions options;
   std::vector<FeederPoints> rows = {
       {FeederId{4}, {"tcp", "10.0.0.5", 4712, 7}, {"north", "v1", 33, "i1"}},
       {FeederId{5}, {"tcp", "10.0.0.5", 4712, 7}, {"South", "V1", 33, "P", -0.001}}};
@@ -104,7 +104,7 @@ TEST_F(StreamSessionTest, SavedConfigurationServesTheNextSessionUntilItChanges) 
   rows[0].stream.local_port = 4713;
   start_session();
   const std::string saved_frame = output.configuration_frame.value();
-  session.emplace(rows, nominal_hz, now);
+  session.emplace(rows, options, now);
   deliver_bytes(saved_frame);
   session->start_connection({now}, output);
   deliver_data(make_data());
@@ -129,7 +129,7 @@ TEST_F(StreamSessionTest, DecodesEveryNumberFormat) {
 
 TEST_F(StreamSessionTest, ResamplesARampFromEveryRate) {
   for (const int frame_rate : {25, 30, 50, 60, 100, 120}) {
-    rate = frame_rate;
+    options.frames_per_s = rate = frame_rate;
     start_session();
     const GridTime start = now;
     for (int index = 0; index <= rate; ++index) {
@@ -166,7 +166,7 @@ TEST_F(StreamSessionTest, StatusFlagsBlockOnlyTheirStation) {
 }
 
 TEST_F(StreamSessionTest, TimeQualityMustBeWithinOneMillisecond) {
-  const FrameDecoder decoder(parse_configuration(make_configuration()), {rows[0].measurement}, 50);
+  const FrameDecoder decoder(parse_configuration(make_configuration()), {rows[0].measurement}, options);
   EXPECT_TRUE(
       decoder.decode_frame({.time_quality = 0x17, .body = make_data()}).measurements[0].is_valid());
   EXPECT_FALSE(
@@ -229,11 +229,13 @@ TEST_F(StreamSessionTest, NamesWhatAConfigurationLacks) {
   rows[0].measurement.load_channel = "I9";
   expect_refusal("load_channel \"I9\" has 0 matches among: V1, I1, P");
   EXPECT_TRUE(output.samples.at(0).measurements[1].is_valid());
-  nominal_hz = 60;
+  options.nominal_hz = 60;
   expect_refusal("FNOM is 50 Hz, and nominal_hz is 60");
-  nominal_hz = 50;
+  options.nominal_hz = 50;
   rows[0].measurement.station.clear();
   expect_refusal("2 matches among: North, South");
+  rate = 60;
+  expect_refusal("DATA_RATE is 60, and frames_per_s is 50");
   rate = 10;
   expect_refusal("DATA_RATE must be from 25 to 120, got 10");
 }

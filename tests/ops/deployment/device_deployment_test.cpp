@@ -19,6 +19,7 @@ struct DeviceDeploymentTest : testing::Test {
 TEST_F(DeviceDeploymentTest, EveryHostGetsThePointMapAndRelaysStartInShadow) {
   const Deployment deployment = load_deployment(path);
   EXPECT_EQ(deployment.count_nodes(Role::devices), 3 + 2 * 4);  // Relay hosts have a standby.
+  EXPECT_DOUBLE_EQ(deployment.options.frame_latency_s, 2.0 / 60);
   write_deployment(deployment, directory / "fleet");
   EXPECT_TRUE(
       load_node_config(directory / "fleet/harbour/nodes/relay-0.toml").options.start_in_shadow);
