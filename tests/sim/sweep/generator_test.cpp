@@ -59,6 +59,20 @@ TEST(Generator, StressFailsOneServerOfEachRoleAndKeepsTheNetworkWithinTheBudget)
   }
 }
 
+TEST(Generator, FaultsChangesNoPriceWhileEveryServerIsDown) {
+  const Scenario base = make_base_scenario({});
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    const Scenario scenario = generate_scenario(Profile::faults, base, seed);
+    double outage_end_s = 0;
+    for (const ScenarioEvent& event : scenario.events) {
+      if (!event.nodes.empty() && event.nodes[0].kind == NodeSelector::Kind::all) {
+        outage_end_s = scenario.get_end_s(event);
+      }
+      ASSERT_FALSE(event.type == EventType::set_price && event.at_s < outage_end_s) << seed;
+    }
+  }
+}
+
 TEST(Generator, EveryProfileDrawsValidScenariosForASmallGrid) {
   const Scenario base =
       make_base_scenario({.grid_directory = ZOMARA_SOURCE_DIRECTORY "/examples/small-island"});

@@ -145,6 +145,16 @@ TEST(Sweep, KeepsTheRecordOnlyIfTheCheckerDisagrees) {
   }
 }
 
+TEST(Oracle, CountsOnlyASwingThatPrecedesTheFirstLoss) {
+  RunRecord record;
+  record.frequency = {{.time_s = 1, .min_hz = 49.99, .max_hz = 50.01},
+                      {.time_s = 2, .min_hz = 49.9, .max_hz = 50.1}};
+  record.losses = {{.time_s = 1.5}};
+  EXPECT_FALSE(has_swing_before_loss(record));
+  record.losses[0].time_s = 2.5;
+  EXPECT_TRUE(has_swing_before_loss(record));
+}
+
 TEST(Oracle, DetectsAGridThatIsUnstableWithNoEvent) {
   EXPECT_FALSE(is_grid_unstable(parse_scenario("duration_s = 40", "case.toml")));
   EXPECT_TRUE(is_grid_unstable(parse_scenario(
