@@ -49,6 +49,7 @@ void read_relay_fields(const TomlTable& root, NodeConfig& config) {
   if (root.contains("fallback_hz")) {
     config.fallback_hz = root.get_number("fallback_hz", {30, 70});
     config.fallback_delay_s = root.get_number("fallback_delay_s", {0, 600});
+    config.is_fallback_compensated = root.get_boolean("fallback_compensated", false);
   }
 }
 
@@ -63,6 +64,7 @@ std::string format_relay_fields(const NodeConfig& config) {
   if (config.fallback_hz) {
     text += fmt::format("fallback_hz = {}\nfallback_delay_s = {}\n", *config.fallback_hz,
                         config.fallback_delay_s);
+    text += fmt::format("fallback_compensated = {}\n", config.is_fallback_compensated);
   }
   return text;
 }

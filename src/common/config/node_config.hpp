@@ -66,6 +66,7 @@ struct NodeConfig {
   bool is_sheddable = true;
   std::optional<double> fallback_hz;
   double fallback_delay_s = 0;
+  bool is_fallback_compensated = true;
 
   /// Always for coordinators and store members; for concentrators and the plant off loopback. The
   /// certificate names the host's address and 127.0.0.1, and is for both server and client use.

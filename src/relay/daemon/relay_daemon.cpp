@@ -41,6 +41,7 @@ RelayConfig make_relay_config(const NodeConfig& config) {
           .is_sheddable = config.is_sheddable,
           .fallback_hz = config.fallback_hz,
           .fallback_delay_s = config.fallback_delay_s,
+          .is_fallback_compensated = config.is_fallback_compensated,
           .options = config.options,
           .server_counts = config.server_counts};
 }

@@ -19,8 +19,8 @@ constexpr double staged_load_share = 0.76;
 /// The load of the relays that may have failed.
 constexpr double failed_load_share = 0.1;
 
-// Below the backstop's pickup: the stage that completes the shed for the largest single loss, and
-// the last, which is just above the units' own protection.
+// Below the pickup: the stage that completes the shed for the largest single loss, and
+// the last, which as a backstop is just above the units' own protection.
 constexpr double design_depth_hz = 0.69;
 constexpr double last_depth_hz = 1.11;
 
@@ -28,7 +28,7 @@ constexpr double last_depth_hz = 1.11;
 /// every incident that the scheme handles.
 constexpr double backstop_margin_hz = 0.02;
 /// As the only scheme, stages begin this share of the way from `nominal_hz` to `minimum_hz`.
-constexpr double baseline_pickup_share = 2.0 / 3;
+constexpr double baseline_pickup_share = 1.0 / 3;
 
 /// A phase jump disturbs at most three samples; the delay requires a fourth.
 constexpr double stage_delay_s = 0.06;
@@ -42,6 +42,9 @@ constexpr double lead_s = 0.22;
 constexpr double voltage_gain_hz = 2;
 constexpr double max_advance_hz = 0.55;
 constexpr double max_restraint_hz = 0.2;
+/// A line fault can block every relay of a small grid while frequency passes their thresholds. They
+/// then open together, so the advance returns only as their breakers take effect.
+constexpr double advance_recovery_s = 0.5;
 
 /// If frequency stays below the pickup for this long, thresholds rise by about a stage a second.
 constexpr Duration stall_timeout = 5s;
@@ -58,14 +61,10 @@ double get_scale(const SystemOptions& options) {
   return options.nominal_hz / SystemOptions().nominal_hz;
 }
 
-double get_backstop_pickup_hz(const SystemOptions& options) {
-  return options.minimum_hz - get_scale(options) * backstop_margin_hz;
-}
-
 double get_pickup_hz(const SystemOptions& options) {
   return options.scheme == Scheme::fixed_stages
              ? std::lerp(options.nominal_hz, options.minimum_hz, baseline_pickup_share)
-             : get_backstop_pickup_hz(options);
+             : options.minimum_hz - get_scale(options) * backstop_margin_hz;
 }
 
 /// The share of the load whose stages must cover the largest unit at the lightest dispatch.
@@ -83,15 +82,13 @@ double compute_design_share(const Grid& grid) {
 /// Stages that are close together open before the earlier ones have taken effect, and over-shed. So
 /// those that one loss can reach are as far apart as its nadir allows.
 FixedStage make_stage(const SystemOptions& options, double preceding_share, double design_share) {
-  const double scale = get_scale(options);
-  const double design_hz = get_backstop_pickup_hz(options) - scale * design_depth_hz;
-  const double last_hz = get_backstop_pickup_hz(options) - scale * last_depth_hz;
-  const double stage_hz =
+  const double depth_hz =
       preceding_share <= design_share
-          ? std::lerp(get_pickup_hz(options), design_hz, preceding_share / design_share)
-          : std::lerp(design_hz, last_hz,
+          ? design_depth_hz * preceding_share / design_share
+          : std::lerp(design_depth_hz, last_depth_hz,
                       (preceding_share - design_share) / (staged_load_share - design_share));
-  return {stage_hz - scale * max_restraint_hz, stage_delay_s};
+  return {get_pickup_hz(options) - get_scale(options) * (depth_hz + max_restraint_hz),
+          stage_delay_s};
 }
 
 }  // namespace
@@ -144,6 +141,7 @@ bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality qualit
     trend_.add_sample(sample);
   }
   if (quality != SampleQuality::valid) {
+    invalid_time_ = sample.time;
     // A short gap only pauses the timers.
     if (quality == SampleQuality::decaying || blocked_count_ == max_blocked_count_) {
       below_count_ = 0;
@@ -176,15 +174,19 @@ void FixedStageElement::reset_thresholds(double frequency_hz) {
   const auto lower_if_passed = [&](double threshold_hz) {
     return frequency_hz < threshold_hz ? frequency_hz - restraint_hz : threshold_hz;
   };
-  compensated_threshold_hz_ = lower_if_passed(stage_->threshold_hz + restraint_hz);
+  compensated_threshold_hz_ =
+      stage_->is_compensated ? lower_if_passed(stage_->threshold_hz + restraint_hz) : 0;
   plain_threshold_hz_ = lower_if_passed(stage_->threshold_hz);
 }
 
-bool FixedStageElement::compare_thresholds(double frequency_hz) {
+bool FixedStageElement::compare_thresholds(double reading_hz) {
   const double fall_hz_per_s = trend_.compute_fall_hz_per_s(LocalTrend::max_step_count);
+  // The trend rejects a phase jump, and the reading shows the end of a fall sooner.
+  const double frequency_hz = std::max(reading_hz, trend_.compute_frequency_hz(fall_hz_per_s));
   const double advance_hz =
       std::min(lead_s * fall_hz_per_s + scale_ * voltage_gain_hz * trend_.get_voltage_dip(),
-               scale_ * max_advance_hz);
+               scale_ * max_advance_hz *
+                   std::min(1.0, to_seconds(sample_time_ - invalid_time_) / advance_recovery_s));
   const double stall_s = std::max(0.0, to_seconds(pickup_time_ - stall_timeout));
   const double threshold_hz =
       std::max(compensated_threshold_hz_ + advance_hz, plain_threshold_hz_) +
@@ -197,7 +199,7 @@ bool FixedStageElement::compare_thresholds(double frequency_hz) {
     ++below_count_;
     return false;
   }
-  return std::max(frequency_hz, trend_.compute_frequency_hz(fall_hz_per_s)) < pickup_hz_;
+  return frequency_hz < pickup_hz_;
 }
 
 void StageBlocking::add_report(GridTime now, std::uint32_t concentrator, bool is_frequency_normal) {

@@ -15,6 +15,8 @@ namespace zomara {
 struct FixedStage {
   double threshold_hz = 0;
   double delay_s = 0;
+  /// False for thresholds that were not spaced for compensation, and would over-shed with it.
+  bool is_compensated = true;
 };
 
 /// Returns each feeder's stage, or nothing for a feeder that is in none. The result depends only on
@@ -36,7 +38,7 @@ class FixedStageElement {
 
  private:
   void reset_thresholds(double frequency_hz);
-  bool compare_thresholds(double frequency_hz);
+  bool compare_thresholds(double reading_hz);
 
   std::optional<FixedStage> stage_;
   double scale_;  ///< `nominal_hz` over 50 Hz.
@@ -44,6 +46,7 @@ class FixedStageElement {
   int max_blocked_count_;
   LocalTrend trend_;
   GridTime sample_time_;
+  GridTime invalid_time_;  ///< Of the newest sample that was not valid.
 
   double compensated_threshold_hz_ = 0;
   double plain_threshold_hz_ = 0;

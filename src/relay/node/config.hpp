@@ -22,6 +22,7 @@ struct RelayConfig {
   bool is_sheddable = true;
   std::optional<double> fallback_hz;
   double fallback_delay_s = 0;
+  bool is_fallback_compensated = true;
   SystemOptions options;
   ServerCounts server_counts;
 };

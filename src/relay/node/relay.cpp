@@ -38,7 +38,8 @@ ProtectionSettings make_protection_settings(const RelayConfig& config) {
                               .is_sheddable = config.is_sheddable,
                               .options = config.options};
   if (config.fallback_hz) {
-    settings.fixed_stage = FixedStage{*config.fallback_hz, config.fallback_delay_s};
+    settings.fixed_stage =
+        FixedStage{*config.fallback_hz, config.fallback_delay_s, config.is_fallback_compensated};
   }
   return settings;
 }

@@ -45,6 +45,21 @@ TEST(FixedStages, ScaleWithTheNominalFrequency) {
   }
 }
 
+TEST(FixedStages, CoverTheLargestLossAndTheFailedRelaysJustAboveTheFallbackLimit) {
+  Grid grid = load_grid();
+  for (const std::size_t unit_count : {2, 3, 10}) {
+    grid.dispatches = {{.output_mw = std::vector<double>(unit_count, 780.0 / unit_count)}};
+    const auto stages = assign_fixed_stages(grid, {});
+    double staged_mw = 0;
+    for (std::size_t index = 0; index < stages.size(); ++index) {
+      // At a constant voltage, a stage opens at least 0.2 Hz above its threshold.
+      const bool is_reached = stages[index] && stages[index]->threshold_hz + 0.2 > 48.08;
+      staged_mw += is_reached ? grid.feeders[index].peak_mw : 0;
+    }
+    EXPECT_NEAR(staged_mw / 780, 1.0 / unit_count + 0.12, 0.02);
+  }
+}
+
 constexpr double first_threshold_hz = 48.58;
 constexpr double middle_threshold_hz = 48.1;
 
@@ -85,6 +100,13 @@ TEST(FixedStageElement, OperatesEarlierInAFasterFall) {
   EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 2), 48.6, 0.03);
 }
 
+TEST(FixedStageElement, OperatesOnlyBelowItsThresholdWithoutCompensation) {
+  TestElement relay(middle_threshold_hz);
+  relay.element = {FixedStage{middle_threshold_hz, 0.06, false}, {}};
+  EXPECT_TRUE(relay.run_until_trip(3s, 1));
+  EXPECT_NEAR(relay.sample.frequency_hz, middle_threshold_hz - 0.07, 0.02);
+}
+
 TEST(FixedStageElement, NeverOperatesAboveTheMinimumFrequency) {
   for (const double fall_hz_per_s : {0.2, 1.0, 3.0}) {
     EXPECT_NEAR(find_trip_hz(first_threshold_hz, fall_hz_per_s, 0.8), 48.63, 0.15);
@@ -114,7 +136,7 @@ TEST(FixedStageElement, IgnoresAFallThatIsFasterThanAnyGridCanFall) {
 
 TEST(FixedStageElement, PausesItsDelayWhileTheReadingIsJustAboveItsThreshold) {
   TestElement relay(middle_threshold_hz, 48.34);
-  for (const double frequency_hz : {48.28, 48.28, 48.28, 48.34, 48.34}) {
+  for (const double frequency_hz : {48.28, 48.28, 48.28, 48.28, 48.28, 48.28, 48.34, 48.34}) {
     relay.sample.frequency_hz = frequency_hz;
     EXPECT_FALSE(relay.run_until_trip(sample_period));
   }
@@ -126,8 +148,16 @@ TEST(FixedStageElement, IgnoresSamplesThatAreNotValid) {
   for (const SampleQuality quality : {SampleQuality::blocked, SampleQuality::decaying}) {
     TestElement relay(first_threshold_hz);
     EXPECT_FALSE(relay.run_until_trip(2s, 1, quality));
-    EXPECT_TRUE(relay.run_until_trip(100ms));
+    EXPECT_TRUE(relay.run_until_trip(140ms));
   }
+}
+
+TEST(FixedStageElement, LimitsItsAdvanceAfterSamplesWereBlocked) {
+  TestElement relay(middle_threshold_hz);
+  EXPECT_FALSE(relay.run_until_trip(500ms, 2));
+  EXPECT_FALSE(relay.run_until_trip(200ms, 2, SampleQuality::blocked));
+  EXPECT_TRUE(relay.run_until_trip(1s, 2));
+  EXPECT_NEAR(relay.sample.frequency_hz, 48.28, 0.03);
 }
 
 TEST(FixedStageElement, RequiresAFurtherFallAfterItMissedItsThreshold) {
