@@ -14,6 +14,9 @@ constexpr std::int64_t jitter_sample_count = 2;
 /// Each sample is in three consecutive messages.
 constexpr std::size_t points_per_message = 3 * (TraceBuilder::period / sample_period);
 
+/// A larger `measured_buses` would not fit the datagram, and one bus then barely moves a mean.
+constexpr std::size_t max_listed_bus_count = 320;
+
 constexpr std::uint32_t min_robust_reading_count = 3;
 constexpr int averaged_report_count = 500;
 constexpr Duration max_report_age = 500ms;
@@ -110,7 +113,8 @@ TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
   Point point{.sample_index = frame.sample_index,
               .min_hz = infinity,
               .max_hz = -infinity,
-              .min_voltage_pu = infinity};
+              .min_voltage_pu = infinity,
+              .measured_buses = std::string((frame.buses.size() + 7) / 8, 0)};
   int bus_count = 0;
   int energized_count = 0;
   for (BusReadings& bus : frame.buses) {
@@ -122,6 +126,8 @@ TraceBuilder::Point TraceBuilder::summarize_frame(Frame& frame) {
     point.mean_voltage_pu += voltage_pu;
     point.min_voltage_pu = std::min(point.min_voltage_pu, voltage_pu);
     ++bus_count;
+    const std::size_t index = &bus - frame.buses.data();
+    point.measured_buses[index / 8] |= static_cast<char>(1 << index % 8);
     if (voltage_pu >= min_energized_voltage_pu && frequency_hz > 0) {
       point.mean_hz += frequency_hz;
       point.min_hz = std::min(point.min_hz, frequency_hz);
@@ -157,6 +163,9 @@ void TraceBuilder::flush_points(std::span<const NodeId> coordinators, Outbox& ou
     trace.add_mean_voltage_pu(point.mean_voltage_pu);
     trace.add_min_voltage_pu(point.min_voltage_pu);
     trace.add_load_ratio(point.load_ratio);
+    if (grid_.buses.size() <= max_listed_bus_count) {
+      trace.add_measured_buses(point.measured_buses);
+    }
   }
   if (steady_since_) {
     trace.set_steady_since_ns(to_nanoseconds(*steady_since_));

@@ -52,6 +52,7 @@ class TraceBuilder {
     double mean_voltage_pu = 0;
     float min_voltage_pu = 0;
     double load_ratio = 0;
+    std::string measured_buses;  ///< As in `FrequencyTrace`.
   };
 
   struct LoadAverage {

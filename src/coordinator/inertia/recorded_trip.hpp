@@ -35,7 +35,7 @@ struct RecordedTrip {
   double loss_mw = 0;
   AcOperatingPoint point;
   std::vector<RecordedOpening> openings;  ///< By sample.
-  std::vector<double> bus_weights;        ///< Of the means in `trace`.
+  Eigen::ArrayXXd bus_weights;            ///< Of the means in `trace`, by bus and sample.
   TripTrace trace;
 };
 

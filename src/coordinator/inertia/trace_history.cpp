@@ -17,8 +17,11 @@ void TraceHistory::add_trace(const wire::FrequencyTrace& trace) {
                               trace.load_ratio_size(), trace.min_hz_size(), trace.max_hz_size()});
   for (int index = 0; index < count; ++index) {
     const Point point{Duration(trace.first_sample_ns()) / sample_period + index,
-                      trace.mean_hz(index), trace.mean_voltage_pu(index), trace.load_ratio(index),
-                      trace.max_hz(index) - trace.min_hz(index)};
+                      trace.mean_hz(index),
+                      trace.mean_voltage_pu(index),
+                      trace.load_ratio(index),
+                      trace.max_hz(index) - trace.min_hz(index),
+                      index < trace.measured_buses_size() ? trace.measured_buses(index) : ""};
     if (std::isfinite(point.frequency_hz + point.voltage_pu + point.load_ratio + point.spread_hz)) {
       points_[point.sample % points_.size()] = point;
     }
@@ -69,6 +72,13 @@ std::optional<TripTrace> TraceHistory::extract_trace(std::int64_t first, double 
                        step_hz * Eigen::ArrayXd::LinSpaced(trip_sample_count, 1, trip_sample_count),
                    after.col(voltage) / means[voltage] - 1, after.col(load) / means[load] - 1,
                    after.col(spread), means[load] * peak_mw};
+}
+
+bool TraceHistory::is_measured(std::int64_t sample, BusId bus) const {
+  const Point* point = find_point(sample);
+  const std::size_t index = to_index(bus);
+  return point == nullptr || index / 8 >= point->measured_buses.size() ||
+         (point->measured_buses[index / 8] >> index % 8 & 1) != 0;
 }
 
 const TraceHistory::Point* TraceHistory::find_point(std::int64_t sample) const {

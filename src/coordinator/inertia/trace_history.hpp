@@ -20,6 +20,9 @@ class TraceHistory {
   /// `peak_mw` is the sum over the feeders.
   std::optional<TripTrace> extract_trace(std::int64_t first, double peak_mw) const;
 
+  /// Returns false if the concentrator stated that `bus` is not in the means of `sample`.
+  bool is_measured(std::int64_t sample, BusId bus) const;
+
  private:
   struct Point {
     std::int64_t sample = -1;
@@ -27,6 +30,7 @@ class TraceHistory {
     float voltage_pu = 0;
     float load_ratio = 0;
     float spread_hz = 0;
+    std::string measured_buses;  ///< As in `FrequencyTrace`, or empty.
   };
 
   const Point* find_point(std::int64_t sample) const;

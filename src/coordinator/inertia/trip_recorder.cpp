@@ -147,28 +147,39 @@ class TripRecorder::Implementation {
     return best;
   }
 
+  /// Returns 1 or 0 by bus and sample: whether it is in the means of `concentrator`.
+  Eigen::ArrayXXd find_measured_buses(std::uint32_t concentrator, std::int64_t first) const {
+    Eigen::ArrayXXd is_measured = Eigen::ArrayXXd::Zero(grid_.buses.size(), trip_sample_count);
+    for (const SubstationId id :
+         list_served_substations(grid_, {Role::concentrator, concentrator}, histories_.size())) {
+      const BusId bus = grid_[id].bus;
+      for (int sample = 0; sample < trip_sample_count; ++sample) {
+        is_measured(to_index(bus), sample) =
+            histories_[concentrator].is_measured(first + sample, bus);
+      }
+    }
+    return is_measured;
+  }
+
   /// Averages the concentrators' complete traces. Returns false if there is none.
   bool collect_traces(std::int64_t first, double peak_mw, RecordedTrip& trip) const {
     const auto count = static_cast<std::uint32_t>(histories_.size());
-    std::vector<std::pair<TripTrace, std::set<BusId>>> traces;
+    std::vector<std::pair<TripTrace, double>> traces;
     double total_bus_count = 0;
+    trip.bus_weights.setZero(grid_.buses.size(), trip_sample_count);
     for (std::uint32_t index = 0; index < count; ++index) {
       if (std::optional<TripTrace> trace = histories_[index].extract_trace(first, peak_mw)) {
-        std::set<BusId> buses;
-        for (const SubstationId id :
-             list_served_substations(grid_, {Role::concentrator, index}, count)) {
-          buses.insert(grid_[id].bus);
-        }
-        total_bus_count += buses.size();
-        traces.emplace_back(std::move(*trace), std::move(buses));
+        const Eigen::ArrayXXd is_measured = find_measured_buses(index, first);
+        const double bus_count = is_measured.sum() / trip_sample_count;
+        trip.bus_weights +=
+            bus_count * (is_measured.rowwise() / is_measured.colwise().sum().max(1));
+        total_bus_count += bus_count;
+        traces.emplace_back(std::move(*trace), bus_count);
       }
     }
-    trip.bus_weights.resize(grid_.buses.size());
-    for (const auto& [trace, buses] : traces) {
-      for (const BusId bus : buses) {
-        trip.bus_weights[to_index(bus)] += 1 / total_bus_count;
-      }
-      const double weight = buses.size() / total_bus_count;
+    trip.bus_weights /= total_bus_count;
+    for (const auto& [trace, bus_count] : traces) {
+      const double weight = bus_count / total_bus_count;
       for (const auto channel : {&TripTrace::frequency_hz, &TripTrace::voltage_pu,
                                  &TripTrace::load_pu, &TripTrace::spread_hz}) {
         trip.trace.*channel += weight * trace.*channel;

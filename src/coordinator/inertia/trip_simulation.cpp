@@ -15,8 +15,8 @@ class TripSimulation {
       : system_(cases),
         timings_(timings),
         trip_(trip),
-        filter_(trip.bus_weights.size(), options.measurement_window_cycles / options.nominal_hz),
-        phasors_pu_(trip.bus_weights.size(), Real{1}),
+        filter_(trip.bus_weights.rows(), options.measurement_window_cycles / options.nominal_hz),
+        phasors_pu_(trip.bus_weights.rows(), Real{1}),
         traces_(cases.size()),
         time_s_(simd::gather_lanes<Real>(timings,
                                          [](auto& lane) { return to_seconds(lane.trip_time); })) {}
@@ -68,9 +68,10 @@ class TripSimulation {
     Real change_mw = 0;
     for (std::size_t index = 0; index < phasors_pu.size(); ++index) {
       const auto bus = to_id<BusId>(index);
-      frequency_hz +=
-          trip_.bus_weights[index] * compute_deviation_hz(phasors_pu_[index], phasors_pu[index]);
-      voltage_pu += trip_.bus_weights[index] * (simd::sqrt(simd::norm(phasors_pu[index])) - 1);
+      frequency_hz += trip_.bus_weights(index, sample) *
+                      compute_deviation_hz(phasors_pu_[index], phasors_pu[index]);
+      voltage_pu +=
+          trip_.bus_weights(index, sample) * (simd::sqrt(simd::norm(phasors_pu[index])) - 1);
       demand_mw += system_.get_load_mw(bus);
       change_mw += system_.get_load_mw(bus) * (system_.compute_load_factor(bus) - 1);
     }

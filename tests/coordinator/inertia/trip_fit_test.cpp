@@ -206,6 +206,16 @@ TEST_F(TripFitTest, FastTurbinesAreNotMistakenForInertia) {
   }
 }
 
+TEST_F(TripFitTest, MeasuresWithoutTheBusesThatSwingMost) {
+  TripRecording recording(grid, peak);
+  recording.silent_buses = {BusId{0}, BusId{1}, BusId{2}};
+  recording.schedule_trip(UnitId{1});
+  const std::vector<TripMeasurement> measurements = recording.collect_measurements();
+  ASSERT_EQ(measurements.size(), 1);
+  const double expected = compute_true_factor(grid, peak, recording.plant.get_online_units());
+  EXPECT_NEAR(measurements[0].factor.value / expected, 1, 0.05);
+}
+
 TEST_F(TripFitTest, RejectsTripWithSecondLossInWindow) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) + 500ms,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "common/protocol/routing.hpp"
@@ -86,6 +87,7 @@ class TripRecording {
   }
 
   Plant plant;
+  std::set<BusId> silent_buses;  ///< Their relays send no reports.
 
  private:
   static constexpr std::uint32_t concentrator_count = 3;
@@ -97,7 +99,7 @@ class TripRecording {
     const NodeId destination =
         get_report_destination(get_concentrators(grid_[feeder.substation], concentrator_count),
                                feeder.breaker_index, sample.time);
-    if (random_.draw_bernoulli(0.85)) {
+    if (random_.draw_bernoulli(0.85) && !silent_buses.contains(feeder.bus)) {
       builders_[destination.index].add_report(
           {.report = {.sample_time = sample.time,
                       .feeder = id,
