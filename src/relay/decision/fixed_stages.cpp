@@ -46,9 +46,9 @@ constexpr double max_restraint_hz = 0.2;
 /// then open together, so the advance returns only as their breakers take effect.
 constexpr double advance_recovery_s = 0.5;
 
-/// If frequency stays below the pickup for this long, thresholds rise by about a stage a second.
-constexpr Duration stall_timeout = 5s;
-constexpr double stall_hz_per_s = 0.03;
+/// If frequency stays below the pickup for this long, thresholds rise until it recovers.
+constexpr Duration stall_timeout = 2s;
+constexpr double stall_hz_per_s = 0.1;
 
 /// After this long without samples, the other stages have acted on the fall that the relay missed.
 constexpr Duration max_sample_gap = 500ms;

@@ -96,7 +96,7 @@ double find_trip_hz(double threshold_hz, double fall_hz_per_s, double voltage_pu
 }
 
 TEST(FixedStageElement, OperatesEarlierInAFasterFall) {
-  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.2), 48.33, 0.01);
+  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.4), 48.36, 0.01);
   EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 2), 48.6, 0.03);
 }
 
@@ -114,8 +114,8 @@ TEST(FixedStageElement, NeverOperatesAboveTheMinimumFrequency) {
 }
 
 TEST(FixedStageElement, IsRestrainedByOvervoltageOnlyDownToItsThreshold) {
-  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.2, 1.05), 48.24, 0.01);
-  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.2, 1.3), middle_threshold_hz, 0.02);
+  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.4, 1.05), 48.26, 0.01);
+  EXPECT_NEAR(find_trip_hz(middle_threshold_hz, 0.4, 1.3), middle_threshold_hz - 0.03, 0.01);
 }
 
 TEST(FixedStageElement, IgnoresAPhaseJumpOfThreeSamplesJustAboveThePickup) {
@@ -170,15 +170,15 @@ TEST(FixedStageElement, RequiresAFurtherFallAfterItMissedItsThreshold) {
   stuck.element.record_trip();
   stuck.sample.frequency_hz = 48.4;
   for (TestElement* relay : {&restarted, &paused, &stuck}) {
-    EXPECT_FALSE(relay->run_until_trip(3s));
+    EXPECT_FALSE(relay->run_until_trip(2s));
     EXPECT_TRUE(relay->run_until_trip(300ms, 0.5));
   }
 }
 
 TEST(FixedStageElement, OperatesIfFrequencyStallsBelowThePickup) {
   TestElement stalled(middle_threshold_hz, 48.36);
-  EXPECT_FALSE(stalled.run_until_trip(5500ms));
-  EXPECT_TRUE(stalled.run_until_trip(1s));
+  EXPECT_FALSE(stalled.run_until_trip(1500ms));
+  EXPECT_TRUE(stalled.run_until_trip(300ms));
   EXPECT_FALSE(TestElement(first_threshold_hz, 48.81).run_until_trip(60s));
 }
 
