@@ -1,129 +1,431 @@
 // The part of DeficitTracker that sizes disturbances from the power balance.
 
 #include <algorithm>
+#include <numeric>
 
 #include "concentrator/incident/deficit_tracker.hpp"
 
 namespace zomara {
+namespace {
 
-BalanceWindow DeficitTracker::make_window(std::size_t first_open) const {
-  const Trace& means = trace_.get_means();
-  BalanceWindow window{
-      std::max(means.get_oldest_index(), disturbances_[first_open].first_index - baseline_count)};
-  window.terms.resize(means.get_newest_index() - window.first + 1);
-  // A frequency sample lags the grid by half of its filter and half a period, and an opening is
-  // first seen half a period after it.
-  const int lag = (schedule_.jump_count - 1) / 2;
-  for (auto entry = openings_.lower_bound(std::min(model_index_, window.first));
-       entry != openings_.end(); ++entry) {
-    const double mw = entry->second.automatic_mw +
-                      std::max(0.0, entry->second.manual_mw);  // Dispatch follows a closing.
-    const SampleIndex offset = entry->first - window.first;
-    window.disturbance_mw += mw;
-    for (SampleIndex index = std::max<SampleIndex>(offset, 0); index < std::ssize(window.terms);
-         ++index) {
-      window.terms[index].shed_mw += index < offset + lag ? 0 : index == offset + lag ? mw / 2 : mw;
-      window.terms[index].is_transient |=
-          index < offset + transient_count && mw > header_.load_mw() / 200;
+// Standard errors of the balance (journal/event-playback.md). These are shares of the load: the
+// noise of a sample, how far load wanders in one, and flows that no telemetry gives.
+constexpr double noise_share = 0.001;
+constexpr double wander_share = 0.00013;
+constexpr double unknown_flow_share = 0.1;
+// These are shares of the steps that have happened.
+constexpr double step_noise_share = 0.01;
+constexpr double model_error_share = 0.015;
+constexpr double restart_error_share = 0.2;
+constexpr double flow_error_share = 0.25;
+constexpr double bus_frequency_noise_share = 0.25;
+constexpr double interpolation_error_share = 0.3;  ///< If no machine's bus had a reading.
+/// This is a share of the voltage term.
+constexpr double voltage_error_share = 0.03;
+
+/// A sample holds an unknown part of a step that is in its filter.
+constexpr double timing_error_share = 0.3;
+
+/// Bus frequency follows the rotors once it has fallen by the RoCoF times this.
+constexpr double damper_time_s = 0.17;
+
+/// Bus frequency replaces restarted machines for this long.
+constexpr int bus_frequency_count = count_samples(900ms);
+
+/// Machines' swings fade with this time constant.
+constexpr double swing_decay_count = count_samples(700ms);
+
+/// A step is constant, or else drifts by one of these shares of its size with each sample.
+constexpr std::array drift_shares{0.005, 0.04};
+constexpr double drift_log_odds = 4;
+
+// Falling voltage relieves load, so a loss can be this many times what frequency shows.
+constexpr double max_relief_ratio = 1.35;
+constexpr double max_unit_relief_ratio = 5;
+
+/// How fast the balance moved before the first step, as in a ramp or a forced oscillation.
+double measure_ambient_drift_mw(const std::vector<BalanceRow>& rows, int end_row) {
+  constexpr int lag = count_samples(200ms);
+  std::vector<double> changes_mw{0};
+  for (int row = lag; row < end_row; ++row) {
+    if (rows[row].is_valid && rows[row - lag].is_valid) {
+      changes_mw.push_back(std::abs(rows[row].get_typical_mw() - rows[row - lag].get_typical_mw()));
     }
   }
-  // A unit that has tripped unseen would make the flows, and so the losses, wrong.
-  if (std::any_of(disturbances_.begin() + first_open, disturbances_.end(),
-                  [this](const Disturbance& item) {
-                    return !item.explanation && !item.is_inertia_known &&
-                           to_sample_time(item.last_index) >= units_.get_telemetry_time();
-                  })) {
-    return window;
+  return select_middle(changes_mw) / std::sqrt(lag);
+}
+
+}  // namespace
+
+/// Line losses are quadratic in the angles, so their change is exactly the sum, over the sources,
+/// of the change of angle times the sum of the earlier and the present output.
+BalanceRow DeficitTracker::make_row(SampleIndex first, SampleIndex index, double load_mw) const {
+  const FleetFrame* frame = trace_.find_frame(index);
+  if (frame == nullptr) {
+    return {};
   }
-  std::vector<double> injections_mw(grid_->buses.size());
-  for (std::size_t unit = 0; unit < is_online_.size(); ++unit) {
-    injections_mw[to_index(grid_->units[unit].bus)] +=
-        is_online_[unit] ? units_.get_states()[unit].output_mw : 0;
+  const PlaybackPoint& point = *playback_.find_point(index);
+  const auto get_angle_rad = [frame, start = trace_.find_frame(first)](std::size_t bus) {
+    return frame->angles_rad[bus] - start->angles_rad[bus];
+  };
+  BalanceRow row{.is_valid = true};
+  auto& terms_mw = row.terms_mw;
+  double energy_mw_s = 1e-9;
+  double weighted_hz = 0;
+  for (std::size_t unit = 0; unit < point.units.size(); ++unit) {
+    const UnitResponse& response = point.units[unit];
+    double outputs_mw = is_online(unit, first) ? response.setpoint_mw : 0;
+    if (is_online(unit, index)) {
+      outputs_mw += response.setpoint_mw + response.get_extra_mw();
+      row.supplied_mw += response.get_extra_mw();
+      terms_mw[BalanceRow::governor] += response.governor_mw;
+      std::ranges::transform(response.errors_mw, terms_mw, terms_mw.begin(), std::plus());
+      energy_mw_s += grid_->units[unit].get_kinetic_energy_mw_s();
+      weighted_hz += grid_->units[unit].get_kinetic_energy_mw_s() * response.deviation_hz;
+    }
+    terms_mw[BalanceRow::line_loss] += outputs_mw * get_angle_rad(to_index(grid_->units[unit].bus));
   }
-  trace_.add_line_losses(injections_mw, window.terms);
-  return window;
+  for (const Disturbance& item : disturbances_) {
+    if (item.first_index > first && item.location && !item.is_unit_trip() &&
+        item.location->is_distinct()) {
+      terms_mw[BalanceRow::line_loss] += (index < item.first_index ? 2 : 1) *
+                                         item.location->flow_mw * get_angle_rad(item.location->bus);
+    }
+  }
+  double mean_square_rad = 0;
+  for (std::size_t bus = 0; bus < frame->angles_rad.size(); ++bus) {
+    mean_square_rad += trace_.get_weights().load[bus] * std::pow(get_angle_rad(bus), 2);
+  }
+  terms_mw[BalanceRow::unknown_flow] =
+      2 * unknown_flow_share * load_mw * std::sqrt(mean_square_rad);
+  row.inertial_mw = row.supplied_mw - terms_mw[BalanceRow::governor];
+  terms_mw[BalanceRow::voltage] = load_mw * (trace_.get_means().get_point(index).voltage_pu - 1);
+  terms_mw[BalanceRow::squared_voltage] = load_mw * point.squared_voltage_change;
+  terms_mw[BalanceRow::frequency] = load_mw * weighted_hz / energy_mw_s / options_.nominal_hz;
+  terms_mw[BalanceRow::motor] = load_mw * point.motor_change - terms_mw[BalanceRow::voltage] -
+                                terms_mw[BalanceRow::frequency];
+  row.noise_mw = noise_share * load_mw;
+  row.model_error_mw = voltage_error_share * std::abs(terms_mw[BalanceRow::voltage]);
+  return row;
+}
+
+std::vector<BalanceRow> DeficitTracker::make_rows(SampleIndex first) const {
+  const SampleIndex count = get_newest_index() - first + 1;
+  std::vector<double> shed_mw(count);
+  std::vector<double> opening_mw(count);
+  for (auto entry = openings_.lower_bound(std::min(model_index_, first)); entry != openings_.end();
+       ++entry) {
+    const double mw = entry->second.automatic_mw +
+                      std::max(0.0, entry->second.manual_mw);  // Dispatch follows a closing.
+    for (SampleIndex row = std::max<SampleIndex>(entry->first - first - 1, 0); row < count; ++row) {
+      const SampleIndex age = first + row - entry->first;
+      shed_mw[row] += mw * std::clamp((age + 0.5) / (schedule_.jump_count - 1), 0.0, 1.0);
+      opening_mw[row] += age <= schedule_.jump_count ? std::abs(mw) : 0;
+    }
+  }
+  std::vector<BalanceRow> rows;
+  for (SampleIndex index = 0; index < count; ++index) {
+    BalanceRow& row = rows.emplace_back(
+        make_row(first, first + index, swing_model_->get_load_mw() - shed_mw[index]));
+    row.supplied_mw += shed_mw[index];
+    row.noise_mw = std::hypot(row.noise_mw, timing_error_share * opening_mw[index]);
+  }
+  return rows;
+}
+
+/// Restarted machines swing, so at first the fall of the buses' frequency replaces their power. Its
+/// errors are large, but cancel between samples.
+void DeficitTracker::use_bus_frequency(SampleIndex index, double size_mw, BalanceRow& row) const {
+  const Trace& means = trace_.get_means();
+  const double fall_hz =
+      means.get_point(index - 1).deviation_hz - means.get_point(index).deviation_hz;
+  if (std::isnan(fall_hz) || has_opening_near(index) ||
+      has_opening_near(index - schedule_.jump_count)) {
+    row.model_error_mw += 2 * restart_error_share * size_mw;
+    return;
+  }
+  const double inertial_mw = swing_model_->get_inertia(index) * fall_hz / to_seconds(sample_period);
+  row.supplied_mw += inertial_mw - std::exchange(row.inertial_mw, inertial_mw);
+  std::fill_n(row.terms_mw.begin(), machine_error_count, 0);
+  row.terms_mw[to_index(MachineError::inertia)] = inertia_relative_sigma * inertial_mw;
+  row.noise_mw = std::hypot(5 * row.noise_mw, bus_frequency_noise_share * size_mw,
+                            row.terms_mw[BalanceRow::voltage] / 2.0);
+}
+
+/// Excludes the samples of the jumps of `disturbance`, and adds its errors to the later ones.
+void DeficitTracker::add_errors(const Disturbance& disturbance, double size_mw, SampleIndex first,
+                                std::vector<BalanceRow>& rows) const {
+  const double restart_share = disturbance.is_single_jump() && disturbance.is_confirmed
+                                   ? 0
+                                   : (disturbance.is_located() ? 1 : 3) * restart_error_share;
+  const FleetFrame* frame = trace_.find_frame(disturbance.get_settled_index(schedule_));
+  const double missing_share =
+      frame == nullptr ? 0 : interpolation_error_share * frame->missing_share;
+  const auto next = std::ranges::find_if(disturbances_, [&](const Disturbance& item) {
+    return item.first_index > disturbance.first_index;
+  });
+  const SampleIndex next_step_index = next == disturbances_.end()
+                                          ? get_newest_index() + 1
+                                          : next->first_index - schedule_.confirmation_count;
+  for (SampleIndex index = std::max(first, disturbance.first_index - onset_margin_count);
+       index - first < std::ssize(rows); ++index) {
+    BalanceRow& row = rows[index - first];
+    const auto age = static_cast<double>(index - disturbance.get_settled_index(schedule_));
+    if (age < 0) {
+      row.is_valid = false;
+      continue;
+    }
+    if (restart_share > 0 && age < bus_frequency_count && index < next_step_index) {
+      // Just after a loss, the machines' damper windings hide most of the fall.
+      const Trace& means = trace_.get_means();
+      const double fall_hz = means.get_point(disturbance.get_before_index()).deviation_hz -
+                             means.get_point(index - 1).deviation_hz;
+      if (age > schedule_.confirmation_count - schedule_.jump_count ||
+          (age > 0 && swing_model_->get_inertia(index) * fall_hz > size_mw * damper_time_s)) {
+        use_bus_frequency(index, size_mw, row);
+        continue;
+      }
+    }
+    // The phasor filter may be longer than its setting.
+    row.noise_mw =
+        std::hypot(row.noise_mw,
+                   size_mw * std::max(step_noise_share, timing_error_share * std::exp(-1.5 * age)));
+    row.model_error_mw +=
+        size_mw * (model_error_share * std::min(1.0, full_balance_count / (age + 1)) +
+                   (restart_share + missing_share) * std::exp(-age / swing_decay_count));
+  }
+}
+
+/// The mean deficit that the fall of measured frequency shows since `disturbance`, with no relief
+/// by voltage. It uses no model of a machine.
+double DeficitTracker::measure_fall_mw(const Disturbance& disturbance, SampleIndex first,
+                                       std::span<const BalanceRow> rows) const {
+  const Trace& means = trace_.get_means();
+  const SampleIndex now = get_newest_index();
+  SampleIndex before = std::max(first, disturbance.get_before_index());
+  while (before > first && !(means.get_point(before).is_valid() && !has_opening_near(before))) {
+    --before;
+  }
+  SampleIndex last = first + std::ssize(rows) - 1;
+  while (last > disturbance.last_index + schedule_.jump_count + 1 &&
+         (has_opening_near(last) || !means.get_point(last).is_valid())) {
+    --last;
+  }
+  const auto get_response_mw = [&](SampleIndex index) {
+    const BalanceRow& row = rows[index - first];
+    return row.supplied_mw - row.inertial_mw - row.terms_mw[BalanceRow::frequency];
+  };
+  // A rise of frequency before the step counts only if both measurements show it.
+  const double earlier_mw = std::max<double>(
+      rows[before - first].inertial_mw,
+      std::min(0.0,
+               swing_model_->get_inertia(before) *
+                   means.find_fall_hz_per_s(before - signature_length / 2, before).value_or(0)));
+  double energy_mw_s = swing_model_->get_inertia(now) *
+                       (means.get_point(before).deviation_hz - means.get_point(last).deviation_hz);
+  for (SampleIndex index = before; index < last; ++index) {
+    energy_mw_s +=
+        (get_response_mw(index) - get_response_mw(before) - earlier_mw) * to_seconds(sample_period);
+  }
+  return energy_mw_s / to_seconds((last - disturbance.last_index - 1) * sample_period);
+}
+
+/// Whether no phase jump disturbs the frequency at `index`.
+bool DeficitTracker::is_settled(SampleIndex index) const {
+  const Trace& means = trace_.get_means();
+  for (int age = 0; age <= schedule_.jump_count; ++age) {
+    if (means.get_point(index - age).is_jump) {
+      return false;
+    }
+  }
+  return means.get_point(index).is_valid() && !has_opening_near(index) &&
+         !has_opening_near(index - 2);
+}
+
+Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
+  const Trace& means = trace_.get_means();
+  const SampleIndex now = get_newest_index();
+  SampleIndex first = now - sample_count;
+  while (!is_settled(first) && first > now - sample_count - ShedSchedule::max_fault_count) {
+    --first;
+  }
+  // The lowest earlier sample and the highest new one, so that no phase jump adds to the fall.
+  float earlier_hz = means.get_point(first).deviation_hz;
+  float newest_hz = std::nanf("");
+  for (int age = 0; age <= schedule_.jump_count; ++age) {
+    earlier_hz = std::fmin(earlier_hz, means.get_point(first - age).deviation_hz);
+    newest_hz = std::fmax(newest_hz, means.get_point(now - age).deviation_hz);
+  }
+  const SampleIndex last = now - schedule_.jump_count;
+
+  if (std::isnan(earlier_hz)) {
+    return {};
+  }
+  double inertial_mw = swing_model_->get_inertia(now) * (earlier_hz - newest_hz) /
+                       to_seconds((last - first) * sample_period);
+  double opened_mw = 0;
+  for (auto entry = openings_.upper_bound(first); entry != openings_.end(); ++entry) {
+    opened_mw += (entry->second.automatic_mw + std::max(0.0, entry->second.manual_mw)) *
+                 std::min(1.0, (entry->first + 1.0 - first) / (last - first));
+  }
+  double response_mw = 0;
+  double playback_mw = 0;
+  const double load_mw = get_load_mw();
+  for (SampleIndex index = first; index < last; ++index) {
+    const BalanceRow row = make_row(index, index, load_mw);
+    // A fault can lower the measured voltage by more than any relief of load, so none is counted.
+    response_mw += (row.terms_mw[BalanceRow::governor] - row.terms_mw[BalanceRow::frequency] -
+                    std::max(0.0F, row.terms_mw[BalanceRow::voltage])) /
+                   (last - first);
+    playback_mw += row.inertial_mw / (last - first);
+  }
+  if (now - get_last_shed_index() < full_balance_count && !disturbances_.empty() &&
+      disturbances_.back().is_single_jump()) {
+    inertial_mw = std::min(inertial_mw, playback_mw);  // Buses swing against the rotors.
+  }
+  return {inertial_mw - opened_mw + response_mw, inertial_mw - opened_mw};
 }
 
 void DeficitTracker::fit_sizes(std::size_t first_open) {
-  const Trace& means = trace_.get_means();
-  const SampleIndex now = means.get_newest_index();
-  const SampleIndex telemetry_index = to_sample_index(units_.get_telemetry_time());
-  BalanceWindow window = make_window(first_open);
-  std::size_t first = first_open;
-  while (first > 0 && disturbances_[first - 1].last_index + transient_count > window.first) {
-    --first;
+  const SampleIndex now = get_newest_index();
+  SampleIndex first = disturbances_[first_open].first_index - baseline_count;
+  if (first_open > 0) {
+    first = std::max(first, disturbances_[first_open - 1].last_index);
   }
-  for (std::size_t index = first; index < disturbances_.size(); ++index) {
-    const Disturbance& disturbance = disturbances_[index];
-    window.steps.push_back({disturbance.first_index - 1,
-                            disturbance.last_index,
-                            {0, swing_model_->get_load_mw() / 2}});
+  while (trace_.find_frame(first) == nullptr) {
+    ++first;
   }
-  // A first fit gives the scale of the model error, and of any unit that may have tripped.
-  const std::vector<PowerEstimate> rough = fit_power_balance(means, *swing_model_, window);
-  for (std::size_t step = 0; step < window.steps.size(); ++step) {
-    const Disturbance& disturbance = disturbances_[first + step];
-    const double size_mw = rough[step].mean_mw;
-    window.disturbance_mw = std::max(window.disturbance_mw, std::abs(size_mw));
-    if (!disturbance.explanation && !disturbance.is_inertia_known &&
-        telemetry_index <= disturbance.last_index) {
-      window.steps[step].max_lost_inertia = swing_model_->get_largest_unit_inertia(1.3 * size_mw);
+  std::vector<BalanceRow> rows = make_rows(first);
+  const double load_mw = swing_model_->get_load_mw();
+  const auto to_row = [first](SampleIndex index) { return static_cast<int>(index - first); };
+  std::vector<BalanceStep> steps;
+  double size_mw = 0;
+  for (const Disturbance& disturbance : disturbances_) {
+    size_mw = disturbance.get_magnitude_mw();
+    add_errors(disturbance, size_mw, first, rows);
+    if (disturbance.is_final) {
+      continue;
     }
-    if (disturbance.explanation) {
-      // Unobserved relays are either dead or have opened their share of the loss.
-      const double unseen_mw = disturbance.unobserved_mw * ShedSchedule::cut_off_share / 2;
-      const PowerEstimate& size = disturbance.explanation->size;
-      window.steps[step].prior = {size.mean_mw - unseen_mw,
-                                  std::hypot(size.sigma_mw, 1.3 * unseen_mw)};
+    BalanceStep step{to_row(disturbance.last_index),
+                     {0, load_mw},
+                     disturbance.drift_mw,
+                     disturbance.unobserved_mw};
+    if (const auto& location = disturbance.location) {
+      step.prior = {
+          disturbance.is_confirmed ? location->flow_mw : 0,
+          (disturbance.is_confirmed ? flow_error_share : 1) * std::abs(location->flow_mw) +
+              location->rival_mw + get_resolution_mw() / 4};
     }
+    step.first_unseen_row = to_row(disturbance.first_index + schedule_.confirmation_count);
+    step.last_unseen_row = to_row(get_cut_off_deadline(disturbance) + schedule_.jump_count);
+    steps.push_back(step);
   }
-  const std::vector<PowerEstimate> fit = fit_power_balance(means, *swing_model_, window);
-  for (std::size_t step = first_open - first; step < window.steps.size(); ++step) {
-    Disturbance& disturbance = disturbances_[first + step];
-    const SampleIndex age = now - disturbance.last_index;
-    if (age < (disturbance.explanation ? 2 : 1) * min_balance_count) {
-      break;
-    }
-    disturbance.may_reverse |=
-        !disturbance.size && trace_.has_fault(disturbance.first_index - 2,
-                                              disturbance.last_index + schedule_.jump_count);
-    disturbance.size = fit[step];
-    // A slow recovery of voltage after a fault looks like relief of load, so the fall must agree.
-    if (disturbance.may_reverse && !disturbance.explanation &&
-        now - round_index_ > ShedSchedule::overshoot_count &&
-        trace_.has_fault(disturbance.first_index - 2, disturbance.last_index)) {
-      disturbance.size->mean_mw = std::min(
-          fit[step].mean_mw, std::max(0.0, measure_inertial_mw(disturbance)) / min_fall_share);
-    }
-    // The explanation may be wrong, or another step may be hidden in this one.
-    const PowerEstimate prior =
-        std::exchange(window.steps[step].prior, {0, swing_model_->get_load_mw() / 2});
-    PowerEstimate measured = disturbance.explanation
-                                 ? fit_power_balance(means, *swing_model_, window)[step]
-                                 : *disturbance.size;
-    window.steps[step].prior = prior;
-    if (!disturbance.explanation && telemetry_index <= disturbance.last_index) {
-      measured.sigma_mw = disturbance.size->sigma_mw =
-          std::hypot(measured.sigma_mw, min_relative_sigma * measured.mean_mw);
-    }
-    disturbance.balance = measured;
+  const double ambient_mw =
+      std::max(wander_share * load_mw,
+               measure_ambient_drift_mw(rows, to_row(disturbances_[first_open].first_index)) -
+                   noise_share * load_mw / 4);
 
-    // Frequency that is above its earlier level refutes a larger deficit.
-    const bool is_refuted = disturbance.explanation && measured.mean_mw > prior.mean_mw &&
-                            means.get_point(now).deviation_hz >
-                                means.get_point(disturbance.first_index - 2).deviation_hz;
-    if (!is_refuted &&
-        std::abs(measured.mean_mw - prior.mean_mw) >
-            (disturbance.explanation && disturbance.explanation->unit ? 3.5 : 2.5) *
-                std::hypot(measured.sigma_mw,
-                           std::max(prior.sigma_mw, min_relative_sigma * prior.mean_mw))) {
-      disturbance.size = {
-          std::lerp(measured.mean_mw, prior.mean_mw,
-                    measured.sigma_mw / std::abs(measured.mean_mw - prior.mean_mw) / 2),
-          measured.sigma_mw};
+  // The newest step may go on, as when inverters return or a further loss hides among openings.
+  steps.back().drift_mw = disturbances_.back().drift_mw = 0;
+  BalanceFit fit = filter_balance(rows, steps, ambient_mw);
+  for (const double share : drift_shares) {
+    steps.back().drift_mw = share * std::max(size_mw, 4 * get_resolution_mw());
+    if (BalanceFit other = filter_balance(rows, steps, ambient_mw);
+        other.log_likelihood > fit.log_likelihood + drift_log_odds) {
+      fit = std::move(other);
+      disturbances_.back().drift_mw = steps.back().drift_mw;
     }
+  }
+
+  for (std::size_t step = 0; step < steps.size(); ++step) {
+    Disturbance& disturbance = disturbances_[first_open + step];
+    const StepEstimate& estimate = fit.steps[step];
+    const std::optional<PowerEstimate> output =
+        disturbance.get_location().get_net_output(estimate.initial.mean_mw);
+    disturbance.is_tabled =
+        output &&
+        (std::abs(estimate.initial.mean_mw - output->mean_mw) <
+             (disturbance.is_certain_trip()
+                  ? (disturbance.is_single_jump() || estimate.initial.mean_mw > output->mean_mw ? 3
+                                                                                                : 2)
+                  : 1) *
+                     std::hypot(estimate.initial.sigma_mw, output->sigma_mw) +
+                 output->mean_mw / 10 ||
+         (disturbance.is_reported && estimate.initial.mean_mw < output->mean_mw &&
+          (disturbance.round_index || trace_.get_sustained_deviation_hz() < 0)));
+    PowerEstimate size =
+        disturbance.is_tabled ? estimate.apply_measurement(*output) : estimate.present;
+    const int due_count = schedule_.get_fleet_sample(
+        std::abs(size.mean_mw) / swing_model_->get_inertia(now), disturbance.is_tabled);
+    if (!disturbance.is_over ||
+        (!disturbance.size &&
+         now - disturbance.last_index + 1 <
+             (disturbance.is_single_jump() ? due_count : schedule_.confirmation_count))) {
+      continue;
+    }
+    // The playback takes any movement of the phasors for power, so the frequency must agree with
+    // whatever the flows did not confirm.
+    const bool exceeds_ambient =
+        size.mean_mw > ambient_mw * (disturbance.last_index - disturbance.first_index + 1);
+    double confirmed_mw =
+        (disturbance.is_confirmed && exceeds_ambient) || disturbance.is_reported ? size.mean_mw : 0;
+    if (output) {
+      confirmed_mw = std::min(confirmed_mw, output->mean_mw + 2 * output->sigma_mw);
+    } else if (!disturbance.is_reported && disturbance.is_confirmed) {
+      confirmed_mw = std::min(confirmed_mw, 2 * std::max(0.0, disturbance.location->flow_mw));
+    }
+    if (disturbance.is_tabled && disturbance.is_certain_trip() && disturbance.unobserved_mw == 0 &&
+        size.mean_mw < output->mean_mw - output->sigma_mw && disturbance.drift_mw > 0) {
+      size = *output;
+      confirmed_mw = size.mean_mw;
+    } else if (disturbance.drift_mw > 0) {
+      confirmed_mw =
+          std::min(confirmed_mw, disturbance.is_tabled
+                                     ? output->mean_mw
+                                     : estimate.initial.mean_mw + estimate.initial.sigma_mw / 2);
+    }
+    const double deviation_hz = trace_.get_sustained_deviation_hz();
+    disturbance.is_low |=
+        deviation_hz < -(disturbance.round_index ? schedule_.surplus_hz : schedule_.low_fall_hz);
+    size.mean_mw = std::min(size.mean_mw, disturbance.is_low ? size.mean_mw : confirmed_mw);
+    const SampleIndex end =
+        step + 1 < steps.size()
+            ? disturbances_[first_open + step + 1].first_index - onset_margin_count
+            : now;
+    if (end - disturbance.last_index + 1 >= schedule_.confirmation_count) {
+      const double fall_mw = std::max(
+          0.0, measure_fall_mw(disturbance, first, std::span(rows).first(end - first + 1)));
+      double limit_mw = max_relief_ratio * fall_mw;
+      if (disturbance.is_unit_trip()) {
+        const bool is_evident =
+            disturbance.is_reported ||
+            disturbance.size.value_or(PowerEstimate()).mean_mw > confirmed_mw / 2 ||
+            max_unit_relief_ratio * fall_mw > confirmed_mw + get_resolution_mw() +
+                                                  measure_activity_mw(disturbance.first_index) / 2;
+        limit_mw = is_evident ? std::max(fall_mw, confirmed_mw) : 0;
+      }
+      size.mean_mw = std::min(size.mean_mw, limit_mw);
+    }
+    disturbance.growth_mw = std::max(
+        0.0, size.mean_mw - std::min(confirmed_mw,
+                                     (disturbance.is_tabled ? *output : estimate.initial).mean_mw +
+                                         size.sigma_mw / 2));
+    if (!disturbance.round_index) {
+      disturbance.governor_mw = rows.back().terms_mw[BalanceRow::governor];
+    }
+    const bool has_telemetry =
+        to_sample_index(units_.get_telemetry_time()) > disturbance.last_index;
+    if (!disturbance.is_located() && !has_telemetry) {
+      size.sigma_mw = std::hypot(
+          size.sigma_mw, size.mean_mw * swing_model_->get_largest_unit_inertia(size.mean_mw) /
+                             swing_model_->get_inertia(now) / 2);
+    }
+    disturbance.size = size;
     disturbance.is_final =
-        age >= (telemetry_index > disturbance.last_index ? full_balance_count : max_balance_count);
+        step == 0 &&
+        (now - disturbance.last_index >= max_balance_count ||
+         (has_telemetry &&
+          now - disturbance.round_index.value_or(disturbance.last_index) >= full_balance_count));
   }
 }
 

@@ -13,13 +13,27 @@ constexpr std::size_t max_model_count = 3;
 /// Secondary control has absorbed a loss of load by then, so its return is a deficit.
 constexpr int retention_count = count_samples(60s);
 
-/// The phase jump of a step moves frequency at least as far as its RoCoF does in this time.
-constexpr double min_drop_s = 0.05;
+/// After its first half second, a size is fitted at this interval.
+constexpr int fit_period_count = count_samples(100ms);
+
+/// Whether `later` is the clearing of a fault that passed for the step `earlier`.
+bool undoes_step(const Disturbance& earlier, const Disturbance& later) {
+  return earlier.location && later.location && !earlier.round_index &&
+         later.first_index - earlier.first_index <= ShedSchedule::max_fault_count &&
+         earlier.location->bus == later.location->bus &&
+         std::abs(earlier.location->flow_mw + later.location->flow_mw) <
+             std::abs(earlier.location->flow_mw) / 2;
+}
 
 }  // namespace
 
 DeficitTracker::DeficitTracker(const Grid& grid, const SystemOptions& options)
-    : grid_(&grid), options_(options), schedule_(options), trace_(grid, options), votes_(grid) {}
+    : grid_(&grid),
+      options_(options),
+      schedule_(options),
+      trace_(grid, options),
+      playback_(grid, options),
+      votes_(grid) {}
 
 void DeficitTracker::set_model(const wire::GridModel& model) {
   if (model.units_size() != std::ssize(grid_->units) ||
@@ -42,18 +56,25 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
   const UnitStates previous = units_;
   units_.apply_header(models_.front(), header);
   const SampleIndex telemetry_index = to_sample_index(units_.get_telemetry_time());
+  playback_.set_outputs(units_);
   for (Disturbance& disturbance : disturbances_) {
-    std::optional<Explanation>& explanation = disturbance.explanation;
-    if (!disturbance.is_final && explanation && explanation->unit &&
-        disturbance.last_index < telemetry_index &&
-        units_.get_states()[*explanation->unit].is_online) {
-      set_trip(*explanation->unit, std::nullopt);
-      explanation.reset();
+    const auto is_running = [this](std::uint32_t unit) {
+      return units_.get_states()[unit].is_online;
+    };
+    if (!disturbance.is_final && disturbance.location && disturbance.last_index < telemetry_index &&
+        std::ranges::any_of(disturbance.location->units, is_running)) {
+      Location location = *disturbance.location;
+      std::erase_if(location.units, is_running);
+      location.output.reset();
+      set_location(disturbance, location);
     }
   }
   bool has_new_unit = false;
   for (std::uint32_t unit = 0; unit < previous.get_states().size(); ++unit) {
-    has_new_unit |= units_.get_states()[unit].is_online && !is_online_[unit];
+    if (units_.get_states()[unit].is_online && !previous.get_states()[unit].is_online) {
+      has_new_unit = true;
+      add_started_unit(unit);
+    }
     if (previous.get_states()[unit].is_online && !units_.get_states()[unit].is_online) {
       confirm_trip(unit, previous);
     }
@@ -74,81 +95,112 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
 void DeficitTracker::rebuild_models() {
   swing_model_.emplace(models_.front(), units_, options_, header_.load_mw());
   model_index_ = to_sample_index(to_grid_time(header_.planned_ns()));
-  is_online_.clear();
-  for (const UnitStates::State& state : units_.get_states()) {
-    is_online_.push_back(state.is_online);
-  }
-  trace_.set_weights(models_.front(), is_online_);
   for (const Disturbance& disturbance : disturbances_) {
-    if (disturbance.explanation && disturbance.explanation->unit &&
+    if (disturbance.location &&
         to_sample_time(disturbance.last_index) >= units_.get_telemetry_time()) {
-      set_trip(*disturbance.explanation->unit, disturbance.first_index);
+      for (const std::uint32_t unit : disturbance.location->units) {
+        swing_model_->set_trip(unit, disturbance.first_index);
+      }
     }
+  }
+  update_weights();
+}
+
+void DeficitTracker::update_weights() {
+  std::vector<bool> is_running;
+  for (std::size_t unit = 0; unit < grid_->units.size(); ++unit) {
+    is_running.push_back(is_online(unit, std::numeric_limits<SampleIndex>::max() - 1));
+  }
+  if (std::pair key(models_.front().id(), is_running); std::exchange(weights_key_, key) != key) {
+    trace_.set_weights(models_.front(), is_running);
+    playback_.set_model(models_.front(), is_running);
   }
 }
 
 void DeficitTracker::set_trip(std::uint32_t unit, std::optional<SampleIndex> index) {
   swing_model_->set_trip(unit, index);
-  is_online_[unit] = !index;
-  trace_.set_weights(models_.front(), is_online_);
+  update_weights();
 }
 
-/// The unit tripped between two readings. It is the disturbance of that time that fits it best.
+/// Telemetry is late, so a loss at the unit's bus since then is probably its trip.
+void DeficitTracker::add_started_unit(std::uint32_t unit) {
+  set_trip(unit, std::nullopt);
+  for (Disturbance& item : disturbances_) {
+    if (to_sample_time(item.first_index) > units_.get_telemetry_time() && item.is_located() &&
+        !item.is_unit_trip() && item.location->flow_mw > 0 &&
+        item.location->bus == to_index(grid_->units[unit].bus)) {
+      item.location->units = {unit};
+      return set_trip(unit, item.first_index);
+    }
+  }
+}
+
+/// No jump showed this trip. Telemetry alone opens nothing, so frequency must have fallen.
+void DeficitTracker::add_unseen_trip(std::uint32_t unit, const PowerEstimate& output,
+                                     SampleIndex first) {
+  const std::optional<double> earlier_hz =
+      trace_.get_means().find_median(&TracePoint::deviation_hz, first - baseline_count, first);
+  const double expected_hz = output.mean_mw / swing_model_->get_inertia(first) *
+                             to_seconds(baseline_count * sample_period);
+  if (earlier_hz && *earlier_hz - trace_.get_sustained_deviation_hz() > expected_hz / 2 &&
+      first > cleared_index_ && get_last_shed_index() < first &&
+      std::ranges::all_of(disturbances_, [first](const Disturbance& item) {
+        return item.is_final && item.first_index < first;
+      })) {
+    disturbances_.push_back({.first_index = first,
+                             .last_index = first,
+                             .location = Location{.units = {unit}, .output = output},
+                             .is_over = true,
+                             .size = output,
+                             .is_reported = true,
+                             .is_tabled = true,
+                             .is_final = true});
+  }
+}
+
+/// The unit tripped between two readings. The earlier one may be newer than what sized the trip.
 void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous) {
   const double reading_mw = previous.get_states()[unit].output_mw;
-  const auto compute_mismatch = [&](const Disturbance& disturbance) {
-    if (to_sample_time(disturbance.first_index - schedule_.jump_count) >
-            units_.get_telemetry_time() ||
-        to_sample_time(disturbance.last_index + 2 * signature_length) <
-            previous.get_telemetry_time()) {
-      return std::numeric_limits<double>::infinity();
+  const SampleIndex first = to_sample_index(previous.get_telemetry_time()) - schedule_.jump_count;
+  const SampleIndex last = to_sample_index(units_.get_telemetry_time()) + schedule_.jump_count;
+  constexpr double no_match = std::numeric_limits<double>::max();
+  const auto compute_mismatch_mw = [&](const Disturbance& item) {
+    if (item.location && std::ranges::count(item.location->units, unit) > 0) {
+      return -1.0 - item.first_index;
     }
-    if (disturbance.explanation && disturbance.explanation->unit == unit) {
-      return -1.0;
-    }
-    const double size_mw = disturbance.size ? disturbance.size->mean_mw : reading_mw / 2;
-    return std::min(1.0, std::abs(size_mw / reading_mw - 1)) + (disturbance.explanation ? 0.5 : 0);
+    return item.first_index <= last && item.last_index >= first && !item.is_certain_trip() &&
+                   !item.is_final &&
+                   !(item.is_confirmed && item.is_single_jump() &&
+                     (item.location->flow_mw < 0 ||
+                      item.location->flow_mw > 2 * reading_mw + get_resolution_mw()))
+               ? std::abs(item.get_magnitude_mw() - reading_mw)
+               : no_match;
   };
-  const auto match = std::ranges::min_element(disturbances_, {}, compute_mismatch);
-  if (match == disturbances_.end() || std::isinf(compute_mismatch(*match))) {
-    return add_hidden_trip(unit, previous);
-  }
-  set_trip(unit, match->first_index);
-  const std::optional<PowerEstimate> output =
-      previous.predict_output(unit, to_sample_time(match->first_index));
-  if (!output || match->is_final || output->sigma_mw > output->mean_mw / 5) {
+  const auto match = std::ranges::min_element(disturbances_, {}, compute_mismatch_mw);
+  if (match != disturbances_.end() && compute_mismatch_mw(*match) < no_match) {
+    match->is_reported = true;
+    if (Location location = match->get_location(); location.units.size() < 2) {
+      location.units = {unit};
+      location.output = previous.predict_output(unit, to_sample_time(match->first_index));
+      set_location(*match, location);
+    }
     return;
   }
-  std::optional<Explanation>& explanation = match->explanation;
-  const bool is_consistent =
-      match->balance &&
-      std::abs(match->balance->mean_mw - output->mean_mw) <
-          std::min(3 * match->balance->sigma_mw + output->mean_mw / 10, output->mean_mw / 2);
-  const double other_mw = explanation && explanation->unit != unit ? explanation->size.mean_mw : 0;
-  if (other_mw > 0 &&
-      (explanation->unit ||
-       (match->balance && match->balance->mean_mw > output->mean_mw + other_mw / 2))) {
-    // The trip was hidden by the openings for another loss.
-    explanation->size = {explanation->size.mean_mw + output->mean_mw,
-                         std::hypot(explanation->size.sigma_mw, output->sigma_mw)};
-  } else if (explanation
-                 ? explanation->unit != unit || output->sigma_mw < explanation->size.sigma_mw
-                 : is_consistent) {
-    explanation = {*output, unit};
-  }
-}
-
-/// The jump of a small trip can be lost among those of openings. The power balance then checks it.
-void DeficitTracker::add_hidden_trip(std::uint32_t unit, const UnitStates& previous) {
-  const SampleIndex telemetry_index = to_sample_index(units_.get_telemetry_time());
-  const auto later = openings_.upper_bound(telemetry_index);
-  const SampleIndex index = later == openings_.begin() ? 0 : std::prev(later)->first;
-  const bool is_hidden = !disturbances_.empty() && index > disturbances_.back().last_index &&
-                         to_sample_time(index + transient_count) > previous.get_telemetry_time();
-  const std::optional<PowerEstimate> output = previous.predict_output(unit, to_sample_time(index));
-  set_trip(unit, is_hidden ? index : telemetry_index);
-  if (is_hidden && output && output->sigma_mw < output->mean_mw / 5) {
-    disturbances_.push_back({index, index, Explanation{*output, unit}});
+  set_trip(unit, (first + last) / 2);
+  // Its jump was lost in the swings of an earlier step.
+  const auto host =
+      std::find_if(disturbances_.rbegin(), disturbances_.rend(), [&](const Disturbance& item) {
+        return item.first_index <= last && item.size && item.get_magnitude_mw() > reading_mw / 2;
+      });
+  const std::optional<PowerEstimate> output =
+      previous.predict_output(unit, previous.get_telemetry_time());
+  if (host != disturbances_.rend() && output && first - host->last_index < max_balance_count) {
+    // The balance includes it, unless telemetry has fixed the size.
+    host->hidden_mw +=
+        host->is_tabled || host->is_final || host->is_unit_trip() ? output->mean_mw : 0;
+    host->is_low = true;
+  } else if (output) {
+    add_unseen_trip(unit, *output, first);
   }
 }
 
@@ -157,27 +209,43 @@ void DeficitTracker::add_vote(BusId bus, const wire::LossVote& vote) {
   has_new_evidence_ = true;
 }
 
-/// Openings only raise frequency, so among their jumps a loss shows as a sudden new minimum.
-bool DeficitTracker::has_dropped(SampleIndex index) const {
-  if (index - get_last_shed_index() > transient_count || disturbances_.empty() ||
-      index - disturbances_.back().last_index <= transient_count + schedule_.jump_count) {
+bool DeficitTracker::has_opening_near(SampleIndex index) const {
+  return openings_.lower_bound(index - schedule_.jump_count) != openings_.upper_bound(index + 1);
+}
+
+/// The size of the earlier steps from which the grid still swings at `index`.
+double DeficitTracker::measure_activity_mw(SampleIndex index) const {
+  double activity_mw = 0;
+  for (const Disturbance& item : disturbances_) {
+    const double age = index - item.last_index;
+    activity_mw += age > 0 ? item.get_magnitude_mw() * std::exp(-age / full_balance_count) : 0;
+  }
+  return activity_mw;
+}
+
+/// Whether a jump that has no source is small enough to be a swing. If it hides a loss, the size of
+/// the earlier step drifts by as much.
+bool DeficitTracker::is_swing(const Disturbance& disturbance) const {
+  return disturbance.location && disturbance.is_single_jump() &&
+         std::max(std::abs(disturbance.location->residual_mw),
+                  disturbance.location->absorbed_mvar / 2) <
+             measure_activity_mw(disturbance.first_index) / 4;
+}
+
+/// Openings only unload the machines, so among their jumps a loss shows as a sudden rise of power.
+bool DeficitTracker::has_hidden_jump() const {
+  const SampleIndex now = get_newest_index();
+  if (now - get_last_shed_index() > ShedSchedule::max_fault_count || disturbances_.empty() ||
+      now - disturbances_.back().last_index <= schedule_.jump_count + 1 ||
+      trace_.find_frame(now - 2) == nullptr) {
     return false;
   }
-  const Trace& means = trace_.get_means();
-  const double fall_hz =
-      std::max(0.0, means.find_fall_hz_per_s(index - transient_count, index - 1).value_or(0)) *
-      to_seconds(sample_period);
-  const double threshold_hz =
-      min_drop_s *
-      std::max(sum_automatic_mw(index - transient_count), 2 * ShedSchedule::min_loss_mw) /
-      swing_model_->get_inertia(index);
-  for (int age = 1; age <= transient_count; ++age) {
-    if (!(means.get_point(index).deviation_hz <
-          means.get_point(index - age).deviation_hz - age * fall_hz - threshold_hz)) {
-      return false;
-    }
-  }
-  return true;
+  const double load_mw = swing_model_->get_load_mw();
+  const double rise_mw = make_row(now - 2, now, load_mw).get_typical_mw() -
+                         make_row(now - 2, now - 2, load_mw).get_typical_mw();
+  return rise_mw > get_resolution_mw() + std::max(sum_automatic_mw(now - signature_length),
+                                                  measure_activity_mw(now)) *
+                                             (disturbances_.back().is_single_jump() ? 0.1 : 0.2);
 }
 
 void DeficitTracker::add_frame(BusFrame frame) {
@@ -186,6 +254,7 @@ void DeficitTracker::add_frame(BusFrame frame) {
   if (!trace_.add_frame(std::move(frame))) {
     return;
   }
+  playback_.add_frame(trace_);
   has_new_evidence_ = true;
   while (!disturbances_.empty() && index - disturbances_.front().last_index > retention_count) {
     disturbances_.pop_front();
@@ -200,34 +269,36 @@ void DeficitTracker::add_frame(BusFrame frame) {
       means.get_point(index).deviation_hz > means.get_point(index - 1).deviation_hz;
   const bool is_own_jump =
       is_shedding || (is_rising && index <= get_last_shed_index() + schedule_.jump_count);
-  if ((!means.get_point(index).is_jump || is_own_jump) && !has_dropped(index)) {
-    return;
-  }
   // The end of a gap is a jump too.
-  if (index - cleared_index_ < transient_count) {
-    return;
+  if (((means.get_point(index).is_jump && !is_own_jump) || has_hidden_jump()) &&
+      index - cleared_index_ >= schedule_.confirmation_count) {
+    add_jump(earliest_index);
+  } else if (!disturbances_.empty() && !disturbances_.back().is_single_jump() &&
+             index == disturbances_.back().last_index + schedule_.jump_count) {
+    restart_playback(disturbances_.back());
   }
-  if (!disturbances_.empty() && !disturbances_.back().explanation) {
+}
+
+void DeficitTracker::add_jump(SampleIndex earliest_index) {
+  const Trace& means = trace_.get_means();
+  const SampleIndex index = get_newest_index();
+  if (!disturbances_.empty() && !disturbances_.back().is_over) {
     Disturbance& newest = disturbances_.back();
-    const bool is_recent = index - newest.last_index < ShedSchedule::max_fault_count;
-    const bool is_held =
-        !newest.round_index && index - newest.first_index <= ShedSchedule::lasting_loss_count;
-    if (is_held && trace_.is_undisturbed(newest.first_index - 1, index - 1) &&
-        index - newest.last_index > schedule_.jump_count) {
+    if (index - newest.first_index > ShedSchedule::max_fault_count + schedule_.jump_count) {
+      newest.is_over = true;
+    } else if (is_swing(newest) || trace_.is_undisturbed(newest.first_index - 1, index - 1)) {
+      set_location(newest, std::nullopt);
       disturbances_.pop_back();
-    } else if (is_recent || (is_held && !(newest.balance &&
-                                          newest.balance->mean_mw > 2 * ShedSchedule::min_loss_mw &&
-                                          !trace_.has_fault(newest.first_index - 2, index - 1)))) {
-      // Until an unexplained disturbance is sized, only its net effect matters.
-      newest.first_index = std::max(newest.first_index, index - max_balance_count);
+    } else {
+      set_location(newest, std::nullopt);
+      // Only the net effect of a fault matters.
       newest.last_index = index;
-      newest.size.reset();
-      newest.is_inertia_known = false;
+
       return;
     }
   }
   disturbances_.push_back({earliest_index, index});
-  disturbances_.back().may_reverse =
+  disturbances_.back().follows_surplus =
       means.get_point(earliest_index - 2).deviation_hz > schedule_.surplus_hz &&
       sum_automatic_mw(index - ShedSchedule::overshoot_count) == 0;
 }
@@ -250,14 +321,17 @@ void DeficitTracker::add_load(SampleIndex now, const FleetLoad& load) {
                             sum_automatic_mw(disturbance.round_index.value_or(now) +
                                              schedule_.get_visible_count() + 1);
       disturbance.restored_mw = std::transform_reduce(
-          openings_.lower_bound(disturbance.first_index - transient_count),
-          openings_.upper_bound(disturbance.last_index + transient_count), 0.0, std::plus(),
-          [](const auto& entry) { return std::max(0.0, -entry.second.manual_mw); });
+          openings_.lower_bound(disturbance.first_index - schedule_.confirmation_count),
+          openings_.upper_bound(disturbance.last_index + schedule_.confirmation_count), 0.0,
+          std::plus(), [](const auto& entry) { return std::max(0.0, -entry.second.manual_mw); });
     }
   }
 }
 
 void DeficitTracker::add_round(const wire::ShedRound& round) {
+  covered_rank_ = {
+      round.order_id(),
+      std::max(round.rank(), covered_rank_.first == round.order_id() ? get_covered_rank() : 0)};
   round_index_ = to_sample_index(to_grid_time(round.issued_ns()));
   const SampleIndex onset = to_sample_index(to_grid_time(round.onset_ns()));
   for (Disturbance& disturbance : disturbances_) {
@@ -279,22 +353,69 @@ SampleIndex DeficitTracker::get_last_shed_index() const {
   return openings_.empty() ? expected_index : std::max(expected_index, openings_.rbegin()->first);
 }
 
+/// Cut-off relays act on an identified loss once they have seen the fleet's openings or their
+/// absence, and on any other when it has lasted.
+SampleIndex DeficitTracker::get_cut_off_deadline(const Disturbance& disturbance) const {
+  const SampleIndex round_index = disturbance.round_index.value_or(get_newest_index());
+  SampleIndex decision_index = disturbance.first_index + ShedSchedule::standalone_count;
+  if (disturbance.size && disturbance.is_single_jump() &&
+      round_index - disturbance.first_index < signature_length) {
+    const bool is_visible = disturbance.shed_mw > 0.8 * disturbance.size->mean_mw;
+    decision_index = std::max(
+        round_index + schedule_.jump_count + schedule_.get_visible_count() + 1,
+        disturbance.first_index + (is_visible ? 0 : signature_length + schedule_.jump_count));
+  }
+  return decision_index + schedule_.max_breaker_count;
+}
+
 void DeficitTracker::update_sizes() {
   const auto first_open = std::ranges::find(disturbances_, false, &Disturbance::is_final);
   if (first_open == disturbances_.end() || !std::exchange(has_new_evidence_, false)) {
     return;
   }
   Disturbance& newest = disturbances_.back();
-  explain_by_votes(newest, newest.last_index);
-  if (newest.first_index < newest.last_index) {
-    explain_by_votes(newest, newest.first_index);
+  const SampleIndex now = get_newest_index();
+  const SampleIndex age = now - newest.get_settled_index(schedule_);
+  if (age < 0) {
+    return;
   }
-  explain_by_angles(newest);
-  const SampleIndex now = trace_.get_means().get_newest_index();
-  if (now - fitted_index_ >= fit_period_count &&
-      now - first_open->last_index >= min_balance_count) {
+  if (now != fitted_index_ &&
+      age < (newest.is_confirmed && !(newest.is_single_jump() && newest.is_unit_trip() &&
+                                      !newest.is_certain_trip())
+                 ? schedule_.confirmation_count
+                 : ShedSchedule::max_fault_count)) {
+    locate_disturbance(newest);
+  }
+  if (first_open + 1 != disturbances_.end() && age > 0 && !newest.is_over &&
+      undoes_step(disturbances_.end()[-2], newest)) {
+    set_location(newest, std::nullopt);
+    disturbances_.pop_back();
+    Disturbance& fault = disturbances_.back();
+    set_location(fault, std::nullopt);
+    fault = {fault.first_index, now - schedule_.jump_count};
+    return restart_playback(fault);
+  }
+  const bool is_newly_confirmed = !newest.is_over && is_power_step(newest);
+  newest.is_confirmed |= is_newly_confirmed;
+  if (!newest.is_over && now - newest.last_index + 1 >= schedule_.confirmation_count &&
+      is_swing(newest)) {
+    set_location(newest, std::nullopt);
+    return disturbances_.pop_back();
+  }
+  newest.is_over |=
+      newest.is_confirmed || (now - newest.last_index + 1 >= schedule_.confirmation_count &&
+                              now - newest.first_index > ShedSchedule::max_fault_count);
+  if (newest.is_over && !newest.size && !(newest.is_confirmed && newest.is_single_jump())) {
+    newest.may_reverse |= trace_.has_fault(
+        newest.first_index, newest.is_single_jump() ? now : newest.get_settled_index(schedule_),
+        newest.is_confirmed ? std::optional(newest.location->bus) : std::nullopt);
+  }
+  if (is_newly_confirmed ||
+      now - fitted_index_ >= (age < ShedSchedule::max_fault_count ? 1 : fit_period_count)) {
     fitted_index_ = now;
-    fit_sizes(first_open - disturbances_.begin());
+    if (newest.is_over || now - first_open->last_index > max_balance_count) {
+      fit_sizes(first_open - disturbances_.begin());
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "concentrator/incident/balance_filter.hpp"
 #include "concentrator/incident/disturbance.hpp"
 #include "concentrator/incident/fleet_load.hpp"
 #include "concentrator/incident/fleet_trace.hpp"
@@ -9,7 +10,13 @@
 
 namespace zomara {
 
-/// Finds each disturbance of the grid and sizes it: first from the votes, then from the power
+/// A lower bound of the load that would have to open for frequency to settle at nominal.
+struct Imbalance {
+  double total_mw = 0;
+  double inertial_mw = 0;  ///< The part that neither governors nor relief of load cover yet.
+};
+
+/// Finds each disturbance of the grid, locates it by the line flows, and sizes it by the power
 /// balance and the units' telemetry.
 class DeficitTracker {
  public:
@@ -38,42 +45,72 @@ class DeficitTracker {
   void clear_disturbances();
 
   const std::deque<Disturbance>& get_disturbances() const { return disturbances_; }
+  SampleIndex get_newest_index() const { return trace_.get_means().get_newest_index(); }
   const FleetTrace& get_trace() const { return trace_; }
   const SwingModel& get_swing_model() const { return *swing_model_; }
   const wire::TableHeader& get_header() const { return header_; }
   double sum_automatic_mw(SampleIndex first) const;
 
+  /// The smallest step that matters. On a small grid that is less than load switching.
+  double get_resolution_mw() const {
+    return std::min(ShedSchedule::min_loss_mw, swing_model_->get_load_mw() / 100);
+  }
+
+  /// The highest rank of a recent round.
+  std::uint32_t get_covered_rank() const {
+    return get_newest_index() - round_index_ < ShedSchedule::incident_count ? covered_rank_.second
+                                                                            : 0;
+  }
+
   /// The newest sample at which a breaker has opened, or may.
   SampleIndex get_last_shed_index() const;
 
+  /// From the fall of frequency over about `sample_count` samples. It needs no onset, and allows
+  /// for the openings in that time.
+  Imbalance measure_imbalance(int sample_count) const;
+
+  /// The last sample at which a cut-off relay may open for `disturbance`.
+  SampleIndex get_cut_off_deadline(const Disturbance& disturbance) const;
+
  private:
-  /// Voltage relief can hide all but this share of a loss.
-  static constexpr double min_fall_share = 0.2;
-
-  /// The power balance needs this long before a disturbance, and at least and at most this long
-  /// after.
-  static constexpr int baseline_count = count_samples(1500ms);
-  static constexpr int min_balance_count = count_samples(600ms);
+  /// The power balance uses this long before a disturbance, and this long after it with and without
+  /// later telemetry.
+  static constexpr int baseline_count = count_samples(1s);
   static constexpr int full_balance_count = count_samples(2600ms);
-  static constexpr int max_balance_count = count_samples(4s);
-  static constexpr int fit_period_count = count_samples(100ms);
-
-  // No trace gives a size better than the inertia is known, or than load wanders meanwhile.
-  static constexpr double min_relative_sigma = 0.035;
-  static constexpr double wander_share = 0.0012;
+  static constexpr int max_balance_count = count_samples(4500ms);
 
   void rebuild_models();
+  void update_weights();
+  bool is_online(std::size_t unit, SampleIndex index) const {
+    return swing_model_->is_online(unit, index);
+  }
+  double get_load_mw() const {
+    return swing_model_->get_load_mw() - sum_automatic_mw(model_index_);
+  }
   void set_trip(std::uint32_t unit, std::optional<SampleIndex> index);
+  void add_started_unit(std::uint32_t unit);
+  void add_unseen_trip(std::uint32_t unit, const PowerEstimate& output, SampleIndex first);
   void confirm_trip(std::uint32_t unit, const UnitStates& previous);
-  bool has_dropped(SampleIndex index) const;
-  bool has_risen(const Disturbance& disturbance) const;
-  void explain_by_votes(Disturbance& disturbance, SampleIndex onset);
-  double measure_inertial_mw(const Disturbance& disturbance) const;
-  double measure_ambient_mw(const Disturbance& disturbance) const;
-  void add_hidden_trip(std::uint32_t unit, const UnitStates& previous);
-  void explain_by_angles(Disturbance& disturbance);
-  double get_min_explained_mw() const;
-  BalanceWindow make_window(std::size_t first_open) const;
+  bool has_opening_near(SampleIndex index) const;
+  double measure_activity_mw(SampleIndex index) const;
+  bool has_hidden_jump() const;
+  bool is_swing(const Disturbance& disturbance) const;
+  void add_jump(SampleIndex earliest_index);
+
+  void restart_playback(const Disturbance& disturbance);
+  void set_location(Disturbance& disturbance, std::optional<Location> location);
+  void locate_disturbance(Disturbance& disturbance);
+  double measure_slip_mw_s(SampleIndex index) const;
+  bool is_power_step(const Disturbance& disturbance) const;
+
+  BalanceRow make_row(SampleIndex first, SampleIndex index, double load_mw) const;
+  std::vector<BalanceRow> make_rows(SampleIndex first) const;
+  void use_bus_frequency(SampleIndex index, double size_mw, BalanceRow& row) const;
+  void add_errors(const Disturbance& disturbance, double size_mw, SampleIndex first,
+                  std::vector<BalanceRow>& rows) const;
+  bool is_settled(SampleIndex index) const;
+  double measure_fall_mw(const Disturbance& disturbance, SampleIndex first,
+                         std::span<const BalanceRow> rows) const;
   void fit_sizes(std::size_t first_open);
 
   const Grid* grid_;
@@ -83,18 +120,21 @@ class DeficitTracker {
   wire::TableHeader header_;
   UnitStates units_;
   FleetTrace trace_;
+  GridPlayback playback_;
   VotePool votes_;
   bool has_new_evidence_ = false;
 
   // The grid as it was before the disturbances that are not final, less the units known to have
   // tripped.
   std::optional<SwingModel> swing_model_;
-  std::vector<bool> is_online_;
+
   SampleIndex model_index_ = 0;
+  std::pair<std::uint64_t, std::vector<bool>> weights_key_;  ///< The model and the running units.
 
   std::deque<Disturbance> disturbances_;
   OpeningHistory openings_;
   SampleIndex round_index_ = to_sample_index(distant_past);
+  std::pair<std::uint64_t, std::uint32_t> covered_rank_;  ///< With its order.
   SampleIndex fitted_index_ = 0;
   SampleIndex cleared_index_ = 0;
 };

@@ -1,37 +1,91 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "model/signatures/shed_schedule.hpp"
 #include "model/signatures/unit_states.hpp"
 
 namespace zomara {
 
-/// What the votes or the telemetry say that a disturbance was.
-struct Explanation {
-  PowerEstimate size;
-  std::optional<std::uint32_t> unit;
+/// A small step can begin this many samples before its jump is detected.
+inline constexpr int onset_margin_count = 2;
+
+/// Where a step of power happened, by the flows in the lines.
+struct Location {
+  std::size_t bus = 0;
+  double flow_mw = 0;        ///< The loss. It is as uncertain as the lines' reactances.
+  double rival_mw = 0;       ///< The largest unexplained flow at any other bus.
+  double dropped_mw = 0;     ///< Load that dropped at another bus, together with a trip.
+  double residual_mw = 0;    ///< The loss, if no unit had tripped.
+  double absorbed_mvar = 0;  ///< The most that any bus draws, beyond what a tripped unit gave.
+  std::vector<std::uint32_t> units;  ///< Those that have tripped.
+  double trip_margin = 0;  ///< Twice the log odds of that against a source that is no unit.
+  std::optional<PowerEstimate> output;  ///< Their sum, if telemetry gives each.
+
+  /// What telemetry gives for the loss, less the dropped load if `measured_mw` is nearer to that.
+  std::optional<PowerEstimate> get_net_output(double measured_mw) const {
+    if (!output || measured_mw > output->mean_mw - dropped_mw / 3) {
+      return output;
+    }
+    return PowerEstimate{output->mean_mw - dropped_mw,
+                         std::hypot(output->sigma_mw, dropped_mw / 4)};
+  }
+
+  /// The errors of single lines give other buses up to half of a step.
+  bool is_distinct() const { return rival_mw < std::abs(flow_mw) / 2; }
 };
 
 /// One jump of the whole grid, or several within the duration of a line fault.
 struct Disturbance {
   SampleIndex first_index = 0;
   SampleIndex last_index = 0;
-  std::optional<Explanation> explanation;
+  std::optional<Location> location;  ///< Absent if a gap in the samples lost the angles.
+  bool is_over = false;              ///< No fault is in progress, so it can be sized.
+  bool is_confirmed = false;         ///< The flows show a step of power, and the playback agrees.
   /// The rise of the deficit, less any load that opened unseen. It is negative for a loss of load.
   std::optional<PowerEstimate> size;
-  std::optional<PowerEstimate> balance;  ///< The same, from the power balance alone.
-  bool may_reverse = false;              ///< It came with a fault, or after a loss of load.
-  bool is_inertia_known = false;         ///< The angles show a loss at a bus that has no unit.
-  double largest_step_mw = 0;            ///< By the bus angles, or 0 before they show one.
+  bool is_reported = false;      ///< Telemetry has shown its trip.
+  bool is_tabled = false;        ///< `size` includes the units' telemetry.
+  bool may_reverse = false;      ///< It came with a fault.
+  bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
+  bool is_low = false;  ///< Frequency has fallen further than a forced oscillation takes it.
   bool is_final = false;
+  double growth_mw = 0;  ///< The part of `size` that no step of the flows confirms.
+  double hidden_mw = 0;  ///< Later trips that only telemetry has shown. They may be that growth.
+  double drift_mw = 0;   ///< How fast its size changes, as in `BalanceStep`.
 
   /// When the first round for it was issued, and through which rank.
   std::optional<SampleIndex> round_index;
   std::uint32_t round_rank = 0;
+  double governor_mw = 0;    ///< The governors' response by then.
   double unobserved_mw = 0;  ///< Within that rank.
   double shed_mw = 0;        ///< Automatically, since it began.
   double restored_mw = 0;    ///< Feeders that closed as it began.
+
+  SampleIndex get_before_index() const { return first_index - onset_margin_count - 1; }
+  const Location& get_location() const {
+    static const Location unknown;
+    return location ? *location : unknown;
+  }
+  bool is_located() const { return location && location->is_distinct(); }
+  bool is_single_jump() const { return first_index == last_index; }
+  /// The first sample that the playback describes again. After several jumps it is restarted, which
+  /// needs a frequency that they have left.
+  SampleIndex get_settled_index(const ShedSchedule& schedule) const {
+    return last_index + schedule.jump_count - (is_single_jump() ? 1 : 0);
+  }
+  double get_magnitude_mw() const {
+    return std::max(size ? std::abs(size->mean_mw) : 0, location ? std::abs(location->flow_mw) : 0);
+  }
+  /// No fault imitates a trip this well.
+  bool is_evident_trip() const {
+    return is_unit_trip() && location->output && location->trip_margin > 25;
+  }
+  bool is_certain_trip() const {
+    return is_unit_trip() && (is_reported || location->trip_margin > 8);
+  }
+  bool is_unit_trip() const { return location && !location->units.empty(); }
 };
 
 }  // namespace zomara

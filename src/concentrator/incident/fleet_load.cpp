@@ -33,11 +33,7 @@ void FleetLoad::add_shard(const wire::ShardLoad& load) {
 }
 
 double FleetLoad::sum_unobserved_mw(std::uint32_t last_rank) const {
-  double sum_mw = 0;
-  for (std::uint32_t rank = 1; rank <= std::min<std::size_t>(last_rank, rank_count_); ++rank) {
-    sum_mw += unobserved_.get_load_mw(rank);
-  }
-  return sum_mw;
+  return unobserved_.sum_load_mw(std::min<std::size_t>(last_rank, rank_count_));
 }
 
 std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& request) const {
@@ -62,8 +58,8 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
     is_within_request = is_within_request && possible_mw <= request.limit_mw &&
                         expected_mw + available_mw / 2 < request.target_mw;
     expected_mw += available_mw;
-    const bool restores_order = rank == commanded_rank_ && expected_mw > opening_mw_ &&
-                                expected_mw <= request.order_limit_mw;
+    const bool restores_order = rank == commanded_rank_ && rank > request.covered_rank &&
+                                expected_mw > opening_mw_ && expected_mw <= request.order_limit_mw;
     if ((is_within_request && available_mw + (request.is_first_round ? uncertain_mw : 0) > 0) ||
         restores_order) {
       selection = {rank, expected_mw, reach_rank};

@@ -22,6 +22,7 @@ struct ShedRequest {
   double limit_mw = 0;   ///< What may open stays within this.
   /// Ranks below one that a cut-off relay has opened may be added up to this, to keep the order.
   double order_limit_mw = 0;
+  std::uint32_t covered_rank = 0;  ///< An earlier round has opened every healthy relay through it.
   bool may_silent_relays_open = false;
   std::optional<std::uint32_t> reach_rank;  ///< As the first round found it.
   bool is_first_round = false;  ///< It is issued even for silent relays alone, which may hear it.

@@ -5,13 +5,43 @@
 #include "concentrator/incident/frame_assembler.hpp"
 #include "model/trace/bus_weights.hpp"
 #include "model/trace/jump_detector.hpp"
-#include "model/trace/power_balance.hpp"
+#include "model/trace/swing_model.hpp"
 
 namespace zomara {
+
+/// A frame with no missing value. Each voltage is relative to its bus's usual one.
+struct FleetFrame : BusFrame {
+  /// By bus, or NaN. It includes readings at low voltage, which keep the angle.
+  std::vector<float> raw_hz;
+  std::vector<float> angles_rad;  ///< By bus, against the load's mean and from an arbitrary start.
+  float lowest_hz = 0;
+  float missing_share = 0;     ///< Of the inertia, at buses with no reading.
+  int undervoltage_count = 0;  ///< Of buses.
+};
+
+/// R/X of a subtransmission line.
+inline constexpr float typical_resistance_ratio = 0.15F;
+
+/// What each bus sends into its lines, divided by the square of its voltage.
+struct BusExports {
+  std::vector<float> mw;
+  std::vector<float> mvar;
+  std::vector<float> angles_rad;  ///< The changes that cause them.
+  std::vector<float> voltages_pu;
+};
+
+/// `items` ascend by their member `index`. Returns null if none has `index`.
+template <typename Item>
+const Item* find_by_index(const std::deque<Item>& items, SampleIndex index) {
+  const auto item = std::ranges::lower_bound(items, index, {}, &Item::index);
+  return item != items.end() && item->index == index ? &*item : nullptr;
+}
 
 /// The recent frames, and what they show about the grid as a whole.
 class FleetTrace {
  public:
+  static constexpr std::size_t max_frame_count = count_samples(8s);
+
   /// `grid` must outlive the object.
   FleetTrace(const Grid& grid, const SystemOptions& options);
 
@@ -25,50 +55,42 @@ class FleetTrace {
   /// buses saw.
   const Trace& get_means() const { return means_; }
 
+  /// The mean frequency, less any phase jump.
+  double get_sustained_deviation_hz() const;
+
   /// The frequency that two buses have stayed below for longer than a phase jump lasts.
   double get_lowest_deviation_hz() const;
 
   /// How far the lowest bus has been below the mean in the last swing.
   double measure_spread_hz() const;
 
-  /// How far the mean frequency has fallen since `onset`, beyond what a phase jump alone explains.
-  double measure_fall_hz(SampleIndex onset) const;
+  const BusGraph& get_graph() const { return *graph_; }
+  const BusWeights& get_weights() const { return *weights_; }
+  const FleetFrame* find_frame(SampleIndex index) const { return find_by_index(frames_, index); }
 
   /// Whether the means have moved no more than load switching moves them, from `first` to `last`.
   bool is_undisturbed(SampleIndex first, SampleIndex last) const;
 
-  /// Whether some bus's voltage fell as far from `first` to `last` as makes inverters stop.
-  bool has_fault(SampleIndex first, SampleIndex last) const;
-
-  /// The output of the size filter for a loss at `onset`, if its samples are nearly complete.
-  std::optional<double> apply_size_filter(const wire::GridModel& model, SampleIndex onset) const;
+  /// Whether some bus's voltage has recovered, from `first` to `last`, from a dip that makes
+  /// inverters stop.
+  bool has_fault(SampleIndex first, SampleIndex last, std::optional<std::size_t> only_bus) const;
 
   /// For each sample from `first`, how much more each bus exports than at `before`. It is empty if
   /// a frame is missing.
-  std::vector<std::vector<float>> compute_export_changes(SampleIndex before,
-                                                         SampleIndex first) const;
+  std::vector<BusExports> compute_export_changes(SampleIndex before, SampleIndex first) const;
 
-  /// Whether a change of export at `source` appears at `bus`, as it does next to a bus with no
-  /// reading.
-  bool is_seen_at(BusId source, std::size_t bus) const;
+  /// The error that one sample's noise adds to the export of `bus`.
+  double estimate_export_noise_mw(std::size_t bus) const;
 
-  /// Sets `line_loss_mw` of each of `terms`, which end at the newest sample. Bus angles follow from
-  /// their frequencies, and `injections_mw` are those of the present.
-  void add_line_losses(const std::vector<double>& injections_mw,
-                       std::vector<BalanceTerms>& terms) const;
+  /// A bus that lacks a reading since `first` forms one zone with its neighbours, because only
+  /// their total export is known. Returns, by bus, one bus that stands for its zone.
+  std::vector<std::size_t> list_zones(SampleIndex first) const;
 
  private:
-  struct Frame : BusFrame {
-    std::vector<bool> is_missing;  ///< By bus. Such a value is interpolated.
-    std::vector<float>
-        raw_hz;  ///< By bus. It includes readings at low voltage, which keep the angle.
-    float lowest_hz = 0;
-  };
-
   std::vector<std::vector<float>> integrate_angles(SampleIndex first) const;
   bool detect_jump(const BusFrame& frame);
-  const Frame* find_frame(SampleIndex index) const;
-  void add_means(const Frame& frame, bool is_jump);
+
+  void add_means(const FleetFrame& frame, bool is_jump);
 
   const Grid* grid_;
   double undervoltage_pu_;
@@ -76,10 +98,12 @@ class FleetTrace {
   std::vector<bool> has_relay_;  ///< By bus.
   std::optional<BusGraph> graph_;
   std::optional<BusWeights> weights_;
-  std::deque<Frame> frames_;
+  std::vector<float> usual_voltages_pu_;  ///< By bus, or NaN before its first reading.
+  std::deque<FleetFrame> frames_;
   Trace means_;
   JumpDetector detector_;
   double common_voltage_pu_ = 0;
+  double previous_change_pu_ = 0;
   double curvature_scale_hz_ = 0;
   SampleIndex jump_index_ = to_sample_index(distant_past);
 };

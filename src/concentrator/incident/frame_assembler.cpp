@@ -26,6 +26,19 @@ float compute_middle(std::array<float, size> values, std::size_t count) {
 
 }  // namespace
 
+float VoltageCorrection::correct_reading(float voltage_pu, float bus_voltage_pu) {
+  // A larger difference is a change of the voltage itself.
+  constexpr float max_ratio_error = 0.03F;
+  constexpr int averaged_count = 250;
+  if (const float gain = bus_voltage_pu / voltage_pu; std::abs(gain - 1) < max_ratio_error) {
+    reading_count_ = std::min(reading_count_ + 1, averaged_count);
+    gain_ += (gain - gain_) / reading_count_;
+  }
+  // The relays of a bus correct each other, so only this keeps them from drifting together.
+  gain_ += (1 - gain_) / (100 * averaged_count);
+  return gain_ * voltage_pu;
+}
+
 FrameAssembler::Median FrameAssembler::Bus::compute_median() const {
   if (2 * valid_count <= count) {
     return {missing, missing, count};
@@ -34,7 +47,7 @@ FrameAssembler::Median FrameAssembler::Bus::compute_median() const {
           count};
 }
 
-FrameAssembler::FrameAssembler(std::size_t bus_count) {
+FrameAssembler::FrameAssembler(std::size_t bus_count) : voltages_pu_(bus_count, missing) {
   slots_.fill({.buses = std::vector<Bus>(bus_count)});
 }
 
@@ -158,6 +171,7 @@ std::optional<BusFrame> FrameAssembler::take_frame(GridTime now) {
       frame.deviations_hz.push_back(median.deviation_hz);
       frame.voltages_pu.push_back(median.voltage_pu);
     }
+    voltages_pu_ = frame.voltages_pu;
     return frame;
   }
 }

@@ -17,6 +17,17 @@ struct BusFrame {
   std::vector<float> voltages_pu;
 };
 
+/// Removes one relay's ratio error, by which its bus's median would jump as relays come and go.
+class VoltageCorrection {
+ public:
+  /// `bus_voltage_pu` is the newest median of the corrected readings, or NaN.
+  float correct_reading(float voltage_pu, float bus_voltage_pu);
+
+ private:
+  float gain_ = 1;
+  int reading_count_ = 0;
+};
+
 /// Joins the readings of this shard and of the others into one frame for each sample. A bus's value
 /// is a median, so one bad sensor does not move it.
 class FrameAssembler {
@@ -35,6 +46,9 @@ class FrameAssembler {
 
   /// Returns the next frame, once it is complete or its missing readings are overdue.
   std::optional<BusFrame> take_frame(GridTime now);
+
+  /// In the newest frame, or NaN.
+  float get_voltage_pu(BusId bus) const { return voltages_pu_[to_index(bus)]; }
 
   /// From a sample until its slowest bus has recently been heard.
   Duration get_latency() const { return latency_; }
@@ -70,6 +84,7 @@ class FrameAssembler {
   bool is_complete(const Slot& slot) const;
 
   std::array<Slot, slot_count> slots_;
+  std::vector<float> voltages_pu_;
   SampleIndex taken_index_ = 0;
   Duration latency_{};
 };

@@ -4,13 +4,13 @@
 
 namespace zomara {
 
-/// The emergency and recovery rules, which act on the course of frequency and need no identified
-/// loss.
+/// The emergency, ramp and recovery rules, which act on the course of frequency and need no
+/// identified loss.
 class FrequencyRules {
  public:
   explicit FrequencyRules(const SystemOptions& options) : options_(options), schedule_(options) {}
 
-  /// Evaluates both rules, once for each sample.
+  /// Evaluates each rule, once for each sample.
   void update_top_up(const DeficitTracker& tracker, const NetDeficit& incident);
 
   /// What the newest evaluation still needs, if it is recent.
@@ -19,7 +19,8 @@ class FrequencyRules {
   bool is_in_emergency() const { return is_in_emergency_; }
 
  private:
-  double size_emergency(const DeficitTracker& tracker);
+  double size_emergency(const DeficitTracker& tracker, const NetDeficit& incident);
+  double size_ramp(const DeficitTracker& tracker, const NetDeficit& incident) const;
   double size_recovery(const DeficitTracker& tracker, const NetDeficit& incident) const;
 
   SystemOptions options_;

@@ -44,6 +44,7 @@ IncidentMonitor::IncidentMonitor(const Grid& grid, const SystemOptions& options,
       index_(index),
       peers_(concentrator_count),
       roster_(grid, options, index, concentrator_count),
+      corrections_(grid.feeders.size()),
       frames_(grid.buses.size()),
       tracker_(grid, options),
       policy_(options) {
@@ -76,11 +77,13 @@ void IncidentMonitor::handle_report(GridTime now, const Report& report, bool has
   const bool is_in_fault = report.voltage_pu > min_angle_voltage_pu &&
                            report.voltage_pu < options_.undervoltage_pu &&
                            std::abs(report.frequency_hz / options_.nominal_hz - 1) < 0.25;
-  frames_.add_reading(now, to_sample_index(report.sample_time), (*grid_)[report.feeder].bus,
+  const BusId bus = (*grid_)[report.feeder].bus;
+  frames_.add_reading(now, to_sample_index(report.sample_time), bus,
                       (is_valid || is_in_fault) && !has_sensor_alarm
                           ? report.frequency_hz - options_.nominal_hz
                           : std::nanf(""),
-                      report.voltage_pu);
+                      corrections_[to_index(report.feeder)].correct_reading(
+                          report.voltage_pu, frames_.get_voltage_pu(bus)));
   if (is_valid && report.frequency_hz < (options_.nominal_hz + options_.steady_minimum_hz) / 2) {
     low_reading_time_ = now;
   }

@@ -49,6 +49,7 @@ class IncidentMonitor {
   std::vector<NodeId> peer_ids_;
   std::vector<Peer> peers_;  ///< By concentrator, with this one.
   ShardRoster roster_;
+  std::vector<VoltageCorrection> corrections_;  ///< By feeder.
   FrameAssembler frames_;
   DeficitTracker tracker_;
   ShedPolicy policy_;

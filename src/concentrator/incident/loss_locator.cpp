@@ -1,56 +1,257 @@
 #include "concentrator/incident/loss_locator.hpp"
 
+#include <Eigen/Core>
 #include <algorithm>
 
 namespace zomara {
 namespace {
 
-/// Reactances and voltages make the computed flow differ from the true one by up to this factor.
-constexpr double max_flow_error = 1.55;
+// Standard errors. A flow's is that of its logarithm, from the lines' reactances.
+constexpr double flow_log_sigma = 0.2;
+/// What still varies at a bus that is explained, as shares of its step and of its machines' swing.
+constexpr double step_variation_share = 0.012;
+constexpr double machine_variation_share = 0.2;
+/// The same for the level of its Mvar.
+constexpr double step_mvar_share = 0.1;
+constexpr double machine_mvar_share = 0.35;
 
-/// The errors of single lines give other buses up to this share of the loss.
-constexpr double max_rival_share = 0.55;
+// The Mvar that a unit gave, as shares of its rating.
+constexpr double typical_reactive_share = 0.2;
+constexpr double reactive_share_sigma = 0.17;
+constexpr double max_reactive_share = 0.5;
 
-/// The export of a bus without its machine varies by less than this share of the loss.
-constexpr double max_variation = 0.25;
+// A cost is twice the negative logarithm of a probability. These are for a source that is no unit,
+// a unit that has no telemetry yet, and one whose telemetry is wrong.
+constexpr double other_source_cost = 5;
+constexpr double new_unit_cost = 1;
+constexpr double wrong_telemetry_cost = 11;
+/// An explanation within this of the best has odds of 1 in 20.
+constexpr double plausible_cost = 6;
+
+// Switching in a substation moves its measured phase and voltage by up to this much.
+constexpr float max_switching_rad = 0.008F;
+constexpr float max_switching_pu = 0.015F;
+
+/// This many samples show whether a bus swings.
+constexpr int min_swing_count = 4;
+
+using Series = Eigen::ArrayXd;
+
+struct RunningUnit {
+  std::uint32_t unit = 0;
+  std::optional<PowerEstimate> output;
+  std::size_t zone = 0;
+  Series extra_mw;
+  double extra_mvar = 0;
+  double rating_mva = 0;
+};
+
+/// The change of the power that neither lines nor loads account for, by zone. Each power is divided
+/// by the square of its voltage, which makes it linear in the angles.
+struct Residuals {
+  Eigen::ArrayXXd mw;    ///< A row for each sample.
+  Series absorbed_mvar;  ///< From the lines alone, at the newest sample.
+  std::vector<RunningUnit> units;
+};
+
+struct Trip {
+  RunningUnit unit;
+  double margin = 0;  ///< Its cost is this much less than that of a source that is no unit.
+};
+
+double compute_variance(const Series& values) { return (values - values.mean()).square().mean(); }
+
+Residuals compute_residuals(const Grid& grid, const FleetTrace& trace, const GridPlayback& playback,
+                            const LocatorInputs& inputs, std::vector<BusExports> exports) {
+  const std::vector<std::size_t> zones = trace.list_zones(inputs.before_index + 1);
+  Residuals residuals{Eigen::ArrayXXd::Zero(std::ssize(exports), std::ssize(zones)),
+                      Series::Zero(std::ssize(zones))};
+  for (const auto& [unit, output] : inputs.outputs) {
+    residuals.units.push_back({unit, output, zones[to_index(grid.units[unit].bus)],
+                               Series(std::ssize(exports)), 0, grid.units[unit].rating_mva});
+  }
+  const FleetFrame& first_frame = *trace.find_frame(inputs.before_index);
+  const PlaybackPoint& first_point = *playback.find_point(inputs.before_index);
+  // Typical load is a quarter motors, and otherwise draws a constant current.
+  const auto get_load_mw = [&](const FleetFrame& frame, const PlaybackPoint& point,
+                               std::size_t bus) {
+    const double voltage_pu = frame.voltages_pu[bus];
+    return inputs.load_mw * trace.get_weights().load[bus] *
+           std::lerp(voltage_pu, 1.0 + point.motor_changes[bus], 0.25) / (voltage_pu * voltage_pu);
+  };
+  const auto get_output_mva = [&](const FleetFrame& frame, const PlaybackPoint& point,
+                                  std::uint32_t unit) {
+    return Complex(first_point.units[unit].setpoint_mw + point.units[unit].get_extra_mw(),
+                   point.units[unit].mvar) /
+           std::pow(frame.voltages_pu[to_index(grid.units[unit].bus)], 2);
+  };
+  for (Eigen::Index row = 0; row < residuals.mw.rows(); ++row) {
+    const FleetFrame& frame = *trace.find_frame(inputs.settled_index + row);
+    const PlaybackPoint& point = *playback.find_point(frame.index);
+    std::vector<float>& surplus_mw = exports[row].mw;
+    for (std::size_t bus = 0; bus < zones.size(); ++bus) {
+      surplus_mw[bus] +=
+          get_load_mw(frame, point, bus) - get_load_mw(first_frame, first_point, bus);
+    }
+    for (RunningUnit& unit : residuals.units) {
+      const Complex extra_mva = get_output_mva(frame, point, unit.unit) -
+                                get_output_mva(first_frame, first_point, unit.unit);
+      unit.extra_mw[row] = extra_mva.real();
+      unit.extra_mvar = extra_mva.imag();
+      surplus_mw[to_index(grid.units[unit.unit].bus)] -= extra_mva.real();
+    }
+    trace.get_graph().remove_open_lines(exports[row].angles_rad, exports[row].voltages_pu,
+                                        max_switching_rad, surplus_mw, exports[row].mvar);
+    trace.get_graph().remove_reading_steps(surplus_mw, max_switching_rad);
+    for (std::size_t bus = 0; bus < zones.size(); ++bus) {
+      residuals.mw(row, zones[bus]) -= surplus_mw[bus];
+    }
+  }
+  trace.get_graph().remove_reading_steps(exports.back().mvar, max_switching_pu);
+  for (std::size_t bus = 0; bus < zones.size(); ++bus) {
+    residuals.absorbed_mvar[zones[bus]] -= exports.back().mvar[bus];
+  }
+  return residuals;
+}
+
+/// How badly the course of MW and the level of Mvar in `zone` fit the trip of `tripped`.
+double compute_course_cost(const Residuals& residuals, std::size_t zone, const RunningUnit* tripped,
+                           double noise_mw, bool has_restarted) {
+  Series swing_mw = Series::Zero(residuals.mw.rows());
+  double support_mvar = 0;
+  for (const RunningUnit& unit : residuals.units) {
+    if (unit.zone == zone && &unit != tripped) {
+      swing_mw += unit.extra_mw;
+      // A restarted exciter has settled, and the real one has not.
+      support_mvar += has_restarted ? unit.extra_mvar / 2 : unit.extra_mvar;
+    }
+  }
+  Series errors_mw = residuals.mw.col(zone);
+  const double size_mw = errors_mw.mean();
+  double loading_mva = 0;
+  if (tripped != nullptr) {
+    errors_mw -= tripped->extra_mw;
+    loading_mva = std::min(tripped->rating_mva, tripped->rating_mva / 8 + 1.5 * size_mw);
+  }
+  const double variance =
+      std::pow(noise_mw, 2) + std::pow(step_variation_share * size_mw, 2) +
+      std::pow(has_restarted ? 1 : machine_variation_share, 2) * compute_variance(swing_mw);
+  const double mvar_variance = std::pow(3 * noise_mw, 2) + std::pow(step_mvar_share * size_mw, 2) +
+                               std::pow(machine_mvar_share * support_mvar, 2) +
+                               std::pow(reactive_share_sigma * loading_mva, 2);
+  const double error_mvar =
+      residuals.absorbed_mvar[zone] + support_mvar - typical_reactive_share * loading_mva;
+  // Student's distributions, of the slope and curvature of MW and of the level of Mvar.
+  return 2 * std::log(variance) + 10 * std::log1p(compute_variance(errors_mw) / variance / 2) +
+         std::log(mvar_variance) + 6 * std::log1p(error_mvar * error_mvar / mvar_variance / 6);
+}
+
+double compute_size_cost(const Residuals& residuals, const RunningUnit& unit, double noise_mw) {
+  if (!unit.output) {
+    return new_unit_cost;
+  }
+  const double offset_mw = 2 * noise_mw / flow_log_sigma;
+  const double output_mw = std::max(unit.output->mean_mw, 0.0) + offset_mw;
+  const double flow_mw =
+      std::max((residuals.mw.col(unit.zone) - unit.extra_mw).mean(), 0.0) + offset_mw;
+  return std::pow(
+      std::log(flow_mw / output_mw) / std::hypot(flow_log_sigma, unit.output->sigma_mw / output_mw),
+      2);
+}
+
+/// A trip is a smaller loss than any other source of its zone, so it is assumed while it is
+/// plausible. Its output is widened by the other plausible units.
+std::optional<Trip> find_trip(const Residuals& residuals, std::size_t zone, double noise_mw,
+                              bool has_restarted) {
+  const double other_cost =
+      compute_course_cost(residuals, zone, nullptr, noise_mw, has_restarted) + other_source_cost;
+  std::vector<Trip> trips;
+  for (const RunningUnit& unit : residuals.units) {
+    if (unit.zone == zone) {
+      const double size_cost = compute_size_cost(residuals, unit, noise_mw);
+      trips.push_back(
+          {unit, other_cost - std::min(size_cost, wrong_telemetry_cost) -
+                     compute_course_cost(residuals, zone, &unit, noise_mw, has_restarted)});
+      trips.back().unit.output = size_cost > wrong_telemetry_cost ? std::nullopt : unit.output;
+    }
+  }
+  const auto best = std::ranges::max_element(trips, {}, &Trip::margin);
+  if (best == trips.end() || !(best->margin > -plausible_cost)) {
+    return std::nullopt;
+  }
+  std::optional<PowerEstimate>& output = best->unit.output;
+  for (const auto& [other, margin] : trips) {
+    if (output && other.output && margin > best->margin - plausible_cost) {
+      output->sigma_mw =
+          std::max(output->sigma_mw, std::abs(output->mean_mw - other.output->mean_mw));
+    }
+  }
+  return *best;
+}
+
+void add_trip(const RunningUnit& unit, Residuals& residuals, Location& location) {
+  location.flow_mw += (residuals.mw.col(unit.zone) - unit.extra_mw).mean();
+  location.output =
+      location.units.empty()
+          ? unit.output
+          : PowerEstimate{location.output->mean_mw + unit.output->mean_mw,
+                          std::hypot(location.output->sigma_mw, unit.output->sigma_mw)};
+  location.units.push_back(unit.unit);
+  residuals.mw.col(unit.zone) = 0;
+  residuals.absorbed_mvar[unit.zone] -= max_reactive_share * unit.rating_mva;
+}
 
 }  // namespace
 
-LocatedLoss locate_loss(const Grid& grid, const FleetTrace& trace, const UnitStates& units,
-                        SampleIndex before, SampleIndex first) {
-  const std::vector<std::vector<float>> changes_mw = trace.compute_export_changes(before, first);
-  if (changes_mw.empty()) {
-    return {};
+std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
+                                    const GridPlayback& playback, const LocatorInputs& inputs) {
+  std::vector<BusExports> exports =
+      trace.compute_export_changes(inputs.before_index, inputs.settled_index);
+  if (exports.empty()) {
+    return std::nullopt;
   }
-  std::vector<double> losses_mw(grid.buses.size());
-  for (const std::vector<float>& sample : changes_mw) {
-    for (std::size_t bus = 0; bus < sample.size(); ++bus) {
-      losses_mw[bus] -= sample[bus] / changes_mw.size();
+  Residuals residuals = compute_residuals(grid, trace, playback, inputs, std::move(exports));
+  const auto find_zone_trip = [&](std::size_t zone) {
+    return find_trip(residuals, zone, trace.estimate_export_noise_mw(zone), inputs.has_restarted);
+  };
+  // Load that opens beside a loss must not hide it, so a surplus must be clearly the larger.
+  const Series means_mw = residuals.mw.colwise().mean();
+  const double sign = -means_mw.minCoeff() > 1.5 * means_mw.maxCoeff() ? -1 : 1;
+  Location location;
+  location.residual_mw = sign * (sign * means_mw).maxCoeff(&location.bus);
+  if (const auto trip = location.residual_mw > inputs.resolution_mw / 2
+                            ? find_zone_trip(location.bus)
+                            : std::nullopt) {
+    add_trip(trip->unit, residuals, location);
+    location.trip_margin = trip->margin;
+  } else {
+    location.flow_mw = location.residual_mw;
+    // Flows that keep moving are a swing, and no step.
+    location.rival_mw = inputs.has_restarted
+                            ? 0
+                            : 2.5 * std::sqrt(compute_variance(residuals.mw.col(location.bus)));
+    residuals.mw.col(location.bus) = 0;
+  }
+  while (true) {
+    std::size_t zone = 0;
+    const double largest_mw = (sign * residuals.mw.colwise().mean()).maxCoeff(&zone);
+    const bool may_be_trip = location.output && residuals.mw.rows() >= min_swing_count &&
+                             largest_mw > std::max(location.flow_mw / 5, inputs.resolution_mw);
+    const std::optional<Trip> trip = may_be_trip ? find_zone_trip(zone) : std::nullopt;
+    if (!trip || trip->margin < plausible_cost || !trip->unit.output) {
+      location.rival_mw =
+          std::max(location.rival_mw, largest_mw - trace.estimate_export_noise_mw(zone));
+      break;
     }
+    add_trip(trip->unit, residuals, location);
   }
-  const auto bus =
-      static_cast<std::size_t>(std::ranges::max_element(losses_mw) - losses_mw.begin());
-  LocatedLoss loss{.rough_mw = std::exchange(losses_mw[bus], 0)};
-  if (!(std::ranges::max(losses_mw) < max_rival_share * loss.rough_mw)) {
-    return loss;
+  if (const double dropped_mw = -residuals.mw.row(0).minCoeff();
+      location.output &&
+      dropped_mw > std::max(location.flow_mw / 4, 2 * location.rival_mw) + inputs.resolution_mw) {
+    location.dropped_mw = dropped_mw;
   }
-  const auto [lowest, highest] = std::ranges::minmax_element(
-      changes_mw, {}, [bus](const std::vector<float>& sample) { return sample[bus]; });
-  const bool is_constant = (*highest)[bus] - (*lowest)[bus] < max_variation * loss.rough_mw;
-  int unit_count = 0;
-  for (std::uint32_t unit = 0; unit < grid.units.size(); ++unit) {
-    const UnitStates::State& state = units.get_states()[unit];
-    if (state.is_online && trace.is_seen_at(grid.units[unit].bus, bus)) {
-      ++unit_count;
-      const double ratio = loss.rough_mw / state.output_mw;
-      if (is_constant && ratio < max_flow_error && ratio * max_flow_error > 1) {
-        loss.unit = unit;
-      }
-    }
-  }
-  const bool is_unique =
-      unit_count == 1 && loss.unit && to_index(grid.units[*loss.unit].bus) == bus;
-  return {is_unique ? loss.unit : std::nullopt, unit_count == 0, true, loss.rough_mw};
+  location.absorbed_mvar = residuals.absorbed_mvar.maxCoeff();
+  return location;
 }
 
 }  // namespace zomara

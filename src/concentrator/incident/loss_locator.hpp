@@ -1,21 +1,24 @@
 #pragma once
 
-#include "concentrator/incident/fleet_trace.hpp"
+#include "concentrator/incident/disturbance.hpp"
+#include "concentrator/incident/grid_playback.hpp"
 
 namespace zomara {
 
-struct LocatedLoss {
-  std::optional<std::uint32_t> unit;
-  bool is_unitless = false;  ///< Neither this nor `unit` is set if the angles are ambiguous.
-  bool is_located = false;   ///< One bus stands out.
-  double rough_mw =
-      0;  ///< The largest fall of export. It is as uncertain as the lines' reactances.
+struct LocatorInputs {
+  /// The units that were online before the disturbance, with their telemetry if it is usable.
+  std::vector<std::pair<std::uint32_t, std::optional<PowerEstimate>>> outputs;
+  double load_mw = 0;
+  double resolution_mw = 0;
+  SampleIndex before_index = 0;
+  SampleIndex settled_index = 0;
+  bool has_restarted = false;  ///< The playback has restarted between the two.
 };
 
-/// Finds the bus whose export into the lines has fallen since `before`, from the bus angles after
-/// `first`. It needs no signature and no steady baseline. A tripped unit's bus loses that unit's
-/// output and stays there, whereas a running machine swings.
-LocatedLoss locate_loss(const Grid& grid, const FleetTrace& trace, const UnitStates& units,
-                        SampleIndex before, SampleIndex first);
+/// Applies Kirchhoff's law at each bus: a step is where the machines of the playback give more, or
+/// less, than the lines carry away. A tripped unit's bus loses that unit's output and stays there,
+/// whereas a running machine swings. Returns nothing if a frame is missing.
+std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
+                                    const GridPlayback& playback, const LocatorInputs& inputs);
 
 }  // namespace zomara

@@ -10,16 +10,105 @@ constexpr double min_loss_mw = ShedSchedule::min_loss_mw;
 /// The longest dead time of an automatic recloser. Load that returns later is a deficit.
 constexpr int max_return_count = count_samples(15s);
 
-/// An unexplained loss may be generation that returns, so it waits while frequency leaves time.
-bool is_released(const Disturbance& disturbance, SampleIndex now) {
-  return disturbance.explanation || disturbance.round_index ||
-         (!disturbance.may_reverse &&
-          disturbance.size->mean_mw >
-              2 * min_loss_mw + bound_sigmas * disturbance.size->sigma_mw) ||
-         now - disturbance.first_index >= ShedSchedule::lasting_loss_count;
+/// Whether the flows at the bus of `loss` are only back at their level before a drop of load.
+bool undoes_drop(const std::deque<Disturbance>& disturbances, const Disturbance& loss) {
+  if (!loss.is_located() || loss.is_reported || loss.location->flow_mw < 0) {
+    return false;
+  }
+  double net_mw = 0;
+  for (const Disturbance& item : disturbances) {
+    const SampleIndex age = loss.first_index - item.first_index;
+    if (age >= 0 && age <= max_return_count && item.is_single_jump() && item.location &&
+        item.location->bus == loss.location->bus) {
+      net_mw += item.location->flow_mw;
+    }
+  }
+  return loss.is_single_jump() && net_mw < loss.location->flow_mw / 3;
+}
+
+/// Load that has dropped, and has neither returned nor offset a loss.
+class Surplus {
+ public:
+  double get_mw(const Disturbance& later) const {
+    return drop_ != nullptr && later.first_index - drop_->last_index <= max_return_count ? mw_ : 0;
+  }
+
+  void add_drop(const Disturbance& drop, double mw) {
+    mw_ = get_mw(drop) + mw;
+    drop_ = &drop;
+  }
+
+  /// Returns the part of `mw` that is not this load's return, which is at the bus of its drop.
+  double subtract_returned_load(const Disturbance& loss, double mw) {
+    if (get_mw(loss) <= 0 ||
+        (loss.is_single_jump() &&
+         (loss.is_reported || (drop_->is_confirmed && drop_->location->flow_mw < 0 &&
+                               loss.is_confirmed && drop_->location->bus != loss.location->bus)))) {
+      return mw;
+    }
+    const double returned_mw = mw < 1.2 * mw_ + min_loss_mw ? mw : mw_;
+    mw_ = std::max(0.0, mw_ - returned_mw);
+    return mw - returned_mw;
+  }
+
+  /// Returns the part of `mw` that can be shed without leaving more than `safe_mw` of surplus.
+  double offset_loss(const Disturbance& loss, double mw, double safe_mw) {
+    const double offset_mw = std::clamp(get_mw(loss) - safe_mw, 0.0, mw);
+    mw_ = offset_mw < mw ? 0 : mw_ - mw;
+    return mw - offset_mw;
+  }
+
+ private:
+  const Disturbance* drop_ = nullptr;
+  double mw_ = 0;
+};
+
+/// Generation that returns cancels its loss. Returns the rest of `mw`, which is load that has
+/// dropped.
+double subtract_returned_generation(double mw, NetDeficit& incident) {
+  const double held_mw = std::min(mw, incident.held_mw);
+  const double returned_mw = std::min(mw - held_mw, incident.deficit_mw);
+  incident.held_mw -= held_mw;
+  incident.last_mw -= returned_mw;
+  incident.confirmed_mw -= returned_mw;
+  incident.deficit_mw -= returned_mw;
+  if (incident.deficit_mw < min_loss_mw / 3 + returned_mw / 10) {
+    incident.deficit_mw = 0;
+  }
+  return mw - held_mw - returned_mw;
+}
+
+/// A loss waits, while frequency leaves time, if it may return, may be returning load whose drop
+/// was not seen, or is small enough for an oscillation to imitate.
+bool is_released(const Disturbance& disturbance, bool is_surplus_known,
+                 const DeficitTracker& tracker, const ShedSchedule& schedule) {
+  const bool is_small = disturbance.size->mean_mw < 2.5 * tracker.get_resolution_mw();
+  const bool must_wait =
+      disturbance.is_certain_trip()
+          ? is_small && !disturbance.is_tabled
+          : is_small || disturbance.may_reverse ||
+                (disturbance.follows_surplus && !is_surplus_known &&
+                 disturbance.size->mean_mw <
+                     1.5 * schedule.urgent_hz_per_s *
+                         tracker.get_swing_model().get_inertia(disturbance.first_index));
+  // No cut-off relay acts on a small loss, so that can also wait for telemetry.
+  const bool has_lasted = is_small ? disturbance.is_final
+                                   : tracker.get_newest_index() - disturbance.first_index >=
+                                         ShedSchedule::lasting_loss_count;
+  return !must_wait || disturbance.round_index || has_lasted ||
+         is_past_hold(tracker.get_trace(), schedule);
 }
 
 }  // namespace
+
+bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
+  const Trace& means = trace.get_means();
+  const double lowest_hz = trace.get_lowest_deviation_hz();
+  return (lowest_hz < -1.3 * schedule.hold_fall_hz &&
+          trace.get_sustained_deviation_hz() < -0.7 * schedule.hold_fall_hz) ||
+         (lowest_hz < -0.8 * schedule.hold_fall_hz &&
+          means.get_point(means.get_newest_index()).deviation_hz < -schedule.hold_fall_hz);
+}
 
 double add_tolerance(double mw) {
   return std::max(ShedSchedule::max_shed_ratio * mw, mw + max_excess_mw);
@@ -28,59 +117,44 @@ double add_tolerance(double mw) {
 bool is_significant(const PowerEstimate& size) {
   // A surplus only prevents shedding, so it needs less proof than a deficit.
   return size.mean_mw > std::max(min_loss_mw, min_loss_mw / 1.5 + bound_sigmas * size.sigma_mw) ||
-         -size.mean_mw > std::max(0.8 * min_loss_mw, size.sigma_mw);
+         -size.mean_mw > std::max(0.7 * min_loss_mw, size.sigma_mw);
 }
 
 NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& schedule) {
-  const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
+  const SampleIndex now = tracker.get_newest_index();
   const double safe_surplus_mw = ShedSchedule::safe_surplus_share * schedule.urgent_hz_per_s *
                                  tracker.get_swing_model().get_inertia(now);
   NetDeficit incident;
-  double surplus_mw = 0;
-  SampleIndex previous_index = 0;
+  Surplus surplus;
   for (const Disturbance& disturbance : tracker.get_disturbances()) {
-    if (!disturbance.size || !is_significant(disturbance.explanation ? disturbance.explanation->size
-                                                                     : *disturbance.size)) {
-      continue;
-    }
-    // The power balance adds slow changes of load to a step, and the angles do not.
-    if (disturbance.largest_step_mw > 0 && disturbance.largest_step_mw < min_loss_mw &&
-        disturbance.size->mean_mw > 0 && disturbance.size->mean_mw < 4 * min_loss_mw &&
-        !disturbance.explanation) {
+    if (!disturbance.size || !(disturbance.round_index || disturbance.hidden_mw > 0 ||
+                               (disturbance.is_low && disturbance.is_confirmed &&
+                                disturbance.size->mean_mw > 2 * tracker.get_resolution_mw()) ||
+                               is_significant(*disturbance.size))) {
       continue;
     }
     if (incident.last != nullptr &&
         disturbance.first_index - incident.last->first_index >= ShedSchedule::incident_count) {
       incident = {};
     }
-    surplus_mw = disturbance.first_index - std::exchange(previous_index, disturbance.last_index) >
-                         max_return_count
-                     ? 0
-                     : surplus_mw;
     double mw = disturbance.size->mean_mw;
-    const bool is_unit = disturbance.explanation && disturbance.explanation->unit;
-    if (!is_unit && disturbance.restored_mw > 0 &&
-        mw < 1.25 * disturbance.restored_mw + min_loss_mw / 2) {
-      continue;
-    }
     if (mw < 0) {
-      // Generation that returns cancels its loss. Any more is load that has dropped.
-      const double held_mw = std::min(-mw, incident.held_mw);
-      const double returned_mw = std::min(-mw - held_mw, incident.deficit_mw);
-      incident.held_mw -= held_mw;
-      incident.deficit_mw -= returned_mw;
-      incident.deficit_mw *= incident.deficit_mw < min_loss_mw + returned_mw / 4 ? 0 : 1;
-      surplus_mw -= mw + held_mw + returned_mw;
-    } else if (!is_unit && surplus_mw > 0 && mw < 1.2 * surplus_mw + min_loss_mw) {
-      surplus_mw = std::max(0.0, surplus_mw - mw);  // Dropped load has returned.
-    } else if (!is_released(disturbance, now)) {
-      incident.held_mw += mw;
+      surplus.add_drop(disturbance, subtract_returned_generation(-mw, incident));
+      mw = 0;
     } else {
-      const double offset_mw = std::clamp(surplus_mw - safe_surplus_mw, 0.0, mw);
-      surplus_mw = offset_mw < mw ? 0 : surplus_mw - mw;
+      mw = surplus.subtract_returned_load(disturbance, mw);
+      mw = undoes_drop(tracker.get_disturbances(), disturbance) ? 0 : mw;
+    }
+    if (mw > 0 && !is_released(disturbance, surplus.get_mw(disturbance) > 0, tracker, schedule)) {
+      incident.held_mw += std::exchange(mw, 0);
+    }
+    mw += std::max(0.0, disturbance.hidden_mw - (mw > 0 ? disturbance.growth_mw : 0));
+    if (mw > 0) {
       incident.first = incident.first == nullptr ? &disturbance : incident.first;
       incident.last = &disturbance;
-      incident.deficit_mw += mw - offset_mw;
+      incident.last_mw = surplus.offset_loss(disturbance, mw, safe_surplus_mw);
+      incident.deficit_mw += incident.last_mw;
+      incident.confirmed_mw += disturbance.is_confirmed ? incident.last_mw : 0;
       incident.open_variance += disturbance.is_final ? 0 : std::pow(disturbance.size->sigma_mw, 2);
     }
   }
@@ -104,7 +178,7 @@ double measure_earlier_mw(const DeficitTracker& tracker, const NetDeficit& incid
       std::ranges::any_of(tracker.get_disturbances(), [&](const Disturbance& item) {
         const SampleIndex age = incident.first->first_index - item.first_index;
         return age > 0 && age < ShedSchedule::overshoot_count && item.size &&
-               (item.explanation || item.size->mean_mw < -2 * min_loss_mw);
+               std::abs(item.size->mean_mw) > 2 * min_loss_mw && item.drift_mw == 0;
       });
   if (follows_step || !(deviation_hz < -schedule.surplus_hz / 2)) {
     return 0;

@@ -25,9 +25,22 @@ struct NetDeficit {
   const Disturbance* first = nullptr;
   const Disturbance* last = nullptr;
   double deficit_mw = 0;
+  double last_mw = 0;        ///< The part of that from `last`.
+  double confirmed_mw = 0;   ///< The part that line flows confirm.
   double open_variance = 0;  ///< Of the sizes that are not final.
   double held_mw = 0;        ///< Further losses that may yet return.
+
+  /// The last sample for an opening that frequency does not force. A step just after the first may
+  /// be load, which does not extend the incident.
+  SampleIndex get_shed_deadline() const {
+    const bool may_be_load = last->first_index - first->first_index < count_samples(2200ms);
+    return (may_be_load ? first : last)->first_index + ShedSchedule::incident_count -
+           count_samples(200ms);
+  }
 };
+
+/// Whether frequency has fallen so far that no loss may wait.
+bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule);
 
 /// The most that may open for a deficit of `mw`.
 double add_tolerance(double mw);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "common/protocol/incident.pb.h"
@@ -21,6 +22,13 @@ class RankHistogram {
   void add_load(std::uint32_t rank, double mw) { bins_mw_[(rank - 1) / bin_width_] += mw; }
   double get_load_mw(std::uint32_t rank) const {
     return bins_mw_[(rank - 1) / bin_width_] / bin_width_;
+  }
+
+  /// The sum of `get_load_mw` from rank 1 to `last_rank`, which is at most the rank count.
+  double sum_load_mw(std::uint32_t last_rank) const {
+    const std::size_t remainder = last_rank % bin_width_;
+    return std::accumulate(bins_mw_.begin(), bins_mw_.begin() + last_rank / bin_width_, 0.0) +
+           (remainder > 0 ? remainder * get_load_mw(last_rank) : 0);
   }
 
   /// A bin's whole load at its first rank, so that a sum from rank 1 is an upper bound.
@@ -43,9 +51,11 @@ class RankHistogram {
       }
       return;
     }
-    for (std::size_t bin = 0; bin < bins_mw_.size(); ++bin) {
-      bins_mw_[bin] += get_bin_mw(bin);
-    }
+    // This loop runs for every peer at every timer call, and in this form it is vectorized.
+    std::ranges::transform(bins_mw_, message.bins(), bins_mw_.begin(),
+                           [quantum_mw = message.quantum_mw()](float mw, std::uint8_t count) {
+                             return mw + quantum_mw * count;
+                           });
   }
 
   void write_message(wire::RankHistogram& message) const {

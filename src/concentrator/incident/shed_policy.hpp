@@ -18,14 +18,15 @@ class ShedPolicy {
   std::optional<wire::ShedRound> plan_round(const DeficitTracker& tracker, const FleetLoad& load);
 
  private:
-  bool may_silent_relays_open(const Disturbance& disturbance, SampleIndex now) const;
+  bool may_silent_relays_open(const DeficitTracker& tracker, const Disturbance& disturbance,
+                              SampleIndex now) const;
   bool is_late(const DeficitTracker& tracker, const Disturbance& disturbance) const;
   ShedRequest request_deficit(const DeficitTracker& tracker, const NetDeficit& incident) const;
 
   SystemOptions options_;
   ShedSchedule schedule_;
   FrequencyRules frequency_rules_;
-  double standalone_mw_ = 0;
+
   std::optional<std::uint32_t> reach_rank_;
 };
 

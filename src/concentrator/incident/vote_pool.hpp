@@ -6,13 +6,6 @@
 
 namespace zomara {
 
-/// The loss on which the buses agree.
-struct PooledLoss {
-  int hypothesis_index = 0;
-  bool is_tabled = false;
-  PowerEstimate size;  ///< It includes the spread of the other plausible candidates.
-};
-
 /// Combines the newest vote of each bus. Votes arrive in any order, and any may be lost.
 class VotePool {
  public:
@@ -23,10 +16,10 @@ class VotePool {
   /// The model on which most buses have voted for a jump near `onset`, or 0.
   std::uint64_t find_model_id(SampleIndex onset) const;
 
-  /// Returns a loss if half of the buses have voted on `sample_count` samples from `onset`, and one
-  /// candidate fits them all.
-  std::optional<PooledLoss> pool_votes(const wire::GridModel& model, const UnitStates& units,
-                                       SampleIndex onset, int sample_count) const;
+  /// Whether half of the buses have voted on `sample_count` samples from `onset`, and the trip of
+  /// `unit` at its tabled output fits them all.
+  bool supports_trip(const wire::GridModel& model, std::uint32_t unit, SampleIndex onset,
+                     int sample_count) const;
 
  private:
   std::vector<wire::LossVote> votes_;  ///< By bus.

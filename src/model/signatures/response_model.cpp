@@ -27,7 +27,7 @@ bool is_valid_grid(const wire::GridModel& grid) {
     return is_unit(item.unit()) && item.mean_mw() > 0 && item.sigma_mw() > 0 &&
            item.probability() > 0 &&
            std::isfinite(item.mean_mw() + item.sigma_mw() + item.probability() +
-                         item.size_offset_mw() + item.size_gain() + item.line_loss_share());
+                         item.line_loss_share());
   };
   return std::ranges::all_of(grid.units(), is_valid_unit) &&
          std::ranges::all_of(grid.tabled_units(), is_unit) &&

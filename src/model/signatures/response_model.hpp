@@ -18,10 +18,6 @@ inline constexpr int signature_length = 20;
 /// The independent causes of variation that a signature keeps. The first is the size of the loss.
 inline constexpr int factor_count = 12;
 
-/// The size filter reads this many samples from the onset, and this many fleet means of each.
-inline constexpr int size_filter_length = 7;
-inline constexpr int fleet_mean_count = 4;
-
 /// The upper half of a `float` (bfloat16).
 struct ShortFloat {
   std::uint16_t bits = 0;

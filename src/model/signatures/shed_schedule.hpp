@@ -71,6 +71,7 @@ struct ShedSchedule {
         jump_count(
             count_samples(from_seconds(options.measurement_window_cycles / options.nominal_hz)) +
             1 + static_cast<int>(get_interpolation_delay(options.frames_per_s) / sample_period)),
+        confirmation_count(jump_count + 5),
         min_breaker_count(count_samples(from_seconds(options.min_breaker_time_s))),
         max_breaker_count(count_samples(from_seconds(options.max_breaker_time_s))),
         round_trip_count(
@@ -78,15 +79,17 @@ struct ShedSchedule {
         opening_timeout(from_seconds(options.max_breaker_time_s) + sample_period),
         urgent_hz_per_s((options.nominal_hz - options.minimum_hz) / urgent_time_s),
         surplus_hz((options.steady_maximum_hz - options.nominal_hz) / 2),
+        low_fall_hz(0.92 * (options.nominal_hz - options.steady_minimum_hz)),
+        hold_fall_hz((options.nominal_hz - options.minimum_hz) / 2),
         emergency_fall_hz(0.46 * (options.nominal_hz - options.minimum_hz)) {}
 
   /// The sample at which connected relays shed an identified loss. Any wait beyond their own need
   /// gives cut-off relays an undisturbed trace from which to size it.
   int get_fleet_sample(double rocof_hz_per_s, bool is_tabled) const {
     if (rocof_hz_per_s < urgent_hz_per_s) {
-      return std::max(signature_length - get_visible_count(), size_filter_length + 1);
+      return std::max(signature_length - get_visible_count(), confirmation_count);
     }
-    return is_tabled ? jump_count : size_filter_length + 1;
+    return is_tabled ? jump_count : confirmation_count;
   }
 
   /// From the fleet's sample until every relay has measured an opening, if the network works. Two
@@ -110,7 +113,8 @@ struct ShedSchedule {
   }
 
   double standalone_loss_mw;
-  int jump_count;  ///< The frequency samples that one phase jump disturbs.
+  int jump_count;          ///< The frequency samples that one phase jump disturbs.
+  int confirmation_count;  ///< By then the fall of frequency tells a loss from a phase jump.
   int min_breaker_count;
   int max_breaker_count;
   int round_trip_count;
@@ -119,6 +123,12 @@ struct ShedSchedule {
 
   /// A loss that begins this far above nominal may be the return of load that had dropped.
   double surplus_hz;
+
+  /// Nearly the edge of the steady band. Above it, frequency alone opens nothing.
+  double low_fall_hz;
+
+  /// Generation that may return is not shed above this fall, which is half of the allowed one.
+  double hold_fall_hz;
 
   /// Nothing waits for an explanation after this fall, which is just under half of the allowed one.
   double emergency_fall_hz;

@@ -19,10 +19,6 @@ void normalize_weights(std::vector<double>& weights) {
   }
 }
 
-double compute_mean(const std::vector<double>& weights, std::span<const float> values) {
-  return std::inner_product(weights.begin(), weights.end(), values.begin(), 0.0);
-}
-
 }  // namespace
 
 BusWeights::BusWeights(const Grid& grid, const wire::GridModel& model,
@@ -36,12 +32,6 @@ BusWeights::BusWeights(const Grid& grid, const wire::GridModel& model,
                          [](double load_mw) { return std::max(load_mw, 0.0); });
   normalize_weights(inertia);
   normalize_weights(load);
-}
-
-FleetMeans BusWeights::compute_means(std::span<const float> frequencies,
-                                     std::span<const float> voltages) const {
-  return {compute_mean(inertia, frequencies), compute_mean(load, voltages),
-          compute_mean(load, frequencies), compute_mean(inertia, voltages)};
 }
 
 BusGraph::BusGraph(const Grid& grid, const wire::GridModel& model) : neighbors_(grid.buses.size()) {
@@ -91,8 +81,57 @@ std::vector<float> BusGraph::compute_exports_mw(std::span<const float> angles_ra
   return exports_mw;
 }
 
-bool BusGraph::are_adjacent(std::size_t bus, std::size_t other_bus) const {
-  return std::ranges::count(neighbors_[bus], other_bus, &Neighbor::bus) > 0;
+void BusGraph::remove_reading_steps(std::span<float> exports, float max_step) const {
+  for (std::size_t bus = 0; bus < exports.size(); ++bus) {
+    float step = neighbors_[bus].empty()
+                     ? 0
+                     : std::clamp<float>(exports[bus] / sum_susceptance(bus), -max_step, max_step);
+    for (const Neighbor& neighbor : neighbors_[bus]) {
+      step = std::clamp(-exports[neighbor.bus] / neighbor.mw_per_rad, std::min(step, 0.0F),
+                        std::max(step, 0.0F));
+    }
+    for (const Neighbor& neighbor : neighbors_[bus]) {
+      exports[bus] -= step * neighbor.mw_per_rad;
+      exports[neighbor.bus] += step * neighbor.mw_per_rad;
+    }
+  }
+}
+
+void BusGraph::remove_open_lines(std::span<const float> angles_rad,
+                                 std::span<const float> voltages_pu, float min_rad,
+                                 std::span<float> exports_mw, std::span<float> exports_mvar) const {
+  constexpr float min_share = 0.7F;
+  for (std::size_t bus = 0; bus < neighbors_.size(); ++bus) {
+    for (const auto& [other, mw_per_rad] : neighbors_[bus]) {
+      const float flow_mw = mw_per_rad * (angles_rad[bus] - angles_rad[other]);
+      const float mw = std::min({exports_mw[bus], -exports_mw[other], flow_mw / min_share});
+      if (flow_mw > min_rad * mw_per_rad && mw > min_share * flow_mw) {
+        const float mvar = mw_per_rad * (voltages_pu[bus] - voltages_pu[other]);
+        exports_mw[bus] -= mw;
+        exports_mw[other] += mw;
+        exports_mvar[bus] -= mvar;
+        exports_mvar[other] += mvar;
+      }
+    }
+  }
+}
+
+double BusGraph::sum_susceptance(std::size_t bus) const {
+  return std::transform_reduce(neighbors_[bus].begin(), neighbors_[bus].end(), 0.0, std::plus(),
+                               [](const Neighbor& neighbor) { return neighbor.mw_per_rad; });
+}
+
+std::vector<std::size_t> BusGraph::list_zones(const std::vector<bool>& is_missing) const {
+  std::vector<std::size_t> zones(neighbors_.size());
+  std::iota(zones.begin(), zones.end(), 0);
+  for (std::size_t bus = 0; bus < zones.size(); ++bus) {
+    for (const Neighbor& neighbor : neighbors_[bus]) {
+      if (is_missing[bus]) {
+        std::ranges::replace(zones, std::size_t{zones[neighbor.bus]}, std::size_t{zones[bus]});
+      }
+    }
+  }
+  return zones;
 }
 
 }  // namespace zomara

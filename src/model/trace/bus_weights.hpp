@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <span>
 #include <vector>
 
@@ -9,17 +8,10 @@
 
 namespace zomara {
 
-/// Frequency weighted by inertia, voltage by load, frequency by load and voltage by inertia. The
-/// first follows the centre of inertia, in which the swings between units cancel.
-using FleetMeans = std::array<double, fleet_mean_count>;
-
 /// Weights by bus, each summing to 1.
 struct BusWeights {
   /// `is_online` is by unit.
   BusWeights(const Grid& grid, const wire::GridModel& model, const std::vector<bool>& is_online);
-
-  FleetMeans compute_means(std::span<const float> frequencies,
-                           std::span<const float> voltages) const;
 
   std::vector<double> inertia;
   std::vector<double> load;
@@ -36,7 +28,23 @@ class BusGraph {
   /// The MW that each bus exports into its lines at these angles.
   std::vector<float> compute_exports_mw(std::span<const float> angles_rad) const;
 
-  bool are_adjacent(std::size_t bus, std::size_t other_bus) const;
+  /// A step of one bus's reading appears as an export that all of its neighbours import. Removes
+  /// each such pattern from `exports`, up to `max_step` in angle or voltage.
+  void remove_reading_steps(std::span<float> exports, float max_step) const;
+
+  /// A line that is open, though reported closed, appears as an export of its whole computed flow
+  /// at one end and an import at the other. Removes each that spans over `min_rad` from both
+  /// exports.
+  void remove_open_lines(std::span<const float> angles_rad, std::span<const float> voltages_pu,
+                         float min_rad, std::span<float> exports_mw,
+                         std::span<float> exports_mvar) const;
+
+  /// The MW that `bus` exports for each radian of its own angle.
+  double sum_susceptance(std::size_t bus) const;
+
+  /// Joins each missing bus with its neighbours. Returns, by bus, one bus that stands for its
+  /// group.
+  std::vector<std::size_t> list_zones(const std::vector<bool>& is_missing) const;
 
  private:
   struct Neighbor {

@@ -43,27 +43,23 @@ SwingModel::SwingModel(const wire::GridModel& model, const UnitStates& units,
     const UnitStates::State& state = units.get_states()[index];
     const wire::ModelUnit& unit = model.units(static_cast<int>(index));
     largest_rating_mw_ = std::max<double>(largest_rating_mw_, unit.max_mw());
-    if (!state.is_online) {
-      continue;
-    }
+
     const double floor_mw = unit.is_battery() ? -unit.max_mw() : 0;
     const double response_mw = unit.primary_response_mw();
-    governors_.push_back({.unit = index,
-                          .output_mw = state.output_mw,
+    governors_.push_back({.output_mw = state.output_mw,
                           .inertia = 2 * unit.kinetic_energy_mw_s() / options.nominal_hz,
                           .gain_mw_per_hz = unit.max_mw() / (unit.droop_pu() * options.nominal_hz),
                           .min_mw = -std::clamp(state.output_mw - floor_mw, 0.0, response_mw),
                           .max_mw = std::clamp(unit.max_mw() - state.output_mw, 0.0, response_mw),
                           .servo_share = -std::expm1(-step_s / unit.servo_time_s()),
-                          .turbine_share = -std::expm1(-step_s / unit.turbine_time_s())});
+                          .turbine_share = -std::expm1(-step_s / unit.turbine_time_s()),
+                          .trip_index = state.is_online ? Governor().trip_index
+                                                        : std::numeric_limits<SampleIndex>::min()});
   }
 }
 
 void SwingModel::set_trip(std::size_t unit, std::optional<SampleIndex> index) {
-  const auto governor = std::ranges::find(governors_, unit, &Governor::unit);
-  if (governor != governors_.end()) {
-    governor->trip_index = index.value_or(Governor().trip_index);
-  }
+  governors_[unit].trip_index = index.value_or(Governor().trip_index);
 }
 
 double SwingModel::get_inertia(SampleIndex index) const {
@@ -141,14 +137,15 @@ double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first,
 
 double SwingModel::predict_minimum_hz(std::vector<Governor> governors, SampleIndex now,
                                       double deviation_hz, double imbalance_mw,
-                                      const RecoveryGoal& goal) const {
+                                      const RecoveryGoal& goal, double shed_mw,
+                                      SampleIndex shed_index) const {
   const double inertia = get_inertia(now);
   double minimum_hz = std::numeric_limits<double>::max();
   for (SampleIndex index = now; index < std::max(goal.deadline + step_count, goal.horizon);
        index += step_count) {
     deviation_hz += step_s / inertia *
-                    (advance_governors(governors, index, deviation_hz) - imbalance_mw -
-                     get_damping_mw_per_hz() * deviation_hz);
+                    (advance_governors(governors, index, deviation_hz) - imbalance_mw +
+                     (index < shed_index ? 0 : shed_mw) - get_damping_mw_per_hz() * deviation_hz);
     minimum_hz = index < goal.deadline ? minimum_hz : std::min(minimum_hz, deviation_hz);
   }
   return minimum_hz;
@@ -171,10 +168,22 @@ double SwingModel::compute_recovery_mw(const Trace& trace, SampleIndex first,
   // The rest of the band allows for the error of the forecast.
   const double goal_hz = 0.85 * (options_.steady_minimum_hz - options_.nominal_hz) + goal.margin_hz;
   const double max_mw = std::max(0.0, goal.max_mw.value_or(imbalance_mw));
+  const auto predict_hz = [&](double shed_mw, SampleIndex index) {
+    return predict_minimum_hz(governors, now, deviation_hz, imbalance_mw, goal, shed_mw, index);
+  };
+  if (max_mw == 0 || predict_hz(0, now) > goal_hz) {
+    return 0;
+  }
+  const double best_hz = predict_hz(max_mw, now);
+  for (SampleIndex index = goal.last_shed_index; index >= now + 2 * step_count;
+       index -= 4 * step_count) {
+    if (predict_hz(max_mw, index) > best_hz) {
+      return 0;
+    }
+  }
   constexpr int level_count = 16;
-  for (int level = 0; level < level_count && max_mw > 0; ++level) {
-    const double shed_mw = max_mw * level / level_count;
-    if (predict_minimum_hz(governors, now, deviation_hz, imbalance_mw - shed_mw, goal) > goal_hz) {
+  for (int level = 1; level < level_count; ++level) {
+    if (const double shed_mw = max_mw * level / level_count; predict_hz(shed_mw, now) > goal_hz) {
       return shed_mw;
     }
   }

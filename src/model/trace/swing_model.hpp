@@ -11,6 +11,8 @@ struct RecoveryGoal {
   SampleIndex horizon = 0;
   std::optional<double> max_mw;  ///< The default is the imbalance.
   double margin_hz = 0;
+  /// Until then a shed waits, if it would damp the governors' swing better later.
+  SampleIndex last_shed_index = 0;
 };
 
 /// The goal for an incident whose last loss was at `onset`. A shed damps the governors' swing only
@@ -25,6 +27,10 @@ class SwingModel {
 
   /// The unit gives no inertia and no response from `index` on. No value undoes that.
   void set_trip(std::size_t unit, std::optional<SampleIndex> index);
+
+  bool is_online(std::size_t unit, SampleIndex index) const {
+    return index < governors_[unit].trip_index;
+  }
 
   /// 2 E / f0, in MW for each Hz/s.
   double get_inertia(SampleIndex index) const;
@@ -49,7 +55,6 @@ class SwingModel {
 
  private:
   struct Governor {
-    std::size_t unit = 0;
     double output_mw = 0;
     double inertia = 0;
     double gain_mw_per_hz = 0;
@@ -67,7 +72,8 @@ class SwingModel {
   static std::vector<float> replay_trace(std::vector<Governor>& governors, const Trace& trace);
   double get_damping_mw_per_hz() const { return load_mw_ / options_.nominal_hz; }
   double predict_minimum_hz(std::vector<Governor> governors, SampleIndex now, double deviation_hz,
-                            double imbalance_mw, const RecoveryGoal& goal) const;
+                            double imbalance_mw, const RecoveryGoal& goal, double shed_mw,
+                            SampleIndex shed_index) const;
 
   SystemOptions options_;
   double load_mw_;

@@ -8,7 +8,6 @@
 #include "model/training/frame_interpolation.hpp"
 #include "model/training/hypotheses.hpp"
 #include "model/training/signature_fit.hpp"
-#include "model/training/size_filter_fit.hpp"
 
 namespace zomara {
 namespace {
@@ -41,7 +40,6 @@ wire::GridModel describe_grid(const Grid& grid, const ModelInputs& inputs) {
 struct TrainedHypothesis {
   wire::Hypothesis hypothesis;
   std::vector<Signature> signatures;  ///< By bus.
-  std::vector<SimulatedLoss> losses;  ///< For the size filter. Buses without a relay are NaN.
 };
 
 /// Returns nothing if too few of the simulations have a power flow.
@@ -50,8 +48,7 @@ std::optional<TrainedHypothesis> train_hypothesis(const Grid& grid, const System
                                                   const std::vector<bool>& has_relay,
                                                   const wire::Hypothesis& hypothesis,
                                                   std::size_t index) {
-  // Units share their draws, so that chance does not favour one of two similar units. The size
-  // filter needs as many different draws as possible.
+  // Units share their draws, so that chance does not favour one of two similar units.
   Random random(hypothesis.has_unit() ? 0 : index);
   std::vector<SimulatedLoss> losses =
       simulate_losses(grid, options, inputs, hypothesis, simulations_per_hypothesis, random);
@@ -63,14 +60,7 @@ std::optional<TrainedHypothesis> train_hypothesis(const Grid& grid, const System
   for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
     if (has_relay[bus]) {
       result.signatures[bus] = fit_signature(hypothesis, losses, bus);
-      continue;
     }
-    for (SimulatedLoss& loss : losses) {
-      loss.values.row(bus).setConstant(std::numeric_limits<float>::quiet_NaN());
-    }
-  }
-  if (!hypothesis.has_unit()) {
-    result.losses = std::move(losses);
   }
   result.hypothesis.set_line_loss_share(compute_line_loss_share(grid, options, inputs, hypothesis));
   return result;
@@ -82,10 +72,6 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
                                                const ModelInputs& inputs,
                                                std::size_t thread_count) {
   wire::GridModel model = describe_grid(grid, inputs);
-  std::vector<bool> is_online;
-  for (const wire::ModelUnit& unit : model.units()) {
-    is_online.push_back(unit.is_online());
-  }
   std::vector<bool> has_relay(grid.buses.size());
   for (const Feeder& feeder : grid.feeders) {
     has_relay[to_index(feeder.bus)] = true;
@@ -98,12 +84,10 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
   });
   std::erase(results, std::nullopt);
 
-  SizeFilterFit size_filter(BusGraph(grid, model), BusWeights(grid, model, is_online));
   for (const std::optional<TrainedHypothesis>& result : results) {
-    size_filter.add_losses(model.hypotheses_size(), result->losses);
     *model.add_hypotheses() = result->hypothesis;
   }
-  size_filter.write_filter(model);
+
   std::uint64_t id = 0;
   std::memcpy(&id, hash_content(model.SerializeAsString()).data(), sizeof id);
   model.set_id(id);

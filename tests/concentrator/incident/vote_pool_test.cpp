@@ -14,9 +14,9 @@ class VotePoolTest : public testing::Test {
   static constexpr int sample_count = 4;
 
   /// A vote for `unit` at its tabled output that rejects every other candidate.
-  wire::LossVote make_vote(int unit, double size = 0, double size_variance = 0.001) const {
+  wire::LossVote make_vote(int unit) const {
     std::vector<VoteEntry> entries(count_vote_entries(model));
-    entries[model.hypotheses_size() + unit] = VoteEntry::encode_values(0, size, size_variance);
+    entries[model.hypotheses_size() + unit] = VoteEntry::encode_values(0, 0, 0);
     wire::LossVote vote;
     vote.set_model_id(model.id());
     vote.set_onset_index(onset);
@@ -32,9 +32,8 @@ class VotePoolTest : public testing::Test {
     }
   }
 
-  std::optional<PooledLoss> pool_votes() const {
-    return pool.pool_votes(model, make_unit_states(model, to_sample_time(onset)), onset,
-                           sample_count);
+  bool supports_trip(std::uint32_t unit) const {
+    return pool.supports_trip(model, unit, onset, sample_count);
   }
 
   const wire::GridModel model = make_synthetic_model().grid;
@@ -46,12 +45,10 @@ TEST_F(VotePoolTest, NeedsAQuorumOfDistinctBuses) {
   for (int repeat = 0; repeat < 10; ++repeat) {
     add_votes(0, 5, make_vote(2));
   }
-  EXPECT_FALSE(pool_votes());
+  EXPECT_FALSE(supports_trip(2));
   add_votes(5, 30, make_vote(2));
-  const PooledLoss loss = pool_votes().value();
-  EXPECT_EQ(loss.hypothesis_index, 2);
-  EXPECT_TRUE(loss.is_tabled);
-  EXPECT_NEAR(loss.size.mean_mw, 80, 0.5);
+  EXPECT_TRUE(supports_trip(2));
+  EXPECT_FALSE(supports_trip(3));
   EXPECT_EQ(pool.find_model_id(onset), model.id());
   EXPECT_EQ(pool.find_model_id(onset + 50), 0);
 }
@@ -67,7 +64,7 @@ TEST_F(VotePoolTest, IgnoresVotesThatDoNotApply) {
     wire::LossVote vote = make_vote(2);
     mutations[index](vote);
     add_votes(0, 40, vote);
-    EXPECT_FALSE(pool_votes()) << index;
+    EXPECT_FALSE(supports_trip(2)) << index;
   }
 }
 
@@ -76,26 +73,22 @@ TEST_F(VotePoolTest, DelayedVoteDoesNotReplaceANewerOne) {
   wire::LossVote delayed = make_vote(3);
   delayed.set_sample_index(onset);
   add_votes(0, 40, delayed);
-  EXPECT_EQ(pool_votes().value().hypothesis_index, 2);
+  EXPECT_TRUE(supports_trip(2));
+  EXPECT_FALSE(supports_trip(3));
 }
 
 TEST_F(VotePoolTest, FindsNoLossIfTheBusesDisagree) {
   for (int unit = 0; unit < 10; ++unit) {
     add_votes(4 * unit, 4 * unit + 4, make_vote(unit));
   }
-  EXPECT_FALSE(pool_votes());
+  EXPECT_FALSE(supports_trip(2));
 }
 
 TEST_F(VotePoolTest, OneBusCannotChangeTheUnit) {
   add_votes(0, 39, make_vote(2));
   add_votes(39, 40, make_vote(3));
-  EXPECT_EQ(pool_votes().value().hypothesis_index, 2);
-}
-
-TEST_F(VotePoolTest, OneBusCannotSetTheSize) {
-  add_votes(0, 39, make_vote(2, 0, 0.04));
-  add_votes(39, 40, make_vote(2, 3, 0));
-  EXPECT_NEAR(pool_votes().value().size.mean_mw, 80, 8);
+  EXPECT_TRUE(supports_trip(2));
+  EXPECT_FALSE(supports_trip(3));
 }
 
 TEST_F(VotePoolTest, OneBusCannotVetoTheLoss) {
@@ -103,7 +96,7 @@ TEST_F(VotePoolTest, OneBusCannotVetoTheLoss) {
   wire::LossVote vote = make_vote(2);
   vote.set_evidence(-1e30F);
   add_votes(39, 40, vote);
-  EXPECT_TRUE(pool_votes());
+  EXPECT_TRUE(supports_trip(2));
 }
 
 }  // namespace

@@ -53,18 +53,29 @@ TEST_F(ModelBuilder, EverySourceHasASignatureThatFollowsTheSwingEquation) {
   EXPECT_EQ(sources.size(), grid.units.size() + grid.buses.size());
 }
 
-TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheSize) {
-  const double default_sigma = build_first_model().grid.size_relative_sigma();
+TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheSignatures) {
+  // Of each last frequency sample, from every factor but the size.
+  const auto compute_variance = [this] {
+    double variance = 0;
+    for (const Signature& signature : build_first_model().signatures) {
+      const SignatureRow& row = signature[2 * signature_length - 2];
+      for (int factor = 1; factor < factor_count; ++factor) {
+        variance += std::pow(row.scale.get_value() * row.loadings[factor], 2);
+      }
+    }
+    return variance;
+  };
+  const double default_variance = compute_variance();
   inputs.inertia_relative_sigma = 0.001;
   inputs.parameters = {{CommonParameter::motor_share, {0.3, 0.2}}};
-  EXPECT_EQ(build_first_model().grid.size_relative_sigma(), default_sigma);
+  EXPECT_EQ(compute_variance(), default_variance);
 
   inputs.parameters = {{CommonParameter::motor_share, {0.3, 0.03}},
                        {CommonParameter::load_voltage_exponent, {1.2, 0.1}}};
-  EXPECT_LT(build_first_model().grid.size_relative_sigma(), default_sigma);
+  EXPECT_LT(compute_variance(), default_variance);
 
-  inputs.inertia_relative_sigma = 0.1;
-  EXPECT_GT(build_first_model().grid.size_relative_sigma(), default_sigma);
+  inputs.inertia_relative_sigma = 0.2;
+  EXPECT_GT(compute_variance(), default_variance);
 }
 
 TEST_F(ModelBuilder, StateWithNoPowerFlowGivesAValidModelWithNoHypothesis) {

@@ -1,0 +1,279 @@
+#include "concentrator/incident/grid_playback.hpp"
+
+#include <algorithm>
+#include <numbers>
+#include <numeric>
+
+namespace zomara {
+namespace {
+
+constexpr int steps_per_sample = 4;
+constexpr double step_s = to_seconds(sample_period) / steps_per_sample;
+
+/// No measurement gives a unit's Mvar. This is the middle of its usual range, on its rating.
+constexpr double reactive_pu = 0.3;
+constexpr double reactive_sigma_pu = 0.12;
+
+/// A model follows telemetry this slowly, so that the noise of a reading does not make it swing.
+constexpr double setpoint_time_s = 2;
+
+/// A rotor that is this far from its bus, in per unit of frequency, has slipped a pole.
+constexpr double max_slip_pu = 0.1;
+
+/// The errors are those of the sum over all units, in which most of each unit's own cancels.
+Unit apply_error(Unit unit, MachineError error) {
+  MachineData& machine = unit.machine;
+  if (error == MachineError::reactance) {
+    for (double* reactance_pu :
+         {&machine.d_axis.synchronous_pu, &machine.d_axis.transient_pu,
+          &machine.q_axis.synchronous_pu, &machine.q_axis.transient_pu, &machine.subtransient_pu,
+          &machine.leakage_pu, &machine.transformer_pu}) {
+      *reactance_pu *= 1.1;
+    }
+  } else if (error == MachineError::inertia) {
+    unit.inertia_h_s *= 1 + inertia_relative_sigma;
+  } else if (error == MachineError::winding_time) {
+    for (MachineAxis* axis : {&machine.d_axis, &machine.q_axis}) {
+      axis->transient_time_s *= 1.2;
+      axis->subtransient_time_s *= 1.2;
+    }
+  } else if (error == MachineError::exciter_gain) {
+    machine.exciter_gain = 0.6 * machine.exciter_gain.value();
+  }
+  return unit;
+}
+
+/// The phasor of a bus with no relay is interpolated from its neighbours, so its machines are
+/// behind its lines. Returns their reactance for each MVA of those machines, or 0 for a measured
+/// bus.
+double compute_line_reactance_per_mva(const Grid& grid, BusId bus) {
+  if (std::ranges::count(grid.substations, bus, &Substation::bus) > 0) {
+    return 0;
+  }
+  double susceptance_mva = 0;
+  for (const Line& line : grid.lines) {
+    const bool is_connected = line.from_bus == bus || line.to_bus == bus;
+    susceptance_mva += is_connected ? network_base_mva / std::abs(line.reactance_pu) : 0;
+  }
+  return susceptance_mva > 0 ? 1 / susceptance_mva : 0;
+}
+
+double interpolate_voltage_pu(const FleetFrame& previous, const FleetFrame& frame, std::size_t bus,
+                              int step) {
+  return previous.voltages_pu[bus] +
+         (frame.voltages_pu[bus] - previous.voltages_pu[bus]) * step / steps_per_sample;
+}
+
+}  // namespace
+
+GridPlayback::GridPlayback(const Grid& grid, const SystemOptions& options)
+    : nominal_hz_(options.nominal_hz),
+      motor_(MotorParameters(), 2 * std::numbers::pi * nominal_hz_),
+      motors_(grid.buses.size(), motor_.make_steady_state(1)) {
+  std::vector<double> ratings_mva(grid.buses.size());
+  for (const Unit& unit : grid.units) {
+    ratings_mva[to_index(unit.bus)] += unit.is_synchronous() ? unit.rating_mva : 0;
+  }
+  for (Unit unit : make_typical_ac_parameters(grid, nominal_hz_).units) {
+    unit.machine.transformer_pu +=
+        ratings_mva[to_index(unit.bus)] * compute_line_reactance_per_mva(grid, unit.bus);
+    units_.push_back({.governor = Governor<>(unit, nominal_hz_)});
+    units_.back().variants.back() = std::move(unit);
+  }
+}
+
+void GridPlayback::set_model(const wire::GridModel& model, const std::vector<bool>& is_online) {
+  for (int index = 0; index < model.units_size(); ++index) {
+    units_[index].is_online = is_online[index];
+    auto& variants = units_[index].variants;
+    if (variants.back().is_synchronous() && model.units(index).kinetic_energy_mw_s() > 0) {
+      variants.back().inertia_h_s =
+          model.units(index).kinetic_energy_mw_s() / variants.back().rating_mva;
+    }
+    for (int error = 0; error < machine_error_count; ++error) {
+      variants[error] = apply_error(variants.back(), static_cast<MachineError>(error));
+    }
+  }
+}
+
+void GridPlayback::set_outputs(const UnitStates& units) {
+  const PlaybackPoint* point = find_point(to_sample_index(units.get_telemetry_time()));
+  for (std::size_t index = 0; index < units_.size(); ++index) {
+    const UnitStates::State& state = units.get_states()[index];
+    const Unit& unit = units_[index].variants.back();
+    const double governor_mw = point == nullptr ? 0 : point->units[index].governor_mw;
+    units_[index].output_mw = std::clamp(state.is_online ? state.output_mw - governor_mw : 0,
+                                         unit.get_min_mw(), unit.max_mw);
+  }
+}
+
+void GridPlayback::start_machines(UnitModel& model, const FleetFrame& frame,
+                                  double inertial_mw) const {
+  model.machines.clear();
+  for (int variant = 0; variant < variant_count && model.variants[0].is_synchronous(); ++variant) {
+    const Unit& unit = model.variants[variant];
+    const bool has_mvar_error = static_cast<MachineError>(variant) == MachineError::mvar;
+    const double voltage_pu = frame.voltages_pu[to_index(unit.bus)];
+    // The exciter keeps the terminal voltage at which it starts, so that must be the usual one.
+    const double needed_pu = (1 - voltage_pu) / std::max(unit.machine.transformer_pu, 0.01);
+    const double regulation_pu = std::clamp(needed_pu, -0.3, 0.7);
+    model.has_started_in_fault = std::abs(needed_pu - regulation_pu) > reactive_sigma_pu;
+    const Complex power_pu(
+        model.setpoint_mw / unit.rating_mva + std::clamp(inertial_mw / unit.rating_mva, -0.5, 0.5),
+        reactive_pu + regulation_pu + (has_mvar_error ? reactive_sigma_pu : 0));
+    const double speed_pu = frame.deviations_hz[to_index(unit.bus)] / nominal_hz_;
+    model.machines.emplace_back(unit, voltage_pu, power_pu, speed_pu)
+        .update_derivatives(voltage_pu, model.setpoint_mw / unit.rating_mva,
+                            {.damping_speed_pu = speed_pu});
+  }
+}
+
+void GridPlayback::restart_machines(const FleetTrace& trace,
+                                    const std::vector<double>& inertial_mw) {
+  const FleetFrame& frame = *trace.find_frame(points_.back().index);
+  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+    start_machines(units_[unit], frame, inertial_mw[unit]);
+  }
+  for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
+    start_motors(frame, bus);
+  }
+  // Their windings settle in a few samples.
+  for (int count = 0; count < count_samples(100ms); ++count) {
+    advance_motors(frame, frame);
+  }
+  points_.back() = read_point(trace, frame);
+}
+
+/// Each model works in the frame of its own bus, where the voltage is real.
+void GridPlayback::advance_machines(const FleetFrame& previous, const FleetFrame& frame) {
+  for (int step = 1; step <= steps_per_sample; ++step) {
+    double damping_mva = 1e-9;
+    double weighted_speed_pu = 0;
+    for (UnitModel& model : units_) {
+      const Unit& unit = model.variants.back();
+      for (SynchronousMachine<double>& machine : model.machines) {
+        machine.advance_time(step_s, 2 * std::numbers::pi * nominal_hz_,
+                             frame.deviations_hz[to_index(unit.bus)] / nominal_hz_);
+      }
+      if (model.is_online && unit.is_synchronous()) {
+        damping_mva += unit.damping_pu * unit.rating_mva;
+        weighted_speed_pu +=
+            unit.damping_pu * unit.rating_mva * model.machines.back().get_speed_pu();
+      }
+    }
+    const DerivativeContext<double> context{.damping_speed_pu = weighted_speed_pu / damping_mva,
+                                            .slope_gain_per_s = 1 / step_s};
+    for (UnitModel& model : units_) {
+      const Unit& unit = model.variants.back();
+      for (SynchronousMachine<double>& machine : model.machines) {
+        machine.update_derivatives(
+            interpolate_voltage_pu(previous, frame, to_index(unit.bus), step),
+            model.setpoint_mw / unit.rating_mva, context);
+      }
+    }
+  }
+}
+
+void GridPlayback::advance_motors(const FleetFrame& previous, const FleetFrame& frame) {
+  for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
+    MotorState<double>& state = motors_[bus];
+    DerivativeContext<double> context{2 * std::numbers::pi * nominal_hz_,
+                                      frame.deviations_hz[bus] / nominal_hz_};
+    motor_.update_derivatives(state, previous.voltages_pu[bus], context);
+    context.slope_gain_per_s = 1 / step_s;
+    for (int step = 1; step <= steps_per_sample; ++step) {
+      state.emf_pu.advance_time(step_s);
+      state.speed_pu.advance_time(step_s);
+      motor_.update_derivatives(state, interpolate_voltage_pu(previous, frame, bus, step), context);
+    }
+    if (!(std::abs(state.speed_pu.value - 1) < 0.5)) {
+      start_motors(frame, bus);  // They have stalled.
+    }
+  }
+}
+
+void GridPlayback::start_motors(const FleetFrame& frame, std::size_t bus) {
+  MotorState<double>& state = motors_[bus] = motor_.make_steady_state(1);
+  const double voltage_pu = frame.voltages_pu[bus];
+  state.emf_pu.value *= voltage_pu;
+  state.speed_pu.value = 1 + frame.deviations_hz[bus] / nominal_hz_ -
+                         (1 - state.speed_pu.value) / (voltage_pu * voltage_pu);
+}
+
+std::vector<UnitResponse> GridPlayback::read_units(const FleetFrame& frame) const {
+  std::vector<UnitResponse> responses(units_.size());
+  for (std::size_t index = 0; index < units_.size(); ++index) {
+    const UnitModel& model = units_[index];
+    UnitResponse& response = responses[index];
+    response.setpoint_mw = model.setpoint_mw;
+    response.governor_mw = model.governor.get_response_mw();
+    response.deviation_hz = frame.deviations_hz[to_index(model.variants.back().bus)];
+    if (model.machines.empty()) {
+      continue;
+    }
+    const auto get_inertial_mw = [&model](int variant) {
+      return -2 * model.variants[variant].get_kinetic_energy_mw_s() *
+             model.machines[variant].get_acceleration_pu_per_s();
+    };
+    response.deviation_hz = nominal_hz_ * model.machines.back().get_speed_pu();
+    const SynchronousMachine<double>& machine = model.machines.back();
+    const double voltage_pu = frame.voltages_pu[to_index(model.variants.back().bus)];
+    response.mvar = model.variants.back().rating_mva * machine.get_susceptance_pu() * voltage_pu *
+                    (machine.get_emf_pu().real() - voltage_pu);
+    response.inertial_mw = get_inertial_mw(machine_error_count);
+    for (int error = 0; error < machine_error_count; ++error) {
+      response.errors_mw[error] = get_inertial_mw(error) - response.inertial_mw;
+    }
+  }
+  return responses;
+}
+
+PlaybackPoint GridPlayback::read_point(const FleetTrace& trace, const FleetFrame& frame) const {
+  PlaybackPoint point{frame.index, read_units(frame)};
+  for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
+    const double voltage_pu = frame.voltages_pu[bus];
+    const double power_pu =
+        voltage_pu * (motor_.get_admittance_pu() * (voltage_pu - motors_[bus].emf_pu.value)).real();
+    const double weight = trace.get_weights().load[bus];
+    point.motor_change +=
+        weight * point.motor_changes.emplace_back(power_pu / MotorParameters().load_factor - 1);
+    point.squared_voltage_change += weight * (voltage_pu - 1) * (voltage_pu - 1);
+  }
+  return point;
+}
+
+void GridPlayback::add_frame(const FleetTrace& trace) {
+  const FleetFrame& frame = *trace.find_frame(trace.get_means().get_newest_index());
+  const FleetFrame* previous = trace.find_frame(frame.index - 1);
+  if (previous != nullptr) {
+    advance_machines(*previous, frame);
+  }
+  // Governors see the rotors, which a phase jump does not move.
+  const double deviation_hz = trace.get_sustained_deviation_hz();
+  for (UnitModel& model : units_) {
+    const bool has_slipped = std::ranges::any_of(model.machines, [&](const auto& machine) {
+      return !(machine.get_emf_pu().real() > 0 && std::abs(machine.get_speed_pu()) < max_slip_pu);
+    });
+    const bool is_voltage_usual =
+        std::abs(frame.voltages_pu[to_index(model.variants.back().bus)] - 1) < 0.02;
+    if (previous == nullptr || has_slipped || (model.has_started_in_fault && is_voltage_usual)) {
+      model.setpoint_mw = model.output_mw;
+      start_machines(model, frame, 0);
+    }
+    model.setpoint_mw +=
+        (model.output_mw - model.setpoint_mw) * to_seconds(sample_period) / setpoint_time_s;
+    model.governor.update_derivatives(model.output_mw, deviation_hz, 0);
+    model.governor.advance_time(to_seconds(sample_period));
+  }
+  advance_motors(previous == nullptr ? frame : *previous, frame);
+  points_.push_back(read_point(trace, frame));
+  if (points_.size() > FleetTrace::max_frame_count) {
+    points_.pop_front();
+  }
+}
+
+const PlaybackPoint* GridPlayback::find_point(SampleIndex index) const {
+  return find_by_index(points_, index);
+}
+
+}  // namespace zomara
