@@ -12,6 +12,7 @@
 #include "common/transport/burst_pacer.hpp"
 #include "common/transport/control_channel.hpp"
 #include "common/transport/wait.hpp"
+#include "concentrator/daemon/cache_directory.hpp"
 #include "concentrator/daemon/report_receiver.hpp"
 #include "concentrator/phasor/server.hpp"
 #include "concentrator/reports/concentrator.hpp"
@@ -31,7 +32,9 @@ class ConcentratorDaemon {
   ConcentratorDaemon(const NodeConfig& config, const Grid& grid, const HostClock& clock)
       : config_(config),
         clock_(clock),
-        concentrator_(grid, config.options, config.server_counts, config.self.id.index),
+        cache_(config.data_directory),
+        concentrator_(grid, config.options, config.server_counts, config.self.id.index,
+                      cache_.read_files()),
         control_(config, clock.get_now().grid, {},
                  list_pair_indexes(grid, config.self.id, config.server_counts.concentrator_count)),
         reports_(config, grid.feeders.size(), clock.get_now().grid),
@@ -87,6 +90,7 @@ class ConcentratorDaemon {
   void handle_timer(Now now) {
     if (counter_timer_.consume_expiry(now)) {
       update_counters();
+      cache_.write_files(concentrator_.take_cache_files(now));
       append_heartbeats(config_, outbox_);
     }
     reports_.take_batch(batch_);
@@ -121,6 +125,7 @@ class ConcentratorDaemon {
 
   const NodeConfig& config_;
   const HostClock& clock_;
+  CacheDirectory cache_;
   Concentrator concentrator_;
   ControlChannel control_;
   BurstPacer summary_pacer_{wire::Message::kFleetSummary};

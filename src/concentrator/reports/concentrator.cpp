@@ -22,10 +22,11 @@ constexpr std::size_t cached_models_per_bus = 3;
 class Concentrator::Implementation {
  public:
   Implementation(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
-                 std::uint32_t index)
+                 std::uint32_t index, CacheFiles cache_files)
       : coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
         incidents_(grid, options, index, server_counts.concentrator_count),
+        cache_(options, std::move(cache_files)),
         tables_(grid.feeders.size()),
         models_(cached_models_per_bus * grid.buses.size()),
         log_(grid, coordinators_),
@@ -40,6 +41,7 @@ class Concentrator::Implementation {
       if (const ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
         incidents_.handle_report(now.grid, report, feeder->has_sensor_alarm);
         trace_.add_report(*feeder);
+        cache_.add_report(now.grid, report);
         ++accepted_report_count_;
       } else {
         ++superseded_report_count_;
@@ -49,6 +51,12 @@ class Concentrator::Implementation {
 
   /// The most urgent messages enter the outbox first.
   void handle_timer(Now now, Outbox& outbox) {
+    if (const auto contents = cache_.take_restored_contents(now.grid)) {
+      for (const auto& slice : contents->slices) {
+        incidents_.handle_slice(now.grid, slice);
+      }
+      set_model(contents->model);
+    }
     incidents_.handle_timer(now.grid, outbox);
     log_.handle_timer(now.grid, outbox);
     tables_.send_slices(now.grid, timer_period, shard_, outbox);
@@ -80,7 +88,15 @@ class Concentrator::Implementation {
 
   void set_counter(const std::string& name, std::uint64_t value) { counters_[name] = value; }
 
+  CacheFiles take_cache_files(Now now) { return cache_.take_changed_files(now.grid); }
+
  private:
+  void set_model(const std::string& content) {
+    if (const auto model = parse_response_model(content)) {
+      incidents_.set_model(model->grid);
+    }
+  }
+
   // Each handler returns false for an invalid message.
   bool handle_relay_message(Now now, FeederId sender, const wire::Message& message,
                             Outbox& outbox) {
@@ -116,9 +132,8 @@ class Concentrator::Implementation {
         return forward_switch_order(message, outbox);
       case wire::Message::kModelChunk:
         if (const std::optional<std::string> content = models_.add_chunk(message.model_chunk())) {
-          if (const auto model = parse_response_model(*content)) {
-            incidents_.set_model(model->grid);
-          }
+          set_model(*content);
+          cache_.set_model(*content);
         }
         return true;
       case wire::Message::kLogAcknowledgement:
@@ -139,6 +154,7 @@ class Concentrator::Implementation {
     if (!slice->ParseFromString(message.table_slice().slice()) || slice->rows().empty()) {
       return false;
     }
+    cache_.add_slice(*slice, message.table_slice().slice());
     tables_.queue_slice(message, *slice, shard_);
     for (const wire::TableRow& row : slice->rows()) {
       if (shard_.find_feeder(row.feeder()) != nullptr) {
@@ -176,6 +192,7 @@ class Concentrator::Implementation {
   std::vector<NodeId> coordinators_;
   Shard shard_;
   IncidentMonitor incidents_;
+  RestartCache cache_;
   TableDistributor tables_;
   ShardModelCache models_;
   LogForwarder log_;
@@ -192,8 +209,10 @@ class Concentrator::Implementation {
 };
 
 Concentrator::Concentrator(const Grid& grid, const SystemOptions& options,
-                           const ServerCounts& server_counts, std::uint32_t index)
-    : implementation_(std::make_unique<Implementation>(grid, options, server_counts, index)) {}
+                           const ServerCounts& server_counts, std::uint32_t index,
+                           CacheFiles cache_files)
+    : implementation_(std::make_unique<Implementation>(grid, options, server_counts, index,
+                                                       std::move(cache_files))) {}
 
 Concentrator::Concentrator(Concentrator&&) noexcept = default;
 Concentrator& Concentrator::operator=(Concentrator&&) noexcept = default;
@@ -210,6 +229,10 @@ void Concentrator::handle_timer(Now now, Outbox& outbox) {
 void Concentrator::handle_message(Now now, NodeId sender, const wire::Message& message,
                                   Outbox& outbox) {
   implementation_->handle_message(now, sender, message, outbox);
+}
+
+CacheFiles Concentrator::take_cache_files(Now now) {
+  return implementation_->take_cache_files(now);
 }
 
 void Concentrator::set_counter(const std::string& name, std::uint64_t value) {

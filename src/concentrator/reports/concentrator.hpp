@@ -9,10 +9,11 @@
 #include "common/core/time.hpp"
 #include "common/protocol/outbox.hpp"
 #include "concentrator/reports/report_buffer.hpp"
+#include "concentrator/reports/restart_cache.hpp"
 
 namespace zomara {
 
-/// One shard between relays and coordinators. It does no I/O and stores nothing, so a restart
+/// One shard between relays and coordinators. It does no I/O and keeps only a cache, so a restart
 /// loses only time.
 class Concentrator {
  public:
@@ -20,7 +21,7 @@ class Concentrator {
 
   /// `grid` must outlive the concentrator.
   Concentrator(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
-               std::uint32_t index);
+               std::uint32_t index, CacheFiles cache_files = {});
   Concentrator(Concentrator&&) noexcept;
   Concentrator& operator=(Concentrator&&) noexcept;
   ~Concentrator();
@@ -31,6 +32,9 @@ class Concentrator {
   void handle_timer(Now now, Outbox& outbox);
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, Outbox& outbox);
+
+  /// The driver stores these, and passes the newest of each to the next process's constructor.
+  CacheFiles take_cache_files(Now now);
 
   /// Adds one of the driver's counters, such as forged datagrams, to `NodeCounters`.
   void set_counter(const std::string& name, std::uint64_t value);

@@ -16,9 +16,16 @@ VirtualConcentrator::VirtualConcentrator(Environment& environment, std::uint32_t
       reports_in_flight_(environment.scheduler,
                          [this](std::vector<Report>& reports) { enqueue_reports(reports); }) {}
 
+void VirtualConcentrator::restore_disk(RestartDisk disk) {
+  if (disk != RestartDisk::keep) {
+    disk_ = disk == RestartDisk::old ? disk_snapshot_ : CacheFiles();
+  }
+}
+
 void VirtualConcentrator::start_process() {
   const Scenario& scenario = environment_.scenario;
-  concentrator_.emplace(*scenario.grid, scenario.options, scenario.server_counts, get_id().index);
+  concentrator_.emplace(*scenario.grid, scenario.options, scenario.server_counts, get_id().index,
+                        disk_);
   buffer_ = ReportBuffer(scenario.grid->feeders.size());
   queue_empty_time_ = {};
   queued_service_s_ = 0;
@@ -70,6 +77,9 @@ void VirtualConcentrator::enqueue_reports(std::vector<Report>& reports) {
 }
 
 void VirtualConcentrator::handle_timer() {
+  for (auto& [name, content] : concentrator_->take_cache_files(get_now())) {
+    disk_[name] = std::move(content);
+  }
   buffer_.take_batch(batch_);
   concentrator_->handle_reports(get_now(), batch_);
   concentrator_->handle_timer(get_now(), outbox_);

@@ -19,7 +19,10 @@ class VirtualConcentrator : public VirtualNode {
     });
   }
 
+  void snapshot_disk() override { disk_snapshot_ = disk_; }
+
  private:
+  void restore_disk(RestartDisk disk) override;
   void start_process() override;
   void handle_message(NodeId sender, const wire::Message& message) override;
   void process_message(NodeId sender, const wire::Message& message);
@@ -28,6 +31,8 @@ class VirtualConcentrator : public VirtualNode {
   Duration get_queue_delay() const;
 
   std::optional<Concentrator> concentrator_;
+  CacheFiles disk_;
+  CacheFiles disk_snapshot_;
   DelayQueue<Report> reports_in_flight_;
   GridTime queue_empty_time_;
   double queued_service_s_ = 0;

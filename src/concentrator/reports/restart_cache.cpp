@@ -1,0 +1,94 @@
+#include "concentrator/reports/restart_cache.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "common/protocol/keys.hpp"
+#include "common/protocol/model_transfer.hpp"
+#include "concentrator/reports/restart_cache.pb.h"
+
+namespace zomara {
+namespace {
+
+/// Relays are certain to hold a table only for 25 s.
+constexpr Duration max_table_age = 20s;
+
+/// Any loss for which relays shed alone lowers the frequency measurably within this time.
+constexpr Duration observation_duration = 700ms;
+
+/// A failed sensor or a line fault affects fewer reports.
+constexpr double max_low_report_share = 0.1;
+
+std::string prepend_hash(const std::string& content) { return hash_content(content) + content; }
+
+/// Returns an empty string for a damaged file. Writes are not synced.
+std::string verify_hash(const std::string& file) {
+  std::string content = file.substr(std::min(file.size(), model_hash_size));
+  return file.starts_with(hash_content(content)) ? std::move(content) : std::string();
+}
+
+}  // namespace
+
+RestartCache::RestartCache(const SystemOptions& options, CacheFiles files)
+    : min_steady_hz_(std::lerp(options.nominal_hz, options.steady_minimum_hz, 0.5)),
+      restored_files_(std::move(files)) {}
+
+// A table is known to be complete only when the next one begins.
+void RestartCache::add_slice(const wire::TableSlice& slice, const std::string& content) {
+  const std::int64_t planned_ns = slice.header().planned_ns();
+  if (std::exchange(planned_ns_, planned_ns) != planned_ns && !slices_.empty()) {
+    stored::CachedTable table;
+    for (auto& [feeder, previous] : std::exchange(slices_, {})) {
+      table.add_slices(std::move(previous));
+    }
+    changed_files_[table_file_name] = table.SerializeAsString();
+  }
+  slices_[slice.rows(0).feeder()] = content;
+}
+
+void RestartCache::set_model(const std::string& content) {
+  restored_files_.clear();
+  changed_files_[model_file_name] = content;
+}
+
+CacheFiles RestartCache::take_changed_files(GridTime now) {
+  if (!write_timer_.poll_expiry(now)) {
+    return {};
+  }
+  for (auto& [name, content] : changed_files_) {
+    content = prepend_hash(content);
+  }
+  return std::exchange(changed_files_, {});
+}
+
+void RestartCache::add_report(GridTime now, const Report& report) {
+  if (!restored_files_.empty() && report.protection.is_sample_valid) {
+    first_report_time_ = first_report_time_.value_or(now);
+    ++report_count_;
+    low_report_count_ += report.frequency_hz < min_steady_hz_ ? 1 : 0;
+  }
+}
+
+std::optional<RestartCache::Contents> RestartCache::take_restored_contents(GridTime now) {
+  if (restored_files_.empty() || now - first_report_time_.value_or(now) < observation_duration) {
+    return std::nullopt;
+  }
+  CacheFiles files = std::exchange(restored_files_, {});
+  stored::CachedTable table;
+  if (low_report_count_ > max_low_report_share * report_count_ ||
+      !table.ParseFromString(verify_hash(files[table_file_name])) || table.slices().empty()) {
+    return std::nullopt;
+  }
+  Contents contents{.model = verify_hash(files[model_file_name])};
+  for (const std::string& content : table.slices()) {
+    auto slice = std::make_shared<wire::TableSlice>();
+    if (!slice->ParseFromString(content) ||
+        slice->header().planned_ns() < to_nanoseconds(now - max_table_age)) {
+      return std::nullopt;
+    }
+    contents.slices.push_back(std::move(slice));
+  }
+  return contents;
+}
+
+}  // namespace zomara

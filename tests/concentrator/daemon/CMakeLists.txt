@@ -1,0 +1,1 @@
+zomara_add_test(concentrator_daemon zomara::concentrator_daemon)
