@@ -202,8 +202,12 @@ bool FixedStageElement::compare_thresholds(double reading_hz) {
   return frequency_hz < pickup_hz_;
 }
 
-void StageBlocking::add_report(GridTime now, std::uint32_t concentrator, bool is_frequency_normal) {
-  expiry_by_concentrator_[concentrator] = is_frequency_normal ? now + blocking_lifetime : now;
+StageBlocking::StageBlocking(const SystemOptions& options)
+    : min_normal_deviation_hz_((get_pickup_hz(options) - options.nominal_hz) / 2) {}
+
+void StageBlocking::add_report(GridTime now, std::uint32_t concentrator, double deviation_hz) {
+  expiry_by_concentrator_[concentrator] =
+      deviation_hz > min_normal_deviation_hz_ ? now + blocking_lifetime : now;
 }
 
 bool StageBlocking::is_blocking(GridTime now) const {

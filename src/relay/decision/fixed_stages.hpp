@@ -60,10 +60,13 @@ class FixedStageElement {
 /// concentrators report a normal frequency, so one faulty concentrator blocks nothing.
 class StageBlocking {
  public:
-  void add_report(GridTime now, std::uint32_t concentrator, bool is_frequency_normal);
+  explicit StageBlocking(const SystemOptions& options);
+
+  void add_report(GridTime now, std::uint32_t concentrator, double deviation_hz);
   bool is_blocking(GridTime now) const;
 
  private:
+  double min_normal_deviation_hz_;  ///< Half of the way to the pickup.
   std::map<std::uint32_t, GridTime> expiry_by_concentrator_;
 };
 

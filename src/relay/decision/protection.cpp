@@ -38,6 +38,7 @@ struct Protection::Implementation {
         identifier(settings.options),
         control(settings),
         fixed_stage(settings.fixed_stage, settings.options),
+        stage_blocking(settings.options),
         rocof(settings.options),
         standalone(settings.options) {}
 
@@ -259,8 +260,7 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   // No round counts a shadowed relay, so with none it decides alone.
   if (is_timely && (has_round || !position || !position->is_shadowed)) {
     state.summary_time = now.grid;
-    state.stage_blocking.add_report(now.grid, concentrator,
-                                    summary.deviation_hz() > -state.schedule.emergency_fall_hz);
+    state.stage_blocking.add_report(now.grid, concentrator, summary.deviation_hz());
   }
   if (has_round && state.scheme == Scheme::adaptive) {
     state.follow_round(now, summary, output);
