@@ -17,7 +17,7 @@ class TraceHistory {
   std::optional<std::int64_t> find_onset(std::int64_t first, std::int64_t last) const;
 
   /// Returns nothing if the grid was not steady before sample `first`, or if a sample is missing.
-  /// `peak_mw` is the sum over the feeders.
+  /// `peak_mw` is the sum over the closed feeders.
   std::optional<TripTrace> extract_trace(std::int64_t first, double peak_mw) const;
 
   /// Returns false if the concentrator stated that `bus` is not in the means of `sample`.

@@ -15,6 +15,9 @@ constexpr double max_turbine_time_ratio = 2;
 /// A motor with less slip gives up its kinetic energy sooner.
 constexpr double max_motor_slip_ratio = 1.7;
 
+/// Telemetry has no Mvar, and an earlier event moves a unit off its schedule.
+constexpr double max_reactive_error = 0.3;
+
 /// The samples that show the phase jump, from which the time of the trip is fitted.
 constexpr int onset_sample_count = 5;
 constexpr double max_trip_time_error_s = 0.003;
@@ -28,6 +31,23 @@ AcParameters scale_inertia(AcParameters parameters, double factor) {
   return parameters;
 }
 
+/// The load that the units and the line losses do not account for has a source with no telemetry.
+/// That is at `source_bus`, or else follows the load.
+AcOperatingPoint add_unmetered_source(const RecordedTrip& trip,
+                                      std::optional<std::size_t> source_bus) {
+  AcOperatingPoint point = trip.point;
+  double source_mw = trip.trace.initial_load_mw / (1 - typical_line_loss_share);
+  for (const std::optional<double>& output_mw : point.output_mw) {
+    source_mw -= output_mw.value_or(0);
+  }
+  const double source_share =
+      std::max(source_mw, 0.0) / std::reduce(point.load_mw.begin(), point.load_mw.end());
+  for (std::size_t bus = 0; bus < point.load_mw.size(); ++bus) {
+    point.injection_mw[source_bus.value_or(bus)] += source_share * point.load_mw[bus];
+  }
+  return point;
+}
+
 /// Returns the time at which the typical model's first samples correlate best with the recorded
 /// ones.
 Duration fit_trip_time(const Grid& grid, const SystemOptions& options, const RecordedTrip& trip,
@@ -39,7 +59,7 @@ Duration fit_trip_time(const Grid& grid, const SystemOptions& options, const Rec
   const std::vector cases(
       timings.size(),
       AcCase{scale_inertia(make_typical_ac_parameters(grid, options.nominal_hz), central_factor),
-             trip.point});
+             add_unmetered_source(trip, std::nullopt)});
   const auto traces = simulate_trips(cases, timings, options, trip);
   std::pair<double, Duration> best;
   for (std::size_t index = 0; index < traces.size(); ++index) {
@@ -73,6 +93,17 @@ AcParameters draw_model(const Grid& grid, const SystemOptions& options,
     unit.turbine_time_s *= turbine_time_ratio * draw_ratio(max_turbine_time_ratio);
   }
   return scale_inertia(std::move(parameters), draw_value(ranges.inertia_factor));
+}
+
+AcOperatingPoint draw_point(const Grid& grid, const RecordedTrip& trip, Random& random) {
+  AcOperatingPoint point = add_unmetered_source(
+      trip, random.draw_bernoulli(0.5) ? std::optional(random.draw_index(grid.buses.size()))
+                                       : std::nullopt);
+  for (const Unit& unit : grid.units) {
+    point.reactive_shares.push_back(
+        1 + (unit.is_synchronous() ? max_reactive_error * random.draw_uniform(-1, 1) : 0));
+  }
+  return point;
 }
 
 TripTiming draw_timing(const RecordedTrip& trip, Duration trip_time, Random& random) {
@@ -117,7 +148,7 @@ TripEnsemble simulate_ensemble(const Grid& grid, const SystemOptions& options,
   std::vector<AcCase> cases;
   std::vector<TripTiming> timings;
   for (int index = 0; index < count; ++index) {
-    cases.push_back({draw_model(grid, options, ranges, random), trip.point});
+    cases.push_back({draw_model(grid, options, ranges, random), draw_point(grid, trip, random)});
     timings.push_back(draw_timing(trip, ensemble.trip_time, random));
   }
   auto traces = simulate_trips(cases, timings, options, trip);

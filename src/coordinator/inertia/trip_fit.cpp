@@ -116,11 +116,12 @@ std::optional<TripMeasurement> fit_trip(const Grid& grid, const SystemOptions& o
 }
 
 InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFactor& measurement) {
-  // A Kalman update of the logarithm. An innovation larger than the prior allows shows that the
-  // prior was wrong, as a nameplate can be, so its variance is raised to match.
+  // A Kalman update of the logarithm. An innovation of over 2 sigma of the measurement shows that
+  // the prior was wrong, as a nameplate can be, so the prior's variance is raised to the excess.
   const double innovation = std::log(measurement.value / prior.value);
   const double prior_sigma =
-      std::max(std::hypot(prior.relative_sigma, drift_relative_sigma), std::abs(innovation));
+      std::sqrt(std::max(std::pow(prior.relative_sigma, 2) + std::pow(drift_relative_sigma, 2),
+                         std::pow(innovation, 2) - std::pow(2 * measurement.relative_sigma, 2)));
   const double gain =
       std::pow(prior_sigma / std::hypot(prior_sigma, measurement.relative_sigma), 2);
   return {prior.value * std::exp(gain * innovation), std::sqrt(gain) * measurement.relative_sigma};

@@ -14,8 +14,8 @@ namespace {
 /// From the telemetry that shows a unit offline until neighbours have logged every opening.
 constexpr Duration recording_time = 3500ms;
 
-/// A smaller loss is hidden by load noise.
-constexpr double min_loss_share = 0.015;
+/// A smaller loss is hidden by load noise, and by what the unit's Mvar do to the voltage.
+constexpr double min_loss_share = 0.05;
 
 /// The phasor filter delays the steepest fall, so a recording starts this many samples before it.
 constexpr int lead_sample_count = 2;
@@ -70,11 +70,12 @@ class TripRecorder::Implementation {
     }
   }
 
-  std::shared_ptr<const RecordedTrip> poll_trip(GridTime now) {
+  std::shared_ptr<const RecordedTrip> poll_trip(GridTime now,
+                                                const std::function<bool(FeederId)>& is_open) {
     if (!pending_ || now < to_grid_time(pending_->offline_ns) + recording_time) {
       return nullptr;
     }
-    std::shared_ptr<const RecordedTrip> trip = complete_trip(*pending_);
+    std::shared_ptr<const RecordedTrip> trip = complete_trip(*pending_, is_open);
     pending_.reset();
     return trip;
   }
@@ -116,13 +117,19 @@ class TripRecorder::Implementation {
     return PendingTrip{std::move(trip), before.measured_ns(), after.measured_ns()};
   }
 
-  std::shared_ptr<const RecordedTrip> complete_trip(PendingTrip& pending) const {
+  std::shared_ptr<const RecordedTrip> complete_trip(
+      PendingTrip& pending, const std::function<bool(FeederId)>& is_open) const {
     const std::optional<std::int64_t> onset = find_onset(pending);
     if (!onset) {
       return nullptr;
     }
     const std::int64_t first = *onset - lead_sample_count;
     RecordedTrip& trip = pending.trip;
+    for (std::size_t index = 0; index < openings_.size(); ++index) {
+      if (openings_[index].sample < first && is_open(to_id<FeederId>(index))) {
+        trip.point.load_mw[to_index(grid_.feeders[index].bus)] -= grid_.feeders[index].peak_mw;
+      }
+    }
     const double peak_mw =
         std::accumulate(trip.point.load_mw.begin(), trip.point.load_mw.end(), 0.0);
     if (!collect_traces(first, peak_mw, trip)) {
@@ -226,8 +233,9 @@ void TripRecorder::add_opening(const wire::LogRecord& record) {
   implementation_->add_opening(record);
 }
 
-std::shared_ptr<const RecordedTrip> TripRecorder::poll_trip(GridTime now) {
-  return implementation_->poll_trip(now);
+std::shared_ptr<const RecordedTrip> TripRecorder::poll_trip(
+    GridTime now, const std::function<bool(FeederId)>& is_open) {
+  return implementation_->poll_trip(now, is_open);
 }
 
 }  // namespace zomara

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "common/core/grid.hpp"
@@ -25,8 +26,10 @@ class TripRecorder {
   /// Takes each record of each `LogAppend`, committed or not.
   void add_opening(const wire::LogRecord& record);
 
-  /// Returns each usable trip once, about 5 s after it, and otherwise null.
-  std::shared_ptr<const RecordedTrip> poll_trip(GridTime now);
+  /// Returns each usable trip once, about 5 s after it, and otherwise null. `is_open` returns a
+  /// feeder's present breaker position.
+  std::shared_ptr<const RecordedTrip> poll_trip(GridTime now,
+                                                const std::function<bool(FeederId)>& is_open);
 
  private:
   class Implementation;

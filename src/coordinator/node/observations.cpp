@@ -191,7 +191,8 @@ void Observations::follow_tables(std::vector<ModelJob>& jobs) {
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
   follow_tables(output.model_jobs);
   if (replica.has_lease(now)) {
-    if (TripJob trip = trips.poll_trip(now.grid)) {
+    const auto is_open = [this](FeederId id) { return fleet[id].breaker.is_open; };
+    if (TripJob trip = trips.poll_trip(now.grid, is_open)) {
       output.trip_jobs.push_back(std::move(trip));
     }
   }

@@ -4,6 +4,9 @@
 
 namespace zomara {
 
+/// As a share of generation.
+inline constexpr double typical_line_loss_share = 0.02;
+
 struct AcOperatingPoint {
   std::vector<double> load_mw;       ///< By bus, at nominal voltage and frequency, before scaling.
   std::vector<double> injection_mw;  ///< By bus, or empty: constant power at unity power factor.

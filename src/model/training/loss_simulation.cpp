@@ -19,9 +19,6 @@ constexpr UniformRange load_voltage_exponent{0.4, 2.1};
 constexpr double output_error = 0.1;
 constexpr double reactive_error = 0.2;
 
-/// Line losses, as a share of generation. Load beyond the rest is supplied by unmetered sources.
-constexpr double typical_line_loss_share = 0.02;
-
 constexpr double period_s = to_seconds(sample_period);
 
 double sum_outputs_mw(const UnitOutputs& output_mw) {

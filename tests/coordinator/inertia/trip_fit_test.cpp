@@ -107,7 +107,7 @@ TEST_F(TripFitTest, DISABLED_PrintsLargeTripErrorDistribution) {
 }
 
 TEST_F(TripFitTest, DISABLED_PrintsSmallTripErrorDistribution) {
-  print_error_distribution(20, 60);
+  print_error_distribution(40, 60);
   print_error_distribution(60, 100);
 }
 
@@ -216,6 +216,37 @@ TEST_F(TripFitTest, MeasuresWithoutTheBusesThatSwingMost) {
   EXPECT_NEAR(measurements[0].factor.value / expected, 1, 0.05);
 }
 
+TEST_F(TripFitTest, MeasuresWithAnUnmeteredSource) {
+  PlantSettings settings{.output_mw = grid.dispatches.back().output_mw,
+                         .source_mw = std::vector<double>(grid.buses.size()),
+                         .load_voltage_exponent = 1.8};
+  settings.source_mw[25] = 160;
+  TripRecording recording(grid, settings);
+  recording.schedule_trip(UnitId{2});
+  const std::vector<TripMeasurement> measurements = recording.collect_measurements();
+  ASSERT_EQ(measurements.size(), 1);
+  const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
+  const InertiaFactor& factor = measurements[0].factor;
+  EXPECT_NEAR(factor.value / expected, 1, 2 * factor.relative_sigma);
+  EXPECT_NEAR(update_inertia_factor({1, 0.03}, factor).value / expected, 1, 0.05);
+  EXPECT_EQ(count_missed_ranges(grid, settings, measurements[0]), 0);
+}
+
+TEST_F(TripFitTest, LoadExcludesFeedersThatWereAlreadyOpen) {
+  TripRecording recording(grid, peak);
+  double expected_mw = 0;
+  for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+    if (index % 80 == 0) {
+      recording.plant.schedule_event(TripRecording::start_time,
+                                     LocalSwitching{to_id<FeederId>(index), true});
+    } else {
+      expected_mw += recording.plant.get_feeder_mw(to_id<FeederId>(index));
+    }
+  }
+  recording.schedule_trip(UnitId{0});
+  EXPECT_NEAR(recording.collect_trips().at(0).trace.initial_load_mw, expected_mw, 4);
+}
+
 TEST_F(TripFitTest, RejectsTripWithSecondLossInWindow) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) + 500ms,
@@ -246,6 +277,10 @@ TEST(InertiaFactorTest, AveragesConsistentMeasurement) {
   const InertiaFactor estimate = update_inertia_factor({1, 0.02}, {1.02, 0.025});
   EXPECT_NEAR(estimate.value, 1.01, 0.001);
   EXPECT_LT(estimate.relative_sigma, 0.02);
+}
+
+TEST(InertiaFactorTest, NoisyMeasurementDoesNotDiscardPrior) {
+  EXPECT_LT(update_inertia_factor({1, 0.03}, {1.18, 0.09}).value, 1.03);
 }
 
 TEST(InertiaFactorTest, DiscardsContradictedPrior) {

@@ -67,7 +67,10 @@ class TripRecording {
                from_seconds(settings_.telemetry_period_s + settings_.telemetry_delay_s)) {
       plant.advance_sample();
       feed_recorder();
-      if (const auto trip = recorder_.poll_trip(plant.get_time())) {
+      const auto is_open = [this](FeederId id) {
+        return plant.get_samples()[to_index(id)].breakers[grid_[id].breaker_index].is_open;
+      };
+      if (const auto trip = recorder_.poll_trip(plant.get_time(), is_open)) {
         trips.push_back(*trip);
       }
     }
