@@ -52,6 +52,10 @@ class TripRecorder::Implementation {
     if (!pending_ &&
         Duration(telemetry.measured_ns() - telemetry_.measured_ns()) <= max_telemetry_gap) {
       pending_ = detect_trip(telemetry_, telemetry);
+    } else if (pending_ && !std::ranges::equal(telemetry_.is_online(), telemetry.is_online()) &&
+               Duration(telemetry_.measured_ns() - pending_->offline_ns) <
+                   trip_sample_count * sample_period) {
+      pending_.reset();  // Another unit may have switched within the fitted window.
     }
     telemetry_ = telemetry;
   }

@@ -206,14 +206,21 @@ TEST_F(TripFitTest, FastTurbinesAreNotMistakenForInertia) {
   }
 }
 
-TEST_F(TripFitTest, MeasuresWithoutTheBusesThatSwingMost) {
+TEST_F(TripFitTest, SilentBusesHaveNoWeight) {
   TripRecording recording(grid, peak);
   recording.silent_buses = {BusId{0}, BusId{1}, BusId{2}};
   recording.schedule_trip(UnitId{1});
-  const std::vector<TripMeasurement> measurements = recording.collect_measurements();
-  ASSERT_EQ(measurements.size(), 1);
+  const RecordedTrip trip = recording.collect_trips().at(0);
+  EXPECT_TRUE(trip.bus_weights.topRows(3).isZero());
+  EXPECT_TRUE(trip.bus_weights.colwise().sum().isOnes());
   const double expected = compute_true_factor(grid, peak, recording.plant.get_online_units());
-  EXPECT_NEAR(measurements[0].factor.value / expected, 1, 0.05);
+  EXPECT_NEAR(fit_trip(grid, {}, trip).value().factor.value / expected, 1, 0.05);
+}
+
+TEST_F(TripFitTest, RejectsTripWithSmallSecondTripLateInWindow) {
+  TripRecording recording(grid, peak);
+  recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) + 1800ms, UnitTrip{UnitId{13}});
+  EXPECT_TRUE(recording.collect_trips().empty());
 }
 
 TEST_F(TripFitTest, MeasuresWithAnUnmeteredSource) {
