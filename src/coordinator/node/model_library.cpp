@@ -34,12 +34,17 @@ bool has_similar_loading(const ModelInputs& left, const ModelInputs& right) {
   return std::max(moved_load_mw, moved_output_mw) <= max_moved_share * load_mw;
 }
 
+/// False in a table that precedes every report.
+bool has_load(const ModelInputs& inputs) {
+  return std::ranges::any_of(inputs.bus_load_mw, [](double mw) { return mw != 0; });
+}
+
 bool has_same_plant(const ModelInputs& left, const ModelInputs& right) {
   constexpr auto is_online = &std::optional<double>::has_value;
   return std::ranges::equal(left.output_mw, right.output_mw, {}, is_online, is_online) &&
          left.open_lines == right.open_lines && left.inertia_factor == right.inertia_factor &&
          left.inertia_relative_sigma == right.inertia_relative_sigma &&
-         left.parameters == right.parameters;
+         left.parameters == right.parameters && has_load(left) == has_load(right);
 }
 
 void add_trip_estimates(const stored::Inertia& inertia, GridTime time, ModelInputs& inputs) {

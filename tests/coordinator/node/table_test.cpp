@@ -219,6 +219,16 @@ TEST_F(Tables, ModelsIncludeTheLoadOfRelaysThatHaveNotReported) {
               testing::Pointwise(testing::DoubleNear(0.01), expected_mw));
 }
 
+TEST(ModelLibrary, ReplacesModelsWithoutLoadAtOnce) {
+  ModelLibrary library;
+  std::vector<ModelJob> jobs;
+  for (const double load_mw : {0, 100, 200}) {
+    library.follow_inputs(GridTime(1s), {.bus_load_mw = {load_mw}}, jobs);
+    library.add_models(std::make_shared<ModelSet>());
+  }
+  EXPECT_EQ(jobs.size(), 2);
+}
+
 TEST(TableSlices, OnlyRelaysBeyondTheFirstSixteenOfABusAreRedundant) {
   TestCluster cluster(load_grid({}, 2000));
   cluster.run_until_table();
