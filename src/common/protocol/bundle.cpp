@@ -1,6 +1,7 @@
 #include "common/protocol/bundle.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "common/protocol/envelope.hpp"
 #include "common/protocol/outbox.hpp"
@@ -27,7 +28,9 @@ char* encode_difference(std::string_view record, const RecordBuffer& previous, c
     const std::string_view word = record.substr(offset, word_size);
     unsigned mask = 0;
     char* end = output + 1;
-    for (std::size_t index = 0; index < word.size(); ++index) {
+    const bool is_equal =
+        word.size() == word_size && std::memcmp(word.data(), &previous[offset], word_size) == 0;
+    for (std::size_t index = 0; !is_equal && index < word.size(); ++index) {
       const auto differs = static_cast<unsigned>(word[index] != previous[offset + index]);
       *end = word[index];
       end += differs;
@@ -84,8 +87,10 @@ std::optional<RoutedEnvelope> parse_record(std::string_view bytes) {
 bool BundleWriter::add_envelope(const RoutedEnvelope& envelope) {
   RecordBuffer buffer;
   const RecordHeader header = RecordHeader::describe_envelope(envelope);
-  char* header_end = std::ranges::copy(view_bytes(header), buffer.data()).out;
-  const std::string_view record(buffer.data(), std::ranges::copy(envelope.bytes, header_end).out);
+  // GCC 12 compiles `std::ranges::copy` from constant characters to a loop over single bytes.
+  std::memcpy(buffer.data(), &header, sizeof header);
+  envelope.bytes.copy(buffer.data() + sizeof header, envelope.bytes.size());
+  const std::string_view record(buffer.data(), sizeof header + envelope.bytes.size());
   if (bytes_.empty()) {
     bytes_.append(1, bundle_marker).append(record);
     record_count_ = 0;
@@ -101,7 +106,7 @@ bool BundleWriter::add_envelope(const RoutedEnvelope& envelope) {
     bytes_.append(difference);
   }
   ++record_count_;
-  std::ranges::copy(record, previous_record_.data());
+  record.copy(previous_record_.data(), record.size());
   return true;
 }
 

@@ -128,7 +128,7 @@ bool Authenticator::seal_envelope(GridTime now, NodeId destination, std::string_
                       .sequence = ++session->send_sequence,
                       .stamp_ns = to_nanoseconds(now)};
   std::memcpy(datagram.data(), &header, sizeof header);
-  std::ranges::copy(payload, datagram.data() + sizeof header);
+  payload.copy(datagram.data() + sizeof header, payload.size());
   const std::size_t content_size = sizeof header + payload.size();
   const Tag tag = compute_tag({datagram.data(), content_size}, session->keys.send_key);
   std::memcpy(datagram.data() + content_size, tag.data(), tag.size());

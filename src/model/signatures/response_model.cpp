@@ -76,7 +76,7 @@ std::shared_ptr<const ResponseModel> parse_response_model(std::string_view conte
   auto model = std::make_shared<ResponseModel>();
   model->grid.Swap(message.mutable_grid());
   model->signatures.resize(model->grid.hypotheses_size());
-  std::ranges::copy(bytes, reinterpret_cast<char*>(model->signatures.data()));
+  bytes.copy(reinterpret_cast<char*>(model->signatures.data()), bytes.size());
   if (!std::ranges::all_of(model->signatures, is_finite_signature)) {
     return reject("the response model has a signature value that is not finite");
   }
