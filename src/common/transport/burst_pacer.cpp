@@ -4,12 +4,18 @@
 
 namespace zomara {
 
-void BurstPacer::pace_messages(MonotonicTime now, Outbox& outbox) {
-  const auto is_paced = [&](const OutgoingMessage& outgoing) {
-    return outgoing.message->body_case() == paced_body_;
+Outbox extract_messages(Outbox& outbox, wire::Message::BodyCase body) {
+  const auto has_body = [&](const OutgoingMessage& outgoing) {
+    return outgoing.message->body_case() == body;
   };
-  std::ranges::copy_if(outbox, std::back_inserter(queue_), is_paced);
-  std::erase_if(outbox, is_paced);
+  Outbox extracted;
+  std::ranges::copy_if(outbox, std::back_inserter(extracted), has_body);
+  std::erase_if(outbox, has_body);
+  return extracted;
+}
+
+void BurstPacer::pace_messages(MonotonicTime now, Outbox& outbox) {
+  std::ranges::move(extract_messages(outbox, paced_body_), std::back_inserter(queue_));
 
   std::size_t retained_count = queue_.size();
   if (now >= get_next_release_time()) {

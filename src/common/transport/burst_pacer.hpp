@@ -7,6 +7,9 @@
 
 namespace zomara {
 
+/// Removes the messages with `body` from `outbox`, and returns them in their order.
+Outbox extract_messages(Outbox& outbox, wire::Message::BodyCase body);
+
 /// Spreads the messages of one kind over time. The table or the summary of a large fleet is
 /// hundreds to thousands of datagrams. In one burst they would delay rounds, and overflow a
 /// transmit queue.

@@ -25,6 +25,7 @@
 #include "coordinator/daemon/command_forwarder.hpp"
 #include "coordinator/daemon/mailbox.hpp"
 #include "coordinator/daemon/request_queue.hpp"
+#include "coordinator/daemon/slice_signer.hpp"
 #include "coordinator/node/coordinator.hpp"
 #include "coordinator/node/server_monitor.hpp"
 #include "store/etcd/client.hpp"
@@ -55,7 +56,10 @@ CoordinatorConfig make_coordinator_config(const NodeConfig& config, const Grid& 
           .server_counts = config.server_counts,
           .sign = [current = CurrentConfig(config)](SignatureKind kind,
                                                     std::string_view payload) mutable {
-            return sign_payload(kind, payload, current.get_config().keys);
+            // `SliceSigner` adds the signatures of slices.
+            return kind == SignatureKind::table_slice
+                       ? ""
+                       : sign_payload(kind, payload, current.get_config().keys);
           }};
 }
 
@@ -203,6 +207,7 @@ class CoordinatorDaemon {
   void perform_output() {
     const Now now = clock_.get_now();
     api_.advance_commands(now, output_, api_output_);
+    slice_signer_.exchange_slices(output_.messages);
     slice_pacer_.pace_messages(now.monotonic, output_.messages);
     control_.send_messages(now, output_.messages);
     for (const StoreRequest& request : output_.store_requests) {
@@ -289,6 +294,11 @@ class CoordinatorDaemon {
   // These own threads that post to the mailboxes, so they are destroyed first.
   EtcdClient store_;
   ExitDetector exit_detector_;
+  SliceSigner slice_signer_{[current = CurrentConfig(config_)](std::string_view slice) mutable {
+                              return sign_payload(SignatureKind::table_slice, slice,
+                                                  current.get_config().keys);
+                            },
+                            wake_event_};
   WorkerThread model_worker_;
   WorkerThread trip_worker_;  ///< Separate, so that a fit never delays the models.
   HttpServer http_server_;
