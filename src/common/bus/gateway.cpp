@@ -13,11 +13,14 @@ namespace {
 constexpr Duration batching_delay = 400us;
 /// Each lane takes deferrable envelopes at this period, and the lanes are in antiphase.
 constexpr Duration poll_period = 10ms;
+/// While relays vote, a round waits for the reports of the same sample. A poll sends a datagram
+/// to each concentrator, so the period is this times their number.
+constexpr Duration voting_datagram_interval = 600us;
 constexpr Duration stop_poll_period = 50ms;
 
-Duration get_time_until_poll(std::size_t lane) {
-  const Duration phase = poll_period * static_cast<int>(lane) / int{lane_count};
-  return poll_period - (std::chrono::steady_clock::now().time_since_epoch() + phase) % poll_period;
+Duration get_time_until_poll(std::size_t lane, Duration period = poll_period) {
+  const Duration phase = period * static_cast<int>(lane) / int{lane_count};
+  return period - (std::chrono::steady_clock::now().time_since_epoch() + phase) % period;
 }
 
 /// A gateway has no other routes, so it cannot be made to send anywhere else.
@@ -65,6 +68,8 @@ void Gateway::Port::apply_config_update() {
 
 Gateway::Gateway(const NodeConfig& config)
     : lane_(BusNodes(config).get_lane(config.self)),
+      voting_poll_period_(std::min<Duration>(
+          poll_period, config.server_counts.concentrator_count * voting_datagram_interval)),
       layout_(map_bus_layout(config.runtime_directory)),
       inbound_(config, Channel::control, Role::relay),
       notices_(config, Channel::control, Role::concentrator),
@@ -104,6 +109,7 @@ void Gateway::serve_notices(const std::stop_token& stop) {
     const bool was_notified = layout_->is_gateway_notified.exchange(false);
     forward_outbound(Channel::control);
     if (was_notified) {
+      layout_->notification_ns = to_nanoseconds(std::chrono::steady_clock::now());
       std::this_thread::sleep_for(batching_delay);
     }
     layout_->gateway_futex.wait_for_change(count, get_time_until_poll(lane_));
@@ -114,7 +120,11 @@ void Gateway::serve_reports(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::urgent);  // A round excludes a relay whose reports are late.
   while (!stop.stop_requested()) {
     forward_outbound(Channel::report);
-    std::this_thread::sleep_for(get_time_until_poll(lane_));
+    const bool is_voting =
+        std::chrono::steady_clock::now() - to_monotonic_time(layout_->notification_ns) <
+        2 * sample_period;
+    std::this_thread::sleep_for(
+        get_time_until_poll(lane_, is_voting ? voting_poll_period_ : poll_period));
   }
 }
 
@@ -146,7 +156,7 @@ void Gateway::forward_broadcasts(Now now, ControlChannel& channel) const {
       wake_rank = now.grid < to_grid_time(round.expiry_ns()) ? round.rank() : 0;
     };
     return sender.role == Role::concentrator &&
-           channel.deliver_payload(check_round, sender, payload) &&
+           ControlChannel::deliver_payload(check_round, sender, payload) &&
            layout_->publish_broadcast(lane_, sender.index, channel.get_received_stamp(), payload,
                                       wake_rank);
   });

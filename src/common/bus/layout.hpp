@@ -80,6 +80,7 @@ struct BusLayout {
   alignas(cache_line_size) std::atomic<std::int64_t> mean_lag_ns;
   alignas(cache_line_size) Futex gateway_futex;
   std::atomic<bool> is_gateway_notified;
+  std::atomic<std::int64_t> notification_ns;  ///< When a gateway last took one; monotonic.
   alignas(cache_line_size) Futex command_futex;
   std::array<SharedSlot<PackedCommand>, max_feeder_count> commands;
 

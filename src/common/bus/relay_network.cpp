@@ -88,7 +88,7 @@ void RelayNetwork::receive_broadcasts(Now now, const ControlChannel::Handler& ha
   }
   broadcast_link_.release_datagrams(now.monotonic, [&](NodeId sender, std::string_view payload) {
     if (!conditions_.get_isolation(self_).is_inbound_blocked) {
-      control_.deliver_payload(handle_message, sender, payload);
+      ControlChannel::deliver_payload(handle_message, sender, payload);
     }
   });
 }

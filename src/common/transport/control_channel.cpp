@@ -1,5 +1,6 @@
 #include "common/transport/control_channel.hpp"
 
+#include <array>
 #include <optional>
 #include <utility>
 
@@ -112,10 +113,14 @@ void ControlChannel::deliver_envelope(Now now, std::string_view envelope,
 
 bool ControlChannel::deliver_payload(const Handler& handle_message, NodeId sender,
                                      std::string_view payload) {
-  if (!received_message_.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+  // A full summary has dozens of parts, and would otherwise allocate each.
+  alignas(std::max_align_t) std::array<char, 8192> block;
+  google::protobuf::Arena arena(block.data(), block.size());
+  wire::Message& message = *google::protobuf::Arena::CreateMessage<wire::Message>(&arena);
+  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return false;
   }
-  handle_message(sender, received_message_);
+  handle_message(sender, message);
   return true;
 }
 

@@ -28,7 +28,8 @@ class ControlChannel : private SecureChannel {
   void deliver_envelope(Now now, std::string_view envelope, const Handler& handle_message);
 
   /// Parses an authenticated payload. Returns false if it is malformed.
-  bool deliver_payload(const Handler& handle_message, NodeId sender, std::string_view payload);
+  static bool deliver_payload(const Handler& handle_message, NodeId sender,
+                              std::string_view payload);
 
   using SecureChannel::get_counters;
   using SecureChannel::get_descriptor;
@@ -51,7 +52,6 @@ class ControlChannel : private SecureChannel {
   NodeMap<std::uint32_t> host_by_relay_;
   std::uint64_t message_number_ = 0;  ///< Of `serialized_message_`.
   std::string serialized_message_;
-  wire::Message received_message_;
 };
 
 }  // namespace zomara

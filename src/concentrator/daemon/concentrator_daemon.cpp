@@ -100,6 +100,9 @@ class ConcentratorDaemon {
   }
 
   void handle_message(Now now, NodeId sender, const wire::Message& message) {
+    if (message.has_loss_vote()) {
+      reports_.record_vote(now.monotonic);
+    }
     if (message.has_node_counters()) {
       field_drops_.add_report(sender, message.node_counters());
     } else if (message.has_report() && config_.options.naive_shared_queue) {

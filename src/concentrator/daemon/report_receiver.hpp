@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <stop_token>
 #include <utility>
@@ -28,6 +29,9 @@ class ReportReceiver {
   /// For a report that arrived on the control channel.
   void absorb_report(NodeId sender, const Report& report);
 
+  /// While relays vote, a round waits for their reports, so the thread pauses for less time.
+  void record_vote(MonotonicTime now) { vote_time_ = now; }
+
   void take_batch(ReportBatch& batch);
 
   const ChannelCounters& get_counters() const { return channel_.get_counters(); }
@@ -37,6 +41,7 @@ class ReportReceiver {
   std::vector<std::pair<NodeId, Report>> received_reports_;
   std::mutex buffer_mutex_;
   ReportBuffer buffer_;
+  std::atomic<MonotonicTime> vote_time_;
 };
 
 }  // namespace zomara
