@@ -28,7 +28,7 @@ constexpr double last_depth_hz = 1.11;
 /// every incident that the scheme handles.
 constexpr double backstop_margin_hz = 0.02;
 /// As the only scheme, stages begin this share of the way from `nominal_hz` to `minimum_hz`.
-constexpr double baseline_pickup_share = 1.0 / 3;
+constexpr double baseline_pickup_share = 5.0 / 12;
 
 /// A phase jump disturbs at most three samples; the delay requires a fourth.
 constexpr double stage_delay_s = 0.06;
@@ -128,7 +128,12 @@ FixedStageElement::FixedStageElement(std::optional<FixedStage> stage, const Syst
     : stage_(stage),
       scale_(get_scale(options)),
       pickup_hz_(std::max(get_pickup_hz(options), stage.value_or(FixedStage()).threshold_hz)),
-      max_blocked_count_(ShedSchedule(options).jump_count) {}
+      // The delay may run before the pickup, so that a fast fall does not wait for it afterwards.
+      reset_hz_(std::min(options.steady_minimum_hz,
+                         pickup_hz_ + LocalTrend::max_rocof_hz_per_s * stage_delay_s)),
+      max_blocked_count_(ShedSchedule(options).jump_count),
+      sample_time_(distant_past),
+      invalid_time_(distant_past) {}
 
 bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality quality) {
   if (!stage_) {
@@ -154,9 +159,7 @@ bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality qualit
   blocked_count_ = 0;
   const double frequency_hz = sample.frequency_hz;
   pickup_time_ = frequency_hz < pickup_hz_ ? pickup_time_ + sample_period : Duration();
-  // The delay may run before the pickup, so that a fast fall does not wait for it afterwards.
-  const bool is_normal = frequency_hz > pickup_hz_ + LocalTrend::max_rocof_hz_per_s * stage_delay_s;
-  if (!is_normal && hold_count_ == 0) {
+  if (frequency_hz <= reset_hz_ && hold_count_ == 0) {
     return compare_thresholds(frequency_hz);
   }
   hold_count_ = std::max(0, hold_count_ - 1);

@@ -43,6 +43,7 @@ class FixedStageElement {
   std::optional<FixedStage> stage_;
   double scale_;  ///< `nominal_hz` over 50 Hz.
   double pickup_hz_;
+  double reset_hz_;  ///< Above it, the element is in its initial state.
   int max_blocked_count_;
   LocalTrend trend_;
   GridTime sample_time_;

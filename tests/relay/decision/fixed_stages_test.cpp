@@ -175,6 +175,17 @@ TEST(FixedStageElement, RequiresAFurtherFallAfterItMissedItsThreshold) {
   }
 }
 
+TEST(FixedStageElement, RegainsItsThresholdOnceFrequencyIsSteady) {
+  for (const auto& [scheme, pickup_hz] :
+       {std::pair(Scheme::adaptive, 48.78), std::pair(Scheme::fixed_stages, 49.5)}) {
+    TestElement relay(first_threshold_hz, 48.4);
+    relay.element = {FixedStage{pickup_hz - 0.2, 0.06}, {.scheme = scheme}};
+    EXPECT_FALSE(relay.run_until_trip(3s, -0.5));
+    EXPECT_TRUE(relay.run_until_trip(3s, 1));
+    EXPECT_NEAR(relay.sample.frequency_hz, pickup_hz - 0.01, 0.02);
+  }
+}
+
 TEST(FixedStageElement, OperatesIfFrequencyStallsBelowThePickup) {
   TestElement stalled(middle_threshold_hz, 48.36);
   EXPECT_FALSE(stalled.run_until_trip(1500ms));
