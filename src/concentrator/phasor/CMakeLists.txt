@@ -1,1 +1,2 @@
-zomara_add_library(phasor PUBLIC zomara::protocol zomara::synchrophasor PRIVATE Threads::Threads)
+zomara_add_library(phasor PUBLIC zomara::protocol zomara::synchrophasor
+                   PRIVATE spdlog::spdlog Threads::Threads)

@@ -5,13 +5,12 @@
 #include <thread>
 #include <utility>
 
+#include <spdlog/spdlog.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
-
-#include "common/core/error.hpp"
 
 namespace zomara {
 namespace {
@@ -175,18 +174,24 @@ PhasorServer::PhasorServer(PhasorStreams streams, Endpoint endpoint) {
   try {
     implementation_ = std::make_unique<Implementation>(std::move(streams), endpoint);
   } catch (const boost::system::system_error& error) {
-    throw InputError("cannot serve IEEE C37.118.2 on {}: {}", to_string(endpoint), error.what());
+    spdlog::error("cannot serve IEEE C37.118.2 on {}: {}", to_string(endpoint), error.what());
   }
 }
 
 PhasorServer::~PhasorServer() = default;
 
 void PhasorServer::publish_reports(GridTime now, const std::vector<Report>& reports) {
-  implementation_->publish_reports(now, reports);
+  if (implementation_) {
+    implementation_->publish_reports(now, reports);
+  }
 }
 
-std::uint16_t PhasorServer::get_port() const { return implementation_->get_port(); }
+std::uint16_t PhasorServer::get_port() const {
+  return implementation_ ? implementation_->get_port() : 0;
+}
 
-std::uint64_t PhasorServer::get_drop_count() const { return implementation_->get_drop_count(); }
+std::uint64_t PhasorServer::get_drop_count() const {
+  return implementation_ ? implementation_->get_drop_count() : 0;
+}
 
 }  // namespace zomara

@@ -17,7 +17,7 @@ class PhasorServer {
   static constexpr std::size_t max_backlog_size = 1 << 20;  ///< Unsent bytes for one client.
 
   /// An address off loopback is replaced by 127.0.0.1, and port 0 by a free one.
-  /// Throws `InputError` if it cannot listen.
+  /// If it cannot listen, it logs an error and serves nothing, so that protection still runs.
   PhasorServer(PhasorStreams streams, Endpoint endpoint);
   ~PhasorServer();
 

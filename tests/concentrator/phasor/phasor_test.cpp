@@ -167,6 +167,14 @@ TEST(PhasorServerTest, SendsConfigurationThenData) {
   EXPECT_EQ(client.receive_bytes(data.size()), data);
 }
 
+TEST(PhasorServerTest, PortInUseDisablesOnlyTheOutput) {
+  const PhasorServer first(make_streams(), {"127.0.0.1", 0});
+  PhasorServer second(make_streams(), {"127.0.0.1", first.get_port()});
+  second.publish_reports(GridTime(1s), {});
+  EXPECT_EQ(second.get_port(), 0);
+  EXPECT_EQ(second.get_drop_count(), 0);
+}
+
 TEST(PhasorServerTest, DisconnectsClientThatNamesUnknownStream) {
   PhasorServer server(make_streams(), {"127.0.0.1", 0});
   TestClient client(server.get_port());
