@@ -133,7 +133,7 @@ Measurement FrameDecoder::Binding::read_measurement(std::string_view body) const
   const double frequency =
       read_value_at(body, station.frequency_offset, station.has_float_frequency);
   return {station.has_float_frequency ? frequency : station.nominal_hz + frequency * 1e-3,
-          std::abs(volts) / base_volts, load_scale * load_mw};
+          std::abs(volts) / base_volts, load_scale * load_mw, std::arg(volts)};
 }
 
 DecodedFrame FrameDecoder::decode_frame(const PhasorFrame& frame) const {

@@ -17,6 +17,7 @@ struct Measurement {
   double frequency_hz = std::numeric_limits<double>::quiet_NaN();
   double voltage_pu = std::numeric_limits<double>::quiet_NaN();
   double load_mw = std::numeric_limits<double>::quiet_NaN();
+  double angle_rad = 0;  ///< Of the voltage, against a cosine at nominal frequency.
 
   bool is_valid() const { return std::isfinite(frequency_hz + voltage_pu + load_mw); }
 };

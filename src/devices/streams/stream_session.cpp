@@ -83,8 +83,14 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
   }
   activity_time_ = now.grid;
   fault_cause_ = decoded.invalid_cause;
+  // Such a frame is still used, but the shed schedule does not allow for its delay.
+  const bool is_late = age > from_seconds(options_.frame_latency_s);
+  if (is_late && fault_cause_.empty()) {
+    fault_cause_ = fmt::format("frames take longer than frame_latency_s ({:.3f}); raise it",
+                               options_.frame_latency_s);
+  }
   for (std::size_t index = 0; index < valid_times_.size(); ++index) {
-    if (decoded.measurements[index].is_valid()) {
+    if (decoded.measurements[index].is_valid() && !is_late) {
       valid_times_[index] = now.grid;
     }
   }

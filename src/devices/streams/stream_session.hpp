@@ -41,7 +41,7 @@ class StreamSession {
   /// True if the connection has delivered no timely data frame for a second.
   bool needs_reconnection(GridTime now) const;
 
-  /// Returns the feeders that have had no valid measurement for half a second, if there are any.
+  /// Returns the feeders that have had no valid, timely measurement for half a second, if any.
   std::optional<DeviceFault> find_fault(GridTime now) const;
 
   const DeviceAddress& get_address() const { return address_; }
@@ -61,7 +61,7 @@ class StreamSession {
   std::string buffer_;  ///< An incomplete frame.
   std::optional<FrameDecoder> decoder_;
   bool has_configuration_flag_ = false;
-  Resampler resampler_;
+  Resampler resampler_{options_.nominal_hz};
   GridTime activity_time_;
   std::string fault_cause_;
 };

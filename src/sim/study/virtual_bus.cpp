@@ -8,7 +8,7 @@ VirtualBus::VirtualBus(Environment& environment, std::deque<VirtualRelay>& relay
     : environment_(environment), relays_(relays) {
   const PlantSettings& plant = environment.scenario.plant;
   if (plant.frames_per_s != PlantSettings().frames_per_s || plant.frame_latency_ms > 0) {
-    stream_.emplace(plant.frames_per_s);
+    stream_.emplace(plant.frames_per_s, plant.nominal_hz);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "sim/study/virtual_stream.hpp"
 
+#include <numbers>
+
 namespace zomara {
 
 SampleSnapshot::SampleSnapshot(const Grid& grid, std::vector<Sample> plant_samples)
@@ -16,11 +18,17 @@ SampleSnapshot::SampleSnapshot(const Grid& grid, std::vector<Sample> plant_sampl
 std::vector<VirtualStream::Delivery> VirtualStream::add_samples(
     const std::shared_ptr<SampleSnapshot>& snapshot) {
   StreamSample newest{snapshot->samples.front().time};
-  for (const Sample& sample : snapshot->samples) {
-    newest.measurements.push_back({sample.frequency_hz, sample.voltage_pu, sample.load_mw});
-  }
   if (previous_.measurements.empty()) {
     next_frame_time_ = newest.time;
+    previous_.measurements.resize(snapshot->samples.size());
+  }
+  for (const Sample& sample : snapshot->samples) {
+    const double change_rad =
+        2 * std::numbers::pi * (sample.frequency_hz - nominal_hz_) * to_seconds(sample_period);
+    const double angle_rad = previous_.measurements[newest.measurements.size()].angle_rad +
+                             (std::isfinite(change_rad) ? change_rad : 0);
+    newest.measurements.push_back(
+        {sample.frequency_hz, sample.voltage_pu, sample.load_mw, angle_rad});
   }
   pending_snapshots_.push_back(snapshot);
   std::vector<Delivery> deliveries;

@@ -25,7 +25,8 @@ class VirtualStream {
     std::shared_ptr<SampleSnapshot> snapshot;
   };
 
-  explicit VirtualStream(double frames_per_s) : frame_period_(from_seconds(1 / frames_per_s)) {}
+  VirtualStream(double frames_per_s, double nominal_hz)
+      : frame_period_(from_seconds(1 / frames_per_s)), nominal_hz_(nominal_hz) {}
 
   /// Takes the plant's next samples, and returns the resampled ones that frames until then give.
   std::vector<Delivery> add_samples(const std::shared_ptr<SampleSnapshot>& snapshot);
@@ -34,9 +35,10 @@ class VirtualStream {
   std::shared_ptr<SampleSnapshot> take_snapshot(const StreamSample& resampled);
 
   Duration frame_period_;
+  double nominal_hz_;
   GridTime next_frame_time_;
   StreamSample previous_;
-  Resampler resampler_;
+  Resampler resampler_{nominal_hz_};
   std::deque<std::shared_ptr<SampleSnapshot>> pending_snapshots_;
 };
 

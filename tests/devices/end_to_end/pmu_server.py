@@ -89,7 +89,8 @@ class PmuServer:
 
     def encode_data(self, time_ns):
         frequency_hz, voltage_pu, _ = self.interpolate_sample(self.feeders[0], time_ns)
-        volts = cmath.rect(voltage_pu * BASE_VOLTS, time_ns / 1e9 % math.tau)
+        angle_rad = self.grid.interpolate_angle_rad(self.feeders[0], time_ns) + self.stream_id
+        volts = cmath.rect(voltage_pu * BASE_VOLTS, angle_rad)
         body = struct.pack(">H", 0x2000 if self.fault.value == StreamFault.UNSYNCHRONIZED else 0)
         body += self.encode_phasor(volts, VOLTS_PER_COUNT)
         for feeder in self.feeders:

@@ -1,6 +1,7 @@
 """The simulated plant in real time, shared with the processes that stand for devices."""
 
 import csv
+import math
 import multiprocessing
 import struct
 import subprocess
@@ -30,6 +31,9 @@ class SimulatedGrid:
         self.unit_mw.update({row["unit"]: float(row["output_mw"]) for row in dispatch
                              if row["dispatch"] == dispatch[0]["dispatch"]})
         self.ring = [multiprocessing.RawArray("c", 8 + 40 * len(rows)) for _ in range(RING_SIZE)]
+        # The voltage angle at the first feeder of each substation.
+        self.angles_rad = {feeders[0]: multiprocessing.RawArray("d", RING_SIZE)
+                           for feeders in self.substations.values()}
         self.newest_index = multiprocessing.RawValue("q", 0)
         self.nadir_hz = multiprocessing.RawValue("d", 0)
         self.commands = multiprocessing.SimpleQueue()
@@ -41,6 +45,11 @@ class SimulatedGrid:
     def get_sample(self, feeder, sample_index=None):
         values = self.ring[(sample_index or self.newest_index.value) % RING_SIZE]
         return FeederSample(*struct.unpack_from("5d", values, 8 + 40 * feeder))
+
+    def interpolate_angle_rad(self, feeder, time_ns):
+        index, remainder_ns = divmod(time_ns, SAMPLE_NS)
+        before, after = (self.angles_rad[feeder][(index + step) % RING_SIZE] for step in (0, 1))
+        return before + (after - before) * remainder_ns / SAMPLE_NS
 
     def get_frequency_hz(self):
         return struct.unpack_from("d", self.ring[self.newest_index.value % RING_SIZE])[0]
@@ -68,6 +77,10 @@ class SimulatedGrid:
         plant.stdin.write(f"{text}step 0 0\n".encode())
         plant.stdin.flush()
         self.ring[index % RING_SIZE].raw = plant.stdout.read(len(self.ring[0]))
+        for feeder, angles_rad in self.angles_rad.items():
+            deviation_hz = self.get_sample(feeder, index).frequency_hz - self.options.nominal_hz
+            angles_rad[index % RING_SIZE] = (angles_rad[(index - 1) % RING_SIZE]
+                                             + math.tau * deviation_hz * SAMPLE_NS / 1e9)
         self.newest_index.value = index
         self.nadir_hz.value = min(self.nadir_hz.value, self.get_frequency_hz())
         return True

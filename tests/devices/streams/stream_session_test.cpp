@@ -54,8 +54,8 @@ struct StreamSessionTest : testing::Test {
     std::string body;
     for (const int status : {first_status, 0}) {
       append_words(body, {status});
-      append_phasor(body, std::polar(20'000.0, -2.0), 0.6);
-      append_phasor(body, std::polar(100.0, -2.0 - std::numbers::pi / 3), 0.01);
+      append_phasor(body, std::polar(20'000.0, angle_rad), 0.6);
+      append_phasor(body, std::polar(100.0, angle_rad - std::numbers::pi / 3), 0.01);
       append_value(body, 8, frequency_hz, 1000 * (frequency_hz - 50));
       append_value(body, 8, 0, 0);
       append_value(body, 4, -1500, -1500);
@@ -90,6 +90,7 @@ struct StreamSessionTest : testing::Test {
 
   int format = 15;
   int rate = 50;
+  double angle_rad = -2;
   SystemOptions options;
   std::vector<FeederPoints> rows = {
       {FeederId{4}, {"tcp", "10.0.0.5", 4712, 7}, {"north", "v1", 33, "i1"}},
@@ -114,6 +115,19 @@ TEST_F(StreamSessionTest, SavedConfigurationServesTheNextSessionUntilItChanges) 
   EXPECT_EQ(output.configuration_frame, "");
 }
 
+TEST_F(StreamSessionTest, FramesBeyondTheConfiguredLatencyAreUsedAndRaiseAFault) {
+  options.frame_latency_s = 0.05;
+  for (const Duration age : {40ms, 60ms}) {
+    start_session();
+    for (int index = 0; index < 50; ++index) {
+      deliver_data(make_data(), age);
+    }
+    EXPECT_EQ(output.samples.size(), 50);
+    EXPECT_EQ(session->find_fault(now).has_value(), age > 50ms);
+  }
+  EXPECT_THAT(get_fault_description(), HasSubstr("frame_latency_s (0.050)"));
+}
+
 TEST_F(StreamSessionTest, DecodesEveryNumberFormat) {
   for (format = 0; format < 16; ++format) {
     SCOPED_TRACE(format);
@@ -134,13 +148,34 @@ TEST_F(StreamSessionTest, ResamplesARampFromEveryRate) {
     const GridTime start = now;
     for (int index = 0; index <= rate; ++index) {
       now = start + Duration(1s) * index / rate;
+      angle_rad = -std::numbers::pi * std::pow(to_seconds(now - start), 2);
       deliver_frame(PhasorFrameType::data, make_data(50 - to_seconds(now - start)));
     }
+    for (int index = 1; index <= 50; ++index) {
+      EXPECT_NEAR(output.samples.at(index).measurements[0].frequency_hz, 50.01 - 0.02 * index,
+                  1e-4);
+    }
+  }
+}
+
+TEST_F(StreamSessionTest, FrequencyKeepsAWholePhaseJumpAtEveryRate) {
+  for (const int frame_rate : {25, 30, 50, 60, 100, 120}) {
+    options.frames_per_s = rate = frame_rate;
+    start_session();
+    const GridTime start = now;
+    for (int index = 0; index <= rate; ++index) {
+      now = start + Duration(1s) * index / rate;
+      angle_rad = -2 * std::numbers::pi * (to_seconds(now - start) + (index > 7 ? 0.01 : 0));
+      deliver_frame(PhasorFrameType::data, make_data(49));
+    }
     ASSERT_EQ(output.samples.size(), 51) << rate;
+    double turn_count = 0;
     for (int index = 0; index <= 50; ++index) {
       EXPECT_EQ(output.samples[index].time, start + index * sample_period);
-      EXPECT_NEAR(output.samples[index].measurements[0].frequency_hz, 50 - 0.02 * index, 1e-5);
+      turn_count += 0.02 * (output.samples[index].measurements[0].frequency_hz - 49);
     }
+    EXPECT_NEAR(turn_count, -0.01, 1e-5) << rate;
+    EXPECT_NEAR(output.samples[49].measurements[0].frequency_hz, 49, 1e-4) << rate;
   }
 }
 
@@ -166,7 +201,8 @@ TEST_F(StreamSessionTest, StatusFlagsBlockOnlyTheirStation) {
 }
 
 TEST_F(StreamSessionTest, TimeQualityMustBeWithinOneMillisecond) {
-  const FrameDecoder decoder(parse_configuration(make_configuration()), {rows[0].measurement}, options);
+  const FrameDecoder decoder(parse_configuration(make_configuration()), {rows[0].measurement},
+                             options);
   EXPECT_TRUE(
       decoder.decode_frame({.time_quality = 0x17, .body = make_data()}).measurements[0].is_valid());
   EXPECT_FALSE(
