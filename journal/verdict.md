@@ -118,3 +118,16 @@ knew nothing of fallback limits. It now reads true MW and is judged by `check_sh
 The guess for `line_outage` was that the trip split the machines. In 5 of the 9 failures among the first 60 seeds, the grid
 is unstable with no event at all. Its swings would open feeders before the loss, which was never excluded. Testing each draw would
 cost about 40 ms and hide the rate, so only a failed run is tested, and reported as `unstable_grid`.
+
+## A second comparison with the independent checker
+
+447 records, 365 of them broken, chosen by kind of failure from `protection`, `faults`, `blackout`, `events_faults` and `corner_cases`, were compared promise by promise. They disagree twice,
+and ours is stricter both times: load that dropped and returned opened feeders under 49.82 Hz, and a `set_price` was ignored although the checker passed it.
+
+| Finding | Cause | Change |
+|---|---|---|
+| `healthy_unknown` in `quiet` | No relay of the substation received samples, which carry the breaker positions. The contract says that a feeder that no reachable relay can see is shown as unknown | The verdict accepts that case only. Invalid samples, or one relay with samples, excuse nothing |
+| `ignored_price`, 3 of 9,741 | Every server was down at the request, or 0.4 s after it. The budget allows one of each role | The profile moves such a request after the outage. The verdict is unchanged |
+| `not_armed`, 1 of 9,741 | A returning relay was `silent` for one table, which came 9 s later after an outage. Relays now act on a silent row, so the rule protected nothing | The rule is deleted |
+| Units trip before any event, and the run is not excluded | The run's plant starts 3 to 5 s before the oracle's, so the oracle passed, and the grid was never tested | It is also tested if the record swings before its first loss. The contract promises nothing without a steady grid |
+| `early_fallback`, 21 runs | A unit tripped on its own protection in each. In the one traced, substations were 1.7 Hz apart, so a bus's measured frequency was not its true one | None |
