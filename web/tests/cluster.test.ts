@@ -1,6 +1,5 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import type { Status } from "../src/api/types";
 import {
   clickButton,
   confirmCommand,
@@ -14,9 +13,7 @@ import {
   selectPage,
   signIn,
 } from "./browser";
-import { type StandIn, startStandIn } from "./stand_in";
-
-const readStatus = (standIn: StandIn): Status => standIn.runCommand("status");
+import { readStatus, type StandIn, startStandIn } from "./stand_in";
 
 /** Compares the console with the command line, and returns the number of open breakers. */
 async function checkOpenCount(page: Page, standIn: StandIn) {

@@ -1,8 +1,9 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { expect, onTestFinished } from "vitest";
+import type { Status } from "../src/api/types";
 import { buildDirectory } from "./browser";
 
 const program = `${buildDirectory}/zomara`;
@@ -18,9 +19,27 @@ function findChildProcess(parentId: number, argument: string) {
   return Number(childId);
 }
 
+/** Makes the small island the stand-in's grid, with its substation Bay renamed Baía. */
+export function writeSmallIsland(stateDirectory: string) {
+  const gridDirectory = `${stateDirectory}/grid`;
+  cpSync(`${buildDirectory}/../examples/small-island`, gridDirectory, { recursive: true });
+  for (const path of readdirSync(gridDirectory).map((name) => `${gridDirectory}/${name}`))
+    writeFileSync(path, readFileSync(path, "utf8").replaceAll("Bay", "Baía"));
+  const servers = ["store", "coordinator", "concentrator"];
+  const roles = JSON.stringify(["plant", "relay", ...servers, ...servers, ...servers]);
+  const path = `${gridDirectory}/deployment.toml`;
+  writeFileSync(
+    path,
+    `grid = "."\nfault_injection = true\n[system]\nnominal_hz = 60\n` +
+      `[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = 17400\nroles = ${roles}\n`,
+  );
+  execFileSync(program, ["init", path, "--output", `${stateDirectory}/zomara`]);
+}
+
 /** Runs `zomara up` with a temporary state directory until the current test ends. */
-export async function startStandIn() {
+export async function startStandIn(writeDeployment?: (stateDirectory: string) => void) {
   const directory = mkdtempSync(`${tmpdir()}/zomara-console-`);
+  writeDeployment?.(directory);
   const env = { ...process.env, XDG_STATE_HOME: directory, ZOMARA_CONFIG: undefined };
   // setpriv stops the cluster even if this process is killed.
   const supervisor = spawn("setpriv", ["--pdeathsig", "TERM", program, "up"], {
@@ -42,9 +61,17 @@ export async function startStandIn() {
     token: output.match(/Operator token: (.*)/)![1]!,
     runCommand: (...commandArguments: string[]) =>
       JSON.parse(execFileSync(program, [...commandArguments, "--json"], { env, encoding: "utf8" })),
+    /** Fails every later write of the relay, as a full disk does. */
+    fillRelayDisk: (index: number) =>
+      execFileSync("prlimit", [
+        "--fsize=0:",
+        `--pid=${findChildProcess(supervisor.pid!, `relay-${index}.toml`)}`,
+      ]),
     signalCoordinator: (index: number, signal: NodeJS.Signals) =>
       process.kill(findChildProcess(supervisor.pid!, `coordinator-${index}.toml`), signal),
   };
 }
 
 export type StandIn = Awaited<ReturnType<typeof startStandIn>>;
+
+export const readStatus = (standIn: StandIn): Status => standIn.runCommand("status");

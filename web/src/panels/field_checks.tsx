@@ -27,7 +27,7 @@ function BreakerForm({ substation, onAccepted }: { substation: string; onAccepte
   if (!data) return <p class="empty">Loading the feeders of {substation}.</p>;
   const feeders = data.items
     .map((row) => row.feeder)
-    .sort(new Intl.Collator("en", { numeric: true }).compare);
+    .sort((left, right) => left.localeCompare(right, "en", { numeric: true }));
 
   function makeCommand(values: FormValues): Command {
     const openFeeders = feeders.filter((_, index) => values[`position_${index}`] === "open");
