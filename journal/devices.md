@@ -12,7 +12,7 @@ does not have.
 |---|---|
 | In each relay | A PMU serves few clients, and a relay logs for its neighbours, so it would poll their breakers too. Not built. |
 | In the bus node | The first plan. A relay host now has two active bus nodes, and two writers of one counter file and one coil need an election. Dropped. |
-| Its own process, one a host | Chosen. While it is down, the host's relays have no samples, like a failed host. |
+| Its own process, one a host | Chosen. While it was down, the host's relays had no samples, so it now has [a standby](single-processes.md). |
 
 `BusPublisher` publishes all feeders of an instant together, so one stream with 80 ms of latency would
 have delayed every relay. Each stream is written as it arrives instead. That needed two changes in the

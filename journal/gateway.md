@@ -114,4 +114,4 @@ The cost is a second copy of each frame, 1 kB/s a relay. A lane that is paused a
 each lane has its own. A summary is authenticated once for each bus node, not for each relay. With a tag for each, a full-size
 summary needs a datagram for each relay; and the bus node can already forge that host's samples and commands.
 
-Still single on a host: its supervisor, whose exit ends every node, and its device gateway.
+[single-processes.md](single-processes.md) covers the supervisor and the device gateway.
