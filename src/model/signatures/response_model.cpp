@@ -27,17 +27,22 @@ bool is_valid_grid(const wire::GridModel& grid) {
     return is_unit(item.unit()) && item.mean_mw() > 0 && item.sigma_mw() > 0 &&
            item.probability() > 0 &&
            std::isfinite(item.mean_mw() + item.sigma_mw() + item.probability() +
-                         item.line_loss_share());
+                         item.surplus_share() + item.surplus_sigma());
   };
   return std::ranges::all_of(grid.units(), is_valid_unit) &&
          std::ranges::all_of(grid.tabled_units(), is_unit) &&
-         std::ranges::all_of(grid.hypotheses(), is_valid_hypothesis);
+         std::ranges::all_of(grid.hypotheses(), is_valid_hypothesis) &&
+         std::ranges::all_of(grid.sources(), is_valid_hypothesis);
 }
 
 bool is_finite_signature(const Signature& signature) {
   return std::ranges::all_of(signature, [](const SignatureRow& row) {
     return std::isfinite(row.mean + row.residual.get_value() + row.scale.get_value());
   });
+}
+
+bool is_finite_response(const StepResponse& response) {
+  return is_finite_signature(response.loss) && is_finite_signature(response.shed);
 }
 
 }  // namespace
@@ -48,6 +53,10 @@ std::string serialize_response_model(const ResponseModel& model) {
   *message.mutable_grid() = model.grid;
   if (!model.signatures.empty()) {
     message.set_signatures(model.signatures.data(), model.signatures.size() * sizeof(Signature));
+  }
+  if (!model.step_responses.empty()) {
+    message.set_step_responses(model.step_responses.data(),
+                               model.step_responses.size() * sizeof(StepResponse));
   }
   return message.SerializeAsString();
 }
@@ -70,14 +79,19 @@ std::shared_ptr<const ResponseModel> parse_response_model(std::string_view conte
   }
   const std::string& bytes = message.signatures();
   if (!is_valid_grid(message.grid()) ||
-      bytes.size() != message.grid().hypotheses_size() * sizeof(Signature)) {
+      bytes.size() != message.grid().hypotheses_size() * sizeof(Signature) ||
+      message.step_responses().size() != message.grid().sources_size() * sizeof(StepResponse)) {
     return reject("the response model has an invalid unit, hypothesis or signature count");
   }
   auto model = std::make_shared<ResponseModel>();
   model->grid.Swap(message.mutable_grid());
   model->signatures.resize(model->grid.hypotheses_size());
   bytes.copy(reinterpret_cast<char*>(model->signatures.data()), bytes.size());
-  if (!std::ranges::all_of(model->signatures, is_finite_signature)) {
+  model->step_responses.resize(model->grid.sources_size());
+  message.step_responses().copy(reinterpret_cast<char*>(model->step_responses.data()),
+                                message.step_responses().size());
+  if (!std::ranges::all_of(model->signatures, is_finite_signature) ||
+      !std::ranges::all_of(model->step_responses, is_finite_response)) {
     return reject("the response model has a signature value that is not finite");
   }
   return model;

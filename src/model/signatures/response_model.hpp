@@ -40,10 +40,23 @@ struct SignatureRow {
 /// For each sample, the change of frequency in Hz and then the relative change of voltage.
 using Signature = std::array<SignatureRow, 2 * signature_length>;
 
+/// The samples from a step to each point of a step response. Fast swings decay, so the intervals
+/// grow.
+constexpr int get_step_age(int point) { return 3 * point + point * point / 12; }
+
+/// The first 1.8 s after the loss of one source, and after a shed of as much load. Values are for
+/// each MW, with no governor acting and no phase jump, and voltage is a logarithm. The first factor
+/// is the source's `mean_mw` over the size, less 1.
+struct StepResponse {
+  Signature loss;
+  Signature shed;
+};
+
 /// What each credible loss looks like at one bus.
 struct ResponseModel {
   wire::GridModel grid;
-  std::vector<Signature> signatures;  ///< By hypothesis.
+  std::vector<Signature> signatures;         ///< By hypothesis.
+  std::vector<StepResponse> step_responses;  ///< By source.
 };
 
 std::string serialize_response_model(const ResponseModel& model);

@@ -9,4 +9,13 @@ namespace zomara {
 /// of up to 48 buses. Sizes are uniform within each hypothesis.
 std::vector<wire::Hypothesis> list_hypotheses(const Grid& grid, const ModelInputs& inputs);
 
+/// Losses that share one step response.
+struct LossSource {
+  wire::Hypothesis hypothesis;
+  std::vector<std::uint32_t> buses;  ///< Of a region, or the bus of a unit.
+};
+
+/// Lists the largest online units and the regions, with the sizes that exceed `min_mw`.
+std::vector<LossSource> list_sources(const Grid& grid, const ModelInputs& inputs, double min_mw);
+
 }  // namespace zomara

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "common/core/time.hpp"
-#include "model/ac/power_flow.hpp"
 #include "model/training/loss_measurement.hpp"
 
 namespace zomara {
@@ -156,27 +155,10 @@ std::vector<SimulatedLoss> simulate_losses(const Grid& grid, const SystemOptions
   return losses;
 }
 
-double compute_line_loss_share(const Grid& grid, const SystemOptions& options,
-                               const ModelInputs& inputs, const wire::Hypothesis& hypothesis) {
-  const double ratio =
-      std::midpoint(uncertainty.line_resistance_ratio.low, uncertainty.line_resistance_ratio.high);
-  Random random(0);
-  const AcParameters parameters = draw_ac_parameters(
-      grid, options.nominal_hz, {.line_resistance_ratio = {ratio, ratio}}, random);
-  AcOperatingPoint point = make_point(grid, inputs, hypothesis, hypothesis.mean_mw(), std::nullopt);
-  try {
-    const double initial_scale = solve_power_flow({parameters, point}).load_scale;
-    if (hypothesis.has_unit()) {
-      point.output_mw[hypothesis.unit()].reset();
-    } else {
-      point.injection_mw[hypothesis.bus()] -= hypothesis.mean_mw();
-    }
-    const double shed_mw = (initial_scale - solve_power_flow({parameters, point}).load_scale) *
-                           std::reduce(point.load_mw.begin(), point.load_mw.end());
-    return 1 - shed_mw / hypothesis.mean_mw();
-  } catch (const PowerFlowError&) {
-    return 0;
-  }
+AcCase draw_case(const Grid& grid, const SystemOptions& options, const ModelInputs& inputs,
+                 const wire::Hypothesis& hypothesis, double size_mw, Random& random) {
+  return {draw_parameters(grid, options, inputs, random),
+          make_point(grid, inputs, hypothesis, size_mw, std::nullopt)};
 }
 
 }  // namespace zomara

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/core/random.hpp"
+#include "model/ac/operating_point.hpp"
 #include "model/signatures/response_model.hpp"
 #include "model/training/model_builder.hpp"
 
@@ -23,8 +24,8 @@ std::vector<SimulatedLoss> simulate_losses(const Grid& grid, const SystemOptions
                                            const wire::Hypothesis& hypothesis, int count,
                                            Random& random);
 
-/// The value of `Hypothesis.line_loss_share`, from two power flows.
-double compute_line_loss_share(const Grid& grid, const SystemOptions& options,
-                               const ModelInputs& inputs, const wire::Hypothesis& hypothesis);
+/// One perturbation of the nameplate data, in which the source of `hypothesis` produces `size_mw`.
+AcCase draw_case(const Grid& grid, const SystemOptions& options, const ModelInputs& inputs,
+                 const wire::Hypothesis& hypothesis, double size_mw, Random& random);
 
 }  // namespace zomara

@@ -8,6 +8,7 @@
 #include "model/training/frame_interpolation.hpp"
 #include "model/training/hypotheses.hpp"
 #include "model/training/signature_fit.hpp"
+#include "model/training/step_response_fit.hpp"
 
 namespace zomara {
 namespace {
@@ -62,7 +63,6 @@ std::optional<TrainedHypothesis> train_hypothesis(const Grid& grid, const System
       result.signatures[bus] = fit_signature(hypothesis, losses, bus);
     }
   }
-  result.hypothesis.set_line_loss_share(compute_line_loss_share(grid, options, inputs, hypothesis));
   return result;
 }
 
@@ -87,7 +87,10 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
   for (const std::optional<TrainedHypothesis>& result : results) {
     *model.add_hypotheses() = result->hypothesis;
   }
-
+  const std::vector<TrainedSource> sources = train_sources(grid, options, inputs, thread_count);
+  for (const TrainedSource& source : sources) {
+    *model.add_sources() = source.hypothesis;
+  }
   std::uint64_t id = 0;
   std::memcpy(&id, hash_content(model.SerializeAsString()).data(), sizeof id);
   model.set_id(id);
@@ -98,6 +101,9 @@ std::vector<std::string> build_response_models(const Grid& grid, const SystemOpt
       ResponseModel response{model};
       for (const std::optional<TrainedHypothesis>& result : results) {
         response.signatures.push_back(result->signatures[bus]);
+      }
+      for (const TrainedSource& source : sources) {
+        response.step_responses.push_back(source.responses[bus]);
       }
       contents[bus] = serialize_response_model(response);
     }

@@ -19,6 +19,9 @@ constexpr double max_failed_share = 0.2;
 /// The frequency noise of a protection-class measurement.
 constexpr double typical_noise_hz = 0.001;
 
+/// A lower voltage is a failed input or a dead bus, and not a line fault.
+constexpr double dead_input_pu = 0.02;
+
 bool is_excluded(const wire::IncidentSummary& summary, FeederId feeder) {
   std::uint64_t index = 0;
   return std::ranges::any_of(summary.excluded_feeders(), [&](std::uint32_t difference) {
@@ -44,13 +47,20 @@ struct Protection::Implementation {
 
   bool is_connected(GridTime now) const { return now - summary_time < connection_timeout; }
 
-  void read_breakers(const Sample& sample) {
+  void update_history(const Sample& sample) {
+    const SampleIndex previous_index = std::exchange(sample_index, to_sample_index(sample.time));
+    if (sample_index - previous_index > schedule.get_settling_count()) {
+      history.resumption_index = sample_index;
+    }
+    if (sample.voltage_pu > dead_input_pu && sample.voltage_pu < settings.options.undervoltage_pu) {
+      history.undervoltage_index = sample_index;
+    }
     std::uint64_t mask = 0;
     for (std::size_t index = 0; index < sample.breakers.size(); ++index) {
       mask |= std::uint64_t{sample.breakers[index].is_open} << index;
     }
     if ((mask & ~std::exchange(open_breakers, mask)) != 0) {
-      last_opening_index = sample_index;
+      history.opening_index = sample_index;
     }
   }
 
@@ -92,12 +102,17 @@ struct Protection::Implementation {
       message->mutable_loss_vote()->Swap(&vote);
       output.vote = std::move(message);
     }
-    if (is_connected(now.grid) || !tables.get_latched().is_fresh(now.monotonic)) {
+    standalone.read_sample(identifier.get_trace(), history);
+    // A relay with a backlog reads its old samples before the summary that is waiting.
+    const RelayTable& table = tables.get_latched();
+    if (is_connected(sample.time) || !table.is_fresh(now.monotonic)) {
       return;
     }
-    const StandaloneInputs inputs{tables.get_latched().header.get(),
-                                  to_sample_index(tables.get_last_shed_time()), last_opening_index,
-                                  quality == SampleQuality::decaying};
+    const auto position = table.find_active_position(now.monotonic, sample.time);
+    const StandaloneInputs inputs{
+        table.header.get(), history,
+        position ? position->get_threshold_mw() - tables.get_shed_amount_mw() : 0,
+        quality == SampleQuality::decaying};
     if (const std::optional<ShedStep> step = standalone.evaluate_rules(identifier, inputs)) {
       apply_step(now, *step, output);
     }
@@ -156,6 +171,7 @@ struct Protection::Implementation {
       return;
     }
     tables.add_shed_amount(now.grid, std::max(0.0, step.mw - round_amount_mw));
+    standalone.record_shed(sample_index, step.mw - round_amount_mw);
     round_amount_mw = std::max(round_amount_mw, step.mw);
     bool is_included = position->rank <= round.rank();
     if (position->is_shadowed) {
@@ -188,7 +204,7 @@ struct Protection::Implementation {
   SampleIndex sample_index = 0;
   SampleQuality quality = SampleQuality::blocked;
   std::uint64_t open_breakers = ~std::uint64_t{0};
-  SampleIndex last_opening_index = to_sample_index(distant_past);
+  SampleHistory history;
   wire::LossVote vote;  ///< Reused, so that a quiet sample allocates nothing.
 
   GridTime summary_time = distant_past;
@@ -216,9 +232,8 @@ void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
 
 void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   Implementation& state = *implementation_;
-  state.sample_index = to_sample_index(sample.time);
   state.control.handle_sample(sample);
-  state.read_breakers(sample);
+  state.update_history(sample);
   const SampleIndex jump_index = state.identifier.get_first_jump_index();
   state.tables.update_latch(state.sample_index - jump_index <= ShedSchedule::standalone_count
                                 ? std::optional(to_sample_time(jump_index))
@@ -246,7 +261,10 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   const bool has_round = now.grid < to_grid_time(round.expiry_ns()) && round.onset_ns() >= 0 &&
                          to_grid_time(round.onset_ns()) <= now.grid + sample_period &&
                          std::isfinite(round.amount_mw() + round.reserved_mw());
-  const auto position = state.tables.get_newest().find_active_position(now.monotonic, now.grid);
+  const auto is_shadowed = [&] {
+    const auto position = state.tables.get_newest().find_active_position(now.monotonic, now.grid);
+    return position && position->is_shadowed;
+  };
   // A link that is slower than a round's whole lifetime must not stop the relay from deciding
   // alone.
   state.live_round_ns = std::max(state.live_round_ns, has_round ? round.issued_ns() : 0);
@@ -258,7 +276,7 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
           : connection_timeout;
   const bool is_timely = to_grid_time(summary.sent_ns()) > now.grid - max_age;
   // No round counts a shadowed relay, so with none it decides alone.
-  if (is_timely && (has_round || !position || !position->is_shadowed)) {
+  if (is_timely && (has_round || !is_shadowed())) {
     state.summary_time = now.grid;
     state.stage_blocking.add_report(now.grid, concentrator, summary.deviation_hz());
   }

@@ -2,67 +2,83 @@
 
 #include <algorithm>
 
-#include "model/trace/power_balance.hpp"
+#include "relay/estimation/fall_measures.hpp"
 
 namespace zomara {
 namespace {
 
-/// The share of the table that opens when told to: between all and all but the fault budget.
-constexpr double responding_share = 0.92;
-constexpr double responding_share_sigma = 0.06;
+/// A cut-off relay must open within this share of a loss.
+constexpr double promised_share = 0.6;
 
-/// With no network, the amount is the tolerance above this quantile of the deficit.
-constexpr double over_shed_risk = 0.05;
-
-/// Connected relays shed at least this share of the deficit.
+// The positions that connected relays reach, as shares of the deficit: for a loss that they shed on
+// schedule, and for one that they have held.
 constexpr double fleet_share = 0.95;
+constexpr double held_share = 0.88;
 
-/// A conclusion about the network needs this probability.
+/// With no network, the amount is this ratio of the lower quartile of the deficit. It leaves the
+/// rest of the tolerance for the last feeder, if no relay has failed.
+constexpr double blackout_ratio = 1.07;
+constexpr double blackout_quantile = 0.25;
+
+/// A conclusion about the fleet's openings needs this probability.
 constexpr double certainty = 0.98;
+
+/// The probability that order is still promised, although the fleet has missed its schedule.
+constexpr double late_fleet_probability = 0.1;
+
+// The risk that an opening in order still causes an over-shed. By the deadline, the fleet may have
+// replaced the relay.
+constexpr double early_opening_risk = 0.05;
+constexpr double late_opening_risk = 0.1;
+
+/// With top-ups for failed relays, a shed reaches this ratio of the loss in the table.
+constexpr double max_reach_ratio = 1.25;
+
+/// An imbalance within this share of the load is switching or the wander of demand.
+constexpr double min_surplus_share = 0.01;
 
 /// Swings make one bus's RoCoF differ from the grid's by up to 40%.
 constexpr double local_rocof_share = 0.7;
 
-/// Once most of a loss is shed, one bus's RoCoF can be this many times the grid's.
-constexpr double swing_ratio = 3;
+/// While connected relays may be holding a loss, an emergency begins this share of the way from the
+/// end of their hold to the minimum frequency. One bus can lead the others by that much.
+constexpr double emergency_share = 0.35;
 
-/// Averaging over this time removes most of a swing.
+/// Local switching steps the voltage by up to 1%, and must not delay an emergency.
+constexpr double max_switching_pu = 0.012;
+
+/// Averaging over this time removes most of a fast swing.
 constexpr int emergency_window_count = count_samples(300ms);
-constexpr int balance_window_count = count_samples(2s);
 
-/// A connected fleet leaves less than this share of the deficit, with line losses and our error.
-constexpr double max_connected_remainder = 0.2;
-
-/// With no network, this share of the deficit may be added to keep frequency in the steady band.
-constexpr double max_recovery_share = 0.055;
+double get_credit_mw(const wire::TableHeader& header) {
+  return header.reserve_credit() * header.dependable_reserve_mw();
+}
 
 /// The table position at which staying closed and opening are equally likely to break a promise.
-double compute_cut_off_amount_mw(const LossPosterior& posterior) {
+/// No opening is required for a loss under `min_loss_mw`, or beyond what the fleet sheds.
+double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss_mw,
+                                 double dropped_mw, double opening_risk) {
   double low_mw = 0;
   double high_mw = posterior.compute_quantile_mw(0.5);
   for (int bit_count = 0; bit_count < 10; ++bit_count) {
     const double mw = (low_mw + high_mw) / 2;
-    const double required =
-        1 - posterior.compute_probability_below(mw / ShedSchedule::cut_off_share);
-    const double forbidden = posterior.compute_probability_below(mw / fleet_share);
-    (required > forbidden + 1e-5 ? low_mw : high_mw) = mw;
+    const double requiring_mw =
+        std::max(mw / ShedSchedule::cut_off_share, fleet_share * min_loss_mw);
+    double required = 0;
+    double forbidden = 0;
+    for (const LossComponent& loss : posterior.components) {
+      const double share = (loss.is_held ? held_share : fleet_share) *
+                           (1 - (dropped_mw + loss.returned_mw) / loss.mean_mw);
+      forbidden += (loss.is_overdue && loss.is_tabled ? late_fleet_probability : 1) *
+                   loss.probability *
+                   (opening_risk + (share > 0 ? loss.compute_probability_below(mw / share) : 1));
+      if (share > promised_share) {
+        required += loss.probability * (1 - loss.compute_probability_below(requiring_mw));
+      }
+    }
+    (required > forbidden ? low_mw : high_mw) = mw;
   }
   return low_mw;
-}
-
-/// Local switching moves voltage by about 1% and phase by a third of a degree.
-constexpr double switching_pu = 0.014;
-constexpr double switching_hz = 0.045;
-bool exceeds_switching(const Trace& trace, SampleIndex first, SampleIndex last) {
-  const TracePoint& start = trace.get_point(first);
-  for (SampleIndex index = first; index <= last; ++index) {
-    const TracePoint& point = trace.get_point(index);
-    if (!(std::abs(point.deviation_hz - start.deviation_hz) < switching_hz &&
-          std::abs(point.voltage_pu - start.voltage_pu) < switching_pu)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 /// The highest of the newest samples, so that no phase jump can lower it.
@@ -82,7 +98,63 @@ double find_sustained_hz(const Trace& trace, int jump_count) {
   return highest_hz;
 }
 
+/// One bus cannot tell a distant fault from local switching, so any jump counts.
+bool may_follow_fault(const Trace& trace, SampleIndex onset, int jump_count) {
+  for (int age = jump_count; age <= ShedSchedule::max_fault_count; ++age) {
+    if (trace.get_point(onset - age).is_jump) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+void StandaloneScheme::record_shed(SampleIndex index, double mw) {
+  if (mw > 0) {
+    sheds_mw_.emplace_back(index, mw);
+  }
+}
+
+double StandaloneScheme::sum_shed_mw(SampleIndex first) const {
+  double sum_mw = 0;
+  for (const auto& [index, mw] : sheds_mw_) {
+    sum_mw += index >= first ? mw : 0;
+  }
+  return sum_mw;
+}
+
+SampleIndex StandaloneScheme::get_last_shed_index() const {
+  return sheds_mw_.empty() ? to_sample_index(distant_past) : sheds_mw_.back().first;
+}
+
+SwingModel StandaloneScheme::make_swing_model(const LossIdentifier& identifier,
+                                              const StandaloneInputs& inputs) const {
+  return incident_ ? incident_->get_model()
+                   : SwingModel(*identifier.get_grid_model(), identifier.get_units(), options_,
+                                inputs.header->load_mw());
+}
+
+void StandaloneScheme::read_sample(const Trace& trace, const SampleHistory& history) {
+  const SampleIndex now = trace.get_newest_index();
+  falls_.read_sample(trace, history.opening_index);
+  std::erase_if(sheds_mw_,
+                [&](const auto& shed) { return now - shed.first > ShedSchedule::overshoot_count; });
+  if (!incident_) {
+    return;
+  }
+  const SampleIndex onset = incident_->get_onset_index();
+  // An opening that comes before any cut-off relay's can shows that the fleet was only late.
+  if (now - onset + 1 <
+          schedule_.jump_count + schedule_.get_visible_count() + schedule_.min_breaker_count &&
+      (history.opening_index >= onset ||
+       trace.get_point(now).deviation_hz > trace.get_point(now - 1).deviation_hz + min_fall_hz)) {
+    incident_->record_fleet_opening();
+  }
+  if (now - onset > ShedSchedule::incident_count) {
+    incident_.reset();
+  }
+}
 
 std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identifier,
                                                          const StandaloneInputs& inputs) {
@@ -90,285 +162,183 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
     return std::nullopt;
   }
   const SampleIndex now = identifier.get_trace().get_newest_index();
-  if (incident_ && now - incident_->onset_index > ShedSchedule::incident_count) {
-    incident_.reset();
+  std::optional<ShedStep> step = size_identified_loss(identifier, inputs);
+  if (!step && !inputs.is_voltage_decaying) {
+    step = size_fall(identifier, inputs);
   }
-  if (now - inputs.last_shed_index > ShedSchedule::standalone_count) {
-    emergency_mw_ = 0;
+  if (!step && !inputs.is_voltage_decaying) {
+    step = {.mw = std::max(size_emergency(identifier, inputs), size_recovery(identifier, inputs)),
+            .onset_index = incident_ ? incident_->get_onset_index() : now};
+    if (incident_) {
+      const wire::TableHeader& header = *inputs.header;
+      const RemainderInputs remainder{
+          identifier.get_trace(), schedule_,
+          get_last_shed_index(),  sum_shed_mw(step->onset_index),
+          get_credit_mw(header),  header.load_mw() / std::max(header.feeder_count(), 1U)};
+      step->mw = std::max(
+          {step->mw, incident_->size_top_up(remainder), incident_->size_recovery(remainder)});
+    }
   }
-  // An opening that comes before any cut-off relay's can shows that the fleet was only late.
-  const int earliest_count =
-      schedule_.jump_count + schedule_.get_visible_count() + schedule_.min_breaker_count;
-  if (incident_ && now - incident_->onset_index + 1 < earliest_count) {
-    const Trace& trace = identifier.get_trace();
-    incident_->is_network_down &=
-        inputs.last_opening_index < incident_->onset_index &&
-        !(trace.get_point(now).deviation_hz >
-          trace.get_point(now - 1).deviation_hz + schedule_.surplus_hz / 4);
-  }
-  if (std::optional<ShedStep> step = size_identified_loss(identifier, inputs)) {
-    return step;
-  }
-  if (inputs.is_voltage_decaying) {
+  if (!step || !(step->mw > 0)) {
     return std::nullopt;
   }
-  const double emergency_mw = size_emergency(identifier, inputs);
-  const double mw =
-      std::max({emergency_mw, size_lasting_loss(identifier, inputs),
-                size_top_up(identifier.get_trace(), inputs), size_recovery(identifier, inputs)});
+  record_shed(now, step->mw);
+  return step;
+}
+
+/// `is_overdue` means that connected relays did not shed `loss` when they should have.
+std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& loss,
+                                                         SwingModel model, bool is_overdue,
+                                                         const Trace& trace,
+                                                         const StandaloneInputs& inputs) {
+  const wire::TableHeader& header = *inputs.header;
+  const LossPosterior& posterior = loss.posterior;
+  const SampleIndex first = loss.onset_index - 2 * schedule_.jump_count;
+  // A surplus before the loss is load that has dropped, unless a shed has caused it.
+  double dropped_mw = -measure_imbalance_mw(trace, model, first - swing_period_count / 2, first,
+                                            schedule_.jump_count);
+  if (dropped_mw < min_surplus_share * header.load_mw() ||
+      (!sheds_mw_.empty() && sheds_mw_.front().first < first)) {
+    dropped_mw = 0;
+  }
+  // The loss may then be that load's return.
+  if (dropped_mw > 0 && inputs.history.opening_index < loss.onset_index &&
+      find_sustained_hz(trace, schedule_.jump_count) > -schedule_.low_fall_hz) {
+    return std::nullopt;
+  }
+  const double min_loss_mw = schedule_.get_standalone_mw(header.load_mw());
+  const bool is_network_down =
+      is_overdue && dropped_mw == 0 &&
+      posterior.compute_quantile_mw(0.5) > ShedSchedule::cut_off_share * min_loss_mw;
+  const bool is_late = trace.get_newest_index() - loss.onset_index > swing_period_count;
+  double mw = compute_cut_off_amount_mw(posterior, min_loss_mw, dropped_mw,
+                                        is_late ? late_opening_risk : early_opening_risk);
+  const double earlier_mw = sum_shed_mw(first);
+  // Only telemetry raises an earlier amount. The larger of two rough sizes would be too large.
+  if (is_network_down && (earlier_mw == 0 || posterior.sum_probability(&LossComponent::is_tabled) >
+                                                 1 - blackout_quantile)) {
+    mw = std::max(mw, blackout_ratio * posterior.compute_quantile_mw(blackout_quantile) -
+                          get_credit_mw(header));
+  }
   if (!(mw > 0)) {
     return std::nullopt;
   }
-  emergency_mw_ += emergency_mw;
-  if (incident_) {
-    // Other relays may have added less.
-    incident_->remainder.mean_mw -= responding_share * mw / 2;
-    incident_->remainder.sigma_mw = std::hypot(incident_->remainder.sigma_mw, mw / 2);
+  incident_.emplace(loss, std::move(model), dropped_mw, is_network_down);
+  // A step restarts the measurement of the remainder, so a negligible one is left out.
+  if (mw * certainty <= earlier_mw) {
+    return std::nullopt;
   }
-  return ShedStep{.mw = mw, .onset_index = incident_ ? incident_->onset_index : now};
+  return ShedStep{mw - earlier_mw, wire::RULE_OWN_BOUND, loss.onset_index,
+                  posterior.find_best_component().unit};
 }
 
-SwingModel StandaloneScheme::make_swing_model(const LossIdentifier& identifier,
-                                              const StandaloneInputs& inputs) const {
-  return incident_ ? incident_->model
-                   : SwingModel(*identifier.get_grid_model(), identifier.get_units(), options_,
-                                inputs.header->load_mw());
-}
-
+/// Acts once the fleet's openings have come on schedule, or are overdue.
 std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& identifier,
                                                                const StandaloneInputs& inputs) {
-  const SampleIndex now = identifier.get_trace().get_newest_index();
+  const Trace& trace = identifier.get_trace();
+  const SampleIndex now = trace.get_newest_index();
   // Signatures describe the grid before the last loss. Only with no network are they still the best
   // guide.
-  const bool has_shed =
-      now - inputs.last_shed_index < ShedSchedule::incident_count / 2 && emergency_mw_ == 0;
-  if (has_shed && !(incident_ && incident_->is_network_down)) {
+  const bool has_shed = now - get_last_shed_index() < ShedSchedule::incident_count / 2;
+  if (has_shed && !(incident_ && incident_->is_network_down())) {
     return std::nullopt;
   }
   const std::optional<IdentifiedLoss> loss = identifier.find_loss();
-  if (!loss || (has_shed && loss->onset_index < inputs.last_shed_index + signature_length)) {
+  if (!loss || loss->onset_index < get_last_shed_index() + signature_length ||
+      loss->onset_index < inputs.history.resumption_index + swing_period_count) {
     return std::nullopt;
   }
   const LossPosterior& posterior = loss->posterior;
-  const double overdue = posterior.sum_probability(std::mem_fn(&LossComponent::is_overdue));
-  const double disturbed = posterior.sum_probability(std::mem_fn(&LossComponent::is_shed));
-  const bool is_last_chance = disturbed > certainty || now - loss->onset_index >= signature_length;
-  const LossComponent best =
-      std::ranges::max(posterior.components, {}, &LossComponent::probability);
-  if (overdue < certainty && !is_last_chance) {
+  const double overdue = posterior.sum_probability(&LossComponent::is_overdue);
+  if (overdue < certainty && posterior.sum_probability(&LossComponent::is_shed) < certainty &&
+      now - loss->onset_index < signature_length) {
     return std::nullopt;
   }
-  // Connected relays wait after a fault or a loss of load, so their inaction then proves nothing.
-  const bool follows_fault =
-      identifier.get_first_jump_index() < loss->onset_index - schedule_.jump_count &&
-      exceeds_switching(identifier.get_trace(), identifier.get_first_jump_index() - 1,
-                        loss->onset_index - 2);
-  const bool follows_surplus = loss->initial_deviation_hz > schedule_.surplus_hz &&
-                               now - inputs.last_shed_index > ShedSchedule::overshoot_count;
-  const bool is_fleet_shedding = disturbed > certainty && best.is_tabled;
-  const bool is_deferred = !has_shed && !is_fleet_shedding && (follows_fault || follows_surplus) &&
-                           inputs.last_opening_index < loss->onset_index;
   identifier.clear_onsets();
-
-  const wire::Hypothesis& hypothesis =
-      identifier.get_grid_model()->hypotheses(best.hypothesis_index);
-  const bool is_large =
-      posterior.compute_quantile_mw(0.5) >=
-      schedule_.get_standalone_mw(inputs.header->load_mw()) * ShedSchedule::cut_off_share;
-  const bool is_network_down = is_large && !is_deferred && overdue > 0.7;
-  const double credit_mw = inputs.header->reserve_credit() * inputs.header->dependable_reserve_mw();
-  const double deficit_mw = posterior.compute_quantile_mw(0.5);
-  ShedStep step{is_large ? compute_cut_off_amount_mw(posterior) : 0, wire::RULE_OWN_BOUND,
-                loss->onset_index};
-  if (is_network_down) {
-    step.mw = std::max(
-        step.mw,
-        ShedSchedule::max_shed_ratio * posterior.compute_quantile_mw(over_shed_risk) - credit_mw);
+  // Connected relays wait after a fault, and its clearing can pass for their openings.
+  const bool follows_fault =
+      may_follow_fault(trace, loss->onset_index, schedule_.jump_count) ||
+      inputs.history.undervoltage_index >= loss->onset_index - ShedSchedule::max_fault_count;
+  const bool is_on_schedule =
+      overdue + posterior.sum_probability(&LossComponent::is_scheduled) > 0.5;
+  const bool is_close = is_close_fit(*loss, now);
+  // An opening in the substation outweighs any one doubt.
+  const bool is_trusted = has_shed || (int{is_close} + int{!follows_fault} + int{is_on_schedule} +
+                                           int{inputs.history.opening_index > loss->onset_index} >=
+                                       3);
+  if (!has_shed) {
+    falls_.add_signature(*loss, is_trusted);
   }
-  const double sigma_mw =
-      (posterior.compute_quantile_mw(0.95) - posterior.compute_quantile_mw(0.05)) / 3.3;
-  const bool is_first_loss = !incident_;
-  incident_ = Incident{loss->onset_index,
-                       make_swing_model(identifier, inputs),
-                       deficit_mw,
-                       hypothesis.line_loss_share() * deficit_mw,
-                       {deficit_mw - responding_share * step.mw,
-                        std::hypot(sigma_mw, responding_share_sigma * step.mw)},
-                       is_network_down};
-  if (hypothesis.has_unit()) {
-    step.unit = hypothesis.unit();
-    incident_->model.set_trip(hypothesis.unit(), loss->onset_index);
+  if (!is_trusted) {
+    return std::nullopt;
   }
-  if (inputs.last_shed_index >= loss->onset_index) {
-    step.mw = std::max(0.0, step.mw - emergency_mw_);
-  }
-  if (is_deferred) {
-    incident_->deferred_mw = is_first_loss ? step.mw : 0;
-    step.mw = 0;
-    incident_->remainder.mean_mw = deficit_mw;
-  }
-  return step.mw > 0 ? std::optional(step) : std::nullopt;
+  return start_incident(*loss, make_swing_model(identifier, inputs),
+                        has_shed || overdue > 1 - blackout_quantile, trace, inputs);
 }
 
-/// A loss that no signature explains, such as one inside a line fault, is sized from its whole
-/// fall.
-double StandaloneScheme::size_lasting_loss(const LossIdentifier& identifier,
-                                           const StandaloneInputs& inputs) {
+/// At the deadline, sizes a fall that no signature has, or corrects a size that was too small.
+std::optional<ShedStep> StandaloneScheme::size_fall(const LossIdentifier& identifier,
+                                                    const StandaloneInputs& inputs) {
   const Trace& trace = identifier.get_trace();
-  const SampleIndex now = trace.get_newest_index();
-  const SampleIndex onset = identifier.get_first_jump_index();
-  if (incident_ && incident_->deferred_mw > 0 &&
-      now - incident_->onset_index == ShedSchedule::standalone_count) {
-    const SampleIndex first = incident_->onset_index;
-    // Frequency that had recovered before connected relays acted shows a loss that has ended.
-    const double fall_hz_per_s =
-        trace.find_fall_hz_per_s(first + emergency_window_count, first + 4 * emergency_window_count)
-            .value_or(0);
-    const bool has_lasted = inputs.last_opening_index > first || emergency_mw_ > 0 ||
-                            (fall_hz_per_s > 0 && trace.get_point(now).deviation_hz < 0);
-    const double mw = std::exchange(incident_->deferred_mw, 0) - emergency_mw_;
-    return has_lasted ? mw : 0;
+  if (!falls_.is_due(trace.get_newest_index()) || inputs.distance_mw <= 0) {
+    return std::nullopt;
   }
-  if (now - onset != ShedSchedule::standalone_count || incident_ ||
-      (emergency_mw_ == 0 && now - inputs.last_shed_index < ShedSchedule::incident_count)) {
-    return 0;
+  // The fit describes only the first loss of an incident. The fleet has replaced a paused relay.
+  const SampleIndex first =
+      trace.get_newest_index() - ShedSchedule::standalone_count - schedule_.get_settling_count();
+  if (inputs.history.resumption_index + swing_period_count > first ||
+      sum_shed_mw(first - ShedSchedule::incident_count / 2) > sum_shed_mw(first)) {
+    return std::nullopt;
   }
-  const auto find_level_hz = [&](SampleIndex index) {
-    // Beside a gap, the remaining samples may all belong to a phase jump.
-    if (!trace.get_point(index - 2).is_valid() ||
-        !trace.get_point(std::min(index + 2, now)).is_valid()) {
-      return std::nan("");
-    }
-    return trace
-        .find_median(&TracePoint::deviation_hz, index - schedule_.jump_count,
-                     index + schedule_.jump_count)
-        .value_or(std::nan(""));
-  };
-  const double start_hz = find_level_hz(onset - 2 * schedule_.jump_count);
-  double depth_hz = 0;
-  for (SampleIndex index = onset; index <= now; ++index) {
-    depth_hz = std::max(depth_hz, start_hz - find_level_hz(index));
+  SwingModel model(*identifier.get_grid_model(), identifier.get_units(), options_,
+                   inputs.header->load_mw());
+  // The fit is costly, so a relay that no plausible loss reaches leaves it out.
+  const double amount_mw = sum_shed_mw(first);
+  if (amount_mw + inputs.distance_mw > max_reach_ratio * model.get_largest_rating_mw() ||
+      (incident_ && inputs.distance_mw > amount_mw)) {
+    return std::nullopt;
   }
-  // No shed can undo a real fall this soon.
-  depth_hz = std::min(
-      depth_hz,
-      2 * (start_hz -
-           trace.find_median(&TracePoint::deviation_hz, onset + ShedSchedule::max_fault_count, now)
-               .value_or(0)));
-  // Connected relays shed in an emergency, which ends the undisturbed fall.
-  depth_hz = std::min(depth_hz, schedule_.emergency_fall_hz);
-  SampleIndex last = onset;
-  while (last < now && !(start_hz - find_level_hz(last) >= 0.9 * depth_hz)) {
-    ++last;
+  const std::optional<IdentifiedLoss> loss = falls_.size_fall(identifier, model);
+  if (!loss || (incident_ && incident_->get_onset_index() > loss->onset_index + signature_length)) {
+    return std::nullopt;
   }
-  SampleIndex first = last;
-  while (first > onset && start_hz - find_level_hz(first - 1) > 0.1 * depth_hz) {
-    --first;
-  }
-  // Shed load raises the voltage above its earlier level. Generation that returns does not.
-  const double voltage_rise_pu =
-      trace.find_median(&TracePoint::voltage_pu, onset + ShedSchedule::max_fault_count, now)
-          .value_or(0) -
-      trace.find_median(&TracePoint::voltage_pu, onset - signature_length, onset - 1).value_or(2);
-  const bool is_shedding =
-      inputs.last_opening_index > onset || emergency_mw_ > 0 ||
-      (voltage_rise_pu > switching_pu && last - onset < 2 * ShedSchedule::max_fault_count);
-  const bool is_lasting = find_level_hz(now) < options_.steady_minimum_hz - options_.nominal_hz &&
-                          last - onset > ShedSchedule::lasting_loss_count * 2 / 3;
-  first = std::min(first, last - 2 * schedule_.jump_count);
-  if (depth_hz < schedule_.surplus_hz / 2 || !(is_shedding || is_lasting)) {
-    return 0;
-  }
-  const SwingModel model = make_swing_model(identifier, inputs);
-  const double fall_hz_per_s =
-      (find_level_hz(first) - find_level_hz(last)) / to_seconds((last - first) * sample_period);
-  const double inertia = model.get_inertia(now);
-  const double deficit_mw =
-      fall_hz_per_s * (inertia - model.get_largest_unit_inertia(inertia * fall_hz_per_s) / 4) +
-      model.replay_governors(trace)[(first + last) / 2 - trace.get_oldest_index()] +
-      model.get_load_mw() * depth_hz / 2 / options_.nominal_hz;
-  // The geometric mean of the two shares is equally far from breaking each promise.
-  const double share = std::sqrt(ShedSchedule::cut_off_share * fleet_share);
-  if (!(deficit_mw > 0.85 * schedule_.get_standalone_mw(inputs.header->load_mw()))) {
-    return 0;
-  }
-  incident_ = Incident{onset, model, deficit_mw, 0, {deficit_mw - emergency_mw_, deficit_mw / 4}};
-  return share * std::min(deficit_mw, model.get_largest_rating_mw()) - emergency_mw_;
+  return start_incident(*loss, std::move(model), incident_ && incident_->is_network_down(), trace,
+                        inputs);
 }
 
+/// Needs no signature and no onset.
 double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
                                         const StandaloneInputs& inputs) const {
   const Trace& trace = identifier.get_trace();
   const SampleIndex now = trace.get_newest_index();
   const SampleIndex first = now - emergency_window_count;
-  const double deviation_hz = trace.get_point(now).deviation_hz;
-  if (first < inputs.last_shed_index + schedule_.get_settling_count() ||
-      !is_emergency(trace, deviation_hz, schedule_)) {
+  // The first swing of a loss that has been sized is no evidence of another.
+  if (!is_emergency(trace, trace.get_point(now).deviation_hz, schedule_) ||
+      first < get_last_shed_index() + schedule_.get_settling_count() ||
+      (incident_ && first < incident_->get_onset_index() + swing_period_count / 2)) {
     return 0;
   }
   const double fall_hz_per_s = trace.find_fall_hz_per_s(first, now).value_or(0);
-  const double recent_fall_hz = fall_hz_per_s * to_seconds(schedule_.jump_count * sample_period);
+  const double deviation_hz = find_sustained_hz(trace, schedule_.jump_count) -
+                              fall_hz_per_s * to_seconds(schedule_.jump_count * sample_period);
   const SwingModel model = make_swing_model(identifier, inputs);
   // No loss of generation exceeds the load.
-  const bool is_possible = fall_hz_per_s * model.get_inertia(now) < model.get_load_mw();
-  const bool is_first_round = now - inputs.last_shed_index > ShedSchedule::incident_count / 2;
-  if (!is_possible ||
-      !is_emergency(trace, find_sustained_hz(trace, schedule_.jump_count) - recent_fall_hz,
-                    schedule_) ||
-      !(is_first_round ||
-        schedule_.threatens_minimum(deviation_hz,
-                                    incident_ ? fall_hz_per_s / swing_ratio : fall_hz_per_s))) {
+  if (fall_hz_per_s * model.get_inertia(now) > model.get_load_mw() ||
+      !is_emergency(trace, deviation_hz, schedule_)) {
+    return 0;
+  }
+  const SampleIndex hold_index =
+      now - ShedSchedule::standalone_count - ShedSchedule::max_fault_count;
+  const bool may_fleet_act =
+      now - get_last_shed_index() < ShedSchedule::incident_count / 2 ||
+      inputs.history.undervoltage_index > hold_index ||
+      find_voltage_dip(trace, hold_index, schedule_.jump_count).depth_pu > max_switching_pu;
+  const double late_fall_hz =
+      std::lerp(schedule_.hold_fall_hz, options_.nominal_hz - options_.minimum_hz, emergency_share);
+  if (may_fleet_act && deviation_hz > -late_fall_hz) {
     return 0;
   }
   return local_rocof_share * model.bound_imbalance_mw(trace, first);
-}
-
-double StandaloneScheme::size_top_up(const Trace& trace, const StandaloneInputs& inputs) {
-  const SampleIndex settled_index =
-      inputs.last_shed_index + schedule_.get_visible_count() + schedule_.get_settling_count();
-  if (!incident_ ||
-      trace.get_newest_index() <
-          std::max(settled_index, incident_->last_check_index) + balance_window_count) {
-    return 0;
-  }
-  Incident& incident = *incident_;
-  incident.last_check_index = trace.get_newest_index();
-  const SampleIndex onset = incident.onset_index - schedule_.jump_count;
-  const PowerStep step{onset, std::max(settled_index, onset), {0, incident.model.get_load_mw()}};
-  PowerEstimate measured =
-      fit_power_balance(trace, incident.model,
-                        {.first = std::max(trace.get_oldest_index(), onset - balance_window_count),
-                         .steps = {step},
-                         .disturbance_mw = incident.deficit_mw})[0];
-  measured.mean_mw += incident.line_loss_mw;
-  measured.sigma_mw =
-      std::hypot(measured.sigma_mw, incident.line_loss_mw / 2, 0.03 * incident.deficit_mw);
-  if (!incident.is_network_down) {
-    const SampleIndex now = trace.get_newest_index();
-    const bool is_recovering =
-        trace.find_fall_hz_per_s(now - balance_window_count / 2, now) < -schedule_.surplus_hz;
-    const bool is_short =
-        trace.get_point(now).deviation_hz < -schedule_.surplus_hz &&
-        measured.mean_mw - 2 * measured.sigma_mw >
-            max_connected_remainder *
-                std::max(incident.deficit_mw,
-                         1.5 * schedule_.get_standalone_mw(inputs.header->load_mw()));
-    // Connected relays may be holding a further loss at one check, but not at two.
-    incident.is_network_down =
-        std::exchange(incident.was_short, is_short) && is_short && !is_recovering;
-    incident.remainder.sigma_mw =
-        incident.is_network_down ? measured.mean_mw : incident.remainder.sigma_mw;
-  }
-  if (!incident.is_network_down) {
-    return 0;
-  }
-  const PowerEstimate& prior = incident.remainder;
-  const double gain = 1 / (1 + std::pow(measured.sigma_mw / prior.sigma_mw, 2));
-  const double credit_mw = inputs.header->reserve_credit() * inputs.header->dependable_reserve_mw();
-  // Each relay's amount only rises, so its errors would add up without this margin.
-  const double margin_mw = gain * measured.sigma_mw / 2 + 0.025 * incident.deficit_mw;
-  return (std::lerp(prior.mean_mw, measured.mean_mw, gain) - margin_mw - credit_mw) /
-         responding_share;
 }
 
 /// Connected relays act within a second of leaving the steady band, so this waits for three.
@@ -379,26 +349,14 @@ double StandaloneScheme::size_recovery(const LossIdentifier& identifier,
   const bool is_low =
       trace.get_point(now).deviation_hz < options_.steady_minimum_hz - options_.nominal_hz;
   low_count_ = is_low ? low_count_ + 1 : 0;
-  const SampleIndex first = now - count_samples(1200ms);
-  if (incident_ && incident_->is_network_down && now % emergency_window_count == 0 &&
-      now - incident_->onset_index > ShedSchedule::incident_count * 2 / 3 &&
-      first > inputs.last_shed_index + schedule_.get_settling_count()) {
-    const double room_mw = max_recovery_share * incident_->deficit_mw - incident_->recovery_mw;
-    const double mw = incident_->model.compute_recovery_mw(
-        trace, first, make_incident_goal(incident_->onset_index, now, room_mw));
-    incident_->recovery_mw += mw;
-    return mw;
-  }
+  const SampleIndex first = now - swing_period_count;
   if (low_count_ < count_samples(3s) || low_count_ % count_samples(500ms) != 0 ||
-      first < inputs.last_shed_index + schedule_.get_settling_count() ||
-      (incident_ && now - incident_->onset_index < ShedSchedule::incident_count / 2)) {
+      first < get_last_shed_index() + schedule_.get_settling_count() || incident_) {
     return 0;
   }
-  const SampleIndex deadline = incident_ ? incident_->onset_index + ShedSchedule::incident_count
-                                         : now + ShedSchedule::incident_count * 3 / 4;
   return local_rocof_share *
          make_swing_model(identifier, inputs)
-             .compute_recovery_mw(trace, first, {std::max(deadline, now + balance_window_count)});
+             .compute_recovery_mw(trace, first, {now + ShedSchedule::incident_count * 3 / 4});
 }
 
 }  // namespace zomara

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "common/protocol/field.pb.h"
-#include "model/trace/swing_model.hpp"
-#include "relay/estimation/loss_identifier.hpp"
+#include "relay/decision/standalone_incident.hpp"
+#include "relay/estimation/fall_tracker.hpp"
 
 namespace zomara {
 
@@ -14,10 +14,17 @@ struct ShedStep {
   std::optional<std::uint32_t> unit;
 };
 
+/// The newest sample of each kind.
+struct SampleHistory {
+  SampleIndex opening_index = to_sample_index(distant_past);  ///< Of a breaker of the substation.
+  SampleIndex undervoltage_index = opening_index;             ///< A failed input is not one.
+  SampleIndex resumption_index = opening_index;               ///< After a pause of the relay.
+};
+
 struct StandaloneInputs {
   const wire::TableHeader* header = nullptr;
-  SampleIndex last_shed_index = 0;     ///< By the fleet or by this scheme.
-  SampleIndex last_opening_index = 0;  ///< Of any breaker of the substation.
+  SampleHistory history;
+  double distance_mw = 0;  ///< From the amount so far to the relay's own position.
   bool is_voltage_decaying = false;
 };
 
@@ -28,40 +35,39 @@ struct StandaloneInputs {
 /// would have, the network is down, and it sizes the whole amount and tops it up.
 class StandaloneScheme {
  public:
-  explicit StandaloneScheme(const SystemOptions& options) : options_(options), schedule_(options) {}
+  explicit StandaloneScheme(const SystemOptions& options)
+      : options_(options), schedule_(options), falls_(schedule_) {}
 
-  /// Call it for each valid sample, after `identifier` has taken it.
+  /// Call it for each valid sample, while connected too, after `trace` has taken it.
+  void read_sample(const Trace& trace, const SampleHistory& history);
+
+  /// Call it after `read_sample` while cut off.
   std::optional<ShedStep> evaluate_rules(LossIdentifier& identifier,
                                          const StandaloneInputs& inputs);
 
- private:
-  /// A loss that has been acted on, and may need a top-up.
-  struct Incident {
-    SampleIndex onset_index = 0;
-    SwingModel model;
-    double deficit_mw = 0;
-    double line_loss_mw = 0;
-    PowerEstimate remainder;
-    bool is_network_down = false;
-    bool was_short = false;  ///< At the last check.
-    SampleIndex last_check_index = 0;
-    double recovery_mw = 0;
-    double deferred_mw = 0;  ///< To shed if the loss lasts.
-  };
+  /// A round of the fleet has added `mw`. The scheme records its own steps.
+  void record_shed(SampleIndex index, double mw);
 
+ private:
   std::optional<ShedStep> size_identified_loss(LossIdentifier& identifier,
                                                const StandaloneInputs& inputs);
-  double size_lasting_loss(const LossIdentifier& identifier, const StandaloneInputs& inputs);
+  std::optional<ShedStep> size_fall(const LossIdentifier& identifier,
+                                    const StandaloneInputs& inputs);
+  std::optional<ShedStep> start_incident(const IdentifiedLoss& loss, SwingModel model,
+                                         bool is_overdue, const Trace& trace,
+                                         const StandaloneInputs& inputs);
   double size_emergency(const LossIdentifier& identifier, const StandaloneInputs& inputs) const;
-  double size_top_up(const Trace& trace, const StandaloneInputs& inputs);
   double size_recovery(const LossIdentifier& identifier, const StandaloneInputs& inputs);
   SwingModel make_swing_model(const LossIdentifier& identifier,
                               const StandaloneInputs& inputs) const;
+  double sum_shed_mw(SampleIndex first) const;
+  SampleIndex get_last_shed_index() const;
 
   SystemOptions options_;
   ShedSchedule schedule_;
-  std::optional<Incident> incident_;
-  double emergency_mw_ = 0;  ///< Shed since frequency was last steady.
+  FallTracker falls_;
+  std::optional<StandaloneIncident> incident_;
+  std::vector<std::pair<SampleIndex, double>> sheds_mw_;  ///< The recent ones, oldest first.
   int low_count_ = 0;
 };
 

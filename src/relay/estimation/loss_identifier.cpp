@@ -3,26 +3,26 @@
 #include <algorithm>
 
 #include "model/signatures/vote_format.hpp"
+#include "relay/estimation/fall_measures.hpp"
 
 namespace zomara {
 namespace {
 
-/// Faults and switching outnumber losses by about e to this power.
-constexpr double min_evidence = 6;
+/// A signature that fits closely gains at least this much evidence from each sample after the
+/// first few, which any disturbance can mimic.
+constexpr double min_evidence_per_sample = 1;
+constexpr int mimicked_count = 6;
+
+/// Such a fit is at most this many times farther from its signature than expected.
+constexpr double close_error_ratio = 1.8;
 
 /// Voltage relief and swings can hide all but this share of the fall that a loss should cause.
-constexpr double min_fall_share = 0.2;
+constexpr double min_fall_share = 0.15;
 
 constexpr double fall_sigmas = 3;
 
-/// The width of the governors' deadband, within which frequency wanders freely.
-constexpr double min_fall_hz = 0.03;
-
 /// A trace that is this many times farther from its signature than expected is something else.
 constexpr double max_error_ratio = 3;
-
-/// Even at the farthest bus, the samples of a loss's phase jump add up to its RoCoF times this.
-constexpr double min_phase_jump_s = 0.03;
 
 }  // namespace
 
@@ -54,7 +54,7 @@ void LossIdentifier::add_sample(SampleIndex index, double deviation_hz, double v
   trace_.add_point(index,
                    {static_cast<float>(deviation_hz), static_cast<float>(voltage_pu), is_jump});
   std::erase_if(onsets_, [&](const ScoredOnset& entry) {
-    return index - entry.onset.index > signature_length + schedule_.get_settling_count();
+    return index - entry.onset.index > swing_period_count / 2;
   });
   if (is_jump) {
     const bool is_fall_unsized =
@@ -65,20 +65,29 @@ void LossIdentifier::add_sample(SampleIndex index, double deviation_hz, double v
         !is_fall_unsized) {
       first_jump_index_ = earliest_index;
     }
+  }
+  if (index - last_jump_index_ < schedule_.jump_count) {
+    remove_idle_onsets();
+  }
+  if (is_jump) {
     add_onset(onset);
   }
 }
 
+/// An earlier jump that came to nothing must not claim the fall that the newest one begins.
+void LossIdentifier::remove_idle_onsets() {
+  const double jump_hz = trace_.get_point(last_jump_index_ - 1).deviation_hz -
+                         trace_.get_point(trace_.get_newest_index()).deviation_hz;
+  std::erase_if(onsets_, [&](const ScoredOnset& entry) {
+    return jump_hz > min_fall_hz &&
+           last_jump_index_ - entry.onset.index > 2 * schedule_.jump_count &&
+           measure_excursion_hz(entry, entry.onset.index + schedule_.jump_count,
+                                last_jump_index_ - 1) < min_fall_hz / 2;
+  });
+}
+
 /// The fall that follows a loss has jumps of its own.
 void LossIdentifier::add_onset(const Onset& onset) {
-  // An earlier jump that came to nothing must not claim the fall that this one begins.
-  const double jump_hz =
-      trace_.get_point(onset.index - 1).deviation_hz - trace_.get_point(onset.index).deviation_hz;
-  std::erase_if(onsets_, [&](const ScoredOnset& entry) {
-    return jump_hz > min_fall_hz && onset.index - entry.onset.index > 2 * schedule_.jump_count &&
-           measure_excursion_hz(entry, entry.onset.index + schedule_.jump_count, onset.index - 1) <
-               std::min(jump_hz / 4, min_fall_hz / 2);
-  });
   const int count = count_baseline_samples(trace_, onset.index, schedule_.jump_count);
   // A loss can begin within the jump of local switching, and then shares its baseline.
   if (count == 0 && !onsets_.empty() &&
@@ -129,29 +138,6 @@ bool LossIdentifier::has_fallen(const ScoredOnset& entry, SampleIndex last, doub
   return true;
 }
 
-/// A loss takes frequency below the line between the samples around its onset. A swing does not.
-bool LossIdentifier::has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s,
-                                    bool is_corroborated) const {
-  const SampleIndex first = entry.onset.index - 2;
-  const int count = schedule_.jump_count + 2;
-  double sum_hz = 0;
-  for (int offset = 1; offset < count; ++offset) {
-    sum_hz += std::lerp(trace_.get_point(first).deviation_hz,
-                        trace_.get_point(first + count).deviation_hz,
-                        static_cast<float>(offset) / count) -
-              trace_.get_point(first + offset).deviation_hz;
-  }
-  // Only a forced swing can begin from a steady state, and a missing sample proves nothing.
-  const bool is_steady =
-      trace_.get_point(first - signature_length).is_valid() &&
-      std::abs(trace_.find_fall_hz_per_s(first - signature_length / 2, first).value_or(0)) <
-          rocof_hz_per_s / 4 &&
-      std::abs(trace_.find_fall_hz_per_s(first - signature_length, first - signature_length / 2)
-                   .value_or(0)) < rocof_hz_per_s / 4;
-  return (is_steady && is_corroborated) ||
-         !(sum_hz < min_phase_jump_s * rocof_hz_per_s + count * entry.onset.frequency_sigma_hz);
-}
-
 bool LossIdentifier::has_falling_onset() const {
   return std::ranges::any_of(onsets_, [this](const ScoredOnset& entry) {
     return trace_.get_point(trace_.get_newest_index()).deviation_hz <
@@ -190,7 +176,7 @@ std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
     return std::nullopt;
   }
   const ScoredOnset* entry = nullptr;
-  LossPosterior posterior{.evidence = -min_evidence};
+  LossPosterior posterior;
   for (ScoredOnset& candidate : onsets_) {
     if (LossPosterior other = score_onset(candidate).compute_posterior();
         other.evidence > posterior.evidence) {
@@ -202,37 +188,29 @@ std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
     return std::nullopt;
   }
   const SampleIndex count = now - entry->onset.index + 1;
-  const LossComponent best =
-      std::ranges::max(posterior.components, {}, &LossComponent::probability);
+  const LossComponent& best = posterior.find_best_component();
   const wire::Hypothesis& hypothesis = model_->grid.hypotheses(best.hypothesis_index);
   const double rocof_hz_per_s =
       best.mean_mw * compute_rocof_per_mw(model_->grid, units_, hypothesis, options_.nominal_hz);
   const double fall_s =
       to_seconds((best.shed_sample > 0 ? best.shed_sample : count) * sample_period);
-  // Early openings leave few samples of evidence, but then most of the fall must remain.
-  const bool is_evident = posterior.evidence > min_evidence;
-  const bool is_brief = (best.is_tabled || (best.is_shed && posterior.evidence > 0)) &&
-                        best.shed_sample > 0 && best.shed_sample < signature_length / 2;
-  const double fall_hz = std::max((posterior.evidence > 3 * min_evidence ? 0.5
-                                   : is_evident                          ? 1
-                                                                         : 2) *
-                                      min_fall_share * rocof_hz_per_s * fall_s,
-                                  min_fall_hz);
-  if (count > 2 * schedule_.jump_count && (is_evident || is_brief) &&
-      best.error_ratio < max_error_ratio &&
-      has_phase_jump(
-          *entry, rocof_hz_per_s,
-          is_brief ||
-              posterior.evidence >
-                  2 * min_evidence *
-                      std::max(1.0, 1.4 *
-                                        static_cast<double>(best.shed_sample > 0 ? best.shed_sample
-                                                                                 : count) /
-                                        signature_length)) &&
+  const double swing_hz = measure_swing_hz(trace_, entry->onset.index - 1, schedule_.jump_count);
+  const double fall_hz =
+      std::max(min_fall_share * rocof_hz_per_s * fall_s, min_fall_hz) + min_swing_ratio * swing_hz;
+  if (count > 2 * schedule_.jump_count && best.error_ratio < max_error_ratio &&
       has_fallen(*entry, now, fall_hz)) {
-    return IdentifiedLoss{entry->onset.index, entry->baseline_hz, std::move(posterior)};
+    return IdentifiedLoss{entry->onset.index, std::move(posterior)};
   }
   return std::nullopt;
+}
+
+bool is_close_fit(const IdentifiedLoss& loss, SampleIndex now) {
+  const LossComponent& best = loss.posterior.find_best_component();
+  const SampleIndex count =
+      best.shed_sample > 0 ? best.shed_sample - 1 : now - loss.onset_index + 1;
+  return best.error_ratio < close_error_ratio &&
+         loss.posterior.evidence >
+             min_evidence_per_sample * static_cast<double>(count - mimicked_count);
 }
 
 }  // namespace zomara

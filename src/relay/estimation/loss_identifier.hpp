@@ -5,12 +5,6 @@
 
 namespace zomara {
 
-struct IdentifiedLoss {
-  SampleIndex onset_index = 0;
-  double initial_deviation_hz = 0;
-  LossPosterior posterior;
-};
-
 /// Keeps one relay's trace, finds its jumps and explains them. Signatures are scored only on
 /// request, so a relay that needs no estimate spends nothing on one.
 class LossIdentifier {
@@ -37,6 +31,7 @@ class LossIdentifier {
   void clear_onsets() { onsets_.clear(); }
 
   double get_noise_hz() const { return detector_.get_frequency_sigma_hz(); }
+
   const Trace& get_trace() const { return trace_; }
   SampleIndex get_last_jump_index() const { return last_jump_index_; }
   /// The first of the newest jumps that followed each other within the duration of a line fault.
@@ -45,6 +40,7 @@ class LossIdentifier {
   const wire::GridModel* get_grid_model() const {
     return model_ && header_ ? &model_->grid : nullptr;
   }
+  const std::vector<StepResponse>& get_step_responses() const { return model_->step_responses; }
   const UnitStates& get_units() const { return units_; }
 
  private:
@@ -54,9 +50,9 @@ class LossIdentifier {
     std::unique_ptr<SignatureScorer> scorer;
   };
 
+  void remove_idle_onsets();
   void add_onset(const Onset& onset);
   const SignatureScorer& score_onset(ScoredOnset& entry);
-  bool has_phase_jump(const ScoredOnset& entry, double rocof_hz_per_s, bool is_corroborated) const;
   double measure_excursion_hz(const ScoredOnset& entry, SampleIndex first, SampleIndex last) const;
   bool has_fallen(const ScoredOnset& entry, SampleIndex last, double fall_hz) const;
 
@@ -71,5 +67,8 @@ class LossIdentifier {
   std::shared_ptr<const wire::TableHeader> header_;
   UnitStates units_;
 };
+
+/// Whether a loss that `find_loss` returned at sample `now` fits too well to hide a line fault.
+bool is_close_fit(const IdentifiedLoss& loss, SampleIndex now);
 
 }  // namespace zomara

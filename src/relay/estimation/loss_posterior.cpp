@@ -6,11 +6,33 @@
 
 namespace zomara {
 
+double LossComponent::compute_probability_below(double mw) const {
+  return std::erfc((mean_mw - mw) / (sigma_mw * std::numbers::sqrt2)) / 2;
+}
+
+void LossPosterior::normalize_log_probabilities() {
+  constexpr double negligible_log_ratio = -12;
+  const double best = components.empty() ? 0 : find_best_component().probability;
+  std::erase_if(components, [&](const LossComponent& component) {
+    return !(component.probability - best > negligible_log_ratio);
+  });
+  double total = 0;
+  for (LossComponent& component : components) {
+    total += component.probability = std::exp(component.probability - best);
+  }
+  for (LossComponent& component : components) {
+    component.probability /= total;
+  }
+}
+
+const LossComponent& LossPosterior::find_best_component() const {
+  return *std::ranges::max_element(components, {}, &LossComponent::probability);
+}
+
 double LossPosterior::compute_probability_below(double mw) const {
   double sum = 0;
   for (const LossComponent& component : components) {
-    sum += component.probability / 2 *
-           std::erfc((component.mean_mw - mw) / (component.sigma_mw * std::numbers::sqrt2));
+    sum += component.probability * component.compute_probability_below(mw);
   }
   return sum;
 }

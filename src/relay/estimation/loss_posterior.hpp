@@ -1,6 +1,11 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
+
+#include "model/signatures/shed_schedule.hpp"
+#include "model/signatures/unit_states.hpp"
 
 namespace zomara {
 
@@ -9,15 +14,25 @@ struct LossComponent {
   double probability = 0;
   double mean_mw = 0;
   double sigma_mw = 0;
-  int hypothesis_index = 0;
+  std::optional<std::uint32_t> unit;
   bool is_tabled = false;  ///< The unit was at its tabled output.
   double error_ratio = 1;  ///< The error of the fit over the expected one.
+
+  // From a signature.
+  int hypothesis_index = 0;
   /// The first sample, from 1, that the signature does not describe, or 0.
   int shed_sample = 0;
   bool is_shed = false;  ///< Frequency jumped up at that sample, as it does when breakers open.
   bool is_scheduled = false;  ///< Its probability presumes such a jump.
   /// Connected relays would have shed this loss by now, and nothing has been shed.
   bool is_overdue = false;
+
+  // From a step response.
+  bool is_held = false;    ///< Nothing has been shed.
+  double returned_mw = 0;  ///< The part of the loss that is generating again.
+  PowerEstimate surplus;   ///< What would remain after an exact shed.
+
+  double compute_probability_below(double mw) const;
 };
 
 /// The distribution of the deficit, given that there is a loss.
@@ -26,6 +41,12 @@ struct LossPosterior {
   double evidence = 0;
   std::vector<LossComponent> components;  ///< Their probabilities sum to 1.
 
+  /// Converts each probability from a logarithm, and scales their sum to 1.
+  void normalize_log_probabilities();
+
+  /// There must be a component.
+  const LossComponent& find_best_component() const;
+
   double compute_probability_below(double mw) const;
   double compute_quantile_mw(double probability) const;
 
@@ -33,10 +54,30 @@ struct LossPosterior {
   double sum_probability(Predicate is_counted) const {
     double sum = 0;
     for (const LossComponent& component : components) {
-      sum += is_counted(component) ? component.probability : 0;
+      sum += std::invoke(is_counted, component) ? component.probability : 0;
     }
     return sum;
   }
+
+  /// The mixture of `get_estimate(component)`. The probabilities need not sum to 1.
+  template <typename Function>
+  PowerEstimate merge_estimates(Function get_estimate) const {
+    double total = 0;
+    double sum = 0;
+    double squares = 0;
+    for (const LossComponent& component : components) {
+      const auto [mean_mw, sigma_mw] = std::invoke(get_estimate, component);
+      total += component.probability;
+      sum += component.probability * mean_mw;
+      squares += component.probability * (mean_mw * mean_mw + sigma_mw * sigma_mw);
+    }
+    return {sum / total, std::sqrt(std::max(0.0, squares * total - sum * sum)) / total};
+  }
+};
+
+struct IdentifiedLoss {
+  SampleIndex onset_index = 0;
+  LossPosterior posterior;
 };
 
 }  // namespace zomara

@@ -25,6 +25,10 @@ constexpr float relative_error = 0.01F;
 /// No single bus has sized a loss better than this (journal/deficit-estimation.md).
 constexpr double min_relative_sigma = 0.055;
 
+/// A signature from a few simulations is too sure of itself, so its log-likelihood counts this
+/// much.
+constexpr double information_share = 0.8;
+
 /// The step that local switching leaves in voltage.
 constexpr double switching_sigma_pu = 0.006;
 
@@ -165,18 +169,27 @@ struct SignatureScorer::Implementation {
             .sigma_mw = std::max(
                 hypothesis.sigma_mw() * std::sqrt(scale * std::max(track.covariance(0, 0), 1e-6F)),
                 track.is_tabled ? 0 : min_relative_sigma * hypothesis.mean_mw()),
-            .hypothesis_index = track.hypothesis_index,
+            .unit = hypothesis.has_unit() ? std::optional(hypothesis.unit()) : std::nullopt,
             .is_tabled = track.is_tabled,
-            .error_ratio = std::sqrt(scale)};
+            .error_ratio = std::sqrt(scale),
+            .hypothesis_index = track.hypothesis_index};
   }
 
-  int get_fleet_sample(const LossComponent& loss, double size_factor) const {
-    return schedule.get_fleet_sample(
-        size_factor * loss.mean_mw * rocof_per_mw[loss.hypothesis_index], loss.is_tabled);
+  double get_rocof_hz_per_s(const LossComponent& loss) const {
+    return loss.mean_mw * rocof_per_mw[loss.hypothesis_index];
+  }
+
+  /// The fleet may have telemetry of a unit when ours is too old.
+  int get_first_shed_sample(const LossComponent& loss) const {
+    return schedule.get_fleet_sample((1 + threshold_margin) * get_rocof_hz_per_s(loss),
+                                     loss.unit.has_value()) +
+           schedule.min_breaker_count;
   }
 
   int get_last_shed_sample(const LossComponent& loss) const {
-    return get_fleet_sample(loss, 1 - threshold_margin) + schedule.get_visible_count();
+    return schedule.get_fleet_sample((1 - threshold_margin) * get_rocof_hz_per_s(loss),
+                                     loss.is_tabled) +
+           schedule.get_visible_count();
   }
 
   int get_overdue_sample(const LossComponent& loss) const {
@@ -191,9 +204,8 @@ struct SignatureScorer::Implementation {
         continue;
       }
       LossComponent& loss = disturbed.emplace_back(describe_track(track));
-      loss.is_scheduled =
-          sample >= get_fleet_sample(loss, 1 + threshold_margin) + schedule.min_breaker_count &&
-          sample <= get_last_shed_sample(loss) + schedule.max_breaker_count + 1;
+      loss.is_scheduled = sample >= get_first_shed_sample(loss) &&
+                          sample <= get_last_shed_sample(loss) + schedule.max_breaker_count + 1;
       // Later openings are those of relays that have found the loss overdue.
       loss.is_overdue = sample > get_last_shed_sample(loss) + 1;
       loss.probability +=
@@ -214,12 +226,16 @@ struct SignatureScorer::Implementation {
     const auto get_hz = [&](int age) { return trace.get_point(index - age).deviation_hz; };
     const bool has_slope = index - 4 >= onset_index + schedule.jump_count;
     const double rise_hz = get_hz(0) - get_hz(2) - (has_slope ? get_hz(2) - get_hz(4) : 0);
+    // The end of a fault's phase jump is a rise too.
+    const bool is_voltage_falling =
+        trace.get_point(index).voltage_pu <
+        trace.get_point(index - schedule.jump_count).voltage_pu - switching_sigma_pu;
     for (LossComponent& loss : disturbed) {
       const SampleIndex age = index - (onset_index + loss.shed_sample - 1);
       const double threshold_hz =
           std::max(rise_sigmas * channels[0].noise_sigma,
                    min_rise_s * loss.mean_mw * rocof_per_mw[loss.hypothesis_index]);
-      loss.is_shed |= age >= 0 && rise_hz > threshold_hz;
+      loss.is_shed |= age >= 0 && rise_hz > threshold_hz && !is_voltage_falling;
       if (age == 2 && loss.is_scheduled && !loss.is_shed) {
         loss.probability += std::log(unscheduled_shed_probability / scheduled_shed_probability);
       }
@@ -352,11 +368,10 @@ LossPosterior SignatureScorer::compute_posterior() const {
   }
   double total = 0;
   for (LossComponent& loss : posterior.components) {
-    total += loss.probability = std::exp(loss.probability);
+    total += std::exp(loss.probability);
+    loss.probability *= information_share;
   }
-  for (LossComponent& loss : posterior.components) {
-    loss.probability /= total;
-  }
+  posterior.normalize_log_probabilities();
   posterior.evidence = std::log(total);
   return posterior;
 }

@@ -66,10 +66,7 @@ class CutOffRelay : public testing::Test, protected ModelledGrid {
 
 TEST_F(CutOffRelay, OpensWithinSixtyPercentOfTheDeficitAndNotBeyondIt) {
   for (const std::uint32_t unit : {0, 1}) {
-    // Known failure: after the trip of unit 1, the relay of one substation stays closed.
-    const std::size_t known_miss_count = unit == 1 ? 1 : 0;
-    EXPECT_EQ(grid.substations.size() - count_trips({unit, 0.58}), known_miss_count)
-        << "unit " << unit;
+    EXPECT_EQ(count_trips({unit, 0.58}), grid.substations.size()) << "unit " << unit;
     EXPECT_EQ(count_trips({unit, 1.02}), 0) << "unit " << unit;
   }
 }

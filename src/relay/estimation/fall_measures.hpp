@@ -1,0 +1,48 @@
+#pragma once
+
+#include "model/trace/swing_model.hpp"
+
+namespace zomara {
+
+/// The period of the slowest swing between machines.
+inline constexpr int swing_period_count = count_samples(1500ms);
+
+/// The width of the governors' deadband, within which frequency wanders freely.
+inline constexpr double min_fall_hz = 0.03;
+
+/// A fall must exceed the earlier swing by this ratio, which a growing oscillation does not.
+inline constexpr double min_swing_ratio = 2;
+
+/// The median frequency of the last `2 * jump_count + 1` valid samples through `last`, which one
+/// phase jump does not move. It is NaN after a gap that is longer than a line fault.
+double measure_level_hz(const Trace& trace, SampleIndex last, int jump_count);
+
+/// How far that level has fallen over the length of a signature.
+double measure_fall_hz(const Trace& trace, SampleIndex last, int jump_count);
+
+/// The largest such fall or rise in one period of the slowest swing, through `last`. A later fall
+/// is evidence of a loss only as far as it exceeds this.
+double measure_swing_hz(const Trace& trace, SampleIndex last, int jump_count);
+
+/// The lowest level in the same period. Load that drops and returns leaves frequency above it.
+double measure_floor_hz(const Trace& trace, SampleIndex last, int jump_count);
+
+/// The deficit that inertia, governors and load damping cover, averaged from `first` to `last` with
+/// a Hann window, which suppresses swings. It is 0 if no sample is valid.
+double measure_imbalance_mw(const Trace& trace, const SwingModel& model, SampleIndex first,
+                            SampleIndex last, int jump_count);
+
+/// A step down of voltage, and a step up within the duration of a line fault.
+struct VoltageDip {
+  SampleIndex first = 0;  ///< The first sample that has completed each step.
+  SampleIndex end = 0;
+  double depth_pu = 0;  ///< The smaller of the two steps.
+
+  /// Whether it is deep enough for a distant fault: about four times the noise of a step.
+  bool is_fault() const { return depth_pu > 0.005; }
+};
+
+/// Returns the deepest dip from `first` to the newest sample.
+VoltageDip find_voltage_dip(const Trace& trace, SampleIndex first, int jump_count);
+
+}  // namespace zomara

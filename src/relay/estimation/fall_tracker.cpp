@@ -1,0 +1,122 @@
+#include "relay/estimation/fall_tracker.hpp"
+
+#include "relay/estimation/fall_measures.hpp"
+
+namespace zomara {
+namespace {
+
+/// Beside large machines, frequency follows a distant loss up to half of the slowest swing late.
+constexpr int max_lag_count = swing_period_count / 2;
+
+/// A fit dates an onset to within this many samples.
+constexpr int onset_error_count = 4;
+
+constexpr int deadline_count = ShedSchedule::standalone_count - onset_error_count;
+
+/// A trace that is this many times farther from its best fit than expected is something else.
+constexpr double max_error_ratio = 1.5;
+
+/// Whether the onset was a jump, with no fault to hide it, that no signature took for such a loss.
+bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const FallEvidence& evidence,
+                      int jump_count) {
+  bool has_jump = false;
+  for (int offset = -onset_error_count; offset <= 2 * onset_error_count; ++offset) {
+    has_jump |= trace.get_point(loss.onset_index + offset).is_jump;
+  }
+  const SampleIndex first = loss.onset_index - ShedSchedule::max_fault_count;
+  return has_jump && !find_voltage_dip(trace, first, jump_count).is_fault() &&
+         evidence.signature.compute_quantile_mw(0.5) < loss.posterior.compute_quantile_mw(0.5) / 2;
+}
+
+/// A fit presumes a loss. Switching, faults and oscillations leave no lasting fall.
+bool is_confirmed(const IdentifiedLoss& loss, const Trace& trace, const FallEvidence& evidence,
+                  const ShedSchedule& schedule) {
+  const int jump_count = schedule.jump_count;
+  const double error_ratio = loss.posterior.find_best_component().error_ratio;
+  if (evidence.opening_index > loss.onset_index) {
+    return error_ratio < max_error_ratio * max_error_ratio;
+  }
+  const double level_hz = measure_level_hz(trace, trace.get_newest_index(), jump_count);
+  if (level_hz > -schedule.low_fall_hz && is_rejected_jump(loss, trace, evidence, jump_count)) {
+    return false;
+  }
+  const SampleIndex before = loss.onset_index - 1;
+  const SampleIndex first = before + signature_length;
+  const std::optional<double> later_hz =
+      trace.find_median(&TracePoint::deviation_hz, first, trace.get_newest_index());
+  return error_ratio < max_error_ratio && later_hz &&
+         measure_floor_hz(trace, before, jump_count) - *later_hz >
+             min_fall_hz / 2 + measure_swing_hz(trace, before, jump_count);
+}
+
+}  // namespace
+
+void FallTracker::read_sample(const Trace& trace, SampleIndex last_opening_index) {
+  const SampleIndex now = trace.get_newest_index();
+  const int jump_count = schedule_.jump_count;
+  if (fall_ && now > fall_->evidence.last_onset_index + ShedSchedule::standalone_count) {
+    fall_.reset();
+  }
+  if (fall_ && !fall_->evidence.opening_index &&
+      last_opening_index > fall_->evidence.first_onset_index) {
+    fall_->evidence.opening_index = last_opening_index;
+  }
+  const SampleIndex last = now - jump_count;
+  const SampleIndex first = last - jump_count - max_lag_count;
+  // An opening in the substation shows that others have found a loss.
+  const bool has_opening = !fall_ && last_opening_index > first;
+  const double threshold_hz = has_opening ? min_fall_hz / 2 : min_fall_hz;
+  const double change_hz =
+      trace.get_point(last - signature_length).deviation_hz - trace.get_point(last).deviation_hz;
+  if (change_hz < threshold_hz ||
+      (fall_ && last <= fall_->evidence.last_onset_index + 2 * signature_length)) {
+    return;
+  }
+  const double fall_hz = measure_fall_hz(trace, now, jump_count) - threshold_hz;
+  if (fall_hz > 0 &&
+      (has_opening ||
+       fall_hz > min_swing_ratio * measure_swing_hz(trace, fall_ ? last - signature_length : first,
+                                                    jump_count))) {
+    fall_ = Fall{{first, last}, first + deadline_count};
+  }
+}
+
+void FallTracker::set_onset(SampleIndex onset_index) {
+  fall_->evidence.first_onset_index = onset_index - onset_error_count;
+  fall_->evidence.last_onset_index = onset_index + onset_error_count;
+  fall_->fit_index = onset_index + deadline_count;
+  fall_->is_dated = true;
+}
+
+void FallTracker::add_signature(const IdentifiedLoss& loss, bool is_trusted) {
+  if (is_trusted) {
+    fall_.emplace(Fall{});
+    set_onset(loss.onset_index);
+  } else if (!fall_) {
+    const SampleIndex first = loss.onset_index - signature_length;
+    fall_ = Fall{{first, loss.onset_index + signature_length}, first + deadline_count};
+  }
+  FallEvidence& evidence = fall_->evidence;
+  if (loss.onset_index >= evidence.first_onset_index &&
+      loss.onset_index <= evidence.last_onset_index + schedule_.jump_count &&
+      loss.posterior.evidence >= evidence.signature.evidence) {
+    evidence.signature = loss.posterior;
+  }
+}
+
+std::optional<IdentifiedLoss> FallTracker::size_fall(const LossIdentifier& identifier,
+                                                     const SwingModel& model) {
+  std::optional<IdentifiedLoss> loss = fit_steps(identifier, model, schedule_, fall_->evidence);
+  if (loss && !fall_->is_dated) {
+    fall_->fit_index = loss->onset_index + deadline_count;
+    fall_->is_dated = true;
+    if (!is_due(identifier.get_trace().get_newest_index())) {
+      return std::nullopt;
+    }
+  }
+  const FallEvidence evidence = std::exchange(fall_, std::nullopt)->evidence;
+  return loss && is_confirmed(*loss, identifier.get_trace(), evidence, schedule_) ? loss
+                                                                                  : std::nullopt;
+}
+
+}  // namespace zomara
