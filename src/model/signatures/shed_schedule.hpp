@@ -70,7 +70,7 @@ struct ShedSchedule {
       : standalone_loss_mw(options.standalone_loss_mw),
         jump_count(
             count_samples(from_seconds(options.measurement_window_cycles / options.nominal_hz)) +
-            1 + static_cast<int>(get_interpolation_delay(options.frames_per_s) / sample_period)),
+            (get_interpolation_delay(options.frames_per_s) > 0s ? 2 : 1)),
         confirmation_count(jump_count + 5),
         min_breaker_count(count_samples(from_seconds(options.min_breaker_time_s))),
         max_breaker_count(count_samples(from_seconds(options.max_breaker_time_s))),
