@@ -136,6 +136,19 @@ class RowBuilder {
   wire::TableRow row_;
 };
 
+/// A host's substations are consecutive. In that order its relays would all verify their slices at
+/// once, which takes as long as several samples.
+std::vector<std::reference_wrapper<const Substation>> interleave_substations(const Grid& grid) {
+  constexpr std::size_t stride = 32;
+  std::vector<std::reference_wrapper<const Substation>> substations;
+  for (std::size_t first = 0; first < stride; ++first) {
+    for (std::size_t index = first; index < grid.substations.size(); index += stride) {
+      substations.emplace_back(grid.substations[index]);
+    }
+  }
+  return substations;
+}
+
 void send_slice(const CoordinatorConfig& config, const wire::TableSlice& slice,
                 const ConcentratorPair& concentrators, Outbox& outbox) {
   auto message = std::make_shared<wire::Message>();
@@ -154,7 +167,7 @@ void send_table(const CoordinatorConfig& config, const CommittedState& state,
   wire::TableSlice slice;
   *slice.mutable_header() = state.tables.rows.back().header();
   std::vector<std::size_t> relay_counts(config.grid->buses.size());
-  for (const Substation& substation : config.grid->substations) {
+  for (const Substation& substation : interleave_substations(*config.grid)) {
     std::size_t& relay_count = relay_counts[to_index(substation.bus)];
     slice.set_is_redundant(relay_count >= prompt_relays_per_bus);
     relay_count += std::ranges::count_if(
