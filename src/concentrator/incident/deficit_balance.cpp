@@ -1,4 +1,4 @@
-// The part of DeficitTracker that sizes disturbances from the power balance.
+// The part of DeficitTracker that measures the power balance of each sample.
 
 #include <algorithm>
 #include <numeric>
@@ -8,16 +8,14 @@
 namespace zomara {
 namespace {
 
-// Standard errors of the balance (journal/event-playback.md). These are shares of the load: the
-// noise of a sample, how far load wanders in one, and flows that no telemetry gives.
-constexpr double noise_share = 0.001;
-constexpr double wander_share = 0.00013;
+// Standard errors of the balance (journal/event-playback.md). Flows that no telemetry gives are
+// this share of the load.
 constexpr double unknown_flow_share = 0.1;
 // These are shares of the steps that have happened.
 constexpr double step_noise_share = 0.01;
 constexpr double model_error_share = 0.015;
 constexpr double restart_error_share = 0.2;
-constexpr double flow_error_share = 0.25;
+
 constexpr double bus_frequency_noise_share = 0.25;
 constexpr double interpolation_error_share = 0.3;  ///< If no machine's bus had a reading.
 /// This is a share of the voltage term.
@@ -34,26 +32,6 @@ constexpr int bus_frequency_count = count_samples(900ms);
 
 /// Machines' swings fade with this time constant.
 constexpr double swing_decay_count = count_samples(700ms);
-
-/// A step is constant, or else drifts by one of these shares of its size with each sample.
-constexpr std::array drift_shares{0.005, 0.04};
-constexpr double drift_log_odds = 4;
-
-// Falling voltage relieves load, so a loss can be this many times what frequency shows.
-constexpr double max_relief_ratio = 1.35;
-constexpr double max_unit_relief_ratio = 5;
-
-/// How fast the balance moved before the first step, as in a ramp or a forced oscillation.
-double measure_ambient_drift_mw(const std::vector<BalanceRow>& rows, int end_row) {
-  constexpr int lag = count_samples(200ms);
-  std::vector<double> changes_mw{0};
-  for (int row = lag; row < end_row; ++row) {
-    if (rows[row].is_valid && rows[row - lag].is_valid) {
-      changes_mw.push_back(std::abs(rows[row].get_typical_mw() - rows[row - lag].get_typical_mw()));
-    }
-  }
-  return select_middle(changes_mw) / std::sqrt(lag);
-}
 
 }  // namespace
 
@@ -284,149 +262,6 @@ Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
     inertial_mw = std::min(inertial_mw, playback_mw);  // Buses swing against the rotors.
   }
   return {inertial_mw - opened_mw + response_mw, inertial_mw - opened_mw};
-}
-
-void DeficitTracker::fit_sizes(std::size_t first_open) {
-  const SampleIndex now = get_newest_index();
-  SampleIndex first = disturbances_[first_open].first_index - baseline_count;
-  if (first_open > 0) {
-    first = std::max(first, disturbances_[first_open - 1].last_index);
-  }
-  while (trace_.find_frame(first) == nullptr) {
-    ++first;
-  }
-  std::vector<BalanceRow> rows = make_rows(first);
-  const double load_mw = swing_model_->get_load_mw();
-  const auto to_row = [first](SampleIndex index) { return static_cast<int>(index - first); };
-  std::vector<BalanceStep> steps;
-  double size_mw = 0;
-  for (const Disturbance& disturbance : disturbances_) {
-    size_mw = disturbance.get_magnitude_mw();
-    add_errors(disturbance, size_mw, first, rows);
-    if (disturbance.is_final) {
-      continue;
-    }
-    BalanceStep step{to_row(disturbance.last_index),
-                     {0, load_mw},
-                     disturbance.drift_mw,
-                     disturbance.unobserved_mw};
-    if (const auto& location = disturbance.location) {
-      step.prior = {
-          disturbance.is_confirmed ? location->flow_mw : 0,
-          (disturbance.is_confirmed ? flow_error_share : 1) * std::abs(location->flow_mw) +
-              location->rival_mw + get_resolution_mw() / 4};
-    }
-    step.first_unseen_row = to_row(disturbance.first_index + schedule_.confirmation_count);
-    step.last_unseen_row = to_row(get_cut_off_deadline(disturbance) + schedule_.jump_count);
-    steps.push_back(step);
-  }
-  const double ambient_mw =
-      std::max(wander_share * load_mw,
-               measure_ambient_drift_mw(rows, to_row(disturbances_[first_open].first_index)) -
-                   noise_share * load_mw / 4);
-
-  // The newest step may go on, as when inverters return or a further loss hides among openings.
-  steps.back().drift_mw = disturbances_.back().drift_mw = 0;
-  BalanceFit fit = filter_balance(rows, steps, ambient_mw);
-  for (const double share : drift_shares) {
-    steps.back().drift_mw = share * std::max(size_mw, 4 * get_resolution_mw());
-    if (BalanceFit other = filter_balance(rows, steps, ambient_mw);
-        other.log_likelihood > fit.log_likelihood + drift_log_odds) {
-      fit = std::move(other);
-      disturbances_.back().drift_mw = steps.back().drift_mw;
-    }
-  }
-
-  for (std::size_t step = 0; step < steps.size(); ++step) {
-    Disturbance& disturbance = disturbances_[first_open + step];
-    const StepEstimate& estimate = fit.steps[step];
-    const std::optional<PowerEstimate> output =
-        disturbance.get_location().get_net_output(estimate.initial.mean_mw);
-    disturbance.is_tabled =
-        output &&
-        (std::abs(estimate.initial.mean_mw - output->mean_mw) <
-             (disturbance.is_certain_trip()
-                  ? (disturbance.is_single_jump() || estimate.initial.mean_mw > output->mean_mw ? 3
-                                                                                                : 2)
-                  : 1) *
-                     std::hypot(estimate.initial.sigma_mw, output->sigma_mw) +
-                 output->mean_mw / 10 ||
-         (disturbance.is_reported && estimate.initial.mean_mw < output->mean_mw &&
-          (disturbance.round_index || trace_.get_sustained_deviation_hz() < 0)));
-    PowerEstimate size =
-        disturbance.is_tabled ? estimate.apply_measurement(*output) : estimate.present;
-    const int due_count = schedule_.get_fleet_sample(
-        std::abs(size.mean_mw) / swing_model_->get_inertia(now), disturbance.is_tabled);
-    if (!disturbance.is_over ||
-        (!disturbance.size &&
-         now - disturbance.last_index + 1 <
-             (disturbance.is_single_jump() ? due_count : schedule_.confirmation_count))) {
-      continue;
-    }
-    // The playback takes any movement of the phasors for power, so the frequency must agree with
-    // whatever the flows did not confirm.
-    const bool exceeds_ambient =
-        size.mean_mw > ambient_mw * (disturbance.last_index - disturbance.first_index + 1);
-    double confirmed_mw =
-        (disturbance.is_confirmed && exceeds_ambient) || disturbance.is_reported ? size.mean_mw : 0;
-    if (output) {
-      confirmed_mw = std::min(confirmed_mw, output->mean_mw + 2 * output->sigma_mw);
-    } else if (!disturbance.is_reported && disturbance.is_confirmed) {
-      confirmed_mw = std::min(confirmed_mw, 2 * std::max(0.0, disturbance.location->flow_mw));
-    }
-    if (disturbance.is_tabled && disturbance.is_certain_trip() && disturbance.unobserved_mw == 0 &&
-        size.mean_mw < output->mean_mw - output->sigma_mw && disturbance.drift_mw > 0) {
-      size = *output;
-      confirmed_mw = size.mean_mw;
-    } else if (disturbance.drift_mw > 0) {
-      confirmed_mw =
-          std::min(confirmed_mw, disturbance.is_tabled
-                                     ? output->mean_mw
-                                     : estimate.initial.mean_mw + estimate.initial.sigma_mw / 2);
-    }
-    const double deviation_hz = trace_.get_sustained_deviation_hz();
-    disturbance.is_low |=
-        deviation_hz < -(disturbance.round_index ? schedule_.surplus_hz : schedule_.low_fall_hz);
-    size.mean_mw = std::min(size.mean_mw, disturbance.is_low ? size.mean_mw : confirmed_mw);
-    const SampleIndex end =
-        step + 1 < steps.size()
-            ? disturbances_[first_open + step + 1].first_index - onset_margin_count
-            : now;
-    if (end - disturbance.last_index + 1 >= schedule_.confirmation_count) {
-      const double fall_mw = std::max(
-          0.0, measure_fall_mw(disturbance, first, std::span(rows).first(end - first + 1)));
-      double limit_mw = max_relief_ratio * fall_mw;
-      if (disturbance.is_unit_trip()) {
-        const bool is_evident =
-            disturbance.is_reported ||
-            disturbance.size.value_or(PowerEstimate()).mean_mw > confirmed_mw / 2 ||
-            max_unit_relief_ratio * fall_mw > confirmed_mw + get_resolution_mw() +
-                                                  measure_activity_mw(disturbance.first_index) / 2;
-        limit_mw = is_evident ? std::max(fall_mw, confirmed_mw) : 0;
-      }
-      size.mean_mw = std::min(size.mean_mw, limit_mw);
-    }
-    disturbance.growth_mw = std::max(
-        0.0, size.mean_mw - std::min(confirmed_mw,
-                                     (disturbance.is_tabled ? *output : estimate.initial).mean_mw +
-                                         size.sigma_mw / 2));
-    if (!disturbance.round_index) {
-      disturbance.governor_mw = rows.back().terms_mw[BalanceRow::governor];
-    }
-    const bool has_telemetry =
-        to_sample_index(units_.get_telemetry_time()) > disturbance.last_index;
-    if (!disturbance.is_located() && !has_telemetry) {
-      size.sigma_mw = std::hypot(
-          size.sigma_mw, size.mean_mw * swing_model_->get_largest_unit_inertia(size.mean_mw) /
-                             swing_model_->get_inertia(now) / 2);
-    }
-    disturbance.size = size;
-    disturbance.is_final =
-        step == 0 &&
-        (now - disturbance.last_index >= max_balance_count ||
-         (has_telemetry &&
-          now - disturbance.round_index.value_or(disturbance.last_index) >= full_balance_count));
-  }
 }
 
 }  // namespace zomara

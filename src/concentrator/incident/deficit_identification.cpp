@@ -125,6 +125,12 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
                get_resolution_mw())) {
     return false;
   }
+  // A fault at a power station can pass the test of Mvar as a trip, but fits the flows worse.
+  if (disturbance.is_unit_trip() && !disturbance.is_evident_trip() && !disturbance.is_reported &&
+      location.rival_mw > (location.flow_mw + 2 * activity_mw) / 10 + get_resolution_mw() / 2 &&
+      trace_.has_dip(location.bus, before, now)) {
+    return false;
+  }
   if (sample_count < schedule_.confirmation_count) {
     // Frequency has hardly fallen yet, so only the relays' signatures can rule out a fault.
     const auto model = std::ranges::find(models_, votes_.find_model_id(disturbance.last_index),
@@ -134,7 +140,9 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
            votes_.supports_trip(*model, location.units[0], disturbance.last_index, sample_count);
   }
   if (!disturbance.is_single_jump()) {
-    return true;
+    // The playback has restarted from the flows, so it cannot check them.
+    return disturbance.is_certain_trip() ||
+           location.rival_mw < std::abs(location.flow_mw) / 4 + get_resolution_mw();
   }
   // Later, the rotors of the playback have swung back from a phase jump.
   return sample_count < schedule_.confirmation_count + schedule_.jump_count &&

@@ -163,6 +163,15 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
   const double reading_mw = previous.get_states()[unit].output_mw;
   const SampleIndex first = to_sample_index(previous.get_telemetry_time()) - schedule_.jump_count;
   const SampleIndex last = to_sample_index(units_.get_telemetry_time()) + schedule_.jump_count;
+  // A jump far smaller than the unit's output was not its trip.
+  for (Disturbance& item : disturbances_) {
+    if (Location location = item.get_location(); !item.is_confirmed &&
+                                                 item.get_magnitude_mw() < reading_mw / 3 &&
+                                                 std::erase(location.units, unit) > 0) {
+      location.output.reset();
+      set_location(item, location);
+    }
+  }
   constexpr double no_match = std::numeric_limits<double>::max();
   const auto compute_mismatch_mw = [&](const Disturbance& item) {
     if (item.location && std::ranges::count(item.location->units, unit) > 0) {
@@ -195,9 +204,12 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
   const std::optional<PowerEstimate> output =
       previous.predict_output(unit, previous.get_telemetry_time());
   if (host != disturbances_.rend() && output && first - host->last_index < max_balance_count) {
-    // The balance includes it, unless telemetry has fixed the size.
-    host->hidden_mw +=
-        host->is_tabled || host->is_final || host->is_unit_trip() ? output->mean_mw : 0;
+    // The size of that step may include some or all of it.
+    const double missing_mw = std::max(0.0, output->mean_mw - host->growth_mw);
+    const double unexplained_mw =
+        host->present_mw - host->hidden_mw - (host->size->mean_mw - host->growth_mw);
+    const bool is_later = first - host->last_index > full_balance_count - baseline_count;
+    host->hidden_mw += is_later || unexplained_mw > output->mean_mw / 4 ? missing_mw : 0;
     host->is_low = true;
   } else if (output) {
     add_unseen_trip(unit, *output, first);
@@ -346,6 +358,13 @@ void DeficitTracker::add_round(const wire::ShedRound& round) {
 double DeficitTracker::sum_automatic_mw(SampleIndex first) const {
   return std::transform_reduce(openings_.lower_bound(first), openings_.end(), 0.0, std::plus(),
                                [](const auto& entry) { return entry.second.automatic_mw; });
+}
+
+bool DeficitTracker::is_frequency_low() const {
+  const double margin_hz = -trace_.get_sustained_deviation_hz() - schedule_.low_fall_hz;
+  return margin_hz > 0 &&
+         (get_newest_index() - get_last_shed_index() < ShedSchedule::incident_count ||
+          margin_hz > trace_.measure_oscillation_hz());
 }
 
 SampleIndex DeficitTracker::get_last_shed_index() const {

@@ -62,6 +62,9 @@ class DeficitTracker {
                                                                             : 0;
   }
 
+  /// Whether frequency is at the edge of the steady band, and not by a forced oscillation.
+  bool is_frequency_low() const;
+
   /// The newest sample at which a breaker has opened, or may.
   SampleIndex get_last_shed_index() const;
 
@@ -78,6 +81,9 @@ class DeficitTracker {
   static constexpr int baseline_count = count_samples(1s);
   static constexpr int full_balance_count = count_samples(2600ms);
   static constexpr int max_balance_count = count_samples(4500ms);
+
+  /// The noise of one sample's balance, as a share of the load.
+  static constexpr double noise_share = 0.001;
 
   void rebuild_models();
   void update_weights();
@@ -111,7 +117,15 @@ class DeficitTracker {
   bool is_settled(SampleIndex index) const;
   double measure_fall_mw(const Disturbance& disturbance, SampleIndex first,
                          std::span<const BalanceRow> rows) const;
+
+  bool has_telemetry_after(const Disturbance& disturbance) const {
+    return to_sample_index(units_.get_telemetry_time()) > disturbance.last_index;
+  }
   void fit_sizes(std::size_t first_open);
+  double limit_by_fall_mw(const Disturbance& disturbance, double confirmed_mw,
+                          double fall_mw) const;
+  void set_size(Disturbance& disturbance, const StepEstimate& estimate, double ambient_mw,
+                std::optional<double> fall_mw);
 
   const Grid* grid_;
   SystemOptions options_;

@@ -51,9 +51,10 @@ struct Disturbance {
   bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
   bool is_low = false;  ///< Frequency has fallen further than a forced oscillation takes it.
   bool is_final = false;
-  double growth_mw = 0;  ///< The part of `size` that no step of the flows confirms.
-  double hidden_mw = 0;  ///< Later trips that only telemetry has shown. They may be that growth.
-  double drift_mw = 0;   ///< How fast its size changes, as in `BalanceStep`.
+  double growth_mw = 0;   ///< The part of `size` that no step of the flows confirms.
+  double present_mw = 0;  ///< What the balance alone now shows, if the size may drift.
+  double hidden_mw = 0;   ///< Later trips that only telemetry has shown, and that `size` lacks.
+  double drift_mw = 0;    ///< How fast its size changes, as in `BalanceStep`.
 
   /// When the first round for it was issued, and through which rank.
   std::optional<SampleIndex> round_index;

@@ -31,6 +31,9 @@ constexpr double switching_pu = 0.003;
 /// Inverters stop below 0.9 pu, perhaps at a bus that has no relay.
 constexpr double fault_voltage_ratio = 0.92;
 
+/// Few trips take this much of the voltage at their own bus.
+constexpr double dip_voltage_ratio = 0.88;
+
 }  // namespace
 
 FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options)
@@ -192,6 +195,35 @@ bool FleetTrace::is_undisturbed(SampleIndex first, SampleIndex last) const {
     }
   }
   return true;
+}
+
+/// It is the least, over two windows, of the largest rise in each.
+double FleetTrace::measure_oscillation_hz() const {
+  constexpr int window_count = count_samples(4s);
+  std::array<double, 2> rises_hz{};
+  SampleIndex index = means_.get_newest_index() - 2 * window_count;
+  for (double& rise_hz : rises_hz) {
+    double lowest_hz = std::nan("");
+    for (const SampleIndex end = index + window_count; index < end; index += 2) {
+      const double deviation_hz =
+          means_.find_median(&TracePoint::deviation_hz, index, index + 2 * jump_count_)
+              .value_or(std::nan(""));
+      lowest_hz = std::fmin(lowest_hz, deviation_hz);
+      rise_hz = std::fmax(rise_hz, deviation_hz - lowest_hz);
+    }
+  }
+  return std::ranges::min(rises_hz);
+}
+
+bool FleetTrace::has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const {
+  const FleetFrame* start = find_frame(before);
+  for (SampleIndex index = before; start != nullptr && index <= last; ++index) {
+    const FleetFrame* frame = find_frame(index);
+    if (frame != nullptr && frame->voltages_pu[bus] < dip_voltage_ratio * start->voltages_pu[bus]) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool FleetTrace::has_fault(SampleIndex first, SampleIndex last,

@@ -64,12 +64,18 @@ class FleetTrace {
   /// How far the lowest bus has been below the mean in the last swing.
   double measure_spread_hz() const;
 
+  /// The peak-to-peak size of an oscillation of the mean frequency that has lasted for 8 s.
+  double measure_oscillation_hz() const;
+
   const BusGraph& get_graph() const { return *graph_; }
   const BusWeights& get_weights() const { return *weights_; }
   const FleetFrame* find_frame(SampleIndex index) const { return find_by_index(frames_, index); }
 
   /// Whether the means have moved no more than load switching moves them, from `first` to `last`.
   bool is_undisturbed(SampleIndex first, SampleIndex last) const;
+
+  /// Whether the voltage at `bus` fell as in a fault.
+  bool has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const;
 
   /// Whether some bus's voltage has recovered, from `first` to `last`, from a dip that makes
   /// inverters stop.

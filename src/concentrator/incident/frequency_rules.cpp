@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "concentrator/incident/shard_roster.hpp"
+
 namespace zomara {
 namespace {
 
@@ -9,6 +11,9 @@ constexpr int emergency_window_count = count_samples(200ms);
 constexpr int ramp_window_count = count_samples(400ms);
 constexpr int recovery_window_count = count_samples(1s);
 constexpr int evaluation_period_count = count_samples(200ms);
+
+/// Frequency that has recovered can swing back within this time.
+constexpr int swing_count = count_samples(6s);
 
 /// To keep a frequency limit, a risk of 1 in 10 of an over-shed is accepted.
 constexpr double spare_sigmas = 1.3;
@@ -47,6 +52,12 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
     emergency_index_ = now;
   }
   const auto& disturbances = tracker.get_disturbances();
+  // The jumps of a fault, and of a loss inside it, can add up to what looks like a fall.
+  if (!disturbances.empty() && now < disturbances.back().last_index + 2 * schedule_.jump_count &&
+      means.get_point(disturbances.back().get_before_index()).deviation_hz >
+          -schedule_.hold_fall_hz / 2) {
+    return 0;
+  }
   const bool is_sized = incident.last != nullptr && incident.last == &disturbances.back() &&
                         incident.last->is_confirmed && incident.last->growth_mw == 0;
   const bool has_round = now - tracker.get_last_shed_index() < ShedSchedule::standalone_count;
@@ -66,19 +77,20 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
   // An unidentified loss may have removed the largest unit's inertia.
   const double lost_share =
       std::min(0.5, model.get_largest_unit_inertia(model.get_load_mw()) / inertia);
-  return std::min(ramp_share * imbalance.total_mw,
-                  imbalance.total_mw - lost_share * imbalance.inertial_mw) -
+  return std::min({ramp_share * imbalance.total_mw,
+                   imbalance.total_mw - lost_share * imbalance.inertial_mw,
+                   model.get_largest_rating_mw()}) -
          (has_round ? compute_remainder_mw(tracker) : 0);
 }
 
 double FrequencyRules::size_ramp(const DeficitTracker& tracker, const NetDeficit& incident) const {
   const SampleIndex now = tracker.get_newest_index();
   const auto& disturbances = tracker.get_disturbances();
-  if (now % (evaluation_period_count / 2) != 0 ||
-      !(tracker.get_trace().get_sustained_deviation_hz() < -schedule_.low_fall_hz) ||
+  if (now % (evaluation_period_count / 2) != 0 || !tracker.is_frequency_low() ||
       incident.held_mw > 0) {
     return 0;
   }
+
   double allowance_mw = compute_remainder_mw(tracker);
   for (const Disturbance& item : disturbances) {
     // A jump that began at a normal frequency may be a fault, and is sized first.
@@ -98,7 +110,9 @@ double FrequencyRules::size_ramp(const DeficitTracker& tracker, const NetDeficit
       ramp_share * tracker.measure_imbalance(ramp_window_count).total_mw - allowance_mw,
       2 * (ramp_share * tracker.measure_imbalance(3 * ramp_window_count).total_mw - allowance_mw) -
           tracker.get_resolution_mw());
-  return mw > tracker.get_resolution_mw() / 2 ? mw : 0;
+  return mw > tracker.get_resolution_mw() / 2
+             ? std::min(mw, tracker.get_swing_model().get_largest_rating_mw() / 2)
+             : 0;
 }
 
 double FrequencyRules::size_recovery(const DeficitTracker& tracker,
@@ -111,13 +125,20 @@ double FrequencyRules::size_recovery(const DeficitTracker& tracker,
       first < tracker.get_last_shed_index() + schedule_.jump_count) {
     return 0;
   }
-  RecoveryGoal goal = make_incident_goal(
-      incident.last->first_index, now,
-      compute_spare_mw(tracker, incident) + measure_earlier_mw(tracker, incident, options_));
+  RecoveryGoal goal =
+      make_incident_goal(incident.last->first_index, now,
+                         compute_spare_mw(tracker, incident) +
+                             std::max(measure_earlier_mw(tracker, *incident.first, options_),
+                                      measure_earlier_mw(tracker, *incident.last, options_)));
   goal.last_shed_index = incident.get_shed_deadline() - evaluation_period_count;
-  goal.horizon = goal.deadline + settling_count;
+  goal.horizon = goal.deadline + swing_count;
   goal.margin_hz = std::min(tracker.get_trace().measure_spread_hz(), schedule_.surplus_hz) / 2;
   return tracker.get_swing_model().compute_recovery_mw(means, first, goal);
+}
+
+/// It begins before the evaluation, because an opening can be reported after a later sample.
+double FrequencyRules::sum_shed_mw(const DeficitTracker& tracker) const {
+  return tracker.sum_automatic_mw(top_up_index_ - listed_opening_count);
 }
 
 void FrequencyRules::update_top_up(const DeficitTracker& tracker, const NetDeficit& incident) {
@@ -129,7 +150,7 @@ void FrequencyRules::update_top_up(const DeficitTracker& tracker, const NetDefic
                                   size_recovery(tracker, incident)});
       mw > 0) {
     top_up_index_ = now;
-    top_up_mw_ = mw;
+    target_mw_ = mw + sum_shed_mw(tracker);
   }
 }
 
@@ -138,7 +159,7 @@ std::optional<ShedRequest> FrequencyRules::request_top_up(const DeficitTracker& 
   if (now - top_up_index_ >= ShedSchedule::max_fault_count) {
     return std::nullopt;
   }
-  const double mw = top_up_mw_ - tracker.sum_automatic_mw(top_up_index_ + 1);
+  const double mw = target_mw_ - sum_shed_mw(tracker);
   return ShedRequest{
       .target_mw = mw,
       .limit_mw = mw + max_excess_mw / 2,

@@ -23,13 +23,15 @@ class FrequencyRules {
   double size_ramp(const DeficitTracker& tracker, const NetDeficit& incident) const;
   double size_recovery(const DeficitTracker& tracker, const NetDeficit& incident) const;
 
+  double sum_shed_mw(const DeficitTracker& tracker) const;
+
   SystemOptions options_;
   ShedSchedule schedule_;
   SampleIndex evaluated_index_ = 0;
   SampleIndex emergency_index_ = to_sample_index(distant_past);  ///< When the newest began.
   bool is_in_emergency_ = false;
   SampleIndex top_up_index_ = to_sample_index(distant_past);
-  double top_up_mw_ = 0;
+  double target_mw_ = 0;  ///< For `sum_shed_mw`.
 };
 
 }  // namespace zomara

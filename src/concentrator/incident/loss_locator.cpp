@@ -15,6 +15,9 @@ constexpr double machine_variation_share = 0.2;
 constexpr double step_mvar_share = 0.1;
 constexpr double machine_mvar_share = 0.35;
 
+/// In a zone of several buses another source can pass for a trip, which widens its output by this.
+constexpr double zone_error_share = 0.08;
+
 // The Mvar that a unit gave, as shares of its rating.
 constexpr double typical_reactive_share = 0.2;
 constexpr double reactive_share_sigma = 0.17;
@@ -49,8 +52,9 @@ struct RunningUnit {
 /// The change of the power that neither lines nor loads account for, by zone. Each power is divided
 /// by the square of its voltage, which makes it linear in the angles.
 struct Residuals {
-  Eigen::ArrayXXd mw;    ///< A row for each sample.
-  Series absorbed_mvar;  ///< From the lines alone, at the newest sample.
+  Eigen::ArrayXXd mw;              ///< A row for each sample.
+  Series absorbed_mvar;            ///< From the lines alone, at the newest sample.
+  std::vector<std::size_t> zones;  ///< By bus.
   std::vector<RunningUnit> units;
 };
 
@@ -65,7 +69,7 @@ Residuals compute_residuals(const Grid& grid, const FleetTrace& trace, const Gri
                             const LocatorInputs& inputs, std::vector<BusExports> exports) {
   const std::vector<std::size_t> zones = trace.list_zones(inputs.before_index + 1);
   Residuals residuals{Eigen::ArrayXXd::Zero(std::ssize(exports), std::ssize(zones)),
-                      Series::Zero(std::ssize(zones))};
+                      Series::Zero(std::ssize(zones)), zones};
   for (const auto& [unit, output] : inputs.outputs) {
     residuals.units.push_back({unit, output, zones[to_index(grid.units[unit].bus)],
                                Series(std::ssize(exports)), 0, grid.units[unit].rating_mva});
@@ -180,6 +184,10 @@ std::optional<Trip> find_trip(const Residuals& residuals, std::size_t zone, doub
     return std::nullopt;
   }
   std::optional<PowerEstimate>& output = best->unit.output;
+  if (output && best->margin < 2 * plausible_cost &&
+      std::ranges::count(residuals.zones, zone) > 1) {
+    output->sigma_mw = std::max(output->sigma_mw, zone_error_share * output->mean_mw);
+  }
   for (const auto& [other, margin] : trips) {
     if (output && other.output && margin > best->margin - plausible_cost) {
       output->sigma_mw =
@@ -245,8 +253,10 @@ std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
     }
     add_trip(trip->unit, residuals, location);
   }
-  if (const double dropped_mw = -residuals.mw.row(0).minCoeff();
-      location.output &&
+  // In a zone with a machine, a surplus is more likely an error of its model.
+  std::size_t drop_zone = 0;
+  if (const double dropped_mw = -residuals.mw.row(0).minCoeff(&drop_zone);
+      location.output && std::ranges::count(residuals.units, drop_zone, &RunningUnit::zone) == 0 &&
       dropped_mw > std::max(location.flow_mw / 4, 2 * location.rival_mw) + inputs.resolution_mw) {
     location.dropped_mw = dropped_mw;
   }

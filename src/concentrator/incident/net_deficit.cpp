@@ -7,6 +7,8 @@ namespace {
 
 constexpr double min_loss_mw = ShedSchedule::min_loss_mw;
 
+constexpr float min_hold_voltage_pu = 0.92F;
+
 /// The longest dead time of an automatic recloser. Load that returns later is a deficit.
 constexpr int max_return_count = count_samples(15s);
 
@@ -38,12 +40,14 @@ class Surplus {
     drop_ = &drop;
   }
 
-  /// Returns the part of `mw` that is not this load's return, which is at the bus of its drop.
+  /// Returns the part of `mw` that is not this load's return, which has the bus or the size of
+  /// its drop.
   double subtract_returned_load(const Disturbance& loss, double mw) {
     if (get_mw(loss) <= 0 ||
         (loss.is_single_jump() &&
          (loss.is_reported || (drop_->is_confirmed && drop_->location->flow_mw < 0 &&
-                               loss.is_confirmed && drop_->location->bus != loss.location->bus)))) {
+                               loss.is_confirmed && drop_->location->bus != loss.location->bus &&
+                               (loss.is_certain_trip() || std::abs(mw - mw_) > mw_ / 10))))) {
       return mw;
     }
     const double returned_mw = mw < 1.2 * mw_ + min_loss_mw ? mw : mw_;
@@ -83,10 +87,17 @@ double subtract_returned_generation(double mw, NetDeficit& incident) {
 bool is_released(const Disturbance& disturbance, bool is_surplus_known,
                  const DeficitTracker& tracker, const ShedSchedule& schedule) {
   const bool is_small = disturbance.size->mean_mw < 2.5 * tracker.get_resolution_mw();
+  // A loss that depresses the voltage of the whole grid threatens synchronism before frequency.
+  const bool is_voltage_collapsing =
+      tracker.get_trace().get_means().get_point(tracker.get_newest_index()).voltage_pu <
+      std::min(min_hold_voltage_pu, tracker.get_trace()
+                                        .get_means()
+                                        .get_point(disturbance.get_settled_index(schedule))
+                                        .voltage_pu);
   const bool must_wait =
       disturbance.is_certain_trip()
           ? is_small && !disturbance.is_tabled
-          : is_small || disturbance.may_reverse ||
+          : is_small || (disturbance.may_reverse && !is_voltage_collapsing) ||
                 (disturbance.follows_surplus && !is_surplus_known &&
                  disturbance.size->mean_mw <
                      1.5 * schedule.urgent_hz_per_s *
@@ -145,10 +156,11 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
       mw = surplus.subtract_returned_load(disturbance, mw);
       mw = undoes_drop(tracker.get_disturbances(), disturbance) ? 0 : mw;
     }
-    if (mw > 0 && !is_released(disturbance, surplus.get_mw(disturbance) > 0, tracker, schedule)) {
+    if (mw > 0 &&
+        !is_released(disturbance, surplus.get_mw(disturbance) > mw / 2, tracker, schedule)) {
       incident.held_mw += std::exchange(mw, 0);
     }
-    mw += std::max(0.0, disturbance.hidden_mw - (mw > 0 ? disturbance.growth_mw : 0));
+    mw += disturbance.hidden_mw;
     if (mw > 0) {
       incident.first = incident.first == nullptr ? &disturbance : incident.first;
       incident.last = &disturbance;
@@ -165,18 +177,18 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
   return incident;
 }
 
-/// What governors supplied before the first loss is a gradual loss, and part of the deficit.
-double measure_earlier_mw(const DeficitTracker& tracker, const NetDeficit& incident,
+/// What governors supplied before a loss is a gradual loss, and part of the deficit.
+double measure_earlier_mw(const DeficitTracker& tracker, const Disturbance& loss,
                           const SystemOptions& options) {
   const ShedSchedule schedule(options);
   const Trace& means = tracker.get_trace().get_means();
-  const SampleIndex start = std::max<SampleIndex>(
-      0, incident.first->first_index - means.get_oldest_index() - schedule.jump_count);
+  const SampleIndex start =
+      std::max<SampleIndex>(0, loss.first_index - means.get_oldest_index() - schedule.jump_count);
   const double deviation_hz = means.get_point(means.get_oldest_index() + start).deviation_hz;
   // After a step, governors swing for much longer than this window.
   const bool follows_step =
       std::ranges::any_of(tracker.get_disturbances(), [&](const Disturbance& item) {
-        const SampleIndex age = incident.first->first_index - item.first_index;
+        const SampleIndex age = loss.first_index - item.first_index;
         return age > 0 && age < ShedSchedule::overshoot_count && item.size &&
                std::abs(item.size->mean_mw) > 2 * min_loss_mw && item.drift_mw == 0;
       });
@@ -190,8 +202,15 @@ double measure_earlier_mw(const DeficitTracker& tracker, const NetDeficit& incid
       *std::min_element(response_mw.begin() + std::max<SampleIndex>(0, start - count_samples(3s)),
                         response_mw.begin() + start + 1);
   const bool is_low = deviation_hz < options.steady_minimum_hz - options.nominal_hz;
-  return std::max(0.0, (is_low ? response_mw[start] : std::min(response_mw[start], lasting_mw)) -
-                           min_loss_mw / 2);
+  const double inertial_mw =
+      tracker.get_swing_model().get_inertia(loss.get_before_index()) *
+      means
+          .find_fall_hz_per_s(loss.get_before_index() - ShedSchedule::max_fault_count,
+                              loss.get_before_index())
+          .value_or(0);
+  return std::max(
+      0.0, (is_low ? response_mw[start] + inertial_mw : std::min(response_mw[start], lasting_mw)) -
+               min_loss_mw / 2);
 }
 
 }  // namespace zomara

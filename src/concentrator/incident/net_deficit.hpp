@@ -14,9 +14,6 @@ inline constexpr double bound_sigmas = 3;
 /// A smaller share of the deficit does not justify a round.
 inline constexpr double min_round_share = 0.02;
 
-/// The amount of a loss is settled within this time. Only frequency can add to it later.
-inline constexpr int settling_count = count_samples(6s);
-
 /// Governors take the rest of a ramp, which allows for the error of their model.
 inline constexpr double ramp_share = 0.8;
 
@@ -50,8 +47,8 @@ bool is_significant(const PowerEstimate& size);
 
 NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& schedule);
 
-/// The gradual loss before `incident`, which must have a loss.
-double measure_earlier_mw(const DeficitTracker& tracker, const NetDeficit& incident,
+/// The gradual loss that was not shed before `loss`.
+double measure_earlier_mw(const DeficitTracker& tracker, const Disturbance& loss,
                           const SystemOptions& options);
 
 }  // namespace zomara

@@ -47,6 +47,11 @@ struct Protection::Implementation {
 
   bool is_connected(GridTime now) const { return now - summary_time < connection_timeout; }
 
+  bool is_armed(Now now) const {
+    return tables.get_newest().is_fresh(now.monotonic) &&
+           tables.get_newest().row.state() != wire::FEEDER_DISARMED;
+  }
+
   void update_history(const Sample& sample) {
     const SampleIndex previous_index = std::exchange(sample_index, to_sample_index(sample.time));
     if (sample_index - previous_index > schedule.get_settling_count()) {
@@ -167,7 +172,9 @@ struct Protection::Implementation {
     if (!position && tables.get_newest().row.state() != wire::FEEDER_DISARMED) {
       position = tables.get_latched().find_position(now.monotonic, round.order_id());
     }
-    if (!position || contradicts_round(round, *position)) {
+    // No round allows for a relay that was disarmed when it was issued.
+    if (!position || to_sample_index(to_grid_time(round.issued_ns())) <= disarmed_index + 1 ||
+        contradicts_round(round, *position)) {
       return;
     }
     tables.add_shed_amount(now.grid, std::max(0.0, step.mw - round_amount_mw));
@@ -205,6 +212,7 @@ struct Protection::Implementation {
   SampleQuality quality = SampleQuality::blocked;
   std::uint64_t open_breakers = ~std::uint64_t{0};
   SampleHistory history;
+  SampleIndex disarmed_index = to_sample_index(distant_past);
   wire::LossVote vote;  ///< Reused, so that a quiet sample allocates nothing.
 
   GridTime summary_time = distant_past;
@@ -234,6 +242,9 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   Implementation& state = *implementation_;
   state.control.handle_sample(sample);
   state.update_history(sample);
+  if (!state.is_armed(now)) {
+    state.disarmed_index = state.sample_index;
+  }
   const SampleIndex jump_index = state.identifier.get_first_jump_index();
   state.tables.update_latch(state.sample_index - jump_index <= ShedSchedule::standalone_count
                                 ? std::optional(to_sample_time(jump_index))
@@ -297,9 +308,7 @@ ProtectionStatus Protection::get_status(Now now) const {
     status.readiness = Readiness::switched;
   } else if (state.control.is_opening()) {
     status.readiness = Readiness::opening;
-  } else if (state.control.may_trip_adaptively() &&
-             state.tables.get_newest().is_fresh(now.monotonic) &&
-             state.tables.get_newest().row.state() != wire::FEEDER_DISARMED) {
+  } else if (state.control.may_trip_adaptively() && state.is_armed(now)) {
     status.readiness = state.is_connected(now.grid) ? Readiness::connected : Readiness::ready;
   }
   return status;

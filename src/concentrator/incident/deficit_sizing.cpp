@@ -1,0 +1,218 @@
+// The part of DeficitTracker that sizes disturbances from the power balance and from telemetry.
+
+#include <algorithm>
+
+#include "concentrator/incident/deficit_tracker.hpp"
+
+namespace zomara {
+namespace {
+
+/// The share by which load wanders in one sample.
+constexpr double wander_share = 0.00013;
+
+/// The standard error of a step's flows.
+constexpr double flow_error_share = 0.25;
+
+/// A step is constant, or else drifts by one of these shares of its size with each sample.
+constexpr std::array drift_shares{0.005, 0.04};
+constexpr double drift_log_odds = 4;
+
+// Falling voltage relieves load, so a loss can be this many times what frequency shows.
+constexpr double max_relief_ratio = 1.35;
+constexpr double max_unit_relief_ratio = 2.5;
+constexpr double max_evident_relief_ratio = 5;
+
+/// How fast the balance moved before the first step, as in a ramp or a forced oscillation.
+double measure_ambient_drift_mw(const std::vector<BalanceRow>& rows, int end_row) {
+  constexpr int lag = count_samples(200ms);
+  std::vector<double> changes_mw{0};
+  for (int row = lag; row < end_row; ++row) {
+    if (rows[row].is_valid && rows[row - lag].is_valid) {
+      changes_mw.push_back(std::abs(rows[row].get_typical_mw() - rows[row - lag].get_typical_mw()));
+    }
+  }
+  return select_middle(changes_mw) / std::sqrt(lag);
+}
+
+/// What the flows say about the size of `disturbance`.
+PowerEstimate make_prior(const Disturbance& disturbance, double load_mw, double resolution_mw) {
+  const auto& location = disturbance.location;
+  if (!location) {
+    return {0, load_mw};
+  }
+  const double error_mw = location->rival_mw + resolution_mw / 4;
+  return disturbance.is_confirmed
+             ? PowerEstimate{location->flow_mw,
+                             flow_error_share * std::abs(location->flow_mw) + error_mw}
+             : PowerEstimate{0, std::abs(location->flow_mw) + error_mw};
+}
+
+/// Whether the `measured` step agrees with the `output` of the units that it names.
+bool matches_output(const Disturbance& disturbance, const PowerEstimate& measured,
+                    const PowerEstimate& output) {
+  double sigmas = 1;
+  if (disturbance.is_certain_trip()) {
+    sigmas = disturbance.is_single_jump() || measured.mean_mw > output.mean_mw ? 3 : 2;
+  }
+  return std::abs(measured.mean_mw - output.mean_mw) <
+         sigmas * std::hypot(measured.sigma_mw, output.sigma_mw) + output.mean_mw / 10;
+}
+
+/// The part of `size_mw` that a step of the flows, or telemetry, confirms.
+double compute_confirmed_mw(const Disturbance& disturbance, double size_mw,
+                            const PowerEstimate& initial,
+                            const std::optional<PowerEstimate>& output, double ambient_mw) {
+  const bool exceeds_ambient =
+      size_mw > ambient_mw * (disturbance.last_index - disturbance.first_index + 1);
+  double mw =
+      (disturbance.is_confirmed && exceeds_ambient) || disturbance.is_reported ? size_mw : 0;
+  if (output) {
+    mw = std::min(mw, output->mean_mw + 2 * output->sigma_mw);
+  } else if (!disturbance.is_reported && disturbance.is_confirmed) {
+    mw = std::min(mw, 2 * std::max(0.0, disturbance.location->flow_mw));
+  }
+  if (disturbance.drift_mw > 0) {
+    mw = std::min(mw,
+                  disturbance.is_tabled ? output->mean_mw : initial.mean_mw + initial.sigma_mw / 2);
+  }
+  return mw;
+}
+
+}  // namespace
+
+void DeficitTracker::fit_sizes(std::size_t first_open) {
+  const SampleIndex now = get_newest_index();
+  SampleIndex first = disturbances_[first_open].first_index - baseline_count;
+  if (first_open > 0) {
+    first = std::max(first, disturbances_[first_open - 1].last_index);
+  }
+  while (trace_.find_frame(first) == nullptr) {
+    ++first;
+  }
+  std::vector<BalanceRow> rows = make_rows(first);
+  const double load_mw = swing_model_->get_load_mw();
+  const auto to_row = [first](SampleIndex index) { return static_cast<int>(index - first); };
+  std::vector<BalanceStep> steps;
+  for (const Disturbance& item : disturbances_) {
+    add_errors(item, item.get_magnitude_mw(), first, rows);
+    if (!item.is_final) {
+      steps.push_back({to_row(item.last_index), make_prior(item, load_mw, get_resolution_mw()),
+                       item.drift_mw, item.unobserved_mw,
+                       to_row(item.first_index + schedule_.confirmation_count),
+                       to_row(get_cut_off_deadline(item) + schedule_.jump_count)});
+    }
+  }
+  const double ambient_mw =
+      std::max(wander_share * load_mw,
+               measure_ambient_drift_mw(rows, to_row(disturbances_[first_open].first_index)) -
+                   noise_share * load_mw / 4);
+
+  // The newest step may go on, as when inverters return or a further loss hides among openings.
+  Disturbance& newest = disturbances_.back();
+  steps.back().drift_mw = newest.drift_mw = 0;
+  BalanceFit fit = filter_balance(rows, steps, ambient_mw);
+  for (const double share : drift_shares) {
+    steps.back().drift_mw = share * std::max(newest.get_magnitude_mw(), 4 * get_resolution_mw());
+    BalanceFit other = filter_balance(rows, steps, ambient_mw);
+    if (share == drift_shares.front()) {
+      newest.present_mw = other.steps.back().present.mean_mw;
+    }
+    if (other.log_likelihood > fit.log_likelihood + drift_log_odds) {
+      fit = std::move(other);
+      newest.drift_mw = steps.back().drift_mw;
+    }
+  }
+  for (std::size_t step = 0; step < steps.size(); ++step) {
+    const std::size_t index = first_open + step;
+    const SampleIndex last =
+        step + 1 < steps.size() ? disturbances_[index + 1].first_index - onset_margin_count : now;
+    Disturbance& item = disturbances_[index];
+    set_size(
+        item, fit.steps[step], ambient_mw,
+        last - item.last_index + 1 < schedule_.confirmation_count
+            ? std::nullopt
+            : std::optional(std::max(
+                  0.0, measure_fall_mw(item, first, std::span(rows).first(last - first + 1)))));
+    if (!item.round_index) {
+      item.governor_mw =
+          rows.back().terms_mw[BalanceRow::governor] - rows.front().terms_mw[BalanceRow::governor];
+    }
+    item.is_final = step == 0 && item.size &&
+                    (now - item.last_index >= max_balance_count ||
+                     (has_telemetry_after(item) &&
+                      now - item.round_index.value_or(item.last_index) >= full_balance_count));
+  }
+}
+
+/// The playback takes any movement of the phasors for power, so frequency must have fallen to
+/// match.
+double DeficitTracker::limit_by_fall_mw(const Disturbance& disturbance, double confirmed_mw,
+                                        double fall_mw) const {
+  if (!disturbance.is_unit_trip()) {
+    return max_relief_ratio * fall_mw;
+  }
+  const double relief_ratio =
+      disturbance.is_evident_trip() || disturbance.location->rival_mw < get_resolution_mw()
+          ? max_evident_relief_ratio
+          : max_unit_relief_ratio;
+  const bool has_fallen =
+      disturbance.is_reported ||
+      disturbance.size.value_or(PowerEstimate()).mean_mw > confirmed_mw / 2 ||
+      relief_ratio * fall_mw >
+          confirmed_mw + get_resolution_mw() + measure_activity_mw(disturbance.first_index) / 2;
+  return has_fallen ? std::max(fall_mw, confirmed_mw) : 0;
+}
+
+/// Does nothing before the schedule allows a size. `fall_mw` is absent until frequency can show
+/// one.
+void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& estimate,
+                              double ambient_mw, std::optional<double> fall_mw) {
+  const SampleIndex now = get_newest_index();
+  const double deviation_hz = trace_.get_sustained_deviation_hz();
+  const std::optional<PowerEstimate> output =
+      disturbance.get_location().get_net_output(estimate.initial.mean_mw);
+  disturbance.is_tabled =
+      output && (matches_output(disturbance, estimate.initial, *output) ||
+                 (disturbance.is_reported && estimate.initial.mean_mw < output->mean_mw &&
+                  (disturbance.round_index || deviation_hz < 0)));
+  PowerEstimate size =
+      disturbance.is_tabled ? estimate.apply_measurement(*output) : estimate.present;
+  const int due_count =
+      disturbance.is_single_jump()
+          ? schedule_.get_fleet_sample(std::abs(size.mean_mw) / swing_model_->get_inertia(now),
+                                       disturbance.is_tabled)
+          : schedule_.confirmation_count;
+  if (!disturbance.is_over || (!disturbance.size && now - disturbance.last_index + 1 < due_count)) {
+    return;
+  }
+  double confirmed_mw =
+      compute_confirmed_mw(disturbance, size.mean_mw, estimate.initial, output, ambient_mw);
+  // A tripped unit does not return.
+  if (disturbance.is_tabled && disturbance.is_certain_trip() && disturbance.unobserved_mw == 0 &&
+      size.mean_mw < output->mean_mw - output->sigma_mw && disturbance.drift_mw > 0) {
+    size = *output;
+    confirmed_mw = size.mean_mw;
+  }
+  disturbance.is_low |=
+      disturbance.round_index ? deviation_hz < -schedule_.surplus_hz : is_frequency_low();
+  if (!disturbance.is_low) {
+    size.mean_mw = std::min(size.mean_mw, confirmed_mw);
+  }
+  if (fall_mw) {
+    size.mean_mw = std::min(size.mean_mw, limit_by_fall_mw(disturbance, confirmed_mw, *fall_mw));
+  }
+  if (disturbance.hidden_mw > 0) {
+    size.mean_mw = disturbance.size->mean_mw;  // Any growth would be the same trip.
+  }
+  const double step_mw =
+      (disturbance.is_tabled ? *output : estimate.initial).mean_mw + size.sigma_mw / 2;
+  disturbance.growth_mw = std::max(0.0, size.mean_mw - std::min(confirmed_mw, step_mw));
+  if (!disturbance.is_located() && !has_telemetry_after(disturbance)) {
+    size.sigma_mw = std::hypot(size.sigma_mw,
+                               size.mean_mw * swing_model_->get_largest_unit_inertia(size.mean_mw) /
+                                   swing_model_->get_inertia(now) / 2);
+  }
+  disturbance.size = size;
+}
+
+}  // namespace zomara
