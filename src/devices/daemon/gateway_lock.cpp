@@ -1,6 +1,7 @@
 #include "devices/daemon/gateway_lock.hpp"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <cstring>
@@ -9,6 +10,7 @@
 
 #include "common/core/error.hpp"
 #include "common/transport/shared_file.hpp"
+#include "common/transport/wait.hpp"
 
 namespace zomara {
 
@@ -25,6 +27,12 @@ bool GatewayLock::try_acquire() {
   // Unlike `flock`, a POSIX record lock names its holder.
   struct flock request = {.l_type = F_WRLCK};
   if (::fcntl(lock_file_.get(), F_SETLK, &request) == 0) {
+    // An exiting process releases its lock before its ports and connections.
+    const FileDescriptor holder(
+        static_cast<int>(::syscall(SYS_pidfd_open, observed_progress_.first, 0)));
+    if (holder.is_valid()) {
+      wait_until_readable({holder.get()}, std::chrono::steady_clock::now() + stall_timeout);
+    }
     return true;
   }
   if (::fcntl(lock_file_.get(), F_GETLK, &request) != 0 || request.l_type == F_UNLCK ||
