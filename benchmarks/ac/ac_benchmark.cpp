@@ -8,7 +8,8 @@ namespace zomara {
 namespace {
 
 /// `copy_count` copies of the built-in grid at peak, each tied to the previous one by four lines.
-AcSystem make_tiled_system(std::size_t copy_count) {
+template <typename Real>
+BasicAcSystem<Real> make_tiled_system(std::size_t copy_count) {
   const Grid grid = load_grid();
   const AcParameters tile = make_typical_ac_parameters(grid, 50);
   const AcOperatingPoint tile_point = make_operating_point(grid, grid.dispatches.front());
@@ -35,18 +36,27 @@ AcSystem make_tiled_system(std::size_t copy_count) {
   return {parameters, point};
 }
 
+template <typename Real>
 void simulate_half_second_after_trip(benchmark::State& state) {
-  const AcSystem initial = make_tiled_system(state.range(0));
+  if (simd::lane_count < Real >> simd::get_native_lane_count()) {
+    state.SkipWithError("this processor has no vectors of that width");
+    return;
+  }
+  const BasicAcSystem<Real> initial = make_tiled_system<Real>(state.range(0));
   for ([[maybe_unused]] const auto iteration : state) {
-    AcSystem system = initial;
+    BasicAcSystem<Real> system = initial;
     system.trip_unit(UnitId{0});
     for (int step = 0; step < 50; ++step) {
       system.advance_time(0.01);
     }
     benchmark::DoNotOptimize(system);
   }
+  state.SetItemsProcessed(state.iterations() * simd::lane_count<Real>);
 }
-BENCHMARK(simulate_half_second_after_trip)->Arg(1)->Arg(10)->Arg(36)->Unit(benchmark::kMicrosecond);
+BENCHMARK(simulate_half_second_after_trip<double>)->Arg(1)->Arg(10)->Arg(36);
+BENCHMARK(simulate_half_second_after_trip<simd::Float4>)->Arg(1)->Arg(10);
+BENCHMARK(simulate_half_second_after_trip<simd::Float8>)->Arg(1)->Arg(10);
+BENCHMARK(simulate_half_second_after_trip<simd::Float16>)->Arg(1)->Arg(10);
 
 void advance_plant_sample(benchmark::State& state) {
   const Grid grid = load_grid({}, state.range(0));

@@ -213,7 +213,7 @@ double get_lane(const Real& value, std::size_t lane) {
 /// The inverse of `gather_lanes`.
 template <template <typename> typename Structure, typename Real>
 Structure<double> get_lane(const Structure<Real>& value, std::size_t lane) {
-  std::array<double, sizeof(value) / sizeof(Real)> fields;
+  std::array<double, sizeof(value) / sizeof(LaneArray<Real>)> fields;
   for (std::size_t field = 0; field < fields.size(); ++field) {
     fields[field] = get_lane(reinterpret_cast<const Real*>(&value)[field], lane);
   }

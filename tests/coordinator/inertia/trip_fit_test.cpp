@@ -68,7 +68,8 @@ class TripFitTest : public testing::Test {
     double sigma_sum = 0;
     for (std::uint64_t seed = first_seed; seed < first_seed + trial_count; ++seed) {
       const TrialResult result = measure_error(seed, min_mw, max_mw);
-      errors.push_back(result.relative_error);
+      // The error is NaN after a blackout.
+      errors.push_back(std::isnan(result.relative_error) ? 1 : result.relative_error);
       measured_count += result.is_measured ? 1 : 0;
       covered_count += result.relative_error < 2 * result.relative_sigma ? 1 : 0;
       missed_range_count += result.missed_range_count;
