@@ -124,7 +124,9 @@ InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFac
                          std::pow(innovation, 2) - std::pow(2 * measurement.relative_sigma, 2)));
   const double gain =
       std::pow(prior_sigma / std::hypot(prior_sigma, measurement.relative_sigma), 2);
-  return {prior.value * std::exp(gain * innovation), std::sqrt(gain) * measurement.relative_sigma};
+  // A measurement that was too noisy to prove that still stays within 2 sigma of the result.
+  return {prior.value * std::exp(gain * innovation),
+          std::hypot(std::sqrt(gain) * measurement.relative_sigma, (1 - gain) * innovation / 2)};
 }
 
 }  // namespace zomara

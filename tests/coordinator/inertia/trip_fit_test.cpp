@@ -108,7 +108,7 @@ TEST_F(TripFitTest, DISABLED_PrintsLargeTripErrorDistribution) {
 }
 
 TEST_F(TripFitTest, DISABLED_PrintsSmallTripErrorDistribution) {
-  print_error_distribution(40, 60);
+  print_error_distribution(20, 60);
   print_error_distribution(60, 100);
 }
 
@@ -288,7 +288,9 @@ TEST(InertiaFactorTest, AveragesConsistentMeasurement) {
 }
 
 TEST(InertiaFactorTest, NoisyMeasurementDoesNotDiscardPrior) {
-  EXPECT_LT(update_inertia_factor({1, 0.03}, {1.18, 0.09}).value, 1.03);
+  const InertiaFactor estimate = update_inertia_factor({1, 0.03}, {1.18, 0.09});
+  EXPECT_LT(estimate.value, 1.03);
+  EXPECT_GT(estimate.value * std::exp(2 * estimate.relative_sigma), 1.18);
 }
 
 TEST(InertiaFactorTest, DiscardsContradictedPrior) {
