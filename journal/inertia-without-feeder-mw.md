@@ -51,3 +51,5 @@ Without the last two kinds, one of about 320 fits is over 6%: 8.7%, for a 29 MW 
 
 Any innovation used to raise the prior's sigma to its own size, so a noisy measurement always got half the weight or more. Allowing that only under a sigma of 6.7% left 4 of those 100
 trips about 20% wrong. The prior now grows by the excess over 2 sigma. That costs a point or two when a noisy measurement is right.
+Small trips pay most: from 20 to 60 MW, 79 of 500 now correct a 20% error, against 358, and 372 are not fitted. Only 106 of the 128 fitted were within 2 sigma, until
+the sigma was widened to cover the measurement: now 116.
