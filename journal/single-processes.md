@@ -59,6 +59,18 @@ One 20 MW trip for each row, on the small island with software devices, signalli
 
 Each opened a prefix of the ranking, logged every opening once with its cause, and left no coil on.
 
+With 460 relays and 40 software PMUs, SIGSTOP gave gaps of 72 to 82 ms in four trips. Three kept the order. **One broke
+it**, with an inversion of 133 ms and skipped ranks. There the takeover ended 120 ms before the first command, and both
+hosts' coils were slow. Three deployments shared the machine and their Modbus servers were timing out, which is the
+likely cause; we did not repeat it alone. In all four, the PMUs at 30 frames a second were refused throughout.
+
+We first blamed those refused streams on a race: the kernel releases a dying process's lock before its ports. That
+guess was wrong, but the race is real. A prototype that bound the port at once failed 19 times in 20, so the standby
+now waits for the exit. No test covers that wait.
+
+Without real-time priority, on 2 cores shared with two busy loops, one gateway was killed needlessly at start-up, and
+none in the next minute.
+
 ## The log's reader
 
 Every node wrote to one inherited pipe or journal socket, and the gateway logs after each coil. A stopped reader would
