@@ -41,6 +41,17 @@ failing at the loss). The first run had 1.56 and 0.61, at a slower hour. Datagra
 With all of them, a round's 620 to 670 commands took 2 to 4 ms at the median and 5 to 7.5 ms in all, in four trips.
 Before, 440 took 14.5 ms and the rest followed for 70 ms, in one trip. Console refresh was 14 ms at the median and 87 ms at p99.
 
+That overstates the gain, because the first run had a slow machine, a profiler and a new model. The only back-to-back pair, on
+one unit trip without a profiler, shows less:
+
+| | Relay cores for 1,000 | Bus nodes | First command, ms | Spread p50 / p99 | Relief | Opening to commit p50 / p99 |
+|---|---|---|---|---|---|---|
+| `4946205` | 1.03 | 0.24 | 75 | 4 / 7 | 159 | 166 / 328 |
+| `a6487db`, which also has a new decision | 0.79 | 0.23 | 70 | 4 / 7 | 152 | 86 / 182 |
+
+So an unsaturated host gains headroom, but no shorter spread. One trip each of `relief_blackout`, `relief_second` and
+`relief_lossy` held every promise with 1,600 relays, enough for some to read pairs.
+
 The first form of pairs stopped them while any opening of the substation was unacknowledged, which is every substation after
 a shed. A relay now reads its acknowledgements before the first sample of a pair instead.
 
