@@ -1,5 +1,7 @@
 #include "model/trace/jump_detector.hpp"
 
+#include <utility>
+
 namespace zomara {
 namespace {
 
@@ -37,6 +39,12 @@ double NoiseTracker::add_value(double value) {
 }
 
 bool JumpDetector::add_sample(double deviation_hz, double voltage_pu) {
+  // A rounded reading can repeat for seconds, which hides its error from the noise tracker.
+  const double change_hz = std::abs(deviation_hz - std::exchange(previous_hz_, deviation_hz));
+  if (change_hz > 0 && change_hz < resolution_hz_) {
+    resolution_hz_ = change_hz;
+    frequency_.set_resolution(change_hz);
+  }
   if (remaining_count_ > 0) {
     --remaining_count_;
     frequency_.set_level(deviation_hz);

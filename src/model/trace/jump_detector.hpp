@@ -16,10 +16,14 @@ class NoiseTracker {
   /// Takes `value` as the level, without learning from it.
   void set_level(double value) { level_ = value; }
 
-  double get_sigma() const { return std::max(sigma_, min_sigma_); }
+  /// Values are rounded to multiples of `step`.
+  void set_resolution(double step) { rounding_sigma_ = step / std::sqrt(12.0); }
+
+  double get_sigma() const { return std::max({sigma_, min_sigma_, rounding_sigma_}); }
 
  private:
   double min_sigma_;
+  double rounding_sigma_ = 0;
   double sigma_ = 0;
   double level_ = 0;
   double slope_ = 0;
@@ -47,6 +51,9 @@ class JumpDetector {
   int jump_count_;
   int remaining_count_ = 1;  ///< Samples to which no prediction applies.
   double previous_sum_ = 0;
+  double previous_hz_ = 0;
+  /// The smallest change of frequency so far. No meter rounds to more than 10 mHz.
+  double resolution_hz_ = 0.011;
   NoiseTracker frequency_;
   NoiseTracker voltage_;
 };

@@ -17,8 +17,12 @@ constexpr double table_sigma = 0.045;
 constexpr double untabled_sigma = 0.02;
 constexpr double governor_sigma = 0.01;
 
+// The surplus after an exact shed, over all sources. It applies until a fit has named one.
+constexpr double typical_surplus_share = 0.02;
+constexpr double typical_surplus_sigma = 0.06;
+
 /// A remainder this far from the expected one is a further loss, or relays that missed the first.
-constexpr double outlier_sigmas = 4;
+constexpr double outlier_sigmas = 3;
 
 /// A smaller remainder is further from the edge of the tolerance than a top-up's own error.
 constexpr double min_top_up_share = 0.04;
@@ -26,9 +30,10 @@ constexpr double min_top_up_share = 0.04;
 /// Customers lose slightly less than the deficit on average.
 constexpr double margin_share = 0.01;
 
-/// A connected fleet leaves at most the tolerance of 10%, and we may measure as much again.
-constexpr double max_connected_share = 0.2;
+/// A connected fleet leaves at most the tolerance of 10%, and one swing measures that to 3%.
+constexpr double max_connected_share = 0.13;
 
+/// A connected fleet reaches this quantile of the deficit.
 constexpr double order_risk = 0.05;
 
 /// Half of the tolerance may be spent to keep frequency in the steady band.
@@ -41,11 +46,14 @@ StandaloneIncident::StandaloneIncident(const IdentifiedLoss& loss, SwingModel mo
     : onset_index_(loss.onset_index),
       model_(std::move(model)),
       deficit_mw_(loss.posterior.compute_quantile_mw(0.5) - dropped_mw),
-      ordered_mw_((1 - max_connected_share / 2) *
-                  (loss.posterior.compute_quantile_mw(order_risk) - dropped_mw)),
+      ordered_mw_((1 - min_top_up_share) * loss.posterior.compute_quantile_mw(order_risk) -
+                  dropped_mw),
       tabled_probability_(loss.posterior.sum_probability(&LossComponent::is_tabled)),
       surplus_(loss.posterior.merge_estimates(&LossComponent::surplus)),
       is_network_down_(is_network_down) {
+  if (surplus_.sigma_mw == 0) {
+    surplus_ = {typical_surplus_share * deficit_mw_, typical_surplus_sigma * deficit_mw_};
+  }
   if (const std::optional<std::uint32_t> unit = loss.posterior.find_best_component().unit) {
     model_.set_trip(*unit, onset_index_);
   }
@@ -54,23 +62,30 @@ StandaloneIncident::StandaloneIncident(const IdentifiedLoss& loss, SwingModel mo
 double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
   const ShedSchedule& schedule = inputs.schedule;
   const SampleIndex now = inputs.trace.get_newest_index();
-  // Other relays may correct their amounts until the deadline.
-  const SampleIndex settled_index =
-      std::max(inputs.last_shed_index, onset_index_ + ShedSchedule::standalone_count / 2) +
-      schedule.get_settling_count();
-  if (now < std::max(settled_index, last_check_index_) + balance_count) {
+  // Other relays may have added at the last check, so windows do not overlap.
+  const SampleIndex settled_index = std::max({inputs.last_shed_index, last_check_index_,
+                                              onset_index_ + ShedSchedule::standalone_count / 2}) +
+                                    schedule.get_settling_count();
+  // A connected fleet needs until the deadline, and a swing more, to complete its shed.
+  if (now < settled_index + balance_count ||
+      (!is_network_down_ && now - onset_index_ < ShedSchedule::incident_count / 2)) {
     return 0;
   }
   last_check_index_ = now;
-  const SampleIndex first = std::max(settled_index, now - 3 * balance_count / 2);
-  const double measured_mw =
-      measure_imbalance_mw(inputs.trace, model_, first, now, schedule.jump_count) +
-      surplus_.mean_mw;
+  const SampleIndex first = now - balance_count;
+  const auto measure_remainder_mw = [&](SampleIndex start, SampleIndex end) {
+    return measure_imbalance_mw(inputs.trace, model_, start, end, schedule.jump_count) +
+           surplus_.mean_mw;
+  };
+  const double measured_mw = measure_remainder_mw(first, now);
   if (!is_network_down_) {
-    const bool is_short = inputs.trace.get_point(now).deviation_hz < -schedule.surplus_hz &&
-                          measured_mw > max_connected_share * deficit_mw_;
-    // Connected relays may be holding a further loss at one check, but not at two.
-    is_network_down_ = std::exchange(was_short_, is_short) && is_short;
+    // Connected relays may leave a further loss for one half of the window, but not for both.
+    const auto is_short = [&](SampleIndex start, SampleIndex end) {
+      return measure_remainder_mw(start, end) - surplus_.sigma_mw >
+             max_connected_share * deficit_mw_;
+    };
+    is_network_down_ =
+        is_short(first, first + swing_period_count) && is_short(now - swing_period_count, now);
   }
   const double expected_mw = deficit_mw_ - (1 - failed_share) * inputs.shed_mw;
   const double expected_variance =
@@ -83,8 +98,8 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
   const double remainder_mw =
       std::lerp(expected_mw, measured_mw, is_outlier ? 1 : expected_variance / variance) -
       inputs.credit_mw;
-  if (remainder_mw <
-      (is_network_down_ ? min_top_up_share : max_connected_share / 2) * deficit_mw_) {
+  deficit_mw_ += is_network_down_ && is_outlier ? std::max(0.0, measured_mw - expected_mw) : 0;
+  if (remainder_mw < (is_network_down_ ? min_top_up_share : 2 * min_top_up_share) * deficit_mw_) {
     return 0;
   }
   const double mw = (remainder_mw - margin_share * deficit_mw_) / (1 - failed_share);

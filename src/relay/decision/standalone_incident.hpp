@@ -39,7 +39,7 @@ class StandaloneIncident {
   double tabled_probability_;
   PowerEstimate surplus_;
   bool is_network_down_;
-  bool was_short_ = false;  ///< At the last check.
+
   SampleIndex last_check_index_ = 0;
   double recovery_mw_ = 0;
 };

@@ -14,6 +14,7 @@ constexpr double promised_share = 0.6;
 // schedule, and for one that they have held.
 constexpr double fleet_share = 0.95;
 constexpr double held_share = 0.88;
+constexpr double min_held_share = 0.8;
 
 /// With no network, the amount is this ratio of the lower quartile of the deficit. It leaves the
 /// rest of the tolerance for the last feeder, if no relay has failed.
@@ -25,6 +26,9 @@ constexpr double certainty = 0.98;
 
 /// The probability that order is still promised, although the fleet has missed its schedule.
 constexpr double late_fleet_probability = 0.1;
+
+/// The start of a forced oscillation can reach about one unit of evidence for each sample.
+constexpr double certain_evidence = 1.5 * signature_length;
 
 // The risk that an opening in order still causes an over-shed. By the deadline, the fleet may have
 // replaced the relay.
@@ -44,9 +48,6 @@ constexpr double local_rocof_share = 0.7;
 /// end of their hold to the minimum frequency. One bus can lead the others by that much.
 constexpr double emergency_share = 0.35;
 
-/// Local switching steps the voltage by up to 1%, and must not delay an emergency.
-constexpr double max_switching_pu = 0.012;
-
 /// Averaging over this time removes most of a fast swing.
 constexpr int emergency_window_count = count_samples(300ms);
 
@@ -58,6 +59,7 @@ double get_credit_mw(const wire::TableHeader& header) {
 /// No opening is required for a loss under `min_loss_mw`, or beyond what the fleet sheds.
 double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss_mw,
                                  double dropped_mw, double opening_risk) {
+  const bool is_certain = posterior.evidence > certain_evidence;
   double low_mw = 0;
   double high_mw = posterior.compute_quantile_mw(0.5);
   for (int bit_count = 0; bit_count < 10; ++bit_count) {
@@ -69,9 +71,10 @@ double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss
     for (const LossComponent& loss : posterior.components) {
       const double share = (loss.is_held ? held_share : fleet_share) *
                            (1 - (dropped_mw + loss.returned_mw) / loss.mean_mw);
-      forbidden += (loss.is_overdue && loss.is_tabled ? late_fleet_probability : 1) *
-                   loss.probability *
-                   (opening_risk + (share > 0 ? loss.compute_probability_below(mw / share) : 1));
+      forbidden +=
+          (loss.is_overdue && (loss.is_tabled || is_certain) ? late_fleet_probability : 1) *
+          loss.probability *
+          (opening_risk + (share > 0 ? loss.compute_probability_below(mw / share) : 1));
       if (share > promised_share) {
         required += loss.probability * (1 - loss.compute_probability_below(requiring_mw));
       }
@@ -98,10 +101,13 @@ double find_sustained_hz(const Trace& trace, int jump_count) {
   return highest_hz;
 }
 
-/// One bus cannot tell a distant fault from local switching, so any jump counts.
+/// One bus cannot tell a distant fault from local switching, so any fall of voltage counts.
 bool may_follow_fault(const Trace& trace, SampleIndex onset, int jump_count) {
   for (int age = jump_count; age <= ShedSchedule::max_fault_count; ++age) {
-    if (trace.get_point(onset - age).is_jump) {
+    const SampleIndex index = onset - age;
+    if (trace.get_point(index).is_jump &&
+        trace.get_point(index - 1).voltage_pu - trace.get_point(index + jump_count - 1).voltage_pu >
+            VoltageDip::min_fault_pu / 3) {
       return true;
     }
   }
@@ -206,7 +212,8 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
       find_sustained_hz(trace, schedule_.jump_count) > -schedule_.low_fall_hz) {
     return std::nullopt;
   }
-  const double min_loss_mw = schedule_.get_standalone_mw(header.load_mw());
+  const double min_loss_mw = std::max(schedule_.get_standalone_mw(header.load_mw()),
+                                      ShedSchedule::min_loss_mw / ShedSchedule::cut_off_share);
   const bool is_network_down =
       is_overdue && dropped_mw == 0 &&
       posterior.compute_quantile_mw(0.5) > ShedSchedule::cut_off_share * min_loss_mw;
@@ -214,9 +221,9 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   double mw = compute_cut_off_amount_mw(posterior, min_loss_mw, dropped_mw,
                                         is_late ? late_opening_risk : early_opening_risk);
   const double earlier_mw = sum_shed_mw(first);
+  const double tabled = posterior.sum_probability(&LossComponent::is_tabled);
   // Only telemetry raises an earlier amount. The larger of two rough sizes would be too large.
-  if (is_network_down && (earlier_mw == 0 || posterior.sum_probability(&LossComponent::is_tabled) >
-                                                 1 - blackout_quantile)) {
+  if (is_network_down && (earlier_mw == 0 || tabled > 1 - blackout_quantile)) {
     mw = std::max(mw, blackout_ratio * posterior.compute_quantile_mw(blackout_quantile) -
                           get_credit_mw(header));
   }
@@ -329,16 +336,28 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
   }
   const SampleIndex hold_index =
       now - ShedSchedule::standalone_count - ShedSchedule::max_fault_count;
+  const bool has_shed = now - get_last_shed_index() < ShedSchedule::incident_count / 2;
   const bool may_fleet_act =
-      now - get_last_shed_index() < ShedSchedule::incident_count / 2 ||
-      inputs.history.undervoltage_index > hold_index ||
+      has_shed || inputs.history.undervoltage_index > hold_index ||
       find_voltage_dip(trace, hold_index, schedule_.jump_count).depth_pu > max_switching_pu;
   const double late_fall_hz =
       std::lerp(schedule_.hold_fall_hz, options_.nominal_hz - options_.minimum_hz, emergency_share);
   if (may_fleet_act && deviation_hz > -late_fall_hz) {
     return 0;
   }
-  return local_rocof_share * model.bound_imbalance_mw(trace, first);
+  const double bound_mw = local_rocof_share * model.bound_imbalance_mw(trace, first);
+  if (has_shed || !(bound_mw > 0) || inputs.distance_mw < bound_mw ||
+      inputs.distance_mw > model.get_largest_rating_mw()) {
+    return bound_mw;
+  }
+  // One bus's RoCoF can be far too low, and there is no time for many rounds.
+  const std::optional<IdentifiedLoss> loss = falls_.size_fall_early(identifier, model);
+  if (!loss) {
+    return bound_mw;
+  }
+  return std::max(bound_mw,
+                  min_held_share * loss->posterior.compute_quantile_mw(blackout_quantile) -
+                      sum_shed_mw(hold_index));
 }
 
 /// Connected relays act within a second of leaving the steady band, so this waits for three.

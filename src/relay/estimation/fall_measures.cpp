@@ -40,6 +40,20 @@ double measure_floor_hz(const Trace& trace, SampleIndex last, int jump_count) {
   return floor_hz;
 }
 
+double measure_trough_hz(const Trace& trace, SampleIndex first, int jump_count) {
+  constexpr int count = swing_period_count / 2;
+  double trough_hz = std::nan("");
+  for (; first + count <= trace.get_newest_index(); first += jump_count) {
+    std::vector<double> values;
+    for (SampleIndex index = first; index <= first + count; ++index) {
+      const TracePoint& point = trace.get_point(index);
+      values.push_back(point.is_valid() ? point.deviation_hz : std::numeric_limits<float>::max());
+    }
+    trough_hz = std::fmin(trough_hz, select_middle(values));
+  }
+  return trough_hz;
+}
+
 double measure_imbalance_mw(const Trace& trace, const SwingModel& model, SampleIndex first,
                             SampleIndex last, int jump_count) {
   const std::vector<float> responses_mw = model.replay_governors(trace);

@@ -13,6 +13,9 @@ inline constexpr double min_fall_hz = 0.03;
 /// A fall must exceed the earlier swing by this ratio, which a growing oscillation does not.
 inline constexpr double min_swing_ratio = 2;
 
+/// Local switching steps the voltage by up to 1%.
+inline constexpr double max_switching_pu = 0.012;
+
 /// The median frequency of the last `2 * jump_count + 1` valid samples through `last`, which one
 /// phase jump does not move. It is NaN after a gap that is longer than a line fault.
 double measure_level_hz(const Trace& trace, SampleIndex last, int jump_count);
@@ -27,6 +30,10 @@ double measure_swing_hz(const Trace& trace, SampleIndex last, int jump_count);
 /// The lowest level in the same period. Load that drops and returns leaves frequency above it.
 double measure_floor_hz(const Trace& trace, SampleIndex last, int jump_count);
 
+/// The lowest median frequency over half a swing, from `first` on. An invalid sample
+/// counts as high, so that a bus that has lost its supply shows none.
+double measure_trough_hz(const Trace& trace, SampleIndex first, int jump_count);
+
 /// The deficit that inertia, governors and load damping cover, averaged from `first` to `last` with
 /// a Hann window, which suppresses swings. It is 0 if no sample is valid.
 double measure_imbalance_mw(const Trace& trace, const SwingModel& model, SampleIndex first,
@@ -38,8 +45,10 @@ struct VoltageDip {
   SampleIndex end = 0;
   double depth_pu = 0;  ///< The smaller of the two steps.
 
-  /// Whether it is deep enough for a distant fault: about four times the noise of a step.
-  bool is_fault() const { return depth_pu > 0.005; }
+  /// The depth of a distant fault, at about five times the noise of a step.
+  static constexpr double min_fault_pu = 0.007;
+
+  bool is_fault() const { return depth_pu > min_fault_pu; }
 };
 
 /// Returns the deepest dip from `first` to the newest sample.

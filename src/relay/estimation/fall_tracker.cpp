@@ -16,7 +16,8 @@ constexpr int deadline_count = ShedSchedule::standalone_count - onset_error_coun
 /// A trace that is this many times farther from its best fit than expected is something else.
 constexpr double max_error_ratio = 1.5;
 
-/// Whether the onset was a jump, with no fault to hide it, that no signature took for such a loss.
+/// Whether the onset was a jump, with a nearly steady voltage, that no signature took for such a
+/// loss.
 bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const FallEvidence& evidence,
                       int jump_count) {
   bool has_jump = false;
@@ -24,8 +25,16 @@ bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const Fall
     has_jump |= trace.get_point(loss.onset_index + offset).is_jump;
   }
   const SampleIndex first = loss.onset_index - ShedSchedule::max_fault_count;
-  return has_jump && !find_voltage_dip(trace, first, jump_count).is_fault() &&
-         evidence.signature.compute_quantile_mw(0.5) < loss.posterior.compute_quantile_mw(0.5) / 2;
+  const auto find_pu = [&](SampleIndex start) {
+    return trace.find_median(&TracePoint::voltage_pu, start, start + signature_length / 2)
+        .value_or(0);
+  };
+  return has_jump && std::abs(find_pu(first) - find_pu(loss.onset_index)) < max_switching_pu &&
+         !find_voltage_dip(trace, first, jump_count).is_fault() &&
+         (evidence.signature.compute_quantile_mw(0.5) <=
+              loss.posterior.compute_quantile_mw(0.5) / 2 ||
+          !is_close_fit({loss.onset_index, evidence.signature},
+                        loss.onset_index + signature_length - 1));
 }
 
 /// A fit presumes a loss. Switching, faults and oscillations leave no lasting fall.
@@ -41,11 +50,10 @@ bool is_confirmed(const IdentifiedLoss& loss, const Trace& trace, const FallEvid
     return false;
   }
   const SampleIndex before = loss.onset_index - 1;
-  const SampleIndex first = before + signature_length;
-  const std::optional<double> later_hz =
-      trace.find_median(&TracePoint::deviation_hz, first, trace.get_newest_index());
-  return error_ratio < max_error_ratio && later_hz &&
-         measure_floor_hz(trace, before, jump_count) - *later_hz >
+  return error_ratio < max_error_ratio &&
+         measure_floor_hz(trace, before, jump_count) -
+                 std::fmin(level_hz < -schedule.low_fall_hz ? level_hz : std::nan(""),
+                           measure_trough_hz(trace, before, jump_count)) >
              min_fall_hz / 2 + measure_swing_hz(trace, before, jump_count);
 }
 
@@ -74,9 +82,9 @@ void FallTracker::read_sample(const Trace& trace, SampleIndex last_opening_index
   }
   const double fall_hz = measure_fall_hz(trace, now, jump_count) - threshold_hz;
   if (fall_hz > 0 &&
-      (has_opening ||
-       fall_hz > min_swing_ratio * measure_swing_hz(trace, fall_ ? last - signature_length : first,
-                                                    jump_count))) {
+      (has_opening || fall_hz > (fall_ ? 2 : 1) * min_swing_ratio *
+                                    measure_swing_hz(trace, fall_ ? last - signature_length : first,
+                                                     jump_count))) {
     fall_ = Fall{{first, last}, first + deadline_count};
   }
 }
@@ -117,6 +125,17 @@ std::optional<IdentifiedLoss> FallTracker::size_fall(const LossIdentifier& ident
   const FallEvidence evidence = std::exchange(fall_, std::nullopt)->evidence;
   return loss && is_confirmed(*loss, identifier.get_trace(), evidence, schedule_) ? loss
                                                                                   : std::nullopt;
+}
+
+std::optional<IdentifiedLoss> FallTracker::size_fall_early(const LossIdentifier& identifier,
+                                                           const SwingModel& model) const {
+  if (!fall_) {
+    return std::nullopt;
+  }
+  std::optional<IdentifiedLoss> loss = fit_steps(identifier, model, schedule_, fall_->evidence);
+  return loss && is_confirmed(*loss, identifier.get_trace(), fall_->evidence, schedule_)
+             ? loss
+             : std::nullopt;
 }
 
 }  // namespace zomara

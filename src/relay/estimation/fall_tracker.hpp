@@ -22,6 +22,10 @@ class FallTracker {
   std::optional<IdentifiedLoss> size_fall(const LossIdentifier& identifier,
                                           const SwingModel& model);
 
+  /// Sizes the fall from its samples so far. `size_fall` still follows.
+  std::optional<IdentifiedLoss> size_fall_early(const LossIdentifier& identifier,
+                                                const SwingModel& model) const;
+
  private:
   struct Fall {
     FallEvidence evidence;

@@ -10,7 +10,7 @@ namespace {
 
 /// A signature that fits closely gains at least this much evidence from each sample after the
 /// first few, which any disturbance can mimic.
-constexpr double min_evidence_per_sample = 1;
+constexpr double min_evidence_per_sample = 1.4;
 constexpr int mimicked_count = 6;
 
 /// Such a fit is at most this many times farther from its signature than expected.

@@ -332,6 +332,7 @@ SignatureScorer::SignatureScorer(std::shared_ptr<const ResponseModel> model,
   state.tracks.reserve(candidates.size() * (lag + 1));
   state.covariances.reserve(state.tracks.capacity());
   Covariance prior{Covariance::Identity()};
+
   for (const Candidate& candidate : candidates) {
     const wire::Hypothesis& hypothesis = grid.hypotheses(candidate.hypothesis_index);
     Track track{.hypothesis_index = candidate.hypothesis_index,

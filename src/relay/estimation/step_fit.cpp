@@ -9,7 +9,7 @@ namespace {
 
 /// The odds that a signature has named the right source. It has read the same first samples, but
 /// at their full rate and with their phase jump.
-constexpr double signature_odds = 10;
+constexpr double signature_odds = 5;
 
 /// The odds that a shed comes at one of its scheduled times, and not at any other.
 constexpr double schedule_odds = 3;
@@ -85,17 +85,6 @@ std::vector<Cause> list_causes(const LossIdentifier& identifier, const FallEvide
   return causes;
 }
 
-/// Whether frequency has stayed for half a swing near the fall at which the fleet ends a hold.
-bool has_ended_hold(const Trace& trace, SampleIndex first, const ShedSchedule& schedule) {
-  for (; first + swing_period_count / 2 <= trace.get_newest_index(); first += schedule.jump_count) {
-    if (trace.find_median(&TracePoint::deviation_hz, first, first + swing_period_count / 2)
-            .value_or(0) < -schedule.emergency_fall_hz) {
-      return true;
-    }
-  }
-  return false;
-}
-
 /// Searches a lattice of causes, outcomes, onsets and delays, and keeps every fit.
 class SequenceSearch {
  public:
@@ -106,8 +95,8 @@ class SequenceSearch {
         evidence_(evidence),
         inertia_(model.get_inertia(evidence.first_onset_index)),
         largest_mw_(model.get_largest_rating_mw()),
-        has_ended_hold_(
-            has_ended_hold(identifier.get_trace(), evidence.last_onset_index, schedule)),
+        has_ended_hold_(measure_trough_hz(identifier.get_trace(), evidence.last_onset_index,
+                                          schedule.jump_count) < -schedule.emergency_fall_hz),
         likelihood_(identifier.get_trace(), model, evidence.first_onset_index, schedule.jump_count),
         causes_(list_causes(identifier, evidence)) {
     for (int index = 0; index < grid_.sources_size(); ++index) {
@@ -130,7 +119,9 @@ class SequenceSearch {
     for (ScoredNode& start : starts) {
       start = refine_node(start);
     }
-    IdentifiedLoss loss{std::ranges::max(starts).second.onset_index};
+    // Every sequence is a loss, so the fit presumes one.
+    IdentifiedLoss loss{std::ranges::max(starts).second.onset_index,
+                        {std::numeric_limits<double>::infinity()}};
     for (const auto& [node, component] : fits_) {
       loss.posterior.components.push_back(component);
     }
@@ -235,10 +226,11 @@ class SequenceSearch {
       loss.surplus = {source.surplus_share() * loss.mean_mw, source.surplus_sigma() * loss.mean_mw};
       loss.is_overdue =
           !is_in_fault(sequence) &&
-          (loss.is_held || sequence.delay_count >
-                               schedule_.get_visible_count() +
-                                   schedule_.get_fleet_sample(
-                                       loss.mean_mw / inertia_ / threshold_ratio, loss.is_tabled));
+          (loss.is_held ? loss.is_tabled
+                        : sequence.delay_count >
+                              schedule_.get_visible_count() +
+                                  schedule_.get_fleet_sample(
+                                      loss.mean_mw / inertia_ / threshold_ratio, loss.is_tabled));
       // The likelihood's own prior of an unknown size is relative, and sizes are uniform.
       loss.probability +=
           std::log(cause.probability * (cause.size ? 1 : loss.mean_mw / largest_mw_) *
@@ -267,10 +259,8 @@ class SequenceSearch {
     const auto clearing_count = static_cast<double>(dip.end - sequence.onset_index);
     double density = 1.0 / ShedSchedule::lasting_loss_count;
     if (sequence.outcome == LossOutcome::returned) {
-      // A distant bus may not see the fault.
-      const double weight = !is_in_fault(sequence)    ? 1
-                            : delay >= clearing_count ? return_odds
-                                                      : contradiction_weight;
+      const double weight =
+          is_in_fault(sequence) && delay >= clearing_count ? return_odds : contradiction_weight;
       return get_delay_step(delay) * density * weight *
              (has_ended_hold_ ? contradiction_weight : 1);
     }
@@ -317,7 +307,7 @@ class SequenceSearch {
   const FallEvidence& evidence_;
   double inertia_;
   double largest_mw_;
-  bool has_ended_hold_;
+  bool has_ended_hold_;  ///< Frequency has been about as low as the fleet lets a held loss take it.
   StepLikelihood likelihood_;
   std::vector<Cause> causes_;
   std::vector<SourceCurves> curves_;  ///< By source.

@@ -10,7 +10,7 @@ constexpr int loss_factor_count = StepCurve::max_factor_count;
 constexpr int shed_factor_count = 5;
 
 /// The loss and the shed step the voltage too, so local switching is one of this many steps.
-constexpr int voltage_step_count = 3;
+constexpr int voltage_step_count = 4;
 
 /// The unknowns of a fit. Each column is scaled so that its unknown is standard normal.
 enum Column : std::uint8_t {
@@ -95,6 +95,13 @@ std::vector<SampleIndex> find_voltage_steps(const Trace& trace, SampleIndex firs
     if (!std::isnan(step_pu)) {
       steps.emplace_back(std::abs(step_pu), index);
     }
+  }
+  // The first jump counts even if it is small, because nothing else can explain it.
+  const auto jump = std::ranges::find_if(steps, [&](const auto& step) {
+    return trace.get_point(step.second - jump_count + 1).is_jump;
+  });
+  if (jump != steps.end()) {
+    jump->first = std::numeric_limits<double>::max();
   }
   std::vector<SampleIndex> indexes;
   while (indexes.size() < voltage_step_count && !steps.empty()) {
@@ -246,6 +253,7 @@ LossComponent StepLikelihood::fit_sequence(const StepSequence& sequence) const {
     } else {
       row.segment<loss_factor_count>(loss_factor_column) -= second_loadings;
     }
+
     const double sigma =
         std::sqrt(item.sigma * item.sigma + size_mw * size_mw * (first.variance + second.variance));
     rows.col(index) = (item.row + row * size_mw) * (1 / sigma);

@@ -17,6 +17,19 @@ TEST(ResponseModel, RoundTrips) {
   EXPECT_EQ(serialize_response_model(*parsed), content);
 }
 
+TEST(ResponseModel, KeepsOneFiniteStepResponseForEachSource) {
+  ResponseModel model = make_synthetic_model();
+  *model.grid.add_sources() = model.grid.hypotheses(0);
+  EXPECT_EQ(parse_response_model(serialize_response_model(model)), nullptr);
+  float& mean = model.step_responses.emplace_back().shed.back().mean;
+  mean = NAN;
+  EXPECT_EQ(parse_response_model(serialize_response_model(model)), nullptr);
+  mean = 0.5F;
+  const auto parsed = parse_response_model(serialize_response_model(model));
+  ASSERT_NE(parsed, nullptr);
+  EXPECT_EQ(parsed->step_responses.at(0).shed.back().mean, 0.5F);
+}
+
 TEST(ResponseModel, RejectsAnotherFormatVersion) {
   wire::BusModel message;
   ASSERT_TRUE(message.ParseFromString(serialize_response_model(make_synthetic_model())));

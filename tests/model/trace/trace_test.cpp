@@ -54,5 +54,13 @@ TEST(JumpDetector, MeasuresNoiseAndReportsAStepOnce) {
   }
 }
 
+TEST(JumpDetector, StepOfARoundedReadingIsNoJump) {
+  JumpDetector detector(3);
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_FALSE(detector.add_sample(index / 300 % 2 == 0 ? 0 : -0.01, 1)) << index;
+  }
+  EXPECT_TRUE(detector.add_sample(-0.04, 1));
+}
+
 }  // namespace
 }  // namespace zomara

@@ -53,6 +53,22 @@ TEST_F(ModelBuilder, EverySourceHasASignatureThatFollowsTheSwingEquation) {
   EXPECT_EQ(sources.size(), grid.units.size() + grid.buses.size());
 }
 
+TEST_F(ModelBuilder, StepResponsesFollowTheSwingEquationAndAShedCancelsItsLoss) {
+  const ResponseModel model = build_first_model();
+  UnitStates units;
+  units.apply_header(model.grid, make_steady_header(grid, grid.dispatches[0].output_mw, {}));
+  ASSERT_GT(model.grid.sources_size(), grid.buses.size());
+  for (int index = 0; index < model.grid.sources_size(); ++index) {
+    const double expected_hz =
+        compute_rocof_per_mw(model.grid, units, model.grid.sources(index), 50) *
+        to_seconds(get_step_age(signature_length - 1) * sample_period);
+    const StepResponse& response = model.step_responses[index];
+    EXPECT_NEAR(response.loss[2 * signature_length - 2].mean / expected_hz, -1, 0.4) << index;
+    EXPECT_NEAR(response.shed[2 * signature_length - 2].mean / expected_hz, 1, 0.4) << index;
+    EXPECT_NEAR(model.grid.sources(index).surplus_share(), 0, 0.2) << index;
+  }
+}
+
 TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheSignatures) {
   // Of each last frequency sample, from every factor but the size.
   const auto compute_variance = [this] {
