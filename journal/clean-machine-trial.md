@@ -131,3 +131,16 @@ The trial corrected these:
 Not tried: the package and its unit, `apply` with a new revision, `store start-without`, creating the ANDES environment,
 `run --simulator`, a sweep by `compare_schemes.py`, `check_changes.py`, the inertia distribution, the console's tests,
 `scripts/lint` and `scripts/fuzz`.
+
+## The package, on 2 cores
+
+Commit cb4e1b1, in a new root of the same kind. Other work paused it at times.
+
+| Step | Result |
+|---|---|
+| `scripts/package` | 18 minutes, with no compiler warning |
+| The first half of `./test`, without the real-time and console tests | 14 minutes; 1,082 of 1,083 passed. The scenario `replaced-relays-next-incident` failed |
+| From the installed package: `validate`, `init` with each option, `apply` on a stopped host, three `import-matpower` | Worked |
+| `up`, `fail`, `trip`, `heal`, `start`, and both `curl` examples | Worked; 168.8 of 170 MW shed. The audit trail named the account, not the request's `operator` |
+
+Not tried there: ANDES, the benchmarks, `tools/api/check`, `scripts/fuzz` and the checks for separate machines.

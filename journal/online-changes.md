@@ -61,3 +61,61 @@ So a mixed fleet saved the grid, and is outside the promises.
 The plant then refused to start: a removed `[system]` key was also in `data/plant-0/plant.toml`, which no revision
 replaced. A changed `dispatch` never reached the plant for the same reason. Revisions now include that file.
 With it the upgraded hosts started on the same data: 460 relays were adaptive, and the log listed all 65 open breakers.
+
+### Why no order of hosts keeps the promises
+
+A dd4a1ec deployment protects only its simulated plant, and the upgrade replaces that plant with an AC model.
+
+| Option | Result |
+|---|---|
+| Relays of both releases on one plant | Tried above. Neither half hears the other, so each replaces the other's load. With hosts of 10%, at most the first and last steps are inside the fault budget. |
+| A second fleet in shadow beside the old plant | That plant sends a feeder's measurements to one host, and takes its commands from that host alone. A new bus node would have to write the old shared memory too, which is code only for old programs. Not built. |
+| The new plant first, with one lane for each fleet | The frames allow it. But the old fleet would then size losses on a plant that it has no model of, and the old coordinators refuse the new records, so the two fleets cannot share a log. Not built. |
+| Stop the plant first and start it last | Chosen. The plant must restart in every option. While it is down there is no grid, and `zomara trip` fails. |
+
+So this one upgrade is not online. What it can do is never run a grid with a mixed fleet. `apply` used to replace a running
+dd4a1ec host's files and then fail on its shared memory; it now checks that first.
+
+With 460 relays on six loopback hosts, the plant was down for 2.6 s, or 10 s on a saturated machine. The old release shed 58 of
+60 MW before, and afterwards the log listed exactly the open breakers of both releases.
+
+Every relay had a table 6 s after the plant's start, or 9 s when saturated. Three trips of 110 MW, two at that instant and
+one 5 s later, shed 105.6, 104.8 and 104.8 MW by the log. One at the first instant that the plant accepted it, 2.5 s after its
+start, shed only 82.7 MW, and frequency was 49.85 Hz after 10 s. So the changelog says to wait for the tables.
+
+## Under systemd, with devices
+
+`scripts/check-systemd` boots Debian 12 with `systemd-nspawn`, installs the package, and runs the small island as seven units
+with HTTPS. The trial machine could not raise resource limits, so the nodes had no real-time priority. Each run trips 20 MW
+once, and checks the amount, frequency, order and log, but not views or table ages.
+
+| Change | Frames a second | The trip follows a restart of | Shed, MW | Nadir, Hz |
+|---|---|---|---|---|
+| Add and retire a feeder; then replace a host | 30 | a gateway, by 60 ms | 19.4 | 59.25 |
+| Rotate keys | 120 | a concentrator, by 60 ms | 19.6 | 59.69 |
+| Upgrade | 25 | a gateway, by 60 ms | 20.7 | 59.69 |
+| Upgrade | 120 | a bus node, by 60 ms | 19.5 | 59.66 |
+| Upgrade | 60 | four relays, by 30 ms | 20.6 | 59.61 |
+| Upgrade | 60 | a gateway, by 2.1 s | 19.5 | 59.70 |
+| Add and retire a feeder; then replace a host | 25 | a gateway, by 2.1 s | 19.3 | 59.55 |
+| Rotate keys | 30 | a store member, by 50 ms | 19.6 | 59.56 |
+| Upgrade | 25 | a coordinator, by 40 ms | 19.6 | 59.66 |
+| Upgrade | 30 | a gateway, by 40 ms | **22.2** | 59.61 |
+
+The last run broke the 10% limit. Its first round was right, 19.6 MW, and 200 ms later a second named Engines, which had not
+tripped. The likely cause is that one of the four buses had no samples at the onset, so its angle was lost; that was not traced.
+A stopping gateway can also be slow to exit, and the standby then waits 36 ms. An overlapping handover was not built.
+
+An upgrade here reinstalls the same package, on three to five of the hosts. The first attempts failed for two reasons. `arm` is
+refused before the first table, which the test had assumed otherwise. And all three concentrators wanted one loopback port for
+their C37.118 output, so two exited. That output can no longer stop a concentrator.
+
+`check_changes.py` was repeated with other seeds, units and instants:
+
+| Change | Trips | Shed, % | Promises |
+|---|---|---|---|
+| `keys` | G04@5.013 G02@27.507 G06@50.2 | 98.3, 98.6, 98.1 | Held. A first attempt on a saturated machine was stopped at 100 s, unjudged |
+| `programs` | G02@3.31 G04@41.107 | 103.9, 101.8 | Held, on a saturated machine |
+| `programs` | G03@9.47 G01@33.93 | 99.6, 98.4 | Held |
+| `fleet` | G08@1 G02@16.7 G05@31.3 | 102.3, 104.1, 105.1 | Held, on a saturated machine |
+| `fleet` | G09@1 G01@11.83 G04@29.1 | 99.6, 103.6, 98.1 | Held |
