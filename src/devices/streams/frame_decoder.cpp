@@ -103,7 +103,8 @@ FrameDecoder::FrameDecoder(const StreamConfiguration& configuration,
                      max_frames_per_second, rate);
   }
   // The response models and the shed schedule allow for no more interpolation than this.
-  if (get_interpolation_delay(rate) > get_interpolation_delay(options.frames_per_s)) {
+  if (get_interpolation_delay(rate) > 0s &&
+      (rate < options.frames_per_s || get_interpolation_delay(options.frames_per_s) == 0s)) {
     throw InputError("DATA_RATE is {0}, and frames_per_s is {1}; set it to {0}", rate,
                      options.frames_per_s);
   }

@@ -143,7 +143,8 @@ TEST_F(StreamSessionTest, DecodesEveryNumberFormat) {
 
 TEST_F(StreamSessionTest, ResamplesARampFromEveryRate) {
   for (const int frame_rate : {25, 30, 50, 60, 100, 120}) {
-    options.frames_per_s = rate = frame_rate;
+    rate = frame_rate;
+    options.frames_per_s = 25;
     start_session();
     const GridTime start = now;
     for (int index = 0; index <= rate; ++index) {
