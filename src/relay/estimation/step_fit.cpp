@@ -136,7 +136,7 @@ class SequenceSearch {
     SampleIndex onset_index = 0;
     int delay_index = 0;
 
-    auto operator<=>(const Node&) const = default;
+    auto operator<=>(const Node&) const = default;  // NOLINT(modernize-use-nullptr)
   };
   using ScoredNode = std::pair<double, Node>;
 
