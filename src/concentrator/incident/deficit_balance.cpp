@@ -139,6 +139,12 @@ void DeficitTracker::add_errors(const Disturbance& disturbance, double size_mw, 
   const FleetFrame* frame = trace_.find_frame(disturbance.get_settled_index(schedule_));
   const double missing_share =
       frame == nullptr ? 0 : interpolation_error_share * frame->missing_share;
+  // A flow that the lines' errors do not explain is a machine that is not as modelled.
+  const double unexplained_mw =
+      disturbance.is_confirmed
+          ? std::max(0.0, disturbance.location->rival_mw -
+                              std::abs(disturbance.location->flow_mw) / 5 - get_resolution_mw() / 2)
+          : 0;
   const auto next = std::ranges::find_if(disturbances_, [&](const Disturbance& item) {
     return item.first_index > disturbance.first_index;
   });
@@ -170,7 +176,8 @@ void DeficitTracker::add_errors(const Disturbance& disturbance, double size_mw, 
                    size_mw * std::max(step_noise_share, timing_error_share * std::exp(-1.5 * age)));
     row.model_error_mw +=
         size_mw * (model_error_share * std::min(1.0, full_balance_count / (age + 1)) +
-                   (restart_share + missing_share) * std::exp(-age / swing_decay_count));
+                   (restart_share + missing_share) * std::exp(-age / swing_decay_count)) +
+        unexplained_mw * std::exp(-age / swing_decay_count);
   }
 }
 

@@ -86,7 +86,11 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
     }
   }
   std::optional<Location> location = locate_step(*grid_, trace_, playback_, inputs);
-  if (!disturbance.is_confirmed || (location && location->is_distinct())) {
+  // A step is constant, so a later flow that is far from a confirmed one is a sensor's error.
+  if (!disturbance.is_confirmed ||
+      (location && location->is_distinct() &&
+       std::abs(location->flow_mw - disturbance.location->flow_mw) <
+           std::abs(disturbance.location->flow_mw) / 2 + get_resolution_mw())) {
     set_location(disturbance, std::move(location));
   }
 }

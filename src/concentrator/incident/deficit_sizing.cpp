@@ -21,6 +21,7 @@ constexpr double drift_log_odds = 4;
 constexpr double max_relief_ratio = 1.35;
 constexpr double max_unit_relief_ratio = 2.5;
 constexpr double max_evident_relief_ratio = 5;
+constexpr double typical_dip_pu = 0.02;  ///< The first ratio allows for this much.
 
 /// How fast the balance moved before the first step, as in a ramp or a forced oscillation.
 double measure_ambient_drift_mw(const std::vector<BalanceRow>& rows, int end_row) {
@@ -149,7 +150,14 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
 double DeficitTracker::limit_by_fall_mw(const Disturbance& disturbance, double confirmed_mw,
                                         double fall_mw) const {
   if (!disturbance.is_unit_trip()) {
-    return max_relief_ratio * fall_mw;
+    // At a weak bus, the voltage of the whole grid can fall instead.
+    const Trace& means = trace_.get_means();
+    const double dip_pu = means.get_point(disturbance.get_before_index()).voltage_pu -
+                          means.get_point(get_newest_index()).voltage_pu;
+    return max_relief_ratio * fall_mw +
+           (disturbance.is_confirmed && disturbance.is_single_jump() && dip_pu > typical_dip_pu
+                ? get_load_mw() * (dip_pu - typical_dip_pu)
+                : 0);
   }
   const double relief_ratio =
       disturbance.is_evident_trip() || disturbance.location->rival_mw < get_resolution_mw()
@@ -195,11 +203,18 @@ void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& esti
   }
   disturbance.is_low |=
       disturbance.round_index ? deviation_hz < -schedule_.surplus_hz : is_frequency_low();
-  if (!disturbance.is_low) {
+  if (!disturbance.is_low || !fall_mw) {
     size.mean_mw = std::min(size.mean_mw, confirmed_mw);
   }
   if (fall_mw) {
     size.mean_mw = std::min(size.mean_mw, limit_by_fall_mw(disturbance, confirmed_mw, *fall_mw));
+  }
+  // Inverters that have returned stay, although a long window fits them with a slower drift.
+  if (disturbance.may_reverse && disturbance.drift_mw > 0 && disturbance.size &&
+      !disturbance.is_certain_trip() &&
+      disturbance.size->mean_mw < disturbance.get_location().flow_mw / 4 &&
+      deviation_hz > -schedule_.surplus_hz) {
+    size.mean_mw = std::min(size.mean_mw, std::max(0.0, disturbance.size->mean_mw));
   }
   if (disturbance.hidden_mw > 0) {
     size.mean_mw = disturbance.size->mean_mw;  // Any growth would be the same trip.

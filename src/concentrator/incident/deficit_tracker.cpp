@@ -310,9 +310,13 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
     }
   }
   disturbances_.push_back({earliest_index, index});
-  disturbances_.back().follows_surplus =
-      means.get_point(earliest_index - 2).deviation_hz > schedule_.surplus_hz &&
-      sum_automatic_mw(index - ShedSchedule::overshoot_count) == 0;
+  Disturbance& added = disturbances_.back();
+  added.follows_surplus = means.get_point(earliest_index - 2).deviation_hz > schedule_.surplus_hz &&
+                          sum_automatic_mw(index - ShedSchedule::overshoot_count) == 0;
+  if (added.follows_surplus) {
+    added.surplus_mw = -make_row(added.get_before_index(), added.get_before_index(), get_load_mw())
+                            .get_typical_mw();
+  }
 }
 
 void DeficitTracker::clear_disturbances() {

@@ -51,6 +51,7 @@ struct Disturbance {
   bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
   bool is_low = false;  ///< Frequency has fallen further than a forced oscillation takes it.
   bool is_final = false;
+  double surplus_mw = 0;  ///< What the balance showed before it, if `follows_surplus`.
   double growth_mw = 0;   ///< The part of `size` that no step of the flows confirms.
   double present_mw = 0;  ///< What the balance alone now shows, if the size may drift.
   double hidden_mw = 0;   ///< Later trips that only telemetry has shown, and that `size` lacks.

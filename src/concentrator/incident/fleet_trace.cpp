@@ -197,10 +197,12 @@ bool FleetTrace::is_undisturbed(SampleIndex first, SampleIndex last) const {
   return true;
 }
 
-/// It is the least, over two windows, of the largest rise in each.
+/// It is the least, over two windows, of the largest rise in each. Governors also swing back from
+/// a high frequency.
 double FleetTrace::measure_oscillation_hz() const {
   constexpr int window_count = count_samples(4s);
   std::array<double, 2> rises_hz{};
+  double highest_hz = 0;
   SampleIndex index = means_.get_newest_index() - 2 * window_count;
   for (double& rise_hz : rises_hz) {
     double lowest_hz = std::nan("");
@@ -209,10 +211,11 @@ double FleetTrace::measure_oscillation_hz() const {
           means_.find_median(&TracePoint::deviation_hz, index, index + 2 * jump_count_)
               .value_or(std::nan(""));
       lowest_hz = std::fmin(lowest_hz, deviation_hz);
+      highest_hz = std::fmax(highest_hz, deviation_hz);
       rise_hz = std::fmax(rise_hz, deviation_hz - lowest_hz);
     }
   }
-  return std::ranges::min(rises_hz);
+  return std::max(std::ranges::min(rises_hz), highest_hz / 2);
 }
 
 bool FleetTrace::has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const {

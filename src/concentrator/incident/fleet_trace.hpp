@@ -64,7 +64,7 @@ class FleetTrace {
   /// How far the lowest bus has been below the mean in the last swing.
   double measure_spread_hz() const;
 
-  /// The peak-to-peak size of an oscillation of the mean frequency that has lasted for 8 s.
+  /// How far an oscillation of the last 8 s may take the mean frequency.
   double measure_oscillation_hz() const;
 
   const BusGraph& get_graph() const { return *graph_; }

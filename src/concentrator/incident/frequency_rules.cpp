@@ -53,7 +53,9 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
   }
   const auto& disturbances = tracker.get_disturbances();
   // The jumps of a fault, and of a loss inside it, can add up to what looks like a fall.
-  if (!disturbances.empty() && now < disturbances.back().last_index + 2 * schedule_.jump_count &&
+  if (!disturbances.empty() &&
+      tracker.get_trace().get_sustained_deviation_hz() > -1.5 * schedule_.hold_fall_hz &&
+      now < disturbances.back().last_index + 2 * schedule_.jump_count &&
       means.get_point(disturbances.back().get_before_index()).deviation_hz >
           -schedule_.hold_fall_hz / 2) {
     return 0;
@@ -146,17 +148,22 @@ void FrequencyRules::update_top_up(const DeficitTracker& tracker, const NetDefic
   if (std::exchange(evaluated_index_, now) == now) {
     return;
   }
-  if (const double mw = std::max({size_emergency(tracker, incident), size_ramp(tracker, incident),
-                                  size_recovery(tracker, incident)});
+  const double recovery_mw = size_recovery(tracker, incident);
+  if (const double mw =
+          std::max({size_emergency(tracker, incident), size_ramp(tracker, incident), recovery_mw});
       mw > 0) {
     top_up_index_ = now;
+    expiry_index_ = now + ShedSchedule::max_fault_count - 1;
+    if (mw == recovery_mw) {
+      expiry_index_ = std::min(expiry_index_, incident.get_shed_deadline());
+    }
     target_mw_ = mw + sum_shed_mw(tracker);
   }
 }
 
 std::optional<ShedRequest> FrequencyRules::request_top_up(const DeficitTracker& tracker) const {
   const SampleIndex now = tracker.get_newest_index();
-  if (now - top_up_index_ >= ShedSchedule::max_fault_count) {
+  if (now > expiry_index_) {
     return std::nullopt;
   }
   const double mw = target_mw_ - sum_shed_mw(tracker);

@@ -31,6 +31,7 @@ class FrequencyRules {
   SampleIndex emergency_index_ = to_sample_index(distant_past);  ///< When the newest began.
   bool is_in_emergency_ = false;
   SampleIndex top_up_index_ = to_sample_index(distant_past);
+  SampleIndex expiry_index_ = top_up_index_;
   double target_mw_ = 0;  ///< For `sum_shed_mw`.
 };
 

@@ -153,8 +153,12 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
       surplus.add_drop(disturbance, subtract_returned_generation(-mw, incident));
       mw = 0;
     } else {
+      // The drop of load may have been hidden by a fault.
+      const bool ends_surplus = !disturbance.is_certain_trip() &&
+                                surplus.get_mw(disturbance) < mw / 2 &&
+                                std::abs(mw - disturbance.surplus_mw) < mw / 3;
       mw = surplus.subtract_returned_load(disturbance, mw);
-      mw = undoes_drop(tracker.get_disturbances(), disturbance) ? 0 : mw;
+      mw = ends_surplus || undoes_drop(tracker.get_disturbances(), disturbance) ? 0 : mw;
     }
     if (mw > 0 &&
         !is_released(disturbance, surplus.get_mw(disturbance) > mw / 2, tracker, schedule)) {

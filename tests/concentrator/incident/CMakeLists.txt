@@ -1,1 +1,1 @@
-zomara_add_test(incident zomara::incident zomara::input)
+zomara_add_test(incident zomara::incident zomara::input zomara::plant)

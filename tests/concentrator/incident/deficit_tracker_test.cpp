@@ -1,0 +1,148 @@
+// Tests the playback, the locator and the sizing on the plant's samples, with nothing shed.
+
+#include "concentrator/incident/deficit_tracker.hpp"
+
+#include <gmock/gmock.h>
+
+#include "common/input/grid_files.hpp"
+#include "concentrator/incident/net_deficit.hpp"
+#include "sim/plant/plant.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr GridTime start_time(1000s);
+constexpr GridTime event_time = start_time + 4007ms;
+
+class TrackedGrid {
+ public:
+  TrackedGrid() {
+    wire::GridModel model;
+    model.set_id(1);
+    for (const Unit& unit : grid.units) {
+      wire::ModelUnit& item = *model.add_units();
+      item.set_kinetic_energy_mw_s(unit.get_kinetic_energy_mw_s());
+      item.set_max_mw(unit.max_mw);
+      item.set_droop_pu(unit.droop_pu);
+      item.set_primary_response_mw(unit.primary_response_mw);
+      item.set_servo_time_s(unit.servo_time_s);
+      item.set_turbine_time_s(unit.turbine_time_s);
+    }
+    model.mutable_bus_load_mw()->Resize(static_cast<int>(grid.buses.size()), 0);
+    for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+      const double mw = plant.get_feeder_mw(FeederId(index));
+      model.mutable_bus_load_mw()->at(static_cast<int>(to_index(grid.feeders[index].bus))) += mw;
+      load_mw_ += mw;
+    }
+    tracker.set_model(model);
+  }
+
+  /// No telemetry arrives after `event_time`, so it cannot name a tripped unit.
+  void run_until(GridTime time) {
+    while (plant.get_time() < time) {
+      plant.advance_sample();
+      const GridTime now = plant.get_time();
+      if (plant.get_telemetry() && now < event_time) {
+        apply_telemetry(*plant.get_telemetry());
+      }
+      if (!tracker.is_ready()) {
+        continue;
+      }
+      for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+        const Sample& sample = plant.get_samples()[index];
+        frames_.add_reading(now, to_sample_index(now), grid.feeders[index].bus,
+                            sample.frequency_hz - 50, sample.voltage_pu);
+      }
+      while (std::optional<BusFrame> frame = frames_.take_frame(now + 15ms)) {
+        tracker.add_frame(std::move(*frame));
+      }
+      tracker.update_sizes();
+      highest_deficit_mw = std::max(highest_deficit_mw, sum_deficit().deficit_mw);
+    }
+  }
+
+  NetDeficit sum_deficit() const { return sum_incident(tracker, ShedSchedule(SystemOptions())); }
+
+  Grid grid = load_grid();
+  Plant plant{grid, {}, start_time};
+  DeficitTracker tracker{grid, {}};
+  double highest_deficit_mw = 0;
+
+ private:
+  void apply_telemetry(const wire::UnitTelemetry& telemetry) {
+    wire::TableHeader header;
+    header.add_orders();
+    header.set_planned_ns(to_nanoseconds(plant.get_time()));
+    header.set_telemetry_ns(telemetry.measured_ns());
+    header.set_load_mw(load_mw_);
+    for (int unit = 0; unit < telemetry.output_mw_size(); ++unit) {
+      header.add_unit_output_mw(telemetry.output_mw(unit));
+      header.set_online_units(header.online_units() | std::uint64_t{telemetry.is_online(unit)}
+                                                          << unit);
+    }
+    tracker.set_header(header);
+  }
+
+  FrameAssembler frames_{grid.buses.size()};
+  double load_mw_ = 0;
+};
+
+TEST(DeficitTracker, NamesAndSizesEachTrippedUnit) {
+  for (const std::uint32_t unit : {0, 1, 2, 3, 4, 5}) {
+    TrackedGrid run;
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(unit)});
+    run.run_until(event_time + 300ms);
+    ASSERT_EQ(run.tracker.get_disturbances().size(), 1);
+    EXPECT_THAT(run.tracker.get_disturbances().back().get_location().units,
+                testing::ElementsAre(unit));
+    const double expected_mw = run.plant.get_record().losses.at(0).mw;
+    EXPECT_NEAR(run.sum_deficit().deficit_mw, expected_mw, 0.02 * expected_mw);
+  }
+}
+
+TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
+  for (std::size_t bus = 0; bus < 40; bus += 5) {
+    TrackedGrid run;
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), 100});
+    run.run_until(event_time + 400ms);
+    ASSERT_FALSE(run.tracker.get_disturbances().empty());
+    const Disturbance& loss = run.tracker.get_disturbances().front();
+    EXPECT_EQ(loss.get_location().bus, bus);
+    EXPECT_FALSE(loss.is_tabled) << "bus " << bus;
+    EXPECT_NEAR(loss.size.value().mean_mw, 100, std::min(10.0, 3 * loss.size.value().sigma_mw))
+        << "bus " << bus;
+  }
+}
+
+TEST(DeficitTracker, SumsSimultaneousTrips) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(0)});
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(3)});
+  run.run_until(event_time + 200ms);
+  const auto& losses = run.plant.get_record().losses;
+  EXPECT_NEAR(run.sum_deficit().deficit_mw, losses.at(0).mw + losses.at(1).mw, 5);
+}
+
+TEST(DeficitTracker, FindsNoDeficitInAFaultAtAPowerStation) {
+  for (const int unit : {0, 1, 3}) {
+    for (const double phase_deg : {-25, -10, 15}) {
+      TrackedGrid run;
+      run.plant.schedule_event(event_time,
+                               VoltageSag{run.grid.units[unit].bus, 0.78, phase_deg, 0.3});
+      run.run_until(event_time + 3s);
+      EXPECT_EQ(run.highest_deficit_mw, 0) << "unit " << unit << ", phase_deg " << phase_deg;
+    }
+  }
+}
+
+TEST(DeficitTracker, FindsNoDeficitInLoadThatReturns) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, LoadStep{BusId(20), -50});
+  run.plant.schedule_event(event_time + 1s, LoadStep{BusId(20), 50});
+  run.run_until(event_time + 5s);
+  EXPECT_EQ(run.tracker.get_disturbances().size(), 2);
+  EXPECT_EQ(run.highest_deficit_mw, 0);
+}
+
+}  // namespace
+}  // namespace zomara
