@@ -128,3 +128,7 @@ at 25, 20.4 and 21.4 at 30, and 21.4 twice at 120, all in order.
 At the same commit `measure_latency.py` missed its target: p50 2.87 and 2.62 ms, p99 8.32 and 7.18 ms. In the second run
 the Modbus request left after 1.87 and 6.70 ms, which includes waiting for the device's earlier responses. The fixed stages and
 the relays' wake groups have both changed since the first measurement, and the cause was not isolated.
+
+In both runs every stream of 30 frames a second was wrongly refused, because it needs more interpolation than one of 25. With
+that fixed, one run had p50 4.80 and p99 24.3 ms while the hypervisor took 7 to 24% of the CPU time. The next, with none taken
+and the machine 87% idle, had 1.95 and 4.87 ms. So the target is met only barely, and only on a quiet machine.
