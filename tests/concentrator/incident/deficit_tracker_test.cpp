@@ -16,10 +16,14 @@ constexpr GridTime event_time = start_time + 4007ms;
 
 class TrackedGrid {
  public:
-  TrackedGrid() {
+  /// `source_mw` is by bus, as in `PlantSettings`.
+  explicit TrackedGrid(std::vector<double> source_mw = {})
+      : plant(grid, {.output_mw = grid.dispatches[0].output_mw, .source_mw = std::move(source_mw)},
+              start_time) {
     wire::GridModel model;
     model.set_id(1);
     for (const Unit& unit : grid.units) {
+      model.add_tabled_units(model.units_size());
       wire::ModelUnit& item = *model.add_units();
       item.set_kinetic_energy_mw_s(unit.get_kinetic_energy_mw_s());
       item.set_max_mw(unit.max_mw);
@@ -64,7 +68,7 @@ class TrackedGrid {
   NetDeficit sum_deficit() const { return sum_incident(tracker, ShedSchedule(SystemOptions())); }
 
   Grid grid = load_grid();
-  Plant plant{grid, {}, start_time};
+  Plant plant;
   DeficitTracker tracker{grid, {}};
   double highest_deficit_mw = 0;
 
@@ -102,7 +106,9 @@ TEST(DeficitTracker, NamesAndSizesEachTrippedUnit) {
 
 TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
   for (std::size_t bus = 0; bus < 40; bus += 5) {
-    TrackedGrid run;
+    std::vector<double> source_mw(40);
+    source_mw[bus] = 100;
+    TrackedGrid run(source_mw);
     run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), 100});
     run.run_until(event_time + 400ms);
     ASSERT_FALSE(run.tracker.get_disturbances().empty());
