@@ -132,3 +132,27 @@ Three more guards were removed, and only the named test was run.
   both as voters. With 10 writes first, the unguarded store answers with 10 of 110 confirmed keys.
 - **Short deadlines.** The failover test has no time limit, and gRPC's keepalive ends the call after
   about 3 s. The new test checks that a short request ends while a longer one is still pending.
+
+## The third pass
+
+The connected decision was replaced by event playback, so all 31 removals of the first four tables
+were repeated at `e3c4092`, by the same method. Each test that those tables name failed again. Three
+more restore conditions were removed, and an existing test detected each.
+
+| Condition | Test that fails |
+|---|---|
+| An unreachable breaker was read after its last order expired | `CommandRace.RestoreNeedsAReadingOfABreakerThatMayHaveObeyedAManualShed` |
+| Only this system's openings are restored | `Restore.NeverClosesAFeederThatSomethingElseOpened` |
+| The relay is not in shadow mode | `Restore.SendsNoOrderToARelayInShadowMode` |
+
+- **The run with no removal found a defect.** The five `DeficitTracker` tests crashed, because their
+  plant had no dispatch. With one, three failed and the two that expect no deficit passed: the model
+  listed no tabled units, so the tracker took every unit for offline. The fixture was corrected, with
+  no change to an expectation. The removals in that library ran without these five.
+- **A loss with no source.** If the lost 100 MW was not online as a source, the plant adds it as load.
+  After 400 ms the tracker then reads 110 to 116 MW at 4 of 8 buses. With the source online, as in
+  scenarios, all 8 are within 10 MW.
+- **Summaries.** No other unit test of `concentrator/incident` detects their removal, or that of their
+  round. The scenario file does.
+- **Not removed:** the fsync calls of `common/input/files.cpp` and `store/etcd/member_disk.cpp`, and the
+  real-time guards.
