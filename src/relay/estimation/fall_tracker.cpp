@@ -50,11 +50,15 @@ bool is_confirmed(const IdentifiedLoss& loss, const Trace& trace, const FallEvid
     return false;
   }
   const SampleIndex before = loss.onset_index - 1;
-  return error_ratio < max_error_ratio &&
-         measure_floor_hz(trace, before, jump_count) -
-                 std::fmin(level_hz < -schedule.low_fall_hz ? level_hz : std::nan(""),
-                           measure_trough_hz(trace, before, jump_count)) >
-             min_fall_hz / 2 + measure_swing_hz(trace, before, jump_count);
+  const double floor_hz = measure_floor_hz(trace, before, jump_count);
+  const double trough_hz = std::fmin(level_hz < -schedule.low_fall_hz ? level_hz : std::nan(""),
+                                     measure_trough_hz(trace, before, jump_count));
+  // An oscillation that is still growing has a deep trough, but spends as long above its floor.
+  const double median_hz =
+      trace.find_median(&TracePoint::deviation_hz, before, trace.get_newest_index())
+          .value_or(floor_hz);
+  return error_ratio < max_error_ratio && median_hz < floor_hz - min_fall_hz / 4 &&
+         floor_hz - trough_hz > min_fall_hz / 2 + measure_swing_hz(trace, before, jump_count);
 }
 
 }  // namespace
