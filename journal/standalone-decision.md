@@ -62,7 +62,7 @@ then be strict, because it is no longer the only chance. One function turns eith
 - With no network and a line fault, relays took each other's cautious amounts for a fleet, and 75% of runs failed. Judging by
   the remainder, and not by frequency, left 38%.
 - The trough of a growing oscillation passed that test. Requiring the median to be below the floor too left 4 quiet runs of 99,
-  and did not move the figure for `protection`.
+  and did not move the figure for `protection`. `quiet` seed 70000002, which also drifts, then set that margin to the swing.
 - A later fall replaced the first while its swing was still growing.
 - The few valid samples of a bus that had lost its supply passed for a lasting fall.
 

@@ -57,8 +57,10 @@ bool is_confirmed(const IdentifiedLoss& loss, const Trace& trace, const FallEvid
   const double median_hz =
       trace.find_median(&TracePoint::deviation_hz, before, trace.get_newest_index())
           .value_or(floor_hz);
-  return error_ratio < max_error_ratio && median_hz < floor_hz - min_fall_hz / 4 &&
-         floor_hz - trough_hz > min_fall_hz / 2 + measure_swing_hz(trace, before, jump_count);
+  const double swing_hz = measure_swing_hz(trace, before, jump_count);
+  return error_ratio < max_error_ratio &&
+         floor_hz - median_hz > std::max(min_fall_hz / 4, swing_hz) &&
+         floor_hz - trough_hz > min_fall_hz / 2 + swing_hz;
 }
 
 }  // namespace
