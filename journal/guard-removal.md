@@ -154,5 +154,8 @@ more restore conditions were removed, and an existing test detected each.
   scenarios, all 8 are within 10 MW.
 - **Summaries.** No other unit test of `concentrator/incident` detects their removal, or that of their
   round. The scenario file does.
-- **Not removed:** the fsync calls of `common/input/files.cpp` and `store/etcd/member_disk.cpp`, and the
-  real-time guards.
+- **A store member's syncs had no test.** They are three: of a replacement's tree, of `member.toml`, and
+  of its directory after the rename. `MemberDiskSyncTest.SyncsAReplacementBeforeTheStateFileNamesIt` is
+  new, and fails without each. It records the calls of fsync, and does not simulate a power loss.
+
+The real-time guards and the other hazards of the first pass were not repeated.
