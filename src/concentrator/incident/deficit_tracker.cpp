@@ -336,10 +336,6 @@ void DeficitTracker::add_load(SampleIndex now, const FleetLoad& load) {
       disturbance.shed_mw = sum_automatic_mw(disturbance.first_index) -
                             sum_automatic_mw(disturbance.round_index.value_or(now) +
                                              schedule_.get_visible_count() + 1);
-      disturbance.restored_mw = std::transform_reduce(
-          openings_.lower_bound(disturbance.first_index - schedule_.confirmation_count),
-          openings_.upper_bound(disturbance.last_index + schedule_.confirmation_count), 0.0,
-          std::plus(), [](const auto& entry) { return std::max(0.0, -entry.second.manual_mw); });
     }
   }
 }

@@ -63,7 +63,6 @@ struct Disturbance {
   double governor_mw = 0;    ///< The governors' response by then.
   double unobserved_mw = 0;  ///< Within that rank.
   double shed_mw = 0;        ///< Automatically, since it began.
-  double restored_mw = 0;    ///< Feeders that closed as it began.
 
   SampleIndex get_before_index() const { return first_index - onset_margin_count - 1; }
   const Location& get_location() const {

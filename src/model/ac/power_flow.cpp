@@ -235,9 +235,4 @@ template Flows solve_power_flows(const AcNetwork<simd::Wide<simd::Float4>>&, Cas
 template Flows solve_power_flows(const AcNetwork<simd::Wide<simd::Float8>>&, Cases);
 template Flows solve_power_flows(const AcNetwork<simd::Wide<simd::Float16>>&, Cases);
 
-PowerFlow solve_power_flow(const AcCase& grid) {
-  const Cases cases(&grid, 1);
-  return solve_power_flows(AcNetwork<double>(cases), cases).front().value();
-}
-
 }  // namespace zomara

@@ -35,7 +35,4 @@ template <typename Real>
 std::vector<std::optional<PowerFlow>> solve_power_flows(const AcNetwork<Real>& network,
                                                         std::span<const AcCase> cases);
 
-/// Throws `PowerFlowError`.
-PowerFlow solve_power_flow(const AcCase& grid);
-
 }  // namespace zomara

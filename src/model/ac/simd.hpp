@@ -193,6 +193,7 @@ struct Rebind<Structure<double>, Real> {
 template <typename Real, typename Items, typename Function>
 auto gather_lanes(const Items& items, Function function) {
   using Value = std::remove_cvref_t<decltype(std::invoke(function, items[0]))>;
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): `Value` can be `double`.
   using Fields = std::array<double, sizeof(Value) / sizeof(double)>;
   std::array<LaneArray<Real>, std::tuple_size_v<Fields>> result;
   for (std::size_t lane = 0; lane < lane_count<Real>; ++lane) {

@@ -69,11 +69,9 @@ double compute_rocof_per_mw(const wire::GridModel& model, const UnitStates& unit
   return nominal_hz / (2 * energy_mw_s);
 }
 
-VoteEntry VoteEntry::encode_values(double cost, double size, double size_variance) {
+VoteEntry VoteEntry::encode_cost(double cost) {
   VoteEntry entry;
   entry.cost_ = std::lround(std::clamp(cost * cost_scale, 0.0, 255.0));
-  entry.size_ = std::lround(std::clamp(size * size_scale, -127.0, 127.0));
-  entry.sigma_ = std::min(std::sqrt(std::max(size_variance, 0.0)) * sigma_scale, 255.0);
   return entry;
 }
 

@@ -24,27 +24,19 @@ std::vector<Candidate> list_candidates(const wire::GridModel& model, const UnitS
 double compute_rocof_per_mw(const wire::GridModel& model, const UnitStates& units,
                             const wire::Hypothesis& hypothesis, double nominal_hz);
 
-/// What one bus concludes about one candidate. Sizes are in standard deviations of its hypothesis,
-/// from its mean. The default is a rejected candidate.
+/// What one bus concludes about one candidate. The default is a rejected candidate.
 class VoteEntry {
  public:
   /// `cost` is how far the log-likelihood is below that of the bus's best candidate.
-  static VoteEntry encode_values(double cost, double size, double size_variance);
+  static VoteEntry encode_cost(double cost);
 
-  bool is_rejected() const { return cost_ == rejected_cost; }
   double get_cost() const { return cost_ / cost_scale; }
-  double get_size() const { return size_ / size_scale; }
-  double get_size_sigma() const { return (sigma_ + 1) / sigma_scale; }
 
  private:
   static constexpr std::uint8_t rejected_cost = 255;
   static constexpr double cost_scale = 15;
-  static constexpr double size_scale = 40;
-  static constexpr double sigma_scale = 200;
 
   std::uint8_t cost_ = rejected_cost;
-  std::int8_t size_ = 0;
-  std::uint8_t sigma_ = 0;
 };
 
 inline std::size_t count_vote_entries(const wire::GridModel& model) {

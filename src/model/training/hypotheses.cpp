@@ -11,7 +11,7 @@
 namespace zomara {
 namespace {
 
-/// With the units, this fills the one datagram of a vote.
+/// Bounds the size of a model and a relay's work for each sample.
 constexpr std::size_t max_location_count = 48;
 
 /// Within a range of this ratio a trace is nearly linear in the size of the loss.

@@ -385,8 +385,7 @@ bool SignatureScorer::write_vote(wire::LossVote& vote) const {
   }
   std::vector<VoteEntry> entries(count_vote_entries(state.model->grid));
   for (const Track& track : state.tracks) {
-    const VoteEntry entry = VoteEntry::encode_values(best->log_likelihood - track.log_likelihood,
-                                                     track.mean[0], track.covariance(0, 0));
+    const VoteEntry entry = VoteEntry::encode_cost(best->log_likelihood - track.log_likelihood);
     if (entry.get_cost() < entries[track.vote_index].get_cost()) {
       entries[track.vote_index] = entry;
     }

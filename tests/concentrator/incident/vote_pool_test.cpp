@@ -16,7 +16,7 @@ class VotePoolTest : public testing::Test {
   /// A vote for `unit` at its tabled output that rejects every other candidate.
   wire::LossVote make_vote(int unit) const {
     std::vector<VoteEntry> entries(count_vote_entries(model));
-    entries[model.hypotheses_size() + unit] = VoteEntry::encode_values(0, 0, 0);
+    entries[model.hypotheses_size() + unit] = VoteEntry::encode_cost(0);
     wire::LossVote vote;
     vote.set_model_id(model.id());
     vote.set_onset_index(onset);

@@ -58,19 +58,12 @@ TEST_F(UnitTelemetry, RocofExcludesTheInertiaOfLostAndOfflineUnits) {
   EXPECT_NEAR(compute_rocof_per_mw(model, units, {}, 60), 60.0 / 5400, 1e-6);
 }
 
-TEST(VoteEntry, RoundTripsAndNeverUnderstatesSigma) {
-  const VoteEntry entry = VoteEntry::encode_values(2.5, -1.23, 0.0123);
-  EXPECT_NEAR(entry.get_cost(), 2.5, 0.1);
-  EXPECT_NEAR(entry.get_size(), -1.23, 0.02);
-  EXPECT_GE(entry.get_size_sigma(), std::sqrt(0.0123));
-  EXPECT_LT(entry.get_size_sigma(), 0.12);
+TEST(VoteEntry, RoundTripsItsCost) {
+  EXPECT_NEAR(VoteEntry::encode_cost(2.5).get_cost(), 2.5, 0.1);
 }
 
-TEST(VoteEntry, SaturatesOutOfRangeValues) {
-  const VoteEntry entry = VoteEntry::encode_values(1e9, 1e9, -1);
-  EXPECT_TRUE(entry.is_rejected());
-  EXPECT_GT(entry.get_size(), 3);
-  EXPECT_GT(entry.get_size_sigma(), 0);
+TEST(VoteEntry, SaturatesAtTheCostOfARejectedCandidate) {
+  EXPECT_EQ(VoteEntry::encode_cost(1e9).get_cost(), VoteEntry().get_cost());
 }
 
 }  // namespace
