@@ -36,12 +36,10 @@ void expect_only_known_failures(Profile profile, std::size_t count,
 }
 
 TEST(Sweep, ProtectionHasOnlyKnownFailures) {
-  expect_only_known_failures(Profile::protection, 20, {64, 84, 85});
+  expect_only_known_failures(Profile::protection, 20, {85});
 }
 
-TEST(Sweep, BlackoutHasOnlyKnownFailures) {
-  expect_only_known_failures(Profile::blackout, 5, {18});
-}
+TEST(Sweep, BlackoutHasOnlyKnownFailures) { expect_only_known_failures(Profile::blackout, 5, {}); }
 
 TEST(Sweep, FaultsHaveOnlyKnownFailures) { expect_only_known_failures(Profile::faults, 8, {}); }
 
