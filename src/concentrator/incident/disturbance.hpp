@@ -16,6 +16,7 @@ struct Location {
   std::size_t bus = 0;
   double flow_mw = 0;        ///< The loss. It is as uncertain as the lines' reactances.
   double rival_mw = 0;       ///< The largest unexplained flow at any other bus.
+  double line_error_mw = 0;  ///< The part of that which wrong reactances may explain.
   double dropped_mw = 0;     ///< Load that dropped at another bus, together with a trip.
   double residual_mw = 0;    ///< The loss, if no unit had tripped.
   double absorbed_mvar = 0;  ///< The most that any bus draws, beyond what a tripped unit gave.
@@ -33,7 +34,9 @@ struct Location {
   }
 
   /// The errors of single lines give other buses up to half of a step.
-  bool is_distinct() const { return rival_mw < std::abs(flow_mw) / 2; }
+  bool is_distinct() const {
+    return rival_mw - std::min(line_error_mw, rival_mw / 2) < std::abs(flow_mw) / 2;
+  }
 };
 
 /// One jump of the whole grid, or several within the duration of a line fault.

@@ -31,6 +31,8 @@ constexpr double switching_pu = 0.003;
 /// Inverters stop below 0.9 pu, perhaps at a bus that has no relay.
 constexpr double fault_voltage_ratio = 0.92;
 
+constexpr double max_tail_share = 0.6;
+
 /// Few trips take this much of the voltage at their own bus.
 constexpr double dip_voltage_ratio = 0.88;
 
@@ -149,6 +151,7 @@ bool FleetTrace::detect_jump(const BusFrame& frame) {
                  curvature_hz_per_pu * (change_pu - std::exchange(previous_change_pu_, change_pu)));
   const double threshold_hz = std::max(min_curvature_hz, curvature_ratio * curvature_scale_hz_);
   if (elapsed <= jump_count_ + 1) {
+    jump_curvature_hz_ = std::max(jump_curvature_hz_, curvature_hz);
     // The swings that follow are in proportion to the jump.
     curvature_scale_hz_ =
         std::max(curvature_scale_hz_, curvature_hz / (curvature_ratio * curvature_ratio));
@@ -156,8 +159,19 @@ bool FleetTrace::detect_jump(const BusFrame& frame) {
   }
   curvature_scale_hz_ +=
       (std::min(curvature_hz, threshold_hz) - curvature_scale_hz_) / ShedSchedule::max_fault_count;
-  const bool is_jump = curvature_hz > threshold_hz || (is_off_course && elapsed > swing_count);
-  jump_index_ = is_jump ? frame.index : jump_index_;
+  // A long filter, or interpolation between frames, ends a jump late with a smaller bend. Near a
+  // fault,
+  // that may be a trip.
+  const bool is_tail = is_jump_isolated_ && elapsed <= 2 * jump_count_ + 1 &&
+                       curvature_hz < max_tail_share * jump_curvature_hz_ &&
+                       std::ranges::min(earlier.voltages_pu) > dip_voltage_ratio;
+  const bool is_jump =
+      (curvature_hz > threshold_hz && !is_tail) || (is_off_course && elapsed > swing_count);
+  if (is_jump) {
+    jump_index_ = frame.index;
+    jump_curvature_hz_ = curvature_hz;
+    is_jump_isolated_ = elapsed > ShedSchedule::max_fault_count;
+  }
   return is_jump;
 }
 

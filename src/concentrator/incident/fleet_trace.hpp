@@ -111,6 +111,8 @@ class FleetTrace {
   double common_voltage_pu_ = 0;
   double previous_change_pu_ = 0;
   double curvature_scale_hz_ = 0;
+  double jump_curvature_hz_ = 0;   ///< The largest of the newest jump.
+  bool is_jump_isolated_ = false;  ///< It cannot be the clearing of a fault.
   SampleIndex jump_index_ = to_sample_index(distant_past);
 };
 

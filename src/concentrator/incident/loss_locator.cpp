@@ -176,7 +176,9 @@ std::optional<Trip> find_trip(const Residuals& residuals, std::size_t zone, doub
       trips.push_back(
           {unit, other_cost - std::min(size_cost, wrong_telemetry_cost) -
                      compute_course_cost(residuals, zone, &unit, noise_mw, has_restarted)});
-      trips.back().unit.output = size_cost > wrong_telemetry_cost ? std::nullopt : unit.output;
+      // The balance checks the telemetry again, without the reactances.
+      trips.back().unit.output =
+          size_cost > 1.5 * wrong_telemetry_cost ? std::nullopt : unit.output;
     }
   }
   const auto best = std::ranges::max_element(trips, {}, &Trip::margin);
@@ -249,6 +251,11 @@ std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
     if (!trip || trip->margin < plausible_cost || !trip->unit.output) {
       location.rival_mw =
           std::max(location.rival_mw, largest_mw - trace.estimate_export_noise_mw(zone));
+      for (const RunningUnit& unit : residuals.units) {
+        location.line_error_mw +=
+            unit.zone == zone ? 1.5 * flow_log_sigma * std::max(0.0, sign * unit.extra_mw.mean())
+                              : 0;
+      }
       break;
     }
     add_trip(trip->unit, residuals, location);
