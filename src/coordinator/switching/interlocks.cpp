@@ -21,6 +21,9 @@ constexpr Duration telemetry_settling_time = 8s;
 /// election.
 constexpr Duration max_log_delay = 3s;
 
+/// Rounds for a loss can follow its first opening for this long.
+constexpr Duration max_incident_time = 10s;
+
 /// Returns, by substation, the time of its last field check or of the last complete log.
 std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state) {
   std::vector<GridTime> times(grid.substations.size(), to_grid_time(state.log_confirmed_ns()));
@@ -82,8 +85,12 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
   std::size_t unlogged_count = 0;
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
     const SwitchingFeeder& feeder = context.feeders[index];
-    const GridTime read_time = std::max(
-        feeder.read_time, confirmation_times[to_index(context.grid->feeders[index].substation)]);
+    // An unreachable relay can follow a late round, of which its own opening may be the only trace.
+    const bool is_reading_final =
+        feeder.is_known || !(context.last_automatic_opening > feeder.read_time - max_incident_time);
+    const GridTime read_time =
+        std::max(is_reading_final ? feeder.read_time : GridTime(),
+                 confirmation_times[to_index(context.grid->feeders[index].substation)]);
     // A breaker can obey an order just after its substation has become unreachable.
     const bool is_read =
         read_time > since &&

@@ -46,6 +46,15 @@ TEST_F(RestoreInterlock, NeedsEveryBreakerReadSinceTheIncident) {
   EXPECT_THAT(check_log_complete(context, state).substations, ElementsAre(SubstationId{2}));
 }
 
+TEST_F(RestoreInterlock, NeedsAnUnreachableSubstationReadAfterTheLastPossibleRound) {
+  disconnect_substation(2);
+  const GridTime read_time = context.feeders[8].read_time;
+  context.last_incident = context.last_automatic_opening = read_time - 5s;
+  EXPECT_EQ(get_refusal_reason(), "log_incomplete");
+  context.last_incident = context.last_automatic_opening = read_time - 11s;
+  EXPECT_EQ(get_refusal_reason(), "");
+}
+
 TEST_F(RestoreInterlock, NeedsFreshTelemetry) {
   has_telemetry = false;
   advance_time(5s);
