@@ -16,8 +16,21 @@ constexpr double max_mvar_per_mw = 0.3;
 constexpr double typical_lead_s = 0.012;
 constexpr double max_slip_s = 0.025;
 
+/// A phase jump at a power station can move more than this many times its unit's output.
+constexpr double max_flow_ratio = 1.5;
+
 /// An opening raises bus frequency by its RoCoF times this, for a moment.
 constexpr double opening_jump_s = 0.15;
+
+double measure_range_hz(const Trace& trace, SampleIndex first, SampleIndex last) {
+  float lowest_hz = std::nanf("");
+  float highest_hz = lowest_hz;
+  for (SampleIndex index = first; index <= last; ++index) {
+    lowest_hz = std::fmin(lowest_hz, trace.get_point(index).deviation_hz);
+    highest_hz = std::fmax(highest_hz, trace.get_point(index).deviation_hz);
+  }
+  return highest_hz - lowest_hz;
+}
 
 }  // namespace
 
@@ -139,8 +152,13 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
     // Frequency has hardly fallen yet, so only the relays' signatures can rule out a fault.
     const auto model = std::ranges::find(models_, votes_.find_model_id(disturbance.last_index),
                                          &wire::GridModel::id);
-    return location.output && location.units.size() == 1 && disturbance.is_single_jump() &&
-           model != models_.end() &&
+    // Their baseline cannot follow an oscillation, unless it is the slow swing after a shed.
+    const bool is_baseline_valid = now - get_last_shed_index() < ShedSchedule::overshoot_count ||
+                                   measure_range_hz(trace_.get_means(), before - baseline_count,
+                                                    before) < schedule_.surplus_hz / 4;
+    return is_baseline_valid && location.output &&
+           location.flow_mw < max_flow_ratio * location.output->mean_mw &&
+           location.units.size() == 1 && disturbance.is_single_jump() && model != models_.end() &&
            votes_.supports_trip(*model, location.units[0], disturbance.last_index, sample_count);
   }
   if (!disturbance.is_single_jump()) {
