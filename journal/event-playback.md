@@ -66,3 +66,13 @@ To relieve it in one round, 90% must open although a tenth of the relays fail un
 standard error of 3.7%, aiming at the middle would break promise 1 in about 0.7% of such losses even with no failed relay.
 We kept the bound. The tail of unit trips has the same cause: when over 19% of the first cut is silent, it may be cut off
 and about to open, so replacing it must wait.
+
+## Two faults that the first held-out sweep found
+
+Eight of its failing seeds were read, so these three rows of the manual are not strictly held out.
+
+- At 30 frames a second, and with a four-cycle filter, the end of a jump was detected as a second jump, which restarted
+  the playback as after a fault. They broke 28 of 424 and 21 of 439. Ignoring a smaller bend just after any jump raised
+  `protection` from 6 to 9 of 2,600 in the harness, because it hid trips near faults. Only after an isolated jump, it is 7.
+- With reactances 35% low, G01 and G02 each looked like a rival of the other's trip: 26 of 442. A rival is now reduced by
+  30% of its machines' response.

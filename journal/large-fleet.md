@@ -176,3 +176,19 @@ All 11 took one round, so they do not measure the top-up. Virtual time expects o
 so that was partly luck. Sharing openings at once, and computing the plant's samples 17 ms ahead instead of 8,
 came after the last traced runs, and their gain on real machines is unmeasured. The longest order inversion
 was 82 ms, against 67 ms at `b156ca3`; we did not trace why.
+
+## With event playback, at `35067c5` and `96d912c`
+
+| Relays | Cores of a relay host; of a concentrator host | Broken | What was seen |
+|---|---|---|---|
+| 50,000 | 5; 4 | 2 of 2 | Concentrators preempted the tunnel, which dropped up to 56,000 packets on one host |
+| 50,000 | 5; 8 | 6 of 9 | Eight hosts, the plant's among them, lost 14 to 52% as much time to the hypervisor as they used |
+| 10,000 | 5; 8 | 4 of 5 | One relay host lost half of its time, in stalls of up to 50 ms. With the crashed host, that is twice the fault budget |
+| 10,000 | 8; 8 | 0 of 20 | New machines. No host had lost over 5% after the first three trips |
+| 50,000 | 8; 7 | 4 of 11 | Stolen time was not measured |
+
+Every failure includes order. In two of the last four, 13,000 relays were to open at once, and the commands took over 57 ms
+to reach the plant; in the one read, 126 ms. The other two are unit-less losses, whose cause was not traced. The records do not separate a relay's delay
+from the tunnel's or the single plant process's. The best rounds reached 99% of their relays in 7 to 12 ms.
+
+In the first row a concentrator had forgotten the incident after a gap, and added 2 to 4 MW as if for a ramp. That is not fixed.

@@ -101,7 +101,7 @@ what the oracle excludes. None has been shown to be beyond what a relay can know
 | `server_restart` | 19 of 26 |
 | `three_trips` | 17 of 17, all collapses |
 
-Open faults, most harmful first:
+Faults that were open then, most harmful first:
 
 | Profile and seed | What happens |
 |---|---|
@@ -113,3 +113,37 @@ Open faults, most harmful first:
 | `faults` 70004131, 70008614, 70009216; 70004744 | A table ignores a price change; one omits a healthy feeder. Not traced. |
 | `quiet` 120 | A substation has no samples, and its feeders are unknown. The verdict counts them as healthy. |
 | 50,000 real relays | Order. In the one record read, rank 37 commanded 80 ms after the first relays. |
+
+## With event playback
+
+At `4bf987d`, from seed 74000000. None of these families has been shown to be beyond what a relay can know.
+
+| Family | Broken |
+|---|---|
+| `complete_restore`, `returning_block`, `server_restart` | 0 of 147 |
+| `beyond_capacity`, `loss_at_manual_step`, `loss_at_restore_step`, `two_absent_blocks` | 1 each, of 40 to 45 |
+| `blackout_in_restore` | 3 of 48 |
+| `unit_start_in_isolation` | 10 of 53 |
+| `three_trips` | 21 of 39, all collapses. The jumps merge for up to 0.5 s, while frequency falls 5 Hz/s |
+| `load_rise_in_isolation` | 28 of 45. Neither side uses a cut-off feeder's present load |
+| `lasting_cessation`, `load_loss_then_trip`, `momentary_cessation`, `autoreclose_then_trip` | 95 of 503, 74 of 453, 60 of 434, 40 of 464 |
+| The seven other families of `events_faults` | 62 of 3,146 |
+
+In `protection`, the tenth of scenarios with a line fault has 117 of the 291 failures and 8 of the 9 collapses.
+The cut-off relay's promise accounts for 197 of the 331 in `events_faults`. 
+
+Two findings were fixed after that sweep, so its rates still include them. 500 `relief` seeds gave the same percentiles afterwards.
+
+| Profile and seed | Cause | Fix |
+|---|---|---|
+| `quiet` 74000086, a collapse with no loss | During a forced oscillation, votes took a 28 degree jump at G01's bus for its trip | The flow must be under 1.5 times the output. That left 3 of 60 variants, so early confirmation also needs a steady baseline: 0 of 60 |
+| `faults` 74007333, a restore with an incomplete log | A substation lost its uplink 5 s after the loss, and then alone followed a top-up | An unreachable substation must have been read 10 s after the last automatic opening |
+
+| Still open | What happens |
+|---|---|
+| `protection` 74007436, 74000318, 74000670, 74018835, 74002858, 74010157 | A unit trips with a line fault, and others trip 3 to 7 s later. Not traced |
+| `protection` 74003198, 74005902, 74012575; `relief_second` 30201 | A large loss with no unit ends in a collapse. In the last, frequency hardly falls before small units trip |
+| `protection` 85 | 171 MW opens for 143 MW with no unit |
+| `relief` 74006287 | Units trip before the scenario begins, and it is not excluded |
+| Added load, as when generation behind the meters stops | 100 MW reads 110 to 116 MW after 400 ms at 4 of 8 buses |
+| 2 cores | 7 of 200 break the order, and one collapses before its trip. It was 0 of 111 at `bbe9ea6`. The four machines' commit p99 ranged from 500 to 1,905 ms, so their hosts may be the cause; no paired run was made |
