@@ -74,5 +74,13 @@ Eight of its failing seeds were read, so these three rows of the manual are not 
 - At 30 frames a second, and with a four-cycle filter, the end of a jump was detected as a second jump, which restarted
   the playback as after a fault. They broke 28 of 424 and 21 of 439. Ignoring a smaller bend just after any jump raised
   `protection` from 6 to 9 of 2,600 in the harness, because it hid trips near faults. Only after an isolated jump, it is 7.
+  At 25 frames a second, `relief` went from 12 of 100 to 1 of 300.
 - With reactances 35% low, G01 and G02 each looked like a rival of the other's trip: 26 of 442. A rival is now reduced by
   30% of its machines' response.
+
+Before the first fix, 100 `relief` scenarios from seed 19000 gave:
+
+| Frames a second; latency, ms | 50; 40 | 60; 33 | 120; 33 | 30; 67 | 25; 80 |
+|---|---|---|---|---|---|
+| Median relief, ms | 179 | 186 | 186 | 236 | 243 |
+| Broke a promise | 0 | 0 | 1 | 2 | 12 |
