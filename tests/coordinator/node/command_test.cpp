@@ -158,7 +158,7 @@ TEST_F(Commands, RestoreThatClosesNothingIsRefusedAndAuditedOnce) {
 }
 
 TEST_F(Commands, ConfirmedLogStaysCompleteForALeaderThatNeverReadAnUnreachableSubstation) {
-  shed_feeder_and_wait(5s);
+  shed_feeder_and_wait(11s);  // No round follows that late.
   feeders[7].is_read = false;
   run_for(30s);
   submit_command(get_leader_index(), {"restore", "operator", RestoreCommand{}});
