@@ -62,7 +62,8 @@ Each opened a prefix of the ranking, logged every opening once with its cause, a
 With 460 relays and 40 software PMUs, SIGSTOP gave gaps of 72 to 82 ms in four trips. Three kept the order. **One broke
 it**, with an inversion of 133 ms and skipped ranks. There the takeover ended 120 ms before the first command, and both
 hosts' coils were slow. Three deployments shared the machine and their Modbus servers were timing out, which is the
-likely cause; we did not repeat it alone. In all four, the PMUs at 30 frames a second were refused throughout.
+likely cause. In all four, the PMUs at 30 frames a second were refused throughout. Repeated alone, with the signal at 45, 70
+and 120 ms, three trips each opened a prefix of the ranking, with inversions of 3 to 13 ms, and shed 169 to 182 MW.
 
 We first blamed those refused streams on a race: the kernel releases a dying process's lock before its ports. That
 guess was wrong, but the race is real. A prototype that bound the port at once failed 19 times in 20, so the standby
