@@ -58,27 +58,20 @@ std::map<std::string, std::string> list_failures(const Verdict& verdict) {
   for (const Violation& violation : verdict.violations) {
     failures.emplace(violation.kind, violation.message);
   }
-  if (verdict.is_collapsed) {
-    failures.emplace(collapse_kind, "a unit tripped on its own frequency protection");
-  }
   return failures;
 }
 
-/// The oracle's failure excuses the size of the shed and the frequency. It excuses the order only
-/// if the oracle also fell to the fixed stages, and never anything that the servers promise.
-bool is_excluded(const Verdict& verdict, const Verdict& oracle) {
-  const bool excuses_order =
-      oracle.is_collapsed ||
-      std::ranges::count(oracle.violations, "under_frequency", &Violation::kind) > 0;
-  return !oracle.is_passed() && verdict.false_opening_count == 0 &&
-         (oracle.is_collapsed || !verdict.is_collapsed) &&
-         std::ranges::all_of(verdict.violations, [&](const Violation& violation) {
-           return violation.promise == Promise::shed ||
-                  (violation.promise == Promise::order && excuses_order);
-         });
-}
-
 }  // namespace
+
+bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable) {
+  return std::ranges::all_of(verdict.violations, [&](const Violation& violation) {
+    const auto is_same = [&](const Violation& other) {
+      return other.kind == violation.kind && other.incident_index == violation.incident_index;
+    };
+    return violation.incident_index ? is_unstable || std::ranges::any_of(oracle.violations, is_same)
+                                    : violation.kind == collapse_kind && oracle.is_collapsed;
+  });
+}
 
 ScenarioResult describe_scenario(Profile profile, const Scenario& scenario) {
   ScenarioResult result{.profile = std::string(profile_names.at(to_index(profile))),
@@ -108,15 +101,11 @@ ScenarioResult evaluate_run(Profile profile, const Scenario& scenario, const Run
   if (std::ranges::count(verdict.violations, Promise::shed, &Violation::promise) > 0) {
     const Verdict oracle = run_oracle(scenario, record);
     result.oracle_failures = list_failures(oracle);
-    result.is_excluded = is_excluded(verdict, oracle);
-  }
-  // The plant of a run starts some seconds before time 0, so its swing can outgrow the oracle's.
-  const bool may_be_unstable = !result.oracle_failures.empty() || verdict.false_opening_count > 0 ||
-                               (!verdict.is_passed() && has_swing_before_loss(record));
-  if (may_be_unstable && is_grid_unstable(scenario)) {
-    result.oracle_failures["unstable_grid"] = "the machines swing apart with no event";
-    result.is_excluded =
-        std::ranges::count(verdict.violations, Promise::log, &Violation::promise) == 0;
+    const bool is_unstable = has_swing_before_loss(record) && is_grid_unstable(scenario);
+    if (is_unstable) {
+      result.oracle_failures["unstable_grid"] = "the machines swing apart with no event";
+    }
+    result.is_excluded = is_excluded(verdict, oracle, is_unstable);
   }
   return result;
 }

@@ -9,6 +9,7 @@
 
 #include "sim/record/run_record.hpp"
 #include "sim/sweep/generator.hpp"
+#include "sim/verdict/verdict.hpp"
 
 namespace zomara {
 
@@ -35,9 +36,6 @@ struct IncidentResult {
   std::size_t skipped_rank_distance = 0;
 };
 
-/// The kind of failure of a run in which a unit's own protection tripped it.
-inline constexpr const char* collapse_kind = "collapse";
-
 /// What a sweep or benchmark keeps of one run.
 struct ScenarioResult {
   std::string profile;
@@ -58,6 +56,10 @@ struct ScenarioResult {
 
   bool is_broken() const { return !failures.empty() && !is_excluded; }
 };
+
+/// The oracle excuses only a violation that it has too, in the same incident. A grid that was
+/// already swinging apart excuses amounts and frequencies, but no collapse and no other promise.
+bool is_excluded(const Verdict& verdict, const Verdict& oracle, bool is_unstable);
 
 /// Returns the fields that do not depend on a run.
 ScenarioResult describe_scenario(Profile profile, const Scenario& scenario);

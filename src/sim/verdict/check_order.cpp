@@ -127,8 +127,7 @@ void check_openings(const RecordIndex& run, const RecordedIncident& incident,
     }
     const double deadline_s = opening->time_s + get_allowance_s(run.scenario, opening->time_s);
     const double cut_end_s = std::min(deadline_s, incident.get_last_loss_s() + 1);
-    if (run.is_wide_area_down(incident.start_s, cut_end_s) ||
-        run.has_sensor_fault(opening->feeder, incident.start_s, opening->time_s)) {
+    if (run.is_wide_area_down(incident.start_s, cut_end_s)) {
       continue;
     }
     const double earliest_deadline_s = opening->time_s + min_allowance_s;

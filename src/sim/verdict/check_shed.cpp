@@ -153,7 +153,13 @@ void check_shed(const RecordIndex& run, ViolationList& violations) {
                              row_count, duration_s);
   }
   check_causes(run, violations);
-  for (const RecordedIncident& incident : run.incidents) {
+  if (std::ssize(run.record.losses) >
+      std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss)) {
+    violations.add_violation(collapse_kind, "a unit tripped on its own protection");
+  }
+  for (std::size_t index = 0; index < run.incidents.size(); ++index) {
+    const RecordedIncident& incident = run.incidents[index];
+    violations.set_incident_index(index);
     const bool is_fallback = run.is_fleet_in_fallback(incident);
     check_limits(run, incident, is_fallback, violations);
     const bool needs_wide_area = incident.deficit_mw < standalone_loss_mw;

@@ -16,13 +16,18 @@ class ViolationList {
   template <typename... Arguments>
   void add_violation(std::string_view kind, fmt::format_string<Arguments...> format,
                      Arguments&&... arguments) {
-    violations_.push_back(
-        {promise_, std::string(kind), fmt::format(format, std::forward<Arguments>(arguments)...)});
+    violations_.push_back({promise_, std::string(kind),
+                           fmt::format(format, std::forward<Arguments>(arguments)...),
+                           incident_index_});
   }
+
+  /// Later violations belong to this incident.
+  void set_incident_index(std::size_t index) { incident_index_ = index; }
 
  private:
   Promise promise_;
   std::vector<Violation>& violations_;
+  std::optional<std::size_t> incident_index_;
 };
 
 inline constexpr std::string_view false_opening_kind = "false_opening";

@@ -78,8 +78,8 @@ Verdict judge_promises(const RecordIndex& run, Promise first, Promise last) {
   }
   verdict.false_opening_count =
       std::ranges::count(verdict.violations, false_opening_kind, &Violation::kind);
-  verdict.is_collapsed = std::ssize(run.record.losses) >
-                         std::ranges::count_if(run.scenario.events, &ScenarioEvent::is_loss);
+  verdict.is_collapsed =
+      std::ranges::count(verdict.violations, collapse_kind, &Violation::kind) > 0;
   return verdict;
 }
 

@@ -32,7 +32,12 @@ struct Violation {
   Promise promise = Promise::injection;
   std::string kind;  ///< A stable identifier, such as "over_shed".
   std::string message;
+  /// Set for a wrong amount or frequency.
+  std::optional<std::size_t> incident_index;
 };
+
+/// The kind of violation of a run in which a unit's own protection tripped it.
+inline constexpr const char* collapse_kind = "collapse";
 
 /// Healthy armed feeders that stayed closed while one of higher rank was open. They are measured
 /// even where order is not promised.

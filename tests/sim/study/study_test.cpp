@@ -1,6 +1,7 @@
 #include "sim/study/study.hpp"
 
 #include <set>
+#include <sstream>
 
 #include <gmock/gmock.h>
 
@@ -63,15 +64,29 @@ std::string format_test_name(const testing::TestParamInfo<Path>& info) {
 INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile, testing::ValuesIn(list_scenario_files()),
                          format_test_name);
 
-/// These files break a promise today. A fix moves its file to tests/sim/study/scenarios.
+/// Each of these files shows an open bug, whose kind of violation its comment `expected_failure`
+/// names. A fix moves its file to tests/sim/study/scenarios.
 using KnownFailure = ScenarioFile;
 
-TEST_P(KnownFailure, StillFailsButCausesNoAvoidableCollapse) {
+TEST_P(KnownFailure, ShowsItsExpectedFailure) {
   const Scenario scenario = load_scenario(GetParam());
-  const ScenarioResult result = evaluate_run(Profile::protection, scenario, run_study(scenario));
-  EXPECT_FALSE(result.failures.empty()) << "move this file to tests/sim/study/scenarios";
-  EXPECT_TRUE(result.is_excluded || !result.failures.contains(collapse_kind) ||
-              is_grid_unstable(scenario));
+  const Verdict verdict = judge_study(scenario);
+  constexpr std::string_view prefix = "# expected_failure: ";
+  std::set<std::string> expected_kinds;
+  std::istringstream text(scenario.text);
+  for (std::string line; std::getline(text, line);) {
+    if (line.starts_with(prefix)) {
+      expected_kinds.insert(line.substr(prefix.size()));
+    }
+  }
+  ASSERT_FALSE(expected_kinds.empty()) << format_verdict(verdict);
+  for (const std::string& kind : expected_kinds) {
+    EXPECT_GT(std::ranges::count(verdict.violations, kind, &Violation::kind), 0)
+        << kind << " no longer occurs\n"
+        << format_verdict(verdict);
+  }
+  EXPECT_EQ(verdict.is_collapsed, expected_kinds.contains(collapse_kind))
+      << format_verdict(verdict);
 }
 
 INSTANTIATE_TEST_SUITE_P(Study, KnownFailure,
@@ -126,14 +141,12 @@ TEST(NaiveFailure, IndependentSharesCountTheDeficitTwice) {
   EXPECT_GT(incident.shed_mw, 1.5 * incident.deficit_mw);
 }
 
-// Without the option the order still breaks: see known_failures/storm-on-slow-concentrators.toml.
 TEST(NaiveFailure, SharedQueueStarvesArming) {
   Scenario scenario = load_source_scenario("scenarios/naive/shared-queue.toml");
   EXPECT_LT(judge_study(scenario).incidents.at(0).nadir_hz, 48.8);
   scenario.options = {};
-  for (const Violation& violation : judge_study(scenario).violations) {
-    EXPECT_EQ(violation.promise, Promise::order) << violation.message;
-  }
+  const Verdict verdict = judge_study(scenario);
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
 }
 
 TEST(Study, RecordsTheRankingsThatAnIsolatedRelayMayHold) {

@@ -164,5 +164,24 @@ TEST(Oracle, DetectsAGridThatIsUnstableWithNoEvent) {
       "case.toml")));
 }
 
+TEST(Oracle, ExcusesOnlyTheSameKindInTheSameIncident) {
+  const auto make_verdict = [](const char* kind, std::size_t incident_index) {
+    return Verdict{.violations = {{Promise::shed, kind, "", incident_index}}};
+  };
+  const Verdict oracle = make_verdict("no_recovery", 0);
+  EXPECT_TRUE(is_excluded(make_verdict("no_recovery", 0), oracle, false));
+  EXPECT_FALSE(is_excluded(make_verdict("no_recovery", 1), oracle, false));
+  EXPECT_FALSE(is_excluded(make_verdict("over_shed", 0), oracle, false));
+}
+
+TEST(Oracle, UnstableGridExcusesOnlyAmountsAndFrequencies) {
+  EXPECT_TRUE(is_excluded({.violations = {{Promise::shed, "over_shed", "", 0}}}, {}, true));
+  for (const Violation& violation :
+       {Violation{Promise::shed, collapse_kind}, Violation{Promise::shed, "false_opening"},
+        Violation{Promise::views, "stale_view"}}) {
+    EXPECT_FALSE(is_excluded({.violations = {violation}}, {}, true)) << violation.kind;
+  }
+}
+
 }  // namespace
 }  // namespace zomara

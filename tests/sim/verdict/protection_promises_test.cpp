@@ -34,6 +34,7 @@ TEST_F(VerdictTest, RequiresShedWithinTenPercent) {
 }
 
 TEST_F(VerdictTest, CountsOverShedBeforeLaterLoss) {
+  scenario.events.push_back({.at_s = 42, .type = EventType::unit_trip});
   record.losses = {{40, "G1", 25}, {42, "G2", 15}};
   EXPECT_EQ(list_violation_kinds(), Kinds{"over_shed"});
   record.losses[1].time_s = 40.1;
@@ -42,6 +43,8 @@ TEST_F(VerdictTest, CountsOverShedBeforeLaterLoss) {
 
 TEST_F(VerdictTest, AllowsNoShedForSmallLoss) {
   record.losses.push_back({60, "G2", 9.9});
+  EXPECT_EQ(list_violation_kinds(), Kinds{"collapse"});
+  scenario.events.push_back({.at_s = 60, .type = EventType::unit_trip});
   EXPECT_EQ(list_violation_kinds(), Kinds{});
   record.losses.back().mw = 10;
   EXPECT_EQ(list_violation_kinds(), Kinds{"under_shed"});
