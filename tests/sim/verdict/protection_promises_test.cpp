@@ -37,7 +37,7 @@ TEST_F(VerdictTest, CountsOverShedBeforeLaterLoss) {
   scenario.events.push_back({.at_s = 42, .type = EventType::unit_trip});
   record.losses = {{40, "G1", 25}, {42, "G2", 15}};
   EXPECT_EQ(list_violation_kinds(), Kinds{"over_shed"});
-  record.losses[1].time_s = 40.1;
+  record.losses[1].time_s = scenario.events.back().at_s = 40.1;
   EXPECT_EQ(list_violation_kinds(), Kinds{});
 }
 
