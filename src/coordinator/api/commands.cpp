@@ -156,13 +156,14 @@ HttpResponse make_command_response(const CommandResult& result, const Coordinato
         "The command may yet take effect. Repeat it with the same request_id.");
   }
   const bool is_accepted = result.status == CommandStatus::accepted;
-  return make_json_response(
-      {{"accepted", is_accepted},
-       {"request_id", result.request_id},
-       {"reason", encode_if(!is_accepted, result.outcome.reason())},
-       {"message", result.outcome.message()},
-       {"feeders", encode_feeders(*coordinator.get_config().grid, result.outcome.feeders())}},
-      is_accepted ? 200 : 409);
+  const auto& feeders = result.outcome.refusal_feeders().empty() ? result.outcome.feeders()
+                                                                 : result.outcome.refusal_feeders();
+  return make_json_response({{"accepted", is_accepted},
+                             {"request_id", result.request_id},
+                             {"reason", encode_if(!is_accepted, result.outcome.reason())},
+                             {"message", result.outcome.message()},
+                             {"feeders", encode_feeders(*coordinator.get_config().grid, feeders)}},
+                            is_accepted ? 200 : 409);
 }
 
 }  // namespace zomara::api

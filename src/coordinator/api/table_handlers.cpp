@@ -39,9 +39,8 @@ Json encode_inhibit(const stored::FeederSettings& overrides, GridTime now) {
 
 std::string_view get_block_state_name(const ApiRequest& request, FeederId feeder) {
   const Coordinator& coordinator = request.coordinator;
-  return block_state_names.at(
-      to_index(get_block_state(coordinator.get_state(), feeder,
-                               coordinator.get_fleet()[feeder].table_version, request.now.grid)));
+  return block_state_names.at(to_index(get_block_state(
+      coordinator.get_state(), feeder, coordinator.get_fleet()[feeder], request.now.grid)));
 }
 
 Json encode_coverage(const Grid& grid, const std::vector<UnitCoverage>& coverage) {

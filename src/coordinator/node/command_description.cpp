@@ -13,6 +13,7 @@ struct Description {
   std::string text;
   std::vector<FeederId> feeders;
   stored::CommandKind kind = stored::COMMAND_OTHER;
+  bool has_system_setting = false;
 };
 
 struct DescriptionVisitor {
@@ -37,7 +38,8 @@ struct DescriptionVisitor {
       fields.emplace_back("rotate");
     }
     return {fmt::format("Change settings: {}", fmt::join(fields, ", ")), change.feeders,
-            stored::COMMAND_SETTINGS};
+            stored::COMMAND_SETTINGS,
+            change.should_rotate || change.rotation_period_s || change.reserve_credit};
   }
 
   Description operator()(const AlarmAcknowledgement& command) const {
@@ -116,6 +118,7 @@ stored::AuditEntry describe_command(const Grid& grid, const OperatorCommand& com
   entry.set_time_ns(to_nanoseconds(now));
   entry.set_issued_ns(to_nanoseconds(std::min(command.issue_time.value_or(now), now)));
   entry.set_kind(description.kind);
+  entry.set_has_system_setting(description.has_system_setting);
   entry.set_description(description.text);
   for (const FeederId feeder : description.feeders) {
     if (to_index(feeder) < grid.feeders.size()) {

@@ -10,7 +10,7 @@
 #include "coordinator/node/command_description.hpp"
 #include "coordinator/node/command_order.hpp"
 #include "coordinator/node/settings.hpp"
-#include "coordinator/switching/switching.hpp"
+#include "coordinator/switching/program.hpp"
 #include "coordinator/tables/line_status.hpp"
 #include "coordinator/tables/shadow_settings.hpp"
 
@@ -29,11 +29,10 @@ void set_outcome(stored::AuditEntry& entry, const std::string& refusal_reason,
 
 void set_outcome(stored::AuditEntry& entry, const SwitchingResult& result) {
   set_outcome(entry, result.reason, result.message);
-  if (!result.feeders.empty()) {
-    entry.clear_feeders();
-    for (const FeederId feeder : result.feeders) {
-      entry.add_feeders(to_index(feeder));
-    }
+  auto& feeders =
+      entry.feeders().empty() ? *entry.mutable_feeders() : *entry.mutable_refusal_feeders();
+  for (const FeederId feeder : result.feeders) {
+    feeders.Add(to_index(feeder));
   }
 }
 
@@ -100,6 +99,8 @@ struct ActionVisitor {
     set_outcome(effect.outcome, plan.refusal_reason, plan.message);
     effect.records = std::move(plan.log_records);
     effect.trimmed_audit_count = plan.audit_entry_count;
+    effect.outcome.set_trimmed_before_ns(plan.audit_entry_count > 0 ? to_nanoseconds(command.before)
+                                                                    : 0);
   }
 
   void operator()(const SwitchingCommand& command) const {
@@ -125,7 +126,7 @@ struct ActionVisitor {
 bool ends_program(const OperatorCommand& command, const wire::SwitchingState& state) {
   const auto* action = std::get_if<SwitchingCommand>(&command.action);
   return action != nullptr && std::holds_alternative<AbortCommand>(*action) &&
-         is_switching_active(state);
+         (is_running(state.restore()) || is_running(state.manual_shed()));
 }
 
 CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,
@@ -172,12 +173,14 @@ CommandEffect execute_command(const Observations& node, const OperatorCommand& c
       find_request(state.pending_requests.entries(), command.request_id);
   if (const auto* first =
           pending != nullptr ? pending : find_request(state.audit, command.request_id)) {
-    if (first->command_hash() == effect.outcome.command_hash()) {
+    if (first->command_hash() == effect.outcome.command_hash() &&
+        first->operator_name() == command.operator_name) {
       return {.outcome = *first, .is_pending = pending != nullptr};
     }
-    return refuse_without_audit("request_id_reused",
-                                fmt::format("request_id {} was used for another command: {}.",
-                                            command.request_id, first->description()));
+    return refuse_without_audit(
+        "request_id_reused",
+        fmt::format("request_id {} was used for another command, by {}: {}.", command.request_id,
+                    first->operator_name(), first->description()));
   }
   return apply_new_command(node, command, now, std::move(effect));
 }

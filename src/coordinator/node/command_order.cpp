@@ -10,9 +10,13 @@ namespace {
 constexpr Duration issue_time_tolerance = 100ms;
 
 /// A change of settings that names no feeder concerns the fleet's settings.
+bool is_system_wide(const stored::AuditEntry& entry) {
+  return entry.has_system_setting() || entry.feeders().empty();
+}
+
 bool has_common_subject(const stored::AuditEntry& first, const stored::AuditEntry& second) {
   const std::set<std::uint32_t> feeders(first.feeders().begin(), first.feeders().end());
-  return (feeders.empty() && second.feeders().empty()) ||
+  return (is_system_wide(first) && is_system_wide(second)) ||
          std::ranges::any_of(second.feeders(),
                              [&](std::uint32_t feeder) { return feeders.contains(feeder); });
 }
@@ -36,6 +40,10 @@ template <typename Entries>
 const stored::AuditEntry* find_superseding_entry(const Entries& entries,
                                                  const stored::AuditEntry& command) {
   const auto match = std::ranges::find_if(entries, [&](const stored::AuditEntry& other) {
+    // The trim may have deleted the command's own entry, or that of a command which supersedes it.
+    if (other.trimmed_before_ns() > std::max<std::int64_t>(command.issued_ns(), 0)) {
+      return true;
+    }
     return other.is_accepted() && other.issued_ns() <= command.time_ns() &&
            Duration(other.issued_ns() - command.issued_ns()) > issue_time_tolerance &&
            has_conflict(command, other);

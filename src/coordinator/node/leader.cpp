@@ -87,8 +87,15 @@ void Leader::advance_time(Now now, CoordinatorOutput& output) {
 
 WriteBatch Leader::prepare_write(Now now) {
   const OperatorCommand* command = commands_.get_oldest();
-  WriteBatch batch = command != nullptr ? prepare_command(now.grid, *command)
-                                        : prepare_automatic_changes(now.grid);
+  // When both are due they alternate, so neither a stream of commands nor a slow store starves one.
+  WriteBatch batch;
+  if (command == nullptr || !was_last_write_automatic_) {
+    batch = prepare_automatic_changes(now.grid);
+  }
+  was_last_write_automatic_ = !batch.empty();
+  if (command != nullptr && batch.empty()) {
+    batch = prepare_command(now.grid, *command);
+  }
   log_.prepare_write(now, batch);
   tables_.prepare_write(now, batch);
   return batch;

@@ -34,6 +34,7 @@ class Leader {
   CommandQueue commands_;
   GridTime switching_step_time_;
   GridTime switch_order_time_;
+  bool was_last_write_automatic_ = false;
 };
 
 }  // namespace zomara

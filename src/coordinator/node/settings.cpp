@@ -51,8 +51,13 @@ void validate_change(const Grid& grid, const SettingsChange& change) {
   }
 }
 
+GridTime get_block_end(const stored::FeederSettings& settings) {
+  return settings.is_protected() ? GridTime::max() : to_grid_time(settings.inhibited_until_ns());
+}
+
 void apply_feeder_fields(const SettingsChange& change, GridTime now,
                          stored::FeederSettings& settings) {
+  const GridTime previous_block_end = get_block_end(settings);
   if (change.continuity_price) {
     settings.set_continuity_price(*change.continuity_price);
   }
@@ -64,6 +69,9 @@ void apply_feeder_fields(const SettingsChange& change, GridTime now,
   }
   if (change.inhibit_duration_s) {
     settings.set_inhibited_until_ns(to_nanoseconds(now + from_seconds(*change.inhibit_duration_s)));
+  }
+  if (get_block_end(settings) > previous_block_end) {
+    settings.set_block_extended_ns(to_nanoseconds(now));
   }
 }
 
@@ -107,10 +115,19 @@ bool is_blocked_by(const stored::Order* order, FeederId feeder) {
   return order != nullptr && std::ranges::binary_search(order->blocked_feeders(), to_index(feeder));
 }
 
-/// A relay blocks its fixed stage only on a table that was planned while the block was active.
-bool has_relay_received_block(const TableArchive& tables, FeederId feeder, TableVersion version) {
-  const stored::TableRows* table = tables.find_recent_rows(version);
-  if (table == nullptr) {
+/// A relay blocks its fixed stage only on a table that was planned while the block was active, and
+/// until the end that the block had then. An unheard relay may have restarted without its disk.
+bool has_relay_received_block(const TableArchive& tables, FeederId feeder,
+                              const stored::FeederSettings& overrides, const FeederStatus& relay,
+                              GridTime now) {
+  if (!relay.is_reporting(now) || tables.rows.empty()) {
+    return false;
+  }
+  // A follower can lag behind the relay.
+  const stored::TableRows* table = to_index(relay.table_version) > tables.get_newest_version()
+                                       ? &tables.rows.back()
+                                       : tables.find_recent_rows(relay.table_version);
+  if (table == nullptr || table->header().planned_ns() <= overrides.block_extended_ns()) {
     return false;
   }
   const GridTime planned_time = to_grid_time(table->header().planned_ns());
@@ -120,7 +137,7 @@ bool has_relay_received_block(const TableArchive& tables, FeederId feeder, Table
 
 }  // namespace
 
-BlockState get_block_state(const CommittedState& state, FeederId feeder, TableVersion relay_version,
+BlockState get_block_state(const CommittedState& state, FeederId feeder, const FeederStatus& relay,
                            GridTime now) {
   const stored::FeederSettings& overrides = get_overrides(state.settings, feeder);
   // Unless the active order and every later one block it, the feeder can still be shed.
@@ -133,16 +150,16 @@ BlockState get_block_state(const CommittedState& state, FeederId feeder, TableVe
       break;
     }
   }
-  if (!overrides.is_protected() && to_grid_time(overrides.inhibited_until_ns()) <= now) {
+  if (get_block_end(overrides) <= now) {
     return is_blocked_now ? BlockState::ending : BlockState::none;
   }
-  const bool expires_soon = !overrides.is_protected() &&
-                            to_grid_time(overrides.inhibited_until_ns()) <= now + activation_delay;
+  const bool expires_soon = get_block_end(overrides) <= now + activation_delay;
   if (!is_blocked_now || !(stays_blocked || expires_soon)) {
     return BlockState::pending;
   }
-  return has_relay_received_block(state.tables, feeder, relay_version) ? BlockState::active
-                                                                       : BlockState::unconfirmed;
+  return has_relay_received_block(state.tables, feeder, overrides, relay, now)
+             ? BlockState::active
+             : BlockState::unconfirmed;
 }
 
 SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,

@@ -8,6 +8,7 @@
 #include "coordinator/node/command.hpp"
 #include "coordinator/node/coverage.hpp"
 #include "coordinator/state/committed_state.hpp"
+#include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
 
@@ -15,7 +16,7 @@ namespace zomara {
 enum class BlockState : std::uint8_t {
   none,
   pending,      ///< Requested, and the feeder can be shed until the next order activates.
-  unconfirmed,  ///< In force, but the feeder's relay has not reported a table that says so.
+  unconfirmed,  ///< In force, but the feeder's relay is not reporting a table that says so.
   active,
   ending,  ///< Removed, and in force until the next order activates.
 };
@@ -24,8 +25,7 @@ enum class BlockState : std::uint8_t {
 inline constexpr std::array<std::string_view, 5> block_state_names = {
     "none", "pending", "unconfirmed", "active", "ending"};
 
-/// `relay_version` is the table that the feeder's relay last reported.
-BlockState get_block_state(const CommittedState& state, FeederId feeder, TableVersion relay_version,
+BlockState get_block_state(const CommittedState& state, FeederId feeder, const FeederStatus& relay,
                            GridTime now);
 
 /// The effect that a `SettingsChange` would have at the newest table's loads.

@@ -69,7 +69,8 @@ bool is_valid(const stored::LogBatch& batch, std::size_t feeder_count) {
 }
 
 bool is_valid(const stored::AuditEntry& entry, std::size_t feeder_count) {
-  return has_valid_feeders(entry.feeders(), feeder_count);
+  return has_valid_feeders(entry.feeders(), feeder_count) &&
+         has_valid_feeders(entry.refusal_feeders(), feeder_count);
 }
 
 bool is_valid(const stored::AlarmList& alarms, std::size_t feeder_count) {

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <boost/range/iterator_range_core.hpp>
 
+#include "coordinator/switching/ordered_closings.hpp"
 #include "coordinator/switching/program.hpp"
 
 namespace zomara {
@@ -15,13 +16,15 @@ std::string format_note(const std::string& note) { return note.empty() ? "" : " 
 
 /// Returns those of `feeders` for which a close order may be in flight.
 std::vector<FeederId> find_closing_feeders(const std::set<FeederId>& feeders,
+                                           const SwitchingContext& context,
                                            const wire::SwitchingState& state) {
-  std::vector<FeederId> closing;
+  std::vector<FeederId> ordered = list_unseen_closings(context, state);
   for (const wire::SwitchTarget& target : state.restore().step().targets()) {
-    if (feeders.contains(to_id<FeederId>(target.feeder()))) {
-      closing.push_back(to_id<FeederId>(target.feeder()));
-    }
+    ordered.push_back(FeederId{target.feeder()});
   }
+  std::vector<FeederId> closing;
+  std::ranges::copy_if(feeders, std::back_inserter(closing),
+                       [&](FeederId feeder) { return std::ranges::count(ordered, feeder) > 0; });
   return closing;
 }
 
@@ -91,10 +94,11 @@ SwitchingResult add_tags(const TagCommand& command, const std::string& operator_
                          const SwitchingContext& context, wire::SwitchingState& state) {
   const std::set<FeederId> feeders(command.feeders.begin(), command.feeders.end());
   // A crew relies on an accepted tag, and an order that has been sent cannot be recalled.
-  if (auto closing = find_closing_feeders(feeders, state); !closing.empty()) {
+  if (auto closing = find_closing_feeders(feeders, context, state); !closing.empty()) {
     return make_refusal(
         "close_in_progress",
-        "A restore is closing these feeders now. Abort it and check their positions.",
+        "A restore has ordered these feeders to close, and their breakers have not been read "
+        "since. Abort it and check their positions. If no relay reads them, record a field check.",
         std::move(closing));
   }
   if (const std::size_t count = state.tags_size() + feeders.size(); count > max_tag_count) {

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/switching/attribution.hpp"
+#include "coordinator/switching/ordered_closings.hpp"
 #include "coordinator/switching/program.hpp"
 
 namespace zomara {
@@ -81,6 +82,7 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
   Interlock interlock{.name = "log_complete", .refusal_reason = "log_incomplete"};
   const GridTime since = context.last_incident.value_or(GridTime());
   const std::vector<GridTime> confirmation_times = list_confirmation_times(*context.grid, state);
+  const std::vector<FeederId> closing = list_unseen_closings(context, state);
   std::size_t unread_count = 0;
   std::size_t unlogged_count = 0;
   for (std::size_t index = 0; index < context.feeders.size(); ++index) {
@@ -94,7 +96,8 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
     // A breaker can obey an order just after its substation has become unreachable.
     const bool is_read =
         read_time > since &&
-        (feeder.is_known || read_time > find_order_deadline(state, to_id<FeederId>(index)));
+        (feeder.is_known || (read_time > find_order_deadline(state, to_id<FeederId>(index)) &&
+                             std::ranges::count(closing, to_id<FeederId>(index)) == 0));
     unread_count += is_read ? 0 : 1;
     unlogged_count += feeder.is_logged ? 0 : 1;
     if (!is_read || !feeder.is_logged) {

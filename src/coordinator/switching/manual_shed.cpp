@@ -1,6 +1,7 @@
 #include "coordinator/switching/manual_shed.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -24,29 +25,50 @@ constexpr double rise_duration_s = 2;
 /// swings and for changes of load.
 constexpr double usable_band_share = 0.75;
 
+bool is_manual_shed_suspended(const SwitchingContext& context) {
+  return context.last_automatic_opening > context.now - incident_hold_time;
+}
+
+/// True if `program` could open the feeder once its relay is reachable.
+bool is_eligible(FeederId id, const wire::SwitchingProgram& program,
+                 const SwitchingContext& context) {
+  const SwitchingFeeder& feeder = context[id];
+  return (*context.grid)[id].is_sheddable && !feeder.is_blocked && !feeder.breaker.is_open &&
+         feeder.load_mw > 0 && !has_failed(program, id) &&
+         std::ranges::count(program.pending(), to_index(id), &wire::SwitchTarget::feeder) == 0;
+}
+
 /// Returns the feeders that can be opened now, cheapest first.
 std::vector<FeederId> list_candidates(const wire::SwitchingProgram& program,
                                       const SwitchingContext& context) {
   std::vector<FeederId> candidates;
   for (const FeederId id : context.ranking) {
-    const SwitchingFeeder& feeder = context[id];
-    if ((*context.grid)[id].is_sheddable && !feeder.is_blocked && feeder.is_known &&
-        feeder.is_relay_reachable && !feeder.breaker.is_open && feeder.load_mw > 0 &&
-        !has_failed(program, id)) {
+    if (context[id].is_known && context[id].is_relay_reachable &&
+        is_eligible(id, program, context)) {
       candidates.push_back(id);
     }
   }
   return candidates;
 }
 
+/// A breaker that has not been read since its order counts as open.
+double get_remaining_mw(const wire::SwitchingProgram& program) {
+  double remaining_mw = program.requested_mw() - program.switched_mw();
+  for (const wire::SwitchTarget& target : program.pending()) {
+    remaining_mw -= target.load_mw();
+  }
+  return remaining_mw;
+}
+
 /// Returns the feeders that would complete `program`, cheapest first.
 std::vector<FeederId> list_remaining_feeders(const wire::SwitchingProgram& program,
                                              const SwitchingContext& context) {
-  double remaining_mw = program.requested_mw() - program.switched_mw();
+  double remaining_mw = get_remaining_mw(program);
   std::vector<FeederId> feeders;
   for (const FeederId feeder : list_candidates(program, context)) {
     // The relays' own rule: a feeder opens if the amount covers half of it. Any request opens one.
-    const bool is_first = feeders.empty() && program.switched_count() == 0;
+    const bool is_first =
+        feeders.empty() && program.switched_count() == 0 && program.pending().empty();
     if (!is_first && context[feeder].load_mw / 2 > remaining_mw) {
       break;
     }
@@ -95,11 +117,13 @@ double sum_connected_load_mw(const std::vector<FeederId>& feeders,
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
                                   wire::SwitchingState& state) {
-  wire::SwitchingProgram program = is_running(state.manual_shed())
+  // This command countermands a pending restore, which is accepted and so ends the previous shed.
+  const bool is_replaced = state.manual_shed().awaits_restore() && is_running(state.restore());
+  wire::SwitchingProgram program = is_running(state.manual_shed()) && !is_replaced
                                        ? state.manual_shed()
                                        : make_program(operator_name, context.now);
-  const double available_mw = sum_connected_load_mw(list_candidates(program, context), context) -
-                              (program.requested_mw() - program.switched_mw());
+  const double available_mw =
+      sum_connected_load_mw(list_candidates(program, context), context) - get_remaining_mw(program);
   if (command.mw > available_mw) {
     return make_refusal(
         "insufficient_load",
@@ -107,6 +131,7 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
                     available_mw));
   }
   program.set_requested_mw(program.requested_mw() + command.mw);
+  program.set_awaits_restore(false);
   *state.mutable_manual_shed() = std::move(program);
   if (is_running(state.restore())) {
     end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, "manual_shed");
@@ -123,12 +148,28 @@ SwitchingResult preview_manual_shed(const ManualShedCommand& command,
   return result;
 }
 
-bool is_manual_shed_suspended(const SwitchingContext& context) {
-  return context.last_automatic_opening > context.now - incident_hold_time;
+bool may_continue_shed_step(const SwitchingContext& context, const wire::SwitchingState& state) {
+  return !is_manual_shed_suspended(context) &&
+         std::ranges::none_of(state.manual_shed().step().targets(), [&](const auto& target) {
+           return context.feeders[target.feeder()].is_blocked;
+         });
 }
 
-bool cancel_suspended_step(const SwitchingContext& context, wire::SwitchingState& state) {
-  return is_manual_shed_suspended(context) && cancel_step(*state.mutable_manual_shed());
+bool record_openings(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& program = *state.mutable_manual_shed();
+  const auto targets = std::exchange(*program.mutable_pending(), {});
+  for (const wire::SwitchTarget& target : targets) {
+    const FeederId feeder{target.feeder()};
+    const wire::OpeningCause cause = context[feeder].cause;
+    if (!has_obeyed(target, BreakerOperation::open, context)) {
+      if (context[feeder].read_time < find_order_deadline(state, feeder)) {
+        *program.add_pending() = target;
+      }
+    } else if (cause != wire::CAUSE_ADAPTIVE && cause != wire::CAUSE_FALLBACK) {
+      count_operation(target, program);  // Otherwise its load belongs to the automatic cut.
+    }
+  }
+  return program.pending_size() != targets.size();
 }
 
 std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context,
@@ -136,23 +177,39 @@ std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context
   if (is_manual_shed_suspended(context)) {
     return ProgramWait{"incident", "Waiting for automatic shedding to end."};
   }
+  const wire::SwitchingProgram& program = state.manual_shed();
+  if (program.awaits_restore()) {
+    return ProgramWait{"restore", "Waiting for the outcome of a restore."};
+  }
   if (!context.steady_since) {
     return ProgramWait{"no_frequency", "Waiting for a frequency measurement."};
   }
-  const std::vector<FeederId> feeders = list_remaining_feeders(state.manual_shed(), context);
+  const std::vector<FeederId> feeders = list_remaining_feeders(program, context);
+  if (feeders.empty() && !program.pending().empty()) {
+    return ProgramWait{"breaker_readings", "Waiting for a reading of each ordered breaker."};
+  }
+  if (get_remaining_mw(program) > 0 && list_candidates(program, context).empty() &&
+      std::ranges::any_of(context.ranking,
+                          [&](FeederId id) { return is_eligible(id, program, context); })) {
+    return ProgramWait{"feeders_unavailable",
+                       "Waiting for the remaining feeders' relays to return."};
+  }
   if (!feeders.empty() && select_step(feeders, context).empty()) {
     return ProgramWait{"frequency",
                        fmt::format("Waiting for generation to follow: the next step could raise "
                                    "frequency from {:.3f} to over {:g} Hz.",
                                    context.frequency_hz, context.options.steady_maximum_hz)};
   }
-  if (context.now < to_grid_time(state.manual_shed().last_step_ns()) + step_interval) {
+  if (!feeders.empty() && context.now < to_grid_time(program.last_step_ns()) + step_interval) {
     return ProgramWait{"step_interval", "Waiting to measure the effect of the last step."};
   }
   return std::nullopt;
 }
 
 bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (find_manual_shed_wait(context, state)) {
+    return false;
+  }
   wire::SwitchingProgram& program = *state.mutable_manual_shed();
   if (list_candidates(program, context).empty() && program.requested_mw() > program.switched_mw()) {
     end_program(program, wire::PROGRAM_STOPPED, "insufficient_load");
@@ -162,9 +219,6 @@ bool plan_manual_shed_step(const SwitchingContext& context, wire::SwitchingState
   if (feeders.empty()) {
     end_program(program, wire::PROGRAM_COMPLETED);
     return true;
-  }
-  if (find_manual_shed_wait(context, state)) {
-    return false;
   }
   start_step(program, select_step(feeders, context), context);
   return true;

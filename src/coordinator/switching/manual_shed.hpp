@@ -18,12 +18,13 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
 SwitchingResult preview_manual_shed(const ManualShedCommand& command,
                                     const SwitchingContext& context, wire::SwitchingState state);
 
-/// True within `incident_hold_time` of an automatic opening. A manual shed then orders nothing.
-bool is_manual_shed_suspended(const SwitchingContext& context);
+/// False within `incident_hold_time` of an automatic opening, or if a feeder of the shed's step has
+/// been blocked since the step began.
+bool may_continue_shed_step(const SwitchingContext& context, const wire::SwitchingState& state);
 
-/// Cancels the shed's step during an incident. Its feeders are planned again afterward. Returns
-/// true if `state` changed.
-bool cancel_suspended_step(const SwitchingContext& context, wire::SwitchingState& state);
+/// Counts the openings of ended steps, including those that were read late. Returns true if `state`
+/// changed.
+bool record_openings(const SwitchingContext& context, wire::SwitchingState& state);
 
 /// Returns what keeps the running shed from its next step.
 std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context,

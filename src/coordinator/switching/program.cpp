@@ -116,7 +116,7 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
     }
     const auto may_obey = [&](const wire::SwitchTarget& target) {
       const SwitchingFeeder& feeder = context.feeders[target.feeder()];
-      return !is_done(target) && feeder.is_relay_reachable && !feeder.is_stuck;
+      return !is_done(target) && feeder.is_known && feeder.is_relay_reachable && !feeder.is_stuck;
     };
     // A restore that has only failed so far tries other breakers first, and these again later.
     const bool is_searching = operation == BreakerOperation::close &&
@@ -130,15 +130,13 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
   }
   for (const wire::SwitchTarget& target : step.targets()) {
     const FeederId feeder{target.feeder()};
-    const wire::OpeningCause cause = context[feeder].cause;
-    if (operation == BreakerOperation::open && is_done(target) &&
-        (cause == wire::CAUSE_ADAPTIVE || cause == wire::CAUSE_FALLBACK)) {
-      continue;  // Its load belongs to the automatic cut.
-    }
-    if (is_done(target)) {
+    if (operation == BreakerOperation::open) {
+      *program.add_pending() = target;  // `record_openings` counts it.
+    } else if (is_done(target)) {
       count_operation(target, program);
-    } else if (!step.is_cancelled() && context[feeder].is_relay_reachable &&
-               !has_failed(program, feeder)) {
+    }
+    if (!is_done(target) && !step.is_cancelled() && context[feeder].is_relay_reachable &&
+        !has_failed(program, feeder)) {
       program.add_failed_feeders(target.feeder());
     }
   }

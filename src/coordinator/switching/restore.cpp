@@ -6,13 +6,6 @@
 #include "coordinator/switching/program.hpp"
 
 namespace zomara {
-namespace {
-
-bool is_unexplained(const SwitchingFeeder& feeder) {
-  return feeder.cause == wire::CAUSE_UNKNOWN && !feeder.is_presumed_shed;
-}
-
-}  // namespace
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
                                 const wire::SwitchingState& state) {
@@ -29,7 +22,17 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
   if (!feeder.is_known || !feeder.is_relay_reachable) {
     return RestoreExclusion::relay_unreachable;
   }
-  return is_unexplained(feeder) ? RestoreExclusion::cause_unknown : RestoreExclusion::none;
+  return feeder.cause == wire::CAUSE_UNKNOWN ? RestoreExclusion::cause_unknown
+                                             : RestoreExclusion::none;
+}
+
+bool may_order_closing(FeederId id, const wire::SwitchingProgram& program,
+                       const SwitchingContext& context, const wire::SwitchingState& state) {
+  // A reachable relay that has ignored such an order has no record of the opening.
+  const bool may_have_record = context[id].is_presumed_shed && !has_failed(program, id);
+  return !is_closing_forbidden(find_exclusion(id, context, state)) &&
+         (context[id].cause != wire::CAUSE_UNKNOWN || program.has_named_feeders() ||
+          may_have_record);
 }
 
 std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,
@@ -71,7 +74,7 @@ OutstandingFeeders list_outstanding_feeders(const wire::SwitchingProgram& progra
   OutstandingFeeders feeders;
   for (const auto& [id, exclusion] : list_open_feeders(context, state)) {
     const bool is_reachable = exclusion != RestoreExclusion::relay_unreachable;
-    const bool may_close = !is_unexplained(context[id]) || program.has_named_feeders();
+    const bool may_close = may_order_closing(id, program, context, state);
     // The record with the cause may be in transit, or on the disk of an unreachable relay.
     const bool may_learn_cause = !is_reachable || !context[id].is_logged;
     if (!is_pending[to_index(id)] || is_closing_forbidden(exclusion) ||
@@ -80,7 +83,9 @@ OutstandingFeeders list_outstanding_feeders(const wire::SwitchingProgram& progra
     }
     feeders.all.push_back(id);
     if (may_close && context[id].is_known) {
-      (is_reachable && !has_failed(program, id) ? feeders.available : feeders.retryable)
+      const bool is_permitted = exclusion == RestoreExclusion::none || program.has_named_feeders();
+      (is_reachable && is_permitted && !has_failed(program, id) ? feeders.available
+                                                                : feeders.retryable)
           .push_back(id);
     }
   }

@@ -37,6 +37,11 @@ constexpr bool is_closing_forbidden(RestoreExclusion exclusion) {
          exclusion == RestoreExclusion::shadowed;
 }
 
+/// True if `program` may order the feeder closed now. For a cause that is only presumed, the order
+/// leaves the decision to the relay's own record.
+bool may_order_closing(FeederId id, const wire::SwitchingProgram& program,
+                       const SwitchingContext& context, const wire::SwitchingState& state);
+
 struct OpenFeeder {
   FeederId feeder{};
   RestoreExclusion exclusion = RestoreExclusion::none;

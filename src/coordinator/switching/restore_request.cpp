@@ -7,6 +7,7 @@
 
 #include "coordinator/switching/annotations.hpp"
 #include "coordinator/switching/attribution.hpp"
+#include "coordinator/switching/ordered_closings.hpp"
 #include "coordinator/switching/program.hpp"
 #include "coordinator/switching/restore.hpp"
 #include "coordinator/switching/restore_steps.hpp"
@@ -71,18 +72,20 @@ std::optional<SwitchingResult> check_named_feeders(const std::vector<FeederId>& 
   return std::nullopt;
 }
 
-SwitchingResult refuse_empty_restore(const SwitchingContext& context,
+/// A request by name has already been checked for excluded feeders.
+SwitchingResult refuse_empty_restore(const wire::SwitchingProgram& program,
+                                     const SwitchingContext& context,
                                      const wire::SwitchingState& state) {
   std::vector<FeederId> excluded;
   for (const auto& [feeder, exclusion] : list_open_feeders(context, state)) {
-    if (exclusion != RestoreExclusion::none) {
+    if (exclusion != RestoreExclusion::none && !program.has_named_feeders()) {
       excluded.push_back(feeder);
     }
   }
   return make_refusal("nothing_to_restore",
-                      excluded.empty()
+                      excluded.empty() && program.pending().empty()
                           ? "None of the requested feeders was open when the restore was issued."
-                          : "Each requested feeder is closed, tagged or "
+                          : "Each requested feeder is closed, tagged, opened since the request, or "
                             "not known to have been opened by this system.",
                       excluded);
 }
@@ -164,7 +167,7 @@ std::optional<SwitchingResult> describe_end(const SwitchingContext& context,
     return describe_countermand(context, state);
   }
   if (program.status() == wire::PROGRAM_COMPLETED) {
-    return refuse_empty_restore(context, state);
+    return refuse_empty_restore(program, context, state);
   }
   for (const Interlock& interlock : check_restore_interlocks(context, state, 0)) {
     if (!interlock.is_satisfied && interlock.refusal_reason == program.stop_reason()) {
@@ -200,8 +203,9 @@ SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin
   if (is_running(state.restore())) {
     return join_restore(program, context, state);
   }
-  if (feeders.all.empty() && list_unseen_openings(context, state).empty()) {
-    return refuse_empty_restore(context, state);
+  const auto is_seen = [&](const auto& target) { return is_still_open(target, context); };
+  if (feeders.all.empty() && std::ranges::all_of(program.pending(), is_seen)) {
+    return refuse_empty_restore(program, context, state);
   }
   if (command.mw && next_load_mw > *command.mw) {
     return make_refusal(
@@ -211,7 +215,8 @@ SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin
         {feeders.available.front()});
   }
   if (is_running(state.manual_shed())) {
-    end_program(*state.mutable_manual_shed(), wire::PROGRAM_STOPPED, "restore");
+    state.mutable_manual_shed()->set_awaits_restore(true);
+    cancel_step(*state.mutable_manual_shed());
   }
   record_log_confirmation(context, state);
   replace_restore(std::move(program), context, state);
@@ -231,6 +236,7 @@ std::optional<SwitchingResult> find_restore_outcome(GridTime request_time,
     return describe_start(context, state);
   }
   if (is_running(program) || program.has_step() ||
+      !list_unseen_closings(context, state, request_time).empty() ||
       context.now <
           std::max(request_time, to_grid_time(program.last_step_ns())) + confirmation_timeout) {
     return std::nullopt;

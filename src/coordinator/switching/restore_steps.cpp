@@ -8,6 +8,7 @@
 #include <fmt/core.h>
 
 #include "common/protocol/table_limits.hpp"
+#include "coordinator/switching/ordered_closings.hpp"
 #include "coordinator/switching/program.hpp"
 #include "coordinator/switching/restore.hpp"
 
@@ -158,6 +159,19 @@ std::optional<ProgramWait> find_old_table_wait(const wire::SwitchingProgram& pro
                      std::move(feeders)};
 }
 
+/// True if any next step fits the headroom even if all of `closing` have closed.
+bool has_headroom_beside(const std::vector<FeederId>& closing, const SwitchingContext& context,
+                         const wire::SwitchingState& state) {
+  double pickup_mw = max_restore_step_mw;
+  for (const wire::SwitchTarget& target : state.restore().pending()) {
+    pickup_mw = std::max(pickup_mw, get_pickup_mw(target.load_mw()));
+  }
+  for (const FeederId feeder : closing) {
+    pickup_mw += get_pickup_mw(context[feeder].load_mw);
+  }
+  return pickup_mw <= get_headroom_mw(context, state);
+}
+
 void record_pickup(double pickup_mw, const SwitchingContext& context, wire::SwitchingState& state) {
   auto& pickups = *state.mutable_recent_pickups();
   while (!pickups.empty() && is_in_telemetry(pickups[0], context)) {
@@ -220,9 +234,9 @@ bool record_closings(const SwitchingContext& context, wire::SwitchingState& stat
 
 bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_time) {
   // A closing that is seen after a request joined a running restore may still precede the request.
-  return to_grid_time(program.started_ns()) < request_time
-             ? to_grid_time(program.last_ordered_ns()) >= request_time
-             : to_grid_time(program.last_switched_ns()) > request_time;
+  return to_grid_time(program.last_ordered_ns()) >= request_time ||
+         (to_grid_time(program.started_ns()) >= request_time &&
+          to_grid_time(program.last_switched_ns()) > request_time);
 }
 
 bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state) {
@@ -249,6 +263,13 @@ std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
   }
   if (!has_reread_breakers(program, context)) {
     return ProgramWait{"breaker_readings", "Waiting for a new reading of every breaker."};
+  }
+  // These may be carrying load that neither the amount nor the headroom includes yet.
+  if (std::vector<FeederId> closing = list_unseen_closings(context, state);
+      !closing.empty() &&
+      (program.has_requested_mw() || !has_headroom_beside(closing, context, state))) {
+    return ProgramWait{"breaker_readings", "Waiting for a reading of each ordered breaker.",
+                       std::move(closing)};
   }
   const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   const std::vector<FeederId> candidates = order_candidates(feeders, program, context);

@@ -8,7 +8,9 @@
 #include "coordinator/switching/attribution.hpp"
 #include "coordinator/switching/interlocks.hpp"
 #include "coordinator/switching/manual_shed.hpp"
+#include "coordinator/switching/ordered_closings.hpp"
 #include "coordinator/switching/program.hpp"
+#include "coordinator/switching/restore.hpp"
 #include "coordinator/switching/restore_request.hpp"
 #include "coordinator/switching/restore_steps.hpp"
 
@@ -16,6 +18,9 @@ namespace zomara {
 namespace {
 
 constexpr std::uint32_t format_version = 2;
+
+/// A leader that plans a step has seen every excursion up to this long before.
+constexpr Duration max_trace_delay = 2s;
 
 void validate_mw(double mw) {
   if (!std::isfinite(mw) || mw <= 0) {
@@ -64,15 +69,16 @@ struct CommandVisitor {
   }
 
   SwitchingResult operator()(const AbortCommand& /*command*/) const {
-    if (is_running(state.restore())) {
-      end_program(*state.mutable_restore(), wire::PROGRAM_ABORTED);
-      return make_acceptance("Restore aborted.");
-    }
+    std::string message = "No restore or manual shed is running.";
     if (is_running(state.manual_shed())) {
       end_program(*state.mutable_manual_shed(), wire::PROGRAM_ABORTED);
-      return make_acceptance("Manual shed aborted.");
+      message = "Manual shed aborted.";
     }
-    return make_acceptance("No restore or manual shed is running.");
+    if (is_running(state.restore())) {
+      end_program(*state.mutable_restore(), wire::PROGRAM_ABORTED);
+      message = "Restore aborted.";
+    }
+    return make_acceptance(std::move(message));
   }
 
   SwitchingResult operator()(const ManualShedCommand& command) const {
@@ -110,24 +116,71 @@ struct CommandVisitor {
 
 /// Compares with the start of `program`, not with the hold time, so that an incident also stops a
 /// restore if no leader could commit the stop until long afterward.
+/// Each step proves steadiness until then, so a restarted leader needs no older frequency.
 bool has_stayed_steady(const wire::SwitchingProgram& program, const SwitchingContext& context) {
-  return get_steady_duration(context) >
-         std::max(context.now - to_grid_time(program.started_ns()), Duration::zero());
+  const GridTime start = to_grid_time(program.started_ns());
+  return get_steady_duration(context) > 0s && context.last_automatic_opening < start &&
+         context.steady_since <
+             std::max(start, to_grid_time(program.last_ordered_ns()) - max_trace_delay);
 }
 
-using StepPlanner = bool (*)(const SwitchingContext&, wire::SwitchingState&);
+bool may_continue_restore_step(const SwitchingContext& context, const wire::SwitchingState& state) {
+  return check_tags_intact(context).is_satisfied &&
+         std::ranges::all_of(state.restore().step().targets(), [&](const auto& target) {
+           return !is_still_open(target, context) ||
+                  may_order_closing(FeederId{target.feeder()}, state.restore(), context, state);
+         });
+}
 
-/// `program` is part of `state`.
-bool advance_program(wire::SwitchingProgram& program, BreakerOperation operation,
-                     StepPlanner plan_step, const SwitchingContext& context,
-                     wire::SwitchingState& state) {
+/// The feeders of a cancelled step are planned again.
+bool advance_step(wire::SwitchingProgram& program, BreakerOperation operation, bool may_continue,
+                  const SwitchingContext& context) {
   if (is_running(program) && has_timed_out(program, context.now)) {
     end_program(program, wire::PROGRAM_STOPPED, "timeout");
     return true;
   }
-  const bool is_resolved = program.has_step() && resolve_step(program, operation, context);
-  const bool is_planned = !program.has_step() && is_running(program) && plan_step(context, state);
-  return is_resolved || is_planned;
+  return (!may_continue && cancel_step(program)) ||
+         (program.has_step() && resolve_step(program, operation, context));
+}
+
+bool is_between_steps(const wire::SwitchingProgram& program) {
+  return is_running(program) && !program.has_step();
+}
+
+bool advance_restore(const SwitchingContext& context, wire::SwitchingState& state) {
+  bool has_changed = record_closings(context, state);
+  has_changed |= stop_idle_restore(context, state) ||
+                 advance_step(*state.mutable_restore(), BreakerOperation::close,
+                              may_continue_restore_step(context, state), context);
+  has_changed |= is_between_steps(state.restore()) && plan_restore_step(context, state);
+  return record_ordered_closings(context, state) || has_changed;
+}
+
+/// Ends a manual shed whose restore was accepted, and resumes one whose restore was refused.
+bool apply_restore_outcome(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& shed = *state.mutable_manual_shed();
+  if (!is_running(shed) || !shed.awaits_restore()) {
+    return false;
+  }
+  const auto outcome =
+      find_restore_outcome(to_grid_time(state.restore().started_ns()), context, state);
+  shed.set_awaits_restore(!outcome);
+  if (outcome && outcome->is_accepted) {
+    end_program(shed, wire::PROGRAM_STOPPED, "restore");
+  }
+  return outcome.has_value();
+}
+
+bool advance_manual_shed(const SwitchingContext& context, wire::SwitchingState& state) {
+  bool has_changed = apply_restore_outcome(context, state);
+  has_changed |= advance_step(*state.mutable_manual_shed(), BreakerOperation::open,
+                              may_continue_shed_step(context, state), context);
+  has_changed |= record_openings(context, state);
+  has_changed |= is_between_steps(state.manual_shed()) && plan_manual_shed_step(context, state);
+  if (has_changed) {
+    record_ordered_openings(context, state);
+  }
+  return has_changed;
 }
 
 }  // namespace
@@ -145,7 +198,8 @@ SwitchingResult apply_switching_command(const SwitchingCommand& command,
 
 bool is_switching_active(const wire::SwitchingState& state) {
   return is_running(state.restore()) || state.restore().has_step() ||
-         is_running(state.manual_shed()) || state.manual_shed().has_step();
+         is_running(state.manual_shed()) || state.manual_shed().has_step() ||
+         !state.ordered_closings().empty() || !state.manual_shed().pending().empty();
 }
 
 bool advance_switching(const SwitchingContext& context, wire::SwitchingState& state) {
@@ -155,29 +209,22 @@ bool advance_switching(const SwitchingContext& context, wire::SwitchingState& st
                 check_frequency_steady(context).refusal_reason);
     return true;
   }
-  const bool has_closed = record_closings(context, state);
-  const bool has_restore_changed =
-      stop_idle_restore(context, state) ||
-      advance_program(*state.mutable_restore(), BreakerOperation::close, plan_restore_step, context,
-                      state);
-  const bool has_shed_changed =
-      cancel_suspended_step(context, state) ||
-      advance_program(*state.mutable_manual_shed(), BreakerOperation::open, plan_manual_shed_step,
-                      context, state);
-  if (has_shed_changed) {
-    record_ordered_openings(context, state);
-  }
-  return has_closed || has_restore_changed || has_shed_changed;
+  const bool has_restore_changed = advance_restore(context, state);
+  return advance_manual_shed(context, state) || has_restore_changed;
 }
 
 std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& state,
                                                  const SwitchingContext& context) {
   std::vector<wire::SwitchOrder> orders;
   // Close orders cease with the first excursion, without waiting for the stop to be committed.
-  if (has_stayed_steady(state.restore(), context)) {
+  if (has_stayed_steady(state.restore(), context) && may_continue_restore_step(context, state)) {
     append_step_orders(state.restore(), BreakerOperation::close, context, orders);
+    for (wire::SwitchOrder& order : orders) {
+      order.set_is_cause_unconfirmed(context.feeders[order.feeder()].cause == wire::CAUSE_UNKNOWN &&
+                                     !state.restore().has_named_feeders());
+    }
   }
-  if (!is_manual_shed_suspended(context)) {
+  if (may_continue_shed_step(context, state)) {
     append_step_orders(state.manual_shed(), BreakerOperation::open, context, orders);
   }
   return orders;
@@ -206,6 +253,9 @@ wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& g
   }
   validate_feeder_fields(state.tags(), grid);
   validate_feeder_fields(state.ordered_openings(), grid);
+  for (const wire::OrderedClosing& order : state.ordered_closings()) {
+    validate_index("feeder", order.target().feeder(), grid.feeders.size());
+  }
   for (const wire::FieldCheck& check : state.field_checks()) {
     validate_index("substation", check.substation(), grid.substations.size());
     validate_feeders(check.open_feeders(), grid);

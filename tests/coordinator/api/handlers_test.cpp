@@ -185,6 +185,21 @@ TEST_F(Handlers, ProtectionIsActiveOnlyOnceItsRelayHasATableWithIt) {
   EXPECT_EQ(get_state_after(5s), "pending");
 }
 
+TEST_F(Handlers, ExtendedBlockIsActiveOnlyOnceItsRelayHasATableWithTheNewEnd) {
+  const auto get_state_after = [&](Duration duration) {
+    advance_time(duration);
+    return read_json("/table?search=F003")["items"][0]["block_state"];
+  };
+  max_relay_version = 1'000;
+  send_command("/settings", {{"feeders", {"F003"}}, {"inhibit_duration_s", 300}});
+  ASSERT_EQ(get_state_after(37s), "active");
+  max_relay_version = read_json("/table")["version"];
+  send_command("/settings", {{"feeders", {"F003"}}, {"is_protected", true}});
+  EXPECT_EQ(get_state_after(3s), "unconfirmed");
+  max_relay_version = 1'000;
+  EXPECT_EQ(get_state_after(1s), "active");
+}
+
 TEST_F(Handlers, PriceOverrideIsShownWithTheActivePriceAndCanBeRemoved) {
   send_command("/settings", {{"feeders", {"F003"}}, {"continuity_price", 500}});
   const double file_price = grid.feeders[2].continuity_price;

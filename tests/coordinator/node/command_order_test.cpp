@@ -67,5 +67,20 @@ TEST_F(DelayedCommand, DoesNotOverwriteALaterPrice) {
   EXPECT_EQ(get_leader().get_state().settings.feeders(0).continuity_price(), 7);
 }
 
+TEST_F(DelayedCommand, DoesNotOverwriteASystemSettingThatChangedWithAPrice) {
+  execute_command(
+      SettingsChange{.feeders = {FeederId{2}}, .continuity_price = 7, .reserve_credit = 0.25});
+  EXPECT_EQ(deliver_command(SettingsChange{.reserve_credit = 1}), "superseded");
+}
+
+TEST_F(DelayedCommand, DoesNotActIfItsAuditEntryMayHaveBeenArchived) {
+  ASSERT_EQ(deliver_command(ManualShedCommand{10}), "");
+  run_for(65s);
+  ASSERT_EQ(execute_command(TrimCommand{issue_time + 3s}).status, CommandStatus::accepted);
+  command_count = 0;  // Repeats the request id.
+  EXPECT_EQ(deliver_command(ManualShedCommand{10}), "superseded");
+  EXPECT_EQ(execute_command(ManualShedCommand{10}).status, CommandStatus::accepted);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -170,5 +170,32 @@ TEST_F(Commands, ConfirmedLogStaysCompleteForALeaderThatNeverReadAnUnreachableSu
   EXPECT_EQ(request_restore(), "");
 }
 
+TEST_F(Commands, CannotReuseTheIdOfAnotherAccount) {
+  const TagCommand tag{{FeederId{0}}};
+  execute_command(tag, "1");
+  results.clear();
+  submit_command(get_leader_index(), {"1", "another", tag});
+  run_for(1s);
+  EXPECT_EQ(results.at(0).outcome.reason(), "request_id_reused");
+}
+
+TEST_F(Commands, DoNotStarveAManualShed) {
+  store_latency = 40ms;
+  submit_command(get_leader_index(), {"shed", "operator", ManualShedCommand{10}});
+  for (int index = 0; index < 100; ++index) {
+    submit_command(get_leader_index(), {"flood" + std::to_string(index), "operator", rotation});
+    run_for(20ms);
+  }
+  EXPECT_FALSE(switch_orders.empty());
+}
+
+TEST_F(Commands, RefusalIsAuditedWithTheRequestedFeeders) {
+  feeders[7].is_read = false;
+  shed_feeder_and_wait(35s);
+  ASSERT_EQ(execute_command(RestoreCommand{.feeders = {FeederId{0}}}).outcome.reason(),
+            "log_incomplete");
+  EXPECT_THAT(get_leader().get_state().audit.back().feeders(), ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace zomara

@@ -21,8 +21,10 @@ struct Attribution : testing::Test, SwitchingFixture {
     advance_time(100ms);
   }
 
-  RestoreExclusion attribute_and_find_exclusion(std::uint32_t index) {
+  RestoreExclusion attribute_and_find_exclusion(std::uint32_t index,
+                                                bool is_presumed_shed = false) {
     attribute_openings(state, context);
+    EXPECT_EQ(context.feeders[index].is_presumed_shed, is_presumed_shed) << index;
     return find_exclusion(FeederId{index}, context, state);
   }
 };
@@ -31,7 +33,7 @@ TEST_F(Attribution, OpeningDuringItsOrderIsManual) {
   order_opening();
   log_opening(6, context.now + 100ms, wire::CAUSE_UNKNOWN);
   advance_time(5s);
-  EXPECT_EQ(attribute_and_find_exclusion(6), RestoreExclusion::none);
+  EXPECT_EQ(attribute_and_find_exclusion(6, true), RestoreExclusion::cause_unknown);
   EXPECT_EQ(context.last_automatic_opening, cut_time);
 }
 
@@ -73,8 +75,28 @@ TEST_F(Attribution, OpeningBelongsToACutOnlyBelowARankOfAnotherSubstation) {
   log_opening(1, cut_time, wire::CAUSE_EXTERNAL);
   EXPECT_EQ(attribute_and_find_exclusion(0), RestoreExclusion::cause_unknown);
   EXPECT_EQ(attribute_and_find_exclusion(1), RestoreExclusion::opened_externally);
-  EXPECT_EQ(attribute_and_find_exclusion(3), RestoreExclusion::none);
+  EXPECT_EQ(attribute_and_find_exclusion(3, true), RestoreExclusion::cause_unknown);
   EXPECT_EQ(attribute_and_find_exclusion(4), RestoreExclusion::cause_unknown);
+}
+
+TEST_F(Attribution, OrderForAPresumedCauseNeedsTheRelaysOwnRecord) {
+  log_opening(3, cut_time, wire::CAUSE_UNKNOWN);
+  attribute_openings(state, context);
+  stuck_feeders = {3};  // As a relay without the record behaves.
+  apply_command(RestoreCommand{});
+  int order_count = 0;
+  for (int period = 0; period < 100; ++period) {
+    advance_time(100ms);
+    for (const wire::SwitchOrder& order : get_switch_orders(state, context)) {
+      EXPECT_TRUE(order.is_cause_unconfirmed());
+      ++order_count;
+    }
+  }
+  EXPECT_GT(order_count, 0);
+  EXPECT_EQ(state.restore().status(), wire::PROGRAM_COMPLETED);
+  apply_command(RestoreCommand{.feeders = to_feeders({3})});
+  advance_time(100ms);
+  EXPECT_FALSE(get_switch_orders(state, context).at(0).is_cause_unconfirmed());
 }
 
 }  // namespace

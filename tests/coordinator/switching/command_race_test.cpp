@@ -121,5 +121,57 @@ TEST_F(CommandRace, DelayedFieldCheckDoesNotCoverALaterIncident) {
   EXPECT_EQ(apply_command(RestoreCommand{}).reason, "log_incomplete");
 }
 
+TEST_F(CommandRace, RestoreOfAClosedFeederIsRefusedDuringAManualStep) {
+  stuck_feeders = {6};
+  apply_command(ManualShedCommand{4.5});
+  advance_time(100ms);
+  apply_command(TagCommand{to_feeders({0})});
+  const SwitchingResult result = apply_command(RestoreCommand{.feeders = to_feeders({11})});
+  EXPECT_EQ(result.reason, "nothing_to_restore");
+  EXPECT_TRUE(result.feeders.empty());
+}
+
+TEST_F(CommandRace, ManualShedResumesAfterARestoreThatClosedNothing) {
+  stuck_feeders = {0};
+  apply_command(ManualShedCommand{4.5});
+  advance_time(200ms);
+  const GridTime request_time = context.now;
+  ASSERT_TRUE(apply_command(RestoreCommand{.feeders = to_feeders({0})}).is_pending);
+  advance_time(13s);
+  EXPECT_THAT(switched_feeders, ElementsAre(6));
+  advance_time(10s);
+  EXPECT_FALSE(find_restore_outcome(request_time, context, state).value().is_accepted);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8));
+}
+
+TEST_F(CommandRace, AbortEndsBothAPendingRestoreAndTheShedThatItSuspended) {
+  apply_command(ManualShedCommand{4.5});
+  apply_command(RestoreCommand{});
+  apply_command(AbortCommand{});
+  advance_time(10s);
+  EXPECT_TRUE(switched_feeders.empty());
+}
+
+TEST_F(CommandRace, ManualShedOutlastsAnOutageOfEveryRelay) {
+  apply_command(ManualShedCommand{4.5});
+  for (const bool is_reachable : {false, true}) {
+    for (SwitchingFeeder& feeder : context.feeders) {
+      feeder.is_relay_reachable = is_reachable;
+    }
+    advance_time(5s);
+  }
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 7, 8));
+}
+
+TEST_F(CommandRace, RestoreContinuesUnderALeaderThatKnowsOnlyRecentFrequency) {
+  context.feeders[11].may_hold_old_table = true;  // Steps are 30 s apart.
+  apply_command(RestoreCommand{});
+  advance_time(50s);
+  ASSERT_EQ(steps.size(), 2);
+  context.steady_since = context.now - 40s;
+  advance_time(50s);
+  EXPECT_EQ(switched_feeders.size(), 6);
+}
+
 }  // namespace
 }  // namespace zomara
