@@ -48,7 +48,7 @@ void install_store_command(CLI::App& app, int& exit_code) {
       });
 
   CLI::App* backup = add_command("backup", "Save a snapshot of the running store");
-  backup->add_option("FILE", arguments->backup_path, "The file to write")->required();
+  backup->add_option("FILE", arguments->backup_path, "The file to create")->required();
   backup->callback([arguments] {
     back_up_store(arguments->load_config(), arguments->backup_path);
     fmt::print("Saved {}\n", arguments->backup_path);

@@ -31,7 +31,7 @@ bool sync_parent_directory(const std::filesystem::path& path) {
 
 void replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode,
                   bool is_durable) {
-  const std::string temporary_path = fmt::format("{}.{}.tmp", path.string(), ::gettid());
+  const std::string temporary_path = get_temporary_path(path);
   ::unlink(temporary_path.c_str());
   const FileDescriptor file(
       ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
@@ -76,6 +76,25 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 
 void write_durable_file(const std::filesystem::path& path, std::string_view content) {
   replace_file(path, content, 0600, true);
+}
+
+std::filesystem::path get_temporary_path(const std::filesystem::path& path) {
+  return fmt::format("{}.{}.tmp", path.string(), ::gettid());
+}
+
+void publish_new_file(const std::filesystem::path& temporary_path,
+                      const std::filesystem::path& path) {
+  // NFS has no RENAME_NOREPLACE, and FAT has no links.
+  const bool is_published =
+      (::renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) ==
+           0 ||
+       (errno == EINVAL && ::link(temporary_path.c_str(), path.c_str()) == 0)) &&
+      sync_parent_directory(path);
+  const int error = errno;
+  ::unlink(temporary_path.c_str());
+  if (!is_published) {
+    throw InputError("{}: cannot create: {}", path.string(), std::strerror(error));
+  }
 }
 
 }  // namespace zomara

@@ -22,4 +22,12 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 /// Like `write_private_file`, and the content survives a power loss once it returns.
 void write_durable_file(const std::filesystem::path& path, std::string_view content);
 
+/// Returns a name beside `path` that no other running thread uses.
+std::filesystem::path get_temporary_path(const std::filesystem::path& path);
+
+/// Durably renames the synced file `temporary_path` to `path`, unless `path` exists. After a
+/// failure it removes `temporary_path`.
+void publish_new_file(const std::filesystem::path& temporary_path,
+                      const std::filesystem::path& path);
+
 }  // namespace zomara

@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/etcd/majority_wait.hpp"
 #include "store/etcd/member_selection.hpp"
 #include "store/etcd/methods.hpp"
 #include "store/etcd/transaction_codec.hpp"
@@ -166,21 +167,29 @@ class EtcdClient::Implementation {
     for (const RequestPointer& request : requests) {
       rpc_.start_call(*index, etcd::txn_method, request->transaction, request->deadline,
                       [this, index, request](RpcResult<etcd::TxnResponse> result) {
-                        handle_response(*index, *request, std::move(result.response));
+                        handle_response(*index, request, std::move(result.response));
                       });
     }
   }
 
-  void handle_response(std::size_t index, const PendingRequest& request,
+  void handle_response(std::size_t index, const RequestPointer& request,
                        std::optional<etcd::TxnResponse> response) {
     --outstanding_count_;
-    if (response) {
-      request.callback(decode_transaction(request.id, std::move(*response)));
-    } else {
+    if (!response) {
       set_status(index, std::nullopt);
       probe_member(index);
-      request.callback({request.id});
+      return request->callback({request->id});
     }
+    const etcd::ResponseHeader header = response->header();
+    StoreResponse decoded = decode_transaction(request->id, std::move(*response));
+    if (!may_commit_on_minority(rpc_.get_target_count())) {
+      return request->callback(std::move(decoded));
+    }
+    // Reads wait too, because a repeated write learns its outcome from one.
+    wait_for_majority(rpc_, header, request->deadline,
+                      [request, decoded = std::move(decoded)](bool is_on_majority) {
+                        request->callback(is_on_majority ? decoded : StoreResponse{request->id});
+                      });
   }
 
   void expire_queued_requests(MonotonicTime now) {

@@ -56,7 +56,9 @@ MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(dire
                       fmt::format("format_version is {}, expected {}", version, format_version));
   }
   generation_ = table.get_integer("generation", {});
-  content_ = to_id<DiskContent>(table.get_choice("content", content_names));
+  state_.content = to_id<DiskContent>(table.get_choice("content", content_names));
+  state_.restore_term = table.get_integer("restore_term", {}, 0);
+  state_.has_unmarked_loss = table.get_boolean("has_unmarked_loss", false);
 }
 
 fs::path MemberDisk::prepare_replacement() const {
@@ -64,9 +66,9 @@ fs::path MemberDisk::prepare_replacement() const {
   return get_directory(generation_ + 1);
 }
 
-void MemberDisk::commit_replacement(DiskContent content) {
+void MemberDisk::commit_replacement(DiskContent content, std::uint64_t restore_term) {
   sync_tree(get_directory(generation_ + 1));
-  save_state(generation_ + 1, content);
+  save_state(generation_ + 1, {content, restore_term});
   remove_unused_directories();
 }
 
@@ -74,12 +76,14 @@ fs::path MemberDisk::get_directory(std::int64_t generation) const {
   return directory_ / fmt::format("{}{}", directory_prefix, generation);
 }
 
-void MemberDisk::save_state(std::int64_t generation, DiskContent content) {
+void MemberDisk::save_state(std::int64_t generation, const DiskState& state) {
   write_durable_file(directory_ / state_file_name,
-                     fmt::format("format_version = {}\ngeneration = {}\ncontent = \"{}\"\n",
-                                 format_version, generation, to_string(content)));
+                     fmt::format("format_version = {}\ngeneration = {}\ncontent = \"{}\"\n"
+                                 "restore_term = {}\nhas_unmarked_loss = {}\n",
+                                 format_version, generation, to_string(state.content),
+                                 state.restore_term, state.has_unmarked_loss));
   generation_ = generation;
-  content_ = content;
+  state_ = state;
 }
 
 void MemberDisk::remove_unused_directories() const {

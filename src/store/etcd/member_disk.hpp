@@ -16,6 +16,15 @@ enum class DiskContent : std::uint8_t {
 
 std::string_view to_string(DiskContent content);
 
+/// The meaning of a member's etcd directory.
+struct DiskState {
+  DiskContent content = DiskContent::empty;
+  /// For `restored`: a log of this term or a later one is newer than the restore. 0 if unknown.
+  std::uint64_t restore_term = 0;
+  /// An operator accepted the loss of writes, and the replica may not hold `loss_mark_key` yet.
+  bool has_unmarked_loss = false;
+};
+
 /// A store member's data directory: the file member.toml and the etcd directory that it names.
 /// A replacement is built in a second directory, and one atomic write switches to it.
 class MemberDisk {
@@ -23,26 +32,28 @@ class MemberDisk {
   /// Creates `directory` if needed. Throws `InputError` for a bad or newer member.toml.
   explicit MemberDisk(const std::filesystem::path& directory);
 
-  DiskContent get_content() const { return content_; }
+  DiskContent get_content() const { return state_.content; }
+  const DiskState& get_state() const { return state_; }
   std::filesystem::path get_replica_directory() const { return get_directory(generation_); }
 
   /// Removes an unfinished replacement, and returns the path at which to build a new one.
   std::filesystem::path prepare_replacement() const;
 
   /// Makes the replacement the replica, durably, and then removes the former replica.
-  void commit_replacement(DiskContent content);
+  void commit_replacement(DiskContent content, std::uint64_t restore_term = 0);
 
   /// Durably changes the meaning of the present replica.
-  void set_content(DiskContent content) { save_state(generation_, content); }
+  void set_state(const DiskState& state) { save_state(generation_, state); }
+  void set_content(DiskContent content) { set_state({content}); }
 
  private:
   std::filesystem::path get_directory(std::int64_t generation) const;
-  void save_state(std::int64_t generation, DiskContent content);
+  void save_state(std::int64_t generation, const DiskState& state);
   void remove_unused_directories() const;
 
   std::filesystem::path directory_;
   std::int64_t generation_ = 0;
-  DiskContent content_ = DiskContent::empty;
+  DiskState state_;
 };
 
 }  // namespace zomara

@@ -8,6 +8,8 @@
 namespace zomara::etcd {
 
 inline constexpr RpcMethod<TxnRequest, TxnResponse> txn_method{"/etcdserverpb.KV/Txn"};
+inline constexpr RpcMethod<RequestOp::Range, ResponseOp::Range> range_method{
+    "/etcdserverpb.KV/Range"};
 inline constexpr RpcMethod<Empty, StatusResponse> status_method{"/etcdserverpb.Maintenance/Status"};
 inline constexpr RpcMethod<AlarmRequest, AlarmResponse> alarm_method{
     "/etcdserverpb.Maintenance/Alarm"};

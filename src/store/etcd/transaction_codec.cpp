@@ -1,5 +1,7 @@
 #include "store/etcd/transaction_codec.hpp"
 
+#include "store/etcd/value_checksum.hpp"
+
 namespace zomara {
 namespace {
 
@@ -47,9 +49,13 @@ etcd::TxnRequest encode_transaction(const StoreRequest& request) {
   }
   for (const KeyRange& range : request.deletes) {
     *encoded.add_success() = encode_delete(range);
+    *encoded.add_success() = encode_delete(
+        {get_checksum_key(range.begin), range.end.empty() ? "" : get_checksum_key(range.end)});
   }
   for (const KeyValue& entry : request.puts) {
     *encoded.add_success() = encode_put(entry);
+    *encoded.add_success() =
+        encode_put({get_checksum_key(entry.key), compute_value_checksum(entry.value)});
   }
   for (const KeyRange& range : request.reads) {
     *encoded.add_success() = encode_read(range);

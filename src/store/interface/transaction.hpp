@@ -16,6 +16,9 @@ inline constexpr std::size_t max_transaction_operations = 128;
 inline constexpr Duration store_timeout = 600ms;
 inline constexpr Duration max_store_timeout = 2400ms;
 
+/// The store writes a new, unique value here before it serves after an accepted loss of data.
+inline constexpr const char* loss_mark_key = "zomara/loss";
+
 struct KeyValue {
   std::string key;
   std::string value;

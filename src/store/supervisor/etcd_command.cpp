@@ -49,6 +49,8 @@ Arguments make_tuning_flags() {
   return {"--heartbeat-interval=100", "--election-timeout=500", "--pre-vote",
           // The check refuses membership changes for 5 s after any member connects.
           "--strict-reconfig-check=false",
+          // The checksums of a transaction come on top of its limits.
+          "--max-txn-ops=256", "--max-request-bytes=4194304",
           // No one reads old revisions, and the log is kept in memory until a snapshot.
           "--auto-compaction-mode=periodic", "--auto-compaction-retention=10s",
           "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2", "--logger=zap",

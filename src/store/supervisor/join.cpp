@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/runtime/daemon.hpp"
 #include "store/supervisor/raft_log.hpp"
+#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 namespace {
@@ -30,15 +32,50 @@ class Join {
       member_.sleep_while_running(turn_poll_period);
     }
     const std::uint64_t member_id = add_learner();
+    try {
+      replace_replica(member_id);
+    } catch (const std::exception&) {
+      release_learner_slot(member_id);
+      throw;
+    }
+  }
+
+ private:
+  void replace_replica(std::uint64_t member_id) {
     const std::uint64_t target_index = require_leader().commit_index();
     start_learner();
     wait_for_catch_up(target_index);
+    verify_copy();
     member_.disk.commit_replacement(DiskContent::replica);
     promote_learner(member_id);
     spdlog::info("joined through store:{}, caught up to index {}", leader_index_, target_index);
   }
 
- private:
+  /// etcd permits one learner, so a member that cannot join must not keep others out.
+  void release_learner_slot(std::uint64_t member_id) {
+    if (is_stop_requested()) {
+      return;  // The next joiner removes a learner whose supervisor does not answer.
+    }
+    const auto list = call_leader(etcd::member_list_method);
+    for (const etcd::Member& entry : list.members()) {
+      if (entry.id() == member_id && entry.is_learner()) {
+        member_.etcd_process.reset();  // A log that holds its own removal is unusable.
+        call_leader(etcd::member_remove_method, make_id_request(member_id));
+      }
+    }
+  }
+
+  void verify_copy() {
+    if (const auto key = find_damaged_key(member_.local_etcd, 0)) {
+      MemberQuery query;
+      query.set_requests_verification(true);
+      member_.supervisors.call_target(leader_index_, member_status_method, query,
+                                      member_status_timeout);
+      throw MemberRestart(
+          fmt::format("{} is damaged in the copy from store:{}", *key, leader_index_));
+    }
+  }
+
   template <typename Request, typename Response>
   Response call_leader(RpcMethod<Request, Response> method, const Request& request = {}) {
     auto result =

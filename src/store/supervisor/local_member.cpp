@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/runtime/daemon.hpp"
+#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 
@@ -50,7 +51,13 @@ etcd::StatusResponse LocalMember::query_etcd_status() {
 
 ClusterView LocalMember::query_supervisors() {
   return {supervisors.call_all_targets(member_status_method, {}, member_status_timeout),
-          status_server.get_lost_members()};
+          status_server.get_lost_members(), get_clock_term()};
+}
+
+void LocalMember::verify_replica() {
+  if (const auto key = find_damaged_key(local_etcd, 0)) {
+    throw DamagedReplica(fmt::format("{} is damaged on this member's disk", *key));
+  }
 }
 
 }  // namespace zomara

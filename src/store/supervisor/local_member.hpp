@@ -20,6 +20,12 @@ class MemberRestart : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The member's own replica failed its verification.
+class DamagedReplica : public MemberRestart {
+ public:
+  using MemberRestart::MemberRestart;
+};
+
 /// The resources of this store member, which each phase of the supervisor uses in turn.
 struct LocalMember {
   /// The working directory must be the member's socket directory.
@@ -41,6 +47,9 @@ struct LocalMember {
   etcd::StatusResponse query_etcd_status();
 
   ClusterView query_supervisors();
+
+  /// Throws `DamagedReplica` if a value in the running etcd does not match its checksum.
+  void verify_replica();
 
   const NodeConfig& config;
   MemberNetwork network;  ///< First, so that a second process fails at the ports and does no harm.

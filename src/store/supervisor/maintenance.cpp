@@ -4,12 +4,15 @@
 #include <thread>
 
 #include "common/core/error.hpp"
+#include "common/input/files.hpp"
 #include "store/etcd/client.hpp"
 #include "store/etcd/member_disk.hpp"
 #include "store/etcd/methods.hpp"
 #include "store/etcd/transaction_codec.hpp"
 #include "store/supervisor/etcd_command.hpp"
+#include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/status_server.hpp"
+#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 namespace {
@@ -18,6 +21,7 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration call_timeout = 2s;
+constexpr Duration leader_timeout = 5s;
 constexpr Duration start_timeout = 30s;
 
 void run_etcdctl(const Arguments& command, const Arguments& flags) {
@@ -31,9 +35,10 @@ std::string describe_member(const std::optional<MemberStatus>& member) {
     return "no answer";
   }
   if (member->phase() == MemberStatus::STOPPED) {
-    return fmt::format("stopped, disk {}, last term {}, last index {}",
-                       to_string(to_id<DiskContent>(member->disk_content())), member->last_term(),
-                       member->last_index());
+    return fmt::format(
+        "stopped, disk {}, last term {}, last index {}",
+        member->is_damaged() ? "damaged" : to_string(to_id<DiskContent>(member->disk_content())),
+        member->last_term(), member->last_index());
   }
   if (member->phase() == MemberStatus::STARTING) {
     return "starting";
@@ -65,7 +70,7 @@ StoreHealth assess_store_health(const ClusterView& view) {
   const auto is_settled = [](const auto& member) {
     return member && member->is_serving() && !member->has_recently_joined();
   };
-  return {has_serving_member(view) && std::ranges::none_of(view.members, is_full),
+  return {has_serving_majority(view) && std::ranges::none_of(view.members, is_full),
           std::ranges::all_of(view.members, is_settled), describe_cluster(view)};
 }
 
@@ -74,19 +79,34 @@ StoreHealth query_store_health(const NodeConfig& config) {
 }
 
 void back_up_store(const NodeConfig& config, const fs::path& backup_path) {
+  if (fs::exists(backup_path)) {
+    throw InputError("{}: the file exists; choose a new name", backup_path.string());
+  }
+  EtcdClient client(config);
+  std::optional<std::uint32_t> leader_index;
+  // The first query also opens the connections, which can exceed its timeout on a busy host.
+  for (const auto deadline = Clock::now() + leader_timeout;
+       !(leader_index = client.find_leader_index()) && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(100ms);
+  }
   // A snapshot is a member's local state. After this transaction it includes all earlier ones.
-  const auto leader_index = EtcdClient(config).find_leader_index();
+  RpcClient members(config, StorePort::client);
   if (!leader_index ||
-      !RpcClient(config, StorePort::client)
-           .call_target(*leader_index, etcd::txn_method, encode_transaction({}), call_timeout)
+      !members.call_target(*leader_index, etcd::txn_method, encode_transaction({}), call_timeout)
            .response) {
     throw InputError("the store is not serving; see `zomara store status`");
   }
+  if (const auto key = find_damaged_key(members, *leader_index)) {
+    throw InputError("{} is damaged on store:{}; restart that member, which replaces its data",
+                     *key, *leader_index);
+  }
+  const fs::path temporary_path = get_temporary_path(fs::absolute(backup_path));
   const TlsFiles& tls = get_required_tls(config);
   const Endpoint endpoint = get_store_endpoints(config, StorePort::client)[*leader_index];
-  run_etcdctl({"snapshot", "save", fs::absolute(backup_path)},
+  run_etcdctl({"snapshot", "save", temporary_path},
               {"--endpoints=https://" + to_string(endpoint), "--cacert=" + tls.authority.string(),
                "--cert=" + tls.certificate.string(), "--key=" + tls.private_key.string()});
+  publish_new_file(temporary_path, backup_path);
 }
 
 void restore_store(const NodeConfig& config, const fs::path& backup_path) {
@@ -99,7 +119,8 @@ void restore_store(const NodeConfig& config, const fs::path& backup_path) {
   MemberDisk disk(config.data_directory);
   run_etcdctl({"snapshot", "restore", fs::absolute(backup_path)},
               make_identity_flags(config.self.id.index, disk.prepare_replacement()));
-  disk.commit_replacement(DiskContent::restored);
+  const RaftLogTail tail = read_raft_log_tail(disk.get_replica_directory()).value_or(RaftLogTail{});
+  disk.commit_replacement(DiskContent::restored, std::max(get_clock_term(), tail.term + 1));
 }
 
 void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>& lost_members,

@@ -1,6 +1,7 @@
 #include "store/supervisor/membership_rules.hpp"
 
 #include <algorithm>
+#include <chrono>
 #include <tuple>
 
 #include <fmt/core.h>
@@ -11,8 +12,7 @@
 namespace zomara {
 namespace {
 
-/// An absent member may have raised its own term in attempts to found a cluster. This step puts
-/// the new cluster's log ahead of that member's, should it return.
+/// More than the elections that an absent member may have seen.
 constexpr std::uint64_t absent_member_term_step = 1'000'000;
 
 /// A first start writes about 10 entries before a majority has joined and clients are admitted.
@@ -23,6 +23,8 @@ std::size_t count_members(const ClusterView& view, Predicate predicate) {
   return std::count_if(view.members.begin(), view.members.end(),
                        [&](const auto& member) { return member && predicate(*member); });
 }
+
+bool is_serving(const MemberStatus& member) { return member.is_serving(); }
 
 bool is_stopped(const MemberStatus& member) { return member.phase() == MemberStatus::STOPPED; }
 
@@ -70,21 +72,39 @@ bool were_all_stopped_together(const ClusterView& previous, const ClusterView& c
                     });
 }
 
-/// A confirmed write is on a majority of the disks, so it survives the loss of any minority.
-bool may_have_lost_writes(const ClusterView& view) {
+std::set<std::uint32_t> list_lost_disks(const ClusterView& view) {
   // Beside a log that has been in use, a bootstrap disk is a replacement from `zomara init`'s
   // output.
   const bool was_in_use = count_members(view, [](const MemberStatus& member) {
                             return member.last_index() > max_first_start_index;
                           }) > 0;
   const DiskContent max_lost_content = was_in_use ? DiskContent::bootstrap : DiskContent::empty;
-  std::set<std::uint32_t> lost_disks = view.lost_members;
+  std::set<std::uint32_t> lost_disks;
   for (std::uint32_t index = 0; index < view.members.size(); ++index) {
-    if (view.members[index] && view.members[index]->disk_content() <= to_index(max_lost_content)) {
+    if (!view.members[index] || view.members[index]->disk_content() <= to_index(max_lost_content)) {
       lost_disks.insert(index);
     }
   }
-  return lost_disks != view.lost_members && lost_disks.size() >= get_majority(view.members.size());
+  return lost_disks;
+}
+
+/// A confirmed write is on a majority of the disks, so it survives the loss of any minority.
+bool may_have_lost_writes(const ClusterView& view) {
+  return list_lost_disks(view).size() >= get_majority(view.members.size());
+}
+
+/// A restore that a later cluster used, or omitted, must not replace that cluster's writes.
+ClusterView discard_superseded_restores(ClusterView view) {
+  for (std::optional<MemberStatus>& member : view.members) {
+    const auto is_later = [&](const MemberStatus& other) {
+      return other.disk_content() == to_index(DiskContent::replica) &&
+             other.last_term() >= member->restore_term();
+    };
+    if (member && member->restore_term() != 0 && count_members(view, is_later) > 0) {
+      member->set_disk_content(to_index(DiskContent::empty));
+    }
+  }
+  return view;
 }
 
 std::optional<std::string> find_disk_problem(const ClusterView& view) {
@@ -98,19 +118,35 @@ std::optional<std::string> find_disk_problem(const ClusterView& view) {
   if (count_disks(view, DiskContent::replica) + count_disks(view, DiskContent::bootstrap) == 0) {
     return "no member has data; run `zomara store restore`";
   }
-  if (may_have_lost_writes(view)) {
-    return "a majority of the disks is empty or lost, so confirmed writes may be missing; run "
+  if (may_have_lost_writes(view) &&
+      !std::ranges::includes(view.lost_members, list_lost_disks(view))) {
+    return "a majority of the disks is empty, damaged or lost, so confirmed writes may be missing; "
+           "run "
            "`zomara store start-without` or `zomara store restore`";
   }
   return std::nullopt;
 }
 
-std::uint64_t choose_founding_term(const ClusterView& view) {
-  const auto newest = find_best_member(view, [](const auto& member) { return member.term(); });
-  return view.members[*newest]->term() + (view.lost_members.empty() ? 1 : absent_member_term_step);
+StartDecision plan_founding(const ClusterView& view) {
+  std::uint64_t term = 0;
+  for (const std::optional<MemberStatus>& member : view.members) {
+    term = member ? std::max({term, member->term() + 1, member->restore_term()}) : term;
+  }
+  const bool is_restore = count_disks(view, DiskContent::restored) > 0;
+  // The new log must outrank logs that the founder cannot see, and whose terms it cannot bound.
+  if (is_restore || !view.lost_members.empty()) {
+    term = view.clock_term > term ? view.clock_term : term + absent_member_term_step;
+  }
+  return {.action = StartDecision::Action::found,
+          .term = term,
+          .accepts_data_loss = is_restore || may_have_lost_writes(view)};
 }
 
 }  // namespace
+
+std::uint64_t get_clock_term() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+}
 
 std::optional<std::uint32_t> find_leading_member(const ClusterView& view) {
   const auto index = find_best_member(view, [](const MemberStatus& member) {
@@ -133,13 +169,14 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
   if (!were_all_stopped_together(previous, current)) {
     return {.wait_reason = "there is no leader, and another member is starting or stopping"};
   }
-  if (const auto problem = find_disk_problem(current)) {
-    return {.wait_reason = *problem};
+  const ClusterView view = discard_superseded_restores(current);
+  if (const auto problem = find_disk_problem(view)) {
+    return {.wait_reason = *problem, .has_disk_problem = true};
   }
-  if (const auto index = find_founder(current); index != self_index) {
+  if (const auto index = find_founder(view); index != self_index) {
     return {.wait_reason = fmt::format("store:{} has the most complete log", *index)};
   }
-  return {.action = StartDecision::Action::found, .term = choose_founding_term(current)};
+  return plan_founding(view);
 }
 
 bool is_cold_start_pending(const ClusterView& view) {
@@ -153,8 +190,10 @@ bool has_earlier_joiner(std::uint32_t self_index, const ClusterView& view) {
       [](const auto& member) { return member && member->phase() != MemberStatus::VOTING; });
 }
 
-bool has_serving_member(const ClusterView& view) {
-  return count_members(view, [](const MemberStatus& member) { return member.is_serving(); }) > 0;
+bool has_serving_majority(const ClusterView& view) {
+  return count_members(view, is_serving) >= get_majority(view.members.size());
 }
+
+bool has_serving_member(const ClusterView& view) { return count_members(view, is_serving) > 0; }
 
 }  // namespace zomara

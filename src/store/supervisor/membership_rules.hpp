@@ -10,10 +10,15 @@
 
 namespace zomara {
 
+/// Returns the wall-clock time in microseconds. As a Raft term, it orders clusters whose founders
+/// could not see each other's logs.
+std::uint64_t get_clock_term();
+
 /// One round of answers from the supervisors of all members, the caller's own included.
 struct ClusterView {
   std::vector<std::optional<MemberStatus>> members;  ///< Empty for a member that did not answer.
   std::set<std::uint32_t> lost_members;              ///< As declared by an operator.
+  std::uint64_t clock_term = 0;                      ///< `get_clock_term()` during the round.
 };
 
 /// What a member whose etcd is stopped does next.
@@ -26,7 +31,9 @@ struct StartDecision {
   Action action = Action::wait;
   std::uint32_t leader_index = 0;
   std::uint64_t term = 0;
+  bool accepts_data_loss = false;  ///< The founder may lack confirmed writes.
   std::string wait_reason;
+  bool has_disk_problem = false;  ///< All are stopped, and none may found a cluster.
 };
 
 /// `previous` is the round before `current`. A member founds a cluster only if the two rounds show
@@ -45,5 +52,6 @@ std::optional<std::uint32_t> find_leading_member(const ClusterView& view);
 bool has_earlier_joiner(std::uint32_t self_index, const ClusterView& view);
 
 bool has_serving_member(const ClusterView& view);
+bool has_serving_majority(const ClusterView& view);
 
 }  // namespace zomara

@@ -1,5 +1,6 @@
 #include "store/supervisor/status_server.hpp"
 
+#include <atomic>
 #include <mutex>
 
 #include <grpcpp/generic/async_generic_service.h>
@@ -86,8 +87,13 @@ class StatusServer::Implementation : public grpc::CallbackGenericService {
     return lost_members_;
   }
 
+  bool take_verification_request() { return has_verification_request_.exchange(false); }
+
  private:
   MemberStatus answer_query(const MemberQuery& query) {
+    if (query.requests_verification()) {
+      has_verification_request_ = true;
+    }
     const std::lock_guard lock(mutex_);
     if (!query.lost_members().empty()) {
       lost_members_ = {query.lost_members().begin(), query.lost_members().end()};
@@ -96,6 +102,7 @@ class StatusServer::Implementation : public grpc::CallbackGenericService {
     return status_;
   }
 
+  std::atomic<bool> has_verification_request_ = false;
   std::mutex mutex_;
   MemberStatus status_;
   std::set<std::uint32_t> lost_members_;
@@ -109,6 +116,10 @@ StatusServer::StatusServer(const NodeConfig& config)
 StatusServer::~StatusServer() { implementation_->stop_server(); }
 
 void StatusServer::set_status(const MemberStatus& status) { implementation_->set_status(status); }
+
+bool StatusServer::take_verification_request() {
+  return implementation_->take_verification_request();
+}
 
 std::set<std::uint32_t> StatusServer::get_lost_members() const {
   return implementation_->get_lost_members();

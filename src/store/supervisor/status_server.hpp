@@ -28,6 +28,9 @@ class StatusServer {
   /// Returns the members that an operator's command has declared lost in the last few seconds.
   std::set<std::uint32_t> get_lost_members() const;
 
+  /// Returns true if a member has asked for a verification of the data since the last call.
+  bool take_verification_request();
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

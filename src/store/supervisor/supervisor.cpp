@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/runtime/daemon.hpp"
+#include "store/supervisor/founding.hpp"
 #include "store/supervisor/join.hpp"
 #include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/voter_monitor.hpp"
@@ -17,7 +18,10 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration stopped_poll_period = 25ms;
 constexpr Duration wait_warning_delay = 3s;
-constexpr Duration founding_timeout = 60s;
+/// After this many consecutive failures to found a cluster, a member's disk counts as damaged.
+constexpr int max_founding_failure_count = 3;
+/// If no other member can found a cluster for this long, a damaged one tries again.
+constexpr Duration damaged_retry_delay = 10s;
 constexpr Duration min_restart_delay = 50ms;
 constexpr Duration max_restart_delay = 3s;
 /// A leader that gets SIGTERM hands over its leadership, which saves an election.
@@ -43,13 +47,17 @@ std::optional<RaftLogTail> read_usable_log(const MemberDisk& disk) {
   return tail && !tail->has_own_removal ? tail : std::nullopt;
 }
 
-MemberStatus make_stopped_status(DiskContent content, const std::optional<RaftLogTail>& tail) {
+MemberStatus make_stopped_status(const DiskState& disk, const std::optional<RaftLogTail>& tail,
+                                 bool is_damaged) {
   std::random_device random_device;
   MemberStatus status;
   status.set_phase(MemberStatus::STOPPED);
   status.set_stop_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
-  status.set_disk_content(
-      to_index(tail || content == DiskContent::bootstrap ? content : DiskContent::empty));
+  status.set_is_damaged(is_damaged);
+  if (!is_damaged && (tail || disk.content == DiskContent::bootstrap)) {
+    status.set_disk_content(to_index(disk.content));
+    status.set_restore_term(disk.restore_term);
+  }
   if (tail) {
     status.set_term(tail->term);
     status.set_last_term(tail->last_term);
@@ -58,7 +66,9 @@ MemberStatus make_stopped_status(DiskContent content, const std::optional<RaftLo
   return status;
 }
 
-StartDecision wait_for_start_decision(LocalMember& member) {
+/// Returns `wait` only if a damaged member should offer its data again.
+StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
+  auto retry_time = Clock::now() + damaged_retry_delay;
   const auto warning_time = Clock::now() + wait_warning_delay;
   std::string logged_reason;
   ClusterView previous;
@@ -72,44 +82,34 @@ StartDecision wait_for_start_decision(LocalMember& member) {
       logged_reason = decision.wait_reason;
       spdlog::warn("waiting: {}", logged_reason);
     }
+    if (!decision.has_disk_problem) {
+      retry_time = Clock::now() + damaged_retry_delay;
+    } else if (is_damaged && Clock::now() > retry_time) {
+      return decision;
+    }
     previous = std::move(current);
     member.sleep_while_running(stopped_poll_period);
   }
 }
 
-void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
-                   std::uint64_t term) {
-  member.network.restrict_peers(std::nullopt);
-  if (tail) {
-    seal_raft_log(*tail, term);
-    member.start_etcd(make_identity_flags(member.get_index(), member.disk.get_replica_directory()),
-                      "--force-new-cluster");
-  } else {
-    member.start_etcd(make_identity_flags(member.get_index(), member.disk.prepare_replacement()),
-                      "--initial-cluster-state=new");
-  }
-  member.wait_until("founding a cluster", founding_timeout,
-                    [&] { return is_leader(member.query_etcd_status()); });
-  if (tail) {
-    member.disk.set_content(DiskContent::replica);
-    spdlog::info("cold start from term {}, index {}", tail->last_term, tail->last_index);
-  } else {
-    member.disk.commit_replacement(DiskContent::replica);
-    spdlog::info("created an empty store");
-  }
-}
-
-void become_voter(LocalMember& member) {
-  check_installed_etcd();  // The package may have been replaced since the last start.
+/// `failure_count` is the number of consecutive failures to found a cluster.
+void become_voter(LocalMember& member, int& failure_count) {
+  const bool is_damaged = failure_count >= max_founding_failure_count;
   const auto tail = read_usable_log(member.disk);
-  member.status_server.set_status(make_stopped_status(member.disk.get_content(), tail));
-  const StartDecision decision = wait_for_start_decision(member);
+  member.status_server.set_status(make_stopped_status(member.disk.get_state(), tail, is_damaged));
+  const StartDecision decision = wait_for_start_decision(member, is_damaged);
   member.status_server.set_status({});
+  if (decision.action == StartDecision::Action::wait) {
+    --failure_count;
+    throw MemberRestart("no other member can found a cluster, so this one tries again");
+  }
   if (decision.action == StartDecision::Action::join) {
     join_cluster(member, decision.leader_index);
   } else {
-    found_cluster(member, tail, decision.term);
+    ++failure_count;
+    found_cluster(member, tail, decision);
   }
+  failure_count = 0;
 }
 
 void stop_etcd(LocalMember& member) {
@@ -128,13 +128,21 @@ void supervise_store_member(NodeConfig config) {
   enter_socket_directory(config);
   LocalMember member(config);
   Duration restart_delay{};
+  int founding_failure_count = 0;
   while (!wait_for_stop(restart_delay)) {
+    check_installed_etcd();  // The package may have been replaced since the last start.
     try {
-      become_voter(member);
+      become_voter(member, founding_failure_count);
       restart_delay = {};
       monitor_voter(member);
+    } catch (const DamagedReplica& error) {
+      spdlog::error("etcd stops: {}", error.what());
+      founding_failure_count = max_founding_failure_count;
     } catch (const MemberRestart& restart) {
       spdlog::info("etcd stops: {}", restart.what());
+    } catch (const std::runtime_error& error) {
+      // Such as a full disk. The others' cold start needs this member to keep answering.
+      spdlog::error("etcd stops: {}", error.what());
     }
     stop_etcd(member);
     restart_delay = std::clamp(2 * restart_delay, min_restart_delay, max_restart_delay);

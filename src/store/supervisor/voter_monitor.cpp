@@ -66,6 +66,9 @@ class VoterMonitor {
     publish_status(status, is_serving);
     defragment_if_needed(status);
     clear_space_alarm(status);
+    if (member_.status_server.take_verification_request()) {
+      member_.verify_replica();
+    }
 
     const ClusterView view = is_serving ? ClusterView{} : member_.query_supervisors();
     if (cold_start_timer_.observe_condition(is_cold_start_pending(view))) {

@@ -158,5 +158,28 @@ TEST(MembershipRules, MembersJoinInIndexOrder) {
   EXPECT_TRUE(has_earlier_joiner(3, view));
 }
 
+TEST(MembershipRules, LaterFoundingOutranksAnyNumberOfEarlierOnesByAnAbsentMember) {
+  ClusterView alone{{std::nullopt, std::nullopt, make_replica(2, 900)}, {0, 1}, 1'000'000'000};
+  for (int count = 0; count < 3; ++count, alone.clock_term += 1'000) {
+    const StartDecision decision = decide_start(2, alone, alone);
+    EXPECT_TRUE(decision.accepts_data_loss);
+    alone.members[2] = make_replica(decision.term, 900);
+  }
+  const ClusterView others{
+      {make_replica(2, 900), make_replica(2, 900), std::nullopt}, {2}, alone.clock_term};
+  EXPECT_GT(decide_start(0, others, others).term, alone.members[2]->term());
+  EXPECT_FALSE(decide_start(0, others, others).accepts_data_loss);
+}
+
+TEST(MembershipRules, RestoreOutranksOnlyClustersFoundedBeforeIt) {
+  MemberStatus restored = make_stopped(DiskContent::restored, 1, 1);
+  restored.set_restore_term(500);
+  const ClusterView view{{restored, make_replica(499, 900), make_replica(499, 900)}};
+  const StartDecision decision = decide_start(0, view, view);
+  EXPECT_TRUE(decision.accepts_data_loss);
+  const MemberStatus later = make_replica(decision.term, 20);
+  EXPECT_THAT(find_founders({{restored, later, later}}), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace zomara

@@ -1,8 +1,12 @@
 #include <gtest/gtest.h>
 
 #include "common/input/files.hpp"
+#include "store/etcd/member_disk.hpp"
+#include "store/etcd/methods.hpp"
 #include "store/supervisor/maintenance.hpp"
+#include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/store_cluster.hpp"
+#include "store/supervisor/verification.hpp"
 #include "support/input_error.hpp"
 
 namespace zomara {
@@ -61,6 +65,50 @@ class RecoveryRealTime : public testing::Test {
     cluster.kill_all_members();
     cluster.roll_back_disk(follower);
     expect_recovery_only_with_leader();
+  }
+
+  bool has_loss_mark() {
+    return !cluster.commit_request({.reads = {{loss_mark_key}}}).reads.at(0).empty();
+  }
+
+  std::filesystem::path get_database_path(std::uint32_t index) const {
+    return MemberDisk(cluster.get_config(index).data_directory).get_replica_directory() /
+           "member/snap/db";
+  }
+
+  /// Writes `text`, and waits until it is in each database file and not only in the log.
+  void write_to_databases(const std::string& text) {
+    cluster.commit_request({.puts = {{"note/" + text, text + " value"}}});
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      RpcClient client(cluster.get_config(index), StorePort::client);
+      wait_until("a database commit", [&] {
+        return client.call_target(index, etcd::defragment_method, {}, 30s).response.has_value();
+      });
+    }
+  }
+
+  /// Stops every member, and gives member 0 the log that founds the next cluster.
+  void stop_with_first_member_ahead() {
+    cluster.kill_all_members();
+    const auto tail = read_raft_log_tail(
+        MemberDisk(cluster.get_config(0).data_directory).get_replica_directory());
+    seal_raft_log(*tail, tail->term + 10);
+  }
+
+  void expect_recovery_from_flipped_bit(const std::string& damaged_text) {
+    start_cluster();
+    write_to_databases("crew");
+    stop_with_first_member_ahead();
+    std::string bytes = read_file(get_database_path(0));
+    ASSERT_NE(bytes.find(damaged_text), std::string::npos);
+    for (std::size_t offset = 0; (offset = bytes.find(damaged_text)) != std::string::npos;) {
+      bytes[offset + damaged_text.size() - 1] ^= 2;
+    }
+    write_file(get_database_path(0), bytes);
+    cluster.start_all_members();
+    EXPECT_EQ(cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value,
+              "crew value");
+    EXPECT_FALSE(has_loss_mark());
   }
 
   StoreCluster cluster;
@@ -165,6 +213,7 @@ TEST_F(RecoveryRealTime, SingleVoterConfirmsNothing) {
   expect_unavailable();
   cluster.start_member(follower);
   expect_all_keys();
+  EXPECT_TRUE(has_loss_mark());
 }
 
 TEST_F(RecoveryRealTime, RestoredBackupReplacesNewerAndEmptyDisks) {
@@ -174,6 +223,7 @@ TEST_F(RecoveryRealTime, RestoredBackupReplacesNewerAndEmptyDisks) {
   start_cluster();
   write_keys(20);
   back_up_store(cluster.get_config(0), backup_path);
+  EXPECT_INPUT_ERROR(back_up_store(cluster.get_config(0), backup_path), "the file exists");
   cluster.commit_request({.deletes = read_request.reads});
   EXPECT_INPUT_ERROR(restore_store(cluster.get_config(2), backup_path), "is running");
 
@@ -192,6 +242,67 @@ TEST_F(RecoveryRealTime, RestoredBackupReplacesNewerAndEmptyDisks) {
   cluster.empty_disk(2);
   cluster.start_all_members();
   expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, RestoreLeavesAMarkAndAnImageOfItsDiskReplacesNothing) {
+  const TemporaryDirectory directory;
+  start_cluster();
+  back_up_store(cluster.get_config(0), directory.get_path() / "backup.db");
+  EXPECT_FALSE(has_loss_mark());
+  cluster.kill_all_members();
+  restore_store(cluster.get_config(0), directory.get_path() / "backup.db");
+  cluster.save_disk(0);
+  start_cluster();
+  EXPECT_TRUE(has_loss_mark());
+  write_keys(5);
+  cluster.kill_all_members();
+  cluster.roll_back_disk(0);
+  cluster.start_all_members();
+  expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, FounderWithADamagedValueReplacesNoCopy) {
+  expect_recovery_from_flipped_bit("crew value");
+}
+
+TEST_F(RecoveryRealTime, FounderWithADamagedKeyReplacesNoCopy) {
+  expect_recovery_from_flipped_bit("\tnote/crew");  // With its length, 9.
+}
+
+TEST_F(RecoveryRealTime, FounderWithAnUnreadableDatabaseDoesNotBlockTheOthers) {
+  start_cluster();
+  write_keys(5);
+  stop_with_first_member_ahead();
+  write_file(get_database_path(0), read_file(get_database_path(0)).replace(0, 8192, 8192, '\0'));
+  cluster.start_all_members();
+  expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, WritesWithoutChecksumsAreNoDamage) {
+  start_cluster();
+  write_keys(600);
+  etcd::TxnRequest request;
+  request.add_success()->mutable_delete_range()->set_key("key/1");
+  request.add_success()->mutable_put()->set_key("key/99");
+  RpcClient client(cluster.get_config(0), StorePort::client);
+  ASSERT_TRUE(client.call_target(leader, etcd::txn_method, request, 30s).response);
+  EXPECT_EQ(find_damaged_key(client, leader), std::nullopt);
+}
+
+TEST(FiveMembersRealTime, TwoOfThreeVotersConfirmNothing) {
+  StoreCluster cluster(5);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    cluster.start_member(index);
+  }
+  start_store_without(cluster.get_config(0), {3, 4}, false);
+  const StoreRequest request{.puts = {{"key", "value"}}};
+  cluster.commit_request(request);
+  cluster.kill_member((cluster.wait_for_leader() + 1) % 3);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_EQ(send_and_wait(cluster.get_client(), request).status, StoreStatus::unavailable);
+  }
+  cluster.start_member(3);
+  EXPECT_EQ(cluster.commit_request(request).status, StoreStatus::succeeded);
 }
 
 }  // namespace

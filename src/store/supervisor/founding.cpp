@@ -1,0 +1,58 @@
+#include "store/supervisor/founding.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "store/etcd/transaction_codec.hpp"
+
+namespace zomara {
+namespace {
+
+constexpr Duration founding_timeout = 60s;
+
+void start_single_voter(LocalMember& member, const std::filesystem::path& directory,
+                        const std::string& mode_flag) {
+  member.network.restrict_peers(std::nullopt);
+  member.start_etcd(make_identity_flags(member.get_index(), directory), mode_flag);
+  member.wait_until("founding a cluster", founding_timeout,
+                    [&] { return is_leader(member.query_etcd_status()); });
+}
+
+void commit_request(LocalMember& member, const StoreRequest& request) {
+  member.wait_until("the first transaction", founding_timeout, [&] {
+    return member.local_etcd
+        .call_target(0, etcd::txn_method, encode_transaction(request), max_store_timeout)
+        .response.has_value();
+  });
+}
+
+}  // namespace
+
+void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
+                   const StartDecision& decision) {
+  DiskState state = member.disk.get_state();
+  state.has_unmarked_loss |= decision.accepts_data_loss;
+  // Once sealed, this log outranks the lost ones, even if the member crashes before the mark.
+  member.disk.set_state(state);
+  if (tail) {
+    seal_raft_log(*tail, decision.term);
+    start_single_voter(member, member.disk.get_replica_directory(), "--force-new-cluster");
+  } else {
+    start_single_voter(member, member.disk.prepare_replacement(), "--initial-cluster-state=new");
+  }
+  // Even an empty transaction waits until the whole log is applied.
+  StoreRequest request;
+  if (state.has_unmarked_loss) {
+    request.puts.push_back({loss_mark_key, fmt::format("{}/{}", decision.term, get_clock_term())});
+  }
+  commit_request(member, request);
+  if (tail) {
+    member.verify_replica();
+    member.disk.set_content(DiskContent::replica);
+    spdlog::info("cold start from term {}, index {}", tail->last_term, tail->last_index);
+  } else {
+    member.disk.commit_replacement(DiskContent::replica);
+    spdlog::info("created an empty store");
+  }
+}
+
+}  // namespace zomara
