@@ -61,6 +61,30 @@ Json ApiClient::get_pages(const std::string& path, std::size_t max_count, std::s
   }
 }
 
+Json ApiClient::get_all_records(const std::string& path) {
+  constexpr int max_attempt_count = 10;
+  Json items = Json::array();
+  for (int attempt = 0; attempt < max_attempt_count;) {
+    // Pages overlap by one record, which differs if a trim has shifted the offsets.
+    const std::size_t overlap = items.empty() ? 0 : 1;
+    Json page =
+        get_json(fmt::format("{}?offset={}&limit={}", path, items.size() - overlap, page_size));
+    const Json& page_items = page.at("items");
+    if (overlap != 0 && (page_items.empty() || page_items.front() != items.back())) {
+      items.clear();
+      ++attempt;
+      continue;
+    }
+    items.insert(items.end(), page_items.begin() + overlap, page_items.end());
+    if (page_items.size() < page_size) {
+      page["items"] = std::move(items);
+      return page;
+    }
+  }
+  throw UnavailableError("{} changed during each of {} attempts to read it", path,
+                         max_attempt_count);
+}
+
 Json ApiClient::get_status() {
   std::size_t response_count = 0;
   const auto is_usable = [&](const HttpResponse& response) {

@@ -38,6 +38,9 @@ class ApiClient {
   /// Joins pages until "items" has `max_count` entries, or all of them if `max_count` is 0.
   Json get_pages(const std::string& path, std::size_t max_count = 0, std::size_t offset = 0);
 
+  /// Like `get_pages`, for a list that a trim may shorten meanwhile. It omits no record that stays.
+  Json get_all_records(const std::string& path);
+
   /// Prefers a coordinator that has a current view and has caught up with the store.
   Json get_status();
 

@@ -30,8 +30,11 @@ void Session::print_response(const Json& response, Formatter format_text) const 
 }
 
 void Session::print_newest(const std::string& path, std::size_t max_count, Formatter format_text) {
+  if (max_count == 0) {
+    return print_response(client_.get_all_records(path), format_text);
+  }
   const std::size_t total_count = client_.get_json(path + "?limit=0").at("total_count");
-  const std::size_t offset = max_count == 0 ? 0 : total_count - std::min(total_count, max_count);
+  const std::size_t offset = total_count - std::min(total_count, max_count);
   print_response(client_.get_pages(path, max_count, offset), format_text);
 }
 
@@ -47,9 +50,11 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   const double before_s = client_.get_status().at("time_s").get<double>() -
                           std::max(retained_days * 86'400, min_retained_s);
   const Json archive = {{"format_version", 1},
-                        {"log", client_.get_pages("/log").at("items")},
-                        {"audit", client_.get_pages("/audit").at("items")}};
-  write_durable_file(path, archive.dump() + '\n');
+                        {"log", client_.get_all_records("/log").at("items")},
+                        {"audit", client_.get_all_records("/audit").at("items")}};
+  const std::filesystem::path temporary_path = get_temporary_path(path);
+  write_durable_file(temporary_path, archive.dump() + '\n');
+  publish_new_file(temporary_path, path);
   Json outcome;
   std::size_t command_count = 0;
   do {  // Each command deletes a limited number of records.

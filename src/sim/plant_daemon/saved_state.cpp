@@ -1,5 +1,7 @@
 #include "sim/plant_daemon/saved_state.hpp"
 
+#include <map>
+
 #include <fmt/core.h>
 
 #include "common/input/files.hpp"
@@ -21,8 +23,14 @@ SavedPlantState load_plant_state(const std::filesystem::path& path, const Grid& 
   root.get_integer("format_version", {format_version, format_version});
   state.time = to_grid_time(root.get_integer("time_ns", {}));
   const TomlTable breakers = root.get_table("breakers");
+  // A revision may change the letter case of a name.
+  std::map<std::string, std::string> saved_names;
+  for (const std::string& name : breakers.get_keys()) {
+    saved_names[to_lower_case(name)] = name;
+  }
   for (std::size_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
-    const TomlTable breaker = breakers.get_table(grid.feeders[feeder].name);
+    const TomlTable breaker =
+        breakers.get_table(saved_names[to_lower_case(grid.feeders[feeder].name)]);
     state.breakers[feeder] = {
         static_cast<std::uint32_t>(breaker.get_integer("operation_count", {0, UINT32_MAX}, 0)),
         breaker.get_boolean("open", false)};

@@ -21,6 +21,9 @@ struct OperatorCommands : testing::Test {
     for (const std::uint32_t index : {0U, 1U}) {
       const auto handler = [this, index](const HttpRequest& request, const HttpResponder& respond) {
         const std::lock_guard guard(mutex);
+        if (auto response = intercept_request(request)) {
+          return respond(std::move(*response));
+        }
         cluster.advance_time(500ms);
         respond(cluster.wait_for_response(cluster.start_request(request, index)));
       };
@@ -41,6 +44,8 @@ struct OperatorCommands : testing::Test {
   TemporaryDirectory directory;
   ApiCluster cluster;
   ClientConfig config{.token = ApiCluster::operator_token};
+  std::function<std::optional<HttpResponse>(const HttpRequest&)> intercept_request =
+      [](const HttpRequest&) { return std::nullopt; };
   std::mutex mutex;
   std::deque<HttpServer> servers;
   std::unique_lock<std::mutex> cluster_lock{mutex};
@@ -128,6 +133,34 @@ TEST_F(OperatorCommands, ArchiveDeletesOnlyWhatItHasSaved) {
   EXPECT_EQ(cluster.read_json("/log")["total_count"], 2);
   EXPECT_THAT(cluster.read_json("/audit")["items"][0].dump(), HasSubstr("Trim"));
   EXPECT_THAT(run_zomara(command, 2), HasSubstr("already exists"));
+}
+
+TEST_F(OperatorCommands, ArchiveMissesNoEntryWhileAnotherOneTrims) {
+  int trimmed_count = 0;
+  intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {
+    int offset = 0;
+    if (std::sscanf(request.target.c_str(), "/api/v1/audit?offset=%d", &offset) != 1) {
+      return std::nullopt;
+    }
+    Json items = Json::array();
+    for (int id = std::exchange(trimmed_count, 500) + offset; id < 2'500 && items.size() < 1'000;
+         ++id) {
+      items.push_back(id);
+    }
+    return HttpResponse{.body = Json{{"items", items}}.dump()};
+  };
+  run_zomara("archive archive.json");
+  const std::vector<int> ids = Json::parse(read_file(directory / "archive.json"))["audit"];
+  EXPECT_EQ(std::ranges::count_if(ids, [](int id) { return id >= 500; }), 2'000);
+}
+
+TEST_F(OperatorCommands, ArchiveKeepsAFileThatAnotherOneCreatesMeanwhile) {
+  intercept_request = [&](const HttpRequest&) {
+    write_file(directory / "archive.json", "other");
+    return std::nullopt;
+  };
+  EXPECT_THAT(run_zomara("archive archive.json", 2), HasSubstr("File exists"));
+  EXPECT_EQ(read_file(directory / "archive.json"), "other");
 }
 
 TEST_F(OperatorCommands, RepeatedRequestIdShedsOnce) {
