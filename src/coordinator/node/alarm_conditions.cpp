@@ -89,12 +89,14 @@ void add_content_alarms(const CommittedState& state, std::vector<Alarm>& alarms)
          fmt::format("The event log or the audit trail is {:.0f}% full. Run `zomara archive`.",
                      100 * share)});
   }
-  if (state.rollback.fleet_version() != 0) {
-    alarms.push_back(
-        {rollback_alarm_id, critical,
-         fmt::format("The store ended at table version {}, and relays held version {}. Enter lost "
-                     "tags and settings again, then acknowledge this alarm.",
-                     state.rollback.stored_version(), state.rollback.fleet_version())});
+  if (state.is_rolled_back()) {
+    const std::string cause =
+        state.rollback.fleet_version() == 0
+            ? "The store started from a backup, or without most of its disks."
+            : fmt::format("Relays held table version {}, which the store has lost.",
+                          state.rollback.fleet_version());
+    alarms.push_back({rollback_alarm_id, critical,
+                      cause + " Enter lost tags and settings again, then acknowledge this alarm."});
   }
 }
 

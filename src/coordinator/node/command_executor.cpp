@@ -71,7 +71,8 @@ struct ActionVisitor {
     }
     set_outcome(effect.outcome, "", "Acknowledged: " + *message);
     if (command.alarm_id == rollback_alarm_id) {
-      effect.records.push_back({Stream::rollback, ""});
+      effect.records.push_back(
+          {Stream::rollback, node.get_state().make_rollback_acknowledgement()});
     }
   }
 

@@ -21,6 +21,28 @@ TableVersion get_version_to_pin(const TableArchive& tables, const LogEntry& entr
              : tables.find_version(entry.get_opening_time());
 }
 
+/// A table whose orders are too large to copy in one write keeps only that of `version`.
+stored::PinnedTable make_pinned_table(const TableArchive& tables, const stored::TableRows& rows,
+                                      TableVersion version) {
+  std::size_t size_bytes = 0;
+  for (const wire::OrderHeader& order : rows.header().orders()) {
+    size_bytes += tables.find_order(order.order_id())->ByteSizeLong();
+  }
+  stored::PinnedTable pinned;
+  *pinned.mutable_rows() = rows;
+  if (size_bytes > max_part_bytes) {
+    wire::TableHeader& header = *pinned.mutable_rows()->mutable_header();
+    header.clear_orders();
+    *header.add_orders() =
+        rows.header().orders(static_cast<int>(to_index(version) - header.version()));
+    header.set_version(to_index(version));
+  }
+  for (const wire::OrderHeader& order : pinned.rows().header().orders()) {
+    *pinned.add_orders() = *tables.find_order(order.order_id());
+  }
+  return pinned;
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Observations& node) : node_(node) {
@@ -89,12 +111,8 @@ void LogWriter::pin_table(WriteBatch& batch) {
     const TableVersion version = versions_to_pin_.extract(versions_to_pin_.begin()).value();
     const stored::TableRows* rows = tables.find_recent_rows(version);
     if (rows != nullptr && tables.find_pinned_table(version) == nullptr) {
-      stored::PinnedTable pinned;
-      *pinned.mutable_rows() = *rows;
-      for (const wire::OrderHeader& order : rows->header().orders()) {
-        *pinned.add_orders() = *tables.find_order(order.order_id());
-      }
-      return batch.push_back({Stream::pinned_table, pinned.SerializeAsString()});
+      return batch.push_back(
+          {Stream::pinned_table, make_pinned_table(tables, *rows, version).SerializeAsString()});
     }
   }
 }

@@ -215,7 +215,7 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.rocof_hz_per_s = frequency.get_rocof_hz_per_s();
   context.steady_since = frequency.get_steady_since(now);
   context.last_incident = frequency.get_last_excursion();
-  context.is_store_rolled_back = get_state().rollback.fleet_version() != 0;
+  context.is_store_rolled_back = get_state().is_rolled_back();
   add_feeders(fleet, get_state(), context);
   attribute_openings(switching, context);
   const UnitState& unit_state = units.get_state();

@@ -15,6 +15,11 @@ constexpr Duration early_table_interval = 2s;
 /// More than the versions of all unexpired tables, so that no relay is ahead of the next one.
 constexpr std::uint64_t rollback_version_margin = 2'000;
 
+/// The store may have been replaced by an older copy during a gap this long between tables.
+constexpr Duration min_rollback_gap = 5s;
+/// On average, a leader takes at most one version in this time.
+constexpr Duration min_version_interval = 20ms;
+
 void add_order_header(const stored::Order& order, stored::TableRows& table) {
   double sheddable_mw = 0;
   double shadowed_mw = 0;
@@ -57,27 +62,44 @@ stored::TableRecord make_record(const stored::TableRows& table,
   return record;
 }
 
-/// Relays hold only committed versions. If most are ahead of the store, a backup or a new store has
-/// replaced it, which `batch` then records. Versions continue from the relays'.
-std::uint64_t choose_version(const TableArchive& tables, const FleetState& fleet,
-                             WriteBatch& batch) {
-  std::vector<std::uint64_t> versions;
-  for (const FeederStatus& status : fleet.get_feeders()) {
-    versions.push_back(to_index(status.table_version));
-  }
-  const auto median = versions.begin() + (std::ssize(versions) - 1) / 2;
-  std::ranges::nth_element(versions, median);
-  if (*median <= tables.get_newest_version()) {
-    return tables.get_newest_version() + 1;
-  }
-  stored::Rollback rollback;
-  rollback.set_stored_version(tables.get_newest_version());
-  rollback.set_fleet_version(*median);
-  batch.push_back({Stream::rollback, rollback.SerializeAsString()});
-  return *median + rollback_version_margin;
+/// After a gap it skips every version that a lost history can have used. A relay that holds one
+/// then reveals the loss, however late it reconnects.
+std::uint64_t get_next_version(const TableArchive& tables, GridTime now) {
+  const Duration gap = tables.records.empty()
+                           ? Duration{}
+                           : now - to_grid_time(tables.records.back().header().planned_ns());
+  return tables.get_newest_version() + (gap < min_rollback_gap ? 1 : gap / min_version_interval);
 }
 
 }  // namespace
+
+/// Relays hold only committed versions. One relay may be faulty, so a rollback needs two.
+std::uint64_t TableWriter::choose_version(GridTime now, WriteBatch& batch) {
+  const CommittedState& state = node_.get_state();
+  const std::vector<FeederStatus>& feeders = node_.fleet.get_feeders();
+  for (std::size_t index = 0; index < feeders.size(); ++index) {
+    if (state.tables.is_unknown_version(feeders[index].table_version)) {
+      lost_versions_[index] = to_index(feeders[index].table_version);
+    }
+  }
+  std::vector<std::uint64_t> versions;
+  for (const auto& [index, version] : lost_versions_) {
+    if (version > std::max(state.rollback.acknowledged_version(), state.rollback.fleet_version())) {
+      versions.push_back(version);
+    }
+  }
+  const std::uint64_t next_version = get_next_version(state.tables, now);
+  if (versions.size() < 2) {
+    return next_version;
+  }
+  std::ranges::nth_element(versions, versions.begin() + 1, std::greater());
+  lost_versions_.clear();
+  stored::Rollback rollback = state.rollback;
+  rollback.set_stored_version(state.tables.get_newest_version());
+  rollback.set_fleet_version(versions[1]);
+  batch.push_back({Stream::rollback, rollback.SerializeAsString()});
+  return std::max(next_version, versions[1] + rollback_version_margin);
+}
 
 /// A row is valid only for the process whose report it echoes.
 bool TableWriter::has_relay_restarted() const {
@@ -122,7 +144,7 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
     disarm_rows(table);
   }
   wire::TableHeader& header = *table.mutable_header();
-  header.set_version(choose_version(state.tables, node_.fleet, batch));
+  header.set_version(choose_version(now.grid, batch));
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
   set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
                   get_inertia_or_prior(state.inertia), table);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "coordinator/node/observations.hpp"
@@ -31,12 +32,16 @@ class TableWriter {
   /// Returns true if a table is due, and then counts it as planned.
   bool poll_schedule(GridTime now);
   bool has_relay_restarted() const;
+  /// Returns the next table's version, and adds a rollback that relays reveal to `batch`.
+  std::uint64_t choose_version(GridTime now, WriteBatch& batch);
 
   Observations& node_;
   RowPlanner row_planner_;
   OrderScheduler order_scheduler_;
   /// The fleet as the newest table saw it.
   std::vector<FeederStatus> planned_reports_;
+  /// By feeder: a version that its relay held, perhaps no longer, and that the store lacks.
+  std::map<std::size_t, std::uint64_t> lost_versions_;
   bool is_in_flight_ = false;
   GridTime early_budget_time_;  ///< When past early tables will be within their rate limit.
   GridTime last_commit_time_;

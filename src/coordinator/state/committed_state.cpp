@@ -191,6 +191,13 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
   return false;
 }
 
+std::string CommittedState::make_rollback_acknowledgement() const {
+  stored::Rollback record;
+  record.set_acknowledged_mark(loss_mark);
+  record.set_acknowledged_version(tables.get_newest_version());
+  return record.SerializeAsString();
+}
+
 void CommittedState::trim_stream(Stream stream, std::size_t record_count) {
   switch (stream) {
     case Stream::order:

@@ -23,6 +23,14 @@ struct CommittedState {
   /// Drops all but the newest `record_count` records of `stream`.
   void trim_stream(Stream stream, std::size_t record_count);
 
+  /// True if confirmed writes may have been lost, and no operator has acknowledged that.
+  bool is_rolled_back() const {
+    return rollback.fleet_version() != 0 || loss_mark != rollback.acknowledged_mark();
+  }
+
+  /// Returns the record of `Stream::rollback` that ends `is_rolled_back()`.
+  std::string make_rollback_acknowledgement() const;
+
   std::size_t feeder_count;
   stored::Settings settings;
   TableArchive tables;
@@ -30,6 +38,7 @@ struct CommittedState {
   std::deque<stored::AuditEntry> audit;  ///< Oldest first.
   std::size_t audit_size_bytes = 0;
   stored::Rollback rollback;
+  std::string loss_mark;  ///< The value of `loss_mark_key`.
   stored::PendingRequests pending_requests;
   std::string switching;     ///< The serialized state of src/coordinator/switching.
   stored::AlarmList alarms;  ///< The newest occurrence of each.

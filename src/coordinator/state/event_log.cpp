@@ -69,6 +69,11 @@ void EventLog::apply_checkpoint(const stored::LogCheckpoint& checkpoint) {
   for (LogEntry& entry : previous_entries) {
     add_entry(std::move(entry));
   }
+  // An earlier checkpoint's entries are older than this one's, although their batch is newer.
+  std::ranges::stable_sort(entries_, {}, &LogEntry::committed_time);
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    entry_indexes_[get_opening_key(entries_[index].record)] = index;
+  }
   last_batch_size_ = 0;
 }
 

@@ -37,7 +37,7 @@ ReplicaEvent Replica::advance_protocol(Now now, bool is_eligible,
   if (!write_ && is_eligible && should_campaign(now)) {
     submit_write(now, {}, requests);
   } else if (now.monotonic >= next_request_time_) {
-    send_request(now, write_ ? write_->request : mirror_.make_read(), requests);
+    send_request(now, write_ ? write_->get_next_request() : mirror_.make_read(), requests);
   }
   return ReplicaEvent::none;
 }
@@ -76,7 +76,7 @@ void Replica::submit_write(Now now, WriteBatch batch, std::vector<StoreRequest>&
   const PreparedWrite& write =
       write_.emplace(mirror_.prepare_write(std::move(head), std::move(batch)));
   write_submit_time_ = now.monotonic;
-  send_request(now, write.request, requests);
+  send_request(now, write.get_next_request(), requests);
 }
 
 void Replica::send_request(Now now, StoreRequest request, std::vector<StoreRequest>& requests) {
@@ -104,6 +104,11 @@ ReplicaEvent Replica::handle_response(Now now, const StoreResponse& response) {
   const Duration elapsed = now.monotonic - request_time_;
   const Duration latency = std::min(elapsed, request_timeout_);
   request_timeout_ = std::clamp(2 * latency, store_timeout, max_store_timeout);
+  if (write_ && !write_->part_requests.empty() && response.status == StoreStatus::succeeded) {
+    write_->part_requests.pop_front();
+    next_request_time_ = now.monotonic;
+    return ReplicaEvent::none;
+  }
   if (const std::optional<PreparedWrite> write = std::exchange(write_, std::nullopt)) {
     commit_time_ = now.grid - elapsed + latency;
     return resolve_write(now, *write, response);
@@ -123,6 +128,7 @@ ReplicaEvent Replica::resolve_write(Now now, const PreparedWrite& write,
     return was_leading ? ReplicaEvent::deposed : ReplicaEvent::none;
   }
   mirror_.apply_write(write);
+  mirror_.apply_loss_mark(response);
   ++counters_.commits;
   counters_.commit_duration += now.monotonic - write_submit_time_;
   counters_.elections_won += was_leading ? 0 : 1;

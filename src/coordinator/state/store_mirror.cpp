@@ -49,32 +49,79 @@ void add_missing_streams(stored::Head& head) {
   }
 }
 
+/// Every request reads the head and the loss mark first.
+constexpr std::size_t first_page_index = 2;
+
+StoreRequest make_head_read() { return {.reads = {{std::string(head_key)}, {loss_mark_key}}}; }
+
+std::string get_loss_mark(const StoreResponse& response) {
+  return response.reads.at(1).empty() ? "" : response.reads[1].front().value;
+}
+
+std::string get_end_key(Stream stream) {
+  return get_record_key(stream, std::numeric_limits<std::uint64_t>::max());
+}
+
+std::string get_part_key(const std::string& record_key, std::size_t part_index) {
+  return fmt::format("{}/{:06}", record_key, part_index);
+}
+
+/// Its empty value follows the parts of a record.
+std::string get_terminator_key(const std::string& record_key) { return record_key + "/end"; }
+
+/// Moves the values that exceed one transaction into `write.part_requests`. They lie past the end
+/// of their stream until the head changes, so the write stays atomic.
+void split_large_puts(PreparedWrite& write) {
+  std::size_t size_bytes = 0;
+  for (KeyValue& put : write.request.puts) {
+    if (size_bytes + put.value.size() <= max_part_bytes) {
+      size_bytes += put.value.size();
+      continue;
+    }
+    for (std::size_t index = 0; index * max_part_bytes < put.value.size(); ++index) {
+      write.part_requests.push_back(
+          {.comparisons = write.request.comparisons,
+           .puts = {{get_part_key(put.key, index),
+                     put.value.substr(index * max_part_bytes, max_part_bytes)}},
+           .reads = write.request.reads});
+    }
+    put = {get_terminator_key(put.key), ""};
+  }
+}
+
 }  // namespace
 
 StoreRequest StoreMirror::make_read() const {
-  StoreRequest request;
-  request.reads.push_back({std::string(head_key)});
+  StoreRequest request = make_head_read();
   for (std::size_t index = 0; index < stream_count; ++index) {
     const auto stream = to_id<Stream>(index);
+    const std::string key = get_record_key(stream, next_indexes_[index]);
     request.reads.push_back(
-        {get_record_key(stream, next_indexes_[index]),
-         get_record_key(stream, std::numeric_limits<std::uint64_t>::max()),
+        {part_counts_[index] == 0 ? key : get_part_key(key, part_counts_[index]),
+         get_end_key(stream),
          static_cast<std::uint32_t>(get_page_size(stream, grid_->feeders.size()))});
   }
   return request;
 }
 
 void StoreMirror::apply_read(const StoreResponse& response) {
-  const auto requested_indexes = next_indexes_;
+  const std::pair requested_position(next_indexes_, part_counts_);
   const std::vector<KeyValue>& head = response.reads.at(0);
-  apply_head(head.empty() ? std::nullopt : std::optional(head.front().value));
-  if (!error_.empty() || is_store_empty() || requested_indexes != next_indexes_) {
+  apply_head(head.empty() ? std::nullopt : std::optional(head.front().value),
+             get_loss_mark(response));
+  if (!error_.empty() || is_store_empty() ||
+      requested_position != std::pair(next_indexes_, part_counts_)) {
     return;
   }
-  for (std::size_t index = 1; index < response.reads.size() && error_.empty(); ++index) {
-    apply_page(to_id<Stream>(index - 1), response.reads[index]);
+  for (std::size_t index = first_page_index; index < response.reads.size() && error_.empty();
+       ++index) {
+    apply_page(to_id<Stream>(index - first_page_index), response.reads[index]);
   }
   trim_streams();
+}
+
+void StoreMirror::apply_loss_mark(const StoreResponse& response) {
+  state_.loss_mark = get_loss_mark(response);
 }
 
 std::string StoreMirror::check_head(const stored::Head& head) const {
@@ -95,7 +142,8 @@ std::string StoreMirror::check_head(const stored::Head& head) const {
   return {};
 }
 
-void StoreMirror::apply_head(const std::optional<std::string>& bytes) {
+void StoreMirror::apply_head(const std::optional<std::string>& bytes,
+                             const std::string& loss_mark) {
   stored::Head head;
   error_.clear();
   if (bytes) {
@@ -107,8 +155,8 @@ void StoreMirror::apply_head(const std::optional<std::string>& bytes) {
     add_missing_streams(head);
   }
   // An operator replaced the store with an empty one or with a backup.
-  bool is_rolled_back =
-      head.cluster_id() != head_.cluster_id() || head.sequence() < head_.sequence();
+  bool is_rolled_back = head.cluster_id() != head_.cluster_id() ||
+                        head.sequence() < head_.sequence() || loss_mark != state_.loss_mark;
   for (int index = 0; index < head.streams_size(); ++index) {
     is_rolled_back = is_rolled_back || head.streams(index).next() < next_indexes_[index];
   }
@@ -117,6 +165,7 @@ void StoreMirror::apply_head(const std::optional<std::string>& bytes) {
   }
   head_ = std::move(head);
   head_bytes_ = bytes;
+  state_.loss_mark = loss_mark;
 }
 
 void StoreMirror::apply_page(Stream stream, const std::vector<KeyValue>& page) {
@@ -125,17 +174,41 @@ void StoreMirror::apply_page(Stream stream, const std::vector<KeyValue>& page) {
   if (next_index < range.first()) {
     state_.trim_stream(stream, 0);
     next_index = range.first();
+    part_counts_[to_index(stream)] = 0;
+    partial_records_[to_index(stream)].clear();
   }
   bool is_intact = !page.empty() || next_index == range.next();
   for (auto entry = page.begin(); is_intact && entry != page.end(); ++entry) {
-    is_intact = next_index < range.next() && entry->key == get_record_key(stream, next_index) &&
-                state_.apply_record(stream, entry->value);
-    next_index += is_intact ? 1 : 0;
+    if (next_index == range.next()) {
+      // Only the parts of an uncommitted record may follow, and their keys are longer.
+      is_intact = entry->key.size() > get_end_key(stream).size();
+    } else {
+      is_intact = apply_entry(stream, *entry);
+    }
   }
   if (!is_intact) {
     error_ = fmt::format("{} is missing or corrupt; restore the store from a backup",
                          get_record_key(stream, next_index));
   }
+}
+
+bool StoreMirror::apply_entry(Stream stream, const KeyValue& entry) {
+  std::size_t& part_count = part_counts_[to_index(stream)];
+  std::string& parts = partial_records_[to_index(stream)];
+  const std::string key = get_record_key(stream, next_indexes_[to_index(stream)]);
+  if (entry.key == get_part_key(key, part_count)) {
+    parts += entry.value;
+    ++part_count;
+    return true;
+  }
+  if (entry.key != (part_count == 0 ? key : get_terminator_key(key)) ||
+      !state_.apply_record(stream, part_count == 0 ? entry.value : parts)) {
+    return false;
+  }
+  part_count = 0;
+  parts.clear();
+  ++next_indexes_[to_index(stream)];
+  return true;
 }
 
 void StoreMirror::trim_streams() {
@@ -151,23 +224,42 @@ PreparedWrite StoreMirror::prepare_write(stored::Head head, WriteBatch batch) co
   update_names(grid_->feeders, *head.mutable_feeders());
   update_names(grid_->units, *head.mutable_units());
   add_missing_streams(head);
-  StoreRequest request;
+  const stored::Head previous_head = head;
+  std::vector<std::uint64_t> record_indexes;
   for (const auto& [stream, bytes, trimmed_count] : batch) {
     stored::StreamRange& range = *head.mutable_streams(to_index(stream));
-    request.puts.push_back({get_record_key(stream, range.next()), bytes});
+    record_indexes.push_back(range.next());
     range.set_next(range.next() + 1);
-    const std::uint64_t retained_count = std::min(get_retained_count(stream, grid_->feeders.size()),
-                                                  range.next() - range.first() - trimmed_count);
-    if (range.next() - range.first() > retained_count) {
-      request.deletes.push_back({get_record_key(stream, range.first()),
-                                 get_record_key(stream, range.next() - retained_count)});
-      range.set_first(range.next() - retained_count);
+    range.set_first(range.next() - std::min(get_retained_count(stream, grid_->feeders.size()),
+                                            range.next() - range.first() - trimmed_count));
+  }
+  StoreRequest request = make_head_read();
+  request.comparisons.push_back({std::string(head_key), head_bytes_});
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    // etcd rejects a transaction that puts a key and also deletes it.
+    if (record_indexes[index] >= head.streams(to_index(batch[index].stream)).first()) {
+      request.puts.push_back(
+          {get_record_key(batch[index].stream, record_indexes[index]), batch[index].bytes});
     }
   }
-  request.comparisons.push_back({std::string(head_key), head_bytes_});
-  request.puts.push_back({std::string(head_key), head.SerializeAsString()});
-  request.reads.push_back({std::string(head_key)});
-  return {std::move(batch), std::move(head), std::move(request)};
+  for (int index = 0; index < head.streams_size(); ++index) {
+    const auto stream = to_id<Stream>(index);
+    const stored::StreamRange& range = head.streams(index);
+    if (const std::uint64_t first = previous_head.streams(index).first(); first < range.first()) {
+      request.deletes.push_back(
+          {get_record_key(stream, first), get_record_key(stream, range.first())});
+    }
+    if (head.term() != head_.term()) {
+      // The previous leader may have left uncommitted parts or, if it ran an earlier release, the
+      // checksums of records that it deleted.
+      request.deletes.push_back({get_record_key(stream, 0), get_record_key(stream, range.first())});
+      request.deletes.push_back({get_record_key(stream, range.next()), get_end_key(stream)});
+    }
+  }
+  PreparedWrite write{std::move(batch), std::move(head), std::move(request)};
+  split_large_puts(write);
+  write.request.puts.push_back({std::string(head_key), write.head.SerializeAsString()});
+  return write;
 }
 
 void StoreMirror::apply_write(const PreparedWrite& write) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,6 +26,12 @@ struct PreparedWrite {
   WriteBatch batch;
   stored::Head head;
   StoreRequest request;
+  /// Each stores one part of a large record. All must succeed before `request` is sent.
+  std::deque<StoreRequest> part_requests;
+
+  const StoreRequest& get_next_request() const {
+    return part_requests.empty() ? request : part_requests.front();
+  }
 };
 
 /// Maps `CommittedState` to the store's keys: builds reads and writes, and applies their results.
@@ -32,14 +39,16 @@ class StoreMirror {
  public:
   explicit StoreMirror(const Grid& grid) : grid_(&grid), state_(grid.feeders.size()) {}
 
-  /// Reads the head and the next page of each stream.
+  /// Reads the head, the loss mark and the next page of each stream.
   StoreRequest make_read() const;
   void apply_read(const StoreResponse& response);
 
   /// The request succeeds only if the stored head still equals `get_head()`, and it reads the head
-  /// back. `head` is `get_head()` with the writer's leader fields.
+  /// and the loss mark back. `head` is `get_head()` with the writer's leader fields.
   PreparedWrite prepare_write(stored::Head head, WriteBatch batch) const;
   void apply_write(const PreparedWrite& write);
+  /// Takes the loss mark from the response to a write that has applied.
+  void apply_loss_mark(const StoreResponse& response);
 
   /// True if the state holds every record of the last head that was read.
   bool is_caught_up() const;
@@ -57,8 +66,10 @@ class StoreMirror {
 
  private:
   std::string check_head(const stored::Head& head) const;
-  void apply_head(const std::optional<std::string>& bytes);
+  void apply_head(const std::optional<std::string>& bytes, const std::string& loss_mark);
   void apply_page(Stream stream, const std::vector<KeyValue>& page);
+  /// Returns false unless `entry` is the next record of `stream` or its next part.
+  bool apply_entry(Stream stream, const KeyValue& entry);
   void trim_streams();
 
   const Grid* grid_;
@@ -66,6 +77,9 @@ class StoreMirror {
   stored::Head head_;
   std::optional<std::string> head_bytes_;
   std::array<std::uint64_t, stream_count> next_indexes_{};
+  // Of the record at `next_indexes_`: the parts that have been read.
+  std::array<std::size_t, stream_count> part_counts_{};
+  std::array<std::string, stream_count> partial_records_;
   std::string error_;
 };
 

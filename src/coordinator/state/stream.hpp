@@ -9,6 +9,9 @@ namespace zomara {
 inline constexpr std::uint32_t store_format_version = 1;
 inline constexpr std::string_view head_key = "zomara/head";
 
+/// The most record data in one transaction. Records that do not fit are stored in parts.
+inline constexpr std::size_t max_part_bytes = 1'400'000;
+
 /// A sequence of immutable records in the store. The values are part of the stored format.
 enum class Stream : std::uint8_t {
   settings,

@@ -82,6 +82,14 @@ std::vector<CommittedVersion> TableArchive::list_versions(TableVersion after) co
   return versions;
 }
 
+bool TableArchive::is_unknown_version(TableVersion version) const {
+  const auto later = std::ranges::partition_point(records, [&](const stored::TableRecord& record) {
+    return record.header().version() <= to_index(version);
+  });
+  return to_index(version) > get_newest_version() ||
+         (later != records.begin() && !has_version(std::prev(later)->header(), version));
+}
+
 const stored::TableRecord* TableArchive::find_record(GridTime time) const {
   const auto later = std::ranges::upper_bound(records, to_nanoseconds(time), {},
                                               &stored::TableRecord::committed_ns);

@@ -69,6 +69,9 @@ struct TableArchive {
     return records.empty() ? 0 : get_last_version(records.back().header());
   }
 
+  /// True if `version` is newer than the oldest retained one, and this store never committed it.
+  bool is_unknown_version(TableVersion version) const;
+
   /// Returns the retained versions above `after`, ascending. They span at least an hour.
   std::vector<CommittedVersion> list_versions(TableVersion after = {}) const;
 

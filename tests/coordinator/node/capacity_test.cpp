@@ -129,5 +129,54 @@ TEST_F(StoreRollback, OneRelayWithAWrongVersionIsNoRollback) {
   EXPECT_FALSE(has_alarm("store_rolled_back"));
 }
 
+TEST_F(StoreRollback, EachLossMarkBlocksRestoreUntilAcknowledged) {
+  deliver_records({open_breaker(0)});
+  for (const char* mark : {"first", "second"}) {
+    store.apply_request({.puts = {{loss_mark_key, mark}}});
+    run_for(35s);
+    EXPECT_EQ(execute_command(RestoreCommand{}).outcome.reason(), "store_rolled_back");
+    execute_command(AlarmAcknowledgement{"store_rolled_back"});
+  }
+  restart_all_nodes();
+  run_for(35s);
+  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
+}
+
+TEST_F(StoreRollback, RelaysThatReconnectLateAndSinglyRevealIt) {
+  const MemoryStore image = store;
+  run_for(5s);
+  const std::uint64_t lost_version = header.version();
+  store = image;
+  restart_all_nodes();
+  run_for(20s);
+  for (const std::size_t feeder : {0, 1}) {
+    feeders[feeder].table_version = lost_version;
+    run_for(2s);
+    feeders[feeder].table_version = header.version();
+    run_for(2s);
+  }
+  EXPECT_TRUE(has_alarm("store_rolled_back"));
+}
+
+TEST_F(Capacity, WriteAboveTheTransactionLimitCommitsAndTablesContinue) {
+  execute_command(RestoreCommand{.feeders = std::vector<FeederId>(2'000'000)});
+  run_until_table();
+  run_for(1s);
+  EXPECT_GT(get_follower().get_state().audit_size_bytes, 2'000'000);
+}
+
+TEST_F(Capacity, OpenFeedersStayInCommitOrderThroughTwoTrims) {
+  for (const std::uint32_t feeder : {0, 1}) {
+    deliver_records({open_breaker(feeder)});
+    run_for(40s);
+  }
+  const std::vector<std::string> records = list_records(get_leader());
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(trim_records(), "");
+    run_for(30s);
+  }
+  EXPECT_EQ(list_records(get_leader()), records);
+}
+
 }  // namespace
 }  // namespace zomara

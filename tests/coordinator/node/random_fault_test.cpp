@@ -115,8 +115,17 @@ TEST_P(RandomFaults, LoseAndDuplicateNothing) {
     EXPECT_EQ(state.settings.rotation_count(), issued_count);
     EXPECT_EQ(state.audit.size(), issued_count);
     const std::vector<CommittedVersion> versions = state.tables.list_versions();
+    for (std::size_t index = 1; index < versions.size(); ++index) {
+      // Versions skip ahead only after an outage.
+      const CommittedVersion& previous = versions[index - 1];
+      EXPECT_GT(versions[index].version, previous.version);
+      EXPECT_TRUE(to_index(versions[index].version) == to_index(previous.version) + 1 ||
+                  versions[index].committed_time - previous.measured_time >= 5s);
+    }
     for (const auto& [version, sent] : sent_versions) {
-      const CommittedVersion& committed = versions.at(to_index(version) - 1);
+      const auto match = std::ranges::find(versions, version, &CommittedVersion::version);
+      ASSERT_NE(match, versions.end());
+      const CommittedVersion& committed = *match;
       EXPECT_EQ(committed.measured_time, sent.measured_time);
       EXPECT_LE(committed.committed_time, sent.committed_time);
     }

@@ -13,6 +13,11 @@ using testing::HasSubstr;
 struct Mirror : testing::Test {
   void append_record(Stream stream, const std::string& bytes) {
     const PreparedWrite write = writer.prepare_write(writer.get_head(), {{stream, bytes}});
+    for (const StoreRequest& request : write.part_requests) {
+      store.apply_request(request);
+      read_pages(1);
+      ASSERT_EQ(reader.get_error(), "");
+    }
     ASSERT_EQ(store.apply_request(write.request).status, StoreStatus::succeeded);
     writer.apply_write(write);
   }
@@ -75,6 +80,45 @@ TEST_F(Mirror, RefusesARecordWithAFeederOutsideTheGrid) {
   read_pages(2);
   EXPECT_THAT(reader.get_error(), HasSubstr("corrupt"));
   EXPECT_TRUE(reader.get_state().log.get_entries().empty());
+}
+
+TEST_F(Mirror, RecordAboveTheTransactionLimitIsStoredInPartsAndTrimmedWhole) {
+  for (const std::size_t size : {4'000'000, 2'800'000, 10}) {
+    const std::string bytes = std::string(size - 1, 'x') + 'y';
+    append_record(Stream::switching, bytes);
+    read_pages(2);
+    EXPECT_TRUE(reader.get_state().switching == bytes) << size;
+  }
+  EXPECT_EQ(store.get_entries().size(), 2);
+}
+
+TEST_F(Mirror, PartsOfOneRecordSpanPages) {
+  stored::Incident incident;
+  for (int index = 0; index < 500'000; ++index) {
+    incident.add_losses()->set_reported_ns(index + 1);
+  }
+  append_record(Stream::incident, incident.SerializeAsString());
+  read_pages(1);
+  EXPECT_FALSE(reader.is_caught_up());
+  read_pages(1);
+  EXPECT_EQ(reader.get_state().incidents.at(0).losses_size(), 500'000);
+}
+
+TEST_F(Mirror, ElectionRemovesUncommittedParts) {
+  append_incidents(1, 1);
+  stored::Head head = writer.get_head();
+  store.apply_request(writer.prepare_write(head, {{Stream::switching, std::string(2'000'000, 'x')}})
+                          .get_next_request());
+  head.set_term(head.term() + 1);
+  store.apply_request(writer.prepare_write(head, {}).request);
+  EXPECT_EQ(store.get_entries().size(), 2);
+}
+
+TEST_F(Mirror, WriteMayReplaceItsOwnRecord) {
+  store.apply_request(
+      writer.prepare_write({}, {{Stream::switching, "a"}, {Stream::switching, "b"}}).request);
+  read_pages(2);
+  EXPECT_EQ(reader.get_state().switching, "b");
 }
 
 TEST(Retention, KeepsOrdersLongerThanRowsAndRowsForAMinute) {
