@@ -17,6 +17,9 @@ constexpr Duration max_read_burst = 1s;
 constexpr Duration max_read_deferral = 350ms;
 constexpr std::size_t max_deferred_read_count = 256;
 
+/// After a pause this long, requests that have waited in sockets are read for as long again.
+constexpr Duration min_pause_duration = 1s;
+
 /// A console that one coordinator served calls the others. Any origin may, because a request's
 /// only credential is a bearer token, which a browser never adds by itself.
 HttpResponse make_preflight_response() {
@@ -83,8 +86,15 @@ ApiService::ApiService(Coordinator& coordinator, ApiSettings settings)
 
 void ApiService::handle_request(Now now, std::uint64_t id, const HttpRequest& request,
                                 CoordinatorOutput& coordinator_output, ApiOutput& output) {
+  detect_pause(now.monotonic);
   serve_request(now, id, request, deferred_reads_.size() < max_deferred_read_count, output);
   advance_commands(now, coordinator_output, output);
+}
+
+void ApiService::detect_pause(MonotonicTime now) {
+  if (now - std::exchange(last_call_time_, now).value_or(now) > min_pause_duration) {
+    backlog_end_time_ = now + min_pause_duration;
+  }
 }
 
 void ApiService::serve_request(Now now, std::uint64_t id, const HttpRequest& request,
@@ -115,6 +125,7 @@ void ApiService::serve_deferred_reads(Now now, ApiOutput& output) {
 
 void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output,
                                   ApiOutput& output) {
+  detect_pause(now.monotonic);
   serve_deferred_reads(now, output);
   if (const auto pending = std::exchange(pending_telemetry_, {})) {
     const bool is_valid = coordinator_.handle_telemetry(now, pending->second, coordinator_output);
@@ -182,6 +193,12 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
       return serve_read(route, routed);
     }
     if (route.parse_telemetry) {
+      // Not 503, with which the request would be forwarded to the leader.
+      if (now.monotonic < backlog_end_time_) {
+        throw ApiError(
+            429, "recently_paused",
+            "This coordinator was paused, so the telemetry may be old. Send the next scan.");
+      }
       pending_telemetry_ = {id, route.parse_telemetry(routed)};
       return std::nullopt;
     }

@@ -59,6 +59,7 @@ class ApiService {
     MonotonicTime deadline;
   };
 
+  void detect_pause(MonotonicTime now);
   void serve_request(Now now, std::uint64_t id, const HttpRequest& request, bool may_defer,
                      ApiOutput& output);
   void serve_deferred_reads(Now now, ApiOutput& output);
@@ -78,6 +79,8 @@ class ApiService {
       pending_telemetry_;  ///< With its id.
   std::deque<DeferredRead> deferred_reads_;
   std::map<int, std::uint64_t> response_counts_;
+  std::optional<MonotonicTime> last_call_time_;
+  MonotonicTime backlog_end_time_;
   /// By account and method: when past reads will have been paid for at the rate limit.
   std::map<std::pair<std::string, std::string>, MonotonicTime> read_budget_times_;
 };

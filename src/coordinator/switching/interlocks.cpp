@@ -93,10 +93,12 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
     const GridTime read_time =
         std::max(is_reading_final ? feeder.read_time : GridTime(),
                  confirmation_times[to_index(context.grid->feeders[index].substation)]);
-    // A breaker can obey an order just after its substation has become unreachable.
+    // A breaker can obey an order just after its substation has become unreachable, and an incident
+    // can precede this coordinator's frequency measurements.
     const bool is_read =
         read_time > since &&
-        (feeder.is_known || (read_time > find_order_deadline(state, to_id<FeederId>(index)) &&
+        (feeder.is_known || (read_time > context.steady_since &&
+                             read_time > find_order_deadline(state, to_id<FeederId>(index)) &&
                              std::ranges::count(closing, to_id<FeederId>(index)) == 0));
     unread_count += is_read ? 0 : 1;
     unlogged_count += feeder.is_logged ? 0 : 1;

@@ -83,6 +83,13 @@ TEST_F(Commissioning, TelemetryPostedToAFollowerReachesTheTable) {
   EXPECT_EQ(read_json("/coverage")["items"][0]["output_mw"], 123);
 }
 
+TEST_F(Commissioning, RefusesTelemetryThatMayHaveWaitedDuringAPause) {
+  now = {now.monotonic + 5s, now.grid + 5s};
+  EXPECT_EQ(post_telemetry(make_telemetry()).status, 429);
+  advance_time(1s);
+  EXPECT_EQ(post_telemetry(make_telemetry()).status, 200);
+}
+
 TEST_F(Commissioning, MergesMarkedAndOpenLines) {
   has_plant = false;
   Json telemetry = make_telemetry();

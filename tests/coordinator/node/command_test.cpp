@@ -167,6 +167,9 @@ TEST_F(Commands, ConfirmedLogStaysCompleteForALeaderThatNeverReadAnUnreachableSu
   ASSERT_TRUE(feeders[0].breaker.is_open);
   run_for(40s);
   EXPECT_EQ(get_leader().get_switching_state().restore().stop_reason(), "frequency_not_steady");
+  EXPECT_EQ(request_restore(), "log_incomplete");  // The restart may have hidden an incident.
+  relays_steady_since = now.grid - 80s;
+  run_for(1s);
   EXPECT_EQ(request_restore(), "");
 }
 

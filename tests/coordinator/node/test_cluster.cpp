@@ -162,6 +162,7 @@ void TestCluster::send_trace() {
   for (auto* values : {trace.mutable_mean_hz(), trace.mutable_min_hz(), trace.mutable_max_hz()}) {
     values->Resize(5, static_cast<float>(frequency_hz));
   }
+  trace.set_steady_since_ns(to_nanoseconds(relays_steady_since));
   trace.mutable_mean_voltage_pu()->Resize(5, 1);
   trace.mutable_min_voltage_pu()->Resize(5, 1);
   deliver_message(first_concentrator, message);

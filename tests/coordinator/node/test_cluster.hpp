@@ -90,6 +90,7 @@ class TestCluster {
   std::vector<MockFeeder> feeders;
   std::vector<double> unit_output_mw;
   double frequency_hz = 50;
+  GridTime relays_steady_since;  ///< The epoch omits it from traces.
   bool has_telemetry = true;
   Duration telemetry_period = 1s;
   Duration telemetry_delay{};

@@ -173,5 +173,13 @@ TEST_F(CommandRace, RestoreContinuesUnderALeaderThatKnowsOnlyRecentFrequency) {
   EXPECT_EQ(switched_feeders.size(), 6);
 }
 
+TEST_F(CommandRace, UnobservedIntervalNeedsAReadingOfAnUnreachableSubstation) {
+  context.last_incident = context.last_automatic_opening = GridTime(900s);
+  disconnect_substation(2);
+  EXPECT_EQ(apply_command(RestoreCommand{}).reason, "log_incomplete");
+  context.steady_since = GridTime(905s);
+  EXPECT_TRUE(apply_command(RestoreCommand{}).is_pending);
+}
+
 }  // namespace
 }  // namespace zomara

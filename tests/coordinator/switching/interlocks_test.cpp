@@ -49,6 +49,7 @@ TEST_F(RestoreInterlock, NeedsEveryBreakerReadSinceTheIncident) {
 TEST_F(RestoreInterlock, NeedsAnUnreachableSubstationReadAfterTheLastPossibleRound) {
   disconnect_substation(2);
   const GridTime read_time = context.feeders[8].read_time;
+  context.steady_since = read_time - 11s;
   context.last_incident = context.last_automatic_opening = read_time - 5s;
   EXPECT_EQ(get_refusal_reason(), "log_incomplete");
   context.last_incident = context.last_automatic_opening = read_time - 11s;
