@@ -11,6 +11,9 @@ member can join. Its intent is in member.toml before it seals its log. The alarm
 that value. For other rollbacks, versions skip ahead after a gap, so a lost version stays recognisable, and the leader
 remembers each relay that held one. Two raise the alarm.
 
+A relay also saves the version of the first table after each operator command, and reports it after a restart. That
+costs one small write on each relay for each command.
+
 **Rejected.** One relay as a witness: a faulty one could block restores and exhaust versions. Refusing a foreign backup:
 after `--renew` no identity remains to compare, so it raises the alarm instead.
 

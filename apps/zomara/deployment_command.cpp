@@ -1,7 +1,9 @@
 #include <fmt/format.h>
+#include <spdlog/logger.h>
 
 #include "command.hpp"
 #include "common/core/error.hpp"
+#include "common/runtime/log_sink.hpp"
 #include "ops/deployment/deployment_writer.hpp"
 #include "ops/deployment/revision.hpp"
 #include "ops/supervisor/supervisor.hpp"
@@ -29,10 +31,19 @@ void print_hosts(const Deployment& deployment, const std::filesystem::path& dire
 }
 
 void initialize_deployment(const InitArguments& arguments) {
-  const Deployment deployment = load_deployment(arguments.deployment_path);
+  Deployment previous;
+  DeploymentSecrets secrets;
+  if (!arguments.previous_directory.empty()) {
+    previous = load_written_deployment(arguments.previous_directory);
+    secrets.revision = load_host_config(std::filesystem::path(arguments.previous_directory) /
+                                        previous.hosts[0].name)
+                           .revision +
+                       1;
+  }
+  const Deployment deployment = load_renewed_deployment(arguments.deployment_path, previous);
   const std::filesystem::path directory = arguments.output_directory;
   write_deployment(deployment, directory,
-                   arguments.is_renewal ? DeploymentData::omit : DeploymentData::create);
+                   arguments.is_renewal ? DeploymentData::omit : DeploymentData::create, secrets);
   print_hosts(deployment, directory);
   fmt::print(
       "{}: one file for each account\nCopy each host's directory to that host, and run "
@@ -96,16 +107,17 @@ void start_host(const std::string& host_directory) {
   const HostConfig config = load_host_config(
       is_stand_in ? prepare_stand_in(get_stand_in_directory()).string() : host_directory);
   const auto supervise = config.has_fault_injection ? supervise_fault_host : supervise_host;
+  spdlog::logger output("", std::make_shared<NonBlockingLogSink>(STDOUT_FILENO));
+  output.set_pattern("%v");
   supervise(config, [&] {
-    fmt::print("Host {} {} {} nodes, with data in {}\n", config.name,
-               config.is_testbed ? "is a testbed for" : "runs", config.nodes.size(),
-               config.get_data_root().string());
-    fmt::print("Console: {}\n", fmt::join(config.console_urls, " or "));
+    output.info("Host {} {} {} nodes, with data in {}", config.name,
+                config.is_testbed ? "is a testbed for" : "runs", config.nodes.size(),
+                config.get_data_root().string());
+    output.info("Console: {}", fmt::join(config.console_urls, " or "));
     if (is_stand_in) {
-      fmt::print("Operator token: {}\nPress Ctrl-C to stop.\n",
-                 load_client_config(config.directory).token);
+      output.info("Operator token: {}\nPress Ctrl-C to stop.",
+                  load_client_config(config.directory).token);
     }
-    std::fflush(stdout);
   });
 }
 
@@ -126,10 +138,13 @@ void install_deployment_commands(CLI::App& app, int& /*exit_code*/) {
       ->allow_extra_args(false)
       ->needs(from);
   init->add_flag("--renew", arguments->is_renewal,
-                 "Write new keys and no data, to replace the files of hosts that are all stopped")
-      ->excludes(from);
+                 "Write new keys and no data, to replace the files of hosts that are all stopped; "
+                 "with --from, nodes stay with their data")
+      ->excludes("--rotate-keys")
+      ->excludes("--reissue");
   init->callback([arguments, from] {
-    (from->empty() ? initialize_deployment : revise_deployment)(*arguments);
+    (from->empty() || arguments->is_renewal ? initialize_deployment
+                                            : revise_deployment)(*arguments);
   });
 
   const auto host_directory = std::make_shared<std::string>();

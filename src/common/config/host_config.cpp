@@ -32,6 +32,7 @@ HostConfig load_host_config(const std::filesystem::path& directory) {
       .runtime_directory = root.get_string("runtime_directory"),
       .console_urls = root.get_strings("console_urls"),
       .revision = static_cast<std::uint32_t>(root.get_integer("revision", {1, INT32_MAX}, 1)),
+      .revision_ids = root.get_strings("revision_ids"),
       .key_step = static_cast<std::uint32_t>(root.get_integer("key_step", {0, INT32_MAX}, 0)),
       .has_fault_injection = root.get_boolean("fault_injection"),
       .is_testbed = root.get_boolean("testbed"),
@@ -57,6 +58,9 @@ void save_host_config(const HostConfig& config) {
                       config.has_fault_injection, config.is_testbed, config.is_temporary,
                       config.host_index);
   text += fmt::format("revision = {}\nkey_step = {}\n", config.revision, config.key_step);
+  if (!config.revision_ids.empty()) {
+    text += format_strings_field("revision_ids", config.revision_ids);
+  }
   text += format_tls_fields(config.tls, path);
   text += format_string_field("control_token", config.control_token);
   text += format_nodes_field("nodes", config.nodes);

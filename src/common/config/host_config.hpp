@@ -26,6 +26,8 @@ struct HostConfig {
   std::filesystem::path runtime_directory;
   std::vector<std::string> console_urls;
   std::uint32_t revision = 1;
+  /// Random ids of this revision and its ancestors, oldest first. Earlier releases wrote none.
+  std::vector<std::string> revision_ids;
   /// Counts the steps of all key rotations. Hosts that differ by more than 1 cannot communicate.
   std::uint32_t key_step = 0;
 

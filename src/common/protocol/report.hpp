@@ -20,6 +20,10 @@ constexpr std::uint32_t count_movements(const BreakerState& breaker) {
 /// clearing. A held load ages the whole table, which must last 25 of its 28 s.
 inline constexpr Duration max_load_age = 1s;
 
+/// The table age of a relay that has no table, and reports a version that it saved before a
+/// restart.
+inline constexpr std::uint32_t saved_table_age_ms = UINT32_MAX;
+
 /// What a relay would do on a round that includes it.
 enum class Readiness : std::uint8_t {
   unable,     ///< It is open, disarmed or without a table, or its breaker is stuck.

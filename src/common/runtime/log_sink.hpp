@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <mutex>
 
 #include <spdlog/sinks/base_sink.h>
@@ -15,14 +16,18 @@ class NonBlockingLogSink : public spdlog::sinks::base_sink<std::mutex> {
  public:
   /// `descriptor` must stay open. Its flags are not changed, because other processes share them.
   explicit NonBlockingLogSink(int descriptor);
+  /// Waits briefly for lines that are still buffered.
+  ~NonBlockingLogSink() override;
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override;
   void flush_() override {}
+  void start_copy_thread();
 
   int descriptor_;
   bool is_socket_ = false;
   FileDescriptor reopened_file_;
+  std::future<void> copy_end_;
   std::size_t dropped_count_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "common/protocol/routing.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/drop_reports.hpp"
+#include "common/runtime/excursion_record.hpp"
 #include "common/runtime/heartbeat.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/transport/burst_pacer.hpp"
@@ -83,6 +84,12 @@ class ConcentratorDaemon {
 
   void send_messages() {
     const Now now = clock_.get_now();
+    for (const auto& [destination, message] : outbox_) {
+      if (message->has_frequency_trace()) {
+        excursions_.add_trace(std::chrono::steady_clock::now(), message->frequency_trace(),
+                              config_.options);
+      }
+    }
     summary_pacer_.pace_messages(now.monotonic, outbox_);
     control_.send_messages(now, outbox_);
   }
@@ -130,6 +137,7 @@ class ConcentratorDaemon {
   const HostClock& clock_;
   CacheDirectory cache_;
   Concentrator concentrator_;
+  ExcursionRecord excursions_{config_.runtime_directory};
   ControlChannel control_;
   BurstPacer summary_pacer_{wire::Message::kFleetSummary};
   ReportReceiver reports_;

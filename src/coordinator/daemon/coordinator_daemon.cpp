@@ -13,6 +13,7 @@
 #include "common/input/grid_files.hpp"
 #include "common/runtime/config_reloader.hpp"
 #include "common/runtime/daemon.hpp"
+#include "common/runtime/excursion_record.hpp"
 #include "common/runtime/heartbeat.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/runtime/worker_thread.hpp"
@@ -128,6 +129,8 @@ class CoordinatorDaemon {
           } else if (message.has_is_unsupervised()) {
             coordinator_.get_server_monitor().mark_unsupervised(clock_.get_now().grid, sender);
           } else {
+            excursions_.add_trace(std::chrono::steady_clock::now(), message.frequency_trace(),
+                                  config_.options);
             coordinator_.handle_message(clock_.get_now(), sender, message, output_);
           }
         });
@@ -281,6 +284,7 @@ class CoordinatorDaemon {
   std::uint64_t request_count_ = 0;
   std::map<std::uint64_t, QueuedRequest> open_requests_;
   CommandForwarder forwarder_{config_};
+  ExcursionRecord excursions_{config_.runtime_directory};
   ControlChannel control_;
   BurstPacer slice_pacer_{wire::Message::kTableSlice};
 

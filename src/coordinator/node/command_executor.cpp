@@ -124,10 +124,15 @@ struct ActionVisitor {
   }
 };
 
-bool ends_program(const OperatorCommand& command, const wire::SwitchingState& state) {
+bool is_audit_full(const Observations& node, const OperatorCommand& command) {
+  const std::size_t size_bytes = node.get_state().audit_size_bytes;
   const auto* action = std::get_if<SwitchingCommand>(&command.action);
-  return action != nullptr && std::holds_alternative<AbortCommand>(*action) &&
-         (is_running(state.restore()) || is_running(state.manual_shed()));
+  if (action == nullptr || !std::holds_alternative<AbortCommand>(*action)) {
+    return size_bytes >= max_audit_size_bytes;
+  }
+  // An idle abort needs its entry too, which supersedes delayed commands.
+  return size_bytes >= 2 * max_audit_size_bytes && !is_running(node.switching.restore()) &&
+         !is_running(node.switching.manual_shed());
 }
 
 CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,
@@ -140,9 +145,11 @@ CommandEffect apply_new_command(const Observations& node, const OperatorCommand&
   } else {
     std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
   }
-  if (state.audit_size_bytes >= max_audit_size_bytes && effect.trimmed_audit_count == 0 &&
-      !ends_program(command, node.switching)) {
-    return refuse_without_audit("audit_full", "The audit trail is full. Run `zomara archive`.");
+  const bool is_trim = std::holds_alternative<TrimCommand>(command.action);
+  if (!(is_trim && effect.outcome.is_accepted()) && is_audit_full(node, command)) {
+    return is_trim ? effect
+                   : refuse_without_audit("audit_full",
+                                          "The audit trail is full. Run `zomara archive`.");
   }
   if (effect.is_pending) {
     stored::PendingRequests requests = state.pending_requests;

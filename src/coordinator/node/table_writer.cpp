@@ -78,8 +78,8 @@ std::uint64_t TableWriter::choose_version(GridTime now, WriteBatch& batch) {
   const CommittedState& state = node_.get_state();
   const std::vector<FeederStatus>& feeders = node_.fleet.get_feeders();
   for (std::size_t index = 0; index < feeders.size(); ++index) {
-    if (state.tables.is_unknown_version(feeders[index].table_version)) {
-      lost_versions_[index] = to_index(feeders[index].table_version);
+    if (state.tables.is_unknown_version(feeders[index].last_held_version)) {
+      lost_versions_[index] = to_index(feeders[index].last_held_version);
     }
   }
   std::vector<std::uint64_t> versions;
@@ -145,6 +145,8 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   }
   wire::TableHeader& header = *table.mutable_header();
   header.set_version(choose_version(now.grid, batch));
+  header.set_command_count(static_cast<std::uint32_t>(
+      node_.replica.get_mirror().get_head().streams(to_index(Stream::audit)).next()));
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
   set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
                   get_inertia_or_prior(state.inertia), table);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/protocol/report.hpp"
+
 namespace zomara {
 namespace {
 
@@ -96,8 +98,10 @@ bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
       feeder.load_mw = relay.load_mw();
     }
     feeder.load_age = std::chrono::milliseconds(relay.load_age_ms());
-    feeder.table_version = TableVersion{relay.table_version()};
-    feeder.table_age = std::chrono::milliseconds(relay.table_age_ms());
+    const bool has_table = relay.table_age_ms() != saved_table_age_ms;
+    feeder.last_held_version = TableVersion{relay.table_version()};
+    feeder.table_version = has_table ? feeder.last_held_version : TableVersion{};
+    feeder.table_age = std::chrono::milliseconds(has_table ? relay.table_age_ms() : 0);
     feeder.mode = relay.mode();
     feeder.alarms = relay.alarms();
   }

@@ -37,6 +37,7 @@ struct FeederStatus {
   Duration load_age{};       ///< At `report_time`.
   TableVersion table_version{};
   Duration table_age{};
+  TableVersion last_held_version{};  ///< `table_version`, or one that it saved before a restart.
   wire::RelayMode mode = wire::RELAY_FALLBACK;
   std::uint32_t alarms = 0;  ///< Bits of `wire::RelayAlarm`.
 

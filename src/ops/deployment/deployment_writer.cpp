@@ -70,6 +70,7 @@ class DeploymentWriter {
                     .nodes = plan.nodes,
                     .runtime_directory = secrets_.hosts.at(plan.name).runtime_directory,
                     .revision = secrets_.revision,
+                    .revision_ids = secrets_.revision_ids,
                     .key_step = secrets_.key_step,
                     .has_fault_injection = deployment_.has_fault_injection,
                     .is_testbed = deployment_.is_testbed,

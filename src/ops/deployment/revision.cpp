@@ -31,7 +31,9 @@ void keep_node_indexes(const Deployment& previous, Deployment& deployment, Role 
   std::set<std::uint32_t> used_indexes;
   std::vector<NodeId*> new_nodes;
   for (HostPlan& host : deployment.hosts) {
-    const std::vector<NodeId> previous_nodes = list_nodes(previous.find_host(host.name), role);
+    std::vector<NodeId> previous_nodes = list_nodes(previous.find_host(host.name), role);
+    std::erase_if(previous_nodes,
+                  [&](NodeId node) { return node.index >= deployment.count_nodes(role); });
     auto previous_node = previous_nodes.begin();
     for (NodeId& node : host.nodes) {
       if (node.role == role && previous_node != previous_nodes.end()) {
@@ -112,6 +114,17 @@ Deployment load_written_deployment(const fs::path& directory) {
   }
   deployment.grid =
       std::make_shared<Grid>(load_grid(deployment.grid_directory, deployment.relay_count));
+  return deployment;
+}
+
+Deployment load_renewed_deployment(const fs::path& path, Deployment previous) {
+  for (HostPlan& host : previous.hosts) {
+    host.kept_ports.clear();
+  }
+  Deployment deployment = load_deployment(path, previous);
+  if (previous.grid) {
+    check_grid_change(*previous.grid, *deployment.grid, deployment.grid_directory);
+  }
   return deployment;
 }
 

@@ -80,6 +80,7 @@ DeploymentSecrets load_secrets(const Deployment& previous, const fs::path& direc
   for (const HostPlan& plan : previous.hosts) {
     const HostConfig config = load_host_config(directory / plan.name);
     secrets.revision = config.revision + 1;
+    secrets.revision_ids = config.revision_ids;
     secrets.key_step = config.key_step;
     secrets.control_token = config.control_token;
     HostSecrets& host = secrets.hosts[plan.name] = {config.runtime_directory};
@@ -88,6 +89,7 @@ DeploymentSecrets load_secrets(const Deployment& previous, const fs::path& direc
       host.nodes.emplace(node, NodeSecrets{identity.keys, identity.alternate_keys});
     }
   }
+  secrets.revision_ids.push_back(generate_token(8));
   for (const fs::directory_entry& entry : fs::directory_iterator(directory / "client")) {
     if (entry.path().extension() == ".toml") {
       secrets.tokens[entry.path().stem()] = load_client_config(entry.path()).token;

@@ -28,7 +28,8 @@ struct HostSecrets {
 /// account that the previous revision lacks gets its own secrets.
 struct DeploymentSecrets {
   std::uint32_t revision = 1;
-  std::uint32_t key_step = 0;  ///< As in `HostConfig`.
+  std::vector<std::string> revision_ids;  ///< As in `HostConfig`.
+  std::uint32_t key_step = 0;             ///< As in `HostConfig`.
   std::map<std::string, HostSecrets> hosts;
   std::map<std::string, std::string> tokens;  ///< By account.
   std::string control_token = generate_token();

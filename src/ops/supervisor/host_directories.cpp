@@ -4,8 +4,19 @@
 #include <sys/stat.h>
 
 #include "common/core/error.hpp"
+#include "ops/supervisor/running_nodes.hpp"
 
 namespace zomara {
+namespace {
+
+/// Nodes outlive their supervisor and its locks.
+bool has_nodes_of_copy(const std::filesystem::path& owner_link, const HostConfig& config) {
+  std::error_code ignored_error;
+  return !std::filesystem::equivalent(owner_link, config.directory, ignored_error) &&
+         !list_running_nodes({.directory = owner_link}).empty();
+}
+
+}  // namespace
 
 HostDirectories::HostDirectories(const HostConfig& config)
     : config_(config), lock_(::open(config.directory.c_str(), O_RDONLY | O_CLOEXEC)) {
@@ -22,6 +33,16 @@ HostDirectories::HostDirectories(const HostConfig& config)
     throw InputError("{}: runtime_directory must be this user's, named zomara-*, with mode 700",
                      directory.string());
   }
+  // Every copy of the host's directory names this runtime directory.
+  runtime_lock_ = FileDescriptor(::open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  const std::filesystem::path owner_link = directory / "host";
+  if (::flock(runtime_lock_.get(), LOCK_EX | LOCK_NB) != 0 ||
+      has_nodes_of_copy(owner_link, config)) {
+    throw InputError("{}: host {} is already running from another directory",
+                     config.directory.string(), config.name);
+  }
+  std::filesystem::remove(owner_link);
+  std::filesystem::create_directory_symlink(config.directory, owner_link);
 }
 
 HostDirectories::~HostDirectories() {

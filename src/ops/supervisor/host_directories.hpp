@@ -8,13 +8,15 @@ namespace zomara {
 /// Holds a host's directory for one supervisor, and owns its runtime directory.
 class HostDirectories {
  public:
-  /// Throws `InputError` if another supervisor holds it. `config` must outlive this object.
+  /// Throws `InputError` if another supervisor holds it, or a copy of it is running. `config` must
+  /// outlive this object.
   explicit HostDirectories(const HostConfig& config);
   ~HostDirectories();
 
  private:
   const HostConfig& config_;
   FileDescriptor lock_;
+  FileDescriptor runtime_lock_;
 };
 
 }  // namespace zomara

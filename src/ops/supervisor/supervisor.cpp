@@ -7,6 +7,7 @@
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/supervisor_liveness.hpp"
 #include "common/transport/wait.hpp"
+#include "ops/supervisor/host_data.hpp"
 
 namespace zomara {
 namespace {
@@ -33,6 +34,7 @@ HostSupervisor::HostSupervisor(const HostConfig& config)
     sigaction(SIGHUP, &action, nullptr);
   }
   configure_logging(config.name);
+  match_data_to_nodes(config);
   processes_.adopt_running_nodes();
 }
 

@@ -15,7 +15,9 @@ constexpr double min_energized_voltage_pu = 0.5;
 }  // namespace
 
 DisturbanceMonitor::DisturbanceMonitor(const HostConfig& host, const SystemOptions& options)
-    : bus_(map_bus_layout(host.runtime_directory)), options_(options) {
+    : bus_(map_bus_layout(host.runtime_directory)),
+      excursions_(host.runtime_directory),
+      options_(options) {
   for (const NodeId node : host.nodes) {
     if (node.role == Role::relay) {
       movement_counts_.emplace_back(to_id<FeederId>(node.index), std::nullopt);
@@ -43,7 +45,7 @@ bool DisturbanceMonitor::poll_disturbance(MonotonicTime now) {
   if (has_movement || abnormal_majority > 0) {
     end_time_ = now + hold_time;
   }
-  return now < end_time_;
+  return now < end_time_ || excursions_.has_excursion_after(now - hold_time);
 }
 
 }  // namespace zomara

@@ -5,6 +5,7 @@
 #include "common/config/host_config.hpp"
 #include "common/core/options.hpp"
 #include "common/core/time.hpp"
+#include "common/runtime/excursion_record.hpp"
 
 namespace zomara {
 
@@ -17,11 +18,12 @@ class DisturbanceMonitor {
   DisturbanceMonitor(const HostConfig& host, const SystemOptions& options);
 
   /// Returns true for 10 s after a breaker of the host has moved, or most of its energized relays
-  /// have measured a frequency outside the steady band.
+  /// or one of its servers have measured a frequency outside the steady band.
   bool poll_disturbance(MonotonicTime now);
 
  private:
   std::shared_ptr<const BusLayout> bus_;
+  ExcursionRecord excursions_;
   SystemOptions options_;
   std::vector<std::pair<FeederId, std::optional<std::uint32_t>>> movement_counts_;
   MonotonicTime end_time_;

@@ -1,5 +1,7 @@
 #include "ops/update/host_files.hpp"
 
+#include <algorithm>
+
 #include "common/config/node_status.hpp"
 #include "common/core/error.hpp"
 #include "common/input/files.hpp"
@@ -12,6 +14,12 @@ namespace fs = std::filesystem;
 
 bool accepts_key(const Peer& node, const PublicKey& key) {
   return node.public_key == key || node.alternate_public_key == key;
+}
+
+bool is_descendant(const HostConfig& next, const HostConfig& installed) {
+  return installed.revision_ids.empty()
+             ? next.revision >= installed.revision + next.revision_ids.size()
+             : std::ranges::count(next.revision_ids, installed.revision_ids.back()) > 0;
 }
 
 void check_revision(const HostConfig& installed, const HostConfig& next) {
@@ -29,6 +37,12 @@ void check_revision(const HostConfig& installed, const HostConfig& next) {
         "{}: revision {} is older than the host's revision {}; to undo a change, write a new "
         "revision",
         source, next.revision, installed.revision);
+  }
+  if (!is_descendant(next, installed)) {
+    throw InputError(
+        "{}: these files do not derive from the host's revision {}, and would undo its changes; "
+        "pass that revision to `zomara init --from`",
+        source, installed.revision);
   }
   load_grid(next.directory / "grid");
   for (const NodeId node : next.nodes) {

@@ -13,6 +13,7 @@
 #include "relay/node/model_fetcher.hpp"
 #include "relay/node/operator_block.hpp"
 #include "relay/node/pause_detector.hpp"
+#include "relay/node/saved_table_version.hpp"
 #include "relay/node/shadow_mode.hpp"
 #include "relay/node/switch_order.hpp"
 #include "relay/node/table_holder.hpp"
@@ -72,6 +73,7 @@ class Relay::Implementation {
             list_node_ids(Role::concentrator, config_.server_counts.concentrator_count)),
         protection_(make_protection_settings(config_)),
         table_(boot_id),
+        saved_version_(disk),
         load_filter_(config_.options.nominal_hz),
         steady_monitor_(config_.options),
         event_log_(config_.substation_feeders, breaker_index_, disk, disk_writer_),
@@ -211,6 +213,7 @@ class Relay::Implementation {
       model_fetcher_.set_hash(now.monotonic, slice_.model_hash());
     }
     if (table_.accept_table(now.monotonic, slice_.header(), *row)) {
+      saved_version_.handle_table(now.monotonic, slice_.header(), disk_writer_);
       protection_.set_table(make_relay_header(slice_.header(), *row),
                             make_relay_row(slice_.header(), *row), table_.get_expiry());
       table_conditions_ = {
@@ -352,13 +355,17 @@ class Relay::Implementation {
     const double load_mw = load_filter_.get_load_mw();
     const GridTime steady_since =
         steady_monitor_.get_steady_since(sample.time).value_or(sample.time);
+    const bool has_table = table_.get_version() != TableVersion{};
     return {
         .sample_time = sample.time,
         .boot_id = boot_id_,
         .monotonic_time = now.monotonic - std::max(now.grid - sample.time, Duration{}),
-        .table_version = table_.get_version(),
+        .table_version = has_table ? table_.get_version() : saved_version_.get_version(),
         .feeder = config_.feeder,
-        .table_age_ms = to_saturated_milliseconds<std::uint32_t>(table_.get_age(now.monotonic)),
+        .table_age_ms =
+            !has_table && saved_version_.get_version() != TableVersion{}
+                ? saved_table_age_ms
+                : to_saturated_milliseconds<std::uint32_t>(table_.get_age(now.monotonic)),
         .frequency_hz = to_finite_float(sample.frequency_hz),
         .voltage_pu = to_finite_float(sample.voltage_pu),
         .load_mw = to_finite_float(load_mw),
@@ -386,6 +393,7 @@ class Relay::Implementation {
   PauseDetector pause_detector_;
   Protection protection_;
   TableHolder table_;
+  SavedTableVersion saved_version_;
   bool needs_model_ = false;
   bool has_model_ = false;
   bool is_redundant_ = false;

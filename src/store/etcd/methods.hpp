@@ -22,6 +22,8 @@ inline constexpr RpcMethod<MemberIdRequest, Empty> member_remove_method{
     "/etcdserverpb.Cluster/MemberRemove"};
 inline constexpr RpcMethod<MemberIdRequest, Empty> member_promote_method{
     "/etcdserverpb.Cluster/MemberPromote"};
+inline constexpr RpcMethod<MemberUpdateRequest, Empty> member_update_method{
+    "/etcdserverpb.Cluster/MemberUpdate"};
 
 inline bool has_leader(const StatusResponse& status) { return status.leader_id() != 0; }
 

@@ -17,12 +17,27 @@ void start_single_voter(LocalMember& member, const std::filesystem::path& direct
                     [&] { return is_leader(member.query_etcd_status()); });
 }
 
-void commit_request(LocalMember& member, const StoreRequest& request) {
-  member.wait_until("the first transaction", founding_timeout, [&] {
-    return member.local_etcd
-        .call_target(0, etcd::txn_method, encode_transaction(request), max_store_timeout)
-        .response.has_value();
+template <typename Request, typename Response>
+Response call_local_etcd(LocalMember& member, RpcMethod<Request, Response> method,
+                         const Request& request = {}) {
+  std::optional<Response> response;
+  member.wait_until(method.path, founding_timeout, [&] {
+    response = member.local_etcd.call_target(0, method, request, max_store_timeout).response;
+    return response.has_value();
   });
+  return std::move(*response);
+}
+
+/// The data may be from a time when the member had another index.
+void update_peer_url(LocalMember& member) {
+  const std::string url = get_peer_url(member.get_index());
+  const etcd::MemberListResponse list = call_local_etcd(member, etcd::member_list_method);
+  if (list.members_size() == 1 && list.members(0).peer_urls(0) != url) {
+    etcd::MemberUpdateRequest request;
+    request.set_id(list.members(0).id());
+    request.add_peer_urls(url);
+    call_local_etcd(member, etcd::member_update_method, request);
+  }
 }
 
 }  // namespace
@@ -44,7 +59,8 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
   if (state.has_unmarked_loss) {
     request.puts.push_back({loss_mark_key, fmt::format("{}/{}", decision.term, get_clock_term())});
   }
-  commit_request(member, request);
+  call_local_etcd(member, etcd::txn_method, encode_transaction(request));
+  update_peer_url(member);
   if (tail) {
     member.verify_replica();
     member.disk.set_content(DiskContent::replica);

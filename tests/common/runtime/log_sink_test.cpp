@@ -1,6 +1,7 @@
 #include "common/runtime/log_sink.hpp"
 
 #include <fcntl.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <gmock/gmock.h>
@@ -34,6 +35,18 @@ TEST(NonBlockingLogSinkTest, DropsAndCountsLinesWhileTheReaderIsStopped) {
               fmt::format("the log was full; lines dropped: {}\nnext\n", dropped_count));
     EXPECT_EQ(::fcntl(writer.get(), F_GETFL) & O_NONBLOCK, 0);
   }
+}
+
+TEST(NonBlockingLogSinkTest, DoesNotWaitForAnOutputThatCannotBeReopened) {
+  // Like a file on a stalled disk, a full event counter blocks each write of 8 bytes.
+  const FileDescriptor output(::eventfd(0, 0));
+  ::eventfd_write(output.get(), UINT64_MAX - 1);
+  spdlog::logger logger("relay:0", std::make_shared<NonBlockingLogSink>(output.get()));
+  logger.set_pattern("%v");
+  auto logging = std::async(std::launch::async, [&] { logger.info("1234567"); });
+  EXPECT_EQ(logging.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  read_available_text(output);
+  EXPECT_EQ(read_available_text(output), "1234567\n");
 }
 
 }  // namespace

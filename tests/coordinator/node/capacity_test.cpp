@@ -98,6 +98,8 @@ TEST_F(Capacity, FullAuditTrailRefusesCommandsUntilATrim) {
   }
   const SettingsChange change{.should_rotate = true};
   EXPECT_EQ(execute_command(change).outcome.reason(), "audit_full");
+  EXPECT_EQ(trim_records(), "nothing_to_trim");
+  EXPECT_EQ(execute_command(AbortCommand{}).status, CommandStatus::accepted);
   EXPECT_TRUE(store.get_entries().contains(get_record_key(Stream::audit, 0)));
   run_for(70s);
   ASSERT_EQ(trim_records(), "");

@@ -186,5 +186,7 @@ TEST_F(OperatorCommands, FailsOverAndReportsAnUnknownOutcome) {
   EXPECT_THAT(run_zomara("shed 5 --timeout 0.1", 2), HasSubstr("add --request-id cli-"));
 }
 
+TEST_F(OperatorCommands, OutputToAFullDiskFails) { run_zomara("log --csv >/dev/full", 2); }
+
 }  // namespace
 }  // namespace zomara

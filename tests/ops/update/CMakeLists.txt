@@ -1,1 +1,2 @@
-zomara_add_test(update zomara::update zomara::bus zomara::deployment)
+zomara_add_test(update zomara::update zomara::bus zomara::deployment zomara::supervisor)
+add_dependencies(update_test zomara)

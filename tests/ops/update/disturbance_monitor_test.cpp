@@ -26,5 +26,22 @@ TEST(DisturbanceMonitor, HoldsForTenSecondsAfterAnExcursionOrAnOpening) {
   EXPECT_FALSE(poll_reading(15s, {50, 1, 0, pack_breaker({5, true})}));
 }
 
+TEST(DisturbanceMonitor, HostWithoutRelaysHoldsAfterAnExcursionThatAServerSaw) {
+  const TemporaryDirectory directory;
+  const HostConfig host{.nodes = {{Role::coordinator, 0}},
+                        .runtime_directory = directory / "runtime"};
+  DisturbanceMonitor monitor(host, {});
+  const auto poll_trace = [&](Duration time, float frequency_hz) {
+    wire::FrequencyTrace trace;
+    trace.add_mean_hz(frequency_hz);
+    ExcursionRecord(host.runtime_directory).add_trace(MonotonicTime(time), trace, {});
+    return monitor.poll_disturbance(MonotonicTime(time));
+  };
+  EXPECT_FALSE(poll_trace(1s, 50));
+  EXPECT_TRUE(poll_trace(2s, 49.7F));
+  EXPECT_TRUE(poll_trace(11s, 50));
+  EXPECT_FALSE(poll_trace(12s, 50));
+}
+
 }  // namespace
 }  // namespace zomara

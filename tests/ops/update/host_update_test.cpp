@@ -1,6 +1,10 @@
 #include "ops/update/host_update.hpp"
 
+#include <fcntl.h>
+
+#include "common/process/child_process.hpp"
 #include "ops/deployment/deployment_fixture.hpp"
+#include "ops/supervisor/host_data.hpp"
 #include "ops/supervisor/host_directories.hpp"
 #include "support/input_error.hpp"
 
@@ -69,6 +73,62 @@ TEST_F(StoppedHostUpdate, MustBeStoppedIfItsProcessBusHasAnotherFormat) {
     EXPECT_EQ(load_host_config(host_directory).revision, 1);
   }
   EXPECT_TRUE(apply_revision("2/field"));
+}
+
+TEST_F(StoppedHostUpdate, RefusesARevisionThatOmitsTheInstalledOne) {
+  write_revision();
+  EXPECT_TRUE(apply_revision("2/field"));
+  fs::remove_all(directory / "2");
+  revision = 1;
+  for (const char* path : {"2/field", "3/field"}) {
+    write_revision();
+    EXPECT_INPUT_ERROR(apply_revision(path), "do not derive from the host's revision 2");
+  }
+}
+
+TEST_F(StoppedHostUpdate, CopyOfARunningHostLeavesItsRuntimeDirectory) {
+  const HostConfig host = load_host_config(host_directory);
+  const HostConfig copy = load_host_config(directory / "1/field");
+  const HostDirectories supervisor_lock(host);
+  EXPECT_INPUT_ERROR(HostDirectories{copy}, "already running from another directory");
+  EXPECT_TRUE(fs::exists(host.runtime_directory));
+}
+
+TEST_F(StoppedHostUpdate, RenumberedStoreMemberKeepsItsDataAndMovedRelaysAreRefused) {
+  HostConfig host{.directory = host_directory, .nodes = {{Role::store, 2}}};
+  fs::create_directories(host_directory / "data/store-0/etcd-1");
+  match_data_to_nodes(host);
+  EXPECT_TRUE(fs::exists(host_directory / "data/store-2/etcd-1"));
+  host.nodes.push_back({Role::relay, 7});
+  EXPECT_INPUT_ERROR(match_data_to_nodes(host), "--renew --from");
+}
+
+TEST_F(StoppedHostUpdate, RenewalFromThePreviousOutputKeepsRelaysOnTheirHost) {
+  edit_file("island.toml", R"(["coordinator"])", R"(["coordinator", "relay"])");
+  const Deployment renewed =
+      load_renewed_deployment(directory / "island.toml", load_written_deployment(directory / "1"));
+  EXPECT_EQ(std::ranges::count(renewed.find_host("field")->nodes, Role::relay, &NodeId::role), 3);
+}
+
+TEST_F(StoppedHostUpdate, SupervisionStartsWhileTheOutputIsFull) {
+  fs::remove_all(host_directory / "nodes");  // Each node exits before it opens a socket.
+  const fs::path liveness_file =
+      load_host_config(host_directory).runtime_directory / "supervisor-liveness";
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe2(ends.data(), O_CLOEXEC), 0);
+  const FileDescriptor reader(ends[0]);
+  const FileDescriptor writer(ends[1]);
+  const std::string filler(::fcntl(writer.get(), F_GETPIPE_SZ), 'x');
+  ASSERT_EQ(::write(writer.get(), filler.data(), filler.size()), filler.size());
+  const ChildProcess supervisor(
+      {ZOMARA_BINARY_DIRECTORY "/zomara", "up", "--config", host_directory},
+      {.output_descriptor = writer.get()});
+  for (int count = 0; count < 3'000 && !fs::exists(liveness_file); ++count) {
+    supervisor.wait_for_exit(std::chrono::steady_clock::now() + 20ms);
+  }
+  EXPECT_TRUE(fs::exists(liveness_file));
+  supervisor.request_stop();
+  supervisor.wait_for_exit(std::chrono::steady_clock::now() + 30s);
 }
 
 }  // namespace

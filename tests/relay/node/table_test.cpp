@@ -216,5 +216,18 @@ TEST_F(TableTest, BlockOutlastsRestartUntilItExpires) {
   EXPECT_FALSE(commands.empty());
 }
 
+TEST_F(TableTest, RestartedRelayReportsTheVersionThatFollowedTheLastCommand) {
+  for (const int version : {7, 8}) {
+    wire::TableSlice slice = make_slice(version);
+    slice.mutable_header()->set_command_count(1);
+    deliver_message(sign_slice(slice));
+    run_for(sample_period);
+  }
+  restart_relay();
+  run_for(1s);
+  EXPECT_EQ(reports.back().report.table_version, TableVersion{7});
+  EXPECT_EQ(reports.back().report.table_age_ms, saved_table_age_ms);
+}
+
 }  // namespace
 }  // namespace zomara

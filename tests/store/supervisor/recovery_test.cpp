@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/http/server.hpp"
 #include "common/input/files.hpp"
 #include "store/etcd/member_disk.hpp"
 #include "store/etcd/methods.hpp"
@@ -303,6 +304,49 @@ TEST(FiveMembersRealTime, TwoOfThreeVotersConfirmNothing) {
   }
   cluster.start_member(3);
   EXPECT_EQ(cluster.commit_request(request).status, StoreStatus::succeeded);
+}
+
+TEST_F(RecoveryRealTime, MembersKeepTheirDataUnderNewIndexes) {
+  start_cluster();
+  write_keys(5);
+  cluster.kill_all_members();
+  const auto get_directory = [&](std::uint32_t index) {
+    return cluster.get_config(index).data_directory.string();
+  };
+  std::filesystem::rename(get_directory(0), get_directory(0) + ".moved");
+  std::filesystem::rename(get_directory(1), get_directory(0));
+  std::filesystem::rename(get_directory(2), get_directory(1));
+  std::filesystem::rename(get_directory(0) + ".moved", get_directory(2));
+  cluster.start_all_members();
+  expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, MemberThatCannotJoinFreesTheLearnerSlot) {
+  start_cluster();
+  cluster.kill_member(follower);
+  // Its etcd now exits at each start, as on a full disk.
+  std::optional<HttpServer> port_holder;
+  wait_until("the killed etcd's port", [&] {
+    try {
+      port_holder.emplace(get_local_peer_endpoint(cluster.get_config(follower).self), std::nullopt,
+                          [](const HttpRequest&, const HttpResponder&) {});
+    } catch (const InputError&) {
+      return false;
+    }
+    return true;
+  });
+  cluster.start_member(follower);
+  RpcClient client(cluster.get_config(0), StorePort::membership);
+  bool has_seen_learner = false;
+  auto learner_time = std::chrono::steady_clock::now();
+  wait_until("a second without a learner", [&] {
+    const auto list = client.call_target(leader, etcd::member_list_method, {}, 10s).response;
+    if (list && std::ranges::any_of(list->members(), &etcd::Member::is_learner)) {
+      has_seen_learner = true;
+      learner_time = std::chrono::steady_clock::now();
+    }
+    return has_seen_learner && std::chrono::steady_clock::now() - learner_time > 1s;
+  });
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+#include "ops/supervisor/host_data.hpp"
+
+#include <regex>
+#include <set>
+
+#include <spdlog/spdlog.h>
+
+#include "common/core/error.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct DataMismatch {
+  std::set<fs::path> missing_directories;
+  std::set<fs::path> unused_directories;
+
+  bool has_both() const { return !missing_directories.empty() && !unused_directories.empty(); }
+};
+
+DataMismatch find_mismatch(const HostConfig& host, Role role) {
+  const std::regex name_pattern(fmt::format("{}-[0-9]+", to_string(role)));
+  DataMismatch mismatch;
+  std::error_code ignored_error;  // A host may start without a disk.
+  for (const auto& entry : fs::directory_iterator(host.get_data_root(), ignored_error)) {
+    if (std::regex_match(entry.path().filename().string(), name_pattern)) {
+      mismatch.unused_directories.insert(entry.path());
+    }
+  }
+  for (const NodeId node : host.nodes) {
+    if (node.role == role &&
+        mismatch.unused_directories.erase(host.get_data_directory(node)) == 0) {
+      mismatch.missing_directories.insert(host.get_data_directory(node));
+    }
+  }
+  return mismatch;
+}
+
+}  // namespace
+
+void match_data_to_nodes(const HostConfig& host) {
+  // A later revision knew the previous hosts, so it moves only the relays that it was told to.
+  if (const DataMismatch relays = find_mismatch(host, Role::relay);
+      host.revision == 1 && relays.has_both()) {
+    throw InputError(
+        "{}: this relay's data is here, but these files give the host other relays; write them "
+        "with `zomara init --renew --from PREVIOUS`",
+        relays.unused_directories.begin()->string());
+  }
+  for (DataMismatch stores = find_mismatch(host, Role::store); stores.has_both();) {
+    const fs::path source =
+        stores.unused_directories.extract(stores.unused_directories.begin()).value();
+    const fs::path target =
+        stores.missing_directories.extract(stores.missing_directories.begin()).value();
+    fs::rename(source, target);
+    spdlog::warn("moved {} to {}, because the member has a new index", source.string(),
+                 target.string());
+  }
+}
+
+}  // namespace zomara
