@@ -1,9 +1,11 @@
 // The part of DeficitTracker that measures the power balance of each sample.
 
+#include <Eigen/Core>
 #include <algorithm>
 #include <numeric>
 
 #include "concentrator/incident/deficit_tracker.hpp"
+#include "concentrator/incident/shard_roster.hpp"
 
 namespace zomara {
 namespace {
@@ -30,8 +32,24 @@ constexpr double damper_time_s = 0.17;
 /// Bus frequency replaces restarted machines for this long.
 constexpr int bus_frequency_count = count_samples(900ms);
 
+/// One period of the slowest swing between machines.
+constexpr int deficit_window_count = count_samples(1500ms);
+
+// Standard errors of `measure_deficit`. The last is divided by the length of its window.
+constexpr double voltage_exponent_sigma = 0.35;
+constexpr double deficit_error_share = 0.04;
+constexpr double swing_error_s = 0.04;
+
 /// Machines' swings fade with this time constant.
 constexpr double swing_decay_count = count_samples(700ms);
+
+/// The least-squares slope of `values` against `times_s`.
+double fit_slope(const std::vector<double>& times_s, const std::vector<double>& values) {
+  Eigen::VectorXd offsets_s = Eigen::VectorXd::Map(times_s.data(), std::ssize(times_s));
+  offsets_s.array() -= offsets_s.mean();
+  return offsets_s.dot(Eigen::VectorXd::Map(values.data(), offsets_s.size())) /
+         offsets_s.squaredNorm();
+}
 
 }  // namespace
 
@@ -227,6 +245,53 @@ bool DeficitTracker::is_settled(SampleIndex index) const {
          !has_opening_near(index - 2);
 }
 
+/// The slope of the energy that rotors, governors, relief and openings have supplied is the
+/// deficit.
+std::optional<PowerEstimate> DeficitTracker::measure_deficit(SampleIndex onset) const {
+  const SampleIndex now = get_newest_index();
+  const Disturbance& newest = disturbances_.back();
+  const SampleIndex first = std::max(now - deficit_window_count,
+                                     newest.get_settled_index(schedule_) + schedule_.jump_count);
+  const SampleIndex reference = trace_.find_next_index(onset - onset_margin_count - 1);
+  const bool may_be_in_fault = now - newest.first_index <= ShedSchedule::max_fault_count;
+  std::vector<double> times_s;
+  std::vector<double> energies_mw_s;
+  std::vector<double> deviations_hz;
+  double response_mw_s = 0;
+  double voltage_mw = 0;
+  double response_mw = 0;
+  for (SampleIndex index = first; index <= now - onset_margin_count; ++index) {
+    if (BalanceRow row = make_row(reference, index, get_load_mw()); row.is_valid) {
+      float& term_mw = row.terms_mw[BalanceRow::voltage];
+      term_mw = may_be_in_fault ? std::max(0.0F, term_mw) : term_mw;
+      voltage_mw += term_mw / (now - first);
+      response_mw = row.get_typical_mw() - row.inertial_mw - sum_automatic_mw(index + 1);
+    }
+    response_mw_s += response_mw * to_seconds(sample_period);
+    if (is_settled(index)) {
+      times_s.push_back(to_seconds((index - first) * sample_period));
+      energies_mw_s.push_back(response_mw_s);
+      deviations_hz.push_back(trace_.get_means().get_point(index).deviation_hz);
+    }
+  }
+  if (std::ssize(times_s) < schedule_.confirmation_count) {
+    return std::nullopt;
+  }
+  const double fall_hz_per_s = -fit_slope(times_s, deviations_hz);
+  double mw = fit_slope(times_s, energies_mw_s) + swing_model_->get_inertia(now) * fall_hz_per_s;
+  // A jump with no located source may have been the trip of any unit up to this size.
+  if (fall_hz_per_s > 0 && std::ranges::any_of(disturbances_, [this](const Disturbance& item) {
+        return !item.is_confirmed && !has_telemetry_after(item);
+      })) {
+    mw -= fall_hz_per_s * swing_model_->get_largest_unit_inertia(mw + sum_automatic_mw(onset));
+  }
+  const double total_mw = std::abs(mw + sum_automatic_mw(onset));
+  return PowerEstimate{
+      mw + sum_automatic_mw(onset),
+      std::hypot(voltage_exponent_sigma * voltage_mw, deficit_error_share * total_mw,
+                 swing_error_s * total_mw / (times_s.back() - times_s.front()))};
+}
+
 Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
   const Trace& means = trace_.get_means();
   const SampleIndex now = get_newest_index();
@@ -242,8 +307,8 @@ Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
     newest_hz = std::fmax(newest_hz, means.get_point(now - age).deviation_hz);
   }
   const SampleIndex last = now - schedule_.jump_count;
-
-  if (std::isnan(earlier_hz)) {
+  // Openings before `cleared_index_` may be missing.
+  if (std::isnan(earlier_hz) || first + listed_opening_count / 2 < cleared_index_) {
     return {};
   }
   double inertial_mw = swing_model_->get_inertia(now) * (earlier_hz - newest_hz) /

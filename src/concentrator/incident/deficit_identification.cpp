@@ -99,9 +99,11 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
     }
   }
   std::optional<Location> location = locate_step(*grid_, trace_, playback_, inputs);
-  // A step is constant, so a later flow that is far from a confirmed one is a sensor's error.
+  // A step is constant, so a later flow that is far from a confirmed one is a sensor's error, and
+  // one that absorbs far more Mvar is the start of a fault.
   if (!disturbance.is_confirmed ||
       (location && location->is_distinct() &&
+       location->absorbed_mvar - disturbance.location->absorbed_mvar < 2 * get_resolution_mw() &&
        std::abs(location->flow_mw - disturbance.location->flow_mw) <
            std::abs(disturbance.location->flow_mw) / 2 + get_resolution_mw())) {
     set_location(disturbance, std::move(location));

@@ -83,21 +83,33 @@ double compute_confirmed_mw(const Disturbance& disturbance, double size_mw,
 
 void DeficitTracker::fit_sizes(std::size_t first_open) {
   const SampleIndex now = get_newest_index();
-  SampleIndex first = disturbances_[first_open].first_index - baseline_count;
-  if (first_open > 0) {
-    first = std::max(first, disturbances_[first_open - 1].last_index);
+  // A final step stays in the fit if the next one has too short a baseline without it.
+  std::size_t first_step = first_open;
+  while (first_step > 0 &&
+         disturbances_[first_step].first_index - disturbances_[first_step - 1].last_index <
+             ShedSchedule::max_fault_count &&
+         trace_.find_frame(disturbances_[first_step - 1].first_index - baseline_count) != nullptr) {
+    --first_step;
   }
-  while (trace_.find_frame(first) == nullptr) {
-    ++first;
+  SampleIndex first = disturbances_[first_step].first_index - baseline_count;
+  if (first_step > 0) {
+    first = std::max(first, disturbances_[first_step - 1].last_index);
   }
+  first = trace_.find_next_index(first);
   std::vector<BalanceRow> rows = make_rows(first);
   const double load_mw = swing_model_->get_load_mw();
   const auto to_row = [first](SampleIndex index) { return static_cast<int>(index - first); };
   std::vector<BalanceStep> steps;
   for (const Disturbance& item : disturbances_) {
     add_errors(item, item.get_magnitude_mw(), first, rows);
-    if (!item.is_final) {
-      steps.push_back({to_row(item.last_index), make_prior(item, load_mw, get_resolution_mw()),
+    if (item.first_index >= disturbances_[first_step].first_index) {
+      // The balance gives only the sum of close steps, so an earlier trip's telemetry sizes the
+      // later ones too.
+      const bool is_known = &item != &disturbances_.back() && item.is_tabled &&
+                            item.get_location().output && item.size && item.size->mean_mw > 0;
+      steps.push_back({to_row(item.last_index),
+                       is_known ? *item.location->get_net_output(item.size->mean_mw)
+                                : make_prior(item, load_mw, get_resolution_mw()),
                        item.drift_mw, item.unobserved_mw,
                        to_row(item.first_index + schedule_.confirmation_count),
                        to_row(get_cut_off_deadline(item) + schedule_.jump_count)});
@@ -105,7 +117,7 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
   }
   const double ambient_mw =
       std::max(wander_share * load_mw,
-               measure_ambient_drift_mw(rows, to_row(disturbances_[first_open].first_index)) -
+               measure_ambient_drift_mw(rows, to_row(disturbances_[first_step].first_index)) -
                    noise_share * load_mw / 4);
 
   // The newest step may go on, as when inverters return or a further loss hides among openings.
@@ -123,8 +135,8 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
       newest.drift_mw = steps.back().drift_mw;
     }
   }
-  for (std::size_t step = 0; step < steps.size(); ++step) {
-    const std::size_t index = first_open + step;
+  for (std::size_t step = first_open - first_step; step < steps.size(); ++step) {
+    const std::size_t index = first_step + step;
     const SampleIndex last =
         step + 1 < steps.size() ? disturbances_[index + 1].first_index - onset_margin_count : now;
     Disturbance& item = disturbances_[index];

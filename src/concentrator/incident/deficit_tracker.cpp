@@ -16,6 +16,9 @@ constexpr int retention_count = count_samples(60s);
 /// After its first half second, a size is fitted at this interval.
 constexpr int fit_period_count = count_samples(100ms);
 
+/// Without a jump, the mean frequency rises by at most this in one sample.
+constexpr double max_swing_hz = 0.026;
+
 /// Whether `later` is the clearing of a fault that passed for the step `earlier`.
 bool undoes_step(const Disturbance& earlier, const Disturbance& later) {
   return earlier.location && later.location && !earlier.round_index &&
@@ -179,6 +182,7 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
     }
     return item.first_index <= last && item.last_index >= first && !item.is_certain_trip() &&
                    !item.is_final &&
+                   (first > cleared_index_ || item.get_magnitude_mw() > reading_mw / 2) &&
                    !(item.is_confirmed && item.is_single_jump() &&
                      (item.location->flow_mw < 0 ||
                       item.location->flow_mw > 2 * reading_mw + get_resolution_mw()))
@@ -196,6 +200,11 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
     return;
   }
   set_trip(unit, (first + last) / 2);
+  if (first <= cleared_index_) {
+    // It may have been shed during the gap, so only the frequency rules can act on it.
+    cleared_step_ = {last, std::max(reading_mw, find_largest_step_mw())};
+    return;
+  }
   // Its jump was lost in the swings of an earlier step.
   const auto host =
       std::find_if(disturbances_.rbegin(), disturbances_.rend(), [&](const Disturbance& item) {
@@ -285,9 +294,24 @@ void DeficitTracker::add_frame(BusFrame frame) {
   if (((means.get_point(index).is_jump && !is_own_jump) || has_hidden_jump()) &&
       index - cleared_index_ >= schedule_.confirmation_count) {
     add_jump(earliest_index);
-  } else if (!disturbances_.empty() && !disturbances_.back().is_single_jump() &&
-             index == disturbances_.back().last_index + schedule_.jump_count) {
-    restart_playback(disturbances_.back());
+  } else if (!disturbances_.empty() && !disturbances_.back().is_single_jump()) {
+    restart_after_jumps(disturbances_.back());
+  }
+}
+
+/// A loss just after a fault clears extends the last jump. The machines have then restarted at a
+/// frequency from inside that jump, which shows as a rise in the next samples.
+void DeficitTracker::restart_after_jumps(Disturbance& disturbance) {
+  const Trace& means = trace_.get_means();
+  const SampleIndex now = get_newest_index();
+  const SampleIndex settled = disturbance.get_settled_index(schedule_);
+  const double rise_hz = means.get_point(now).deviation_hz - means.get_point(now - 1).deviation_hz;
+  if (now > settled && now - disturbance.last_index <= 2 * schedule_.jump_count &&
+      !disturbance.is_over && rise_hz > max_swing_hz) {
+    disturbance.tail_count += static_cast<int>(now - settled);
+  }
+  if (now == disturbance.get_settled_index(schedule_)) {
+    restart_playback(disturbance);
   }
 }
 
@@ -305,12 +329,20 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
       set_location(newest, std::nullopt);
       // Only the net effect of a fault matters.
       newest.last_index = index;
-
+      newest.tail_count = 0;
       return;
     }
   }
+  double swing_mw = 0;
+  if (!disturbances_.empty() &&
+      (earliest_index - disturbances_.back().last_index < baseline_count ||
+       earliest_index - get_last_shed_index() < ShedSchedule::max_fault_count)) {
+    swing_mw = std::max(measure_activity_mw(earliest_index),
+                        sum_automatic_mw(earliest_index - baseline_count));
+  }
   disturbances_.push_back({earliest_index, index});
   Disturbance& added = disturbances_.back();
+  added.swing_mw = swing_mw;
   added.follows_surplus = means.get_point(earliest_index - 2).deviation_hz > schedule_.surplus_hz &&
                           sum_automatic_mw(index - ShedSchedule::overshoot_count) == 0;
   if (added.follows_surplus) {
@@ -319,7 +351,21 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
   }
 }
 
+double DeficitTracker::find_largest_step_mw() const {
+  const SampleIndex first = get_newest_index() - 2 * ShedSchedule::incident_count;
+  double largest_mw = cleared_step_.first > first ? cleared_step_.second : 0;
+  for (const Disturbance& item : disturbances_) {
+    if (item.size && item.first_index > first && (item.is_confirmed || item.is_reported)) {
+      largest_mw = std::max(largest_mw, std::abs(item.size->mean_mw - item.growth_mw));
+    }
+  }
+  return largest_mw;
+}
+
 void DeficitTracker::clear_disturbances() {
+  if (const double step_mw = find_largest_step_mw(); !disturbances_.empty()) {
+    cleared_step_ = {disturbances_.back().first_index, step_mw};
+  }
   disturbances_.clear();
   cleared_index_ = trace_.get_means().get_newest_index();
 }
@@ -362,7 +408,9 @@ double DeficitTracker::sum_automatic_mw(SampleIndex first) const {
 
 bool DeficitTracker::is_frequency_low() const {
   const double margin_hz = -trace_.get_sustained_deviation_hz() - schedule_.low_fall_hz;
+  // One wrong reading at a power station moves the mean, but not the median.
   return margin_hz > 0 &&
+         trace_.find_frame(get_newest_index())->median_hz < -schedule_.low_fall_hz / 2 &&
          (get_newest_index() - get_last_shed_index() < ShedSchedule::incident_count ||
           margin_hz > trace_.measure_oscillation_hz());
 }
@@ -411,7 +459,9 @@ void DeficitTracker::update_sizes() {
     disturbances_.pop_back();
     Disturbance& fault = disturbances_.back();
     set_location(fault, std::nullopt);
-    fault = {fault.first_index, now - schedule_.jump_count};
+    fault = {.first_index = fault.first_index,
+             .last_index = now - schedule_.jump_count,
+             .swing_mw = fault.swing_mw};
     return restart_playback(fault);
   }
   const bool is_newly_confirmed = !newest.is_over && is_power_step(newest);

@@ -51,6 +51,9 @@ class DeficitTracker {
   const wire::TableHeader& get_header() const { return header_; }
   double sum_automatic_mw(SampleIndex first) const;
 
+  /// The largest step of the last 20 s, even if it has been cleared.
+  double find_largest_step_mw() const;
+
   /// The smallest step that matters. On a small grid that is less than load switching.
   double get_resolution_mw() const {
     return std::min(ShedSchedule::min_loss_mw, swing_model_->get_load_mw() / 100);
@@ -71,6 +74,11 @@ class DeficitTracker {
   /// From the fall of frequency over about `sample_count` samples. It needs no onset, and allows
   /// for the openings in that time.
   Imbalance measure_imbalance(int sample_count) const;
+
+  /// The deficit, with what has been shed since `onset`, from the course of frequency since the
+  /// newest disturbance. It uses no size and no model of a rotor. Returns nothing until enough
+  /// samples are clear of jumps and openings.
+  std::optional<PowerEstimate> measure_deficit(SampleIndex onset) const;
 
   /// The last sample at which a cut-off relay may open for `disturbance`.
   SampleIndex get_cut_off_deadline(const Disturbance& disturbance) const;
@@ -102,6 +110,7 @@ class DeficitTracker {
   bool has_hidden_jump() const;
   bool is_swing(const Disturbance& disturbance) const;
   void add_jump(SampleIndex earliest_index);
+  void restart_after_jumps(Disturbance& disturbance);
 
   void restart_playback(const Disturbance& disturbance);
   void set_location(Disturbance& disturbance, std::optional<Location> location);
@@ -151,6 +160,7 @@ class DeficitTracker {
   std::pair<std::uint64_t, std::uint32_t> covered_rank_;  ///< With its order.
   SampleIndex fitted_index_ = 0;
   SampleIndex cleared_index_ = 0;
+  std::pair<SampleIndex, double> cleared_step_;  ///< The largest before that, in MW.
 };
 
 }  // namespace zomara

@@ -43,6 +43,7 @@ struct Location {
 struct Disturbance {
   SampleIndex first_index = 0;
   SampleIndex last_index = 0;
+  int tail_count = 0;                ///< The samples by which the last jump was longer than usual.
   std::optional<Location> location;  ///< Absent if a gap in the samples lost the angles.
   bool is_over = false;              ///< No fault is in progress, so it can be sized.
   bool is_confirmed = false;         ///< The flows show a step of power, and the playback agrees.
@@ -54,6 +55,8 @@ struct Disturbance {
   bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
   bool is_low = false;  ///< Frequency has fallen further than a forced oscillation takes it.
   bool is_final = false;
+  /// The steps or openings just before it. Their swings can imitate a step of up to this size.
+  double swing_mw = 0;
   double surplus_mw = 0;  ///< What the balance showed before it, if `follows_surplus`.
   double growth_mw = 0;   ///< The part of `size` that no step of the flows confirms.
   double present_mw = 0;  ///< What the balance alone now shows, if the size may drift.
@@ -77,7 +80,7 @@ struct Disturbance {
   /// The first sample that the playback describes again. After several jumps it is restarted, which
   /// needs a frequency that they have left.
   SampleIndex get_settled_index(const ShedSchedule& schedule) const {
-    return last_index + schedule.jump_count - (is_single_jump() ? 1 : 0);
+    return last_index + schedule.jump_count + tail_count - (is_single_jump() ? 1 : 0);
   }
   double get_magnitude_mw() const {
     return std::max(size ? std::abs(size->mean_mw) : 0, location ? std::abs(location->flow_mw) : 0);
@@ -88,6 +91,16 @@ struct Disturbance {
   }
   bool is_certain_trip() const {
     return is_unit_trip() && (is_reported || location->trip_margin > 8);
+  }
+  /// Whether the flows alone show that it is a new step.
+  bool is_independent_step() const {
+    if (!is_confirmed || !size) {
+      return false;
+    }
+    const double flow_mw = location->flow_mw;
+    const bool fits_closely = location->rival_mw < flow_mw / 8 && size->mean_mw > flow_mw / 2;
+    return swing_mw == 0 || std::min(size->mean_mw, flow_mw) > swing_mw ||
+           (is_single_jump() && (fits_closely || is_certain_trip()));
   }
   bool is_unit_trip() const { return location && !location->units.empty(); }
 };

@@ -4,6 +4,8 @@
 #include <numbers>
 #include <numeric>
 
+#include "common/core/median.hpp"
+
 namespace zomara {
 namespace {
 
@@ -44,6 +46,7 @@ FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options)
       jump_count_(ShedSchedule(options).jump_count),
       has_relay_(grid.buses.size()),
       usual_voltages_pu_(grid.buses.size(), std::nanf("")),
+      comparison_(grid.buses.size(), options),
       detector_(jump_count_, median_noise_scale) {
   for (const Feeder& feeder : grid.feeders) {
     has_relay_[to_index(feeder.bus)] = true;
@@ -77,6 +80,8 @@ void FleetTrace::add_means(const FleetFrame& frame, bool is_jump) {
 }
 
 bool FleetTrace::add_frame(BusFrame readings) {
+  comparison_.remove_outliers(readings,
+                              readings.index - jump_index_ < ShedSchedule::incident_count);
   FleetFrame frame{std::move(readings)};
   std::vector<float> valid_hz;
   frame.raw_hz = frame.deviations_hz;
@@ -103,6 +108,7 @@ bool FleetTrace::add_frame(BusFrame readings) {
   const auto lowest = valid_hz.begin() + (valid_hz.size() > 1 ? 1 : 0);
   std::ranges::nth_element(valid_hz, lowest);
   frame.lowest_hz = *lowest;
+  frame.median_hz = select_median<float>(valid_hz);
   const bool is_jump = detect_jump(frame);
 
   graph_->fill_missing_values(frame.deviations_hz);

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "concentrator/incident/frame_assembler.hpp"
+#include "concentrator/incident/bus_comparison.hpp"
 #include "model/trace/bus_weights.hpp"
 #include "model/trace/jump_detector.hpp"
 #include "model/trace/swing_model.hpp"
@@ -15,6 +15,7 @@ struct FleetFrame : BusFrame {
   std::vector<float> raw_hz;
   std::vector<float> angles_rad;  ///< By bus, against the load's mean and from an arbitrary start.
   float lowest_hz = 0;
+  float median_hz = 0;
   float missing_share = 0;     ///< Of the inertia, at buses with no reading.
   int undervoltage_count = 0;  ///< Of buses.
 };
@@ -67,9 +68,17 @@ class FleetTrace {
   /// How far an oscillation of the last 8 s may take the mean frequency.
   double measure_oscillation_hz() const;
 
+  /// Whether the readings of `bus` are ignored, because they contradict the other buses.
+  bool is_excluded(std::size_t bus) const { return comparison_.is_excluded(bus); }
+
   const BusGraph& get_graph() const { return *graph_; }
   const BusWeights& get_weights() const { return *weights_; }
   const FleetFrame* find_frame(SampleIndex index) const { return find_by_index(frames_, index); }
+
+  /// The oldest frame from `index`, which is at most the newest.
+  SampleIndex find_next_index(SampleIndex index) const {
+    return std::ranges::lower_bound(frames_, index, {}, &FleetFrame::index)->index;
+  }
 
   /// Whether the means have moved no more than load switching moves them, from `first` to `last`.
   bool is_undisturbed(SampleIndex first, SampleIndex last) const;
@@ -107,6 +116,7 @@ class FleetTrace {
   std::vector<float> usual_voltages_pu_;  ///< By bus, or NaN before its first reading.
   std::deque<FleetFrame> frames_;
   Trace means_;
+  BusComparison comparison_;
   JumpDetector detector_;
   double common_voltage_pu_ = 0;
   double previous_change_pu_ = 0;

@@ -7,7 +7,6 @@
 namespace zomara {
 namespace {
 
-constexpr int emergency_window_count = count_samples(200ms);
 constexpr int ramp_window_count = count_samples(400ms);
 constexpr int recovery_window_count = count_samples(1s);
 constexpr int evaluation_period_count = count_samples(200ms);
@@ -22,14 +21,7 @@ constexpr double spare_sigmas = 1.3;
 constexpr double max_remainder_share = 0.25;
 
 double compute_remainder_mw(const DeficitTracker& tracker) {
-  double largest_mw = 0;
-  for (const Disturbance& item : tracker.get_disturbances()) {
-    if (item.size && item.is_confirmed &&
-        tracker.get_newest_index() - item.first_index < 2 * ShedSchedule::incident_count) {
-      largest_mw = std::max(largest_mw, std::abs(item.size->mean_mw - item.growth_mw));
-    }
-  }
-  return max_remainder_share * largest_mw;
+  return max_remainder_share * tracker.find_largest_step_mw();
 }
 
 /// How much more can open within the tolerance.

@@ -4,6 +4,9 @@
 
 namespace zomara {
 
+/// The shortest window that measures an imbalance.
+inline constexpr int emergency_window_count = count_samples(200ms);
+
 /// The emergency, ramp and recovery rules, which act on the course of frequency and need no
 /// identified loss.
 class FrequencyRules {

@@ -12,6 +12,12 @@ constexpr float min_hold_voltage_pu = 0.92F;
 /// The longest dead time of an automatic recloser. Load that returns later is a deficit.
 constexpr int max_return_count = count_samples(15s);
 
+/// The measured deficit overrides the proven one if they differ by this many standard deviations.
+constexpr double proof_sigmas = 1.5;
+
+/// Telemetry shows a trip within this time.
+constexpr int max_attribution_count = count_samples(4500ms);
+
 /// Whether the flows at the bus of `loss` are only back at their level before a drop of load.
 bool undoes_drop(const std::deque<Disturbance>& disturbances, const Disturbance& loss) {
   if (!loss.is_located() || loss.is_reported || loss.location->flow_mw < 0) {
@@ -110,6 +116,49 @@ bool is_released(const Disturbance& disturbance, bool is_surplus_known,
          is_past_hold(tracker.get_trace(), schedule);
 }
 
+/// The part of the size of `loss` that needs no further measurement.
+double compute_proven_mw(const Disturbance& loss) {
+  const std::optional<PowerEstimate>& output = loss.get_location().output;
+  double mw = loss.is_independent_step() ? loss.size->mean_mw - loss.growth_mw : 0;
+  if (loss.is_reported && output) {
+    mw = std::max(mw, output->mean_mw);
+  }
+  return std::max(0.0, mw) + (loss.hidden_mw > 0 ? loss.hidden_mw + loss.growth_mw : 0);
+}
+
+/// A loss that is no independent step may have happened at an earlier jump, and been shed since.
+SampleIndex find_earliest_onset(const std::deque<Disturbance>& disturbances,
+                                const Disturbance& loss) {
+  return loss.is_independent_step()
+             ? loss.first_index
+             : std::ranges::lower_bound(disturbances, loss.first_index - max_attribution_count, {},
+                                        &Disturbance::first_index)
+                   ->first_index;
+}
+
+/// Sizes from samples among jumps and openings have errors far beyond their variance. So a deficit
+/// above the proven one must also show in the course of frequency since the newest jump.
+void reconcile_deficit(NetDeficit& incident) {
+  double mw = std::min(incident.deficit_mw, (1 + min_round_share) * incident.proven_mw);
+  double variance = mw < incident.deficit_mw ? incident.proven_variance : incident.open_variance;
+  if (const auto& measured = incident.measured) {
+    if (measured->mean_mw - proof_sigmas * measured->sigma_mw > incident.proven_mw &&
+        mw < incident.deficit_mw) {
+      mw = std::min(incident.deficit_mw, measured->mean_mw);
+      variance = mw < incident.deficit_mw && incident.open_variance > 0
+                     ? std::pow(measured->sigma_mw, 2)
+                     : incident.open_variance;
+    }
+    // A tripped unit does not return, so only a measured surplus offsets it.
+    mw = std::max(
+        mw, std::min(incident.tripped_mw, measured->mean_mw + proof_sigmas * measured->sigma_mw));
+  }
+  incident.last_mw = std::max(0.0, incident.last_mw + mw - incident.deficit_mw);
+  incident.deficit_mw = mw;
+  incident.confirmed_mw = std::min(incident.confirmed_mw, mw);
+  incident.open_variance = variance;
+}
+
 }  // namespace
 
 bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
@@ -171,12 +220,27 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
       incident.last_mw = surplus.offset_loss(disturbance, mw, safe_surplus_mw);
       incident.deficit_mw += incident.last_mw;
       incident.confirmed_mw += disturbance.is_confirmed ? incident.last_mw : 0;
-      incident.open_variance += disturbance.is_final ? 0 : std::pow(disturbance.size->sigma_mw, 2);
+      incident.proven_mw += std::min(incident.last_mw, compute_proven_mw(disturbance));
+      incident.tripped_mw +=
+          disturbance.is_reported ? std::min(incident.last_mw, compute_proven_mw(disturbance)) : 0;
+      const double variance = disturbance.is_final ? 0 : std::pow(disturbance.size->sigma_mw, 2);
+      incident.open_variance += variance;
+      incident.proven_variance += disturbance.is_independent_step() ? variance : 0;
     }
   }
-  if (incident.last != nullptr &&
+  if (incident.last == nullptr ||
       now - incident.last->first_index >= ShedSchedule::incident_count) {
     return {.held_mw = incident.held_mw};
+  }
+  incident.onset_index = find_earliest_onset(tracker.get_disturbances(), *incident.first);
+  incident.measured = tracker.measure_deficit(incident.onset_index);
+  reconcile_deficit(incident);
+  incident.shed_mw = tracker.sum_automatic_mw(incident.onset_index);
+  if (incident.last->is_independent_step()) {
+    // Whatever opened beyond the earlier losses was for a deficit that no step explains.
+    incident.shed_mw =
+        std::min(incident.shed_mw, tracker.sum_automatic_mw(incident.last->first_index) +
+                                       add_tolerance(incident.deficit_mw - incident.last_mw));
   }
   return incident;
 }

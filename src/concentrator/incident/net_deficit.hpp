@@ -21,11 +21,17 @@ inline constexpr double ramp_share = 0.8;
 struct NetDeficit {
   const Disturbance* first = nullptr;
   const Disturbance* last = nullptr;
+  SampleIndex onset_index = 0;  ///< Openings from this sample count against `deficit_mw`.
   double deficit_mw = 0;
-  double last_mw = 0;        ///< The part of that from `last`.
-  double confirmed_mw = 0;   ///< The part that line flows confirm.
-  double open_variance = 0;  ///< Of the sizes that are not final.
-  double held_mw = 0;        ///< Further losses that may yet return.
+  double shed_mw = 0;                     ///< What has opened for it.
+  double proven_mw = 0;                   ///< The part that telemetry or an independent step shows.
+  double tripped_mw = 0;                  ///< The trips that telemetry has shown.
+  double last_mw = 0;                     ///< The part of that from `last`.
+  double confirmed_mw = 0;                ///< The part that line flows confirm.
+  double open_variance = 0;               ///< Of the sizes that are not final.
+  double proven_variance = 0;             ///< The part of that from independent steps.
+  double held_mw = 0;                     ///< Further losses that may yet return.
+  std::optional<PowerEstimate> measured;  ///< By `DeficitTracker::measure_deficit`.
 
   /// The last sample for an opening that frequency does not force. A step just after the first may
   /// be load, which does not extend the incident.

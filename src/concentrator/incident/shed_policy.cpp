@@ -21,6 +21,24 @@ constexpr double min_swing_share = 0.15;
 /// Customers lose slightly less than the deficit on average.
 constexpr double target_share = 0.99;
 
+/// Every round and top-up passes here. With all that the incident has opened, it stays within the
+/// tolerance of the sized deficit, or of the measured one.
+std::optional<FleetLoad::Selection> select_within_evidence(ShedRequest request,
+                                                           const DeficitTracker& tracker,
+                                                           const NetDeficit& incident,
+                                                           const FleetLoad& load) {
+  if (incident.last != nullptr) {
+    const double shed_mw = tracker.sum_automatic_mw(incident.onset_index);
+    const double measured_mw = incident.measured
+                                   ? incident.measured->mean_mw - shed_mw
+                                   : tracker.measure_imbalance(emergency_window_count).total_mw;
+    request.limit_mw =
+        std::min(request.limit_mw,
+                 std::max(add_tolerance(incident.deficit_mw) - incident.shed_mw, measured_mw));
+  }
+  return load.select_rank(request);
+}
+
 }  // namespace
 
 bool ShedPolicy::is_disturbed(const DeficitTracker& tracker) const {
@@ -58,13 +76,7 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
   const wire::TableHeader& header = tracker.get_header();
   const Disturbance& last = *incident.last;
   const double urgent_mw = schedule_.urgent_hz_per_s * tracker.get_swing_model().get_inertia(now);
-  // Whatever opened beyond the earlier losses was for a deficit that no step explains.
-  const double shed_mw =
-      std::min(tracker.sum_automatic_mw(incident.first->first_index),
-               tracker.sum_automatic_mw(last.first_index) +
-                   (incident.first == incident.last
-                        ? 0
-                        : add_tolerance(incident.deficit_mw - incident.last_mw)));
+  const double shed_mw = incident.shed_mw;
   // The nearer frequency is to its minimum, the less of an under-shed can wait for the next round.
   const double sigma_mw = std::sqrt(incident.open_variance);
   const double margin_hz =
@@ -128,14 +140,15 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
   if (request.is_first_round && is_late(tracker, *incident.last)) {
     request.reach_rank = std::numeric_limits<std::uint32_t>::max();
   }
-  std::optional<FleetLoad::Selection> selection = load.select_rank(request);
+  std::optional<FleetLoad::Selection> selection =
+      select_within_evidence(request, tracker, incident, load);
   if (request.is_first_round) {
     reach_rank_ = selection ? selection->reach_rank : std::nullopt;
   }
   const Disturbance* cause = incident.last;
   bool is_top_up = cause == nullptr || now - cause->last_index > signature_length;
   if (const auto top_up_request = frequency_rules_.request_top_up(tracker)) {
-    const auto top_up = load.select_rank(*top_up_request);
+    const auto top_up = select_within_evidence(*top_up_request, tracker, incident, load);
     if (top_up && (!selection || top_up->rank > selection->rank)) {
       selection = top_up;
       is_top_up = true;

@@ -2,6 +2,8 @@
 
 #include "concentrator/incident/deficit_tracker.hpp"
 
+#include <functional>
+
 #include <gmock/gmock.h>
 
 #include "common/input/grid_files.hpp"
@@ -58,9 +60,11 @@ class TrackedGrid {
                             sample.frequency_hz - 50, sample.voltage_pu);
       }
       while (std::optional<BusFrame> frame = frames_.take_frame(now + 15ms)) {
+        corrupt_frame(*frame);
         tracker.add_frame(std::move(*frame));
       }
       tracker.update_sizes();
+      was_frequency_low |= tracker.is_frequency_low();
       highest_deficit_mw = std::max(highest_deficit_mw, sum_deficit().deficit_mw);
     }
   }
@@ -70,7 +74,9 @@ class TrackedGrid {
   Grid grid = load_grid();
   Plant plant;
   DeficitTracker tracker{grid, {}};
+  std::function<void(BusFrame&)> corrupt_frame = [](BusFrame&) {};
   double highest_deficit_mw = 0;
+  bool was_frequency_low = false;
 
  private:
   void apply_telemetry(const wire::UnitTelemetry& telemetry) {
@@ -148,6 +154,45 @@ TEST(DeficitTracker, FindsNoDeficitInLoadThatReturns) {
   run.run_until(event_time + 5s);
   EXPECT_EQ(run.tracker.get_disturbances().size(), 2);
   EXPECT_EQ(run.highest_deficit_mw, 0);
+}
+
+TEST(DeficitTracker, ExcludesOneBusWithAWrongFrequency) {
+  for (const double fall_hz_per_s : {0.05, 1.0, 100.0}) {
+    TrackedGrid run;
+    run.corrupt_frame = [fall_hz_per_s](BusFrame& frame) {
+      const double elapsed_s = to_seconds(to_sample_time(frame.index) - event_time);
+      frame.deviations_hz[0] -= elapsed_s < 5 ? std::clamp(fall_hz_per_s * elapsed_s, 0.0, 2.0) : 0;
+    };
+    run.run_until(event_time + 4s);
+    EXPECT_TRUE(run.tracker.get_trace().is_excluded(0)) << fall_hz_per_s;
+    run.run_until(event_time + 7s);
+    EXPECT_FALSE(run.tracker.get_trace().is_excluded(0)) << fall_hz_per_s;
+    EXPECT_FALSE(run.was_frequency_low) << fall_hz_per_s;
+    EXPECT_EQ(run.highest_deficit_mw, 0) << fall_hz_per_s;
+  }
+}
+
+TEST(DeficitTracker, SizesATripWhileOneBusIsFrozen) {
+  for (const std::size_t bus : {1, 7, 20}) {
+    TrackedGrid run;
+    run.corrupt_frame = [bus](BusFrame& frame) {
+      frame.deviations_hz[bus] = 0;
+      frame.voltages_pu[bus] = 1;
+    };
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(2)});
+    run.run_until(event_time + 300ms);
+    const double expected_mw = run.plant.get_record().losses.at(0).mw;
+    EXPECT_NEAR(run.sum_deficit().deficit_mw, expected_mw, 0.05 * expected_mw) << "bus " << bus;
+  }
+}
+
+TEST(DeficitTracker, KeepsTheSizeOfAStepAcrossAGapInTheOpenings) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(2)});
+  run.run_until(event_time + 300ms);
+  run.tracker.clear_disturbances();
+  EXPECT_NEAR(run.tracker.find_largest_step_mw(), run.plant.get_record().losses.at(0).mw, 3);
+  EXPECT_EQ(run.tracker.measure_imbalance(count_samples(400ms)).total_mw, 0);
 }
 
 }  // namespace

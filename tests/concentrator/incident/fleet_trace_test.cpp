@@ -8,11 +8,11 @@ namespace zomara {
 namespace {
 
 /// Returns the trace of a grid at nominal frequency, in which three buses read 2 Hz less at
-/// `voltage_pu`.
+/// `voltage_pu`, too briefly to be excluded as outliers.
 FleetTrace record_low_readings(const Grid& grid, double voltage_pu) {
   FleetTrace trace(grid, SystemOptions());
   trace.set_weights(wire::GridModel(), std::vector<bool>(grid.units.size(), true));
-  for (SampleIndex index = 50'000; index < 50'020; ++index) {
+  for (SampleIndex index = 50'000; index < 50'005; ++index) {
     BusFrame frame{index, std::vector<float>(grid.buses.size(), 0),
                    std::vector<float>(grid.buses.size(), 1)};
     std::fill_n(frame.deviations_hz.begin(), 3, -2);

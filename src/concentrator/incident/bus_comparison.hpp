@@ -1,0 +1,35 @@
+#pragma once
+
+#include "concentrator/incident/frame_assembler.hpp"
+
+namespace zomara {
+
+/// Finds the buses whose frequency contradicts the rest of the grid. A substation's relays can
+/// share one PMU, so their own median cannot.
+class BusComparison {
+ public:
+  BusComparison(std::size_t bus_count, const SystemOptions& options);
+
+  /// Sets the readings of those buses to NaN. `is_swinging` is true after a jump of the whole grid,
+  /// when healthy buses differ too.
+  void remove_outliers(BusFrame& frame, bool is_swinging);
+
+  bool is_excluded(std::size_t bus) const { return buses_[bus].is_excluded; }
+
+ private:
+  struct Bus {
+    float deviation_hz = 0;  ///< The previous reading.
+    float voltage_pu = 0;
+    double drift_rad = 0;  ///< Its recent change of angle against the median bus.
+    // Numbers of consecutive samples.
+    SampleIndex repeat_count = 0;
+    SampleIndex agreement_count = 0;
+    SampleIndex disagreement_count = 0;
+    bool is_excluded = false;
+  };
+
+  ShedSchedule schedule_;
+  std::vector<Bus> buses_;
+};
+
+}  // namespace zomara
