@@ -72,7 +72,7 @@ struct Coordinator::Implementation {
                              Outbox& outbox) const {
     auto response = std::make_shared<wire::Message>(request);
     if (!request.has_breaker_states() ||
-        !fill_breaker_states(node.get_state().log, node.fleet,
+        !fill_breaker_states(node.get_state().log, node.fleet, node.get_state().alarms.entries(),
                              *response->mutable_breaker_states())) {
       return false;
     }

@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 
 #include "common/protocol/report.hpp"
+#include "coordinator/node/alarm_conditions.hpp"
+#include "coordinator/node/alarm_monitor.hpp"
 
 namespace zomara {
 namespace {
@@ -27,6 +29,18 @@ std::vector<Key> list_unexpired_keys(const std::map<Key, GridTime>& expiries, Gr
     }
   }
   return keys;
+}
+
+/// The event log has no closings, so the `load_shed` alarm is the only stored list of open feeders.
+/// `entry` is the feeder's newest opening, or null if that is archived.
+bool has_closed_since(const AlarmRecords& alarms, FeederId feeder, const LogEntry* entry) {
+  const auto record = std::ranges::find(alarms, load_shed_alarm_id, &stored::AlarmRecord::alarm_id);
+  if (record == alarms.end()) {
+    return entry == nullptr;
+  }
+  const GridTime record_time = to_grid_time(std::max(record->raised_ns(), record->cleared_ns()));
+  return (entry == nullptr || record_time >= entry->get_opening_time()) &&
+         (record->cleared_ns() != 0 || !has_active_feeder(*record, feeder));
 }
 
 }  // namespace
@@ -65,7 +79,7 @@ void DeviceMonitor::add_alarms(GridTime now, std::vector<Alarm>& alarms) const {
   }
 }
 
-bool fill_breaker_states(const EventLog& log, const FleetState& fleet,
+bool fill_breaker_states(const EventLog& log, const FleetState& fleet, const AlarmRecords& alarms,
                          wire::BreakerStates& states) {
   for (wire::BreakerSummary& breaker : *states.mutable_breakers()) {
     if (breaker.feeder() >= fleet.get_feeders().size()) {
@@ -73,7 +87,10 @@ bool fill_breaker_states(const EventLog& log, const FleetState& fleet,
     }
     const FeederId feeder{breaker.feeder()};
     const std::uint32_t logged_count = log.get_highest_count(feeder);
-    const BreakerState newest = std::ranges::max(BreakerState{logged_count, logged_count > 0},
+    const bool is_open = logged_count > 0 &&
+                         (fleet[feeder].read_time != GridTime() ||
+                          !has_closed_since(alarms, feeder, log.find_entry(feeder, logged_count)));
+    const BreakerState newest = std::ranges::max(BreakerState{logged_count, is_open},
                                                  fleet[feeder].breaker, {}, count_movements);
     breaker.set_operation_count(newest.operation_count);
     breaker.set_is_open(newest.is_open);

@@ -31,8 +31,12 @@ class DeviceMonitor {
   std::array<Faults, wire::DeviceKind_ARRAYSIZE> faults_;
 };
 
-/// Fills `states` with the newest state of each breaker that `log` or `fleet` holds. Returns false
-/// if `states` names an unknown feeder.
-bool fill_breaker_states(const EventLog& log, const FleetState& fleet, wire::BreakerStates& states);
+using AlarmRecords = google::protobuf::RepeatedPtrField<stored::AlarmRecord>;
+
+/// Fills `states` with the newest state of each breaker that `log` or `fleet` holds. `alarms` shows
+/// the closings that preceded `fleet`'s readings. Returns false if `states` names an unknown
+/// feeder.
+bool fill_breaker_states(const EventLog& log, const FleetState& fleet, const AlarmRecords& alarms,
+                         wire::BreakerStates& states);
 
 }  // namespace zomara

@@ -14,6 +14,10 @@ namespace {
 constexpr Duration counter_settling_time = 500ms;
 /// A larger step, modulo 65,536, is a counter that was reset or replaced.
 constexpr std::uint16_t max_counter_step = 100;
+/// Close commands with shorter intervals repeat one order, which gets one pulse.
+constexpr Duration close_lockout_time = 2s;
+/// Half of the time for which a relay reports that its unread breaker is opening.
+constexpr Duration max_trip_delay = 2s;
 
 std::uint32_t move_to_position(std::uint32_t movement_count, bool is_open) {
   return movement_count + ((movement_count % 2 == 1) == is_open ? 0 : 1);
@@ -31,7 +35,9 @@ BreakerTracker::BreakerTracker(const CounterRecord& saved)
       saved_count_(saved.movement_count),
       previous_count_(saved.movement_count) {}
 
-void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading) {
+void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
+                                 Duration poll_duration) {
+  has_polling_gap_ |= now - read_time_ > device_timeout;
   const std::uint32_t count = record_.movement_count;
   record_.movement_count = move_to_position(count, reading.is_open);
   first_read_count_ = first_read_count_.value_or(record_.movement_count);
@@ -44,7 +50,78 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading) {
     previous_count_ = count;
     change_time_ = read_time_;
   }
-  read_time_ = now;
+  read_time_ = response_time_ = now;
+  request_time_ = now - poll_duration;
+  resolve_command(now, record_.movement_count != count);
+}
+
+void BreakerTracker::resolve_command(GridTime now, bool has_moved) {
+  if (has_moved) {
+    close_lockout_end_ = {};
+  }
+  if (!pending_) {
+    return;
+  }
+  // Nothing shows that the command caused this movement. A relay attributes no late opening that
+  // it first sees as unknown.
+  if (has_moved && pending_->result != WriteResult::acknowledged &&
+      now > pending_->execution_time.value_or(pending_->command.expiry) + max_travel_time) {
+    unknown_until_ = now + device_timeout;
+  }
+  if (pending_->result == WriteResult::unanswered) {
+    pending_->execution_time = pending_->execution_time.value_or(now);
+  }
+  if (has_moved && pending_->invalidates_reading(change_time_, now)) {
+    unknown_until_sample_ = change_time_;
+  }
+  if (has_moved || request_time_ > pending_->get_deadline()) {
+    pending_.reset();
+  }
+}
+
+void BreakerTracker::add_response(GridTime now) {
+  if (is_reachable(now)) {
+    response_time_ = now;
+  }
+}
+
+void BreakerTracker::add_command(GridTime now, const BreakerCommand& command) {
+  if (!matches_state(command)) {
+    return;
+  }
+  if (now < close_lockout_end_) {
+    close_lockout_end_ = now + close_lockout_time;
+  } else if (!pending_) {
+    pending_ = {command, now};
+  } else if (pending_->result == WriteResult::unsent) {
+    pending_->command = command;
+  }
+}
+
+void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
+  if (!pending_) {
+    return;
+  }
+  pending_->result = result;
+  pending_->execution_time =
+      result == WriteResult::acknowledged ? std::optional(now) : std::nullopt;
+  if (pending_->command.operation == BreakerOperation::close) {
+    close_lockout_end_ = result == WriteResult::unsent ? GridTime() : now + close_lockout_time;
+  }
+}
+
+bool BreakerTracker::matches_state(const BreakerCommand& command) const {
+  return to_breaker_state(record_.movement_count) ==
+         BreakerState{command.operation_count, command.operation == BreakerOperation::close};
+}
+
+bool BreakerTracker::is_counter_ahead() const {
+  if (!reading_ || !reading_->counter || !record_.baseline) {
+    return false;
+  }
+  const std::uint16_t step = *reading_->counter - record_.baseline->counter;
+  return step <= max_counter_step && record_.baseline->operation_count + step >
+                                         to_breaker_state(record_.movement_count).operation_count;
 }
 
 /// Adds the openings that were reclosed between two polls.
@@ -78,23 +155,36 @@ void BreakerTracker::mark_saved(const CounterRecord& record) {
   saved_count_ = std::max(saved_count_, record.movement_count);
 }
 
-bool BreakerTracker::is_reachable(GridTime now) const { return now - read_time_ <= device_timeout; }
+bool BreakerTracker::is_reachable(GridTime now) const {
+  return now - response_time_ <= device_timeout;
+}
 
 BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) const {
   const std::uint32_t count = sample_time > change_time_ ? record_.movement_count : previous_count_;
   // A closing is withheld until it is saved. Otherwise a trip and a crash could follow it, and the
   // restarted tracker would take the open breaker for the previous opening.
   const std::uint32_t visible_count = std::min(count, saved_count_ | 1);
+  // The counter of a closed breaker that is being polled may merely lead its contacts.
+  const bool is_current =
+      now - read_time_ <= device_timeout && now >= unknown_until_ &&
+      sample_time > unknown_until_sample_ &&
+      !(pending_ && pending_->invalidates_reading(request_time_, std::min(sample_time, now))) &&
+      !(is_counter_ahead() && (has_polling_gap_ || count % 2 == 1));
   return {.state = to_breaker_state(visible_count),
           .is_saved = is_confirmed_ && visible_count <= saved_count_,
-          .is_known = is_confirmed_ && visible_count == count && is_reachable(now)};
+          .is_known = is_confirmed_ && visible_count == count && is_current};
 }
 
 bool BreakerTracker::accepts_command(GridTime now, const BreakerCommand& command) const {
   const BreakerStatus status = get_status(GridTime::max(), now);
   const bool is_close = command.operation == BreakerOperation::close;
-  return now <= command.expiry && status.state == BreakerState{command.operation_count, is_close} &&
-         (!is_close || (status.is_saved && status.is_known));
+  const bool is_queued_trip = command.mode != TripMode::operator_command && !is_close && pending_ &&
+                              pending_->result == WriteResult::unsent &&
+                              pending_->arrival_time <= command.expiry &&
+                              now <= command.expiry + max_trip_delay && is_reachable(now);
+  return (now <= command.expiry || is_queued_trip) &&
+         status.state == BreakerState{command.operation_count, is_close} &&
+         (!is_close || (status.is_saved && status.is_known && now >= close_lockout_end_));
 }
 
 }  // namespace zomara

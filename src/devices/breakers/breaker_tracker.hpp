@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/core/process_bus.hpp"
+#include "devices/breakers/pending_command.hpp"
 
 namespace zomara {
 
@@ -47,7 +48,15 @@ class BreakerTracker {
  public:
   explicit BreakerTracker(const CounterRecord& saved);
 
-  void add_reading(GridTime now, const BreakerReading& reading);
+  /// `poll_duration` is the time since the poll's first request.
+  void add_reading(GridTime now, const BreakerReading& reading, Duration poll_duration = {});
+  /// The device answered a write. It stays reachable while writes delay its polls.
+  void add_response(GridTime now);
+
+  /// Registers a relay's `command` on its arrival. Ignores one that names another state.
+  void add_command(GridTime now, const BreakerCommand& command);
+  /// Sets the result of the registered command's write.
+  void set_write_result(GridTime now, WriteResult result);
 
   /// Takes the newest state that the coordinators know. If it is ahead of the record from which the
   /// tracker started, that record was old, and the count continues from `fleet_state`.
@@ -60,11 +69,16 @@ class BreakerTracker {
   bool is_reachable(GridTime now) const;
   BreakerStatus get_status(GridTime sample_time, GridTime now) const;
 
-  /// False if `command` has expired, names another count, or would change nothing.
+  /// False if `command` has expired, names another count, would change nothing, or repeats a
+  /// closing. An automatic trip that arrived in time waits for a device that keeps responding.
   bool accepts_command(GridTime now, const BreakerCommand& command) const;
 
  private:
   void apply_counter(std::uint16_t counter);
+  void resolve_command(GridTime now, bool has_moved);
+  bool matches_state(const BreakerCommand& command) const;
+  /// Whether the device's counter holds openings that `apply_counter` has yet to add.
+  bool is_counter_ahead() const;
 
   CounterRecord record_;
   // These four count movements.
@@ -77,7 +91,15 @@ class BreakerTracker {
 
   std::optional<BreakerReading> reading_;
   GridTime read_time_;
+  GridTime request_time_;  ///< Of `reading_`.
+  GridTime response_time_;
   GridTime stable_since_;
+  bool has_polling_gap_ = false;  ///< Since the counter was last applied.
+
+  std::optional<PendingCommand> pending_;
+  GridTime unknown_until_;
+  GridTime unknown_until_sample_;  ///< Delayed samples from before a movement that was read late.
+  GridTime close_lockout_end_;
 };
 
 }  // namespace zomara

@@ -44,14 +44,30 @@ BreakerBank::BreakerBank(const std::filesystem::path& data_directory,
   thread_ = std::jthread(std::bind_front(&BreakerBank::save_changes, this), list_records());
 }
 
-void BreakerBank::add_reading(FeederId feeder, GridTime now, const BreakerReading& reading) {
+void BreakerBank::add_reading(FeederId feeder, GridTime now, const BreakerReading& reading,
+                              Duration poll_duration) {
   const std::scoped_lock lock(mutex_);
   BreakerTracker& tracker = trackers_.at(feeder);
   const CounterRecord previous = tracker.get_record();
-  tracker.add_reading(now, reading);
+  tracker.add_reading(now, reading, poll_duration);
   if (tracker.get_record() != previous) {
     change_condition_.notify_one();
   }
+}
+
+void BreakerBank::add_response(FeederId feeder, GridTime now) {
+  const std::scoped_lock lock(mutex_);
+  trackers_.at(feeder).add_response(now);
+}
+
+void BreakerBank::add_command(GridTime now, const BreakerCommand& command) {
+  const std::scoped_lock lock(mutex_);
+  trackers_.at(command.feeder).add_command(now, command);
+}
+
+void BreakerBank::set_write_result(FeederId feeder, GridTime now, WriteResult result) {
+  const std::scoped_lock lock(mutex_);
+  trackers_.at(feeder).set_write_result(now, result);
 }
 
 void BreakerBank::confirm_state(FeederId feeder, const BreakerState& fleet_state) {

@@ -16,7 +16,11 @@ class BreakerBank {
  public:
   BreakerBank(const std::filesystem::path& data_directory, const std::vector<FeederId>& feeders);
 
-  void add_reading(FeederId feeder, GridTime now, const BreakerReading& reading);
+  void add_reading(FeederId feeder, GridTime now, const BreakerReading& reading,
+                   Duration poll_duration = {});
+  void add_response(FeederId feeder, GridTime now);
+  void add_command(GridTime now, const BreakerCommand& command);
+  void set_write_result(FeederId feeder, GridTime now, WriteResult result);
   /// Ignores a feeder of another host.
   void confirm_state(FeederId feeder, const BreakerState& fleet_state);
 

@@ -27,6 +27,11 @@ BreakerDevice::BreakerDevice(std::vector<FeederPoints> rows, const Grid& grid,
       thread_(std::bind_front(&BreakerDevice::run_until_stopped, this)) {}
 
 void BreakerDevice::queue_command(const QueuedCommand& queued) {
+  const GridTime now = clock_.get_now().grid;
+  bank_.add_command(now, queued.command);
+  if (queued.is_inherited && now <= queued.command.expiry + device_timeout) {
+    bank_.set_write_result(queued.command.feeder, now, WriteResult::unanswered);
+  }
   {
     const std::scoped_lock lock(mutex_);
     QueuedCommand& entry = commands_[queued.command.feeder];
@@ -67,7 +72,10 @@ void BreakerDevice::run_until_stopped(const std::stop_token& stop) {
 
 void BreakerDevice::serve_connection(const std::stop_token& stop, ModbusConnection& connection) {
   MonotonicTime poll_time;
-  while (!stop.stop_requested() || !pulses_.empty()) {
+  const auto is_recent = [this](const auto& item) {
+    return clock_.get_now().grid < item.second.end_time + device_timeout;
+  };
+  while (!stop.stop_requested() || std::ranges::any_of(pulses_, is_recent)) {
     send_commands(connection);
     if (const Now now = clock_.get_now(); now.monotonic >= poll_time) {
       poll_time = now.monotonic + poll_period;
@@ -80,6 +88,7 @@ void BreakerDevice::serve_connection(const std::stop_token& stop, ModbusConnecti
 }
 
 void BreakerDevice::poll_breakers(ModbusConnection& connection) {
+  const GridTime request_time = clock_.get_now().grid;
   for (PollBlock& block : blocks_) {
     connection.read_block(block);
     send_commands(connection);
@@ -88,7 +97,7 @@ void BreakerDevice::poll_breakers(ModbusConnection& connection) {
   std::string error;
   for (const FeederPoints& row : rows_) {
     if (const std::optional<BreakerReading> reading = decode_breaker(blocks_, row.breaker, error)) {
-      bank_.add_reading(row.feeder, now, *reading);
+      bank_.add_reading(row.feeder, now, *reading, now - request_time);
     }
   }
   set_fault_cause(std::move(error));
@@ -97,7 +106,11 @@ void BreakerDevice::poll_breakers(ModbusConnection& connection) {
 void BreakerDevice::send_commands(ModbusConnection& connection) {
   std::unique_lock lock(mutex_);
   while (!commands_.empty()) {
-    const QueuedCommand queued = commands_.extract(commands_.begin()).mapped();
+    const QueuedCommand queued =
+        commands_
+            .extract(std::ranges::min_element(
+                commands_, {}, [](const auto& item) { return item.second.command.expiry; }))
+            .mapped();
     lock.unlock();
     send_command(connection, queued);
     lock.lock();
@@ -120,12 +133,27 @@ void BreakerDevice::send_command(ModbusConnection& connection, const QueuedComma
   }
   Pulse& pulse = pulses_[*coil];
   pulse.end_time = now + pulse_duration;
-  const std::string exception = connection.write_coil(*coil, true);
+  bank_.set_write_result(command.feeder, now, WriteResult::unanswered);
+  const std::string exception = write_coil(connection, *coil, true);
   pulse.is_acknowledged = exception.empty();
+  if (pulse.is_acknowledged || is_refusal(exception)) {
+    bank_.set_write_result(command.feeder, clock_.get_now().grid,
+                           pulse.is_acknowledged ? WriteResult::acknowledged : WriteResult::unsent);
+  }
   spdlog::info("{}: {} command sent {:.3f} ms after sample {:.3f}: {}", grid_[command.feeder].name,
                to_string(command.operation), 1e3 * to_seconds(now - queued.sample_time),
                to_seconds(queued.sample_time.time_since_epoch()),
                exception.empty() ? "acknowledged" : exception);
+}
+
+std::string BreakerDevice::write_coil(ModbusConnection& connection, std::uint16_t coil,
+                                      bool value) {
+  std::string exception = connection.write_coil(coil, value);
+  const GridTime now = clock_.get_now().grid;
+  for (const FeederPoints& row : rows_) {
+    bank_.add_response(row.feeder, now);
+  }
+  return exception;
 }
 
 void BreakerDevice::end_pulses(ModbusConnection& connection, GridTime time) {
@@ -134,9 +162,10 @@ void BreakerDevice::end_pulses(ModbusConnection& connection, GridTime time) {
       ++pulse;
       continue;
     }
-    // A device whose coils reset themselves may refuse this.
-    connection.write_coil(pulse->first, false);
-    pulse = pulses_.erase(pulse);
+    // A device whose coils reset themselves may refuse this. Any other exception is retried.
+    const std::string exception = write_coil(connection, pulse->first, false);
+    pulse = exception.empty() || is_permanent_refusal(exception) ? pulses_.erase(pulse)
+                                                                 : std::next(pulse);
     send_commands(connection);
   }
 }

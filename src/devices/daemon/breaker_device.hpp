@@ -13,7 +13,7 @@ struct QueuedCommand {
 };
 
 /// Polls and operates the breakers of one Modbus device on its own thread, so that a device that
-/// fails delays no other. A command waits for at most the one request in flight.
+/// fails delays no other. A command waits for the request in flight and for earlier commands.
 class BreakerDevice {
  public:
   /// Every row of `rows` names the same device. The other arguments must outlive this object.
@@ -37,6 +37,8 @@ class BreakerDevice {
   void poll_breakers(ModbusConnection& connection);
   void send_commands(ModbusConnection& connection);
   void send_command(ModbusConnection& connection, const QueuedCommand& queued);
+  /// Returns the device's exception, or an empty string.
+  std::string write_coil(ModbusConnection& connection, std::uint16_t coil, bool value);
   void end_pulses(ModbusConnection& connection, GridTime time);
   void set_fault_cause(std::string cause);
 

@@ -14,9 +14,6 @@ namespace {
 constexpr Duration response_timeout = 200ms;
 
 void destroy_context(modbus_t* context) {
-  // A reset discards unsent bytes, so the kernel cannot deliver a command after it has expired.
-  const linger option{.l_onoff = 1, .l_linger = 0};
-  ::setsockopt(modbus_get_socket(context), SOL_SOCKET, SO_LINGER, &option, sizeof option);
   modbus_close(context);
   modbus_free(context);
 }
@@ -35,6 +32,15 @@ std::string check_result(int result) {
 
 }  // namespace
 
+bool is_permanent_refusal(const std::string& exception) {
+  return exception == modbus_strerror(EMBXILFUN) || exception == modbus_strerror(EMBXILADD) ||
+         exception == modbus_strerror(EMBXILVAL);
+}
+
+bool is_refusal(const std::string& exception) {
+  return is_permanent_refusal(exception) || exception == modbus_strerror(EMBXSBUSY);
+}
+
 ModbusConnection::ModbusConnection(const DeviceAddress& device)
     : context_(modbus_new_tcp(device.address.c_str(), device.port), destroy_context) {
   check_result(modbus_set_slave(context_.get(), device.id));
@@ -42,6 +48,11 @@ ModbusConnection::ModbusConnection(const DeviceAddress& device)
   // Without a byte timeout, the response timeout covers the whole response.
   check_result(modbus_set_byte_timeout(context_.get(), 0, 0));
   check_result(modbus_connect(context_.get()));
+  // A reset discards unsent bytes, so the kernel cannot deliver a command after the connection is
+  // closed or the process is killed.
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  check_result(::setsockopt(modbus_get_socket(context_.get()), SOL_SOCKET, SO_LINGER, &option,
+                            sizeof option));
 }
 
 void ModbusConnection::read_block(PollBlock& block) {

@@ -15,6 +15,11 @@ struct ModbusError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Whether `exception` says that the device never executes such a request.
+bool is_permanent_refusal(const std::string& exception);
+/// Whether `exception` says that the device did not execute the request.
+bool is_refusal(const std::string& exception);
+
 /// One blocking Modbus TCP connection. Each call takes at most about 200 ms, and throws
 /// `ModbusError` unless the device responds.
 class ModbusConnection {

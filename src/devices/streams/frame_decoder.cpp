@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <complex>
+#include <limits>
 #include <numbers>
 
 #include "common/core/error.hpp"
@@ -70,7 +71,14 @@ StationLayout select_channels(const StreamConfiguration& configuration,
 }
 
 double read_value(FieldReader& reader, bool is_float) {
-  return is_float ? double{reader.read_float()} : reader.read_integer<std::int16_t>();
+  if (is_float) {
+    return reader.read_float();
+  }
+  // 0x8000 marks absent data.
+  const auto value = reader.read_integer<std::int16_t>();
+  return value == std::numeric_limits<std::int16_t>::min()
+             ? std::numeric_limits<double>::quiet_NaN()
+             : value;
 }
 
 double read_value_at(std::string_view body, std::size_t offset, bool is_float) {

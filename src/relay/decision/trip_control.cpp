@@ -23,6 +23,8 @@ TripControl::TripControl(const ProtectionSettings& settings)
       command_time_(distant_past) {}
 
 void TripControl::handle_sample(const Sample& sample) {
+  is_result_unread_ = is_opening() && (sample.unknown_breakers >> breaker_index_ & 1) != 0 &&
+                      sample.time - command_time_ < adaptive_retry_period;
   sample_time_ = sample.time;
   breaker_ = sample.breakers[breaker_index_];
   if (switch_time_ && !breaker_.is_open &&
@@ -59,7 +61,8 @@ TripDecision TripControl::command_trip(GridTime now, TripMode mode, TableVersion
 }
 
 bool TripControl::is_opening() const {
-  return !breaker_.is_open && sample_time_ - command_time_ < opening_timeout_;
+  return !breaker_.is_open &&
+         (is_result_unread_ || sample_time_ - command_time_ < opening_timeout_);
 }
 
 }  // namespace zomara

@@ -58,6 +58,7 @@ class TripControl {
   BreakerState breaker_;
   GridTime sample_time_;
   GridTime command_time_;
+  bool is_result_unread_ = false;  ///< The breaker became unknown while it was opening.
   std::optional<GridTime> switch_time_;
 };
 

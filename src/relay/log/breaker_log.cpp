@@ -37,6 +37,9 @@ BreakerLog::BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay,
 
 void BreakerLog::add_opening(MonotonicTime now, wire::LogRecord record) {
   const std::uint32_t count = record.operation_count();
+  if (record.cause() != wire::CAUSE_UNKNOWN) {
+    last_record_ = std::make_unique<wire::LogRecord>(record);
+  }
   if (count <= committed_count_ ||
       (count - committed_count_ > recovery_window && entries_.size() >= max_entry_count)) {
     return;
@@ -44,6 +47,26 @@ void BreakerLog::add_opening(MonotonicTime now, wire::LogRecord record) {
   record.set_feeder(to_index(feeder_));
   record.set_reporter(to_index(reporter_));
   entries_.try_emplace(count, Entry{std::move(record), Stage::waiting, now + write_delay_});
+}
+
+void BreakerLog::renumber_opening(MonotonicTime now, std::uint32_t old_count,
+                                  std::uint32_t new_count) {
+  if (!last_record_ || last_record_->operation_count() != old_count) {
+    return;
+  }
+  std::erase_if(entries_, [&](const auto& item) {
+    return item.first == old_count && item.second.stage == Stage::waiting;
+  });
+  last_record_->set_operation_count(new_count);
+  add_opening(now, *last_record_);
+}
+
+wire::OpeningCause BreakerLog::get_cause(std::uint32_t operation_count) const {
+  if (last_record_ && last_record_->operation_count() == operation_count) {
+    return last_record_->cause();
+  }
+  const auto item = entries_.find(operation_count);
+  return item == entries_.end() ? wire::CAUSE_UNKNOWN : item->second.record.cause();
 }
 
 void BreakerLog::set_operation_count(MonotonicTime now, std::uint32_t operation_count) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "common/core/process_bus.hpp"
@@ -34,6 +35,12 @@ class BreakerLog {
   /// Adds a record without details for each count up to `operation_count` that has none, and
   /// drops the unwritten records above it.
   void set_operation_count(MonotonicTime now, std::uint32_t operation_count);
+
+  /// Moves the unwritten record of `old_count` to `new_count`, after a gateway corrected its count.
+  void renumber_opening(MonotonicTime now, std::uint32_t old_count, std::uint32_t new_count);
+
+  /// Returns the cause that this relay recorded for `operation_count`, in memory or on disk.
+  wire::OpeningCause get_cause(std::uint32_t operation_count) const;
 
   /// No record is written while the counter is unsaved. After a roll-back, its key would be reused.
   void set_counter_saved(bool is_saved) { is_counter_saved_ = is_saved; }
@@ -73,6 +80,8 @@ class BreakerLog {
   FeederId reporter_;
   Duration write_delay_;
   bool is_counter_saved_ = true;
+  /// The newest record with a cause. It outlasts its entry.
+  std::unique_ptr<wire::LogRecord> last_record_;
   std::uint32_t operation_count_ = 0;
   std::uint32_t committed_count_ = 0;       ///< The store holds every count up to this one.
   std::map<std::uint32_t, Entry> entries_;  ///< By operation count, above `committed_count_`.

@@ -15,14 +15,16 @@ wire::LogRecord describe_trip(GridTime command_time, const TripDecision& decisio
 /// cause, and detects a stuck breaker.
 class CommandTracker {
  public:
-  /// A repeat of the outstanding command keeps the first one's time and details.
+  /// A repeat of the outstanding command keeps the first one's time and details, and extends
+  /// its timeout.
   void add_command(GridTime now, const TripDecision& decision);
 
   /// Returns the cause and details of an opening from `previous_count`, first seen in the present
   /// sample. Call it before `observe_breaker` for that sample.
-  wire::LogRecord describe_opening(std::uint32_t previous_count) const;
+  wire::LogRecord describe_opening(GridTime sample_time, std::uint32_t previous_count,
+                                   bool is_known) const;
 
-  void observe_breaker(GridTime sample_time, const BreakerState& state);
+  void observe_breaker(GridTime sample_time, const BreakerState& state, bool is_known);
 
   /// The outstanding trip command, to repeat in case the process bus lost it. It keeps its expiry,
   /// so a stuck breaker that frees later adds no late cut.
@@ -36,11 +38,13 @@ class CommandTracker {
     TripDecision decision;
     GridTime command_time;
     GridTime timeout;
+    bool was_breaker_known = true;  ///< At `command_time`.
   };
 
   std::optional<GridTime> first_sample_time_;
   bool may_have_inherited_command_ = true;  ///< From the process that ran before a restart.
   bool is_breaker_stuck_ = false;
+  bool is_breaker_known_ = true;
   BreakerState state_;
   std::optional<OutstandingCommand> outstanding_;
 };

@@ -49,6 +49,12 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
       logs_[index].set_counter_saved((unsaved_counters_ >> index & 1) == 0);
     }
   }
+  const BreakerState& own = sample.breakers[breaker_index_];
+  const bool is_known = (unknown_breakers_ >> breaker_index_ & 1) == 0;
+  const bool was_count_provisional = is_count_provisional_ && own.is_open;
+  is_count_provisional_ = own.is_open && !is_known &&
+                          (unsaved_counters_ >> breaker_index_ & 1) != 0 &&
+                          (was_count_provisional || !states_[breaker_index_].is_open);
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const std::uint32_t previous_count = states_[index].operation_count;
     states_[index] = sample.breakers[index];
@@ -56,10 +62,12 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
     if (count == previous_count && !is_first_sample) {
       continue;
     }
-    if (count == previous_count + 1 && !is_first_sample) {
+    if (index == breaker_index_ && was_count_provisional && count > previous_count) {
+      logs_[index].renumber_opening(now, previous_count, count);
+    } else if (count == previous_count + 1 && !is_first_sample) {
       wire::LogRecord record;
       if (index == breaker_index_) {
-        record = commands.describe_opening(previous_count);
+        record = commands.describe_opening(sample.time, previous_count, is_known);
         record.set_load_mw(static_cast<float>(load_mw));
       }
       if (is_continuous && (untimed_breakers >> index & 1) == 0) {

@@ -34,6 +34,10 @@ class RelayEventLog {
 
   /// Returns nothing before the first sample, or while the breaker is unknown or unsynced.
   std::optional<BreakerState> get_synced_state(std::size_t breaker_index) const;
+  /// `BreakerLog::get_cause` for the relay's own breaker.
+  wire::OpeningCause get_own_cause(std::uint32_t operation_count) const {
+    return logs_[breaker_index_].get_cause(operation_count);
+  }
   /// Returns `Report::movement_count`.
   std::optional<std::uint16_t> count_synced_movements() const;
 
@@ -43,6 +47,9 @@ class RelayEventLog {
  private:
   std::uint32_t breaker_index_;
   bool has_entries_ = true;
+  /// The own breaker has been open, unknown and unsaved since its opening: the gateway may yet
+  /// correct the count.
+  bool is_count_provisional_ = false;
   GridTime read_time_;
   std::uint64_t unsaved_counters_ = 0;
   std::uint64_t unknown_breakers_ = 0;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "common/core/error.hpp"
+#include "common/core/frame_timing.hpp"
 #include "common/core/prefetch.hpp"
 #include "common/core/steady_monitor.hpp"
 #include "relay/decision/protection.hpp"
@@ -91,12 +92,10 @@ class Relay::Implementation {
       return;
     }
     sample_time_ = sample.time;
-    const BreakerState previous_breaker = std::exchange(breaker_, sample.breakers[breaker_index_]);
+    breaker_ = sample.breakers[breaker_index_];
+    is_breaker_known_ = !is_breaker_unknown(sample);
     event_log_.observe_breakers(now.monotonic, sample, commands_, load_filter_.get_load_mw());
-    // A breaker that cannot be read is not stuck, and its command may yet explain an opening.
-    if (breaker_ != previous_breaker || !is_breaker_unknown(sample)) {
-      commands_.observe_breaker(sample.time, breaker_);
-    }
+    commands_.observe_breaker(sample.time, breaker_, is_breaker_known_);
     output.command = commands_.get_unexpired_trip(now.grid);
 
     ProtectionOutput decision;
@@ -261,7 +260,10 @@ class Relay::Implementation {
         .steady_since = steady_monitor_.get_steady_since(now.grid),
         .has_incident = protection_.has_incident(),
         .is_sizing_loss = protection_.is_sizing_loss(),
-        .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid)};
+        .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid),
+        .is_breaker_known = is_breaker_known_,
+        .opening_cause = event_log_.get_own_cause(breaker_.operation_count),
+        .sample_delay = get_sample_delay(config_.options)};
     const auto command = make_switch_command(now.grid, order, conditions);
     if (command && !shadow_.is_active(now.grid)) {
       ProtectionOutput decision{.trip = TripDecision{.command = *command}};
@@ -389,6 +391,7 @@ class Relay::Implementation {
   std::vector<NodeId> all_concentrators_;
   GridTime sample_time_ = GridTime::min();
   BreakerState breaker_;
+  bool is_breaker_known_ = false;
 
   PauseDetector pause_detector_;
   Protection protection_;

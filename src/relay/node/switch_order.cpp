@@ -14,10 +14,14 @@ constexpr Duration min_steady_time = 1s;
 std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::SwitchOrder& order,
                                                   const SwitchConditions& conditions) {
   const GridTime expiry = to_grid_time(order.expiry_ns());
-  const bool is_current = now < expiry && conditions.sample_time >= now - max_sample_age &&
-                          order.operation_count() == conditions.breaker.operation_count;
-  const bool may_close =
-      !conditions.has_incident && now - conditions.steady_since.value_or(now) >= min_steady_time;
+  const bool is_current =
+      now < expiry && conditions.sample_time >= now - max_sample_age - conditions.sample_delay &&
+      conditions.is_breaker_known && order.operation_count() == conditions.breaker.operation_count;
+  const bool is_cause_permitted =
+      conditions.opening_cause != wire::CAUSE_EXTERNAL &&
+      (conditions.opening_cause != wire::CAUSE_UNKNOWN || !order.is_cause_unconfirmed());
+  const bool may_close = is_cause_permitted && !conditions.has_incident &&
+                         now - conditions.steady_since.value_or(now) >= min_steady_time;
   const bool may_open = conditions.is_sheddable && !conditions.is_sizing_loss;
   if (!is_current || !(order.is_close() ? may_close : may_open)) {
     return std::nullopt;

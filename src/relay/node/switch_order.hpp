@@ -15,6 +15,9 @@ struct SwitchConditions {
   bool has_incident = false;
   bool is_sizing_loss = false;
   bool is_sheddable = true;  ///< By configuration, and not blocked by an operator.
+  bool is_breaker_known = true;
+  wire::OpeningCause opening_cause = wire::CAUSE_UNKNOWN;  ///< In the relay's own record.
+  Duration sample_delay{};  ///< The configured age of a sample on arrival.
 };
 
 /// Returns the command for a verified `order`, or nothing if the relay refuses it. The coordinator

@@ -122,5 +122,75 @@ TEST_F(BreakerTrackerTest, DeviceCounterAddsOnlyOpeningsThatNoPollSaw) {
   EXPECT_EQ(get_status().state, (BreakerState{5, false}));
 }
 
+struct PendingCommandTest : BreakerTrackerTest {
+  void start_tracker(bool is_open) {
+    tracker.confirm_state({});
+    poll_for(1s, is_open, 0);
+    save_record();
+  }
+
+  /// Registers a command to leave the present position.
+  BreakerCommand add_command() {
+    const BreakerState state = get_status().state;
+    const BreakerCommand command{
+        .operation = state.is_open ? BreakerOperation::close : BreakerOperation::open,
+        .operation_count = state.operation_count,
+        .expiry = now + 80ms};
+    tracker.add_command(now, command);
+    return command;
+  }
+};
+
+TEST_F(PendingCommandTest, RepeatedCloseGetsOnePulse) {
+  start_tracker(true);
+  ASSERT_TRUE(tracker.accepts_command(now, add_command()));
+  tracker.set_write_result(now, WriteResult::acknowledged);
+  for (int count = 0; count < 50; ++count) {
+    poll_for(200ms, true, 0);
+    ASSERT_FALSE(tracker.accepts_command(now, add_command()));
+  }
+  poll_for(3s, true, 0);
+  EXPECT_TRUE(tracker.accepts_command(now, add_command()));
+  poll_for(20ms, true, 1);
+  EXPECT_FALSE(tracker.accepts_command(now, add_command()));
+}
+
+TEST_F(PendingCommandTest, UnansweredCloseIsUnknownUntilReadAfterItsTravel) {
+  start_tracker(true);
+  add_command();
+  tracker.set_write_result(now, WriteResult::unanswered);
+  EXPECT_FALSE(get_status().is_known);
+  now += 5s;
+  poll_for(200ms, true, 0);
+  EXPECT_FALSE(get_status().is_known);
+  poll_for(200ms, true, 0);
+  EXPECT_TRUE(get_status().is_known);
+}
+
+TEST_F(PendingCommandTest, TripWaitsOnlyForADeviceThatKeepsResponding) {
+  start_tracker(false);
+  const BreakerCommand command = add_command();
+  for (int count = 0; count < 5; ++count) {
+    tracker.add_response(now += 150ms);
+    EXPECT_TRUE(tracker.accepts_command(now, command));
+    EXPECT_FALSE(get_status().is_known);
+  }
+  EXPECT_FALSE(tracker.accepts_command(now + 600ms, command));
+}
+
+TEST_F(PendingCommandTest, LateOpeningIsFirstKnownOnlyAfterAnAcknowledgedTrip) {
+  for (const WriteResult result :
+       {WriteResult::unsent, WriteResult::unanswered, WriteResult::acknowledged}) {
+    start_tracker(false);
+    add_command();
+    tracker.set_write_result(now, result);
+    now += 100ms;
+    EXPECT_FALSE(get_status().is_known);
+    now += 20s;
+    poll_for(20ms, true, 0);
+    EXPECT_EQ(get_status().is_known, result == WriteResult::acknowledged);
+  }
+}
+
 }  // namespace
 }  // namespace zomara

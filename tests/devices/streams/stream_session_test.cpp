@@ -293,5 +293,15 @@ TEST_F(StreamSessionTest, RecoversFromMutatedFramesWithValidChecksums) {
   EXPECT_EQ(output.samples.back().time, now);
 }
 
+TEST_F(StreamSessionTest, AbsentIntegerIsInvalid) {
+  for (format = 0; format < 2; ++format) {
+    start_session();
+    constexpr std::size_t current_offset = 6;
+    deliver_data(make_data().replace(current_offset, 4, std::string("\x80\0\x80\0", 4)));
+    EXPECT_FALSE(output.samples.at(0).measurements[0].is_valid());
+    EXPECT_TRUE(output.samples.at(0).measurements[1].is_valid());
+  }
+}
+
 }  // namespace
 }  // namespace zomara

@@ -5,7 +5,13 @@
 namespace zomara {
 namespace {
 
-using SwitchOrderTest = RelayFixture;
+struct SwitchOrderTest : RelayFixture {
+  void shed_breaker() {
+    deliver_message(make_order(false, 0));
+    open_breaker(own_index);
+    commands.clear();
+  }
+};
 
 TEST_F(SwitchOrderTest, OpensLogsAndCloses) {
   deliver_message(make_order(false, 0));
@@ -38,7 +44,7 @@ TEST_F(SwitchOrderTest, RefusesExpiredOrUnsignedOrder) {
 }
 
 TEST_F(SwitchOrderTest, RefusesCloseOutsideSteadyBand) {
-  open_breaker(own_index);
+  shed_breaker();
   frequency_hz = 49.7;
   run_for(200ms);
   deliver_message(make_order(true, 1));
@@ -47,7 +53,7 @@ TEST_F(SwitchOrderTest, RefusesCloseOutsideSteadyBand) {
 
 /// A rise of frequency begins no incident, so only the steady band refuses this order.
 TEST_F(SwitchOrderTest, RefusesCloseUntilOneSecondAfterAnOverFrequency) {
-  open_breaker(own_index);
+  shed_breaker();
   frequency_hz = 50.3;
   run_for(3s);
   deliver_message(make_order(true, 1));
@@ -65,7 +71,7 @@ TEST_F(SwitchOrderTest, RefusesCloseUntilOneSecondAfterAnOverFrequency) {
 }
 
 TEST_F(SwitchOrderTest, RefusesCloseQueuedDuringPause) {
-  open_breaker(own_index);
+  shed_breaker();
   run_for(sample_period);
   const wire::Message order = make_order(true, 1);
   advance_clock(500ms);
@@ -97,6 +103,45 @@ TEST_F(SwitchOrderTest, NeverOpensFeederThatIsNotSheddable) {
   run_until_trip();
   deliver_message(make_order(false, 0));
   EXPECT_TRUE(commands.empty());
+}
+
+TEST_F(SwitchOrderTest, RefusesCloseAfterItsOwnExternalRecord) {
+  run_for(2s);
+  open_breaker(own_index);
+  run_for(100ms);
+  acknowledge_record(list_sent_records().at(0));
+  deliver_message(make_order(true, 1));
+  EXPECT_TRUE(commands.empty());
+}
+
+TEST_F(SwitchOrderTest, UnconfirmedCauseNeedsTheRelaysOwnTrip) {
+  wire::SwitchOrder order;
+  ASSERT_TRUE(order.ParseFromString(make_order(true, 1).switch_order().order()));
+  order.set_is_cause_unconfirmed(true);
+  SwitchConditions conditions{now.grid, {1, true}, now.grid - 1min};
+  EXPECT_FALSE(make_switch_command(now.grid, order, conditions));
+  conditions.opening_cause = wire::CAUSE_ADAPTIVE;
+  EXPECT_TRUE(make_switch_command(now.grid, order, conditions));
+}
+
+TEST_F(SwitchOrderTest, RepeatedOrderExplainsALateOpening) {
+  run_for(2s);
+  for (int count = 0; count < 4; ++count) {
+    deliver_message(make_order(false, 0));
+    run_for(120ms);
+  }
+  open_breaker(own_index);
+  run_for(100ms);
+  EXPECT_EQ(list_sent_records().at(0).cause(), wire::CAUSE_OPERATOR);
+}
+
+TEST_F(SwitchOrderTest, AllowsForTheConfiguredFrameLatency) {
+  config.options.frame_latency_s = 0.1;
+  restart_relay();
+  run_for(2s);
+  advance_clock(120ms);
+  deliver_message(make_order(false, 0));
+  EXPECT_EQ(commands.size(), 1);
 }
 
 }  // namespace

@@ -30,5 +30,43 @@ TEST_F(UnknownBreakerTest, TakesItsRelayOutOfRounds) {
   EXPECT_EQ(reports.back().report.protection.readiness, Readiness::unable);
 }
 
+TEST_F(UnknownBreakerTest, TripOfAnUnreachableBreakerExplainsNoLaterOpening) {
+  unknown_breakers = 1 << own_index;
+  run_for(sample_period);
+  deliver_message(make_order(false, 0));
+  EXPECT_TRUE(commands.empty());
+  run_until_trip();
+  frequency_hz = 50;
+  run_for(20s);
+  unknown_breakers = 0;
+  open_breaker(own_index);
+  run_for(100ms);
+  EXPECT_EQ(list_sent_records().at(0).cause(), wire::CAUSE_UNKNOWN);
+}
+
+TEST_F(UnknownBreakerTest, StaysOpeningUntilItIsRead) {
+  run_until_trip();
+  unknown_breakers = 1 << own_index;
+  run_for(200ms);
+  EXPECT_EQ(reports.back().report.protection.readiness, Readiness::opening);
+  unknown_breakers = 0;
+  run_for(sample_period);
+  EXPECT_NE(reports.back().report.protection.readiness, Readiness::opening);
+}
+
+TEST_F(UnknownBreakerTest, DetailsFollowACorrectedCount) {
+  unknown_breakers = unsaved_counters = 1 << own_index;
+  run_until_trip();
+  open_breaker(own_index);
+  run_for(100ms);
+  unknown_breakers = unsaved_counters = 0;
+  breakers[own_index] = {3, true};
+  run_for(100ms);
+  ASSERT_GE(list_sent_records().size(), 3);
+  for (const wire::LogRecord& record : list_sent_records()) {
+    EXPECT_EQ(record.cause() == wire::CAUSE_FALLBACK, record.operation_count() == 3);
+  }
+}
+
 }  // namespace
 }  // namespace zomara
