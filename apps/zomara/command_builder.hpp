@@ -52,6 +52,13 @@ class CommandBuilder {
           .add_option("--request-id", options.request_id,
                       "Repeat a command whose outcome is unknown; it takes effect at most once")
           ->group(group);
+      command
+          .add_option_function<double>(
+              "--issued-s", [&options](double time_s) { options.issued_s = time_s; },
+              "With an id of your own: the time of the first attempt, as that printed it")
+          ->needs("--request-id")
+          ->check(CLI::PositiveNumber)
+          ->group(group);
       command.footer("Exit status: 0 if accepted, 1 if refused, 2 for bad input or no answer.");
     }
   }

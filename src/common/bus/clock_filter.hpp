@@ -29,8 +29,18 @@ class ClockFilter {
         response.grid_ns <= 0) {
       return std::nullopt;
     }
-    const Duration round_trip = now - request_time;
-    const Duration offset(response.grid_ns - to_nanoseconds(now - round_trip / 2));
+    // Further responses to one request are replays, and would displace the true measurements.
+    if (request_time > last_answered_time_) {
+      last_answered_time_ = request_time;
+      const Duration round_trip = now - request_time;
+      add_measurement(round_trip,
+                      Duration(response.grid_ns - to_nanoseconds(now - round_trip / 2)));
+    }
+    return std::ranges::min_element(measurements_, {}, &Measurement::round_trip)->offset;
+  }
+
+ private:
+  void add_measurement(Duration round_trip, Duration offset) {
     // A disjoint error interval is from before a step, as when a virtual machine was frozen.
     std::erase_if(measurements_, [&](const Measurement& older) {
       return std::chrono::abs(older.offset - offset) > (older.round_trip + round_trip) / 2;
@@ -39,16 +49,15 @@ class ClockFilter {
       measurements_.pop_front();
     }
     measurements_.push_back({round_trip, offset});
-    return std::ranges::min_element(measurements_, {}, &Measurement::round_trip)->offset;
   }
 
- private:
   struct Measurement {
     Duration round_trip;
     Duration offset;
   };
 
   BootId boot_id_;
+  MonotonicTime last_answered_time_ = MonotonicTime::min();
   std::deque<Measurement> measurements_;
 };
 

@@ -29,12 +29,22 @@ bool is_manual_shed_suspended(const SwitchingContext& context) {
   return context.last_automatic_opening > context.now - incident_hold_time;
 }
 
+/// During commissioning, a shed proves the trip circuit of the only armed feeder, whatever its
+/// load.
+bool is_trip_test(const SwitchingContext& context) {
+  const auto is_armed = [&](FeederId id) {
+    return (*context.grid)[id].is_sheddable && !context[id].is_shadowed;
+  };
+  const auto first = std::ranges::find_if(context.ranking, is_armed);
+  return first != context.ranking.end() && std::none_of(first + 1, context.ranking.end(), is_armed);
+}
+
 /// True if `program` could open the feeder once its relay is reachable.
 bool is_eligible(FeederId id, const wire::SwitchingProgram& program,
                  const SwitchingContext& context) {
   const SwitchingFeeder& feeder = context[id];
   return (*context.grid)[id].is_sheddable && !feeder.is_blocked && !feeder.breaker.is_open &&
-         feeder.load_mw > 0 && !has_failed(program, id) &&
+         (feeder.load_mw > 0 || is_trip_test(context)) && !has_failed(program, id) &&
          std::ranges::count(program.pending(), to_index(id), &wire::SwitchTarget::feeder) == 0;
 }
 
@@ -122,9 +132,10 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   wire::SwitchingProgram program = is_running(state.manual_shed()) && !is_replaced
                                        ? state.manual_shed()
                                        : make_program(operator_name, context.now);
+  const std::vector<FeederId> candidates = list_candidates(program, context);
   const double available_mw =
-      sum_connected_load_mw(list_candidates(program, context), context) - get_remaining_mw(program);
-  if (command.mw > available_mw) {
+      sum_connected_load_mw(candidates, context) - get_remaining_mw(program);
+  if (command.mw > available_mw && (candidates.empty() || !is_trip_test(context))) {
     return make_refusal(
         "insufficient_load",
         fmt::format("The amount of {:g} MW exceeds the {:.1f} MW that can be shed now.", command.mw,

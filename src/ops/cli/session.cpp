@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <regex>
 
 #include "common/input/files.hpp"
 #include "common/protocol/log_limits.hpp"
@@ -12,9 +13,17 @@ namespace {
 /// The extra second allows for a status from a coordinator whose clock is ahead of the leader's.
 constexpr double min_retained_s = to_seconds(min_trim_age + 1s);
 
-std::string generate_request_id() {
+/// The id ends with the time of issue, so that a repeat has the time of the first attempt.
+std::string generate_request_id(double issued_s) {
   std::random_device source;
-  return fmt::format("cli-{:08x}{:08x}{:08x}", source(), source(), source());
+  return fmt::format("cli-{:08x}{:08x}{:08x}@{:.3f}", source(), source(), source(), issued_s);
+}
+
+std::optional<double> parse_issue_time_s(const std::string& request_id) {
+  std::smatch match;
+  return std::regex_match(request_id, match, std::regex(R"(cli-[0-9a-f]{24}@(\d{1,12}\.\d{3}))"))
+             ? std::optional(std::stod(match[1]))
+             : std::nullopt;
 }
 
 }  // namespace
@@ -39,9 +48,7 @@ void Session::print_newest(const std::string& path, std::size_t max_count, Forma
 }
 
 bool Session::run_command(const std::string& path, Json body) {
-  const std::string request_id =
-      options_.request_id.empty() ? generate_request_id() : options_.request_id;
-  const Json outcome = send_command(path, std::move(body), request_id);
+  const Json outcome = send_command(path, std::move(body), options_.request_id, options_.issued_s);
   print_response(outcome, format_outcome);
   return outcome.at("accepted");
 }
@@ -58,7 +65,7 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   Json outcome;
   std::size_t command_count = 0;
   do {  // Each command deletes a limited number of records.
-    outcome = send_command("/trim", {{"before_s", before_s}}, generate_request_id());
+    outcome = send_command("/trim", {{"before_s", before_s}}, {}, {});
     ++command_count;
   } while (outcome.at("accepted"));
   if (outcome.at("reason") == "nothing_to_trim") {
@@ -73,15 +80,23 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   return outcome.at("accepted");
 }
 
-Json Session::send_command(const std::string& path, Json body, const std::string& request_id) {
+Json Session::send_command(const std::string& path, Json body, std::string request_id,
+                           std::optional<double> first_issued_s) {
+  first_issued_s = first_issued_s ? first_issued_s : parse_issue_time_s(request_id);
+  const double issued_s =
+      first_issued_s ? *first_issued_s : client_.get_status().at("time_s").get<double>();
+  if (request_id.empty()) {
+    request_id = generate_request_id(issued_s);
+  }
   body["request_id"] = request_id;
-  body["issued_s"] = client_.get_status().at("time_s");
+  body["issued_s"] = issued_s;
   try {
     return client_.post_json(path, body);
   } catch (const UnavailableError& error) {
     throw UnavailableError(
-        "{}\nThe command may have taken effect. To repeat it safely, add --request-id {}",
-        error.what(), request_id);
+        "{}\nThe command may have taken effect. To repeat it safely, add --request-id {}{}",
+        error.what(), request_id,
+        parse_issue_time_s(request_id) ? "" : fmt::format(" --issued-s {:.3f}", issued_s));
   }
 }
 

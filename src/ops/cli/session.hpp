@@ -12,7 +12,8 @@ struct SessionOptions {
   std::string config_path;
   double timeout_s = 8;
   bool is_json = false;
-  std::string request_id;  ///< Empty for a random one.
+  std::string request_id;          ///< Empty for a random one.
+  std::optional<double> issued_s;  ///< Of the first attempt with `request_id`.
 };
 
 /// One invocation of an operator command. It prints to standard output.
@@ -35,7 +36,8 @@ class Session {
   bool archive_records(const std::string& path, double retained_days);
 
  private:
-  Json send_command(const std::string& path, Json body, const std::string& request_id);
+  Json send_command(const std::string& path, Json body, std::string request_id,
+                    std::optional<double> first_issued_s);
 
   SessionOptions options_;
   ApiClient client_;

@@ -109,5 +109,15 @@ TEST(ClockFilter, RejectsReplayedResponses) {
   EXPECT_FALSE(ClockFilter(BootId{2}).add_response(MonotonicTime(10s + 1ms), exchange));
 }
 
+TEST(ClockFilter, MeasuresEachRequestOnce) {
+  ClockFilter filter(BootId{1});
+  ClockExchange exchange = filter.make_request(MonotonicTime(10s), GridTime(510s + 1ms));
+  filter.add_response(MonotonicTime(10s + 2ms), exchange);
+  exchange.grid_ns = to_nanoseconds(GridTime(510s + 930ms));
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(filter.add_response(MonotonicTime(10s + 931ms), exchange), 500s);
+  }
+}
+
 }  // namespace
 }  // namespace zomara

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/switching/switching_fixture.hpp"
 
 namespace zomara {
@@ -179,6 +181,16 @@ TEST_F(CommandRace, UnobservedIntervalNeedsAReadingOfAnUnreachableSubstation) {
   EXPECT_EQ(apply_command(RestoreCommand{}).reason, "log_incomplete");
   context.steady_since = GridTime(905s);
   EXPECT_TRUE(apply_command(RestoreCommand{}).is_pending);
+}
+
+TEST(KnownIssueSwitching, RestoreFindsABreakerThatIsOperableOnlyBriefly) {
+  SwitchingFixture fixture;
+  fixture.stuck_feeders = {1, 2, 3, 4, 5};
+  fixture.apply_command(RestoreCommand{});
+  fixture.advance_time(2s);
+  fixture.stuck_feeders.insert(0);
+  fixture.advance_time(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fixture.switched_feeders, ElementsAre(0)), "");
 }
 
 }  // namespace

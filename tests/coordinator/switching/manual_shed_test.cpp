@@ -101,5 +101,16 @@ TEST_F(ManualShed, CanBeAborted) {
   EXPECT_THAT(switched_feeders, ElementsAre(6));
 }
 
+TEST(TripTest, OpensTheOnlyArmedFeederWithoutLoad) {
+  SwitchingFixture fixture;
+  for (SwitchingFeeder& feeder : fixture.context.feeders) {
+    feeder.is_blocked = feeder.is_shadowed = true;
+  }
+  fixture.context.feeders[7] = {.is_known = true, .is_relay_reachable = true};
+  EXPECT_TRUE(fixture.apply_command(ManualShedCommand{1}).is_accepted);
+  fixture.advance_time(2s);
+  EXPECT_THAT(fixture.switched_feeders, testing::ElementsAre(7));
+}
+
 }  // namespace
 }  // namespace zomara

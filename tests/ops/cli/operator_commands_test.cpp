@@ -188,5 +188,20 @@ TEST_F(OperatorCommands, FailsOverAndReportsAnUnknownOutcome) {
 
 TEST_F(OperatorCommands, OutputToAFullDiskFails) { run_zomara("log --csv >/dev/full", 2); }
 
+TEST_F(OperatorCommands, AdvisedRepeatKeepsTheTimeOfTheFirstAttempt) {
+  for (const std::string id_option : {"", " --request-id own"}) {
+    intercept_request = [](const HttpRequest& request) {
+      return request.method == "POST" ? std::optional(HttpResponse{504, "{}"}) : std::nullopt;
+    };
+    const std::string output = run_zomara("shed 5 --timeout 3" + id_option, 2);
+    const std::size_t start = output.rfind("--request-id");
+    intercept_request = [](const HttpRequest&) { return std::nullopt; };
+    cluster.advance_time(1s);
+    run_zomara("abort");
+    EXPECT_THAT(run_zomara("shed 5 " + output.substr(start, output.find('\n', start) - start), 1),
+                HasSubstr("superseded"));
+  }
+}
+
 }  // namespace
 }  // namespace zomara
