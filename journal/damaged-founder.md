@@ -9,6 +9,8 @@ another feeder on all disks. With a zeroed header, the store never started.
 that receives damage keeps its data and asks the leader to verify itself. A member that fails verification, or three
 foundings in a row, reports an empty disk. It keeps its files, and tries again if nobody else can found.
 
+A member.toml that cannot be parsed also counts as an empty disk (`DamagedMemberDisk.*`).
+
 **Rejected.** Comparing members' hashes cannot decide between two copies. A checksum inside the protobuf would be copied
 stale by coordinators of the previous release, which keep unknown fields.
 

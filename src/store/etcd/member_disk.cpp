@@ -5,6 +5,8 @@
 #include <array>
 #include <cstring>
 
+#include <spdlog/spdlog.h>
+
 #include "common/core/error.hpp"
 #include "common/core/file_descriptor.hpp"
 #include "common/core/ids.hpp"
@@ -39,6 +41,17 @@ void sync_tree(const fs::path& directory) {
   sync_path(directory.parent_path());
 }
 
+std::int64_t find_newest_generation(const fs::path& directory) {
+  std::int64_t generation = 0;
+  for (const auto& entry : fs::directory_iterator(directory)) {
+    if (const std::string name = entry.path().filename(); name.starts_with(directory_prefix)) {
+      generation = std::max<std::int64_t>(
+          generation, std::strtoll(&name[directory_prefix.size()], nullptr, 10));
+    }
+  }
+  return generation;
+}
+
 }  // namespace
 
 std::string_view to_string(DiskContent content) { return content_names.at(to_index(content)); }
@@ -50,15 +63,26 @@ MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(dire
   if (!fs::exists(directory_ / state_file_name)) {
     return;
   }
-  const TomlTable table = TomlTable::load(directory_ / state_file_name);
-  if (const auto version = table.get_integer("format_version", {}); version != format_version) {
-    table.throw_error("format_version",
-                      fmt::format("format_version is {}, expected {}", version, format_version));
+  read_file(directory_ / state_file_name);  // An unreadable file is not a damaged one.
+  std::int64_t version = format_version;
+  try {
+    const TomlTable table = TomlTable::load(directory_ / state_file_name);
+    version = table.get_integer("format_version", {});
+    if (version != format_version) {
+      table.throw_error("format_version",
+                        fmt::format("format_version is {}, expected {}", version, format_version));
+    }
+    generation_ = table.get_integer("generation", {});
+    state_ = {to_id<DiskContent>(table.get_choice("content", content_names)),
+              static_cast<std::uint64_t>(table.get_integer("restore_term", {}, 0)),
+              table.get_boolean("has_unmarked_loss", false)};
+  } catch (const InputError& error) {
+    if (version != format_version) {
+      throw;
+    }
+    spdlog::error("{}; the disk counts as empty", error.what());
+    generation_ = find_newest_generation(directory_);  // It stays until it is replaced.
   }
-  generation_ = table.get_integer("generation", {});
-  state_.content = to_id<DiskContent>(table.get_choice("content", content_names));
-  state_.restore_term = table.get_integer("restore_term", {}, 0);
-  state_.has_unmarked_loss = table.get_boolean("has_unmarked_loss", false);
 }
 
 fs::path MemberDisk::prepare_replacement() const {

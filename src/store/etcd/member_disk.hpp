@@ -29,7 +29,8 @@ struct DiskState {
 /// A replacement is built in a second directory, and one atomic write switches to it.
 class MemberDisk {
  public:
-  /// Creates `directory` if needed. Throws `InputError` for a bad or newer member.toml.
+  /// Creates `directory` if needed. Throws `InputError` for an unreadable or newer member.toml.
+  /// With a damaged one, the content is `empty`.
   explicit MemberDisk(const std::filesystem::path& directory);
 
   DiskContent get_content() const { return state_.content; }

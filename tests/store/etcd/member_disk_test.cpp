@@ -54,5 +54,15 @@ TEST_F(MemberDiskTest, RejectsUnknownFormatVersion) {
   EXPECT_INPUT_ERROR(open_disk(), "member.toml line 1: format_version is 2, expected 1");
 }
 
+TEST(DamagedMemberDisk, CountsAsEmptyAndKeepsItsReplicaUntilItIsReplaced) {
+  const TemporaryDirectory directory;
+  std::filesystem::create_directory(directory / "etcd-4");
+  write_file(directory / "member.toml", std::string(60, '\0'));
+  const MemberDisk disk(directory.get_path());
+  EXPECT_EQ(disk.get_content(), DiskContent::empty);
+  disk.prepare_replacement();
+  EXPECT_TRUE(std::filesystem::exists(directory / "etcd-4"));
+}
+
 }  // namespace
 }  // namespace zomara

@@ -1,9 +1,13 @@
+#include <fstream>
+#include <thread>
+
 #include <gtest/gtest.h>
 
 #include "common/http/server.hpp"
 #include "common/input/files.hpp"
 #include "store/etcd/member_disk.hpp"
 #include "store/etcd/methods.hpp"
+#include "store/etcd/transaction_codec.hpp"
 #include "store/supervisor/maintenance.hpp"
 #include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/store_cluster.hpp"
@@ -347,6 +351,36 @@ TEST_F(RecoveryRealTime, MemberThatCannotJoinFreesTheLearnerSlot) {
     }
     return has_seen_learner && std::chrono::steady_clock::now() - learner_time > 1s;
   });
+}
+
+TEST_F(RecoveryRealTime, LeaderThatIsDamagedWhileItRunsReplacesNoCopy) {
+  start_cluster();
+  write_to_databases("crew");
+  // A learner gets a snapshot only once the leader has dropped entries, after 6,000.
+  RpcClient client(cluster.get_config(0), StorePort::client);
+  std::vector<std::jthread> writers(32);
+  std::ranges::generate(writers, [&] {
+    return std::jthread([&] {
+      for (int count = 0; count < 220; ++count) {
+        client.call_target(leader, etcd::txn_method, encode_transaction({}), 30s);
+      }
+    });
+  });
+  writers.clear();
+  leader = cluster.wait_for_leader();
+  const std::string bytes = read_file(get_database_path(leader));
+  std::fstream database(get_database_path(leader));
+  for (std::size_t offset = 0;
+       (offset = bytes.find("crew value", offset + 1)) != std::string::npos;) {
+    database.seekp(offset).put('b').flush();
+  }
+  const TemporaryDirectory directory;
+  EXPECT_INPUT_ERROR(back_up_store(cluster.get_config(0), directory / "backup.db"),
+                     "note/crew is damaged");
+  cluster.kill_member((leader + 1) % 3);
+  cluster.start_all_members();
+  EXPECT_EQ(cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value,
+            "crew value");
 }
 
 }  // namespace
