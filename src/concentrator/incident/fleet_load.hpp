@@ -45,6 +45,14 @@ class FleetLoad {
   double get_coverage() const { return relay_count_ / rank_count_; }
   const OpeningHistory& get_openings() const { return openings_; }
   double sum_unobserved_mw(std::uint32_t last_rank) const;
+  std::uint32_t get_rank_count() const { return rank_count_; }
+
+  /// For these two, `last_rank` is at most the rank count.
+  double sum_silent_mw(std::uint32_t last_rank) const { return silent_.sum_load_mw(last_rank); }
+  double sum_closed_mw(std::uint32_t last_rank) const {
+    return available_.sum_load_mw(last_rank) + unconfirmed_.sum_load_mw(last_rank) +
+           sum_silent_mw(last_rank);
+  }
 
   /// Returns the rank through which to open, or nothing if no further feeder should.
   std::optional<Selection> select_rank(const ShedRequest& request) const;

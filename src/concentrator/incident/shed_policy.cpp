@@ -137,6 +137,7 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
       incident.last->shed_mw > ShedSchedule::cut_off_share * incident.last->size->mean_mw) {
     request.reach_rank = reach_rank_;
   }
+  late_reservation_.update_request(tracker, incident.last, load, request);
   if (request.is_first_round && is_late(tracker, *incident.last)) {
     request.reach_rank = std::numeric_limits<std::uint32_t>::max();
   }
@@ -173,7 +174,8 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
   if (incident.first != nullptr &&
       incident.first->size->mean_mw + bound_sigmas * incident.first->size->sigma_mw >=
           schedule_.get_standalone_mw(tracker.get_header().load_mw()) &&
-      may_silent_relays_open(tracker, *incident.first, now + schedule_.get_settling_count())) {
+      (may_silent_relays_open(tracker, *incident.first, now + schedule_.get_settling_count()) ||
+       (late_reservation_.is_active() && incident.first == incident.last))) {
     round.set_reserved_mw(
         ShedSchedule::cut_off_share *
         (incident.first->size->mean_mw + bound_sigmas * incident.first->size->sigma_mw));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "concentrator/incident/frequency_rules.hpp"
+#include "concentrator/incident/late_reservation.hpp"
 
 namespace zomara {
 
@@ -9,7 +10,10 @@ namespace zomara {
 class ShedPolicy {
  public:
   explicit ShedPolicy(const SystemOptions& options)
-      : options_(options), schedule_(options), frequency_rules_(options) {}
+      : options_(options),
+        schedule_(options),
+        frequency_rules_(options),
+        late_reservation_(options) {}
 
   /// Whether a round may be needed soon.
   bool is_disturbed(const DeficitTracker& tracker) const;
@@ -26,6 +30,7 @@ class ShedPolicy {
   SystemOptions options_;
   ShedSchedule schedule_;
   FrequencyRules frequency_rules_;
+  LateReservation late_reservation_;
 
   std::optional<std::uint32_t> reach_rank_;
 };

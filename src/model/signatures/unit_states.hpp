@@ -29,6 +29,9 @@ class UnitStates {
 
   void apply_header(const wire::GridModel& model, const wire::TableHeader& header);
 
+  /// Marks `unit` offline until the next telemetry.
+  void record_trip(std::size_t unit) { states_.at(unit) = {}; }
+
   /// By unit. Empty before the first `apply_header`.
   const std::vector<State>& get_states() const { return states_; }
   GridTime get_telemetry_time() const { return telemetry_time_; }

@@ -13,6 +13,9 @@ namespace {
 /// After three missing summaries from each concentrator, the relay decides alone.
 constexpr Duration connection_timeout = 3 * ShedSchedule::summary_period + sample_period / 2;
 
+/// Concentrators issue a round within this time of measuring an emergency.
+constexpr Duration round_timeout = 200ms;
+
 /// The load of a fault budget of feeders of twice the mean size.
 constexpr double max_failed_share = 0.2;
 
@@ -27,6 +30,23 @@ bool is_excluded(const wire::IncidentSummary& summary, FeederId feeder) {
   return std::ranges::any_of(summary.excluded_feeders(), [&](std::uint32_t difference) {
     return (index += difference) == to_index(feeder);
   });
+}
+
+ShedStep make_step(const wire::ShedRound& round) {
+  return {round.amount_mw(), round.is_top_up() ? wire::RULE_TOP_UP : wire::RULE_FLEET_BOUND,
+          to_sample_index(to_grid_time(round.onset_ns())),
+          round.has_unit() ? std::optional(round.unit()) : std::nullopt};
+}
+
+/// Whether every sample from `first` on repeats the same readings, as a frozen meter's do.
+bool is_frozen(const Trace& trace, SampleIndex first) {
+  for (SampleIndex index = first + 1; index <= trace.get_newest_index(); ++index) {
+    if (trace.get_point(index).deviation_hz != trace.get_point(first).deviation_hz ||
+        trace.get_point(index).voltage_pu != trace.get_point(first).voltage_pu) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -110,14 +130,14 @@ struct Protection::Implementation {
     standalone.read_sample(identifier.get_trace(), history);
     // A relay with a backlog reads its old samples before the summary that is waiting.
     const RelayTable& table = tables.get_latched();
-    if (is_connected(sample.time) || !table.is_fresh(now.monotonic)) {
+    if ((is_connected(sample.time) && !is_round_overdue) || !table.is_fresh(now.monotonic)) {
       return;
     }
     const auto position = table.find_active_position(now.monotonic, sample.time);
     const StandaloneInputs inputs{
         table.header.get(), history,
         position ? position->get_threshold_mw() - tables.get_shed_amount_mw() : 0,
-        quality == SampleQuality::decaying};
+        quality == SampleQuality::decaying, tables.get_shed_amount_mw()};
     if (const std::optional<ShedStep> step = standalone.evaluate_rules(identifier, inputs)) {
       apply_step(now, *step, output);
     }
@@ -145,7 +165,8 @@ struct Protection::Implementation {
     if (std::max<double>(round.amount_mw(), position.preceding_mw - failed_mw) <
             inertia * schedule.urgent_hz_per_s / 2 *
                 std::clamp(identifier.get_noise_hz() / typical_noise_hz, 1.0, 3.0) ||
-        has_incident() || identifier.get_last_jump_index() >= first) {
+        has_incident() || identifier.get_last_jump_index() >= first ||
+        is_frozen(trace, sample_index - schedule.jump_count)) {
       return false;
     }
     const double quiet_hz = (settings.options.nominal_hz - settings.options.steady_minimum_hz) / 4;
@@ -162,24 +183,29 @@ struct Protection::Implementation {
            to_sample_time(sample_index - schedule.jump_count + 1) >= to_grid_time(round.onset_ns());
   }
 
+  /// No round allows for a relay that was disarmed when it was issued.
+  bool may_follow_round(const wire::ShedRound& round, const ArmedPosition& position) const {
+    return to_sample_index(to_grid_time(round.issued_ns())) > disarmed_index + 1 &&
+           !contradicts_round(round, position);
+  }
+
   void follow_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output) {
     const wire::ShedRound& round = summary.round();
     round_amount_mw = has_incident() ? round_amount_mw : 0;
-    ShedStep step{round.amount_mw(), round.is_top_up() ? wire::RULE_TOP_UP : wire::RULE_FLEET_BOUND,
-                  to_sample_index(to_grid_time(round.onset_ns())),
-                  round.has_unit() ? std::optional(round.unit()) : std::nullopt};
+    const ShedStep step = make_step(round);
     auto position = tables.get_newest().find_position(now.monotonic, round.order_id());
     if (!position && tables.get_newest().row.state() != wire::FEEDER_DISARMED) {
       position = tables.get_latched().find_position(now.monotonic, round.order_id());
     }
-    // No round allows for a relay that was disarmed when it was issued.
-    if (!position || to_sample_index(to_grid_time(round.issued_ns())) <= disarmed_index + 1 ||
-        contradicts_round(round, *position)) {
+    if (!position || !may_follow_round(round, *position)) {
       return;
     }
     tables.add_shed_amount(now.grid, std::max(0.0, step.mw - round_amount_mw));
     standalone.record_shed(sample_index, step.mw - round_amount_mw);
     round_amount_mw = std::max(round_amount_mw, step.mw);
+    if (step.unit) {
+      identifier.record_trip(step.unit, step.onset_index);
+    }
     bool is_included = position->rank <= round.rank();
     if (position->is_shadowed) {
       is_included = position->get_threshold_mw() <= step.mw;
@@ -187,6 +213,39 @@ struct Protection::Implementation {
       is_included = position->get_threshold_mw() <= round.reserved_mw();
     }
     if (is_included) {
+      command_trip(now, *position, step, output);
+    }
+  }
+
+  /// Concentrators that report an emergency and issue no round have failed to size the loss. The
+  /// relay then decides alone, until a round arrives or frequency has been steady for an incident.
+  void update_overdue_round(GridTime now, const wire::IncidentSummary& summary) {
+    const double fall_hz = -summary.deviation_hz();
+    if (fall_hz > schedule.emergency_fall_hz) {
+      if (now - std::exchange(last_emergency_time, now) > connection_timeout) {
+        first_emergency_time = now;
+      }
+      is_round_overdue |=
+          fall_hz > standalone.get_late_fall_hz() && now - first_emergency_time > round_timeout;
+    }
+    constexpr Duration incident_time = ShedSchedule::incident_count * sample_period;
+    if (now - last_emergency_time > incident_time ||
+        to_grid_time(live_round_ns) >
+            first_emergency_time - ShedSchedule::standalone_count * sample_period) {
+      is_round_overdue = false;
+    }
+  }
+
+  /// While the newest round reserves the load of silent relays, none of them has been replaced. A
+  /// relay that reconnects by its deadline therefore opens, although the round has expired.
+  void follow_reservation(Now now, const wire::ShedRound& round, ProtectionOutput& output) {
+    const ShedStep step = make_step(round);
+    const auto position = tables.get_latched().find_position(now.monotonic, round.order_id());
+    if (position && position->rank <= round.rank() && round.reserved_mw() > 0 &&
+        position->get_threshold_mw() <= round.reserved_mw() &&
+        to_sample_index(now.grid) - step.onset_index < ShedSchedule::standalone_count &&
+        to_grid_time(tables.get_latched().header->planned_ns()) < to_grid_time(round.issued_ns()) &&
+        may_follow_round(round, *position)) {
       command_trip(now, *position, step, output);
     }
   }
@@ -216,6 +275,9 @@ struct Protection::Implementation {
   wire::LossVote vote;  ///< Reused, so that a quiet sample allocates nothing.
 
   GridTime summary_time = distant_past;
+  GridTime first_emergency_time = distant_past;  ///< Of consecutive summaries that report one.
+  GridTime last_emergency_time = distant_past;
+  bool is_round_overdue = false;
 
   double round_amount_mw = 0;
   std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
@@ -231,6 +293,7 @@ Protection::~Protection() = default;
 void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& header,
                            const wire::TableRow& row, MonotonicTime expiry) {
   implementation_->identifier.set_header(header);
+  implementation_->standalone.record_connection();
   implementation_->tables.set_table({header, row, expiry});
 }
 
@@ -269,9 +332,10 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
                                 const wire::IncidentSummary& summary, ProtectionOutput& output) {
   Implementation& state = *implementation_;
   const wire::ShedRound& round = summary.round();
-  const bool has_round = now.grid < to_grid_time(round.expiry_ns()) && round.onset_ns() >= 0 &&
-                         to_grid_time(round.onset_ns()) <= now.grid + sample_period &&
-                         std::isfinite(round.amount_mw() + round.reserved_mw());
+  const bool is_valid = round.onset_ns() >= 0 &&
+                        to_grid_time(round.onset_ns()) <= now.grid + sample_period &&
+                        std::isfinite(round.amount_mw() + round.reserved_mw());
+  const bool has_round = is_valid && now.grid < to_grid_time(round.expiry_ns());
   const auto is_shadowed = [&] {
     const auto position = state.tables.get_newest().find_active_position(now.monotonic, now.grid);
     return position && position->is_shadowed;
@@ -289,10 +353,14 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   // No round counts a shadowed relay, so with none it decides alone.
   if (is_timely && (has_round || !is_shadowed())) {
     state.summary_time = now.grid;
+    state.standalone.record_connection();
     state.stage_blocking.add_report(now.grid, concentrator, summary.deviation_hz());
+    state.update_overdue_round(now.grid, summary);
   }
   if (has_round && state.scheme == Scheme::adaptive) {
     state.follow_round(now, summary, output);
+  } else if (is_valid && is_timely && has_missed_round && state.scheme == Scheme::adaptive) {
+    state.follow_reservation(now, round, output);
   }
 }
 

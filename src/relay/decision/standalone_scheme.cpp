@@ -41,6 +41,12 @@ constexpr double max_reach_ratio = 1.25;
 /// An imbalance within this share of the load is switching or the wander of demand.
 constexpr double min_surplus_share = 0.01;
 
+/// A load step changes the net deficit of a loss that follows within this time.
+constexpr int net_step_count = count_samples(2s);
+
+/// One bus can size returning load at this ratio of the surplus that it measured.
+constexpr double max_return_ratio = 2.5;
+
 /// Swings make one bus's RoCoF differ from the grid's by up to 40%.
 constexpr double local_rocof_share = 0.7;
 
@@ -84,6 +90,11 @@ double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss
   return low_mw;
 }
 
+bool may_be_returning_load(const LossPosterior& posterior, double dropped_mw) {
+  return posterior.compute_quantile_mw(0.5) < max_return_ratio * dropped_mw &&
+         posterior.sum_probability(&LossComponent::is_tabled) < certainty;
+}
+
 /// The highest of the newest samples, so that no phase jump can lower it.
 double find_sustained_hz(const Trace& trace, int jump_count) {
   double highest_hz = -std::numeric_limits<double>::max();
@@ -116,6 +127,11 @@ bool may_follow_fault(const Trace& trace, SampleIndex onset, int jump_count) {
 
 }  // namespace
 
+double StandaloneScheme::get_late_fall_hz() const {
+  return std::lerp(schedule_.hold_fall_hz, options_.nominal_hz - options_.minimum_hz,
+                   emergency_share);
+}
+
 void StandaloneScheme::record_shed(SampleIndex index, double mw) {
   if (mw > 0) {
     sheds_mw_.emplace_back(index, mw);
@@ -135,10 +151,11 @@ SampleIndex StandaloneScheme::get_last_shed_index() const {
 }
 
 SwingModel StandaloneScheme::make_swing_model(const LossIdentifier& identifier,
-                                              const StandaloneInputs& inputs) const {
+                                              const StandaloneInputs& inputs,
+                                              SampleIndex onset) const {
   return incident_ ? incident_->get_model()
-                   : SwingModel(*identifier.get_grid_model(), identifier.get_units(), options_,
-                                inputs.header->load_mw());
+                   : SwingModel(*identifier.get_grid_model(), identifier.get_units_before(onset),
+                                options_, inputs.get_load_mw());
 }
 
 void StandaloneScheme::read_sample(const Trace& trace, const SampleHistory& history) {
@@ -158,6 +175,7 @@ void StandaloneScheme::read_sample(const Trace& trace, const SampleHistory& hist
     incident_->record_fleet_opening();
   }
   if (now - onset > ShedSchedule::incident_count) {
+    was_network_down_ = incident_->is_network_down();
     incident_.reset();
   }
 }
@@ -195,14 +213,22 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
 /// `is_overdue` means that connected relays did not shed `loss` when they should have.
 std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& loss,
                                                          SwingModel model, bool is_overdue,
-                                                         const Trace& trace,
+                                                         LossIdentifier& identifier,
                                                          const StandaloneInputs& inputs) {
+  const Trace& trace = identifier.get_trace();
   const wire::TableHeader& header = *inputs.header;
   const LossPosterior& posterior = loss.posterior;
   const SampleIndex first = loss.onset_index - 2 * schedule_.jump_count;
   // A surplus before the loss is load that has dropped, unless a shed has caused it.
-  double dropped_mw = -measure_imbalance_mw(trace, model, first - swing_period_count / 2, first,
-                                            schedule_.jump_count);
+  const auto measure_surplus_mw = [&](SampleIndex last) {
+    return -measure_imbalance_mw(trace, model, last - swing_period_count / 2, last,
+                                 schedule_.jump_count);
+  };
+  double dropped_mw = measure_surplus_mw(first);
+  // An older surplus, such as that of a manual shed, offsets only a loss that may be its end.
+  if (!may_be_returning_load(posterior, dropped_mw)) {
+    dropped_mw -= std::max(0.0, measure_surplus_mw(first - net_step_count));
+  }
   if (dropped_mw < min_surplus_share * header.load_mw() ||
       (!sheds_mw_.empty() && sheds_mw_.front().first < first)) {
     dropped_mw = 0;
@@ -230,7 +256,8 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   if (!(mw > 0)) {
     return std::nullopt;
   }
-  incident_.emplace(loss, std::move(model), dropped_mw, is_network_down);
+  identifier.record_trip(posterior.find_best_component().unit, loss.onset_index);
+  incident_.emplace(loss, std::move(model), dropped_mw, is_network_down || was_network_down_);
   // A step restarts the measurement of the remainder, so a negligible one is left out.
   if (mw * certainty <= earlier_mw) {
     return std::nullopt;
@@ -279,12 +306,12 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   if (!is_trusted) {
     return std::nullopt;
   }
-  return start_incident(*loss, make_swing_model(identifier, inputs),
-                        has_shed || overdue > 1 - blackout_quantile, trace, inputs);
+  return start_incident(*loss, make_swing_model(identifier, inputs, loss->onset_index),
+                        has_shed || overdue > 1 - blackout_quantile, identifier, inputs);
 }
 
 /// At the deadline, sizes a fall that no signature has, or corrects a size that was too small.
-std::optional<ShedStep> StandaloneScheme::size_fall(const LossIdentifier& identifier,
+std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
                                                     const StandaloneInputs& inputs) {
   const Trace& trace = identifier.get_trace();
   if (!falls_.is_due(trace.get_newest_index()) || inputs.distance_mw <= 0) {
@@ -297,8 +324,8 @@ std::optional<ShedStep> StandaloneScheme::size_fall(const LossIdentifier& identi
       sum_shed_mw(first - ShedSchedule::incident_count / 2) > sum_shed_mw(first)) {
     return std::nullopt;
   }
-  SwingModel model(*identifier.get_grid_model(), identifier.get_units(), options_,
-                   inputs.header->load_mw());
+  SwingModel model(*identifier.get_grid_model(), identifier.get_units_before(first), options_,
+                   inputs.get_load_mw());
   // The fit is costly, so a relay that no plausible loss reaches leaves it out.
   const double amount_mw = sum_shed_mw(first);
   if (amount_mw + inputs.distance_mw > max_reach_ratio * model.get_largest_rating_mw() ||
@@ -309,8 +336,8 @@ std::optional<ShedStep> StandaloneScheme::size_fall(const LossIdentifier& identi
   if (!loss || (incident_ && incident_->get_onset_index() > loss->onset_index + signature_length)) {
     return std::nullopt;
   }
-  return start_incident(*loss, std::move(model), incident_ && incident_->is_network_down(), trace,
-                        inputs);
+  return start_incident(*loss, std::move(model), incident_ && incident_->is_network_down(),
+                        identifier, inputs);
 }
 
 /// Needs no signature and no onset.
@@ -328,7 +355,7 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
   const double fall_hz_per_s = trace.find_fall_hz_per_s(first, now).value_or(0);
   const double deviation_hz = find_sustained_hz(trace, schedule_.jump_count) -
                               fall_hz_per_s * to_seconds(schedule_.jump_count * sample_period);
-  const SwingModel model = make_swing_model(identifier, inputs);
+  const SwingModel model = make_swing_model(identifier, inputs, now);
   // No loss of generation exceeds the load.
   if (fall_hz_per_s * model.get_inertia(now) > model.get_load_mw() ||
       !is_emergency(trace, deviation_hz, schedule_)) {
@@ -340,9 +367,7 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
   const bool may_fleet_act =
       has_shed || inputs.history.undervoltage_index > hold_index ||
       find_voltage_dip(trace, hold_index, schedule_.jump_count).depth_pu > max_switching_pu;
-  const double late_fall_hz =
-      std::lerp(schedule_.hold_fall_hz, options_.nominal_hz - options_.minimum_hz, emergency_share);
-  if (may_fleet_act && deviation_hz > -late_fall_hz) {
+  if (may_fleet_act && deviation_hz > -get_late_fall_hz()) {
     return 0;
   }
   const double bound_mw = local_rocof_share * model.bound_imbalance_mw(trace, first);
@@ -374,7 +399,7 @@ double StandaloneScheme::size_recovery(const LossIdentifier& identifier,
     return 0;
   }
   return local_rocof_share *
-         make_swing_model(identifier, inputs)
+         make_swing_model(identifier, inputs, now)
              .compute_recovery_mw(trace, first, {now + ShedSchedule::incident_count * 3 / 4});
 }
 

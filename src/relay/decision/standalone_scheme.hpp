@@ -26,6 +26,12 @@ struct StandaloneInputs {
   SampleHistory history;
   double distance_mw = 0;  ///< From the amount so far to the relay's own position.
   bool is_voltage_decaying = false;
+  double shed_mw = 0;  ///< The amount since the table.
+
+  /// Rough amounts can add up to more than was shed.
+  double get_load_mw() const {
+    return std::max(header->load_mw() - shed_mw, header->load_mw() / 2.0);
+  }
 };
 
 /// Sizes the shed from one relay's trace alone, while no concentrator is heard.
@@ -48,18 +54,23 @@ class StandaloneScheme {
   /// A round of the fleet has added `mw`. The scheme records its own steps.
   void record_shed(SampleIndex index, double mw);
 
+  /// A concentrator has been heard.
+  void record_connection() { was_network_down_ = false; }
+
+  /// The fall of frequency by which working concentrators have issued a round.
+  double get_late_fall_hz() const;
+
  private:
   std::optional<ShedStep> size_identified_loss(LossIdentifier& identifier,
                                                const StandaloneInputs& inputs);
-  std::optional<ShedStep> size_fall(const LossIdentifier& identifier,
-                                    const StandaloneInputs& inputs);
+  std::optional<ShedStep> size_fall(LossIdentifier& identifier, const StandaloneInputs& inputs);
   std::optional<ShedStep> start_incident(const IdentifiedLoss& loss, SwingModel model,
-                                         bool is_overdue, const Trace& trace,
+                                         bool is_overdue, LossIdentifier& identifier,
                                          const StandaloneInputs& inputs);
   double size_emergency(const LossIdentifier& identifier, const StandaloneInputs& inputs) const;
   double size_recovery(const LossIdentifier& identifier, const StandaloneInputs& inputs);
-  SwingModel make_swing_model(const LossIdentifier& identifier,
-                              const StandaloneInputs& inputs) const;
+  SwingModel make_swing_model(const LossIdentifier& identifier, const StandaloneInputs& inputs,
+                              SampleIndex onset) const;
   double sum_shed_mw(SampleIndex first) const;
   SampleIndex get_last_shed_index() const;
 
@@ -69,6 +80,7 @@ class StandaloneScheme {
   std::optional<StandaloneIncident> incident_;
   std::vector<std::pair<SampleIndex, double>> sheds_mw_;  ///< The recent ones, oldest first.
   int low_count_ = 0;
+  bool was_network_down_ = false;  ///< In an earlier incident, with no concentrator heard since.
 };
 
 }  // namespace zomara

@@ -46,13 +46,13 @@ bool is_confirmed(const IdentifiedLoss& loss, const Trace& trace, const FallEvid
     return error_ratio < max_error_ratio * max_error_ratio;
   }
   const double level_hz = measure_level_hz(trace, trace.get_newest_index(), jump_count);
-  if (level_hz > -schedule.low_fall_hz && is_rejected_jump(loss, trace, evidence, jump_count)) {
-    return false;
-  }
   const SampleIndex before = loss.onset_index - 1;
   const double floor_hz = measure_floor_hz(trace, before, jump_count);
   const double trough_hz = std::fmin(level_hz < -schedule.low_fall_hz ? level_hz : std::nan(""),
                                      measure_trough_hz(trace, before, jump_count));
+  if (!(trough_hz < -schedule.low_fall_hz) && is_rejected_jump(loss, trace, evidence, jump_count)) {
+    return false;
+  }
   // An oscillation that is still growing has a deep trough, but spends as long above its floor.
   const double median_hz =
       trace.find_median(&TracePoint::deviation_hz, before, trace.get_newest_index())

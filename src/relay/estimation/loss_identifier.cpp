@@ -13,6 +13,9 @@ namespace {
 constexpr double min_evidence_per_sample = 1.4;
 constexpr int mimicked_count = 6;
 
+/// A rescaled signature is wider, so an equally close fit gains this share of that evidence.
+constexpr double rescaled_evidence_share = 0.25;
+
 /// Such a fit is at most this many times farther from its signature than expected.
 constexpr double close_error_ratio = 1.8;
 
@@ -41,6 +44,27 @@ void LossIdentifier::set_header(std::shared_ptr<const wire::TableHeader> header)
   if (model_) {
     units_.apply_header(model_->grid, *header_);
   }
+  std::erase_if(trips_, [this](const Trip& trip) {
+    return to_sample_time(trip.index + signature_length) < to_grid_time(header_->telemetry_ns());
+  });
+}
+
+void LossIdentifier::record_trip(std::optional<std::uint32_t> unit, SampleIndex index) {
+  std::erase_if(trips_,
+                [&](const Trip& trip) { return std::abs(trip.index - index) < signature_length; });
+  if (unit && std::ranges::count(trips_, *unit, &Trip::unit) == 0) {
+    trips_.push_back({*unit, index});
+  }
+}
+
+UnitStates LossIdentifier::get_units_before(SampleIndex index) const {
+  UnitStates units = units_;
+  for (const Trip& trip : trips_) {
+    if (trip.index + signature_length <= index && trip.unit < units.get_states().size()) {
+      units.record_trip(trip.unit);
+    }
+  }
+  return units;
 }
 
 void LossIdentifier::add_sample(SampleIndex index, double deviation_hz, double voltage_pu) {
@@ -147,7 +171,8 @@ bool LossIdentifier::has_falling_onset() const {
 
 const SignatureScorer& LossIdentifier::score_onset(ScoredOnset& entry) {
   if (!entry.scorer) {
-    entry.scorer = std::make_unique<SignatureScorer>(model_, units_, options_, trace_, entry.onset);
+    entry.scorer = std::make_unique<SignatureScorer>(model_, get_units_before(entry.onset.index),
+                                                     options_, trace_, entry.onset);
   }
   entry.scorer->score_samples(trace_);
   return *entry.scorer;
@@ -191,7 +216,8 @@ std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
   const LossComponent& best = posterior.find_best_component();
   const wire::Hypothesis& hypothesis = model_->grid.hypotheses(best.hypothesis_index);
   const double rocof_hz_per_s =
-      best.mean_mw * compute_rocof_per_mw(model_->grid, units_, hypothesis, options_.nominal_hz);
+      best.mean_mw * compute_rocof_per_mw(model_->grid, get_units_before(entry->onset.index),
+                                          hypothesis, options_.nominal_hz);
   const double fall_s =
       to_seconds((best.shed_sample > 0 ? best.shed_sample : count) * sample_period);
   const double swing_hz = measure_swing_hz(trace_, entry->onset.index - 1, schedule_.jump_count);
@@ -209,8 +235,9 @@ bool is_close_fit(const IdentifiedLoss& loss, SampleIndex now) {
   const SampleIndex count =
       best.shed_sample > 0 ? best.shed_sample - 1 : now - loss.onset_index + 1;
   return best.error_ratio < close_error_ratio &&
-         loss.posterior.evidence >
-             min_evidence_per_sample * static_cast<double>(count - mimicked_count);
+         loss.posterior.evidence > (best.is_rescaled ? rescaled_evidence_share : 1) *
+                                       min_evidence_per_sample *
+                                       static_cast<double>(count - mimicked_count);
 }
 
 }  // namespace zomara

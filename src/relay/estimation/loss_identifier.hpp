@@ -15,6 +15,10 @@ class LossIdentifier {
   void set_model(std::shared_ptr<const ResponseModel> model);
   void set_header(std::shared_ptr<const wire::TableHeader> header);
 
+  /// `unit` is offline from sample `index`, until later telemetry replaces this conclusion. It
+  /// replaces an earlier conclusion about the same loss, and an empty `unit` withdraws that.
+  void record_trip(std::optional<std::uint32_t> unit, SampleIndex index);
+
   /// Takes a sample that supervision has not blocked.
   void add_sample(SampleIndex index, double deviation_hz, double voltage_pu);
 
@@ -41,13 +45,19 @@ class LossIdentifier {
     return model_ && header_ ? &model_->grid : nullptr;
   }
   const std::vector<StepResponse>& get_step_responses() const { return model_->step_responses; }
-  const UnitStates& get_units() const { return units_; }
+  /// The tabled states, without the units that tripped before sample `index`.
+  UnitStates get_units_before(SampleIndex index) const;
 
  private:
   struct ScoredOnset {
     Onset onset;
     double baseline_hz = 0;
     std::unique_ptr<SignatureScorer> scorer;
+  };
+
+  struct Trip {
+    std::uint32_t unit = 0;
+    SampleIndex index = 0;
   };
 
   void remove_idle_onsets();
@@ -66,6 +76,7 @@ class LossIdentifier {
   std::shared_ptr<const ResponseModel> model_;
   std::shared_ptr<const wire::TableHeader> header_;
   UnitStates units_;
+  std::vector<Trip> trips_;  ///< Those that the telemetry does not include.
 };
 
 /// Whether a loss that `find_loss` returned at sample `now` fits too well to hide a line fault.

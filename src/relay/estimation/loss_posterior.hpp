@@ -20,6 +20,7 @@ struct LossComponent {
 
   // From a signature.
   int hypothesis_index = 0;
+  bool is_rescaled = false;  ///< A unit has tripped since the signature was simulated.
   /// The first sample, from 1, that the signature does not describe, or 0.
   int shed_sample = 0;
   bool is_shed = false;  ///< Frequency jumped up at that sample, as it does when breakers open.

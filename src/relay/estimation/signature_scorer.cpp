@@ -22,6 +22,10 @@ constexpr double tail_freedom = 8;
 /// The error of a sample that no factor describes, as a share of its value.
 constexpr float relative_error = 0.01F;
 
+/// A trip also changes how the other machines share a loss. That adds this share of the change of
+/// RoCoF to `relative_error`.
+constexpr float changed_grid_error = 0.5F;
+
 /// No single bus has sized a loss better than this (journal/deficit-estimation.md).
 constexpr double min_relative_sigma = 0.055;
 
@@ -87,22 +91,26 @@ struct Track {
   bool is_tabled = false;
   SampleIndex first_index = 0;
   double log_prior = 0;
+  float rocof_ratio = 1;  ///< Multiplies the signature's frequency.
   State mean = State::Zero();
   std::reference_wrapper<Covariance> covariance;  ///< Stored apart, so that pruning moves little.
   double squared_error = 0;
   double variance_product = 1;
   double log_likelihood = 0;  ///< Less that of another disturbance.
 
-  void add_value(const SignatureRow& row, State loadings, float value, float noise_variance) {
+  void add_value(const SignatureRow& row, float gain, State loadings, float value,
+                 float noise_variance) {
     for (int factor = 0; factor < factor_count; ++factor) {
-      loadings[factor] = row.loadings[factor] * row.scale.get_value();
+      loadings[factor] = gain * row.loadings[factor] * row.scale.get_value();
     }
-    float variance = noise_variance + row.residual.get_value() * row.residual.get_value() +
-                     relative_error * relative_error * row.mean * row.mean;
+    const float error_share = relative_error + changed_grid_error * (rocof_ratio - 1);
+    float variance = noise_variance + gain * gain *
+                                          (row.residual.get_value() * row.residual.get_value() +
+                                           error_share * error_share * row.mean * row.mean);
     State weights;
     variance =
         update_covariance(covariance.get().data(), loadings.data(), variance, weights.data());
-    const float error = value - row.mean - loadings.dot(mean);
+    const float error = value - gain * row.mean - loadings.dot(mean);
     mean += weights * error;
     squared_error += error * error / variance;
     variance_product *= variance / noise_variance;
@@ -135,7 +143,27 @@ struct Channel {
   }
 };
 
+bool has_tripped(const wire::GridModel& model, const UnitStates& units, std::size_t unit) {
+  return unit < units.get_states().size() && model.units(static_cast<int>(unit)).is_online() &&
+         !units.get_states()[unit].is_online;
+}
+
 }  // namespace
+
+double compute_rocof_ratio(const wire::GridModel& model, const UnitStates& units,
+                           const wire::Hypothesis& source) {
+  double simulated_mw_s = 0;
+  double remaining_mw_s = 0;
+  for (int unit = 0; unit < model.units_size(); ++unit) {
+    if (model.units(unit).is_online() &&
+        !(source.has_unit() && std::cmp_equal(source.unit(), unit))) {
+      simulated_mw_s += model.units(unit).kinetic_energy_mw_s();
+      remaining_mw_s +=
+          has_tripped(model, units, unit) ? 0 : model.units(unit).kinetic_energy_mw_s();
+    }
+  }
+  return remaining_mw_s > 0 ? simulated_mw_s / remaining_mw_s : 1;
+}
 
 struct SignatureScorer::Implementation {
   std::shared_ptr<const ResponseModel> model;
@@ -168,11 +196,14 @@ struct SignatureScorer::Implementation {
             .mean_mw = hypothesis.mean_mw() + hypothesis.sigma_mw() * track.mean[0],
             .sigma_mw = std::max(
                 hypothesis.sigma_mw() * std::sqrt(scale * std::max(track.covariance(0, 0), 1e-6F)),
-                track.is_tabled ? 0 : min_relative_sigma * hypothesis.mean_mw()),
+                track.is_tabled ? 0
+                                : min_relative_sigma * track.rocof_ratio * track.rocof_ratio *
+                                      hypothesis.mean_mw()),
             .unit = hypothesis.has_unit() ? std::optional(hypothesis.unit()) : std::nullopt,
             .is_tabled = track.is_tabled,
             .error_ratio = std::sqrt(scale),
-            .hypothesis_index = track.hypothesis_index};
+            .hypothesis_index = track.hypothesis_index,
+            .is_rescaled = track.rocof_ratio > 1};
   }
 
   double get_rocof_hz_per_s(const LossComponent& loss) const {
@@ -269,7 +300,8 @@ struct SignatureScorer::Implementation {
       for (int index = 0; index < 2; ++index) {
         const double sigma = channels[index].noise_sigma;
         track.add_value(sample < 0 ? row_before_loss : signature[2 * sample + index],
-                        loadings[index], values[index], sigma * sigma);
+                        index == 0 ? track.rocof_ratio : 1, loadings[index], values[index],
+                        sigma * sigma);
       }
     }
     value_count += 2;
@@ -335,10 +367,14 @@ SignatureScorer::SignatureScorer(std::shared_ptr<const ResponseModel> model,
 
   for (const Candidate& candidate : candidates) {
     const wire::Hypothesis& hypothesis = grid.hypotheses(candidate.hypothesis_index);
+    if (hypothesis.has_unit() && has_tripped(grid, units, hypothesis.unit())) {
+      continue;
+    }
     Track track{.hypothesis_index = candidate.hypothesis_index,
                 .vote_index = candidate.vote_index,
                 .is_tabled = candidate.is_tabled,
                 .log_prior = std::log(candidate.probability),
+                .rocof_ratio = static_cast<float>(compute_rocof_ratio(grid, units, hypothesis)),
                 .covariance = prior};
     track.mean[0] = (candidate.size.mean_mw - hypothesis.mean_mw()) / hypothesis.sigma_mw();
     track.covariance(0, 0) = std::pow(candidate.size.sigma_mw / hypothesis.sigma_mw(), 2);

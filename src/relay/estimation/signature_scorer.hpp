@@ -17,6 +17,11 @@ struct Onset {
   int skipped_count = 0;  ///< Samples of local switching between the baseline and the onset.
 };
 
+/// The factor by which the loss of `source` lowers frequency faster than `model` simulated, because
+/// other units have tripped since.
+double compute_rocof_ratio(const wire::GridModel& model, const UnitStates& units,
+                           const wire::Hypothesis& source);
+
 /// Scores the trace that follows one onset against every signature of the bus.
 class SignatureScorer {
  public:

@@ -3,10 +3,10 @@
 namespace zomara {
 namespace {
 
-StepCurve::Point decode_row(const SignatureRow& row, int kept_count) {
-  const float scale = row.scale.get_value();
-  StepCurve::Point point{row.mean, scale * row.loadings[0],
-                         row.residual.get_value() * row.residual.get_value()};
+StepCurve::Point decode_row(const SignatureRow& row, int kept_count, float gain) {
+  const float scale = gain * row.scale.get_value();
+  StepCurve::Point point{gain * row.mean, scale * row.loadings[0],
+                         gain * gain * row.residual.get_value() * row.residual.get_value()};
   for (int factor = 0; factor + 1 < factor_count; ++factor) {
     const float loading = scale * row.loadings[factor + 1];
     if (factor < std::min(kept_count, StepCurve::max_factor_count)) {
@@ -20,11 +20,13 @@ StepCurve::Point decode_row(const SignatureRow& row, int kept_count) {
 
 }  // namespace
 
-StepCurve::StepCurve(const Signature& signature, int kept_count, int delay_count)
+StepCurve::StepCurve(const Signature& signature, int kept_count, int delay_count,
+                     double rocof_ratio)
     : delay_count_(delay_count), points_(2 * (length + 1)) {
   for (int row = 0; row + 2 < std::ssize(signature); ++row) {
-    const Point start = decode_row(signature[row], kept_count);
-    const Point end = decode_row(signature[row + 2], kept_count);
+    const float gain = row % 2 == 0 ? rocof_ratio : 1;
+    const Point start = decode_row(signature[row], kept_count, gain);
+    const Point end = decode_row(signature[row + 2], kept_count, gain);
     const int first_age = get_step_age(row / 2);
     const int interval = get_step_age(row / 2 + 1) - first_age;
     const int end_age = row / 2 + 2 == signature_length ? length : first_age + interval;

@@ -24,7 +24,8 @@ class StepCurve {
   };
 
   /// Keeps `kept_count` random factors. The phasor filter delays by `delay_count` samples.
-  StepCurve(const Signature& signature, int kept_count, int delay_count);
+  /// `rocof_ratio` multiplies the response of frequency.
+  StepCurve(const Signature& signature, int kept_count, int delay_count, double rocof_ratio);
 
   /// `age` is 0 at the first sample after the step. The point is all zeros before that.
   const Point& get_point(SampleIndex age, StepChannel channel) const {

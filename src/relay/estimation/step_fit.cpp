@@ -51,13 +51,14 @@ struct Cause {
 
 std::vector<Cause> list_causes(const LossIdentifier& identifier, const FallEvidence& evidence) {
   const auto& sources = identifier.get_grid_model()->sources();
+  const UnitStates units = identifier.get_units_before(evidence.first_onset_index);
   std::vector<Cause> causes;
   LossPosterior unassigned = evidence.signature;
   double region_probability = 0;
   for (int index = 0; index < sources.size(); ++index) {
     const wire::Hypothesis& source = sources[index];
-    const std::optional<PowerEstimate> output = identifier.get_units().predict_output(
-        source.unit(), to_sample_time(evidence.first_onset_index));
+    const std::optional<PowerEstimate> output =
+        units.predict_output(source.unit(), to_sample_time(evidence.first_onset_index));
     const auto is_same_unit = [&](const LossComponent& loss) {
       return loss.is_tabled && loss.unit == source.unit();
     };
@@ -99,9 +100,11 @@ class SequenceSearch {
                                           schedule.jump_count) < -schedule.emergency_fall_hz),
         likelihood_(identifier.get_trace(), model, evidence.first_onset_index, schedule.jump_count),
         causes_(list_causes(identifier, evidence)) {
+    const UnitStates units = identifier.get_units_before(evidence.first_onset_index);
     for (int index = 0; index < grid_.sources_size(); ++index) {
       curves_.emplace_back(identifier.get_step_responses()[index], grid_.sources(index).mean_mw(),
-                           schedule.jump_count);
+                           schedule.jump_count,
+                           compute_rocof_ratio(grid_, units, grid_.sources(index)));
     }
     for (int delay = schedule.jump_count + schedule.min_breaker_count - 1;
          delay < ShedSchedule::lasting_loss_count; delay += get_delay_step(delay)) {

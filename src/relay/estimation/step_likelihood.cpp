@@ -122,9 +122,10 @@ struct StepLikelihood::Measurement {
   Row row = Row::Zero();  ///< The columns that no sequence changes.
 };
 
-SourceCurves::SourceCurves(const StepResponse& response, double source_mean_mw, int jump_count)
-    : loss(response.loss, loss_factor_count, jump_count / 2),
-      shed(response.shed, shed_factor_count, jump_count / 2),
+SourceCurves::SourceCurves(const StepResponse& response, double source_mean_mw, int jump_count,
+                           double rocof_ratio)
+    : loss(response.loss, loss_factor_count, jump_count / 2, rocof_ratio),
+      shed(response.shed, shed_factor_count, jump_count / 2, rocof_ratio),
       mean_mw(source_mean_mw) {}
 
 StepLikelihood::StepLikelihood(const Trace& trace, const SwingModel& model,

@@ -8,7 +8,8 @@ namespace zomara {
 
 /// The step responses of one source.
 struct SourceCurves {
-  SourceCurves(const StepResponse& response, double source_mean_mw, int jump_count);
+  SourceCurves(const StepResponse& response, double source_mean_mw, int jump_count,
+               double rocof_ratio);
 
   StepCurve loss;
   StepCurve shed;

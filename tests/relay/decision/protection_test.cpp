@@ -179,6 +179,46 @@ TEST_F(ProtectionTest, ExcludedRelayFollowsOnlyWithinTheReservedAmount) {
   EXPECT_TRUE(deliver_summary(summary));
 }
 
+TEST_F(ProtectionTest, ReconnectedRelayFollowsAnExpiredRoundOnlyWhileItsLoadIsReserved) {
+  start_loss();
+  wire::IncidentSummary summary = make_summary();
+  run_for(500ms);
+  summary.set_sent_ns(to_nanoseconds(now.grid));
+  summary.mutable_round()->set_reserved_mw(preceding_mw);
+  EXPECT_FALSE(deliver_summary(summary));
+  summary.mutable_round()->set_reserved_mw(preceding_mw + 2);
+  summary.mutable_round()->set_onset_ns(to_nanoseconds(now.grid - 2s));
+  EXPECT_FALSE(deliver_summary(summary));
+  summary.mutable_round()->set_onset_ns(to_nanoseconds(*onset));
+  EXPECT_TRUE(deliver_summary(summary));
+}
+
+TEST_F(ProtectionTest, FollowsARoundWhileItsMeterIsFrozenAtNominalFrequency) {
+  for (int index = 0; index < 100; ++index) {
+    advance_clock(sample_period);
+    ProtectionOutput output;
+    protection.handle_sample(now, {now.grid, 50, 1, 2, breakers}, output);
+  }
+  EXPECT_TRUE(deliver_summary(make_summary()));
+}
+
+TEST(Protection, DecidesAloneOnlyIfSummariesReportAnEmergencyWithNoRound) {
+  const auto count_trips = [](std::uint32_t round_rank, float reported_share) {
+    TestRelay relay;
+    while (relay.frequency_hz > 49) {
+      wire::IncidentSummary summary = relay.make_summary(round_rank);
+      summary.mutable_round()->set_amount_mw(0);
+      summary.set_deviation_hz(reported_share * summary.deviation_hz());
+      relay.deliver_summary(summary);
+      relay.run_for(40ms, 1.4);
+    }
+    return relay.trips.size();
+  };
+  EXPECT_EQ(count_trips(0, 1), 1);
+  EXPECT_EQ(count_trips(own_rank - 1, 1), 0);
+  EXPECT_EQ(count_trips(0, 0), 0);
+}
+
 TEST_F(ProtectionTest, DisarmedRelayIgnoresItsLatchedTable) {
   start_loss();
   wire::TableRow row = make_armed_row(own_feeder, own_rank, preceding_mw);

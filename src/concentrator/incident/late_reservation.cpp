@@ -1,0 +1,50 @@
+#include "concentrator/incident/late_reservation.hpp"
+
+#include <algorithm>
+
+namespace zomara {
+namespace {
+
+/// At its deadline, a cut-off relay opens within this share of the loss.
+constexpr double late_reach_share = 0.75;
+
+/// This share of the silent load must have opened. It exceeds the rounding of the histograms.
+constexpr double min_opened_share = 0.1;
+
+/// The highest rank through which at most `mw` is closed.
+std::uint32_t find_last_rank(const FleetLoad& load, double mw) {
+  std::uint32_t low = 0;
+  for (std::uint32_t high = load.get_rank_count() + 1; high - low > 1;) {
+    const std::uint32_t middle = (low + high) / 2;
+    (load.sum_closed_mw(middle) <= mw ? low : high) = middle;
+  }
+  return low;
+}
+
+}  // namespace
+
+void LateReservation::update_request(const DeficitTracker& tracker, const Disturbance* loss,
+                                     const FleetLoad& load, ShedRequest& request) {
+  is_active_ = false;
+  if (loss == nullptr) {
+    return;
+  }
+  if (request.is_first_round) {
+    last_rank_ = find_last_rank(load, late_reach_share * loss->size->mean_mw);
+    max_silent_mw_ = 0;
+  }
+  const double silent_mw = load.sum_silent_mw(last_rank_);
+  max_silent_mw_ = std::max(max_silent_mw_, silent_mw);
+  const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
+  // A larger imbalance would be an emergency before the deadline.
+  const double max_mw = schedule_.urgent_hz_per_s / 2 * tracker.get_swing_model().get_inertia(now);
+  is_active_ =
+      silent_mw < std::min((1 - min_opened_share) * max_silent_mw_, max_mw) &&
+      now <= loss->first_index + ShedSchedule::standalone_count + schedule_.max_breaker_count;
+  if (is_active_ && !request.may_silent_relays_open) {
+    request.may_silent_relays_open = true;
+    request.reach_rank = last_rank_;
+  }
+}
+
+}  // namespace zomara

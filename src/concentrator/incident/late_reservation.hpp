@@ -1,0 +1,29 @@
+#pragma once
+
+#include "concentrator/incident/deficit_tracker.hpp"
+
+namespace zomara {
+
+/// Keeps silent relays from being replaced while they may still open.
+///
+/// A cut-off relay that distrusts its first estimate opens only at its deadline. Crashed relays
+/// must be replaced long before that. Silent relays count as cut off once some of them have opened.
+class LateReservation {
+ public:
+  explicit LateReservation(const SystemOptions& options) : schedule_(options) {}
+
+  /// Call it for every request. `loss` is the incident's last, or null. It is sized.
+  void update_request(const DeficitTracker& tracker, const Disturbance* loss, const FleetLoad& load,
+                      ShedRequest& request);
+
+  /// Whether silent relays were reserved until their deadline at the last request.
+  bool is_active() const { return is_active_; }
+
+ private:
+  ShedSchedule schedule_;
+  std::uint32_t last_rank_ = 0;  ///< No higher rank opens at the deadline.
+  double max_silent_mw_ = 0;     ///< Through `last_rank_`, since the first round.
+  bool is_active_ = false;
+};
+
+}  // namespace zomara
