@@ -227,6 +227,8 @@ struct Protection::Implementation {
       }
       is_round_overdue |=
           fall_hz > standalone.get_late_fall_hz() && now - first_emergency_time > round_timeout;
+    } else if (!is_round_overdue) {
+      first_emergency_time = now;  // One faulty concentrator must not release the relay.
     }
     constexpr Duration incident_time = ShedSchedule::incident_count * sample_period;
     if (now - last_emergency_time > incident_time ||

@@ -30,6 +30,9 @@ constexpr double late_fleet_probability = 0.1;
 /// The start of a forced oscillation can reach about one unit of evidence for each sample.
 constexpr double certain_evidence = 1.5 * signature_length;
 
+/// What a close fit gains by the time of the first openings.
+constexpr double spoiled_fit_evidence = 0.5 * signature_length;
+
 // The risk that an opening in order still causes an over-shed. By the deadline, the fleet may have
 // replaced the relay.
 constexpr double early_opening_risk = 0.05;
@@ -123,6 +126,17 @@ bool may_follow_fault(const Trace& trace, SampleIndex onset, int jump_count) {
     }
   }
   return false;
+}
+
+/// Openings that are too small to show as a jump spoil a fit. Neither an oscillation nor a line
+/// fault explains it if frequency has left the steady band's inner half and the voltage has had no
+/// dip.
+bool is_fit_spoiled_by_openings(const IdentifiedLoss& loss, const Trace& trace,
+                                const ShedSchedule& schedule) {
+  return loss.posterior.evidence > spoiled_fit_evidence &&
+         find_sustained_hz(trace, schedule.jump_count) < -schedule.low_fall_hz / 2 &&
+         !find_voltage_dip(trace, loss.onset_index - signature_length, schedule.jump_count)
+              .is_fault();
 }
 
 }  // namespace
@@ -240,7 +254,7 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   }
   const double min_loss_mw = std::max(schedule_.get_standalone_mw(header.load_mw()),
                                       ShedSchedule::min_loss_mw / ShedSchedule::cut_off_share);
-  const bool is_network_down =
+  const bool is_fleet_absent =
       is_overdue && dropped_mw == 0 &&
       posterior.compute_quantile_mw(0.5) > ShedSchedule::cut_off_share * min_loss_mw;
   const bool is_late = trace.get_newest_index() - loss.onset_index > swing_period_count;
@@ -249,7 +263,7 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   const double earlier_mw = sum_shed_mw(first);
   const double tabled = posterior.sum_probability(&LossComponent::is_tabled);
   // Only telemetry raises an earlier amount. The larger of two rough sizes would be too large.
-  if (is_network_down && (earlier_mw == 0 || tabled > 1 - blackout_quantile)) {
+  if (is_fleet_absent && (earlier_mw == 0 || tabled > 1 - blackout_quantile)) {
     mw = std::max(mw, blackout_ratio * posterior.compute_quantile_mw(blackout_quantile) -
                           get_credit_mw(header));
   }
@@ -257,7 +271,7 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     return std::nullopt;
   }
   identifier.record_trip(posterior.find_best_component().unit, loss.onset_index);
-  incident_.emplace(loss, std::move(model), dropped_mw, is_network_down || was_network_down_);
+  incident_.emplace(loss, std::move(model), dropped_mw, is_fleet_absent || was_network_down_);
   // A step restarts the measurement of the remainder, so a negligible one is left out.
   if (mw * certainty <= earlier_mw) {
     return std::nullopt;
@@ -284,7 +298,14 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   }
   const LossPosterior& posterior = loss->posterior;
   const double overdue = posterior.sum_probability(&LossComponent::is_overdue);
-  if (overdue < certainty && posterior.sum_probability(&LossComponent::is_shed) < certainty &&
+  // With no network, a fall that leaves no time need not wait for the fleet's openings.
+  const bool is_critical =
+      is_network_down() && now - loss->onset_index > schedule_.confirmation_count &&
+      schedule_.threatens_minimum(
+          0, posterior.compute_quantile_mw(blackout_quantile) /
+                 make_swing_model(identifier, inputs, loss->onset_index).get_inertia(now));
+  if (!is_critical && overdue < certainty &&
+      posterior.sum_probability(&LossComponent::is_shed) < certainty &&
       now - loss->onset_index < signature_length) {
     return std::nullopt;
   }
@@ -294,8 +315,9 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
       may_follow_fault(trace, loss->onset_index, schedule_.jump_count) ||
       inputs.history.undervoltage_index >= loss->onset_index - ShedSchedule::max_fault_count;
   const bool is_on_schedule =
-      overdue + posterior.sum_probability(&LossComponent::is_scheduled) > 0.5;
-  const bool is_close = is_close_fit(*loss, now);
+      is_critical || overdue + posterior.sum_probability(&LossComponent::is_scheduled) > 0.5;
+  const bool is_close =
+      is_close_fit(*loss, now) || is_fit_spoiled_by_openings(*loss, trace, schedule_);
   // An opening in the substation outweighs any one doubt.
   const bool is_trusted = has_shed || (int{is_close} + int{!follows_fault} + int{is_on_schedule} +
                                            int{inputs.history.opening_index > loss->onset_index} >=
@@ -307,7 +329,8 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
     return std::nullopt;
   }
   return start_incident(*loss, make_swing_model(identifier, inputs, loss->onset_index),
-                        has_shed || overdue > 1 - blackout_quantile, identifier, inputs);
+                        has_shed || is_critical || overdue > 1 - blackout_quantile, identifier,
+                        inputs);
 }
 
 /// At the deadline, sizes a fall that no signature has, or corrects a size that was too small.
@@ -365,8 +388,9 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
       now - ShedSchedule::standalone_count - ShedSchedule::max_fault_count;
   const bool has_shed = now - get_last_shed_index() < ShedSchedule::incident_count / 2;
   const bool may_fleet_act =
-      has_shed || inputs.history.undervoltage_index > hold_index ||
-      find_voltage_dip(trace, hold_index, schedule_.jump_count).depth_pu > max_switching_pu;
+      !(is_network_down() && first > get_last_shed_index() + swing_period_count) &&
+      (has_shed || inputs.history.undervoltage_index > hold_index ||
+       find_voltage_dip(trace, hold_index, schedule_.jump_count).depth_pu > max_switching_pu);
   if (may_fleet_act && deviation_hz > -get_late_fall_hz()) {
     return 0;
   }

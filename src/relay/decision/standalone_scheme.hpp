@@ -71,6 +71,9 @@ class StandaloneScheme {
   double size_recovery(const LossIdentifier& identifier, const StandaloneInputs& inputs);
   SwingModel make_swing_model(const LossIdentifier& identifier, const StandaloneInputs& inputs,
                               SampleIndex onset) const;
+  bool is_network_down() const {
+    return incident_ ? incident_->is_network_down() : was_network_down_;
+  }
   double sum_shed_mw(SampleIndex first) const;
   SampleIndex get_last_shed_index() const;
 

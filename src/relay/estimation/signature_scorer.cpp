@@ -26,7 +26,8 @@ constexpr float relative_error = 0.01F;
 /// RoCoF to `relative_error`.
 constexpr float changed_grid_error = 0.5F;
 
-/// No single bus has sized a loss better than this (journal/deficit-estimation.md).
+/// No single bus has sized a loss better than this (journal/deficit-estimation.md). It grows
+/// with the square of a track's `rocof_ratio`.
 constexpr double min_relative_sigma = 0.055;
 
 /// A signature from a few simulations is too sure of itself, so its log-likelihood counts this
@@ -196,9 +197,9 @@ struct SignatureScorer::Implementation {
             .mean_mw = hypothesis.mean_mw() + hypothesis.sigma_mw() * track.mean[0],
             .sigma_mw = std::max(
                 hypothesis.sigma_mw() * std::sqrt(scale * std::max(track.covariance(0, 0), 1e-6F)),
-                track.is_tabled ? 0
-                                : min_relative_sigma * track.rocof_ratio * track.rocof_ratio *
-                                      hypothesis.mean_mw()),
+                track.is_tabled
+                    ? 0
+                    : min_relative_sigma * std::pow(track.rocof_ratio, 2) * hypothesis.mean_mw()),
             .unit = hypothesis.has_unit() ? std::optional(hypothesis.unit()) : std::nullopt,
             .is_tabled = track.is_tabled,
             .error_ratio = std::sqrt(scale),
