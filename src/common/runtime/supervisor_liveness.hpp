@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/core/time.hpp"
+#include "common/runtime/shared_time.hpp"
 #include "common/transport/shared_file.hpp"
 
 namespace zomara {
@@ -12,25 +13,18 @@ class SupervisorLiveness {
   static constexpr Duration timeout = 10s;
 
   explicit SupervisorLiveness(const std::filesystem::path& runtime_directory)
-      : layout_(map_shared_file<Layout>(runtime_directory / "supervisor-liveness")) {}
+      : layout_(map_shared_file<SharedTime>(runtime_directory / "supervisor-liveness")) {}
 
-  void record_progress(MonotonicTime now) { layout_->progress_ns = to_nanoseconds(now); }
+  void record_progress(MonotonicTime now) { layout_->time_ns = to_nanoseconds(now); }
 
   /// False on a host that has never had a supervisor.
   bool has_expired(MonotonicTime now) const {
-    const std::int64_t progress_ns = layout_->progress_ns;
+    const std::int64_t progress_ns = layout_->time_ns;
     return progress_ns != 0 && now - to_monotonic_time(progress_ns) > timeout;
   }
 
  private:
-  struct Layout {
-    static constexpr std::uint64_t current_version = 1;
-
-    std::atomic<std::uint64_t> version;
-    std::atomic<std::int64_t> progress_ns;
-  };
-
-  std::shared_ptr<Layout> layout_;
+  std::shared_ptr<SharedTime> layout_;
 };
 
 }  // namespace zomara
