@@ -6,6 +6,7 @@
 #include "common/core/error.hpp"
 #include "coordinator/tables/ranking.hpp"
 #include "coordinator/tables/shadow_settings.hpp"
+#include "relay/decision/fixed_stages.hpp"
 
 namespace zomara {
 namespace {
@@ -14,6 +15,9 @@ constexpr double max_continuity_price = 1e9;
 /// Longer than the activation delay, so that each inhibit and rotation takes effect.
 constexpr double min_period_s = 60;
 constexpr double max_period_s = 366 * 24 * 3600;
+
+/// A smaller shortfall of the fixed stages is rounding.
+constexpr double min_shortfall_mw = 0.05;
 
 /// 0 is always valid.
 void validate_range(std::string_view name, std::optional<double> value, double minimum,
@@ -195,11 +199,24 @@ SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
   const double armed_mw = sum_armed_mw(preview.ranking);
   // A fleet that is still being commissioned is checked as it will be once it is armed.
   const bool is_commissioned = sum_armed_mw(old_ranking) >= largest.max_mw;
-  if ((is_commissioned ? armed_mw : unshadowed_mw) < largest.max_mw &&
-      !std::ranges::includes(old_order.blocked_feeders(), new_order.blocked_feeders())) {
+  const bool adds_block =
+      !std::ranges::includes(old_order.blocked_feeders(), new_order.blocked_feeders());
+  const auto compute_shortfall_mw = [&](const stored::Order& order) {
+    return compute_stage_shortfall_mw(
+        grid, options, std::span(order.blocked_feeders().data(), order.blocked_feeders().size()));
+  };
+  if ((is_commissioned ? armed_mw : unshadowed_mw) < largest.max_mw && adds_block) {
     preview.refusal_reason = "largest_unit_uncovered";
     preview.message = fmt::format("The change leaves {:.1f} MW armed, and {} can produce {:g} MW.",
                                   armed_mw, largest.name, largest.max_mw);
+  } else if (const double shortfall_mw = adds_block ? compute_shortfall_mw(new_order) : 0;
+             shortfall_mw > min_shortfall_mw && shortfall_mw > compute_shortfall_mw(old_order)) {
+    preview.refusal_reason = "largest_unit_uncovered";
+    preview.message = fmt::format(
+        "The change blocks {:.1f} MW of peak load that the fixed stages need for the largest trip. "
+        "Block fewer feeders, or set sheddable to false in feeders.csv, which reassigns the "
+        "stages.",
+        shortfall_mw);
   } else {
     preview.message = fmt::format(
         "Feeders that change rank: {}. Armed load: {:.1f} MW. The change is active within 35 s.",

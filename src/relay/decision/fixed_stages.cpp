@@ -23,6 +23,8 @@ constexpr double failed_load_share = 0.1;
 // the last, which as a backstop is just above the units' own protection.
 constexpr double design_depth_hz = 0.69;
 constexpr double last_depth_hz = 1.11;
+/// The lowest frequency that is promised on fixed stages, 48.0 Hz by default.
+constexpr double limit_depth_hz = 0.78;
 
 /// Under an adaptive scheme the pickup is this far below `minimum_hz`, and so below the nadir of
 /// every incident that the scheme handles.
@@ -67,6 +69,14 @@ double get_pickup_hz(const SystemOptions& options) {
              : options.minimum_hz - get_scale(options) * backstop_margin_hz;
 }
 
+double sum_peak_load_mw(const Grid& grid) {
+  double total_mw = 0;
+  for (const Feeder& feeder : grid.feeders) {
+    total_mw += std::max(0.0, feeder.peak_mw);
+  }
+  return total_mw;
+}
+
 /// The share of the load whose stages must cover the largest unit at the lightest dispatch.
 double compute_design_share(const Grid& grid) {
   double largest_mw = 0;
@@ -105,10 +115,7 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
   std::sort(ranking.begin(), ranking.end(),
             [&](std::size_t left, std::size_t right) { return get_key(left) < get_key(right); });
 
-  double total_mw = 0;
-  for (const Feeder& feeder : grid.feeders) {
-    total_mw += std::max(0.0, feeder.peak_mw);
-  }
+  const double total_mw = sum_peak_load_mw(grid);
   const double stage_mw = staged_load_share * total_mw / stage_count;
   std::vector<std::optional<FixedStage>> stages(grid.feeders.size());
   const double design_share = compute_design_share(grid);
@@ -122,6 +129,26 @@ std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
     }
   }
   return stages;
+}
+
+double compute_stage_shortfall_mw(const Grid& grid, const SystemOptions& options,
+                                  std::span<const std::uint32_t> blocked_feeders) {
+  const std::vector<std::optional<FixedStage>> stages = assign_fixed_stages(grid, options);
+  const double min_threshold_hz =
+      get_pickup_hz(options) - get_scale(options) * (limit_depth_hz + max_restraint_hz);
+  double staged_mw = 0;
+  double unblocked_mw = 0;
+  for (std::uint32_t index = 0; index < stages.size(); ++index) {
+    if (stages[index] && stages[index]->threshold_hz >= min_threshold_hz) {
+      const double peak_mw = grid.feeders[index].peak_mw;
+      staged_mw += peak_mw;
+      unblocked_mw += std::ranges::binary_search(blocked_feeders, index) ? 0 : peak_mw;
+    }
+  }
+  const double total_mw = sum_peak_load_mw(grid);
+  const double required_mw =
+      std::min(staged_mw, compute_design_share(grid) * total_mw) - failed_load_share * total_mw;
+  return std::max(0.0, required_mw - unblocked_mw);
 }
 
 FixedStageElement::FixedStageElement(std::optional<FixedStage> stage, const SystemOptions& options)

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/core/grid.hpp"
@@ -23,6 +24,11 @@ struct FixedStage {
 /// the arguments, so it needs no table and no server.
 std::vector<std::optional<FixedStage>> assign_fixed_stages(const Grid& grid,
                                                            const SystemOptions& options);
+
+/// The peak MW that the stages lack, without `blocked_feeders`, to stop the trip of the largest
+/// unit within the frequency limit of fallback. It is 0 if they suffice. The feeder indexes ascend.
+double compute_stage_shortfall_mw(const Grid& grid, const SystemOptions& options,
+                                  std::span<const std::uint32_t> blocked_feeders);
 
 /// An under-frequency element whose threshold is compensated for RoCoF and voltage. It never
 /// operates above the pickup frequency, which all stages share.

@@ -88,12 +88,22 @@ TEST_F(Settings, PeriodicRotationPutsEachCheapestFeederFirst) {
 }
 
 TEST_F(Settings, ChangeThatUncoversTheLargestUnitIsRefusedWhole) {
-  apply_change({.feeders = list_first_feeders(7), .is_protected = true});
-  const SettingsChange change{.feeders = {FeederId{7}}, .is_protected = true, .reserve_credit = 1};
+  // The four cheapest feeders remain, which is exactly the largest unit.
+  apply_change({.feeders = {FeederId{2}, FeederId{3}, FeederId{5}, FeederId{6}, FeederId{7},
+                            FeederId{9}, FeederId{10}},
+                .is_protected = true});
+  const SettingsChange change{.feeders = {FeederId{1}}, .is_protected = true, .reserve_credit = 1};
   const CommandResult result = execute_command(change);
   EXPECT_EQ(result.outcome.reason(), "largest_unit_uncovered");
   EXPECT_EQ(result.outcome.message(), "The change leaves 30.0 MW armed, and G0 can produce 40 MW.");
   EXPECT_EQ(get_leader().get_state().settings.reserve_credit(), 0);
+}
+
+TEST_F(Settings, ChangeThatRemovesTheFirstFixedStagesIsRefused) {
+  const CommandResult result =
+      execute_command(SettingsChange{.feeders = list_first_feeders(5), .is_protected = true});
+  EXPECT_EQ(result.outcome.reason(), "largest_unit_uncovered");
+  EXPECT_THAT(result.outcome.message(), testing::HasSubstr("10.0 MW of peak load that the fixed"));
 }
 
 TEST_F(Settings, InvalidChangesAreRefused) {

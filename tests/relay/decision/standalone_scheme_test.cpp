@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "relay/decision/protection.hpp"
@@ -30,6 +31,12 @@ class CutOffRelay : public testing::Test, protected ModelledGrid {
 
   CutOffCase make_trip(std::uint32_t unit) const {
     return {{{0s, UnitTrip{UnitId{unit}}}}, output_mw[unit]};
+  }
+
+  CutOffCase make_trip_in_fault(std::uint32_t unit) const {
+    CutOffCase trip = make_trip(unit);
+    trip.events.emplace_back(-100ms, VoltageSag{BusId{9}, 0.3, -20, 0.25});
+    return trip;
   }
 
   Protection make_relay(FeederId feeder, double preceding_mw, Duration table_age = {}) const {
@@ -132,30 +139,11 @@ class CutOffRelay : public testing::Test, protected ModelledGrid {
 };
 
 TEST_F(CutOffRelay, OpensWithinSixtyPercentOfTheDeficitAndNotBeyondIt) {
-  for (const std::uint32_t unit : {0, 1, 2, 4, 5}) {
+  for (const std::uint32_t unit : {0, 1, 2, 3, 4, 5}) {
     CutOffCase trip = make_trip(unit);
     trip.shed_delay = trip.shed_mw > 80 ? 60ms : 260ms;
     expect_local_action_in_order(trip);
   }
-}
-
-// A fault that blocks the first samples can make a unit pass for its neighbour.
-TEST_F(CutOffRelay, MostlySizesATripInsideADeepLineFault) {
-  std::size_t case_count = 0;
-  std::map<double, std::size_t> trip_counts{{0.3, 0}, {0.58, 0}, {1.02, 0}};
-  for (const std::uint32_t unit : {0, 2, 4}) {
-    CutOffCase trip = make_trip(unit);
-    trip.events.emplace_back(-100ms, VoltageSag{BusId{9}, 0.3, -20, 0.25});
-    trip.shed_delay = 350ms;
-    trip.duration = deadline;
-    case_count += grid.substations.size();
-    for (auto& [share, trip_count] : trip_counts) {
-      trip_count += count_trips(trip, share * trip.shed_mw);
-    }
-  }
-  EXPECT_GT(trip_counts[0.3], 0.9 * case_count);
-  EXPECT_GT(trip_counts[0.58], 0.7 * case_count);
-  EXPECT_LT(trip_counts[1.02], 0.05 * case_count);
 }
 
 // The fleet replaces silent relays after this time, so a later opening would shed their load twice.
@@ -197,22 +185,48 @@ TEST_F(CutOffRelay, AddsNoLateOpeningAfterAPause) {
 }
 
 TEST_F(CutOffRelay, FleetWithNoNetworkShedsWithinTolerance) {
-  for (const std::uint32_t unit : {1, 3, 5}) {
+  for (const std::uint32_t unit : {0, 1, 2, 3, 4, 5}) {
     const CutOffCase trip = make_trip(unit);
     EXPECT_NEAR(sum_blackout_shed_mw(trip) / trip.shed_mw, 1, 0.1) << "unit " << unit;
   }
 }
 
-// Relays then disagree on the unit, so their top-ups can exceed the tolerance.
 TEST_F(CutOffRelay, FleetWithNoNetworkCompletesAShedAfterALineFault) {
-  for (const std::uint32_t unit : {1, 3, 5}) {
-    CutOffCase trip = make_trip(unit);
-    trip.events.emplace_back(-100ms, VoltageSag{BusId{9}, 0.3, -20, 0.25});
-    const double shed_ratio = sum_blackout_shed_mw(trip) / trip.shed_mw;
-    EXPECT_GT(shed_ratio, 0.9) << "unit " << unit;
-    // Known failure: the 48 MW of unit 5 pass for the 60 MW of unit 4.
-    EXPECT_LT(shed_ratio, unit == 5 ? 1.25 : 1.1) << "unit " << unit;
+  for (const std::uint32_t unit : {1, 2, 3, 4}) {
+    const CutOffCase trip = make_trip_in_fault(unit);
+    EXPECT_NEAR(sum_blackout_shed_mw(trip) / trip.shed_mw, 1, 0.1) << "unit " << unit;
   }
+}
+
+// A fault that blocks the first samples can make a unit pass for its neighbour.
+using KnownIssueCutOffRelay = CutOffRelay;
+
+TEST_F(KnownIssueCutOffRelay, FleetWithNoNetworkMissesTheToleranceAfterALineFault) {
+  for (const std::uint32_t unit : {0, 5}) {
+    const CutOffCase trip = make_trip_in_fault(unit);
+    const double shed_ratio = sum_blackout_shed_mw(trip) / trip.shed_mw;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(shed_ratio, 1, 0.1), "");
+    EXPECT_NEAR(shed_ratio, 1, 0.25) << "unit " << unit;
+  }
+}
+
+TEST_F(KnownIssueCutOffRelay, SomeBusesMisjudgeATripInsideADeepLineFault) {
+  std::size_t case_count = 0;
+  std::map<double, std::size_t> trip_counts{{0.3, 0}, {0.58, 0}, {1.02, 0}};
+  for (const std::uint32_t unit : {0, 2, 4}) {
+    CutOffCase trip = make_trip_in_fault(unit);
+    trip.shed_delay = 350ms;
+    trip.duration = deadline;
+    case_count += grid.substations.size();
+    for (auto& [share, trip_count] : trip_counts) {
+      trip_count += count_trips(trip, share * trip.shed_mw);
+    }
+  }
+  EXPECT_EQ(trip_counts[0.3], case_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trip_counts[0.58], case_count), "");
+  EXPECT_GT(trip_counts[0.58], 0.7 * case_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trip_counts[1.02], 0), "");
+  EXPECT_LT(trip_counts[1.02], 0.05 * case_count);
 }
 
 }  // namespace

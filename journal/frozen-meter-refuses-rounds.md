@@ -1,0 +1,12 @@
+# A relay with a frozen meter refused rounds
+
+**Found by** an independent tester of the device gateway. One PMU repeated its phasors, and its substation's feeders stayed closed.
+
+**Cause.** A constant angle is exactly nominal frequency. The relay took that for a complete and quiet trace, which refutes a round.
+
+**Fix.** Samples that repeat both frequency and voltage exactly refute nothing. They are not blocked, because a simulator with no
+noise gives the same samples on a steady grid.
+
+**Cost.** A relay with noiseless inputs does not check rounds.
+
+**Test.** `ProtectionTest.FollowsARoundWhileItsMeterIsFrozenAtNominalFrequency`.

@@ -1,0 +1,12 @@
+# Cut-off relays subtracted a manual shed from the next loss
+
+**Found by** an independent tester of the shed decision. Half a minute after a manual shed, a trip with 46 relays cut off shed
+154%. With no network it shed 80%.
+
+**Cause.** A relay took any surplus before a loss for load that had just dropped. Governors hold the surplus of a manual shed
+for over 20 s. The relay subtracted it, and waited until its deadline, when it had been replaced.
+
+**Fix.** Only the surplus that arose in the 2 s before the loss offsets it. An older one counts only if the loss could be that load's
+return: it is no certain trip, and at most 2.5 times the surplus. Studies with no network went from 5 of 6 broken to 0. No cost was seen.
+
+**Tests.** Scenarios `blackout-trip-after-manual-shed` and `cut-off-relays-trip-after-manual-shed`.

@@ -1,0 +1,31 @@
+# A second trip on an old table
+
+**Found by** an independent tester of the shed decision. With no network, G03 tripped 21 s after G01. Relays opened 108 to
+194 MW for 67, and the island blacked out. With 46 relays cut off, a second trip shed 125 to 133%.
+
+**Cause.** A relay discarded its incident after 9.9 s, and with it the only record of the first trip. Its swing model,
+signatures and step responses still had that unit's inertia, so the steeper fall read as a larger loss.
+
+**Fix.** `LossIdentifier` keeps each trip that the relay or a round has named, until telemetry is newer. The unit is no
+candidate, frequency responses are scaled by the ratio of inertias, and their error grows with that ratio. The swing model omits the
+unit and the shed load. A relay also remembers that the network was down. It then waits for no fleet in an emergency, or in a fall
+that would pass the minimum.
+
+| 18 studies of two trips 11 to 22 s apart, no network | Broken | Collapses |
+|---|---|---|
+| Before | 11 | 2 |
+| Scaled responses | 7 | 0 |
+| Wider sizes, and less evidence required of a scaled signature | 5 | 0 |
+
+These seeds guided the work.
+
+**Failed attempts.** Trusting every fit once the network had been down, with the full amount at the deadline, gave 114 to 133%.
+Halving the added error gave 111%. Scaling alone took `blackout-second-loss` to 48.70 Hz: the old over-estimate had hidden
+that relays waited until 49.19 Hz for a fleet that they knew to be absent.
+
+**Cost.** The second loss is relieved later, because more of it is left to top-ups.
+
+**What remains.** A trip changes how its neighbours swing, which no scale factor describes. At night G04 after G03 sheds
+two thirds, and after G01 a quarter too much. Exact sizes need signatures for each pair of units.
+
+**Tests.** Scenarios `blackout-second-trip-after-incident` and `cut-off-relays-second-trip`; known failure `blackout-neighbour-trips-next`.
