@@ -17,3 +17,18 @@ loss with no event, which is a collapse, so they now add the event.
 
 **Tests.** `Oracle.ExcusesOnlyTheSameKindInTheSameIncident`, `Oracle.UnstableGridExcusesOnlyAmountsAndFrequencies`,
 `VerdictTest.AllowsNoShedForSmallLoss`.
+
+## The verdict's other excuses
+
+A sensor fault no longer excuses a false opening, an early fallback, a missing arming or a skipped rank. The oracle also
+tries 93 and 107% of the loss. It still sheds nothing later than 2.1 s after it, so its failure is no proof that no
+system could pass. These excuses stay:
+
+| Excuse | Reason |
+|---|---|
+| A relay with a failed sensor misses its stage, or does not act alone | Both need the measurement that has failed |
+| A `local_switching` event explains an operation | It is the crew's, not the system's |
+| A breaker is unknown while no relay of its substation has samples | The contract requires that of a feeder that no relay can see |
+| Limits follow `minimum_hz` and the like | The defaults are the contract's, and its scenarios cannot set them |
+| A feeder that was open during a table's inputs is not armed | The contract arms only closed feeders |
+| A later `set_price` to the old price clears an ignored one | The table then has the requested price |

@@ -34,13 +34,15 @@ std::vector<bool> find_inoperable_feeders(const RunRecord& record, double time_s
 
 class Oracle {
  public:
-  /// It sheds the losses plus `switched_load_share` of the lasting load steps.
-  Oracle(const Scenario& scenario, const RunRecord& record, double switched_load_share)
+  /// It sheds `loss_share` of the losses plus `switched_load_share` of the lasting load steps.
+  Oracle(const Scenario& scenario, const RunRecord& record, double switched_load_share,
+         double loss_share = 1)
       : scenario_(scenario),
         record_{.faults = record.faults,
                 .tables = record.tables,
                 .initial_ranking = record.initial_ranking},
         switched_load_share_(switched_load_share),
+        loss_share_(loss_share),
         plant_(*scenario.grid, scenario.plant, GridTime()) {
     const auto selections = select_relays(scenario, record.initial_ranking);
     for (SchedulePlantEvent& entry : make_plant_schedule(scenario, selections, GridTime())) {
@@ -75,7 +77,7 @@ class Oracle {
       incident_ = Incident{.start_s = time_s};
     }
     incident_->last_loss_s = time_s;
-    incident_->remaining_mw += loss.mw;
+    incident_->remaining_mw += loss_share_ * loss.mw;
     open_feeders(loss.time + command_delay);
   }
 
@@ -110,6 +112,7 @@ class Oracle {
   const Scenario& scenario_;
   RunRecord record_;
   double switched_load_share_;
+  double loss_share_;
   Plant plant_;
   std::set<FeederId> opened_;
   std::size_t loss_count_ = 0;
@@ -131,6 +134,12 @@ Verdict run_oracle(const Scenario& scenario, const RunRecord& record) {
     if (has_switched_load && !best.is_passed()) {
       best =
           std::ranges::min(best, Oracle(scenario, record, share).run_scenario(), {}, get_severity);
+    }
+  }
+  for (const double loss_share : {1.07, 0.93}) {  // Within the tolerance, with whole feeders.
+    if (!best.is_passed()) {
+      best = std::ranges::min(best, Oracle(scenario, record, 1, loss_share).run_scenario(), {},
+                              get_severity);
     }
   }
   return best;

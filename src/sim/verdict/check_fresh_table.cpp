@@ -65,8 +65,7 @@ void check_trip_mode(const RecordIndex& run, const BreakerRow& opening, Violatio
   const bool is_backstop = run.get_frequency_range(time_s - 1, time_s).min_hz <=
                            run.scenario.options.minimum_hz + run.scale_hz(backstop_margin_hz);
   if (!is_backstop && !run.may_lack_table(opening.feeder, time_s) &&
-      !run.exceeds_server_budget(time_s, time_s) &&
-      !run.has_sensor_fault(opening.feeder, time_s, time_s)) {
+      !run.exceeds_server_budget(time_s, time_s)) {
     violations.add_violation("early_fallback",
                              "{} opened in fallback at {:.3f} s although it could hold a table",
                              run.get_name(opening.feeder), time_s);

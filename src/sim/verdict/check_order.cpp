@@ -97,8 +97,7 @@ void check_arming(const RecordIndex& run, const TableCommitRow& table, Violation
       continue;
     }
     const bool was_open = run.has_position(row.feeder, true, start_s - rejoin_time_s, end_s + 0.1);
-    if (!was_open && !run.has_fault(row.feeder, start_s, end_s) &&
-        !run.has_sensor_fault(row.feeder, start_s, end_s)) {
+    if (!was_open && !run.has_fault(row.feeder, start_s, end_s)) {
       violations.add_violation("not_armed", "version {} does not arm healthy feeder {}",
                                to_index(table.version), run.get_name(row.feeder));
     }
@@ -110,8 +109,7 @@ void check_openings(const RecordIndex& run, const RecordedIncident& incident,
                     const RankedOpenings& group, ViolationList& violations) {
   const auto is_skipped = [&](const RankingRow& row, double deadline_s) {
     return row.state == RankingState::armed && !run.is_open(row.feeder, deadline_s) &&
-           !run.has_fault(row.feeder, incident.start_s, deadline_s) &&
-           !run.has_sensor_fault(row.feeder, incident.start_s, deadline_s);
+           !run.has_fault(row.feeder, incident.start_s, deadline_s);
   };
   const auto operates_after = [&](const RankingRow& row, double time_s) {
     const BreakerRows& operations = run.get_operations(row.feeder);

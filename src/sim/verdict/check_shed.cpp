@@ -29,15 +29,6 @@ bool may_have_deficit(const RecordIndex& run, double time_s) {
          run.get_closed_mw(0, time_s) > 0;
 }
 
-/// A fault that the relay can detect must block it, and excuses no opening.
-bool has_undetectable_sensor_fault(const RecordIndex& run, const BreakerRow& opening) {
-  return std::ranges::any_of(run.scenario.events, [&](const ScenarioEvent& event) {
-    return event.type == EventType::sensor_fault && !is_detectable(event.state) &&
-           run.is_selected(event, opening.feeder) && event.at_s <= opening.time_s &&
-           opening.time_s <= run.scenario.get_end_s(event) + rejoin_time_s;
-  });
-}
-
 bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
   const double time_s = opening.time_s;
   const bool follows_loss = std::ranges::any_of(run.record.losses, [&](const LossRow& loss) {
@@ -46,8 +37,7 @@ bool is_justified(const RecordIndex& run, const BreakerRow& opening) {
   const bool is_under_frequency =
       run.get_frequency_range(time_s - 1, time_s).min_hz <
       run.scenario.options.steady_minimum_hz + run.scale_hz(sensor_margin_hz);
-  return follows_loss || has_undetectable_sensor_fault(run, opening) ||
-         (is_under_frequency && may_have_deficit(run, time_s));
+  return follows_loss || (is_under_frequency && may_have_deficit(run, time_s));
 }
 
 void check_causes(const RecordIndex& run, ViolationList& violations) {

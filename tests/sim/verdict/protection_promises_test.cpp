@@ -69,7 +69,7 @@ TEST_F(VerdictTest, RoundsScaledFrequencyLimitInMessage) {
               testing::HasSubstr("did not hold 59.76 Hz"));
 }
 
-TEST_F(VerdictTest, DetectsFalseOpeningUnlessOwnSensorFailed) {
+TEST_F(VerdictTest, DetectsFalseOpeningEvenIfOwnSensorFailed) {
   add_opening(7, 39.5);
   EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
   EXPECT_EQ(judge_run(scenario, record).false_opening_count, 1);
@@ -80,7 +80,7 @@ TEST_F(VerdictTest, DetectsFalseOpeningUnlessOwnSensorFailed) {
                              .state = SensorState::zeros});
   EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
   scenario.events.back().state = SensorState::drifting;
-  EXPECT_EQ(list_violation_kinds(), Kinds{});
+  EXPECT_EQ(list_violation_kinds(), Kinds{"false_opening"});
   record.breakers[0].mode = TripMode::operator_command;
   grid->feeders[7].is_sheddable = false;
   EXPECT_EQ(list_violation_kinds(), (Kinds{"not_sheddable", "unrequested_opening"}));
