@@ -19,6 +19,9 @@ constexpr Duration round_timeout = 200ms;
 /// The load of a fault budget of feeders of twice the mean size.
 constexpr double max_failed_share = 0.2;
 
+/// The mean load of consecutive ranks is rarely above this ratio of the mean of all feeders.
+constexpr double max_mean_load_ratio = 1.25;
+
 /// The frequency noise of a protection-class measurement.
 constexpr double typical_noise_hz = 0.001;
 
@@ -66,6 +69,12 @@ struct Protection::Implementation {
         standalone(settings.options) {}
 
   bool is_connected(GridTime now) const { return now - summary_time < connection_timeout; }
+
+  /// Concentrators that have issued no round for a loss do not complete its shed.
+  bool is_inhibited(GridTime now) const {
+    return is_connected(now) && !is_round_overdue &&
+           !standalone.is_shedding_alone_after(round_index);
+  }
 
   bool is_armed(Now now) const {
     return tables.get_newest().is_fresh(now.monotonic) &&
@@ -130,7 +139,7 @@ struct Protection::Implementation {
     standalone.read_sample(identifier.get_trace(), history);
     // A relay with a backlog reads its old samples before the summary that is waiting.
     const RelayTable& table = tables.get_latched();
-    if ((is_connected(sample.time) && !is_round_overdue) || !table.is_fresh(now.monotonic)) {
+    if (is_inhibited(sample.time) || !table.is_fresh(now.monotonic)) {
       return;
     }
     const auto position = table.find_active_position(now.monotonic, sample.time);
@@ -189,6 +198,19 @@ struct Protection::Implementation {
            !contradicts_round(round, position);
   }
 
+  /// A lower bound of the latched table's load through the round's rank. Failed relays make it
+  /// larger than the round's amount. The bound is close for the ranks that would open next.
+  double bound_reach_mw(Now now, const wire::ShedRound& round) const {
+    const RelayTable& table = tables.get_latched();
+    const auto position = table.find_position(now.monotonic, round.order_id());
+    if (!position || position->rank <= round.rank()) {
+      return 0;
+    }
+    const double feeder_mw =
+        max_mean_load_ratio * table.header->load_mw() / std::max(table.header->feeder_count(), 1U);
+    return position->preceding_mw - feeder_mw * (position->rank - round.rank() - 1);
+  }
+
   void follow_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output) {
     const wire::ShedRound& round = summary.round();
     round_amount_mw = has_incident() ? round_amount_mw : 0;
@@ -200,7 +222,12 @@ struct Protection::Implementation {
     if (!position || !may_follow_round(round, *position)) {
       return;
     }
-    tables.add_shed_amount(now.grid, std::max(0.0, step.mw - round_amount_mw));
+    tables.add_shed_amount(now.grid,
+                           std::max({0.0, step.mw - round_amount_mw,
+                                     bound_reach_mw(now, round) - tables.get_shed_amount_mw()}));
+    standalone.record_fleet_loss(
+        {std::max(step.mw, round.reserved_mw() / ShedSchedule::cut_off_share), step.rule,
+         step.onset_index, step.unit});
     standalone.record_shed(sample_index, step.mw - round_amount_mw);
     round_amount_mw = std::max(round_amount_mw, step.mw);
     if (step.unit) {
@@ -282,6 +309,7 @@ struct Protection::Implementation {
   bool is_round_overdue = false;
 
   double round_amount_mw = 0;
+  SampleIndex round_index = to_sample_index(distant_past);  ///< When the newest round was issued.
   std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
 };
 
@@ -352,6 +380,10 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
           ? std::min(connection_timeout, Duration(round.expiry_ns() - round.issued_ns()))
           : connection_timeout;
   const bool is_timely = to_grid_time(summary.sent_ns()) > now.grid - max_age;
+  if (is_valid && round.rank() > 0) {
+    state.round_index = std::max(
+        state.round_index, to_sample_index(std::min(now.grid, to_grid_time(round.issued_ns()))));
+  }
   // No round counts a shadowed relay, so with none it decides alone.
   if (is_timely && (has_round || !is_shadowed())) {
     state.summary_time = now.grid;

@@ -50,6 +50,9 @@ constexpr int net_step_count = count_samples(2s);
 /// One bus can size returning load at this ratio of the surplus that it measured.
 constexpr double max_return_ratio = 2.5;
 
+/// The error of a deficit that is known only from a round.
+constexpr double round_relative_sigma = 0.2;
+
 /// Swings make one bus's RoCoF differ from the grid's by up to 40%.
 constexpr double local_rocof_share = 0.7;
 
@@ -160,6 +163,12 @@ double StandaloneScheme::sum_shed_mw(SampleIndex first) const {
   return sum_mw;
 }
 
+double StandaloneScheme::compute_load_mw(const StandaloneInputs& inputs, SampleIndex onset) const {
+  const double load_mw = inputs.header->load_mw();
+  // Rough amounts can add up to more than was shed.
+  return load_mw - std::min(std::max(0.0, inputs.shed_mw - sum_shed_mw(onset)), load_mw / 2);
+}
+
 SampleIndex StandaloneScheme::get_last_shed_index() const {
   return sheds_mw_.empty() ? to_sample_index(distant_past) : sheds_mw_.back().first;
 }
@@ -169,7 +178,7 @@ SwingModel StandaloneScheme::make_swing_model(const LossIdentifier& identifier,
                                               SampleIndex onset) const {
   return incident_ ? incident_->get_model()
                    : SwingModel(*identifier.get_grid_model(), identifier.get_units_before(onset),
-                                options_, inputs.get_load_mw());
+                                options_, compute_load_mw(inputs, onset));
 }
 
 void StandaloneScheme::read_sample(const Trace& trace, const SampleHistory& history) {
@@ -200,6 +209,7 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
     return std::nullopt;
   }
   const SampleIndex now = identifier.get_trace().get_newest_index();
+  adopt_fleet_loss(identifier, inputs);
   std::optional<ShedStep> step = size_identified_loss(identifier, inputs);
   if (!step && !inputs.is_voltage_decaying) {
     step = size_fall(identifier, inputs);
@@ -222,6 +232,29 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
   }
   record_shed(now, step->mw);
   return step;
+}
+
+/// A relay that was cut off between rounds measures the remainder, as it does for its own losses.
+void StandaloneScheme::adopt_fleet_loss(const LossIdentifier& identifier,
+                                        const StandaloneInputs& inputs) {
+  // Its own fit comes first, at the deadline.
+  const SampleIndex age =
+      fleet_loss_ ? identifier.get_trace().get_newest_index() - fleet_loss_->onset_index : 0;
+  if (age <= ShedSchedule::standalone_count) {
+    return;
+  }
+  const ShedStep step = *std::exchange(fleet_loss_, std::nullopt);
+  if (incident_ || age > ShedSchedule::incident_count / 2 ||
+      step.mw < schedule_.get_standalone_mw(inputs.header->load_mw()) / 2) {
+    return;
+  }
+  const LossComponent loss{.probability = 1,
+                           .mean_mw = step.mw,
+                           .sigma_mw = round_relative_sigma * step.mw,
+                           .unit = step.unit};
+  SwingModel model = make_swing_model(identifier, inputs, step.onset_index);
+  incident_.emplace(IdentifiedLoss{step.onset_index, {.components = {loss}}}, std::move(model), 0,
+                    false);
 }
 
 /// `is_overdue` means that connected relays did not shed `loss` when they should have.
@@ -348,7 +381,7 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
     return std::nullopt;
   }
   SwingModel model(*identifier.get_grid_model(), identifier.get_units_before(first), options_,
-                   inputs.get_load_mw());
+                   compute_load_mw(inputs, first));
   // The fit is costly, so a relay that no plausible loss reaches leaves it out.
   const double amount_mw = sum_shed_mw(first);
   if (amount_mw + inputs.distance_mw > max_reach_ratio * model.get_largest_rating_mw() ||

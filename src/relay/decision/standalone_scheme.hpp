@@ -27,11 +27,6 @@ struct StandaloneInputs {
   double distance_mw = 0;  ///< From the amount so far to the relay's own position.
   bool is_voltage_decaying = false;
   double shed_mw = 0;  ///< The amount since the table.
-
-  /// Rough amounts can add up to more than was shed.
-  double get_load_mw() const {
-    return std::max(header->load_mw() - shed_mw, header->load_mw() / 2.0);
-  }
 };
 
 /// Sizes the shed from one relay's trace alone, while no concentrator is heard.
@@ -54,6 +49,15 @@ class StandaloneScheme {
   /// A round of the fleet has added `mw`. The scheme records its own steps.
   void record_shed(SampleIndex index, double mw);
 
+  /// The fleet has begun to shed `loss`, whose `mw` is a rough size. Its servers may stop before
+  /// they finish.
+  void record_fleet_loss(const ShedStep& loss) { fleet_loss_ = loss; }
+
+  /// Whether the relay is shedding, with no fleet, a loss that began after sample `index`.
+  bool is_shedding_alone_after(SampleIndex index) const {
+    return incident_ && incident_->is_network_down() && incident_->get_onset_index() > index;
+  }
+
   /// A concentrator has been heard.
   void record_connection() { was_network_down_ = false; }
 
@@ -67,6 +71,7 @@ class StandaloneScheme {
   std::optional<ShedStep> start_incident(const IdentifiedLoss& loss, SwingModel model,
                                          bool is_overdue, LossIdentifier& identifier,
                                          const StandaloneInputs& inputs);
+  void adopt_fleet_loss(const LossIdentifier& identifier, const StandaloneInputs& inputs);
   double size_emergency(const LossIdentifier& identifier, const StandaloneInputs& inputs) const;
   double size_recovery(const LossIdentifier& identifier, const StandaloneInputs& inputs);
   SwingModel make_swing_model(const LossIdentifier& identifier, const StandaloneInputs& inputs,
@@ -74,6 +79,8 @@ class StandaloneScheme {
   bool is_network_down() const {
     return incident_ ? incident_->is_network_down() : was_network_down_;
   }
+  /// The tabled load, less what was shed before sample `onset`.
+  double compute_load_mw(const StandaloneInputs& inputs, SampleIndex onset) const;
   double sum_shed_mw(SampleIndex first) const;
   SampleIndex get_last_shed_index() const;
 
@@ -82,6 +89,7 @@ class StandaloneScheme {
   FallTracker falls_;
   std::optional<StandaloneIncident> incident_;
   std::vector<std::pair<SampleIndex, double>> sheds_mw_;  ///< The recent ones, oldest first.
+  std::optional<ShedStep> fleet_loss_;
   int low_count_ = 0;
   bool was_network_down_ = false;  ///< In an earlier incident, with no concentrator heard since.
 };
