@@ -169,8 +169,13 @@ void check_online_change(const Deployment& previous, const Deployment& deploymen
     check_unchanged(previous.count_nodes(role) == deployment.count_nodes(role),
                     fmt::format("the number of {} nodes", to_string(role)));
   }
+  std::size_t moved_concentrator_count = 0;
   for (const HostPlan& host : previous.hosts) {
     const HostPlan* next = deployment.find_host(host.name);
+    for (const NodeId node : list_nodes(&host, Role::concentrator)) {
+      moved_concentrator_count +=
+          1 - std::ranges::count(list_nodes(next, Role::concentrator), node);
+    }
     check_unchanged(
         next == nullptr || (next->address == host.address && next->first_port == host.first_port),
         fmt::format("the address and first_port of host \"{}\"", host.name));
@@ -178,6 +183,11 @@ void check_online_change(const Deployment& previous, const Deployment& deploymen
       check_unchanged(list_nodes(&host, role) == list_nodes(next, role),
                       fmt::format("the {} role of host \"{}\"", to_string(role), host.name));
     }
+  }
+  // A relay on the previous revision reaches no moved concentrator, and has only two.
+  if (moved_concentrator_count > 1) {
+    throw InputError("{} concentrators change their host; move only one in each revision",
+                     moved_concentrator_count);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/config/client_config.hpp"
 #include "common/http/server.hpp"
@@ -201,6 +202,16 @@ TEST_F(OperatorCommands, AdvisedRepeatKeepsTheTimeOfTheFirstAttempt) {
     EXPECT_THAT(run_zomara("shed 5 " + output.substr(start, output.find('\n', start) - start), 1),
                 HasSubstr("superseded"));
   }
+}
+
+using KnownIssueArchive = OperatorCommands;
+
+TEST_F(KnownIssueArchive, HoldsTheTimesOfOnsetAndCommand) {
+  cluster.simulate_incident();
+  run_zomara("archive archive.json");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_file(directory / "archive.json"),
+                                      AllOf(HasSubstr("onset_s"), HasSubstr("command_s"))),
+                          "");
 }
 
 }  // namespace

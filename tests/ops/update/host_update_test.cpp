@@ -131,5 +131,17 @@ TEST_F(StoppedHostUpdate, SupervisionStartsWhileTheOutputIsFull) {
   supervisor.wait_for_exit(std::chrono::steady_clock::now() + 30s);
 }
 
+TEST_F(StoppedHostUpdate, RevisionMovesAtMostOneConcentrator) {
+  const auto move_concentrator = [&] {
+    edit_file("island.toml", R"(["concentrator", )", "[");
+    edit_file("island.toml", R"(["coordinator")", R"(["coordinator", "concentrator")");
+  };
+  move_concentrator();
+  write_revision();
+  move_concentrator();
+  move_concentrator();
+  EXPECT_INPUT_ERROR(write_revision(), "move only one in each revision");
+}
+
 }  // namespace
 }  // namespace zomara
