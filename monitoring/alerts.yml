@@ -18,7 +18,7 @@ groups:
 
       - alert: ZomaraFaultBudgetExceeded
         expr: >-
-          min(sum by (instance) (zomara_relays{state!="armed"})
+          min(sum by (instance) (zomara_relays{state=~"fallback|unreachable"})
           / sum by (instance) (zomara_relays)) > 0.1
         for: 15s
         labels: { severity: critical }

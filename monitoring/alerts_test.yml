@@ -30,6 +30,14 @@ tests:
           - { labels: '{alertname="ZomaraCoordinatorUnavailable"}', value: 1 }
           - { labels: '{alertname="ZomaraAlarm"}', value: 1 }
 
+  - name: relays in shadow mode are not faulty
+    interval: 1m
+    input_series:
+      - { series: 'zomara_relays{instance="b",state="armed"}', values: 42x3 }
+      - { series: 'zomara_relays{instance="b",state="shadowed"}', values: 6x3 }
+    alert_rule_test:
+      - { alertname: ZomaraFaultBudgetExceeded, eval_time: 3m, exp_alerts: [] }
+
   - name: the loss of every coordinator is a stale table
     interval: 1m
     input_series: []
