@@ -1,5 +1,6 @@
 #include "common/http/client.hpp"
 
+#include <functional>
 #include <utility>
 
 #include <boost/beast/core.hpp>
@@ -57,7 +58,8 @@ http::request<http::string_body> make_message(const Endpoint& endpoint,
 
 template <typename Stream>
 HttpResponse exchange_messages(asio::io_context& io_context, Stream& stream,
-                               const http::request<http::string_body>& request) {
+                               const http::request<http::string_body>& request,
+                               const std::function<void()>& handle_progress) {
   http::async_write(stream, request, ThrowOnError());
   wait_for_completion(io_context);
   beast::flat_buffer buffer;
@@ -65,8 +67,11 @@ HttpResponse exchange_messages(asio::io_context& io_context, Stream& stream,
   http::response_parser<http::string_body> parser;
   parser.body_limit(max_response_size);
   parser.skip(request.method() == http::verb::head);
-  http::async_read(stream, buffer, parser, ThrowOnError());
-  wait_for_completion(io_context);
+  while (!parser.is_done()) {
+    http::async_read_some(stream, buffer, parser, ThrowOnError());
+    wait_for_completion(io_context);
+    handle_progress();
+  }
 
   auto& message = parser.get();
   HttpResponse response{.status = static_cast<int>(message.result_int()),
@@ -112,7 +117,8 @@ HttpClient::HttpClient(Endpoint endpoint, std::optional<TlsFiles> tls, bool is_k
 
 HttpClient::~HttpClient() = default;
 
-HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout) {
+HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout,
+                                    TimeoutScope scope) {
   try {
     auto message = make_message(endpoint_, request);
     message.keep_alive(is_keep_alive_);
@@ -121,10 +127,16 @@ HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout
     if (!connection->stream.socket().is_open()) {
       connection->connect_to(endpoint_, tls_);
     }
-    HttpResponse response =
-        connection->tls_stream
-            ? exchange_messages(connection->io_context, *connection->tls_stream, message)
-            : exchange_messages(connection->io_context, connection->stream, message);
+    const auto handle_progress = [&] {
+      if (scope == TimeoutScope::inactivity) {
+        connection->stream.expires_after(timeout);
+      }
+    };
+    HttpResponse response = connection->tls_stream
+                                ? exchange_messages(connection->io_context, *connection->tls_stream,
+                                                    message, handle_progress)
+                                : exchange_messages(connection->io_context, connection->stream,
+                                                    message, handle_progress);
     connection_ = is_keep_alive_ ? std::move(connection) : nullptr;
     return {.response = std::move(response)};
   } catch (const std::exception& error) {
@@ -133,8 +145,8 @@ HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout
 }
 
 HttpResult send_http_request(const Endpoint& endpoint, const std::optional<TlsFiles>& tls,
-                             const HttpRequest& request, Duration timeout) {
-  return HttpClient(endpoint, tls, false).send_request(request, timeout);
+                             const HttpRequest& request, Duration timeout, TimeoutScope scope) {
+  return HttpClient(endpoint, tls, false).send_request(request, timeout, scope);
 }
 
 }  // namespace zomara

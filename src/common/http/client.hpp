@@ -15,14 +15,20 @@ struct HttpResult {
   std::string error;  ///< Why there is no response.
 };
 
+enum class TimeoutScope : std::uint8_t {
+  exchange,    ///< From connecting to the end of the response.
+  inactivity,  ///< Each received part of the response restarts the timeout.
+};
+
 /// Sends requests to one server, one at a time. After a failure, the next request reconnects.
 class HttpClient {
  public:
   HttpClient(Endpoint endpoint, std::optional<TlsFiles> tls, bool is_keep_alive = true);
   ~HttpClient();
 
-  /// Blocks for at most `timeout`. A body with a Content-Encoding is returned undecoded.
-  HttpResult send_request(const HttpRequest& request, Duration timeout);
+  /// Blocks until the response or `timeout`. A body with a Content-Encoding is returned undecoded.
+  HttpResult send_request(const HttpRequest& request, Duration timeout,
+                          TimeoutScope scope = TimeoutScope::exchange);
 
  private:
   struct Connection;
@@ -33,8 +39,9 @@ class HttpClient {
   std::unique_ptr<Connection> connection_;
 };
 
-/// Sends one request and blocks for at most `timeout`. Safe to call from several threads.
+/// Sends one request and blocks until the response or `timeout`. Safe to call from several threads.
 HttpResult send_http_request(const Endpoint& endpoint, const std::optional<TlsFiles>& tls,
-                             const HttpRequest& request, Duration timeout);
+                             const HttpRequest& request, Duration timeout,
+                             TimeoutScope scope = TimeoutScope::exchange);
 
 }  // namespace zomara

@@ -85,6 +85,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   MonotonicTime get_idle_since() const { return idle_since_; }
 
  private:
+  using Serializer = http::response_serializer<http::string_body>;
+
   template <typename Operation>
   void visit_stream(Operation operation) {
     if (tls_stream_) {
@@ -97,7 +99,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_request() {
     idle_since_ = MonotonicTime::clock::now();
     parser_.emplace();
-    is_header_checked_ = false;
+    checked_size_.reset();
     parser_->header_limit(server_.limits.max_header_size);
     parser_->body_limit(server_.limits.max_body_size);
     stream_.expires_after(server_.limits.transfer_timeout);
@@ -117,7 +119,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_keep_alive_ = false;
     is_head_ = false;
     if (!error) {
-      parser_->is_done() ? dispatch_request() : continue_request();
+      continue_request();
     } else if (error == http::error::body_limit) {
       write_response(make_error(
           413, "body_too_large",
@@ -134,15 +136,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void continue_request() {
     const HttpLimits& limits = server_.limits;
-    if (limits.check_header && parser_->is_header_done() &&
-        !std::exchange(is_header_checked_, true)) {
-      if (auto refusal =
-              limits.check_header(convert_request(parser_->get()),
-                                  parser_->content_length().value_or(limits.max_body_size))) {
-        return write_response(std::move(*refusal));
+    if (limits.check_header && parser_->is_header_done()) {
+      const std::size_t size = parser_->content_length().value_or(parser_->get().body().size());
+      if (const auto previous_size = std::exchange(checked_size_, size); previous_size != size) {
+        const HttpRequest header =
+            convert_request(http::request<http::string_body>(parser_->get().base()));
+        if (auto refusal = limits.check_header(header, size, previous_size.value_or(0))) {
+          return write_response(std::move(*refusal));
+        }
       }
     }
-    read_request_part();
+    parser_->is_done() ? dispatch_request() : read_request_part();
   }
 
   void dispatch_request() {
@@ -208,14 +212,24 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!is_head_) {
       response_.body() = std::move(response.body);
     }
+    serializer_ = std::make_unique<Serializer>(response_);
+    write_response_part();
+  }
+
+  void write_response_part() {
     stream_.expires_after(server_.limits.transfer_timeout);
     visit_stream([&](auto& stream) {
-      http::async_write(stream, response_,
-                        beast::bind_front_handler(&Connection::handle_write, shared_from_this()));
+      http::async_write_some(
+          stream, *serializer_,
+          beast::bind_front_handler(&Connection::handle_write, shared_from_this()));
     });
   }
 
   void handle_write(beast::error_code error, std::size_t /*size*/) {
+    if (!error && !serializer_->is_done()) {
+      return write_response_part();
+    }
+    serializer_.reset();
     response_ = {};
     if (!error && is_keep_alive_) {
       read_request();
@@ -246,10 +260,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::flat_buffer buffer_{4 * server_.limits.max_header_size};
   std::optional<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
+  std::unique_ptr<Serializer> serializer_;
+  std::optional<std::size_t> checked_size_;  ///< The last `body_size` passed to `check_header`.
   MonotonicTime idle_since_ = MonotonicTime::clock::now();
   std::uint64_t response_count_ = 0;
   bool is_keep_alive_ = false;
-  bool is_header_checked_ = false;
   bool is_head_ = false;
   bool accepts_gzip_ = false;
 };

@@ -24,11 +24,14 @@ struct HttpLimits {
   std::size_t max_body_size = 2 * 1024 * 1024;  ///< Past it, status 413.
   /// Past it, the connection that has waited longest for its client is closed.
   std::size_t max_connection_count = 256;
-  Duration transfer_timeout = 30s;  ///< For a handshake, a request or a response; also idle time.
-  Duration handler_timeout = 15s;   ///< Past it, status 504.
-  /// Optional. Runs before a body is read, and returns the response if it refuses the request. The
-  /// size of a chunked body counts as `max_body_size`.
-  std::function<std::optional<HttpResponse>(const HttpRequest&, std::size_t body_size)>
+  /// For a handshake, a request, idle time, or a response that makes no progress.
+  Duration transfer_timeout = 30s;
+  Duration handler_timeout = 15s;  ///< Past it, status 504.
+  /// Optional. Runs before a body is read, and returns the response if it refuses the request. For
+  /// a chunked body it runs again after each read: `body_size` is the size so far, and
+  /// `checked_size` that of the previous call.
+  std::function<std::optional<HttpResponse>(const HttpRequest&, std::size_t body_size,
+                                            std::size_t checked_size)>
       check_header;
 };
 

@@ -86,6 +86,9 @@ const CommittedState& ApiRequest::get_synchronized_state() const {
                        ? "This coordinator has not caught up with the store."
                        : status.storage_error);
   }
+  if (status.synchronized_time < received_time - max_replica_lag) {
+    throw ReplicaLagError();
+  }
   return coordinator.get_state();
 }
 

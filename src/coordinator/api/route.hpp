@@ -20,6 +20,8 @@ namespace zomara {
 /// The year 2255; later times overflow `GridTime`.
 inline constexpr double max_time_s = 9e9;
 
+inline constexpr Duration max_replica_lag = 400ms;
+
 /// Ends a request with an error status. An `InputError` ends it with status 400.
 struct ApiError : std::runtime_error {
   ApiError(int status, std::string_view reason, const std::string& message)
@@ -27,6 +29,12 @@ struct ApiError : std::runtime_error {
 
   int status;
   std::string_view reason;  ///< A string literal such as "not_found".
+};
+
+/// The next poll of the store would make the request servable.
+struct ReplicaLagError : ApiError {
+  ReplicaLagError()
+      : ApiError(503, "not_synchronized", "This coordinator has not read the store for 0.4 s.") {}
 };
 
 /// Decoded path and query parameters.
@@ -46,6 +54,7 @@ struct ApiRequest {
   Account account;
   Parameters parameters;
   std::string_view body;
+  MonotonicTime received_time = now.monotonic;
 
   /// Returns an empty string if the parameter is absent.
   std::string_view get_text(std::string_view name) const;
@@ -57,7 +66,7 @@ struct ApiRequest {
   /// Parses seconds on the sample clock.
   std::optional<GridTime> find_time(std::string_view name) const;
 
-  /// Throws status 503 unless this coordinator has caught up with the store.
+  /// Throws status 503 unless this coordinator has every write from 0.4 s before `received_time`.
   const CommittedState& get_synchronized_state() const;
   const api::SystemSummary& get_summary() const {
     return summary_cache.get_summary(coordinator, now);

@@ -85,9 +85,11 @@ ApiService::ApiService(Coordinator& coordinator, ApiSettings settings)
 }
 
 void ApiService::handle_request(Now now, std::uint64_t id, const HttpRequest& request,
-                                CoordinatorOutput& coordinator_output, ApiOutput& output) {
+                                CoordinatorOutput& coordinator_output, ApiOutput& output,
+                                Duration queue_delay) {
   detect_pause(now.monotonic);
-  serve_request(now, id, request, deferred_reads_.size() < max_deferred_read_count, output);
+  serve_request(now, id, request, now.monotonic - queue_delay,
+                deferred_reads_.size() + lagging_reads_.size() < max_deferred_read_count, output);
   advance_commands(now, coordinator_output, output);
 }
 
@@ -98,11 +100,15 @@ void ApiService::detect_pause(MonotonicTime now) {
 }
 
 void ApiService::serve_request(Now now, std::uint64_t id, const HttpRequest& request,
-                               bool may_defer, ApiOutput& output) {
+                               MonotonicTime received_time, bool may_defer, ApiOutput& output) {
   std::optional<HttpResponse> response;
   try {
-    response = route_request(now, id, request, may_defer);
+    response = route_request(now, id, request, received_time, may_defer);
   } catch (const ApiError& error) {
+    if (may_defer && dynamic_cast<const ReplicaLagError*>(&error) != nullptr) {
+      return lagging_reads_.push_back(
+          {id, request, now.monotonic + max_read_deferral, received_time});
+    }
     response = api::make_error_response(error.status, error.reason, error.what());
   } catch (const InputError& error) {
     response = api::make_error_response(400, "invalid_request", error.what());
@@ -116,10 +122,19 @@ void ApiService::serve_request(Now now, std::uint64_t id, const HttpRequest& req
 }
 
 void ApiService::serve_deferred_reads(Now now, ApiOutput& output) {
+  const auto serve_oldest = [&](std::deque<DeferredRead>& reads) {
+    serve_request(now, reads.front().id, reads.front().request, reads.front().received_time, false,
+                  output);
+    reads.pop_front();
+  };
+  while (!lagging_reads_.empty() && (now.monotonic >= lagging_reads_.front().deadline ||
+                                     coordinator_.get_status(now).synchronized_time >=
+                                         lagging_reads_.front().received_time - max_replica_lag)) {
+    serve_oldest(lagging_reads_);
+  }
   while (!deferred_reads_.empty() && (now.monotonic >= deferred_reads_.front().deadline ||
                                       !coordinator_.get_fleet().is_reopening_breaker(now.grid))) {
-    serve_request(now, deferred_reads_.front().id, deferred_reads_.front().request, false, output);
-    deferred_reads_.pop_front();
+    serve_oldest(deferred_reads_);
   }
 }
 
@@ -154,7 +169,8 @@ void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output
 }
 
 std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
-                                                      const HttpRequest& request, bool may_defer) {
+                                                      const HttpRequest& request,
+                                                      MonotonicTime received_time, bool may_defer) {
   if (request.method == "OPTIONS") {
     return make_preflight_response();
   }
@@ -174,8 +190,10 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
     validate_query(route, target.query);
     if (may_defer && route.awaits_reopening &&
         coordinator_.get_fleet().is_reopening_breaker(now.grid)) {
-      deferred_reads_.push_back(
-          {id, {request.method, request.target, request.token}, now.monotonic + max_read_deferral});
+      deferred_reads_.push_back({id,
+                                 {request.method, request.target, request.token},
+                                 now.monotonic + max_read_deferral,
+                                 received_time});
       return std::nullopt;
     }
     parameters->merge(target.query);
@@ -188,7 +206,8 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
                             .summary_cache = summary_cache_,
                             .account = account,
                             .parameters = std::move(*parameters),
-                            .body = request.body};
+                            .body = request.body,
+                            .received_time = received_time};
     if (route.handle_read) {
       return serve_read(route, routed);
     }

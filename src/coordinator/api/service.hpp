@@ -36,9 +36,12 @@ class ApiService {
   ApiService(Coordinator& coordinator, ApiSettings settings);
 
   /// Each request gets one response with its `id`: at once or, for a command or a deferred read,
-  /// from `advance_commands`.
+  /// from `advance_commands`. `queue_delay` is the time since the request was received.
   void handle_request(Now now, std::uint64_t id, const HttpRequest& request,
-                      CoordinatorOutput& coordinator_output, ApiOutput& output);
+                      CoordinatorOutput& coordinator_output, ApiOutput& output,
+                      Duration queue_delay = {});
+
+  bool is_waiting_for_store() const { return !lagging_reads_.empty(); }
 
   /// Call it before each time that `coordinator_output` is performed and cleared. It submits
   /// commands and takes their results.
@@ -57,14 +60,15 @@ class ApiService {
     std::uint64_t id = 0;
     HttpRequest request;
     MonotonicTime deadline;
+    MonotonicTime received_time;
   };
 
   void detect_pause(MonotonicTime now);
-  void serve_request(Now now, std::uint64_t id, const HttpRequest& request, bool may_defer,
-                     ApiOutput& output);
+  void serve_request(Now now, std::uint64_t id, const HttpRequest& request,
+                     MonotonicTime received_time, bool may_defer, ApiOutput& output);
   void serve_deferred_reads(Now now, ApiOutput& output);
   std::optional<HttpResponse> route_request(Now now, std::uint64_t id, const HttpRequest& request,
-                                            bool may_defer);
+                                            MonotonicTime received_time, bool may_defer);
   HttpResponse serve_read(const Route& route, const ApiRequest& request);
   void send_response(std::uint64_t id, HttpResponse response, ApiOutput& output);
   bool can_submit(const PendingCommand& pending) const;
@@ -78,6 +82,7 @@ class ApiService {
   std::optional<std::pair<std::uint64_t, wire::UnitTelemetry>>
       pending_telemetry_;  ///< With its id.
   std::deque<DeferredRead> deferred_reads_;
+  std::deque<DeferredRead> lagging_reads_;  ///< They wait for a poll of the store.
   std::map<int, std::uint64_t> response_counts_;
   std::optional<MonotonicTime> last_call_time_;
   MonotonicTime backlog_end_time_;

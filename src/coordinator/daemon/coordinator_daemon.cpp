@@ -38,6 +38,9 @@ namespace {
 /// Far above the store requests and model jobs that `Coordinator` keeps outstanding.
 constexpr std::size_t max_queued_result_count = 65'536;
 
+/// Bounds the backoff after a read during which the process was paused.
+constexpr Duration max_read_backoff = 200ms;
+
 std::vector<NodeId> list_monitored_nodes(const NodeConfig& config) {
   std::vector<NodeId> nodes;
   for (const Peer& peer : config.peers) {
@@ -93,9 +96,10 @@ class CoordinatorDaemon {
                        [this](std::uint32_t index) { peer_exits_.post_item(index); }),
         http_server_(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
                      std::bind_front(&CoordinatorDaemon::queue_request, this),
-                     {.check_header = [this](const HttpRequest& request, std::size_t body_size) {
+                     {.check_header = [this](const HttpRequest& request, std::size_t body_size,
+                                             std::size_t checked_size) {
                        return requests_.check_header(std::chrono::steady_clock::now(), request,
-                                                     body_size);
+                                                     body_size, checked_size);
                      }}) {
     coordinator_.get_server_monitor().set_nodes(clock.get_now().grid, list_monitored_nodes(config));
     for (WorkerThread* worker : {&model_worker_, &trip_worker_}) {
@@ -190,18 +194,29 @@ class CoordinatorDaemon {
   /// Runs on the HTTP server's thread.
   void queue_request(HttpRequest request, HttpResponder responder) {
     if (!conditions_.get_isolation(config_.self.id).is_inbound_blocked) {
-      requests_.add_request({std::move(request), std::move(responder)});
+      requests_.add_request(
+          {std::move(request), std::move(responder), std::chrono::steady_clock::now()});
       wake_event_.set_event();
     }
   }
 
   bool handle_next_request() {
-    std::optional<QueuedRequest> queued = requests_.take_request();
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    // The service would serve all reads that wait for the store at once, with no view between them.
+    std::optional<QueuedRequest> queued =
+        requests_.take_request(start_time >= next_read_time_ && !api_.is_waiting_for_store());
     if (!queued) {
       return false;
     }
     apply_config_update();
-    api_.handle_request(clock_.get_now(), ++request_count_, queued->request, output_, api_output_);
+    api_.handle_request(clock_.get_now(), ++request_count_, queued->request, output_, api_output_,
+                        start_time - queued->received_time);
+    // A slow read leaves a backlog of messages and overdue writes, which run before the next.
+    if (const Duration duration = std::chrono::steady_clock::now() - start_time;
+        duration > Coordinator::timer_period &&
+        RequestQueue::classify_request(queued->request) == RequestQueue::RequestClass::read) {
+      next_read_time_ = start_time + duration + std::min(duration, max_read_backoff);
+    }
     open_requests_.emplace(request_count_, std::move(*queued));
     perform_output();
     return true;
@@ -250,7 +265,7 @@ class CoordinatorDaemon {
       if (!entry || conditions_.get_isolation(config_.self.id).is_outbound_blocked) {
         continue;
       }
-      const auto& [request, respond] = entry.mapped();
+      const auto& [request, respond, received_time] = entry.mapped();
       const bool needs_leader = request.method == "POST" && answer.response.status == 503;
       if (!needs_leader ||
           !forwarder_.forward_request(clock_.get_now().monotonic, request, respond)) {
@@ -282,6 +297,7 @@ class CoordinatorDaemon {
   ConfigSubscription config_updates_{config_};
   ApiOutput api_output_;
   std::uint64_t request_count_ = 0;
+  MonotonicTime next_read_time_;
   std::map<std::uint64_t, QueuedRequest> open_requests_;
   CommandForwarder forwarder_{config_};
   ExcursionRecord excursions_{config_.runtime_directory};

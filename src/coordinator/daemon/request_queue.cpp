@@ -9,7 +9,8 @@ namespace zomara {
 
 std::optional<HttpResponse> RequestQueue::check_header(MonotonicTime now,
                                                        const HttpRequest& request,
-                                                       std::size_t body_size) {
+                                                       std::size_t body_size,
+                                                       std::size_t checked_size) {
   if (body_size <= max_unmetered_body_size) {
     return std::nullopt;
   }
@@ -18,17 +19,18 @@ std::optional<HttpResponse> RequestQueue::check_header(MonotonicTime now,
     return refuse_request(401, "unauthorized", "The request needs a valid bearer token.");
   }
   MonotonicTime& budget_time = body_budget_times_[account.name];
-  if (budget_time > now + max_body_burst) {
+  const std::size_t metered_size = checked_size > max_unmetered_body_size ? checked_size : 0;
+  if (metered_size == 0 && budget_time > now + max_body_burst) {
     return refuse_request(429, "rate_limited",
                           "This account's request bodies exceed 1 MB a second.");
   }
   budget_time = std::max(budget_time, now) +
-                from_seconds(static_cast<double>(body_size) / max_body_bytes_per_s);
+                from_seconds(static_cast<double>(body_size - metered_size) / max_body_bytes_per_s);
   return std::nullopt;
 }
 
 void RequestQueue::add_request(QueuedRequest queued) {
-  const QueueKey key(authenticate_request(queued.request).name, classify_request(queued.request));
+  const QueueKey key(classify_request(queued.request), authenticate_request(queued.request).name);
   const std::scoped_lock lock(mutex_);
   std::deque<QueuedRequest>& queue = queues_[key];
   if (queue.size() == max_queue_size) {
@@ -39,13 +41,25 @@ void RequestQueue::add_request(QueuedRequest queued) {
   queue.push_back(std::move(queued));
 }
 
-std::optional<QueuedRequest> RequestQueue::take_request() {
+std::optional<QueuedRequest> RequestQueue::take_request(bool may_read) {
   const std::scoped_lock lock(mutex_);
-  if (queues_.empty()) {
-    return std::nullopt;
+  const auto first_read = queues_.lower_bound({RequestClass::read, ""});
+  auto next = queues_.upper_bound(last_served_key_);
+  if (last_served_key_.first == RequestClass::read) {
+    next = queues_.begin();
   }
-  const auto next = queues_.upper_bound(last_served_key_);
-  auto& [key, queue] = next == queues_.end() ? *queues_.begin() : *next;
+  if (next == first_read) {
+    if (may_read && first_read != queues_.end()) {
+      next = queues_.upper_bound(last_read_key_);
+      next = next == queues_.end() ? first_read : next;
+      last_read_key_ = next->first;
+    } else if (first_read != queues_.begin()) {
+      next = queues_.begin();
+    } else {
+      return std::nullopt;
+    }
+  }
+  auto& [key, queue] = *next;
   last_served_key_ = key;
   QueuedRequest queued = std::move(queue.front());
   queue.pop_front();

@@ -13,13 +13,16 @@ namespace zomara {
 struct QueuedRequest {
   HttpRequest request;
   HttpResponder responder;
+  MonotonicTime received_time;
 };
 
 /// Passes requests from the HTTP server's thread to the coordinator's. Each account has one queue
-/// for views, one for commands and one for other reads, and the queues are served in round-robin
-/// order. A flood therefore delays a view or a command by one request.
+/// for views, one for commands and one for other reads. Each cycle serves every queue of views or
+/// commands once, and then one read, so reads delay a view or a command by one request.
 class RequestQueue {
  public:
+  enum class RequestClass : std::uint8_t { view, command, read };
+
   static constexpr std::size_t max_queue_size = 64;
   /// An account's bodies above this size count toward `max_body_bytes_per_s`.
   static constexpr std::size_t max_unmetered_body_size = 16 * 1024;
@@ -30,22 +33,24 @@ class RequestQueue {
   /// `config` must outlive the queue.
   explicit RequestQueue(const NodeConfig& config) : config_(config) {}
 
-  /// For the server's thread. Returns a refusal if the body must not be read.
+  /// For the server's thread. Returns a refusal if the body must not be read. The sizes are
+  /// those of `HttpLimits::check_header`.
   std::optional<HttpResponse> check_header(MonotonicTime now, const HttpRequest& request,
-                                           std::size_t body_size);
+                                           std::size_t body_size, std::size_t checked_size = 0);
 
   /// For the server's thread. Responds with status 429 if the request's queue is full.
   void add_request(QueuedRequest queued);
 
-  std::optional<QueuedRequest> take_request();
+  /// Unless `may_read`, it returns only a view or a command.
+  std::optional<QueuedRequest> take_request(bool may_read = true);
+
+  static RequestClass classify_request(const HttpRequest& request);
 
   std::uint64_t get_refused_count() const { return refused_counter_.get_count(); }
 
  private:
-  enum class RequestClass : std::uint8_t { view, command, read };
-  using QueueKey = std::pair<std::string, RequestClass>;
+  using QueueKey = std::pair<RequestClass, std::string>;
 
-  static RequestClass classify_request(const HttpRequest& request);
   Account authenticate_request(const HttpRequest& request);
   HttpResponse refuse_request(int status, std::string_view reason, const std::string& message);
 
@@ -58,6 +63,7 @@ class RequestQueue {
   std::mutex mutex_;
   std::map<QueueKey, std::deque<QueuedRequest>> queues_;  ///< None is empty.
   QueueKey last_served_key_;
+  QueueKey last_read_key_{RequestClass::read, ""};
 };
 
 }  // namespace zomara

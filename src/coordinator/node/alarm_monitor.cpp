@@ -10,10 +10,12 @@ namespace zomara {
 namespace {
 
 constexpr Duration evaluation_period = 500ms;
-/// Start-up ends sooner if no condition holds.
+/// Start-up ends sooner if every condition that holds is already committed.
 constexpr Duration max_startup_duration = 15s;
 /// A new process has heard from every healthy node after this time.
 constexpr Duration min_startup_duration = 1s;
+/// Every fault that its sender repeats has reached a new process after this time.
+constexpr Duration min_uptime_for_clearing = 3s;
 /// An unacknowledged alarm that is raised again this soon stays one occurrence, so an intermittent
 /// condition cannot fill the history.
 constexpr Duration merge_interval = 10s;
@@ -34,10 +36,14 @@ bool is_raised_again(const Alarm& condition, const stored::AlarmRecord& record) 
   if (record.cleared_ns() != 0 && condition.raised_time > to_grid_time(record.cleared_ns())) {
     return true;
   }
-  return condition.is_active() && (to_index(condition.severity) < record.severity() ||
-                                   std::ranges::any_of(condition.feeders, [&](FeederId feeder) {
-                                     return !has_active_feeder(record, feeder);
-                                   }));
+  return condition.is_active() &&
+         (to_index(condition.severity) < record.severity() ||
+          std::ranges::any_of(
+              condition.feeders,
+              [&](FeederId feeder) { return !has_active_feeder(record, feeder); }) ||
+          std::ranges::any_of(condition.nodes, [&](const std::string& node) {
+            return !has_active_node(record, node);
+          }));
 }
 
 void record_raising(const Alarm& condition, stored::AlarmRecord& record) {
@@ -102,21 +108,34 @@ bool has_active_feeder(const stored::AlarmRecord& record, FeederId feeder) {
          (bitmap[index / CHAR_BIT] >> index % CHAR_BIT & 1) != 0;
 }
 
+bool has_active_node(const stored::AlarmRecord& record, const std::string& node) {
+  return record.active_nodes().empty() || std::ranges::count(record.active_nodes(), node) > 0;
+}
+
 bool AlarmMonitor::is_evaluation_due(GridTime now) const {
   return now - evaluation_time_ >= evaluation_period;
 }
 
-void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete) {
+void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete,
+                                  const stored::AlarmList& committed) {
   start_time_ = start_time_ == GridTime() ? now : start_time_;
   evaluation_time_ = now;
   is_complete_ = is_complete;
-  is_starting_ &= now - start_time_ < max_startup_duration && !(is_complete && alarms.empty());
+  const auto is_committed = [&](const Alarm& alarm) {
+    return std::ranges::any_of(committed.entries(), [&](const stored::AlarmRecord& record) {
+      return record.alarm_id() == alarm.id && record.cleared_ns() == 0 &&
+             !is_raised_again(alarm, record);
+    });
+  };
+  is_starting_ = is_starting_ && now - start_time_ < max_startup_duration &&
+                 !(is_complete && std::ranges::all_of(alarms, is_committed));
   std::vector<Condition> conditions;
   for (Alarm& alarm : alarms) {
     const bool has_own_time = alarm.raised_time != GridTime();
     const Condition* previous = find_condition(alarm.id);
     if (previous != nullptr && previous->is_active() && alarm.severity >= previous->severity &&
-        std::ranges::includes(previous->feeders, alarm.feeders)) {
+        std::ranges::includes(previous->feeders, alarm.feeders) &&
+        std::ranges::includes(previous->nodes, alarm.nodes)) {
       alarm.raised_time = std::min(previous->raised_time, has_own_time ? alarm.raised_time : now);
     } else if (!has_own_time) {
       alarm.raised_time = now;
@@ -168,11 +187,14 @@ AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& com
     if (condition.is_active()) {
       record->clear_cleared_ns();
       record->set_active_feeders(encode_bitmap(condition.feeders));
+      record->mutable_active_nodes()->Assign(condition.nodes.begin(), condition.nodes.end());
     }
   }
+  const bool may_clear =
+      is_complete_ && !is_starting_ && evaluation_time_ - start_time_ >= min_uptime_for_clearing;
   for (stored::AlarmRecord& record : *update.alarms.mutable_entries()) {
     const Condition* condition = find_condition(record.alarm_id());
-    if (record.cleared_ns() == 0 && (condition != nullptr || (is_complete_ && !is_starting_))) {
+    if (record.cleared_ns() == 0 && (condition != nullptr || may_clear)) {
       record.set_cleared_ns(
           to_nanoseconds(condition != nullptr ? condition->cleared_time : evaluation_time_));
     }

@@ -13,6 +13,9 @@ Alarm decode_alarm(const stored::AlarmRecord& record);
 /// Returns true if the condition of `record` held for `feeder` when `record` was last written.
 bool has_active_feeder(const stored::AlarmRecord& record, FeederId feeder);
 
+/// As `has_active_feeder`, for a server's name. A record that lists no server stands for all.
+bool has_active_node(const stored::AlarmRecord& record, const std::string& node);
+
 /// Combines the conditions that this coordinator observes with the committed alarms. The leader
 /// commits the result, so times and acknowledgements survive restarts.
 class AlarmMonitor {
@@ -21,7 +24,8 @@ class AlarmMonitor {
 
   /// `alarms` are the conditions that hold. Unless `is_complete`, some could not be evaluated, so
   /// none clears.
-  void set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete);
+  void set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete,
+                      const stored::AlarmList& committed = {});
 
   /// Drops the conditions that cleared before a leader was known to write, at `commit_time`.
   void remove_cleared(GridTime commit_time);

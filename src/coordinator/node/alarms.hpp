@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,7 @@ struct Alarm {
   bool is_acknowledged = false;
   std::string acknowledged_by;
   GridTime acknowledged_time;
+  std::set<std::string> nodes;  ///< The names of the servers that have the condition.
 
   bool is_active() const { return cleared_time == GridTime(); }
 };

@@ -56,7 +56,8 @@ struct Coordinator::Implementation {
 
   void evaluate_alarms(Now now) {
     node.alarms.set_conditions(now.grid, evaluate_alarm_conditions(now, node),
-                               node.fleet.is_current(now.grid) && node.replica.is_loaded());
+                               node.fleet.is_current(now.grid) && node.replica.is_loaded(),
+                               node.get_state().alarms);
     node.alarms.remove_cleared(to_grid_time(node.replica.get_mirror().get_head().submitted_ns()));
   }
 
@@ -210,7 +211,8 @@ CoordinatorStatus Coordinator::get_status(Now now) const {
           .term = replica.get_mirror().get_head().term(),
           .is_synchronized = replica.is_synchronized(now),
           .is_loaded = replica.is_loaded(),
-          .storage_error = implementation_->node.get_storage_error()};
+          .storage_error = implementation_->node.get_storage_error(),
+          .synchronized_time = replica.get_synchronized_time(now)};
 }
 
 const CommittedState& Coordinator::get_state() const { return implementation_->node.get_state(); }

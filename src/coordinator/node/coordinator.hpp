@@ -33,6 +33,7 @@ struct CoordinatorStatus {
   bool is_loaded = false;
   /// Why the store's content cannot be used: another format version, other grid files or damage.
   std::string storage_error;
+  MonotonicTime synchronized_time;  ///< The committed state includes every earlier write.
 };
 
 /// The logic of one coordinator, without I/O. The leader plans tables, appends to the event log and

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -36,10 +37,13 @@ class ServerMonitor {
     }
   }
 
-  std::vector<NodeId> list_failed_nodes(GridTime now, Role role) const {
+  /// `was_failed` decides for a node that has not been heard yet and still has time to answer.
+  std::vector<NodeId> list_failed_nodes(GridTime now, Role role,
+                                        const std::function<bool(NodeId)>& was_failed = {}) const {
     std::vector<NodeId> nodes;
     for (const auto& [node, server] : servers_) {
-      if (node.role == role && (now > server.deadline || now < server.settled_time)) {
+      if (node.role == role && (now > server.deadline || now < server.settled_time ||
+                                (server.boot_id == BootId{} && was_failed && was_failed(node)))) {
         nodes.push_back(node);
       }
     }

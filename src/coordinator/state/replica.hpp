@@ -55,6 +55,10 @@ class Replica {
   /// The latest time at which the last committed write can have applied.
   GridTime get_commit_time() const { return commit_time_; }
   bool is_synchronized(Now now) const;
+  /// The state includes every write that was committed before this time.
+  MonotonicTime get_synchronized_time(Now now) const {
+    return has_lease(now) ? now.monotonic : synchronized_time_.value_or(MonotonicTime::min());
+  }
   /// True if it has been synchronized at any time since it started.
   bool is_loaded() const { return synchronized_time_.has_value(); }
   std::optional<std::uint32_t> get_leader_index(Now now) const;

@@ -116,6 +116,8 @@ HttpResponse ApiClient::send_request(HttpRequest request,
   FailoverClient failover(config_.coordinators.size());
   failover.start_call({.request = std::move(request),
                        .coordinator = coordinator_,
+                       // The HTTP client enforces the timeout, which a slow transfer restarts.
+                       .attempt_timeout = Duration::max(),
                        .deadline = read_clock() + timeout_,
                        .handle_attempt = handle_attempt});
   std::vector<std::string> errors(config_.coordinators.size());
@@ -127,8 +129,8 @@ HttpResponse ApiClient::send_request(HttpRequest request,
     }
     for (const ClientRequest& sent : std::exchange(output, {})) {
       const Endpoint& endpoint = config_.coordinators[sent.coordinator];
-      const HttpResult result =
-          send_http_request(endpoint, config_.tls, sent.request, sent.timeout);
+      const HttpResult result = send_http_request(
+          endpoint, config_.tls, sent.request, default_attempt_timeout, TimeoutScope::inactivity);
       errors[sent.coordinator] =
           result.response ? to_string(endpoint) + ": " + get_error_message(*result.response)
                           : result.error;

@@ -202,13 +202,24 @@ TEST_F(Http, ClientRejectsACertificateForAnotherAddress) {
 
 TEST_F(Http, RefusesFromTheHeaderWithoutWaitingForTheBody) {
   start_server(echo_request,
-               {.check_header = [](const HttpRequest& request, std::size_t body_size) {
+               {.check_header = [](const HttpRequest& request, std::size_t body_size, std::size_t) {
                  return HttpResponse{429, request.target + std::to_string(body_size)};
                }});
   EXPECT_THAT(exchange_bytes("POST /a HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n"),
               testing::EndsWith("/a2000000"));
   EXPECT_THAT(exchange_bytes("POST /b HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"),
-              testing::EndsWith("/b2097152"));
+              testing::EndsWith("/b0"));
+}
+
+TEST_F(Http, ChecksAChunkedBodyByItsReceivedSize) {
+  start_server(echo_request,
+               {.check_header = [](const HttpRequest&, std::size_t body_size, std::size_t) {
+                 return body_size > 5 ? std::optional(HttpResponse{429}) : std::nullopt;
+               }});
+  const std::string prefix =
+      "POST / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n";
+  EXPECT_THAT(exchange_bytes(prefix + "0\r\n\r\n"), testing::EndsWith("|abc"));
+  EXPECT_THAT(exchange_bytes(prefix + "3\r\ndef\r\n0\r\n\r\n"), StartsWith("HTTP/1.1 429"));
 }
 
 }  // namespace

@@ -244,5 +244,15 @@ TEST(PartitionedView, ShowsAnUnknownBreakerOnlyOnTheMajoritySide) {
   EXPECT_EQ(cluster.read_json("/status").at("fleet").at("unknown_count"), 1);
 }
 
+TEST_F(Service, FollowerServesNoStoredStateOlderThanItsDocumentedLag) {
+  const std::uint32_t follower = 1 - get_leader();
+  is_store_available = false;
+  advance_time(420ms);
+  EXPECT_EQ(wait_for_response(start_request(make_read("/tags"), follower)).status, 503);
+  const std::uint64_t id = start_request(make_read("/tags"), follower);
+  is_store_available = true;
+  EXPECT_EQ(wait_for_response(id).status, 200);
+}
+
 }  // namespace
 }  // namespace zomara

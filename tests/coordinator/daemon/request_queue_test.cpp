@@ -46,5 +46,31 @@ TEST_F(RequestQueueTest, LargeBodiesNeedAnAccountAndShareItsRateLimit) {
   EXPECT_EQ(check_header(102s, "viewer"), 200);
 }
 
+TEST_F(RequestQueueTest, ViewsAlternateWithTheReadsOfAllAccounts) {
+  for (const char* token : {"operator", "operator", "viewer"}) {
+    add_request({"GET", "/api/v1/log.csv", token});
+    add_request({"GET", "/api/v1/view", "viewer"});
+  }
+  for (const char* token : {"operator", "viewer", "operator"}) {
+    EXPECT_EQ(queue.take_request().value().request.target, "/api/v1/view");
+    EXPECT_EQ(queue.take_request().value().request.token, token);
+  }
+  add_request({"GET", "/api/v1/log.csv", "viewer"});
+  EXPECT_FALSE(queue.take_request(false));
+  EXPECT_TRUE(queue.take_request());
+}
+
+TEST_F(RequestQueueTest, ChunkedBodyIsMeteredOnceAndNotRefusedMidway) {
+  constexpr std::size_t chunk_size = 8192;
+  for (int body_index = 0; body_index < 2; ++body_index) {
+    for (std::size_t size = 0; size < 2 << 20; size += chunk_size) {
+      ASSERT_FALSE(
+          queue.check_header(MonotonicTime(100s), {.token = "viewer"}, size + chunk_size, size));
+    }
+  }
+  EXPECT_EQ(check_header(100s, "viewer"), 429);
+  EXPECT_EQ(check_header(102s, "viewer"), 200);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -1,10 +1,14 @@
+#include <arpa/inet.h>
+
 #include <mutex>
+#include <thread>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "common/config/client_config.hpp"
+#include "common/core/file_descriptor.hpp"
 #include "common/http/server.hpp"
 #include "common/input/files.hpp"
 #include "coordinator/api/api_cluster.hpp"
@@ -212,6 +216,38 @@ TEST_F(KnownIssueArchive, HoldsTheTimesOfOnsetAndCommand) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_file(directory / "archive.json"),
                                       AllOf(HasSubstr("onset_s"), HasSubstr("command_s"))),
                           "");
+}
+
+TEST_F(OperatorCommands, ExportMayTakeLongerThanOneAttemptWhileDataArrives) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t address_size = sizeof address;
+  ASSERT_EQ(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), address_size), 0);
+  ASSERT_EQ(listen(listener.get(), 1), 0);
+  getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &address_size);
+  const std::string body(35, 'x');
+  const std::jthread slow_server([&] {
+    for (int descriptor = 0; (descriptor = accept(listener.get(), nullptr, nullptr)) >= 0;) {
+      const FileDescriptor connection(descriptor);
+      std::array<char, 4096> request{};
+      recv(descriptor, request.data(), request.size(), 0);
+      const std::string header =
+          fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.size());
+      send(descriptor, header.data(), header.size(), MSG_NOSIGNAL);
+      for (const char byte : body) {
+        std::this_thread::sleep_for(100ms);
+        send(descriptor, &byte, 1, MSG_NOSIGNAL);
+      }
+    }
+  });
+  // The cluster answers other requests, and refuses the export so that the client fails over.
+  config.coordinators.push_back({"127.0.0.1", ntohs(address.sin_port)});
+  intercept_request = [](const HttpRequest& request) {
+    return request.target.starts_with("/api/v1/log.csv") ? std::optional(HttpResponse{503})
+                                                         : std::nullopt;
+  };
+  EXPECT_THAT(run_zomara("log --csv"), HasSubstr(body));
+  shutdown(listener.get(), SHUT_RDWR);
 }
 
 }  // namespace
