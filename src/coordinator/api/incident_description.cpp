@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include <fmt/chrono.h>
 
@@ -79,6 +80,11 @@ IncidentReport describe_incident(const ApiRequest& request, const stored::Incide
     incident.trace.push_back({to_seconds(start + index * sample_period), trace.mean_hz(index),
                               trace.min_hz(index), trace.max_hz(index)});
   }
+  incident.unconfirmed_feeders = list_unconfirmed_feeders(request.coordinator.get_state(), stored,
+                                                          list_log_confirmation_times(request));
+  if (std::isfinite(stored.nadir_hz())) {
+    incident.lowest_sample_hz = stored.nadir_hz();
+  }
   const auto opening = std::ranges::find(incident.openings, "adaptive", &ReportedOpening::cause);
   if (opening == incident.openings.end()) {
     return incident;
@@ -94,18 +100,36 @@ IncidentReport describe_incident(const ApiRequest& request, const stored::Incide
   return incident;
 }
 
-GridTime find_log_confirmation_time(const ApiRequest& request) {
+std::vector<GridTime> list_log_confirmation_times(const ApiRequest& request) {
   const SwitchingContext& context = request.get_summary().context;
   const wire::SwitchingState& state = request.coordinator.get_switching_state();
-  GridTime time = GridTime::max();
+  std::vector<GridTime> times(context.feeders.size(), GridTime::max());
   for (const std::vector<FeederId>& feeders :
        {check_log_complete(context, state).feeders, list_unconfirmed_openings(context, state)}) {
     for (const FeederId id : feeders) {
-      time =
-          std::min(time, context[id].is_logged ? context[id].read_time : context[id].opening_time);
+      times[to_index(id)] =
+          std::max(context[id].is_logged ? context[id].read_time : context[id].opening_time,
+                   to_grid_time(state.log_confirmed_ns()));
     }
   }
-  return std::max(time, to_grid_time(state.log_confirmed_ns()));
+  return times;
+}
+
+std::vector<FeederId> list_unconfirmed_feeders(const CommittedState& state,
+                                               const stored::Incident& incident,
+                                               std::vector<GridTime> confirmation_times) {
+  for (const LogEntry* entry : list_possible_openings(state, incident)) {
+    confirmation_times.at(entry->record.feeder()) = {};
+  }
+  const GridTime end = to_grid_time(incident.end_ns());
+  std::vector<FeederId> feeders;
+  for (std::size_t index = 0; index < confirmation_times.size(); ++index) {
+    if (confirmation_times[index] < end ||
+        to_grid_time(incident.onset_ns()) <= state.log.get_incomplete_until()) {
+      feeders.push_back(to_id<FeederId>(index));
+    }
+  }
+  return feeders;
 }
 
 }  // namespace zomara::api

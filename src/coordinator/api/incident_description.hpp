@@ -14,7 +14,13 @@ IncidentReport summarize_incident(const ApiRequest& request, const stored::Incid
 
 IncidentReport describe_incident(const ApiRequest& request, const stored::Incident& stored);
 
-/// Returns the time up to which the log is known to hold every opening.
-GridTime find_log_confirmation_time(const ApiRequest& request);
+/// Returns, by feeder, the time up to which every opening is known to be committed.
+std::vector<GridTime> list_log_confirmation_times(const ApiRequest& request);
+
+/// Returns the feeders, ascending, that may have opened in `incident` without being among its
+/// openings.
+std::vector<FeederId> list_unconfirmed_feeders(const CommittedState& state,
+                                               const stored::Incident& incident,
+                                               std::vector<GridTime> confirmation_times);
 
 }  // namespace zomara::api

@@ -31,7 +31,7 @@ Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
 }
 
 Json encode_incident(const ApiRequest& request, const stored::Incident& incident,
-                     GridTime log_confirmation_time) {
+                     const std::vector<GridTime>& confirmation_times) {
   const Grid& grid = request.grid;
   const IncidentReport report = summarize_incident(request, incident);
   const ShedTotal shed = report.sum_shed_load();
@@ -52,7 +52,9 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
           {"peak_hz", round_value(trace.peak_hz.value_or(NAN))},
           {"is_ongoing", &incident == &request.coordinator.get_state().open_incident},
           {"is_trace_complete", trace.is_complete},
-          {"is_log_complete", log_confirmation_time >= to_grid_time(incident.end_ns())},
+          {"is_log_complete",
+           list_unconfirmed_feeders(request.coordinator.get_state(), incident, confirmation_times)
+               .empty()},
           {"losses", encode_array(incident.losses(), encode_loss)},
           {"opening_count", report.openings.size()},
           {"shed_mw", round_value(shed.mw)},
@@ -140,9 +142,9 @@ const stored::Incident& get_requested_incident(const ApiRequest& request) {
 
 HttpResponse list_incidents(const ApiRequest& request) {
   const auto incidents = list_stored_incidents(request.get_synchronized_state());
-  const GridTime log_confirmation_time = find_log_confirmation_time(request);
+  const std::vector<GridTime> confirmation_times = list_log_confirmation_times(request);
   return make_json_response(encode_page(request, incidents.size(), [&](std::size_t index) {
-    return encode_incident(request, *incidents[index], log_confirmation_time);
+    return encode_incident(request, *incidents[index], confirmation_times);
   }));
 }
 
@@ -153,7 +155,7 @@ HttpResponse get_incident(const ApiRequest& request) {
     return encode_log_entry(request.grid, *entry);
   };
   return make_json_response(
-      {{"incident", encode_incident(request, incident, find_log_confirmation_time(request))},
+      {{"incident", encode_incident(request, incident, list_log_confirmation_times(request))},
        {"next_rank",
         encode_optional(describe_incident(request, incident).explain_next_rank(request.grid))},
        {"trace", encode_trace(incident.trace())},

@@ -18,7 +18,10 @@ constexpr int max_spike_sample_count = 3;
 
 PromiseState to_state(bool is_held) { return is_held ? PromiseState::held : PromiseState::broken; }
 
-PromiseResult judge_shed(const IncidentReport& incident) {
+/// Telemetry gives only the tripped units' part of the deficit, so a total beyond the tolerance is
+/// an error only if frequency failed in the same direction.
+PromiseResult judge_shed(const IncidentReport& incident, bool was_frequency_low,
+                         bool was_frequency_high) {
   if (incident.losses.empty()) {
     return {"1 shed", PromiseState::unknown,
             "No unit tripped, so telemetry does not give the deficit."};
@@ -29,9 +32,15 @@ PromiseResult judge_shed(const IncidentReport& incident) {
   const double tolerance_mw = get_shed_tolerance_mw(loss_mw);
   const bool is_held =
       error_mw <= tolerance_mw && (error_mw >= -tolerance_mw || loss_mw < optional_loss_mw);
+  const bool is_decided = is_held || (error_mw > 0 ? was_frequency_high : was_frequency_low);
   PromiseResult result{
-      "1 shed", shed.unknown_count > 0 ? PromiseState::unknown : to_state(is_held),
+      "1 shed", shed.unknown_count > 0 || !is_decided ? PromiseState::unknown : to_state(is_held),
       fmt::format("Shed {} MW for {:.1f} MW of tripped units.", format_total_mw(shed), loss_mw)};
+  if (!is_decided) {
+    result.detail +=
+        " Frequency does not confirm an error. A unit-less loss, a load change or the reserve "
+        "credit can explain the difference.";
+  }
   if (const std::size_t lost_count = shed.estimated_count + shed.unknown_count; lost_count > 0) {
     result.detail += fmt::format(
         " The loads of {} openings were lost with their relays; the table gives {} of them.",
@@ -66,21 +75,32 @@ std::pair<Duration, Duration> find_last_loss_interval(const stored::Incident& in
           Duration(losses.rbegin()->reported_ns() - incident.onset_ns())};
 }
 
+bool has_underfrequency_violation(const stored::Incident& incident, const SystemOptions& options) {
+  return incident.nadir_hz() <= options.minimum_hz ||
+         measure_recovery_time(incident, options) >
+             find_last_loss_interval(incident).second + from_seconds(loss_recovery_s);
+}
+
 PromiseResult judge_frequency(const stored::Incident& incident, const SystemOptions& options) {
   const Duration recovery_time = measure_recovery_time(incident, options);
   const auto [earliest_loss, latest_loss] = find_last_loss_interval(incident);
   const Duration limit = from_seconds(loss_recovery_s);
   const bool is_complete = summarize_trace(incident).is_complete;
-  const bool is_broken = incident.nadir_hz() <= options.minimum_hz ||
-                         incident.peak_hz() >= options.maximum_hz ||
-                         recovery_time > latest_loss + limit;
+  const bool is_broken =
+      has_underfrequency_violation(incident, options) || incident.peak_hz() >= options.maximum_hz;
   if (!is_broken && !is_complete) {
     return {"1 frequency", PromiseState::unknown, "Samples of the incident are missing."};
   }
+  const auto& samples_hz = incident.trace().min_hz();
+  const auto last_sample = std::find_if(samples_hz.rbegin(), samples_hz.rend(),
+                                        [](float hz) { return std::isfinite(hz); });
+  const bool ends_low =
+      last_sample != samples_hz.rend() && *last_sample < options.steady_minimum_hz;
   std::string detail = fmt::format(
-      "{} {:.3f} to {:.3f} Hz, and below {:g} Hz until {:.1f} s after the onset.",
+      "{} {:.3f} to {:.3f} Hz, and {}below {:g} Hz {} {:.1f} s after the onset.",
       is_complete ? "From" : "Samples are missing. The others are from", incident.nadir_hz(),
-      incident.peak_hz(), options.steady_minimum_hz, to_seconds(recovery_time));
+      incident.peak_hz(), ends_low ? "still " : "", options.steady_minimum_hz,
+      ends_low ? "at the last sample," : "until", to_seconds(recovery_time));
   if (latest_loss > 0s) {
     detail += fmt::format(" The last loss was {:.1f} to {:.1f} s after the onset.",
                           to_seconds(earliest_loss), to_seconds(latest_loss));
@@ -114,7 +134,10 @@ PromiseResult judge_order(const IncidentReport& incident) {
   }
   const std::size_t count = incident.list_skipped_ranks().size();
   if (count == 0) {
-    return {"3 order", PromiseState::held, "Every armed feeder inside the cut opened."};
+    return {"3 order", PromiseState::held,
+            incident.unconfirmed_feeders.empty()
+                ? "Every armed feeder inside the cut opened."
+                : "No armed feeder inside the cut is known to have stayed closed."};
   }
   return {"3 order", PromiseState::unknown,
           fmt::format("{} feeders inside the cut stayed closed. The promise held only if each had "
@@ -128,15 +151,17 @@ std::vector<PromiseResult> judge_promises(const ApiRequest& request, const store
   std::string reservation;
   if (&stored == &state.open_incident) {
     reservation = " The incident is in progress.";
-  } else if (find_log_confirmation_time(request) < to_grid_time(stored.end_ns())) {
+  } else if (!incident.unconfirmed_feeders.empty()) {
     reservation = " The log may lack openings.";
   }
   const auto require_all_openings = [&](const PromiseResult& result) {
     return PromiseResult{result.name, reservation.empty() ? result.state : PromiseState::unknown,
                          result.detail + reservation};
   };
-  return {require_all_openings(judge_shed(incident)),
-          judge_frequency(stored, request.coordinator.get_config().options),
+  const SystemOptions& options = request.coordinator.get_config().options;
+  return {require_all_openings(judge_shed(incident, has_underfrequency_violation(stored, options),
+                                          stored.peak_hz() > options.steady_maximum_hz)),
+          judge_frequency(stored, options),
           require_all_openings(judge_table_age(state, stored)),
           require_all_openings(judge_order(incident)),
           require_all_openings({"4 log", PromiseState::held,

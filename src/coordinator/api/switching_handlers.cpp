@@ -132,7 +132,11 @@ HttpResponse get_restore(const ApiRequest& request) {
   const Grid& grid = request.grid;
   const SwitchingContext& context = request.get_summary().context;
   const wire::SwitchingState& state = request.coordinator.get_switching_state();
-  const std::vector<OpenFeeder> feeders = list_open_feeders(context, state);
+  std::vector<OpenFeeder> feeders = list_open_feeders(context, state);
+  // A field check can have found a breaker closed since its last reading.
+  std::erase_if(feeders, [&](const OpenFeeder& open) {
+    return !request.get_summary().positions[to_index(open.feeder)].is_open;
+  });
   Json page = encode_page(request, feeders.size(), [&](std::size_t index) -> Json {
     const FeederId feeder = feeders[index].feeder;
     Json item = encode_feeder_load(context, feeder);

@@ -101,7 +101,9 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
     shed_mw += load_mw;
     last_known_shed_mw += status.is_known(now) ? 0 : load_mw;
     shed_customer_count += (*config.grid)[feeder].customer_count;
-  } else {
+  } else if (!status.is_reporting(now) ||
+             !coordinator.get_frequency_monitor().is_deenergized(now)) {
+    // A relay without voltage still reports its last load, but its feeder carries none.
     const double load_mw = get_last_load_mw(coordinator, feeder);
     connected_mw += load_mw;
     last_known_connected_mw += is_load_measured(status, now) ? 0 : load_mw;

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "common/protocol/log_limits.hpp"
+#include "coordinator/state/incidents.hpp"
 
 namespace zomara {
 namespace {
@@ -51,6 +52,7 @@ TrimPlan plan_trim(const TrimCommand& command, const CommittedState& state, cons
             fmt::format("{} log entries must be retained; the limit is {}.", retained_count,
                         max_record_count)};
   }
+  retain_incident_openings(state, max_record_count - retained_count, *batch.mutable_checkpoint());
   return {.message = fmt::format("Log batches deleted: {}. Their entries retained for open "
                                  "feeders: {}. Audit entries deleted: {}.",
                                  batch_count, retained_count, audit_count),

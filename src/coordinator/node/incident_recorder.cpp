@@ -22,6 +22,10 @@ constexpr int writes_per_age = 10;
 
 /// A unit that goes offline below this output was shut down.
 constexpr double min_loss_mw = 1;
+/// SCADA can report a tripped unit's output this many scans before its status.
+constexpr std::size_t max_status_lag_count = 2;
+/// A smaller fall of a unit's output between two scans is noise or regulation.
+constexpr double min_fall_share = 0.1;
 
 const stored::Incident& get_newest(const std::deque<stored::Incident>& incidents) {
   return incidents.empty() ? stored::Incident::default_instance() : incidents.back();
@@ -44,7 +48,8 @@ void IncidentRecorder::advance_time(GridTime now) {
   }
   if (units_.get_state().measured_time != previous_units_.measured_time) {
     add_unit_losses(now);
-    previous_units_ = units_.get_state();
+    earlier_scans_.push_front(std::exchange(previous_units_, units_.get_state()));
+    earlier_scans_.resize(std::min(earlier_scans_.size(), max_status_lag_count + 1));
   }
   if (current_ && now > to_grid_time(current_->end_ns()) + trace_delay) {
     const bool has_telemetry = previous_units_.measured_time >= get_last_trigger(*current_);
@@ -81,7 +86,7 @@ void IncidentRecorder::add_openings(GridTime now) {
   for (std::size_t index = next_log_index_; index < entries.size(); ++index) {
     const wire::OpeningCause cause = entries[index].record.cause();
     if (cause == wire::CAUSE_ADAPTIVE || cause == wire::CAUSE_FALLBACK) {
-      times.push_back(to_grid_time(entries[index].record.opened_ns()));
+      times.push_back(entries[index].estimate_opening_time());
     }
   }
   next_log_index_ = entries.size();
@@ -91,16 +96,40 @@ void IncidentRecorder::add_openings(GridTime now) {
   }
 }
 
+/// Returns the last scan before the trip of `unit`. That is the previous scan, unless a steady
+/// output fell abruptly just before it, together with a disturbance of frequency.
+const UnitState& IncidentRecorder::find_scan_before_trip(std::size_t unit) const {
+  const UnitState* result = &previous_units_;
+  for (std::size_t index = 0;
+       index + 1 < earlier_scans_.size() && earlier_scans_[index + 1].is_online(unit); ++index) {
+    const UnitState& scan = earlier_scans_[index];
+    const UnitState& next = index == 0 ? previous_units_ : earlier_scans_[index - 1];
+    const double fall_mw = scan.output_mw[unit] - next.output_mw[unit];
+    const double earlier_fall_mw = earlier_scans_[index + 1].output_mw[unit] - scan.output_mw[unit];
+    if (fall_mw > std::max(min_fall_share * scan.output_mw[unit], 2 * earlier_fall_mw) &&
+        previous_units_.measured_time - scan.measured_time <= max_telemetry_age &&
+        ((current_ && get_last_trigger(*current_) >= scan.measured_time) ||
+         find_onset(frequency_.get_trace(scan.measured_time, next.measured_time)))) {
+      result = &scan;
+    }
+  }
+  return *result;
+}
+
 void IncidentRecorder::add_unit_losses(GridTime now) {
   const UnitState& units = units_.get_state();
-  const GridTime online_time = previous_units_.measured_time;
-  if (units.measured_time - online_time > trace_retention) {
+  if (units.measured_time - previous_units_.measured_time > trace_retention) {
     return;  // The unit may have been ramped down meanwhile.
   }
   for (std::size_t unit = 0; unit < previous_units_.output_mw.size(); ++unit) {
-    if (previous_units_.output_mw[unit] < min_loss_mw || units.is_online(unit)) {
+    if (!previous_units_.is_online(unit) || units.is_online(unit)) {
       continue;
     }
+    const UnitState& scan = find_scan_before_trip(unit);
+    if (scan.output_mw[unit] < min_loss_mw) {
+      continue;
+    }
+    const GridTime online_time = scan.measured_time;
     // Telemetry dates a loss only to one scan, so any other trigger within the scan is preferred.
     if (!current_ || get_last_trigger(*current_) < online_time) {
       add_trigger(now, find_onset(frequency_.get_trace(online_time, units.measured_time))
@@ -109,7 +138,7 @@ void IncidentRecorder::add_unit_losses(GridTime now) {
     if (current_) {
       stored::UnitLoss& loss = *current_->add_losses();
       loss.set_unit(unit);
-      loss.set_output_mw(static_cast<float>(previous_units_.output_mw[unit]));
+      loss.set_output_mw(static_cast<float>(scan.output_mw[unit]));
       loss.set_online_ns(to_nanoseconds(online_time));
       loss.set_reported_ns(to_nanoseconds(units.measured_time));
     }

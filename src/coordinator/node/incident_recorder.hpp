@@ -31,6 +31,7 @@ class IncidentRecorder {
  private:
   void add_trigger(GridTime now, GridTime time);
   void add_openings(GridTime now);
+  const UnitState& find_scan_before_trip(std::size_t unit) const;
   void add_unit_losses(GridTime now);
   void finish_incident();
   void add_retained_samples(stored::Incident& incident) const;
@@ -44,6 +45,7 @@ class IncidentRecorder {
   GridTime change_time_;                     ///< When a trigger last extended `current_`.
   std::deque<stored::Incident> finished_;
   UnitState previous_units_;
+  std::deque<UnitState> earlier_scans_;  ///< Those before `previous_units_`, newest first.
   std::size_t next_log_index_ = 0;
   GridTime next_write_time_;
 };

@@ -11,7 +11,6 @@ namespace {
 
 constexpr double hz_per_count = 1e-4;
 constexpr long max_count = 99'998;
-constexpr long missing_count = 99'999;
 constexpr std::array channel_names = {"Frequency mean", "Frequency minimum", "Frequency maximum"};
 
 /// The format cannot quote a comma, and limits a name to 64 characters.
@@ -61,7 +60,8 @@ std::string format_samples(const IncidentReport& incident, double nominal_hz) {
     for (const double frequency_hz : {point.mean_hz, point.min_hz, point.max_hz}) {
       const long count = std::clamp(std::lround((frequency_hz - nominal_hz) / hz_per_count),
                                     -max_count, max_count);
-      text += fmt::format(",{}", std::isfinite(frequency_hz) ? count : missing_count);
+      // Since the 2013 revision, a missing ASCII value is an empty field.
+      text += std::isfinite(frequency_hz) ? fmt::format(",{}", count) : ",";
     }
     for (const ReportedOpening& opening : incident.openings) {
       text += opening.time_s <= point.time_s ? ",1" : ",0";

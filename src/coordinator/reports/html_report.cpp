@@ -164,10 +164,20 @@ std::string format_reasons(const IncidentReport& incident, const Grid& grid) {
   }
   return "<p>A relay opens when its bound reaches the MW ranked before it, less the MW known not "
          "to "
-         "open, plus half of its own load.</p>" +
+         "open, plus half of its own load. The MW ranked before it omits feeders that were open in "
+         "its table, while a later bound can include them.</p>" +
          format_table({"Feeder", "Rule", "Identified unit", "Bound, MW", "Rank",
                        "Ranked before, MW", "Not opening, MW", "Table version"},
                       rows);
+}
+
+std::string format_nadir(const IncidentReport& incident) {
+  if (incident.nadir_hz) {
+    return fmt::format("{:.3f} Hz", *incident.nadir_hz);
+  }
+  return incident.lowest_sample_hz ? fmt::format("not recorded; the lowest sample was {:.3f} Hz",
+                                                 *incident.lowest_sample_hz)
+                                   : "not recorded";
 }
 
 std::string format_incident(const IncidentReport& incident, const Grid& grid,
@@ -182,8 +192,7 @@ std::string format_incident(const IncidentReport& incident, const Grid& grid,
       "<h3>Relays that failed to act</h3>{}\n<h3>Sequence of openings</h3>{}\n"
       "<h3>Why each feeder opened</h3>{}\n<h3>Why the next rank stayed closed</h3><p>{}</p>\n",
       escape_html(incident.title), escape_html(losses), incident.openings.size(),
-      format_total_mw(incident.sum_shed_load()),
-      incident.nadir_hz ? fmt::format("{:.3f} Hz", *incident.nadir_hz) : "not recorded",
+      format_total_mw(incident.sum_shed_load()), format_nadir(incident),
       format_frequency_chart(incident, options), format_estimate_chart(incident),
       format_tariffs(incident, grid), format_skipped_relays(incident, grid),
       format_openings(incident, grid), format_reasons(incident, grid),

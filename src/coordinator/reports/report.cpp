@@ -1,29 +1,37 @@
 #include "coordinator/reports/report.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include <fmt/core.h>
 
 namespace zomara {
 namespace {
 
-/// Returns the reason of the highest rank, with the largest bound among the openings on its table.
-/// A later table omits the feeders that are already open, so its bounds have another origin.
-ReportedReason find_last_reason(const std::vector<ReportedOpening>& openings) {
-  ReportedReason last;
-  std::uint64_t table_version = 0;
+/// Returns the opening of the highest recorded rank, with the largest bound among the openings on
+/// its table.
+ReportedOpening find_last_opening(const std::vector<ReportedOpening>& openings) {
+  ReportedOpening last;
   for (const ReportedOpening& opening : openings) {
-    if (opening.reason && opening.reason->rank > last.rank) {
-      last = *opening.reason;
-      table_version = opening.table_version;
+    if (opening.reason && opening.reason->rank > (last.reason ? last.reason->rank : 0)) {
+      last = opening;
     }
   }
   for (const ReportedOpening& opening : openings) {
-    if (opening.reason && opening.table_version == table_version) {
-      last.bound_mw = std::max(last.bound_mw, opening.reason->bound_mw);
+    if (last.reason && opening.reason && opening.table_version == last.table_version) {
+      last.reason->bound_mw = std::max(last.reason->bound_mw, opening.reason->bound_mw);
     }
   }
   return last;
+}
+
+/// Returns true if the table of `last` may omit feeders that had opened, which its bound may
+/// include.
+bool may_omit_openings(const ReportedOpening& last, const std::vector<ReportedOpening>& openings) {
+  return std::ranges::any_of(openings, [&](const ReportedOpening& opening) {
+    return opening.table_version < last.table_version &&
+           opening.time_s < last.command_time_s.value_or(last.time_s);
+  });
 }
 
 std::string compare_with_bound(double preceding_mw, double load_mw, const ReportedReason& last) {
@@ -73,7 +81,8 @@ std::vector<std::size_t> IncidentReport::list_skipped_ranks() const {
   std::size_t skipped_count = 0;
   for (std::size_t index = 0; index < ranking.size(); ++index) {
     const auto opening = is_adaptive.find(ranking[index].feeder);
-    if (opening == is_adaptive.end() && ranking[index].was_armed) {
+    if (opening == is_adaptive.end() && ranking[index].was_armed &&
+        !std::ranges::binary_search(unconfirmed_feeders, ranking[index].feeder)) {
       ranks.push_back(index + 1);
     } else if (opening != is_adaptive.end() && opening->second) {
       skipped_count = ranks.size();
@@ -84,7 +93,8 @@ std::vector<std::size_t> IncidentReport::list_skipped_ranks() const {
 }
 
 std::optional<std::string> IncidentReport::explain_next_rank(const Grid& grid) const {
-  const ReportedReason last = find_last_reason(openings);
+  const ReportedOpening last_opening = find_last_opening(openings);
+  const ReportedReason last = last_opening.reason.value_or(ReportedReason());
   if (last.rank == 0 || last.rank > ranking.size()) {
     return std::nullopt;
   }
@@ -99,7 +109,17 @@ std::optional<std::string> IncidentReport::explain_next_rank(const Grid& grid) c
   double preceding_mw = last.preceding_mw + last_row->load_mw;
   for (auto row = last_row + 1; row <= next; ++row) {
     text += fmt::format("Rank {} ({}) ", row - ranking.begin() + 1, grid[row->feeder].name);
-    if (row == next) {
+    if (row == next && std::ranges::binary_search(unconfirmed_feeders, row->feeder)) {
+      text += "may have opened: its log is not confirmed complete.";
+    } else if (row == next && may_omit_openings(last_opening, openings)) {
+      const auto add_load = [](double sum_mw, const ReportedRank& other) {
+        return sum_mw + (other.was_armed ? std::max(other.load_mw, 0.0) : 0);
+      };
+      text += fmt::format(
+          "stayed closed, with {:.2f} MW ranked before it in the first table and {} MW shed. Later "
+          "openings used another table, so no bound is comparable.",
+          std::accumulate(ranking.begin(), next, 0.0, add_load), format_total_mw(sum_shed_load()));
+    } else if (row == next) {
       text += compare_with_bound(preceding_mw, row->load_mw, last);
     } else if (row->was_armed) {
       text += "opened with no recorded bound. ";

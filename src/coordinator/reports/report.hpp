@@ -67,11 +67,14 @@ struct IncidentReport {
   std::vector<ReportedOpening> openings;  ///< In time order.
   std::vector<ReportedRank> ranking;      ///< Cheapest first; empty if no opening was adaptive.
   std::map<FeederId, std::string> known_faults;
+  std::vector<FeederId> unconfirmed_feeders;  ///< Ascending. `openings` may lack these.
+  std::optional<double> lowest_sample_hz;
 
   double sum_loss_mw() const;
   ShedTotal sum_shed_load() const;
 
-  /// Returns the ranks of armed feeders that stayed closed below one that opened adaptively.
+  /// Returns the ranks of armed feeders known to have stayed closed below one that opened
+  /// adaptively.
   std::vector<std::size_t> list_skipped_ranks() const;
 
   /// Says why the rank above the highest one with a recorded reason stayed closed.

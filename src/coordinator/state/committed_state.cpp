@@ -64,6 +64,8 @@ bool is_valid(const stored::LogBatch& batch, std::size_t feeder_count) {
   return static_cast<std::size_t>(batch.checkpoint().trimmed_counts_size()) <= feeder_count &&
          has_valid_feeders(batch.checkpoint().retained_entries(), feeder_count,
                            get_highest_feeder) &&
+         has_valid_feeders(batch.checkpoint().incident_entries(), feeder_count,
+                           get_highest_feeder) &&
          has_valid_feeders(batch.records(), feeder_count, &wire::LogRecord::feeder) &&
          has_valid_feeders(batch.records(), feeder_count, &wire::LogRecord::reporter);
 }

@@ -20,6 +20,18 @@ GridTime LogEntry::get_opening_time() const {
   return record.has_opened_ns() ? to_grid_time(record.opened_ns()) : committed_time;
 }
 
+GridTime LogEntry::estimate_opening_time() const {
+  return !record.has_opened_ns() && record.has_command_ns() ? to_grid_time(record.command_ns())
+                                                            : get_opening_time();
+}
+
+stored::RetainedEntry LogEntry::encode_entry() const {
+  stored::RetainedEntry entry;
+  *entry.mutable_record() = record;
+  entry.set_committed_ns(to_nanoseconds(committed_time));
+  return entry;
+}
+
 wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogRecord& existing) {
   const bool prefers_candidate = get_detail_level(candidate) > get_detail_level(existing);
   wire::LogRecord merged = prefers_candidate ? existing : candidate;
@@ -75,6 +87,13 @@ void EventLog::apply_checkpoint(const stored::LogCheckpoint& checkpoint) {
     entry_indexes_[get_opening_key(entries_[index].record)] = index;
   }
   last_batch_size_ = 0;
+  incident_entries_.clear();
+  for (const stored::RetainedEntry& entry : checkpoint.incident_entries()) {
+    incident_entries_.push_back({entry.record(), to_grid_time(entry.committed_ns())});
+  }
+  incomplete_until_ = checkpoint.has_incomplete_until_ns()
+                          ? std::optional(to_grid_time(checkpoint.incomplete_until_ns()))
+                          : std::nullopt;
 }
 
 std::size_t EventLog::count_batches_before(GridTime time) const {
@@ -95,12 +114,10 @@ stored::LogCheckpoint EventLog::make_checkpoint(
       ++count;
     }
   }
-  for (const auto& [record, committed_time, batch_number] : entries_) {
-    if (batch_number <= last_number &&
-        record.operation_count() > counts[static_cast<int>(record.feeder())]) {
-      stored::RetainedEntry& retained = *checkpoint.add_retained_entries();
-      *retained.mutable_record() = record;
-      retained.set_committed_ns(to_nanoseconds(committed_time));
+  for (const LogEntry& entry : entries_) {
+    if (entry.batch_number <= last_number &&
+        entry.record.operation_count() > counts[static_cast<int>(entry.record.feeder())]) {
+      *checkpoint.add_retained_entries() = entry.encode_entry();
     }
   }
   return checkpoint;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -28,6 +29,11 @@ struct LogEntry {
 
   /// Returns the time of the opening or, if that was lost, of the commit, which is later.
   GridTime get_opening_time() const;
+
+  /// As `get_opening_time`, but prefers the time of the trip command to that of the commit.
+  GridTime estimate_opening_time() const;
+
+  stored::RetainedEntry encode_entry() const;
 };
 
 /// Combines two records of one opening: the more detailed one, with its absent fields taken from
@@ -59,6 +65,14 @@ class EventLog {
   /// In commit order.
   const std::vector<LogEntry>& get_entries() const { return entries_; }
 
+  /// Entries that a trim has deleted from the log and kept for their incidents.
+  const std::vector<LogEntry>& get_incident_entries() const { return incident_entries_; }
+
+  /// An incident that began by this time may have lost openings to a trim.
+  GridTime get_incomplete_until() const {
+    return incomplete_until_ ? *incomplete_until_ : batch_times_.front();
+  }
+
   const LogEntry* find_entry(FeederId feeder, std::uint32_t operation_count) const;
 
   /// Returns true if `record` would add nothing.
@@ -85,6 +99,9 @@ class EventLog {
   }
 
   std::vector<LogEntry> entries_;
+  std::vector<LogEntry> incident_entries_;
+  std::optional<GridTime> incomplete_until_ =
+      GridTime();  ///< Empty if the last checkpoint omits it.
   std::map<OpeningKey, std::size_t> entry_indexes_;
   std::vector<std::uint32_t> contiguous_counts_;
   std::vector<std::uint32_t> trimmed_counts_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "common/protocol/table_limits.hpp"
 
@@ -25,6 +26,21 @@ double get_tabled_load_mw(const stored::TableRows& table, std::uint32_t feeder, 
   return age >= 0s && age <= table_max_age && index < table.rows_size()
              ? decode_row(table.rows(index)).load_mw
              : 0;
+}
+
+/// Returns the openings that may be automatic and satisfy `is_selected`, including trimmed ones.
+template <typename Predicate>
+std::vector<const LogEntry*> select_openings(const EventLog& log, Predicate is_selected) {
+  std::vector<const LogEntry*> openings;
+  for (const auto* entries : {&log.get_incident_entries(), &log.get_entries()}) {
+    for (const LogEntry& entry : *entries) {
+      const wire::OpeningCause cause = entry.record.cause();
+      if (cause != wire::CAUSE_OPERATOR && cause != wire::CAUSE_EXTERNAL && is_selected(entry)) {
+        openings.push_back(&entry);
+      }
+    }
+  }
+  return openings;
 }
 
 }  // namespace
@@ -51,17 +67,60 @@ std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
                                                     const stored::Incident& incident) {
   const GridTime begin = to_grid_time(incident.onset_ns()) - onset_tolerance;
   const GridTime end = to_grid_time(incident.end_ns());
-  std::vector<const LogEntry*> openings;
-  for (const LogEntry& entry : log.get_entries()) {
-    const GridTime time = entry.get_opening_time();
-    const wire::OpeningCause cause = entry.record.cause();
-    if (begin <= time && time <= end && cause != wire::CAUSE_OPERATOR &&
-        cause != wire::CAUSE_EXTERNAL) {
-      openings.push_back(&entry);
-    }
-  }
+  std::vector<const LogEntry*> openings = select_openings(log, [&](const LogEntry& entry) {
+    const GridTime time = entry.estimate_opening_time();
+    return begin <= time && time <= end;
+  });
   std::ranges::stable_sort(openings, {}, &LogEntry::get_opening_time);
   return openings;
+}
+
+std::vector<const LogEntry*> list_possible_openings(const CommittedState& state,
+                                                    const stored::Incident& incident) {
+  const GridTime end = to_grid_time(incident.end_ns());
+  return select_openings(state.log, [&](const LogEntry& entry) {
+    const wire::LogRecord& record = entry.record;
+    if (record.has_opened_ns() || record.has_command_ns() || entry.committed_time <= end) {
+      return false;
+    }
+    const LogEntry* previous =
+        state.log.find_entry(FeederId{record.feeder()}, record.operation_count() - 1);
+    // Pinned tables outlast the recent rows, so using only them keeps the result constant.
+    const auto shows_closed_breaker = [&](const stored::PinnedTable& table) {
+      const GridTime time = to_grid_time(table.rows().header().measured_ns());
+      const auto index = static_cast<int>(record.feeder());
+      return end < time && time < entry.committed_time && index < table.rows().rows_size() &&
+             decode_row(table.rows().rows(index)).state == wire::FEEDER_ARMED;
+    };
+    return (previous == nullptr ||
+            previous->estimate_opening_time() < to_grid_time(incident.onset_ns())) &&
+           std::ranges::none_of(state.tables.pinned_tables, shows_closed_breaker);
+  });
+}
+
+void retain_incident_openings(const CommittedState& state, std::size_t max_entry_count,
+                              stored::LogCheckpoint& checkpoint) {
+  std::int64_t incomplete_until_ns = to_nanoseconds(state.log.get_incomplete_until());
+  std::set<OpeningKey> keys;
+  const std::vector<const stored::Incident*> incidents = list_stored_incidents(state);
+  for (auto incident = incidents.rbegin(); incident != incidents.rend(); ++incident) {
+    std::vector<const LogEntry*> entries = list_incident_openings(state.log, **incident);
+    std::ranges::copy(list_possible_openings(state, **incident), std::back_inserter(entries));
+    std::erase_if(entries, [&](const LogEntry* entry) {
+      const OpeningKey key = get_opening_key(entry->record);
+      return key.second > checkpoint.trimmed_counts(static_cast<int>(key.first)) ||
+             keys.contains(key);
+    });
+    if (keys.size() + entries.size() > max_entry_count) {
+      incomplete_until_ns = std::max(incomplete_until_ns, (*incident)->end_ns());
+      break;
+    }
+    for (const LogEntry* entry : entries) {
+      keys.insert(get_opening_key(entry->record));
+      *checkpoint.add_incident_entries() = entry->encode_entry();
+    }
+  }
+  checkpoint.set_incomplete_until_ns(incomplete_until_ns);
 }
 
 std::optional<OpeningLoad> find_opening_load(const TableArchive& tables, const LogEntry& entry) {

@@ -22,6 +22,16 @@ GridTime get_earliest_onset(const stored::Incident& incident);
 std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
                                                     const stored::Incident& incident);
 
+/// Returns the entries without an opening or command time that were committed after `incident`, and
+/// may belong to it.
+std::vector<const LogEntry*> list_possible_openings(const CommittedState& state,
+                                                    const stored::Incident& incident);
+
+/// Copies to `checkpoint` the entries that it deletes and that retained incidents need, newest
+/// incident first. It marks the incidents that would exceed `max_entry_count` as incomplete.
+void retain_incident_openings(const CommittedState& state, std::size_t max_entry_count,
+                              stored::LogCheckpoint& checkpoint);
+
 struct OpeningLoad {
   double mw = 0;
   bool is_estimated = false;  ///< The measurement was lost with the relay, so `mw` is a table's.

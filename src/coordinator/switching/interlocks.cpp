@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/switching/annotations.hpp"
 #include "coordinator/switching/attribution.hpp"
 #include "coordinator/switching/ordered_closings.hpp"
 #include "coordinator/switching/program.hpp"
@@ -118,6 +119,13 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
                 "Breakers not read since the last incident: {}. Breakers with an uncommitted "
                 "opening: {}.",
                 unread_count, unlogged_count);
+  if (const std::size_t count = list_unconfirmed_openings(context, state).size();
+      interlock.is_satisfied && count > 0) {
+    interlock.message = fmt::format(
+        "Every breaker has been read or field-checked since the last incident. Openings that the "
+        "log lacks until a relay reads them: {}.",
+        count);
+  }
   add_unreachable_substations(context, interlock);
   return interlock;
 }

@@ -82,6 +82,12 @@ SwitchingResult refuse_empty_restore(const wire::SwitchingProgram& program,
       excluded.push_back(feeder);
     }
   }
+  if (!list_unconfirmed_openings(context, state).empty()) {
+    return make_refusal("nothing_to_restore",
+                        "No requested feeder can be restored. One that only a field check found "
+                        "open cannot be closed until a relay reads it.",
+                        excluded);
+  }
   return make_refusal("nothing_to_restore",
                       excluded.empty() && program.pending().empty()
                           ? "None of the requested feeders was open when the restore was issued."

@@ -163,6 +163,7 @@ class ApiCluster {
   std::vector<double> output_mw;
   float frequency_hz = 50;
   bool is_fleet_connected = true;
+  std::optional<SubstationId> isolated_substation;
   bool has_plant = true;
   Duration first_load_age{};  ///< For how long the first feeder's relay has held its load.
   std::map<std::uint32_t, wire::TableRow> table_rows;  ///< The newest that was sent, by feeder.
@@ -245,6 +246,9 @@ class ApiCluster {
     wire::Message message;
     message.mutable_fleet_summary()->set_sent_ns(to_nanoseconds(now.grid));
     for (std::uint32_t index = 0; index < breakers.size(); ++index) {
+      if (grid.feeders[index].substation == isolated_substation) {
+        continue;
+      }
       wire::RelaySummary& relay = *message.mutable_fleet_summary()->add_relays();
       relay.set_feeder(index);
       relay.set_sample_ns(to_nanoseconds(now.grid));

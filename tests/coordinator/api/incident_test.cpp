@@ -88,5 +88,105 @@ TEST_F(IncidentApi, BlackoutHasNoFrequencyAndIsNotSteady) {
   EXPECT_THAT(read_json("/alarms").dump(), HasSubstr("grid_deenergized"));
 }
 
+TEST_F(IncidentApi, IsUnchangedByATrimOfItsOpenings) {
+  simulate_incident();
+  advance_time(15s);
+  for (BreakerState& breaker : breakers) {
+    breaker.is_open = false;
+  }
+  const Json expected = read_json("/incidents/1");
+  for (int trim_index = 0; trim_index < 2; ++trim_index) {
+    advance_time(63s);
+    const double before_s = to_seconds(now.grid.time_since_epoch()) - 61;
+    ASSERT_EQ(send_command("/trim", {{"before_s", before_s}})["accepted"], true);
+    EXPECT_EQ(read_json("/log")["total_count"], 0);
+    EXPECT_EQ(read_incident(), expected["incident"]);
+  }
+  restart_last_coordinator();
+  advance_time(5s);
+  const HttpResponse response = wait_for_response(start_request(make_read("/incidents/1"), 1));
+  EXPECT_EQ(Json::parse(response.body)["openings"], expected["openings"]);
+}
+
+TEST_F(IncidentApi, IncludesAnUntimedOpeningThatItCommanded) {
+  simulate_incident();
+  const GridTime command_time = now.grid;
+  advance_time(20s);
+  wire::LogRecord& record = open_breaker(FeederId{3});
+  record.clear_opened_ns();
+  record.set_command_ns(to_nanoseconds(command_time));
+  advance_time(2s);
+  EXPECT_EQ(read_incident()["opening_count"], 4);
+  EXPECT_EQ(read_incident()["is_log_complete"], true);
+}
+
+TEST_F(IncidentApi, IsIncompleteIfALaterEntryWithoutAnyTimeMayBelongToIt) {
+  isolated_substation = grid.feeders[400].substation;
+  simulate_incident();
+  advance_time(20s);
+  isolated_substation.reset();
+  open_breaker(FeederId{400}, wire::CAUSE_UNKNOWN);
+  advance_time(2s);
+  EXPECT_EQ(read_incident()["is_log_complete"], false);
+}
+
+TEST_F(IncidentApi, ShedIsBrokenOnlyIfFrequencyConfirmsTheError) {
+  simulate_incident();
+  for (std::uint32_t feeder = 3; feeder < 60; ++feeder) {
+    open_breaker(FeederId{feeder});
+  }
+  advance_time(15s);
+  EXPECT_THAT(read_report(), HasSubstr("<td>1 shed</td><td>cannot be judged</td>"));
+  output_mw[output_mw.size() - 2] = 0;
+  for (std::uint32_t feeder = 60; feeder < 160; ++feeder) {
+    open_breaker(FeederId{feeder});
+  }
+  frequency_hz = 50.4F;
+  advance_time(2s);
+  frequency_hz = 50;
+  advance_time(15s);
+  EXPECT_THAT(send_request(make_read("/incidents/2/report")).body,
+              HasSubstr("<td>1 shed</td><td>BROKEN</td>"));
+}
+
+TEST_F(IncidentApi, BlackoutHasNoRecoveryTimeAndNoConnectedLoad) {
+  frequency_hz = 46.5F;
+  advance_time(600ms);
+  frequency_hz = 0;
+  advance_time(15s);
+  EXPECT_THAT(read_report(), HasSubstr("still below 49.8 Hz at the last sample"));
+  EXPECT_THAT(read_report(), HasSubstr("the lowest sample was 46.500 Hz"));
+  EXPECT_EQ(read_json("/status")["fleet"]["connected_mw"], 0);
+}
+
+TEST_F(IncidentApi, FeederFoundClosedByAFieldCheckIsNotListedAsOpen) {
+  simulate_incident();
+  isolated_substation = grid.feeders[0].substation;
+  advance_time(15s);
+  send_command("/field-checks", {{"substation", "S01"}, {"open_feeders", {"F001"}}});
+  EXPECT_EQ(read_json("/restore")["total_count"], 1);
+}
+
+TEST_F(IncidentApi, OpeningFoundByAFieldCheckIsNeitherCommittedNorAFailure) {
+  const Json rows = read_json("/table")["items"];
+  const auto get_feeder = [&](const Json& row) {
+    return *find_by_name<FeederId>(grid.feeders, row["feeder"].get<std::string>());
+  };
+  isolated_substation = grid[get_feeder(rows[0])].substation;
+  for (std::size_t index = 1; index < 10; ++index) {
+    if (rows[index]["substation"] != rows[0]["substation"]) {
+      open_breaker(get_feeder(rows[index]));
+    }
+  }
+  advance_time(32s);
+  const Json feeders = Json::array({rows[0]["feeder"]});
+  send_command("/field-checks", {{"substation", rows[0]["substation"]}, {"open_feeders", feeders}});
+  EXPECT_THAT(read_report(), HasSubstr("failed to act</h3><p>None."));
+  EXPECT_THAT(read_json("/restore").dump(), Not(HasSubstr("every opening is committed")));
+  ASSERT_EQ(send_command("/restore")["accepted"], true);
+  advance_time(60s);
+  EXPECT_THAT(send_command("/restore").dump(), HasSubstr("field check"));
+}
+
 }  // namespace
 }  // namespace zomara

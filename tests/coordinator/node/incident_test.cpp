@@ -104,5 +104,53 @@ TEST(NominalFrequency, IsNotDoubtedInAnEmergencyOrForASpikeAfterABlackout) {
   EXPECT_EQ(cluster.rows.at(0).state(), wire::FEEDER_ARMED);
 }
 
+TEST_F(IncidentRecording, SizesATripWhoseOutputFallsOneScanBeforeItsStatus) {
+  const double expected_mw = unit_output_mw[1];
+  unit_output_mw[0] = 0.01;
+  unit_output_mw[1] *= 0.4;
+  frequency_hz = 49.5;
+  run_for(telemetry_period);
+  unit_output_mw[1] = 0;
+  trip_unit();
+  const stored::Incident incident = wait_for_only_incident();
+  ASSERT_EQ(incident.losses_size(), 2);
+  EXPECT_EQ(incident.losses(0).output_mw(), 40);
+  EXPECT_EQ(incident.losses(1).output_mw(), expected_mw);
+}
+
+TEST_F(IncidentRecording, UnitThatRampsDownDuringAnIncidentHasNotTripped) {
+  frequency_hz = 49.7;
+  for (int output_mw = 32; output_mw >= 0; output_mw -= 8) {
+    unit_output_mw[0] = output_mw + 0.01;
+    run_for(telemetry_period);
+  }
+  unit_output_mw[0] = 0;
+  frequency_hz = 50;
+  EXPECT_EQ(wait_for_only_incident().losses_size(), 0);
+}
+
+TEST_F(IncidentRecording, TrimMarksTheIncidentsWhoseOpeningsItCannotKeep) {
+  trip_unit();
+  const GridTime onset = to_grid_time(wait_for_only_incident().onset_ns());
+  const CommittedState& state = get_leader().get_state();
+  // Without `max_entry_count`, the checkpoint is as release 0.2.0 wrote it.
+  const auto is_marked = [&](std::optional<std::size_t> max_entry_count) {
+    stored::LogBatch batch;
+    batch.set_committed_ns(to_nanoseconds(now.grid));
+    *batch.mutable_checkpoint() = state.log.make_checkpoint(
+        state.log.count_batches_before(now.grid), [](const auto&) { return false; });
+    if (max_entry_count) {
+      retain_incident_openings(state, *max_entry_count, *batch.mutable_checkpoint());
+    }
+    EventLog log = state.log;
+    log.apply_batch(batch);
+    log.trim_batches(1);
+    return log.get_incomplete_until() >= onset;
+  };
+  EXPECT_FALSE(is_marked(1));
+  EXPECT_TRUE(is_marked(0));
+  EXPECT_TRUE(is_marked(std::nullopt));
+}
+
 }  // namespace
 }  // namespace zomara

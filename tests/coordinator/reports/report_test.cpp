@@ -74,10 +74,21 @@ TEST(IncidentReportTest, ComtradeHasScaledSamplesAndBreakerChannels) {
   const std::string text = format_comtrade(make_incident(), GridTime(86'401s), load_grid(), 50);
   EXPECT_THAT(text, HasSubstr("5,3A,2D\r\n1,Frequency mean,,,Hz,0.0001,50,0,"));
   EXPECT_THAT(text, HasSubstr("50,3\r\n02/01/1970,00:00:00.980000\r\n02/01/1970,00:00:01.000000"));
-  EXPECT_THAT(
-      text,
-      testing::EndsWith(
-          "1,0,0,0,0,0,0\r\n2,20000,99999,99999,99999,1,0\r\n3,40000,-4000,-5000,-3000,1,1\r\n"));
+  EXPECT_THAT(text, testing::EndsWith(
+                        "1,0,0,0,0,0,0\r\n2,20000,,,,1,0\r\n3,40000,-4000,-5000,-3000,1,1\r\n"));
+}
+
+TEST(IncidentReportTest, DoesNotCompareALaterTableWithTheBoundOfTheWholeIncident) {
+  IncidentReport incident = make_incident();
+  incident.openings[0].reason = {"fleet_bound", "", 1.25, 1, 0, 0};
+  incident.openings[1].reason = {"top_up", "", 3.4, 4, 0, 0};
+  incident.openings[1].table_version = 2;
+  incident.openings[1].command_time_s = 2;
+  incident.ranking[0].load_mw = 1.25;
+  incident.ranking[3].load_mw = 2;
+  incident.ranking[4].load_mw = 1;
+  EXPECT_THAT(incident.explain_next_rank(load_grid()).value(),
+              AllOf(HasSubstr("3.25 MW ranked before it"), Not(HasSubstr("fault"))));
 }
 
 }  // namespace
