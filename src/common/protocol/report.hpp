@@ -64,9 +64,10 @@ struct Report {
   std::optional<std::uint16_t> movement_count;
   /// How long frequency has stayed in the steady band at this relay. It saturates.
   std::uint16_t steady_ms = 0;
-  bool is_adaptive = false;       ///< The relay holds a fresh table and its response model.
-  std::uint8_t alarms = 0;        ///< Bits of `wire::RelayAlarm`.
-  std::uint16_t load_age_ms = 0;  ///< How long `load_mw` has been held through a disturbance.
+  bool is_adaptive = false;  ///< The relay holds a fresh table and its response model.
+  std::uint8_t alarms = 0;   ///< Bits of `wire::RelayAlarm`.
+  /// How long `load_mw` has been held through a disturbance, or the breaker has been open.
+  std::uint16_t load_age_ms = 0;
 
   ProtectionStatus protection;
 

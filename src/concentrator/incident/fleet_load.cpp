@@ -81,6 +81,7 @@ bool is_valid_load(const wire::ShardLoad& load, GridTime now) {
   return std::isfinite(sum) && lowest_quantum_mw >= 0 &&
          load.automatic_mw_size() == load.opening_ages_size() &&
          load.manual_mw_size() == load.opening_ages_size() && load.sample_index() >= 0 &&
+         load.table_ns() <= to_nanoseconds(now + 1s) &&
          load.sample_index() <= to_sample_index(now + 1s);
 }
 

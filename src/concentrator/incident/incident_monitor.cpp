@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/protocol/table_orders.hpp"
+#include "concentrator/incident/membership.hpp"
 
 namespace zomara {
 namespace {
@@ -34,6 +35,8 @@ constexpr double alarming_evidence = 3;
 
 /// An order that becomes active does not apply to a loss that is being shed.
 constexpr Duration order_hold_time = 2s;
+
+constexpr int max_gaps_per_message = 40;
 
 }  // namespace
 
@@ -117,24 +120,40 @@ bool IncidentMonitor::handle_update(GridTime now, std::uint32_t sender,
     peer.load_time = sent_time;
     peer.load = update.load();
   }
+  for (const wire::SubstationGap& gap : update.gaps()) {
+    roster_.add_partner_gap(now, sender, gap);
+  }
   if (tracker_.is_ready() && roster_.is_current(now) && adopt_round(now, update.round())) {
     send_summary(now, outbox);
   }
   return !update.has_readings() || frames_.add_medians(now, update.readings());
 }
 
-void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
-  if (!tracker_.is_ready() || !roster_.is_current(now)) {
-    return;
-  }
+void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
   for (wire::BusReadings& readings : frames_.take_changed_medians()) {
     wire::ShardUpdate update;
     update.mutable_readings()->Swap(&readings);
     send_update(now, std::move(update), outbox);
   }
   while (std::optional<BusFrame> frame = frames_.take_frame(now)) {
+    if (frame->index - std::exchange(frame_index_, frame->index) > 1) {
+      missing_frame_index_ = frame->index - 1;
+      gap_time_ = now;
+    }
     tracker_.add_frame(std::move(*frame));
   }
+  const auto& disturbances = tracker_.get_disturbances();
+  const auto first = std::ranges::find_if(disturbances, [this](const Disturbance& item) {
+    return frame_index_ - item.first_index < ShedSchedule::incident_count;
+  });
+  roster_.set_incident_onset(first == disturbances.end() ? frame_index_ : first->first_index);
+}
+
+void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
+  if (!tracker_.is_ready() || !roster_.is_current(now)) {
+    return;
+  }
+  exchange_frames(now, outbox);
   if (now - accounted_time_ > listed_opening_count / 2 * sample_period) {
     tracker_.clear_disturbances();
     gap_time_ = now;
@@ -143,10 +162,12 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
       policy_.is_disturbed(tracker_) ||
       now - low_reading_time_ < signature_length * sample_period ||
       to_sample_index(now) - roster_.get_last_opening_index() < listed_opening_count;
+  undisturbed_index_ = is_disturbed ? undisturbed_index_ : frame_index_;
   if (!is_disturbed && now - peer_disturbed_time_ > peer_timeout) {
     accounted_time_ = now;
     return;
   }
+  send_gaps(now, outbox);
   const bool is_load_due = now - peers_[index_].load_time >= load_period;
   if (is_load_due) {
     update_own_load(now);
@@ -163,13 +184,27 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
   const Duration period = has_round ? repeat_period : ShedSchedule::summary_period;
   // A summary stops its relays from deciding alone, so it is sent only while the fleet can decide.
   const bool can_decide =
-      now - accounted_time_ < 2 * peer_timeout &&
+      now - accounted_time_ < 2 * peer_timeout && !may_have_missed_onset() &&
       to_sample_index(now) - tracker_.get_trace().get_means().get_newest_index() <
           ShedSchedule::max_fault_count;
   if (has_new_round ||
       ((has_round || can_decide) && now - to_grid_time(summary_.sent_ns()) >= period)) {
     send_summary(now, outbox);
   }
+}
+
+/// A loss cannot be located without the frames around its onset. Relays have them, and have decided
+/// after `standalone_count` samples.
+bool IncidentMonitor::may_have_missed_onset() const {
+  // By this sample a loss in the gap has disturbed the grid.
+  const SampleIndex evident_index =
+      missing_frame_index_ + ShedSchedule(options_).confirmation_count;
+  return frame_index_ - missing_frame_index_ <= ShedSchedule::standalone_count &&
+         undisturbed_index_ < evident_index &&
+         std::ranges::none_of(tracker_.get_disturbances(), [&](const Disturbance& item) {
+           return item.is_confirmed && item.first_index <= evident_index &&
+                  missing_frame_index_ - item.first_index < ShedSchedule::standalone_count;
+         });
 }
 
 void IncidentMonitor::update_own_load(GridTime now) {
@@ -182,9 +217,19 @@ void IncidentMonitor::update_own_load(GridTime now) {
   own.update_time = own.load_time = now;
   own.load.Clear();
   own.load.set_order_id(get_active_order(tracker_.get_header(), order_time).order_id());
+  own.load.set_table_ns(to_nanoseconds(roster_.get_table_time()));
+  std::vector<const wire::ShardLoad*> loads;
+  loads.reserve(peers_.size());
+  for (const Peer& peer : peers_) {
+    loads.push_back(now - peer.update_time > peer_timeout ? nullptr
+                    : now - peer.load_time > peer_timeout ? &wire::ShardLoad::default_instance()
+                                                          : &peer.load);
+  }
+  const std::vector<std::uint32_t> excluded = list_excluded_concentrators(loads);
+  own.load.mutable_excluded_concentrators()->Assign(excluded.begin(), excluded.end());
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
-    const bool is_absent = now - peer.update_time > peer_timeout;
+    const bool is_absent = loads[index] == nullptr || std::ranges::count(excluded, index) > 0;
     const bool is_known = !is_absent && std::cmp_less(index, peer.load.return_indexes_size());
     own.load.add_return_indexes(index == index_ ? roster_.get_return_index()
                                 : is_known      ? peer.load.return_indexes(static_cast<int>(index))
@@ -203,6 +248,9 @@ void IncidentMonitor::update_own_load(GridTime now) {
 /// The parts add up only while all present concentrators agree on the order and on who is absent.
 std::optional<FleetLoad> IncidentMonitor::merge_loads(GridTime now) const {
   const wire::ShardLoad& own = peers_[index_].load;
+  if (std::ranges::count(own.absent_concentrators(), index_) > 0) {
+    return std::nullopt;
+  }
   FleetLoad fleet(grid_->feeders.size());
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
@@ -242,7 +290,10 @@ bool IncidentMonitor::issue_round(GridTime now) {
       options_.scheme == Scheme::adaptive && !options_.naive_independent_shares;
   std::optional<wire::ShedRound> round =
       load && is_adaptive ? policy_.plan_round(tracker_, *load) : std::nullopt;
-  if (!round || !is_leading()) {
+  // A partial round would stop the relays from sizing a loss that only they have recorded.
+  const bool are_relays_deciding = may_have_missed_onset() && frame_index_ - missing_frame_index_ <
+                                                                  ShedSchedule::max_fault_count;
+  if (!round || !is_leading() || are_relays_deciding) {
     return false;
   }
   round->set_order_id(peers_[index_].load.order_id());
@@ -274,7 +325,35 @@ void IncidentMonitor::send_update(GridTime now, wire::ShardUpdate update, Outbox
   send_to_each(peer_ids_, message, outbox);
 }
 
+void IncidentMonitor::send_gaps(GridTime now, Outbox& outbox) {
+  if (now - gaps_sent_time_ < sample_period) {
+    return;
+  }
+  const std::vector<wire::SubstationGap> gaps = roster_.list_gaps(now);
+  wire::ShardUpdate update;
+  for (const wire::SubstationGap& gap : gaps) {
+    *update.add_gaps() = gap;
+    if (update.gaps_size() == max_gaps_per_message || &gap == &gaps.back()) {
+      send_update(now, std::exchange(update, {}), outbox);
+      gaps_sent_time_ = now;
+    }
+  }
+}
+
+/// Whether the others count its relays, and so decide which of them follow a round.
+bool IncidentMonitor::is_replaced(GridTime now) const {
+  const auto& absent = peers_[index_].load.absent_concentrators();
+  return now - accounted_time_ >= 2 * peer_timeout &&
+         std::ranges::any_of(peer_ids_, [&](NodeId peer) {
+           return std::ranges::count(absent, peer.index) == 0 &&
+                  std::ranges::count(peers_[peer.index].load.absent_concentrators(), index_) > 0;
+         });
+}
+
 void IncidentMonitor::send_summary(GridTime now, Outbox& outbox) {
+  if (is_replaced(now)) {
+    return;
+  }
   summary_.set_sent_ns(to_nanoseconds(now));
   summary_.set_deviation_hz(tracker_.get_trace().get_lowest_deviation_hz());
   auto message = std::make_shared<wire::Message>();

@@ -35,6 +35,10 @@ class IncidentMonitor {
     wire::ShardLoad load;
   };
 
+  void exchange_frames(GridTime now, Outbox& outbox);
+  bool may_have_missed_onset() const;
+  bool is_replaced(GridTime now) const;
+  void send_gaps(GridTime now, Outbox& outbox);
   void update_own_load(GridTime now);
   std::optional<FleetLoad> merge_loads(GridTime now) const;
   bool is_leading() const;
@@ -55,7 +59,11 @@ class IncidentMonitor {
   ShedPolicy policy_;
   wire::IncidentSummary summary_;
   GridTime peer_disturbed_time_ = distant_past;
-  GridTime gap_time_ = distant_past;
+  SampleIndex frame_index_ = 0;          ///< The newest that was assembled.
+  SampleIndex missing_frame_index_ = 0;  ///< The newest of which no reading arrived.
+  GridTime gap_time_ = distant_past;     ///< Of the newest gap in the frames or the openings.
+  SampleIndex undisturbed_index_ = 0;
+  GridTime gaps_sent_time_ = distant_past;
   GridTime low_reading_time_ = distant_past;
   GridTime accounted_time_ = distant_past;  ///< When no opening could last have been missed.
 };

@@ -24,6 +24,13 @@ constexpr Duration admission_time = report_period + sample_period;
 /// For this long after it misses a round, a relay counts only while it receives summaries.
 constexpr Duration missed_round_time = 5s;
 
+/// A relay whose reports are later than this counts as silent: its opening would be reported after
+/// its load had been replaced.
+constexpr Duration max_report_delay = 200ms;
+
+/// A partner repeats its gaps at each sample.
+constexpr Duration partner_gap_timeout = 3 * sample_period;
+
 /// With the rest of a summary, this fills a datagram.
 constexpr std::size_t max_excluded_count = 600;
 
@@ -57,7 +64,7 @@ ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
   for (const SubstationId id : list_served_substations(
            grid, {Role::concentrator, concentrator_index}, concentrator_count)) {
     const ConcentratorPair pair = get_concentrators(grid[id], concentrator_count);
-    stations_.push_back({.first_relay = static_cast<std::uint32_t>(relays_.size())});
+    stations_.push_back({.id = id, .first_relay = static_cast<std::uint32_t>(relays_.size())});
     for (const FeederId feeder : grid[id].feeders) {
       relay_indexes_[to_index(feeder)] = relays_.size();
       relay_ids_.push_back(to_node(feeder));
@@ -89,6 +96,7 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
     if (!relay.slice || slice->header().planned_ns() > relay.slice->header().planned_ns()) {
       relay.slice = slice;
       relay.row = &row;
+      relay.planned_time = to_grid_time(slice->header().planned_ns());
       relay.first_order_id = row.positions().empty() ? 0 : slice->header().orders(0).order_id();
       relay.first_rank = relay.read_rank(relay.first_order_id);
       relay.load_mw = relay.is_open || row.load_mw() == 0 ? relay.load_mw : row.load_mw();
@@ -97,6 +105,9 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
 }
 
 void ShardRoster::add_report(GridTime now, const Report& report) {
+  if (now - report.sample_time > sample_delay_ + max_report_delay) {
+    return;
+  }
   if (now - arrival_time_ > listed_opening_count / 4 * sample_period) {
     return_index_ = to_sample_index(now);
   }
@@ -111,6 +122,11 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   if (readiness == Readiness::opening && relay.readiness != Readiness::opening) {
     relay.command_time = report.sample_time + sample_delay_;
   }
+  // The breaker has not been read since its command, so it may open until the relay's next reports.
+  if (readiness == Readiness::opening && !report.breaker) {
+    relay.command_time =
+        std::max(relay.command_time, report.sample_time + 2 * report_period - opening_timeout_);
+  }
   const Duration round_age = report.sample_time - relay.round_expiry;
   relay.has_missed_round = round_age > 0s && round_age < missed_round_time;
   relay.readiness = readiness;
@@ -118,6 +134,19 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   relay.arrival_time = now;
   relay.ready_time = was_follower ? relay.ready_time : now;
   read_breakers(now, stations_[relay.station], report);
+  if (relay.is_undated && to_sample_index(report.sample_time) >= relay.opening_index) {
+    date_opening(now, relay, report);
+  }
+}
+
+/// An opening of this incident that is too old to be listed at its own sample stays at the sample
+/// that showed it.
+void ShardRoster::date_opening(GridTime now, Relay& relay, const Report& report) const {
+  relay.is_undated = false;
+  const SampleIndex index = to_sample_index(report.sample_time - report.load_age_ms * 1ms);
+  if (index < onset_index_ || to_sample_index(now) - index < listed_opening_count / 2) {
+    relay.opening_index = std::min(relay.opening_index, index);
+  }
 }
 
 void ShardRoster::read_breakers(GridTime now, Station& station, const Report& report) {
@@ -125,6 +154,10 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
     return;
   }
   const bool is_first_reading = station.read_time == distant_past;
+  const bool ends_gap = is_unheard(now, station);
+  if (ends_gap) {
+    station.gap = {to_sample_index(station.read_time), to_sample_index(report.sample_time)};
+  }
   station.read_time = report.sample_time;
   station.arrival_time = now;
   const std::uint64_t mask = report.protection.open_breakers;
@@ -137,8 +170,52 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
     const bool is_open = (mask >> index & 1) != 0;
     if (std::exchange(relay.is_open, is_open) != is_open && !is_first_reading) {
       last_opening_index_ = relay.opening_index = to_sample_index(report.sample_time);
+      relay.has_moved_in_gap = ends_gap;
+      relay.is_undated = ends_gap && is_open;
     }
   }
+}
+
+bool ShardRoster::is_unheard(GridTime now, const Station& station) const {
+  return now - station.arrival_time > overdue_time_ + sample_period;
+}
+
+std::vector<wire::SubstationGap> ShardRoster::list_gaps(GridTime now) const {
+  std::vector<wire::SubstationGap> gaps;
+  for (const Station& station : stations_) {
+    const bool is_lasting = is_unheard(now, station);
+    if (is_lasting || to_sample_index(now) - station.gap.last_index < listed_opening_count) {
+      wire::SubstationGap& gap = gaps.emplace_back();
+      gap.set_substation(to_index(station.id));
+      gap.set_first_index(is_lasting ? to_sample_index(station.read_time)
+                                     : station.gap.first_index);
+      gap.set_return_index(is_lasting ? 0 : station.gap.last_index);
+    }
+  }
+  return gaps;
+}
+
+void ShardRoster::add_partner_gap(GridTime now, std::uint32_t sender,
+                                  const wire::SubstationGap& gap) {
+  const auto station = std::ranges::lower_bound(
+      stations_, gap.substation(), {}, [](const Station& item) { return to_index(item.id); });
+  if (station == stations_.end() || to_index(station->id) != gap.substation() ||
+      relays_[station->first_relay].partner != sender) {
+    return;
+  }
+  const bool is_lasting = gap.return_index() == 0;
+  const SampleIndex last_index = to_sample_index(now + partner_gap_timeout);
+  station->partner_gap = {gap.first_index(),
+                          is_lasting ? last_index : std::min(gap.return_index(), last_index)};
+  station->partner_gap_time = is_lasting ? now : distant_past;
+}
+
+GridTime ShardRoster::get_table_time() const {
+  GridTime time = GridTime::max();
+  for (const Relay& relay : relays_) {
+    time = relay.slice ? std::min(time, relay.planned_time) : time;
+  }
+  return time == GridTime::max() ? GridTime() : time;
 }
 
 bool ShardRoster::is_current(GridTime now) const {
@@ -188,16 +265,61 @@ bool ShardRoster::may_still_open(GridTime now, const Relay& relay) const {
 /// Each of two concentrators counts half of an opening, unless one was away when it may have
 /// happened.
 float ShardRoster::get_opening_share(const Relay& relay, const wire::ShardLoad& load) const {
-  if (load.return_indexes().empty()) {
-    return 0.5;
+  if (!load.return_indexes().empty()) {
+    const SampleIndex own_index = load.return_indexes(static_cast<int>(concentrator_index_));
+    const SampleIndex partner_index = load.return_indexes(static_cast<int>(relay.partner));
+    if (own_index != partner_index &&
+        relay.opening_index <= std::max(own_index, partner_index) + count_samples(report_period)) {
+      return own_index < partner_index ? 1 : 0;
+    }
   }
-  const SampleIndex own_index = load.return_indexes(static_cast<int>(concentrator_index_));
-  const SampleIndex partner_index = load.return_indexes(static_cast<int>(relay.partner));
-  if (own_index == partner_index ||
-      relay.opening_index > std::max(own_index, partner_index) + count_samples(report_period)) {
-    return 0.5;
+  const Station& station = stations_[relay.station];
+  const Gap& partner_gap = station.partner_gap;
+  if (relay.has_moved_in_gap && partner_gap.last_index > station.gap.first_index &&
+      partner_gap.last_index >= relay.opening_index &&
+      partner_gap.first_index < relay.opening_index) {
+    // Both missed it, and the first to return counts it.
+    const SampleIndex lead = partner_gap.last_index - station.gap.last_index;
+    return lead == 0 ? 0.5F : lead > 0 ? 1 : 0;
   }
-  return own_index < partner_index ? 1 : 0;
+  if (relay.has_moved_in_gap) {
+    return 0;
+  }
+  return relay.opening_index > partner_gap.first_index &&
+                 relay.opening_index <= partner_gap.last_index
+             ? 1
+             : 0.5F;
+}
+
+/// For a closed feeder whose other concentrator is present. A concentrator that stops hearing a
+/// substation keeps its half, as unconfirmed, until the partner has had time to take it over.
+float ShardRoster::get_load_share(GridTime now, const Station& station) const {
+  if (now - station.partner_gap_time <= partner_gap_timeout) {
+    return is_unheard(now, station) ? 0.5F : 1;
+  }
+  return now - station.arrival_time > exclusion_time_ + sample_period ? 0 : 0.5F;
+}
+
+void ShardRoster::write_openings(wire::ShardLoad& load) const {
+  std::array<std::array<float, 2>, listed_opening_count> opened_mw{};
+  for (const Relay& relay : relays_) {
+    const SampleIndex age = load.sample_index() - relay.opening_index;
+    if (age < 0 || age >= listed_opening_count ||
+        (relay.is_undated && age <= count_samples(exclusion_time_))) {
+      continue;
+    }
+    const bool is_shared = std::ranges::count(load.absent_concentrators(), relay.partner) == 0;
+    opened_mw[age][relay.readiness == Readiness::switched || !relay.is_open ? 1 : 0] +=
+        (is_shared ? get_opening_share(relay, load) : 1) *
+        (relay.is_open ? relay.load_mw : -relay.load_mw);
+  }
+  for (std::size_t age = 0; age < opened_mw.size(); ++age) {
+    if (opened_mw[age] != std::array<float, 2>{}) {
+      load.add_opening_ages(age);
+      load.add_automatic_mw(opened_mw[age][0]);
+      load.add_manual_mw(opened_mw[age][1]);
+    }
+  }
 }
 
 void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
@@ -206,19 +328,14 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
   RankHistogram unconfirmed(rank_count, RankHistogram::coarse_bin_count);
   RankHistogram silent = unconfirmed;
   RankHistogram unobserved = unconfirmed;
-  std::array<std::array<float, 2>, listed_opening_count> opened_mw{};
   load.set_sample_index(to_sample_index(now) + 1);
   for (const Relay& relay : relays_) {
     const bool is_shared = std::ranges::count(load.absent_concentrators(), relay.partner) == 0;
-    const float signed_mw = is_shared ? relay.load_mw / 2 : relay.load_mw;
+    const float signed_mw =
+        relay.load_mw * (is_shared ? get_load_share(now, stations_[relay.station]) : 1);
     const float mw = std::max(signed_mw, 0.0F);
     load.set_relay_count(load.relay_count() + (is_shared ? 0.5F : 1));
     const SampleIndex age = load.sample_index() - relay.opening_index;
-    if (age >= 0 && age < listed_opening_count) {
-      opened_mw[age][relay.readiness == Readiness::switched || !relay.is_open ? 1 : 0] +=
-          (is_shared ? get_opening_share(relay, load) : 1) *
-          (relay.is_open ? relay.load_mw : -relay.load_mw);
-    }
     const std::uint32_t rank = relay.find_rank(load.order_id());
     if (rank == 0 || relay.readiness == Readiness::switched) {
       continue;
@@ -232,7 +349,7 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
     if (relay.is_open) {
       continue;
     }
-    if (now - stations_[relay.station].arrival_time > overdue_time_ + sample_period) {
+    if (is_unheard(now, stations_[relay.station])) {
       unobserved.add_load(rank, mw);
     }
     if (may_still_open(now, relay)) {
@@ -255,13 +372,7 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
   unconfirmed.write_message(*load.mutable_unconfirmed());
   silent.write_message(*load.mutable_silent());
   unobserved.write_message(*load.mutable_unobserved());
-  for (std::size_t age = 0; age < opened_mw.size(); ++age) {
-    if (opened_mw[age] != std::array<float, 2>{}) {
-      load.add_opening_ages(age);
-      load.add_automatic_mw(opened_mw[age][0]);
-      load.add_manual_mw(opened_mw[age][1]);
-    }
-  }
+  write_openings(load);
 }
 
 }  // namespace zomara

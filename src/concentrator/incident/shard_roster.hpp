@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <vector>
 
@@ -28,6 +29,16 @@ class ShardRoster {
   SampleIndex get_return_index() const { return return_index_; }
   const std::vector<NodeId>& get_relays() const { return relay_ids_; }
 
+  /// When the oldest row was planned.
+  GridTime get_table_time() const;
+
+  /// The substations that this concentrator does not hear, or has heard again only recently.
+  std::vector<wire::SubstationGap> list_gaps(GridTime now) const;
+  void add_partner_gap(GridTime now, std::uint32_t sender, const wire::SubstationGap& gap);
+
+  /// An opening that is reported late counts only if it followed `index`.
+  void set_incident_onset(SampleIndex index) { onset_index_ = index; }
+
   /// Expects the relays that `summary.round()` counts to open, and lists the others in `summary`.
   void apply_round(wire::IncidentSummary& summary);
 
@@ -41,6 +52,7 @@ class ShardRoster {
     std::uint32_t station = 0;
     std::shared_ptr<const wire::TableSlice> slice;
     const wire::TableRow* row = nullptr;
+    GridTime planned_time;             ///< Of `row`.
     std::uint64_t first_order_id = 0;  ///< With its rank, so that most passes read no slice.
     std::uint32_t first_rank = 0;
     float load_mw = 0;  ///< The last tabled value while it was closed.
@@ -53,6 +65,8 @@ class ShardRoster {
     bool has_missed_round = false;
     SampleIndex opening_index = to_sample_index(distant_past);
     bool is_open = false;
+    bool has_moved_in_gap = false;  ///< Its last movement was found after a gap in the readings.
+    bool is_undated = false;        ///< Until its own report says when in that gap it opened.
 
     bool is_follower() const {
       return readiness == Readiness::connected ||
@@ -63,13 +77,27 @@ class ShardRoster {
     std::uint32_t read_rank(std::uint64_t order_id) const;
   };
 
+  /// A movement after `first_index` is first read at `last_index`.
+  struct Gap {
+    SampleIndex first_index = to_sample_index(distant_past);
+    SampleIndex last_index = to_sample_index(distant_past);
+  };
+
   struct Station {
+    SubstationId id{};
     std::uint32_t first_relay = 0;
     std::uint64_t open_breakers = 0;
     GridTime read_time = distant_past;
     GridTime arrival_time = distant_past;
+    Gap gap;  ///< The newest that has ended.
+    Gap partner_gap;
+    GridTime partner_gap_time = distant_past;  ///< When the partner last said that its gap lasts.
   };
 
+  void date_opening(GridTime now, Relay& relay, const Report& report) const;
+  bool is_unheard(GridTime now, const Station& station) const;
+  float get_load_share(GridTime now, const Station& station) const;
+  void write_openings(wire::ShardLoad& load) const;
   void read_breakers(GridTime now, Station& station, const Report& report);
   bool may_still_open(GridTime now, const Relay& relay) const;
   float get_opening_share(const Relay& relay, const wire::ShardLoad& load) const;
@@ -90,6 +118,7 @@ class ShardRoster {
   std::size_t untabled_relay_count_ = 0;  ///< Added feeders that the leader does not know yet.
   GridTime arrival_time_ = distant_past;
   GridTime first_arrival_time_ = distant_past;  ///< Of an unbroken stream of reports.
+  SampleIndex onset_index_ = std::numeric_limits<SampleIndex>::max();
   SampleIndex last_opening_index_ = to_sample_index(distant_past);
 };
 

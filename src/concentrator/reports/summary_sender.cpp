@@ -11,14 +11,16 @@ constexpr std::size_t summary_overhead = 12;
 constexpr std::size_t max_relay_size = 64;
 constexpr std::size_t max_breaker_size = 23;
 
-void fill_relay(const ServedFeeder& feeder, wire::RelaySummary& summary) {
+void fill_relay(const ServedFeeder& feeder, std::uint32_t breaker_index,
+                wire::RelaySummary& summary) {
   const Report& report = feeder.report;
   summary.set_feeder(to_index(report.feeder));
   summary.set_sample_ns(to_nanoseconds(report.sample_time));
   summary.set_boot_id(to_index(report.boot_id));
   summary.set_monotonic_ns(to_nanoseconds(report.monotonic_time));
   summary.set_load_mw(report.load_mw);
-  summary.set_load_age_ms(report.load_age_ms);
+  const bool is_open = (report.protection.open_breakers >> breaker_index & 1) != 0;
+  summary.set_load_age_ms(is_open ? 0 : report.load_age_ms);
   summary.set_table_version(to_index(report.table_version));
   summary.set_table_age_ms(report.table_age_ms);
   summary.set_mode(report.is_adaptive ? wire::RELAY_ADAPTIVE : wire::RELAY_FALLBACK);
@@ -45,7 +47,8 @@ SummarySender::SummarySender(const Grid& grid, const Shard& shard, std::uint32_t
   for (const ServedFeeder& feeder : shard.get_feeders()) {
     const Substation& substation = grid[grid[feeder.report.feeder].substation];
     const NodeId first = get_concentrators(substation, concentrator_count).front();
-    sent_.push_back({.interval_parity = first.index == concentrator_index ? 0 : 1});
+    sent_.push_back({.interval_parity = first.index == concentrator_index ? 0 : 1,
+                     .breaker_index = grid[feeder.report.feeder].breaker_index});
   }
 }
 
@@ -73,7 +76,7 @@ void SummarySender::send_summary(GridTime now, const Shard& shard,
     if (feeder.report.sample_time > sent.report_time &&
         (timer_.get_interval_index() & 1) == sent.interval_parity) {
       sent.report_time = feeder.report.sample_time;
-      fill_relay(feeder, *message->mutable_fleet_summary()->add_relays());
+      fill_relay(feeder, sent.breaker_index, *message->mutable_fleet_summary()->add_relays());
       size += max_relay_size;
     }
     if (feeder.breaker_read_time > sent.breaker_read_time) {

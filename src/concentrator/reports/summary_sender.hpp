@@ -28,6 +28,7 @@ class SummarySender {
     GridTime report_time = GridTime::min();
     GridTime breaker_read_time = GridTime::min();
     std::int64_t interval_parity = 0;
+    std::uint32_t breaker_index = 0;
   };
 
   bool has_reopening_ = false;

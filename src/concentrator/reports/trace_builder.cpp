@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/core/median.hpp"
+#include "common/protocol/load_limits.hpp"
 
 namespace zomara {
 namespace {
@@ -58,7 +59,8 @@ void TraceBuilder::add_report(const ServedFeeder& feeder) {
     bus.frequency_hz[bus.count] = report.frequency_hz;
     bus.voltage_pu[bus.count++] = report.voltage_pu;
   }
-  if (report.breaker && report.load_mw > 0 && std::isfinite(report.sampled_load_mw)) {
+  if (report.breaker && report.load_mw > 0 &&
+      is_plausible_load(report.sampled_load_mw, grid_[report.feeder].peak_mw)) {
     add_load(report, report.breaker->is_open, frame);
   }
 }

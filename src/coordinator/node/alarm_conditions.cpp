@@ -268,6 +268,10 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
             });
   add_alarm({"relay_sensor", warning, "Relays with a faulty sensor"},
             make_relay_condition(wire::RELAY_ALARM_SENSOR));
+  add_alarm({"load_implausible", warning, "Feeders whose measured load contradicts peak_mw"},
+            [&](FeederId, const FeederStatus& status) {
+              return status.is_reporting(now) && status.has_implausible_load();
+            });
   add_alarm({"relay_disk", warning, "Relays that cannot write to disk"},
             make_relay_condition(wire::RELAY_ALARM_DISK));
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/protocol/load_limits.hpp"
 #include "common/protocol/report.hpp"
 
 namespace zomara {
@@ -15,7 +16,9 @@ constexpr Duration max_view_age = 2s;
 /// From a trip command to its log record: breaker travel, a sample, a sync and one resend.
 constexpr Duration opening_report_timeout = 300ms;
 
-constexpr double max_feeder_load_mw = 1e4;
+/// A filtered load passes through plausible values as it recovers.
+constexpr Duration load_recovery_time = 3s;
+
 constexpr std::size_t max_counter_count = 128;
 
 void add_reading(FeederStatus& feeder, GridTime read_time, const BreakerState& breaker) {
@@ -37,6 +40,7 @@ void add_reading(FeederStatus& feeder, GridTime read_time, const BreakerState& b
 FleetState::FleetState(const Grid& grid, std::size_t concentrator_count)
     : feeders_(grid.feeders.size()), concentrators_(concentrator_count) {
   for (std::uint32_t index = 0; index < feeders_.size(); ++index) {
+    peak_loads_mw_.push_back(grid.feeders[index].peak_mw);
     if (grid.feeders[index].is_retired) {
       retired_feeders_.push_back(index);
     }
@@ -86,7 +90,7 @@ bool FleetState::is_reopening_breaker(GridTime now) const {
 
 bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
   if (relay.feeder() >= feeders_.size() || !is_valid_timestamp(relay.sample_ns(), now) ||
-      !(std::abs(relay.load_mw()) <= max_feeder_load_mw)) {
+      !std::isfinite(relay.load_mw())) {
     return false;
   }
   FeederStatus& feeder = feeders_[relay.feeder()];
@@ -94,10 +98,17 @@ bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
     feeder.report_time = to_grid_time(relay.sample_ns());
     feeder.boot_id = BootId{relay.boot_id()};
     feeder.relay_time = to_monotonic_time(relay.monotonic_ns());
-    if (relay.load_mw() != 0 || !feeder.breaker.is_open) {
+    if (!is_plausible_load(relay.load_mw(), peak_loads_mw_[relay.feeder()])) {
+      feeder.load_distrust_end = feeder.report_time + load_recovery_time;
+    }
+    if (feeder.has_implausible_load()) {
+      feeder.load_mw = 0;
+    } else if (relay.load_mw() != 0 || !feeder.breaker.is_open) {
       feeder.load_mw = relay.load_mw();
     }
-    feeder.load_age = std::chrono::milliseconds(relay.load_age_ms());
+    feeder.load_age = feeder.has_implausible_load()
+                          ? load_recovery_time
+                          : std::chrono::milliseconds(relay.load_age_ms());
     const bool has_table = relay.table_age_ms() != saved_table_age_ms;
     feeder.last_held_version = TableVersion{relay.table_version()};
     feeder.table_version = has_table ? feeder.last_held_version : TableVersion{};

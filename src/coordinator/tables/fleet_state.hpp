@@ -32,9 +32,10 @@ inline bool is_valid_timestamp(std::int64_t time_ns, GridTime now) {
 struct FeederStatus {
   GridTime report_time;
   BootId boot_id{};
-  MonotonicTime relay_time;  ///< The relay's own clock in that report.
-  double load_mw = 0;        ///< For an open feeder, the load before it opened, if known.
-  Duration load_age{};       ///< At `report_time`.
+  MonotonicTime relay_time;    ///< The relay's own clock in that report.
+  double load_mw = 0;          ///< For an open feeder, the load before it opened, if known.
+  Duration load_age{};         ///< At `report_time`.
+  GridTime load_distrust_end;  ///< Shortly after the last load that `peak_mw` contradicts.
   TableVersion table_version{};
   Duration table_age{};
   TableVersion last_held_version{};  ///< `table_version`, or one that it saved before a restart.
@@ -48,6 +49,8 @@ struct FeederStatus {
   GridTime inferred_opening_time;
   GridTime closing_time;  ///< Of the first reading that showed the last closing.
 
+  /// Its load then counts as not measured.
+  bool has_implausible_load() const { return report_time < load_distrust_end; }
   bool is_reporting(GridTime now) const {
     return report_time != GridTime() && now - report_time <= report_timeout;
   }
@@ -103,6 +106,7 @@ class FleetState {
   bool add_breaker(GridTime now, const wire::BreakerSummary& breaker);
 
   std::vector<FeederStatus> feeders_;
+  std::vector<double> peak_loads_mw_;  ///< By feeder.
   /// Ascending. A view lists them as unknown, but they count as read, so they block no restore.
   std::vector<std::uint32_t> retired_feeders_;
   GridTime last_trip_time_;

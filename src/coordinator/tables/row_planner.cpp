@@ -83,6 +83,8 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
                                      const LoadHistory& history, GridTime now) {
   std::vector<FeederRow> rows(grid.feeders.size());
   std::vector<FeederId> unmeasured_feeders;
+  double measured_mw = 0;
+  double measured_peak_mw = 0;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const FeederStatus& status = fleet.get_feeders()[index];
     if (status.breaker.is_open) {
@@ -90,6 +92,8 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
     }
     if (status.is_reporting(now) && status.load_age <= max_load_age) {
       rows[index].load_mw = status.load_mw;
+      measured_mw += std::abs(status.load_mw);
+      measured_peak_mw += std::abs(grid.feeders[index].peak_mw);
     } else {
       unmeasured_feeders.push_back(to_id<FeederId>(index));
     }
@@ -102,6 +106,10 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
     // A previous load of 0 is a breaker that was last seen open, perhaps by another leader.
     if (now >= previous.may_act_until && load_mw != 0) {
       load_mw = history.estimate_load_mw(feeder, now).value_or(load_mw);
+    }
+    // The previous table and the history may hold readings of the same faulty channel.
+    if (fleet[feeder].has_implausible_load()) {
+      load_mw = grid[feeder].peak_mw * (measured_peak_mw > 0 ? measured_mw / measured_peak_mw : 1);
     }
     rows[to_index(feeder)] = {.is_estimated = !fleet[feeder].is_reporting(now), .load_mw = load_mw};
   }

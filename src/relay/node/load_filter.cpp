@@ -34,8 +34,10 @@ void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
   age_ = {};
   if (is_breaker_open) {
     sample_count_ = 0;
+    age_ = sample.time - closed_time_ - sample_period;
     return;
   }
+  closed_time_ = sample.time;
   if (is_frequency_steady && std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {
     undisturbed_time_ = sample.time;
   }

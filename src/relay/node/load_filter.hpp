@@ -21,7 +21,8 @@ class LoadFilter {
 
   double get_load_mw() const { return load_mw_; }
 
-  /// How long the estimate of a closed feeder had been held at the last sample.
+  /// How long the estimate of a closed feeder had been held at the last sample, or how long an open
+  /// feeder had been open.
   Duration get_age() const { return age_; }
 
  private:
@@ -38,6 +39,7 @@ class LoadFilter {
   int sample_count_ = 0;  ///< In the estimate, up to `averaged_sample_count`.
   GridTime undisturbed_time_;
   GridTime measured_time_;
+  GridTime closed_time_;  ///< The newest sample with the breaker closed.
   Duration age_{};
 };
 

@@ -6,6 +6,7 @@
 #include "common/input/grid_files.hpp"
 #include "common/protocol/outbox.hpp"
 #include "common/protocol/routing.hpp"
+#include "concentrator/incident/membership.hpp"
 #include "concentrator/incident/shard_roster.hpp"
 #include "support/synthetic_model.hpp"
 #include "support/table_rows.hpp"
@@ -62,9 +63,11 @@ struct TestFleet {
     for (const FeederId feeder : substation.feeders) {
       report.feeder = feeder;
       report.protection.readiness = relays[to_index(feeder)].readiness;
+      const NodeId destination = get_report_destination(pair, grid[feeder].breaker_index, now);
+      const bool is_delayed = destination.index == 0 && to_index(substation.feeders.front()) < 100;
+      report.sample_time = is_delayed ? now - first_link_delay : now;
       if (relays[to_index(feeder)].is_reporting) {
-        rosters[get_report_destination(pair, grid[feeder].breaker_index, now).index].add_report(
-            now, report);
+        rosters[destination.index].add_report(now, report);
       }
     }
   }
@@ -132,6 +135,7 @@ struct TestFleet {
   Grid grid;
   std::vector<Relay> relays;
   std::vector<ShardRoster> rosters;
+  Duration first_link_delay{};  ///< From the first substations to concentrator 0.
   GridTime now{1'800'000'000s};
 };
 
@@ -318,6 +322,39 @@ TEST(FeederAddition, HistogramsOfDifferentBinWidthsKeepLoadAtItsRank) {
   for (const RankHistogram& histogram : {wide, convert_histogram(wide, 512)}) {
     EXPECT_NEAR(histogram.get_load_mw(99) + histogram.get_load_mw(100), 4, 1e-4);
   }
+}
+
+TEST_F(FleetLoadTest, CountsSubstationsOnceIfOneConcentratorDoesNotHearThemInTime) {
+  const auto exchange_gaps = [this] {
+    for (const wire::SubstationGap& gap : rosters[0].list_gaps(now)) {
+      rosters[1].add_partner_gap(now, 0, gap);
+      rosters[2].add_partner_gap(now, 0, gap);
+    }
+  };
+  first_link_delay = 600ms;
+  run_for(1s);
+  exchange_gaps();
+  EXPECT_EQ(select_rank(request), 20);
+  std::fill_n(relays.begin(), 80, Relay{.readiness = Readiness::unable, .is_open = true});
+  run_for(100ms);
+  exchange_gaps();
+  const OpeningHistory openings = merge_loads().get_openings();
+  ASSERT_EQ(openings.size(), 1);
+  EXPECT_DOUBLE_EQ(openings.begin()->second.automatic_mw, 160);
+}
+
+TEST(Membership, ExcludesOneEndOfAFailedLinkOrAnOldTable) {
+  wire::ShardLoad first;
+  wire::ShardLoad other;
+  const std::array<const wire::ShardLoad*, 3> loads{&first, &other, &other};
+  first.set_table_ns(Duration(100s).count());
+  other.set_table_ns(Duration(101s).count());
+  EXPECT_TRUE(list_excluded_concentrators(loads).empty());
+  first.add_absent_concentrators(1);
+  EXPECT_THAT(list_excluded_concentrators(loads), ElementsAre(1));
+  first.clear_absent_concentrators();
+  other.set_table_ns(Duration(102s).count());
+  EXPECT_THAT(list_excluded_concentrators(loads), ElementsAre(0));
 }
 
 }  // namespace

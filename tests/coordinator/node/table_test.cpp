@@ -304,5 +304,19 @@ TEST(LargeFleet, StoresATableInThreeBytesAFeederAndLogsACutInOneWrite) {
   EXPECT_EQ(cluster.acknowledgements.size(), 2 * 2'300);
 }
 
+TEST_F(Tables, ImplausibleLoadIsEstimatedAndRaisesAnAlarm) {
+  for (const double load_mw : {-300.0, 9'000.0, 1e7}) {
+    feeders[0].load_mw = load_mw;
+    run_for(4s);
+    EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+    EXPECT_NEAR(rows[0].load_mw(), feeders[1].load_mw, 0.01);
+    EXPECT_NEAR(header.load_mw(), 12 * feeders[1].load_mw, 0.1);
+    EXPECT_EQ(std::ranges::count(get_leader().get_alarms(), "load_implausible", &Alarm::id), 1);
+  }
+  feeders[0].load_mw = 25;
+  run_for(5s);
+  EXPECT_NEAR(rows[0].load_mw(), 25, 0.01);
+}
+
 }  // namespace
 }  // namespace zomara
