@@ -8,3 +8,6 @@ Any missing frame now resets the history that selects the leader. A concentrator
 summary for 1.84 s, and no round for 0.5 s. Withholding only the summaries was not enough: a 23 MW top-up round silenced the relays,
 and 152 MW was shed for 170. Of 24 varied studies of the short gap, 5 broke before and none after. The cost is inexact order after
 an outage. Tests: `concentrator-gap-before-trip.toml`, `outage-ends-at-trip.toml`.
+
+At first one missing frame handed the decision to the relays, which broke the order in `storm-on-slow-concentrators.toml`. The wrong
+guess was that lost reports had excluded a relay; a longer exclusion time changed nothing. It now takes three frames in a row.

@@ -7,6 +7,3 @@ partner was present, took a late report for a current one, and dated an opening 
 Concentrators now exchange each substation's gaps, and the one that hears it counts it wholly. A report over 200 ms late is ignored.
 A relay reports how long its breaker has been open. Of 24 varied reconnections, 22 broke before and none after.
 Tests: `CountsSubstationsOnceIfOneConcentratorDoesNotHearThemInTime`, `substations-reconnect-with-old-openings.toml`.
-
-With a trip 3 s into a storm on slow concentrators, order broke in 14 of 24 seeds before and 6 after. An exclusion time that follows
-each relay's loss rate changed nothing, and was removed. That cause is unknown.

@@ -36,6 +36,9 @@ constexpr double alarming_evidence = 3;
 /// An order that becomes active does not apply to a loss that is being shed.
 constexpr Duration order_hold_time = 2s;
 
+/// An overloaded concentrator loses fewer frames in a row, and still sizes a loss in time.
+constexpr int min_outage_frame_count = 3;
+
 constexpr int max_gaps_per_message = 40;
 
 }  // namespace
@@ -136,9 +139,10 @@ void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
     send_update(now, std::move(update), outbox);
   }
   while (std::optional<BusFrame> frame = frames_.take_frame(now)) {
-    if (frame->index - std::exchange(frame_index_, frame->index) > 1) {
+    const SampleIndex missing_count = frame->index - std::exchange(frame_index_, frame->index) - 1;
+    gap_time_ = missing_count > 0 ? now : gap_time_;
+    if (missing_count >= min_outage_frame_count) {
       missing_frame_index_ = frame->index - 1;
-      gap_time_ = now;
     }
     tracker_.add_frame(std::move(*frame));
   }

@@ -60,7 +60,7 @@ class IncidentMonitor {
   wire::IncidentSummary summary_;
   GridTime peer_disturbed_time_ = distant_past;
   SampleIndex frame_index_ = 0;          ///< The newest that was assembled.
-  SampleIndex missing_frame_index_ = 0;  ///< The newest of which no reading arrived.
+  SampleIndex missing_frame_index_ = 0;  ///< The last of the newest outage.
   GridTime gap_time_ = distant_past;     ///< Of the newest gap in the frames or the openings.
   SampleIndex undisturbed_index_ = 0;
   GridTime gaps_sent_time_ = distant_past;
