@@ -20,6 +20,14 @@ constexpr Duration max_commit_gap = 5s;
 constexpr Duration alarm_delay = 2s;
 constexpr double capacity_alarm_share = 0.75;
 
+/// Returns true if the committed alarm `id` is active for `server`.
+bool is_committed_for_server(const Observations& node, const std::string& id, NodeId server) {
+  const auto& records = node.get_state().alarms.entries();
+  const auto record = std::ranges::find(records, id, &stored::AlarmRecord::alarm_id);
+  return record != records.end() && record->cleared_ns() == 0 &&
+         has_active_node(*record, to_string(server));
+}
+
 void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& alarms) {
   if (!node.get_storage_error().empty()) {
     alarms.push_back({"store_unusable", critical, node.get_storage_error()});
@@ -38,25 +46,34 @@ void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& al
   }
 }
 
-void add_redundancy_alarms(GridTime now, const ServerMonitor& servers, std::vector<Alarm>& alarms) {
+void add_redundancy_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
+  const ServerMonitor& servers = node.servers;
   const auto add_alarm = [&](const std::vector<NodeId>& nodes, Alarm alarm) {
     constexpr std::size_t max_named_count = 8;
     for (std::size_t index = 0; index < std::min(nodes.size(), max_named_count); ++index) {
       alarm.message += (index == 0 ? ": " : ", ") + to_string(nodes[index]);
     }
     alarm.message += nodes.size() > max_named_count ? " and others." : ".";
+    for (const NodeId server : nodes) {
+      alarm.nodes.insert(to_string(server));
+    }
     if (!nodes.empty()) {
       alarms.push_back(std::move(alarm));
     }
   };
-  add_alarm(servers.list_failed_nodes(now, Role::store),
-            {"store_degraded", critical, "Restart no other store member. Down or restarting"});
-  add_alarm(servers.list_failed_nodes(now, Role::coordinator),
-            {"coordinator_down", warning, "Coordinators down or restarting"});
-  add_alarm(servers.list_failed_nodes(now, Role::bus),
-            {"bus_down", warning, "Bus nodes down or restarting"});
-  add_alarm(servers.list_failed_nodes(now, Role::devices),
-            {"device_gateway_down", warning, "Device gateways down or restarting"});
+  const auto add_failure_alarm = [&](Role role, const Alarm& alarm) {
+    const auto was_failed = [&](NodeId server) {
+      return is_committed_for_server(node, alarm.id, server);
+    };
+    add_alarm(node.servers.list_failed_nodes(now, role, was_failed), alarm);
+  };
+  add_failure_alarm(Role::store, {"store_degraded", critical,
+                                  "Restart no other store member. Down or restarting"});
+  add_failure_alarm(Role::coordinator,
+                    {"coordinator_down", warning, "Coordinators down or restarting"});
+  add_failure_alarm(Role::bus, {"bus_down", warning, "Bus nodes down or restarting"});
+  add_failure_alarm(Role::devices,
+                    {"device_gateway_down", warning, "Device gateways down or restarting"});
   add_alarm(servers.list_unsupervised_nodes(now),
             {"supervisor_down", warning, "`zomara up` is down on the hosts of these nodes"});
   if (servers.is_store_full) {
@@ -244,7 +261,8 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
       return status.is_reporting(now) && (status.alarms & bit) != 0;
     };
   };
-  add_alarm({"breaker_stuck", critical, "Breakers that ignored a command"},
+  // No start-up causes a stuck breaker or a disk fault, so a `raised_time` commits them at once.
+  add_alarm({"breaker_stuck", critical, "Breakers that ignored a command", {}, now},
             make_relay_condition(wire::RELAY_ALARM_BREAKER_STUCK));
   add_alarm({"breaker_unknown", warning, "Breakers that no reachable relay reads"},
             [&](FeederId, const FeederStatus& status) { return !status.is_known(now); });
@@ -266,13 +284,15 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
               return status.is_reporting(now) && status.mode == wire::RELAY_FALLBACK &&
                      node.config.options.scheme != Scheme::fixed_stages;
             });
-  add_alarm({"relay_sensor", warning, "Relays with a faulty sensor"},
-            make_relay_condition(wire::RELAY_ALARM_SENSOR));
+  if (!node.frequency.is_deenergized(now)) {
+    add_alarm({"relay_sensor", warning, "Relays with a faulty sensor"},
+              make_relay_condition(wire::RELAY_ALARM_SENSOR));
+  }
   add_alarm({"load_implausible", warning, "Feeders whose measured load contradicts peak_mw"},
             [&](FeederId, const FeederStatus& status) {
               return status.is_reporting(now) && status.has_implausible_load();
             });
-  add_alarm({"relay_disk", warning, "Relays that cannot write to disk"},
+  add_alarm({"relay_disk", warning, "Relays that cannot write to disk", {}, now},
             make_relay_condition(wire::RELAY_ALARM_DISK));
 }
 
@@ -290,7 +310,7 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   add_shadow_alarm(now.grid, node.get_state().tables, alarms);
   node.devices.add_alarms(now.grid, alarms);
   add_server_alarms(now, node, alarms);
-  add_redundancy_alarms(now.grid, node.servers, alarms);
+  add_redundancy_alarms(now.grid, node, alarms);
   add_content_alarms(node.get_state(), alarms);
   return alarms;
 }

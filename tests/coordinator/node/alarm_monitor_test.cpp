@@ -1,6 +1,7 @@
 #include "coordinator/node/alarm_monitor.hpp"
 
 #include "coordinator/node/armed_cluster.hpp"
+#include "coordinator/node/server_monitor.hpp"
 
 namespace zomara {
 namespace {
@@ -129,6 +130,76 @@ TEST(AlarmMonitor, KeepsAnAcknowledgementOfFormat1) {
   EXPECT_EQ(monitor.rank_alarms(committed).at(0).acknowledged_by, "Ana");
   monitor.set_conditions(GridTime(2h), {{.id = "relay_disk", .feeders = {FeederId{8}}}}, true);
   EXPECT_FALSE(monitor.rank_alarms(committed).at(0).is_acknowledged);
+}
+
+struct StoreAlarm : AlarmLifecycle {
+  StoreAlarm() {
+    run_members(2, 12);
+    execute_command(AlarmAcknowledgement{"store_degraded"});
+  }
+
+  /// The first `member_count` of three store members send heartbeats.
+  void run_members(std::uint32_t member_count, int duration_s) {
+    for (int time_s = 0; time_s < duration_s; ++time_s) {
+      for (const TestNode& node : nodes) {
+        ServerMonitor& servers = node.coordinator->get_server_monitor();
+        servers.set_nodes(now.grid, {{Role::store, 0}, {Role::store, 1}, {Role::store, 2}});
+        for (std::uint32_t index = 0; index < member_count; ++index) {
+          servers.add_heartbeat(now.grid, {Role::store, index}, BootId{1});
+        }
+      }
+      run_for(1s);
+    }
+  }
+};
+
+TEST_F(StoreAlarm, StaysActiveAndAcknowledgedAcrossARestart) {
+  restart_all_nodes();
+  run_members(2, 3);
+  for (int time_s = 0; time_s < 15; ++time_s) {
+    run_members(2, 1);
+    ASSERT_THAT(get_follower().get_alarms(),
+                ElementsAre(testing::Field(&Alarm::is_acknowledged, true)));
+  }
+  run_members(3, 2);
+  EXPECT_THAT(get_follower().get_latched_alarms(), IsEmpty());
+}
+
+TEST_F(StoreAlarm, IsRaisedAgainWhenASecondMemberFails) {
+  run_members(1, 5);
+  EXPECT_FALSE(get_alarm("store_degraded").is_acknowledged);
+}
+
+TEST_F(AlarmLifecycle, CommittedAlarmDoesNotProlongStartUp) {
+  feeders[1].alarms = wire::RELAY_ALARM_DISK;
+  run_for(2s);
+  restart_all_nodes();
+  run_for(5s);
+  feeders[2].alarms = wire::RELAY_ALARM_SENSOR;
+  run_for(1s);
+  feeders[2].alarms = 0;
+  run_for(20s);
+  EXPECT_FALSE(get_alarm("relay_sensor").is_active());
+}
+
+TEST_F(AlarmLifecycle, StuckBreakerIsRecordedDuringStartUp) {
+  restart_all_nodes();
+  feeders[1].alarms = wire::RELAY_ALARM_BREAKER_STUCK;
+  run_for(5s);
+  feeders[1].alarms = 0;
+  run_for(20s);
+  EXPECT_FALSE(get_alarm("breaker_stuck").is_active());
+}
+
+TEST_F(AlarmLifecycle, BlackoutIsNotASensorFault) {
+  frequency_hz = 0;
+  run_for(2s);
+  for (MockFeeder& feeder : feeders) {
+    feeder.alarms = wire::RELAY_ALARM_SENSOR;
+  }
+  run_for(2s);
+  EXPECT_THAT(get_follower().get_alarms(),
+              Not(Contains(testing::Field(&Alarm::id, "fault_budget_exceeded"))));
 }
 
 }  // namespace
