@@ -15,6 +15,6 @@ A member.toml that cannot be parsed also counts as an empty disk (`DamagedMember
 stale by coordinators of the previous release, which keep unknown fields.
 
 **Cost and limits.** Twice the keys, and one read of the whole store for each start of a member. Values from earlier
-releases are unchecked until replaced. Reads from a running leader are not verified.
+releases are unchecked until replaced.
 
 **Tests.** `RecoveryRealTime.FounderWith*`, `RecoveryRealTime.WritesWithoutChecksumsAreNoDamage`.

@@ -14,3 +14,7 @@ restore now suspends the shed, and its outcome ends or resumes it.
 
 **Tests.** `CommandRace.RestoreOfAClosedFeederIsRefusedDuringAManualStep`,
 `CommandRace.ManualShedResumesAfterARestoreThatClosedNothing`.
+
+The first version suspended the shed until the outcome was known. An independent model tester showed that it then timed
+out behind a lost substation, so it now resumes when the restore ends
+(`UnreadOrder.DoesNotSuspendAManualShedBeyondItsRestore`).

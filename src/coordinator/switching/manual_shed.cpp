@@ -189,7 +189,7 @@ std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context
     return ProgramWait{"incident", "Waiting for automatic shedding to end."};
   }
   const wire::SwitchingProgram& program = state.manual_shed();
-  if (program.awaits_restore()) {
+  if (program.awaits_restore() && (is_running(state.restore()) || state.restore().has_step())) {
     return ProgramWait{"restore", "Waiting for the outcome of a restore."};
   }
   if (!context.steady_since) {

@@ -11,6 +11,7 @@
 #include "store/etcd/member_selection.hpp"
 #include "store/etcd/methods.hpp"
 #include "store/etcd/transaction_codec.hpp"
+#include "store/etcd/value_checksum.hpp"
 #include "store/interface/validation.hpp"
 
 namespace zomara {
@@ -182,6 +183,10 @@ class EtcdClient::Implementation {
     }
     const etcd::ResponseHeader header = response->header();
     StoreResponse decoded = decode_transaction(request->id, std::move(*response));
+    if (decoded.status == StoreStatus::unavailable) {
+      spdlog::error("store:{} returned a value that does not match its checksum", index);
+      send_request({.puts = {{verification_key, "1"}}}, [](const StoreResponse&) {});
+    }
     if (!may_commit_on_minority(rpc_.get_target_count())) {
       return request->callback(std::move(decoded));
     }

@@ -1,5 +1,7 @@
 #include "store/etcd/transaction_codec.hpp"
 
+#include <algorithm>
+
 #include "store/etcd/value_checksum.hpp"
 
 namespace zomara {
@@ -40,6 +42,24 @@ etcd::RequestOp encode_read(const KeyRange& range) {
   return operation;
 }
 
+KeyRange get_checksum_range(const KeyRange& range) {
+  return {get_checksum_key(range.begin), range.end.empty() ? "" : get_checksum_key(range.end),
+          range.limit};
+}
+
+/// A writer of an earlier release leaves no checksum, or an older one.
+bool has_damaged_value(const etcd::ResponseOp::Range& values,
+                       const etcd::ResponseOp::Range& checksums) {
+  return std::ranges::any_of(values.entries(), [&](const etcd::ResponseOp::KeyValue& entry) {
+    const std::string key = get_checksum_key(entry.key());
+    const auto checksum =
+        std::ranges::lower_bound(checksums.entries(), key, {}, &etcd::ResponseOp::KeyValue::key);
+    return checksum != checksums.entries().end() && checksum->key() == key &&
+           checksum->mod_revision() >= entry.mod_revision() &&
+           checksum->value() != compute_value_checksum(entry.value());
+  });
+}
+
 }  // namespace
 
 etcd::TxnRequest encode_transaction(const StoreRequest& request) {
@@ -49,8 +69,7 @@ etcd::TxnRequest encode_transaction(const StoreRequest& request) {
   }
   for (const KeyRange& range : request.deletes) {
     *encoded.add_success() = encode_delete(range);
-    *encoded.add_success() = encode_delete(
-        {get_checksum_key(range.begin), range.end.empty() ? "" : get_checksum_key(range.end)});
+    *encoded.add_success() = encode_delete(get_checksum_range(range));
   }
   for (const KeyValue& entry : request.puts) {
     *encoded.add_success() = encode_put(entry);
@@ -58,16 +77,18 @@ etcd::TxnRequest encode_transaction(const StoreRequest& request) {
         encode_put({get_checksum_key(entry.key), compute_value_checksum(entry.value)});
   }
   for (const KeyRange& range : request.reads) {
-    *encoded.add_success() = encode_read(range);
-    if (!request.comparisons.empty()) {
-      *encoded.add_failure() = encode_read(range);
+    for (const KeyRange& read : {range, get_checksum_range(range)}) {
+      *encoded.add_success() = encode_read(read);
+      if (!request.comparisons.empty()) {
+        *encoded.add_failure() = encode_read(read);
+      }
     }
   }
   // etcd evaluates bare comparisons on the member's local, possibly stale, state. A write in either
   // branch makes it order the transaction through the log. A branch that is full of reads has no
   // room for one, and takes etcd's linearizable read path.
   if (request.deletes.empty() && request.puts.empty() &&
-      static_cast<std::size_t>(encoded.failure_size()) < max_transaction_operations) {
+      static_cast<std::size_t>(encoded.failure_size()) < 2 * max_transaction_operations) {
     *encoded.add_failure() = encode_delete({barrier_key});
   }
   return encoded;
@@ -76,8 +97,11 @@ etcd::TxnRequest encode_transaction(const StoreRequest& request) {
 StoreResponse decode_transaction(std::uint64_t request_id, etcd::TxnResponse response) {
   StoreResponse decoded{
       request_id, response.succeeded() ? StoreStatus::succeeded : StoreStatus::comparison_failed};
-  for (etcd::ResponseOp& operation : *response.mutable_responses()) {
-    if (operation.has_range()) {
+  for (int index = 0; index + 1 < response.responses_size(); ++index) {
+    if (etcd::ResponseOp& operation = *response.mutable_responses(index); operation.has_range()) {
+      if (has_damaged_value(operation.range(), response.responses(++index).range())) {
+        return {request_id};
+      }
       std::vector<KeyValue>& entries = decoded.reads.emplace_back();
       for (auto& entry : *operation.mutable_range()->mutable_entries()) {
         entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value())});

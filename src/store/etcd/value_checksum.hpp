@@ -8,6 +8,9 @@ namespace zomara {
 /// Keys below this one belong to the store itself.
 inline constexpr const char* first_data_key = "#";
 
+/// A client that has read a damaged value writes this key, and every member then verifies its data.
+inline constexpr const char* verification_key = "!verify";
+
 inline std::string get_checksum_key(const std::string& key) { return "!sum/" + key; }
 
 std::string compute_value_checksum(const std::string& value);

@@ -29,7 +29,12 @@ void LocalMember::sleep_while_running(Duration duration) const {
     throw MemberRestart("received a stop signal");
   }
   if (const auto exit_status = etcd_process ? etcd_process->poll_exit_status() : std::nullopt) {
-    throw MemberRestart(fmt::format("etcd exited with status {}", *exit_status));
+    const std::string message = fmt::format("etcd exited with status {}", *exit_status);
+    // Go turns a fault of its own, such as one in a damaged page, into exit status 2.
+    if (*exit_status > 128) {
+      throw MemberInterruption(message);
+    }
+    throw MemberRestart(message);
   }
 }
 
@@ -38,7 +43,7 @@ void LocalMember::wait_until(std::string_view goal, Duration timeout,
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (!is_done()) {
     if (std::chrono::steady_clock::now() > deadline) {
-      throw MemberRestart(fmt::format("{} took over {} s", goal, to_seconds(timeout)));
+      throw MemberInterruption(fmt::format("{} took over {} s", goal, to_seconds(timeout)));
     }
     sleep_while_running(10ms);
   }

@@ -20,6 +20,12 @@ class MemberRestart : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// etcd was killed or was too slow, which says nothing about its data.
+class MemberInterruption : public MemberRestart {
+ public:
+  using MemberRestart::MemberRestart;
+};
+
 /// The member's own replica failed its verification.
 class DamagedReplica : public MemberRestart {
  public:

@@ -97,8 +97,9 @@ bool may_have_lost_writes(const ClusterView& view) {
 ClusterView discard_superseded_restores(ClusterView view) {
   for (std::optional<MemberStatus>& member : view.members) {
     const auto is_later = [&](const MemberStatus& other) {
-      return other.disk_content() == to_index(DiskContent::replica) &&
-             other.last_term() >= member->restore_term();
+      return other.restore_term() > member->restore_term() ||
+             (other.disk_content() == to_index(DiskContent::replica) &&
+              other.last_term() >= member->restore_term());
     };
     if (member && member->restore_term() != 0 && count_members(view, is_later) > 0) {
       member->set_disk_content(to_index(DiskContent::empty));

@@ -107,7 +107,12 @@ void become_voter(LocalMember& member, int& failure_count) {
     join_cluster(member, decision.leader_index);
   } else {
     ++failure_count;
-    found_cluster(member, tail, decision);
+    try {
+      found_cluster(member, tail, decision);
+    } catch (const MemberInterruption&) {
+      --failure_count;
+      throw;
+    }
   }
   failure_count = 0;
 }

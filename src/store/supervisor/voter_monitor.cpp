@@ -8,6 +8,7 @@
 #include "common/runtime/daemon.hpp"
 #include "common/transport/exit_detector.hpp"
 #include "common/transport/wait.hpp"
+#include "store/etcd/value_checksum.hpp"
 #include "store/supervisor/early_election.hpp"
 
 namespace zomara {
@@ -66,7 +67,8 @@ class VoterMonitor {
     publish_status(status, is_serving);
     defragment_if_needed(status);
     clear_space_alarm(status);
-    if (member_.status_server.take_verification_request()) {
+    if (member_.status_server.take_verification_request() ||
+        (is_serving && has_new_damage_report())) {
       member_.verify_replica();
     }
 
@@ -97,6 +99,20 @@ class VoterMonitor {
 
  private:
   static constexpr std::uint32_t no_member = -1;
+
+  bool has_new_damage_report() {
+    etcd::RequestOp::Range request;
+    request.set_key(verification_key);
+    request.set_is_serializable(true);
+    const auto range =
+        member_.local_etcd.call_target(0, etcd::range_method, request, member_status_timeout)
+            .response;
+    if (!range || range->entries().empty()) {
+      return false;
+    }
+    const std::int64_t revision = range->entries(0).mod_revision();
+    return std::exchange(verified_revision_, revision) != revision;
+  }
 
   void handle_exit(std::uint32_t index) {
     const std::uint64_t leader_id = member_.query_etcd_status().leader_id();
@@ -182,6 +198,7 @@ class VoterMonitor {
   ConditionTimer space_alarm_timer_{space_alarm_duration};
   bool has_voter_majority_ = false;
   bool has_served_ = false;
+  std::int64_t verified_revision_ = 0;
   ConditionTimer cold_start_timer_{cold_start_delay};
   ConditionTimer rejoin_timer_{rejoin_delay};
   ConditionTimer fragmentation_timer_;

@@ -120,5 +120,13 @@ TEST_F(UnreadOrder, IsNotRepeatedOnceItsFeederIsProtected) {
   EXPECT_TRUE(state.manual_shed().failed_feeders().empty());
 }
 
+TEST_F(UnreadOrder, DoesNotSuspendAManualShedBeyondItsRestore) {
+  apply_command(ManualShedCommand{3});
+  order_closing();
+  set_reachable(5, false);
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 7));
+}
+
 }  // namespace
 }  // namespace zomara

@@ -14,8 +14,8 @@ TEST(TransactionCodec, RequestWithoutWritesStillPassesThroughLog) {
 TEST(TransactionCodec, FullRequestStaysWithinOperationLimit) {
   const etcd::TxnRequest encoded = encode_transaction(
       {.comparisons = {{"a"}}, .reads = std::vector<KeyRange>(max_transaction_operations, {"a"})});
-  EXPECT_EQ(encoded.success_size(), max_transaction_operations);
-  EXPECT_EQ(encoded.failure_size(), max_transaction_operations);
+  EXPECT_EQ(encoded.success_size(), 2 * max_transaction_operations);
+  EXPECT_EQ(encoded.failure_size(), 2 * max_transaction_operations);
 }
 
 }  // namespace

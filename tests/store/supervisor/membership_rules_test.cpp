@@ -181,5 +181,13 @@ TEST(MembershipRules, RestoreOutranksOnlyClustersFoundedBeforeIt) {
   EXPECT_THAT(find_founders({{restored, later, later}}), ElementsAre(1));
 }
 
+TEST(MembershipRules, LaterRestoreSupersedesOneOnAnotherMember) {
+  ClusterView view{{make_stopped(DiskContent::restored, 1, 1),
+                    make_stopped(DiskContent::restored, 1, 1), make_replica(2, 900)}};
+  view.members[0]->set_restore_term(1'000);
+  view.members[1]->set_restore_term(2'000);
+  EXPECT_THAT(find_founders(view), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace zomara

@@ -1,3 +1,4 @@
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -114,6 +115,16 @@ class RecoveryRealTime : public testing::Test {
     EXPECT_EQ(cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value,
               "crew value");
     EXPECT_FALSE(has_loss_mark());
+  }
+
+  void damage_running_leader() {
+    leader = cluster.wait_for_leader();
+    const std::string bytes = read_file(get_database_path(leader));
+    std::fstream database(get_database_path(leader));
+    for (std::size_t offset = 0;
+         (offset = bytes.find("crew value", offset + 1)) != std::string::npos;) {
+      database.seekp(offset).put('b').flush();
+    }
   }
 
   StoreCluster cluster;
@@ -367,13 +378,7 @@ TEST_F(RecoveryRealTime, LeaderThatIsDamagedWhileItRunsReplacesNoCopy) {
     });
   });
   writers.clear();
-  leader = cluster.wait_for_leader();
-  const std::string bytes = read_file(get_database_path(leader));
-  std::fstream database(get_database_path(leader));
-  for (std::size_t offset = 0;
-       (offset = bytes.find("crew value", offset + 1)) != std::string::npos;) {
-    database.seekp(offset).put('b').flush();
-  }
+  damage_running_leader();
   const TemporaryDirectory directory;
   EXPECT_INPUT_ERROR(back_up_store(cluster.get_config(0), directory / "backup.db"),
                      "note/crew is damaged");
@@ -381,6 +386,40 @@ TEST_F(RecoveryRealTime, LeaderThatIsDamagedWhileItRunsReplacesNoCopy) {
   cluster.start_all_members();
   EXPECT_EQ(cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value,
             "crew value");
+}
+
+TEST_F(RecoveryRealTime, RunningMemberServesNoDamagedValue) {
+  start_cluster();
+  write_to_databases("crew");
+  damage_running_leader();
+  EXPECT_EQ(cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value,
+            "crew value");
+}
+
+TEST_F(RecoveryRealTime, KilledFounderDoesNotCountAsDamaged) {
+  start_cluster();
+  cluster.save_disk(follower);
+  write_without_lagging_member();
+  cluster.kill_all_members();
+  cluster.roll_back_disk(follower);
+  cluster.set_isolation({Role::store, lagging}, {});
+  for (const std::uint32_t index : {follower, lagging, leader}) {
+    cluster.start_member(index);
+  }
+  const pid_t supervisor_pid = cluster.get_process(leader).get_pid();
+  std::set<pid_t> killed_pids;
+  wait_until("three founding attempts", [&] {
+    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", supervisor_pid));
+    for (pid_t pid = 0; children >> pid;) {
+      std::string command;
+      std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), command);
+      if (command.find("--data-dir") != std::string::npos && killed_pids.insert(pid).second) {
+        kill(pid, SIGKILL);
+      }
+    }
+    return killed_pids.size() >= 3;
+  });
+  expect_all_keys();
 }
 
 }  // namespace
