@@ -16,12 +16,14 @@ that would pass the minimum.
 | Before | 11 | 2 |
 | Scaled responses | 7 | 0 |
 | Wider sizes, and less evidence required of a scaled signature | 5 | 0 |
+| No wait for a fleet that is known to be absent | 3 | 0 |
 
 These seeds guided the work.
 
 **Failed attempts.** Trusting every fit once the network had been down, with the full amount at the deadline, gave 114 to 133%.
 Halving the added error gave 111%. Scaling alone took `blackout-second-loss` to 48.70 Hz: the old over-estimate had hidden
-that relays waited until 49.19 Hz for a fleet that they knew to be absent.
+that relays waited until 49.19 Hz for a fleet that they knew to be absent. Subtracting the present loss's own shed from the
+load moved top-ups by a feeder, and broke `blackout` seed 4.
 
 **Cost.** The second loss is relieved later, because more of it is left to top-ups.
 

@@ -8,6 +8,8 @@
 49.19 Hz, and no round has come. A round ends that. The test uses the concentrators' frequency, so that one wrong sensor cannot
 release its relay. The first version let one concentrator release it, which the test of stage blocking caught.
 
+**Failed attempt.** Letting a reconnected relay complete a shed that it had begun alone changed none of 12 short outages, and was removed.
+
 **Cost.** None while rounds come. It is a backstop: it acts late, and with no exact order.
 
 **Test.** `Protection.DecidesAloneOnlyIfSummariesReportAnEmergencyWithNoRound`.

@@ -70,12 +70,6 @@ struct Protection::Implementation {
 
   bool is_connected(GridTime now) const { return now - summary_time < connection_timeout; }
 
-  /// Concentrators that have issued no round for a loss do not complete its shed.
-  bool is_inhibited(GridTime now) const {
-    return is_connected(now) && !is_round_overdue &&
-           !standalone.is_shedding_alone_after(round_index);
-  }
-
   bool is_armed(Now now) const {
     return tables.get_newest().is_fresh(now.monotonic) &&
            tables.get_newest().row.state() != wire::FEEDER_DISARMED;
@@ -139,7 +133,7 @@ struct Protection::Implementation {
     standalone.read_sample(identifier.get_trace(), history);
     // A relay with a backlog reads its old samples before the summary that is waiting.
     const RelayTable& table = tables.get_latched();
-    if (is_inhibited(sample.time) || !table.is_fresh(now.monotonic)) {
+    if ((is_connected(sample.time) && !is_round_overdue) || !table.is_fresh(now.monotonic)) {
       return;
     }
     const auto position = table.find_active_position(now.monotonic, sample.time);
@@ -309,7 +303,6 @@ struct Protection::Implementation {
   bool is_round_overdue = false;
 
   double round_amount_mw = 0;
-  SampleIndex round_index = to_sample_index(distant_past);  ///< When the newest round was issued.
   std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
 };
 
@@ -380,10 +373,6 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
           ? std::min(connection_timeout, Duration(round.expiry_ns() - round.issued_ns()))
           : connection_timeout;
   const bool is_timely = to_grid_time(summary.sent_ns()) > now.grid - max_age;
-  if (is_valid && round.rank() > 0) {
-    state.round_index = std::max(
-        state.round_index, to_sample_index(std::min(now.grid, to_grid_time(round.issued_ns()))));
-  }
   // No round counts a shadowed relay, so with none it decides alone.
   if (is_timely && (has_round || !is_shadowed())) {
     state.summary_time = now.grid;

@@ -53,11 +53,6 @@ class StandaloneScheme {
   /// they finish.
   void record_fleet_loss(const ShedStep& loss) { fleet_loss_ = loss; }
 
-  /// Whether the relay is shedding, with no fleet, a loss that began after sample `index`.
-  bool is_shedding_alone_after(SampleIndex index) const {
-    return incident_ && incident_->is_network_down() && incident_->get_onset_index() > index;
-  }
-
   /// A concentrator has been heard.
   void record_connection() { was_network_down_ = false; }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
@@ -328,6 +329,22 @@ TEST(Protection, SupplyInterruptionOpensNothingAtAnyRateOfDecay) {
       EXPECT_TRUE(relay.trips.empty()) << decay_hz_per_s << " Hz/s, " << time_constant_s << " s";
     }
   }
+}
+
+// A real loss at that onset might not have reached the relay's samples yet.
+TEST(KnownIssueProtection, FollowsAWrongRoundWithAnOnsetInTheLastSample) {
+  TestRelay relay;
+  relay.onset = relay.now.grid;
+  const bool has_tripped = relay.deliver_summary(relay.make_summary());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_tripped), "");
+}
+
+// Its samples are those of a slow loss of generation.
+TEST(KnownIssueProtection, CutOffRelayOpensOnADriftingSensor) {
+  TestRelay relay;
+  relay.set_table(make_armed_row(own_feeder, 1, 0));
+  relay.run_for(10s, 0.1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(relay.trips.empty()), "");
 }
 
 TEST(Protection, UnsheddableFeederNeverOpens) {
