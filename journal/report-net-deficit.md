@@ -9,6 +9,9 @@
 **Fix.** A mismatch is "BROKEN" only if frequency failed in the same direction, and otherwise "cannot be judged". The
 relays' estimate was rejected as a reference, because they would judge themselves.
 
+A first version took any peak above the steady band as confirmation, and still gave "BROKEN" on real processes. An
+excess must now last 10 s, or reach `maximum_hz`.
+
 **Cost.** A wrong amount that governors absorb gets no verdict, though both figures are shown.
 
 **Tests.** `IncidentApi.ShedIsBrokenOnlyIfFrequencyConfirmsTheError`.

@@ -81,6 +81,16 @@ bool has_underfrequency_violation(const stored::Incident& incident, const System
              find_last_loss_interval(incident).second + from_seconds(loss_recovery_s);
 }
 
+/// A correct shed can overshoot the steady band briefly, so only a lasting excess counts.
+bool has_overfrequency_violation(const stored::Incident& incident, const SystemOptions& options) {
+  const auto& samples_hz = incident.trace().mean_hz();
+  return incident.peak_hz() >= options.maximum_hz ||
+         std::ranges::count_if(samples_hz,
+                               [&](float hz) { return hz > options.steady_maximum_hz; }) *
+                 sample_period >
+             from_seconds(loss_recovery_s);
+}
+
 PromiseResult judge_frequency(const stored::Incident& incident, const SystemOptions& options) {
   const Duration recovery_time = measure_recovery_time(incident, options);
   const auto [earliest_loss, latest_loss] = find_last_loss_interval(incident);
@@ -160,7 +170,7 @@ std::vector<PromiseResult> judge_promises(const ApiRequest& request, const store
   };
   const SystemOptions& options = request.coordinator.get_config().options;
   return {require_all_openings(judge_shed(incident, has_underfrequency_violation(stored, options),
-                                          stored.peak_hz() > options.steady_maximum_hz)),
+                                          has_overfrequency_violation(stored, options))),
           judge_frequency(stored, options),
           require_all_openings(judge_table_age(state, stored)),
           require_all_openings(judge_order(incident)),

@@ -135,6 +135,9 @@ TEST_F(IncidentApi, ShedIsBrokenOnlyIfFrequencyConfirmsTheError) {
   for (std::uint32_t feeder = 3; feeder < 60; ++feeder) {
     open_breaker(FeederId{feeder});
   }
+  frequency_hz = 50.3F;
+  advance_time(2s);
+  frequency_hz = 50;
   advance_time(15s);
   EXPECT_THAT(read_report(), HasSubstr("<td>1 shed</td><td>cannot be judged</td>"));
   output_mw[output_mw.size() - 2] = 0;
@@ -142,7 +145,7 @@ TEST_F(IncidentApi, ShedIsBrokenOnlyIfFrequencyConfirmsTheError) {
     open_breaker(FeederId{feeder});
   }
   frequency_hz = 50.4F;
-  advance_time(2s);
+  advance_time(11s);
   frequency_hz = 50;
   advance_time(15s);
   EXPECT_THAT(send_request(make_read("/incidents/2/report")).body,

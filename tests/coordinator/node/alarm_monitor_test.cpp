@@ -11,6 +11,13 @@ using testing::IsEmpty;
 struct AlarmLifecycle : ArmedCluster {
   AlarmLifecycle() { run_for(3s); }
 
+  void simulate_relay_fault(wire::RelayAlarm alarm, Duration duration) {
+    feeders[2].alarms = alarm;
+    run_for(duration);
+    feeders[2].alarms = 0;
+    run_for(20s);
+  }
+
   Alarm get_alarm(const std::string& id) const {
     const std::vector<Alarm> alarms = get_follower().get_latched_alarms();
     return alarms.at(std::ranges::find(alarms, id, &Alarm::id) - alarms.begin());
@@ -175,19 +182,13 @@ TEST_F(AlarmLifecycle, CommittedAlarmDoesNotProlongStartUp) {
   run_for(2s);
   restart_all_nodes();
   run_for(5s);
-  feeders[2].alarms = wire::RELAY_ALARM_SENSOR;
-  run_for(1s);
-  feeders[2].alarms = 0;
-  run_for(20s);
+  simulate_relay_fault(wire::RELAY_ALARM_SENSOR, 1s);
   EXPECT_FALSE(get_alarm("relay_sensor").is_active());
 }
 
 TEST_F(AlarmLifecycle, StuckBreakerIsRecordedDuringStartUp) {
   restart_all_nodes();
-  feeders[1].alarms = wire::RELAY_ALARM_BREAKER_STUCK;
-  run_for(5s);
-  feeders[1].alarms = 0;
-  run_for(20s);
+  simulate_relay_fault(wire::RELAY_ALARM_BREAKER_STUCK, 5s);
   EXPECT_FALSE(get_alarm("breaker_stuck").is_active());
 }
 
