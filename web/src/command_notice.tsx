@@ -13,6 +13,7 @@ const AUDIT_PERIOD_MS = 2_000;
 
 export interface SentCommand extends PendingCommand {
   onAccepted?: () => void;
+  onOutcome?: () => void;
   /** An earlier page sent it. It is sent again only on Retry. */
   isRestored?: boolean;
 }
@@ -84,6 +85,7 @@ export function CommandNotice({
   );
   useEffect(() => {
     if (!outcome) return void executeCommand(client, command).then(setOutcome);
+    command.onOutcome?.();
     if (outcome.state !== "Outcome unknown") removePendingCommand(account, command);
     if (outcome.state !== "Accepted") return;
     command.onAccepted?.();

@@ -11,6 +11,8 @@ export interface Command {
   /** If present, the operator must confirm this first, and complete its required fields. */
   confirmation?: ComponentChildren;
   onAccepted?: () => void;
+  /** Called when sending ends, whatever the outcome. */
+  onOutcome?: () => void;
 }
 
 const CommandContext = createContext<((command: Command) => void) | undefined>(undefined);
@@ -57,7 +59,7 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
   );
   const submitCommand = useCallback(
     (command: Command) => {
-      if (command.confirmation) return setUnconfirmed(command);
+      if (command.confirmation) return setUnconfirmed((displayed) => displayed ?? command);
       const sent = { ...command, requestId: crypto.randomUUID(), issuedS: client.getSampleTime() };
       setCommands((previous) => [sent, ...previous]);
       savePendingCommand(account, sent);

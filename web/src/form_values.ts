@@ -37,11 +37,10 @@ export function parseRequiredNumber(values: FormValues, field: NumberSpecificati
   return parseNumber({ [field.name]: "", ...values }, field)!;
 }
 
-/** Splits the field "feeders" at commas, semicolons and tabs. A name may contain spaces. */
+/** Splits the field "feeders" at commas, semicolons and tabs, except in a double-quoted name. */
 export function parseFeeders({ feeders = "" }: FormValues) {
-  const names = feeders
-    .split(/[,;\t]/)
-    .map((name) => name.trim())
+  const names = [...feeders.matchAll(/ *"((?:[^"]|"")*)" *(?=[,;\t]|$)|[^,;\t]+/g)]
+    .map(([text, quoted]) => (quoted?.replaceAll('""', '"') ?? text).trim())
     .filter(Boolean);
   if (names.length === 0) throw new Error("Feeders must name at least one feeder.");
   return names;

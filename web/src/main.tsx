@@ -25,4 +25,15 @@ function App() {
   );
 }
 
+// After the first click of a double click, another button can be under the pointer.
+document.addEventListener(
+  "click",
+  (event) => {
+    if (event.detail < 2 || !(event.target as Element).closest("button")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  },
+  { capture: true },
+);
+
 render(<App />, document.getElementById("app")!);

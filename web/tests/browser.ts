@@ -80,3 +80,11 @@ export async function downloadFile(page: Page, buttonName: string) {
 export function saveScreenshot(page: Page, name: string) {
   return page.screenshot({ path: `${buildDirectory}/screenshots/${name}.png` });
 }
+
+/** Delays the requests that match `pattern` until the returned function is called. */
+export async function blockRequests(page: Page, pattern: RegExp) {
+  let unblockRequests = () => {};
+  const unblocked = new Promise<void>((resolve) => (unblockRequests = resolve));
+  await page.route(pattern, (route) => unblocked.then(() => route.fallback()));
+  return unblockRequests;
+}

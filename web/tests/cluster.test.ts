@@ -1,6 +1,8 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
+import type { Schemas } from "../src/api/types";
 import {
+  blockRequests,
   clickButton,
   confirmCommand,
   downloadFile,
@@ -22,14 +24,29 @@ async function checkOpenCount(page: Page, standIn: StandIn) {
   return openCount;
 }
 
+/** The trip has opened the feeders that the dialog lists. */
+async function checkOutdatedPreview(page: Page, standIn: StandIn) {
+  await expect.poll(() => readStatus(standIn).fleet.shed_mw).toBeGreaterThan(100);
+  await clickButton(page, "Confirm");
+  await expectNotice(page, /Refused: Shed 20 MW.*not in the preview/s);
+  expect(standIn.runCommand("restore").manual_shed).toBeNull();
+  await clickButton(page, "Dismiss");
+  await selectPage(page, "Overview");
+}
+
 async function checkTrip(page: Page, standIn: StandIn) {
   await expectText(getGroup(page, "Relays armed"), "460 of 460");
   await expectText(getPanel(page, "Are we covered?"), /Yes.*G01/s);
   await expect.poll(() => readStatus(standIn).steady_duration_s).toBeGreaterThan(8);
   await expectText(getPanel(page, "Alarms"), "No active alarm");
   await saveScreenshot(page, "normal");
+  await selectPage(page, "Manual shed");
+  await page.getByLabel("Amount in MW").fill("20");
+  await clickButton(page, "Shed");
+  await expectText(page.getByRole("dialog"), "This opens");
   standIn.runCommand("fail", "feeder:F100,F200,F300");
   standIn.runCommand("trip", "G01");
+  await checkOutdatedPreview(page, standIn);
   await expectText(getPanel(page, "Alarms"), /G01 tripped at 1\d\d\.\d MW/);
   await expectText(getGroup(page, "Load shed"), /\b1[5-8]\d\.\d MW/);
   await clickButton(
@@ -37,6 +54,13 @@ async function checkTrip(page: Page, standIn: StandIn) {
     "Acknowledge",
   );
   await expectText(getPanel(page, "Alarms"), /Feeders open.*Acknowledged by operator/s);
+  // The second click of a double click, on another alarm.
+  await page.getByRole("button", { name: "Acknowledge" }).first().click({ trial: true });
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+  const alarms: Schemas["Alarm"][] = standIn.runCommand("alarms").items;
+  expect(alarms.filter((alarm) => alarm.acknowledged_by !== null)).toHaveLength(1);
 }
 
 async function checkRefusedRestore(page: Page) {
@@ -151,6 +175,18 @@ async function checkRecords(page: Page, standIn: StandIn) {
   await saveScreenshot(page, "log");
 }
 
+/** Starts a restore of all feeders, and begins the next entry before the answer arrives. */
+async function checkLateAcceptance(page: Page) {
+  const unblockCommand = await blockRequests(page, /v1\/restore$/);
+  await confirmCommand(page, "Restore");
+  await page.getByLabel("Scope").selectOption("feeders");
+  unblockCommand();
+  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+  await expectNotice(page, "Accepted: Restore all");
+  expect(await page.getByLabel("Scope").inputValue()).toBe("feeders");
+  await page.unrouteAll();
+}
+
 async function checkRestore(page: Page, standIn: StandIn) {
   await selectPage(page, "Restore");
   const [openFeeders, tags] = [
@@ -176,7 +212,7 @@ async function checkRestore(page: Page, standIn: StandIn) {
   await selectPage(page, "Restore");
   await expect.poll(() => page.getByText("✓ Met").count()).toBe(5);
   const openCount = await checkOpenCount(page, standIn);
-  await confirmCommand(page, "Restore");
+  await checkLateAcceptance(page);
   await expectText(getGroup(page, "Progress"), /Restore running.*Switched [1-9]/s);
   await saveScreenshot(page, "restore");
   await clickButton(page, "Abort");
@@ -187,6 +223,10 @@ async function checkRestore(page: Page, standIn: StandIn) {
 
 /** The paused leader is also the coordinator that served the page. */
 async function checkFailover(page: Page, standIn: StandIn, leader: number) {
+  // A new order between the preview and the command would refuse the shed.
+  await expect
+    .poll(() => standIn.runCommand("settings").activation_s, { timeout: 60_000, interval: 500 })
+    .toBeNull();
   await selectPage(page, "Manual shed");
   await page.getByLabel("Amount in MW").fill("400");
   await clickButton(page, "Shed");

@@ -36,7 +36,9 @@ test("sends a manual shed only after confirmation", async () => {
   await page.getByLabel("Amount in MW").fill("2,5");
   await confirmCommand(page, "Shed");
   await expectNotice(page, /Accepted: Shed 2\.5 MW.*Sent 2008-01-10 /s);
-  expect(cluster.commands).toEqual([{ ...commonFields, path: "/shed", mw: 2.5 }]);
+  expect(cluster.commands).toEqual([
+    { ...commonFields, path: "/shed", mw: 2.5, previewed_feeders: ["Mill/1 #A", "Mill/2 #A"] },
+  ]);
   await expect.poll(() => page.getByLabel("Amount in MW").inputValue()).toBe("");
 });
 

@@ -67,6 +67,7 @@ export function makeFleet(feederCount: number): Schemas["FleetTotals"] {
     last_known_connected_mw: 0,
     connected_mw: feederCount / 10,
     shed_mw: 0,
+    estimated_shed_count: 0,
     shed_customer_count: 0,
   };
 }

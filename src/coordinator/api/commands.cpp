@@ -82,7 +82,8 @@ OperatorCommand parse_restore(const ApiRequest& request) {
 OperatorCommand parse_manual_shed(const ApiRequest& request) {
   RequestBody body(request);
   body.require_key("mw");
-  return finish_command(body, ManualShedCommand{*take_mw(body)});
+  return finish_command(body,
+                        ManualShedCommand{*take_mw(body), body.take_feeders("previewed_feeders")});
 }
 
 OperatorCommand parse_trim(const ApiRequest& request) {

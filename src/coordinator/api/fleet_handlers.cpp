@@ -39,6 +39,7 @@ Json encode_totals(const FleetTotals& totals) {
           {"connected_mw", round_value(totals.connected_mw)},
           {"last_known_connected_mw", round_value(totals.last_known_connected_mw)},
           {"shed_mw", round_value(totals.shed_mw)},
+          {"estimated_shed_count", totals.estimated_shed_count},
           {"shed_customer_count", totals.shed_customer_count}};
 }
 

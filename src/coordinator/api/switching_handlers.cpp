@@ -98,6 +98,11 @@ Json encode_uncovered_units(const ApiRequest& request, double shed_mw) {
   return names;
 }
 
+bool includes_running_shed(double mw, const SwitchingContext& context, wire::SwitchingState state) {
+  return start_manual_shed({mw}, {}, context, state).is_accepted &&
+         state.manual_shed().requested_mw() > mw;
+}
+
 }  // namespace
 
 HttpResponse get_shed_preview(const ApiRequest& request) {
@@ -120,6 +125,8 @@ HttpResponse get_shed_preview(const ApiRequest& request) {
   page["reason"] = encode_if(!result.is_accepted, result.reason);
   page["message"] = result.message;
   page["shed_mw"] = round_value(shed.load_mw);
+  page["includes_running_shed"] =
+      includes_running_shed(mw, context, request.coordinator.get_switching_state());
   page["connected_mw"] = round_value(sum_connected_load_mw(context.ranking, context));
   page["customer_count"] = shed.customer_count;
   page["tariffs"] = encode_tariffs(context, result.feeders);

@@ -19,8 +19,13 @@ double get_last_load_mw(const Coordinator& coordinator, FeederId feeder) {
              : decode_row(tables.back().rows(index)).load_mw;
 }
 
+struct ShedLoad {
+  double mw = 0;
+  bool is_estimated = true;
+};
+
 /// Returns the load before the last opening of `feeder` or, if no record has that, its peak.
-double get_shed_mw(const Coordinator& coordinator, FeederId feeder) {
+ShedLoad get_shed_load(const Coordinator& coordinator, FeederId feeder) {
   const FeederStatus& status = coordinator.get_fleet()[feeder];
   const EventLog& log = coordinator.get_state().log;
   const LogEntry* entry = nullptr;
@@ -30,10 +35,10 @@ double get_shed_mw(const Coordinator& coordinator, FeederId feeder) {
   }
   if (const auto load = entry != nullptr ? find_opening_load(coordinator.get_state().tables, *entry)
                                          : std::nullopt) {
-    return load->mw;
+    return {load->mw, load->is_estimated};
   }
   const double load_mw = get_last_load_mw(coordinator, feeder);
-  return load_mw != 0 ? load_mw : (*coordinator.get_config().grid)[feeder].peak_mw;
+  return {load_mw != 0 ? load_mw : (*coordinator.get_config().grid)[feeder].peak_mw};
 }
 
 SystemSummary summarize_system(const Coordinator& coordinator, Now now) {
@@ -96,7 +101,8 @@ void FleetTotals::add_feeder(const Coordinator& coordinator, FeederId feeder,
     last_known_time = std::min(last_known_time.value_or(position.time), position.time);
   }
   if (position.is_open) {
-    const double load_mw = get_shed_mw(coordinator, feeder);
+    const auto [load_mw, is_estimated] = get_shed_load(coordinator, feeder);
+    estimated_shed_count += is_estimated ? 1 : 0;
     ++(status.is_known(now) ? open_count : last_known_open_count);
     shed_mw += load_mw;
     last_known_shed_mw += status.is_known(now) ? 0 : load_mw;

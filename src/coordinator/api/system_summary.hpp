@@ -21,6 +21,7 @@ struct FleetTotals {
   double connected_mw = 0;
   double last_known_connected_mw = 0;  ///< Of `connected_mw`: not measured now.
   double shed_mw = 0;
+  std::size_t estimated_shed_count = 0;  ///< Open feeders whose part of `shed_mw` is estimated.
   long shed_customer_count = 0;
   double last_known_shed_mw = 0;            ///< Of `shed_mw`.
   std::optional<GridTime> last_known_time;  ///< The oldest, over the unknown breakers.

@@ -136,7 +136,8 @@ class RowFilter {
            (breaker_.empty() || (!feeder.is_retired && matches_breaker(row.feeder))) &&
            (mode_.empty() ||
             mode_ == get_mode_name(feeder, fleet_[row.feeder], request_.now.grid)) &&
-           (substation_.empty() || substation_ == grid[feeder.substation].name) &&
+           (substation_.empty() ||
+            equals_ignoring_case(substation_, grid[feeder.substation].name)) &&
            (search_.empty() || matches_search(grid, feeder, search_));
   }
 

@@ -30,6 +30,8 @@ struct AbortCommand {};
 
 struct ManualShedCommand {
   double mw = 0;
+  /// The feeders that the operator confirmed, in ascending order.
+  std::optional<std::vector<FeederId>> previewed_feeders;
 };
 
 /// Adds a do-not-close tag to each of `feeders`, beside any that it has, or removes tags.

@@ -159,6 +159,29 @@ SwitchingResult preview_manual_shed(const ManualShedCommand& command,
   return result;
 }
 
+std::optional<SwitchingResult> find_preview_refusal(const ManualShedCommand& command,
+                                                    const SwitchingContext& context,
+                                                    const wire::SwitchingState& state) {
+  if (!command.previewed_feeders) {
+    return std::nullopt;
+  }
+  std::vector<FeederId> added_feeders = preview_manual_shed(command, context, state).feeders;
+  const std::size_t retained_count = std::erase_if(added_feeders, [&](FeederId feeder) {
+    return std::ranges::binary_search(*command.previewed_feeders, feeder);
+  });
+  // A running shed opens previewed feeders in the meantime, so those are not missing.
+  const bool retains_all = retained_count == command.previewed_feeders->size() ||
+                           (is_running(state.manual_shed()) && retained_count > 0);
+  if (added_feeders.size() <= (retains_all ? 1U : 0U)) {
+    return std::nullopt;
+  }
+  return make_refusal(
+      "preview_changed",
+      fmt::format(
+          "Feeders that would open now and were not in the preview: {}. Preview the shed again.",
+          added_feeders.size()));
+}
+
 bool may_continue_shed_step(const SwitchingContext& context, const wire::SwitchingState& state) {
   return !is_manual_shed_suspended(context) &&
          std::ranges::none_of(state.manual_shed().step().targets(), [&](const auto& target) {

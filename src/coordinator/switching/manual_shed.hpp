@@ -18,6 +18,12 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
 SwitchingResult preview_manual_shed(const ManualShedCommand& command,
                                     const SwitchingContext& context, wire::SwitchingState state);
 
+/// Returns a refusal if `command` would open a feeder outside its `previewed_feeders`. Loads vary,
+/// so it may open one in addition to all of them.
+std::optional<SwitchingResult> find_preview_refusal(const ManualShedCommand& command,
+                                                    const SwitchingContext& context,
+                                                    const wire::SwitchingState& state);
+
 /// False within `incident_hold_time` of an automatic opening, or if a feeder of the shed's step has
 /// been blocked since the step began.
 bool may_continue_shed_step(const SwitchingContext& context, const wire::SwitchingState& state);

@@ -83,6 +83,9 @@ struct CommandVisitor {
 
   SwitchingResult operator()(const ManualShedCommand& command) const {
     validate_mw(command.mw);
+    if (auto refusal = find_preview_refusal(command, context, state)) {
+      return std::move(*refusal);
+    }
     return start_manual_shed(command, origin.operator_name, context, state);
   }
 

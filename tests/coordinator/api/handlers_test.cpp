@@ -62,6 +62,7 @@ TEST_F(Handlers, FeederThatAFieldCheckFoundOpenCountsAsShedUntilCorrected) {
   advance_time(3s);
   send_command("/field-checks", {{"substation", "S40"}, {"open_feeders", {"F460"}}});
   EXPECT_NEAR(read_json("/status")["fleet"]["shed_mw"], grid.feeders.back().peak_mw, 1e-3);
+  EXPECT_EQ(read_json("/status")["fleet"]["estimated_shed_count"], 1);
   advance_time(1s);
   send_command("/field-checks", {{"substation", "S40"}, {"open_feeders", Json::array()}});
   EXPECT_EQ(read_json("/status")["fleet"]["shed_mw"], 0);
@@ -79,6 +80,7 @@ TEST_F(Handlers, TableFiltersByBreakerRelayModeAndSubstation) {
     EXPECT_EQ(page["items"][0]["feeder"], feeder) << query;
   }
   EXPECT_EQ(read_json("/table?substation=S01")["total_count"], grid.substations[0].feeders.size());
+  EXPECT_EQ(read_json("/table?substation=s01")["total_count"], grid.substations[0].feeders.size());
   EXPECT_EQ(read_json("/table?breaker=x")["message"],
             R"(breaker must be open, closed or unknown, got "x")");
 }
@@ -226,6 +228,35 @@ TEST_F(Handlers, ShedPreviewGivesTariffsCustomersAndLostCoverage) {
     EXPECT_EQ(send_request(make_read("/shed/preview" + query)).status, 400) << query;
   }
   EXPECT_EQ(read_json("/status")["is_shedding"], false);
+}
+
+TEST_F(Handlers, ShedIsRefusedIfItWouldOpenFeedersOutsideItsPreview) {
+  Json feeders = Json::array();
+  for (const Json preview = read_json("/shed/preview?mw=20"); const Json& row : preview["items"]) {
+    feeders.push_back(row["feeder"]);
+  }
+  const auto start_shed = [&](const Json& previewed_feeders) {
+    send_command("/shed", {{"mw", 20}, {"previewed_feeders", previewed_feeders}});
+    return read_json("/shed/preview?mw=1")["includes_running_shed"].get<bool>();
+  };
+  Json changed_feeders(feeders.begin(), feeders.end() - 2);
+  EXPECT_FALSE(start_shed(changed_feeders));
+  changed_feeders = feeders;
+  changed_feeders.back() = read_json("/shed/preview?mw=100")["items"].back()["feeder"];
+  EXPECT_FALSE(start_shed(changed_feeders));
+  EXPECT_EQ(read_json("/audit")["items"].back()["reason"], "preview_changed");
+  EXPECT_TRUE(start_shed(Json(feeders.begin(), feeders.end() - 1)));
+}
+
+TEST_F(Handlers, FeederThatAFieldCheckFoundClosedIsNotListedAsOpen) {
+  open_breaker(FeederId{459});
+  advance_time(2s);
+  breakers.pop_back();
+  advance_time(5s);
+  EXPECT_EQ(read_json("/restore")["total_count"], 1);
+  send_command("/field-checks", {{"substation", "S40"}, {"open_feeders", Json::array()}});
+  advance_time(1s);
+  EXPECT_EQ(read_json("/restore")["total_count"], 0);
 }
 
 TEST_F(Handlers, IncidentListsOnlyItsOwnOpenings) {

@@ -30,6 +30,8 @@ interface Call<Result> {
   /** The timeout for its response body. */
   transferTimeoutMs?: number;
   firstUrl?: string;
+  /** The value of `performance.now()` at which every attempt is aborted. */
+  deadlineMs?: number;
   /** May throw to continue with the next coordinator. */
   parseResponse: (response: Response, sentMs: number) => Promise<Result>;
 }
@@ -117,6 +119,7 @@ export class ApiClient {
           body,
           timeoutMs: COMMAND_ATTEMPT_TIMEOUT_MS,
           firstUrl: this.leaderUrl,
+          deadlineMs,
           parseResponse: parseJson<Schemas["CommandOutcome"]>,
         });
       } catch (error) {
@@ -129,8 +132,11 @@ export class ApiClient {
   private async sendWithFailover<Result>(call: Call<Result>) {
     let message = "No coordinator answered.";
     for (const url of new Set([call.firstUrl ?? this.currentUrl, ...this.urls, this.origin])) {
+      const getRemainingMs = () => (call.deadlineMs ?? Infinity) - performance.now();
+      if (getRemainingMs() <= 0) break;
       const controller = new AbortController();
-      const startTimer = (timeoutMs: number) => setTimeout(() => controller.abort(), timeoutMs);
+      const startTimer = (timeoutMs: number) =>
+        setTimeout(() => controller.abort(), Math.min(timeoutMs, getRemainingMs()));
       let timer = startTimer(call.timeoutMs);
       try {
         const sentMs = performance.now();

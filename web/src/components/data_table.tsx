@@ -43,7 +43,9 @@ export function DataTable<Row>({
       <td
         key={column.title}
         class={getClass(column)}
-        title={typeof content === "string" ? content : undefined}
+        title={
+          typeof content === "string" || typeof content === "number" ? String(content) : undefined
+        }
       >
         {content}
       </td>

@@ -1,5 +1,5 @@
 import type { ComponentChildren, JSX } from "preact";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { type Command, useSubmitCommand } from "../commands";
 import type { FormValues, NumberSpecification } from "../form_values";
 import { formatError } from "../format";
@@ -12,6 +12,13 @@ export function readSubmission(event: JSX.TargetedSubmitEvent<HTMLFormElement>):
     ([name, value]) => [name, (value as string).trim()] as const,
   );
   return Object.fromEntries(entries.filter(([, value]) => value !== ""));
+}
+
+/** Returns a function that tests whether `form` is still mounted with its present values. */
+export function makeUnchangedCheck(form: HTMLFormElement) {
+  const serializeValues = () => JSON.stringify([...new FormData(form)]);
+  const expected = serializeValues();
+  return () => form.isConnected && serializeValues() === expected;
 }
 
 type FieldProps = { label: string } & JSX.IntrinsicElements["input"];
@@ -151,16 +158,23 @@ interface CommandFormProps {
   children: ComponentChildren;
 }
 
-/** Its fields are cleared when the command is accepted. */
+/** Its fields are cleared when the command is accepted, unless they were edited since. */
 export function CommandForm({ submitLabel, makeCommand, children }: CommandFormProps) {
   const submitCommand = useSubmitCommand();
+  const isDuplicate = useRef<() => boolean>(() => false);
   async function submitValues(values: FormValues, form: HTMLFormElement) {
+    const isUnchanged = makeUnchangedCheck(form);
     const command = await makeCommand(values);
+    if (!isUnchanged() || isDuplicate.current()) return;
+    // A confirmation dialog is modal, so it already prevents a second submission.
+    let isSending = !command.confirmation;
+    isDuplicate.current = () => isSending && isUnchanged();
     const onAccepted = () => {
+      if (!isUnchanged()) return;
       form.reset();
       command.onAccepted?.();
     };
-    submitCommand({ ...command, onAccepted });
+    submitCommand({ ...command, onAccepted, onOutcome: () => (isSending = false) });
   }
   return (
     <Form onSubmit={submitValues}>

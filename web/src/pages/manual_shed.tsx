@@ -10,12 +10,13 @@ import { type FormValues, makeAmountField, parseRequiredNumber } from "../form_v
 import { formatCount, formatError, formatNames, formatNumber } from "../format";
 import { FrequencyPanel } from "../panels/frequency";
 import { ProgramProgress } from "../panels/program";
-import { useResource } from "../polling";
+import { useClock, useResource } from "../polling";
 import { useSession } from "../session";
 
 /** A shed of more than this share of the connected load needs a second confirmation. */
 const LARGE_SHED_SHARE = 0.1;
-const PREVIEW_FEEDER_LIMIT = 1_000;
+const PREVIEW_PAGE_SIZE = 1_000;
+const MAX_PREVIEW_AGE_S = 10;
 
 const amountField = makeAmountField("Amount");
 
@@ -37,7 +38,17 @@ function RequiredCheckbox({ label }: { label: string }) {
   );
 }
 
-function ShedPreview({ preview }: { preview: Preview }) {
+function PreviewAge({ sentMs }: { sentMs: number }) {
+  const ageS = (useClock() - sentMs) / 1000;
+  const isStale = ageS > MAX_PREVIEW_AGE_S;
+  return (
+    <Badge severity={isStale && "warning"}>
+      {isStale ? "STALE" : "Preview"}: {formatNumber(ageS, 0, "s")} old.
+    </Badge>
+  );
+}
+
+function ShedPreview({ preview, sentMs }: { preview: Preview; sentMs: number }) {
   if (!preview.is_acceptable)
     return <RequiredCheckbox label={`${preview.message} Send it anyway.`} />;
   const share = preview.shed_mw / preview.connected_mw;
@@ -48,6 +59,13 @@ function ShedPreview({ preview }: { preview: Preview }) {
       <p>
         This opens <strong>{formatCount(preview.total_count, "feeder")}</strong> and disconnects{" "}
         <strong>{customers}</strong>: {formatNumber(preview.shed_mw, 1, "MW")}, {shareText}.
+        {preview.includes_running_shed && " That includes the remainder of the running shed."}
+      </p>
+      <p class="muted">
+        If loads change, one more feeder may be added. After any larger change, the shed is refused.
+      </p>
+      <p>
+        <PreviewAge sentMs={sentMs} />
       </p>
       <DataTable columns={tariffColumns} rows={preview.tariffs} getKey={(row) => row.tariff} />
       <NameList names={preview.items.map((row) => row.feeder)} totalCount={preview.total_count} />
@@ -63,16 +81,32 @@ function ShedPreview({ preview }: { preview: Preview }) {
   );
 }
 
+async function readPreview(client: ApiClient, mw: number) {
+  const readPage = (offset: number) =>
+    client.readJson<Preview>("/shed/preview", { mw, offset, limit: PREVIEW_PAGE_SIZE });
+  const preview = await readPage(0);
+  for (let offset = PREVIEW_PAGE_SIZE; offset < preview.total_count; offset += PREVIEW_PAGE_SIZE)
+    preview.items.push(...(await readPage(offset)).items);
+  return preview;
+}
+
 /** A failed preview does not prevent an emergency shed. */
 async function makeShedCommand(client: ApiClient, values: FormValues): Promise<Command> {
   const mw = parseRequiredNumber(values, amountField);
-  const confirmation = await client
-    .readJson<Preview>("/shed/preview", { mw, limit: PREVIEW_FEEDER_LIMIT })
-    .then(
-      (preview) => <ShedPreview preview={preview} />,
-      (error) => <RequiredCheckbox label={`${formatError(error)} Shed without a preview.`} />,
-    );
-  return { path: "/shed", body: { mw }, title: `Shed ${mw} MW`, confirmation };
+  const command = { path: "/shed", body: { mw }, title: `Shed ${mw} MW` };
+  const sentMs = performance.now();
+  try {
+    const preview = await readPreview(client, mw);
+    const feeders = preview.is_acceptable ? preview.items.map((row) => row.feeder) : undefined;
+    return {
+      ...command,
+      body: { mw, previewed_feeders: feeders },
+      confirmation: <ShedPreview preview={preview} sentMs={sentMs} />,
+    };
+  } catch (error) {
+    const label = `${formatError(error)} Shed without a preview.`;
+    return { ...command, confirmation: <RequiredCheckbox label={label} /> };
+  }
 }
 
 export function ManualShedPage() {

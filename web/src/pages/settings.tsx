@@ -3,7 +3,14 @@ import type { Schemas } from "../api/types";
 import { Badge } from "../components/badge";
 import { BlockState } from "../components/block_state";
 import type { Column } from "../components/data_table";
-import { CommandButton, Form, NumberField, SelectField, FeedersField } from "../components/form";
+import {
+  CommandButton,
+  Form,
+  makeUnchangedCheck,
+  NumberField,
+  SelectField,
+  FeedersField,
+} from "../components/form";
 import { PagedPanel } from "../components/paged_panel";
 import { Panel } from "../components/panel";
 import { formatTimeOfDay } from "../format";
@@ -34,11 +41,19 @@ const columns: Column<Schemas["FeederSettings"]>[] = [
   {
     title: "Price",
     isNumeric: true,
-    width: "5em",
+    width: "7.5em",
     renderCell: (row) => row.continuity_price ?? "default",
   },
-  { title: "In force", isNumeric: true, width: "5em", renderCell: (row) => row.active_price },
-  { title: "Restriction", renderCell: (row) => <BlockState row={row} /> },
+  { title: "In force", isNumeric: true, width: "7.5em", renderCell: (row) => row.active_price },
+  {
+    title: "Restriction",
+    renderCell: (row) =>
+      row.block_state === "none" && row.continuity_price === null ? (
+        "ended"
+      ) : (
+        <BlockState row={row} />
+      ),
+  },
   {
     title: "",
     width: "8.5em",
@@ -49,6 +64,7 @@ const columns: Column<Schemas["FeederSettings"]>[] = [
 interface Draft {
   change: SettingsChange;
   form: HTMLFormElement;
+  isUnchanged: () => boolean;
 }
 
 /** An edit discards the preview, so that Apply always sends what the form shows. */
@@ -62,7 +78,9 @@ function SettingsForm({
   return (
     <Form
       onEdit={() => onPreview(undefined)}
-      onSubmit={(values, form) => onPreview({ change: parseChange(values), form })}
+      onSubmit={(values, form) =>
+        onPreview({ change: parseChange(values), form, isUnchanged: makeUnchangedCheck(form) })
+      }
     >
       <fieldset class="fields">
         <legend>Named feeders</legend>
@@ -125,7 +143,8 @@ export function SettingsPage({ parameters }: { parameters: URLSearchParams }) {
         <SettingsPreviewPanel
           key={JSON.stringify(draft.change)}
           change={draft.change}
-          onApplied={() => draft.form.reset()}
+          hasPendingOrder={poll.data?.activation_s != null}
+          onApplied={() => draft.isUnchanged() && draft.form.reset()}
         />
       ) : (
         <Panel title="Preview">

@@ -67,7 +67,7 @@ function makeColumns(selectFeeder: (feeder: string) => void): Column<Row>[] {
     {
       title: "Price",
       isNumeric: true,
-      width: "5em",
+      width: "7.5em",
       renderCell: (row) => row.continuity_price,
     },
     { title: "Customers", isNumeric: true, renderCell: (row) => formatCount(row.customer_count) },

@@ -1,9 +1,11 @@
+import { useRef } from "preact/hooks";
 import type { Schemas } from "../api/types";
 import { Badge } from "../components/badge";
 import { CommandButton } from "../components/form";
 import { NameList } from "../components/name_list";
 import { Panel } from "../components/panel";
 import { PastTime } from "../components/past_time";
+import { useIsPositionStable } from "../components/stable_position";
 import { formatTimeOfDay } from "../format";
 import { useResource } from "../polling";
 
@@ -15,12 +17,14 @@ type Alarm = Schemas["Alarm"];
 const isAcknowledged = (alarm: Alarm) => alarm.acknowledged_by !== null;
 
 function AlarmItem({ alarm }: { alarm: Alarm }) {
+  const item = useRef<HTMLLIElement>(null);
+  const isStable = useIsPositionStable(item);
   const command = {
     path: `/alarms/${encodeURIComponent(alarm.id)}/acknowledgement`,
     title: "Acknowledge alarm",
   };
   return (
-    <li>
+    <li ref={item}>
       <Badge severity={alarm.cleared_s === null && alarm.severity}>{alarm.severity}</Badge>
       <div>
         {isAcknowledged(alarm) ? alarm.message : <strong>{alarm.message}</strong>}
@@ -33,7 +37,7 @@ function AlarmItem({ alarm }: { alarm: Alarm }) {
       {isAcknowledged(alarm) ? (
         <span class="muted">Acknowledged by {alarm.acknowledged_by}</span>
       ) : (
-        <CommandButton label="Acknowledge" command={command} />
+        <CommandButton label="Acknowledge" command={command} isDisabled={!isStable} />
       )}
     </li>
   );

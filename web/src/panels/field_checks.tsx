@@ -10,15 +10,16 @@ import { useResource } from "../polling";
 
 const FEEDER_PERIOD_MS = 5_000;
 
-const columns: Column<Schemas["FieldCheck"]>[] = [
+const makeColumns = (getState: (substation: string) => string): Column<Schemas["FieldCheck"]>[] => [
   { title: "Substation", renderCell: (check) => check.substation },
   {
     title: "Found open",
-    width: "35%",
+    width: "25%",
     renderCell: (check) => check.open_feeders.join(", ") || "none",
   },
   { title: "Operator", renderCell: (check) => check.operator },
   { title: "Checked (UTC)", width: "12em", renderCell: (check) => formatTime(check.checked_s) },
+  { title: "State", width: "7em", renderCell: (check) => getState(check.substation) },
 ];
 
 /** No position has a default, because a restore relies on the check. */
@@ -88,14 +89,18 @@ function FieldCheckForm({ options }: { options: [string, string][] }) {
 export function FieldChecksPanel({ neededSubstations }: { neededSubstations: string[] }) {
   const poll = useResource<Schemas["FieldCheckList"]>("/field-checks");
   const needed = new Set(neededSubstations);
-  const options = [...new Set([...needed, ...(poll.data?.unreachable_substations ?? [])])].map(
-    (name): [string, string] => [name, needed.has(name) ? `${name} (check needed)` : name],
-  );
+  const unreachable = new Set(poll.data?.unreachable_substations);
+  const getState = (substation: string) =>
+    needed.has(substation) ? "void" : unreachable.has(substation) ? "" : "superseded";
+  const options = [...new Set([...needed, ...unreachable])].map((name): [string, string] => [
+    name,
+    needed.has(name) ? `${name} (check needed)` : name,
+  ]);
   return (
     <Panel title="Field checks" poll={poll}>
       <FieldCheckForm options={options} />
       <DataTable
-        columns={columns}
+        columns={makeColumns(getState)}
         rows={poll.data?.items}
         getKey={(check) => check.substation}
         emptyText="No field check is recorded."

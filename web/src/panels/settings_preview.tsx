@@ -9,6 +9,9 @@ import { useSession } from "../session";
 import { describeChange, type SettingsChange } from "../settings_change";
 import { CoverageTable } from "./coverage";
 
+/** The most rows that the API returns in `rank_changes`. */
+const MAX_ROW_COUNT = 100;
+
 const columns: Column<Schemas["RankChange"]>[] = [
   { title: "Feeder", renderCell: (row) => row.feeder },
   { title: "Current rank", isNumeric: true, renderCell: (row) => row.current_rank },
@@ -19,9 +22,11 @@ const columns: Column<Schemas["RankChange"]>[] = [
 
 export function SettingsPreviewPanel({
   change,
+  hasPendingOrder,
   onApplied,
 }: {
   change: SettingsChange;
+  hasPendingOrder: boolean;
   onApplied: () => void;
 }) {
   const { client } = useSession();
@@ -56,6 +61,14 @@ export function SettingsPreviewPanel({
           {preview.coverage.length > 0 && (
             <>
               <CoverageTable units={preview.coverage} baseline={preview.current_coverage} />
+              {hasPendingOrder && (
+                <p>
+                  New ranks include an earlier change that is pending. The count above excludes it.
+                </p>
+              )}
+              {preview.rank_changes.length >= MAX_ROW_COUNT && (
+                <p>Only the first {MAX_ROW_COUNT} feeders are listed.</p>
+              )}
               <DataTable
                 columns={columns}
                 rows={preview.rank_changes}

@@ -45,9 +45,29 @@ function ShedTile({ status: { fleet, is_restoring, is_shedding } }: { status: St
   return (
     <Tile
       label={`Load shed${is_restoring ? ", restoring" : ""}${is_shedding ? ", shedding" : ""}`}
-      value={formatNumber(fleet.shed_mw, 1, isUncertain ? "MW last known" : "MW")}
+      value={
+        (fleet.estimated_shed_count > 0 ? "about " : "") +
+        formatNumber(fleet.shed_mw, 1, isUncertain ? "MW last known" : "MW")
+      }
       detail={`${formatCount(openCount, "feeder")}, ${formatCount(fleet.shed_customer_count, "customer")}`}
       severity={openCount > 0 ? "critical" : isUncertain && "warning"}
+    />
+  );
+}
+
+/** Undervoltage blocks every relay, even one that holds a fresh table. */
+function ArmedTile({ status: { fleet, frequency_state } }: { status: Status }) {
+  const isBlackout = frequency_state === "no_voltage";
+  const armedCount = isBlackout ? 0 : fleet.armed_count - fleet.shadowed_count;
+  const detail =
+    `${formatCount(fleet.feeder_count - fleet.reporting_count)} unreachable` +
+    (fleet.shadowed_count > 0 ? `, ${formatCount(fleet.shadowed_count)} shadowed` : "");
+  return (
+    <Tile
+      label="Relays armed"
+      value={`${formatCount(armedCount)} of ${formatCount(fleet.feeder_count)}`}
+      detail={isBlackout ? "Blocked: no voltage" : detail}
+      severity={(isBlackout || fleet.armed_count < fleet.feeder_count) && "warning"}
     />
   );
 }
@@ -85,7 +105,7 @@ export function Summary() {
   const timedStatus = useStatus();
   const timeS = getGridTime(timedStatus, useClock());
   const { status } = timedStatus;
-  const { fleet, table } = status;
+  const { table } = status;
   const unacknowledgedCount = status.unacknowledged_alarm_count + status.cleared_alarm_count;
   const leader = status.leader === null ? "No leader" : `Leader ${status.leader}`;
   return (
@@ -96,15 +116,7 @@ export function Summary() {
         {...classifyFrequency(status, grid)}
       />
       <ShedTile status={status} />
-      <Tile
-        label="Relays armed"
-        value={`${formatCount(fleet.armed_count - fleet.shadowed_count)} of ${formatCount(fleet.feeder_count)}`}
-        detail={
-          `${formatCount(fleet.feeder_count - fleet.reporting_count)} unreachable` +
-          (fleet.shadowed_count > 0 ? `, ${formatCount(fleet.shadowed_count)} shadowed` : "")
-        }
-        severity={fleet.armed_count < fleet.feeder_count && "warning"}
-      />
+      <ArmedTile status={status} />
       <Tile
         label="Shed table"
         value={table ? formatNumber(timeS - table.measured_s, 1, "s old") : "None"}
