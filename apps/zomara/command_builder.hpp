@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "command.hpp"
+#include "ops/cli/name_lists.hpp"
 #include "ops/cli/session.hpp"
 
 namespace zomara::cli {
@@ -12,7 +13,8 @@ enum class CommandKind : std::uint8_t { read, write };
 /// The values of every operator command's options. Each command binds those that it takes.
 struct Arguments {
   SessionOptions session;
-  Json body = Json::object();  ///< Options that go to the API under their own keys.
+  Json body = Json::object();               ///< Options that go to the API under their own keys.
+  std::vector<std::string> name_list_keys;  ///< The keys of `body` that list feeders or lines.
   std::size_t limit = 50;
   std::string name;
   std::string state;
@@ -79,9 +81,8 @@ class CommandBuilder {
 
   CLI::Option* add_feeders(const std::string& name, const std::string& key,
                            const std::string& help) {
-    return add_field<std::vector<std::string>>(name, key, help)
-        ->delimiter(',')
-        ->type_name("FEEDER");
+    arguments->name_list_keys.push_back(key);
+    return add_field<std::vector<std::string>>(name, key, help)->type_name("FEEDER");
   }
 
   void add_limit() {
@@ -95,6 +96,11 @@ class CommandBuilder {
   void set_action(int& exit_code, Action action) {
     command.callback([&exit_code, values = arguments, action] {
       Session session(values->session);
+      for (const std::string& key : values->name_list_keys) {
+        if (values->body.contains(key)) {
+          values->body[key] = split_name_lists(session.get_client(), key, values->body[key]);
+        }
+      }
       if constexpr (std::is_void_v<decltype(action(session, *values))>) {
         action(session, *values);
       } else {

@@ -9,6 +9,8 @@
 namespace zomara {
 namespace {
 
+constexpr double max_load_mismatch = 0.1;
+
 struct ImportArguments {
   std::string case_path;
   std::string output_directory;
@@ -36,6 +38,10 @@ int import_case(ImportArguments arguments) {
                           make_operating_point(grid, grid.dispatches.front()));
     fmt::print("The power flow balances at {:.1f}% of the case's load.\n",
                100 * system.get_load_scale());
+    if (std::abs(system.get_load_scale() - 1) > max_load_mismatch) {
+      fmt::print(stderr, "The files need editing: dispatch.csv does not match the case's load.\n");
+      return exit_failure;
+    }
     return exit_success;
   } catch (const PowerFlowError& error) {
     fmt::print(stderr, "The files need editing: {}\n", error.what());
@@ -60,7 +66,8 @@ void install_import_command(CLI::App& app, int& exit_code) {
       ->allow_extra_args(false)
       ->type_name("UNIT=TYPE");
   command->footer(
-      "Exits 1 if the imported grid's power flow has no solution, and 2 for a bad file.");
+      "Exits 1 if the imported grid's power flow has no solution within 10% of the load, and 2 for "
+      "a bad file.");
   command->callback([arguments, &exit_code] { exit_code = import_case(*arguments); });
 }
 

@@ -48,7 +48,7 @@ class ProgressPrinter {
 int run_in_real_time(const RunArguments& arguments) {
   const Scenario scenario = load_scenario(arguments.scenario_path);
   const std::filesystem::path output_directory = arguments.output_directory;
-  prepare_record_directory(output_directory, scenario.text);
+  prepare_record_directory(output_directory, scenario.text, arguments.scenario_path);
   const RealRun run = run_scenario(scenario,
                                    Testbed(scenario, arguments.host_directory,
                                            output_directory / "nodes.log", arguments.simulator),

@@ -22,7 +22,7 @@ int run_study_command(const StudyArguments& arguments) {
   use_simulator(scenario.plant, arguments.simulator);
   const bool has_output = !arguments.output_directory.empty();
   if (has_output) {
-    prepare_record_directory(arguments.output_directory, scenario.text);
+    prepare_record_directory(arguments.output_directory, scenario.text, arguments.scenario_path);
   }
   const RunRecord record = run_study(scenario, [&](const std::string& line) {
     if (arguments.is_verbose) {

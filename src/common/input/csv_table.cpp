@@ -36,6 +36,9 @@ class RowSplitter {
       text.remove_prefix(line.size());
       text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<std::size_t>(text.size(), 1));
       parse_line(line);
+      if (row_limit > max_header_row_count) {
+        check_multiline_row(line);
+      }
     }
     // Each line was terminated, so libcsv still holds a cell only inside an open quotation.
     const std::size_t row_count = rows_.size();
@@ -66,6 +69,34 @@ class RowSplitter {
     }
   }
 
+  /// A stray quote joins every line up to the next quote, so a row of several lines must be strict
+  /// CSV.
+  void check_multiline_row(std::string_view line) {
+    if (row_text_.empty()) {
+      if (row_end_line_ == line_ || line.find_first_not_of(" \t") == std::string_view::npos) {
+        return;
+      }
+      row_start_line_ = line_;
+    }
+    row_text_.append(line).push_back('\n');
+    if (row_end_line_ != line_) {
+      return;
+    }
+    csv_parser strict_parser{};
+    csv_init(&strict_parser, CSV_STRICT);
+    csv_set_delim(&strict_parser, csv_get_delim(&parser_));
+    const std::size_t parsed_size =
+        csv_parse(&strict_parser, row_text_.data(), row_text_.size(), nullptr, nullptr, nullptr);
+    csv_free(&strict_parser);
+    if (parsed_size != row_text_.size()) {
+      throw InputError(
+          "{} line {}: a quotation continues to line {}; quote the whole cell, and double each "
+          "quote in it",
+          file_name_, row_start_line_, line_);
+    }
+    row_text_.clear();
+  }
+
   static void append_cell(void* data, std::size_t size, void* context) {
     auto& self = *static_cast<RowSplitter*>(context);
     std::string cell(static_cast<char*>(data), static_cast<char*>(data) + size);
@@ -93,6 +124,8 @@ class RowSplitter {
   std::size_t column_count_ = 0;
   std::size_t line_ = 0;
   std::size_t row_end_line_ = 0;
+  std::string row_text_;  ///< The lines of an unfinished row, from `row_start_line_`.
+  std::size_t row_start_line_ = 0;
   bool has_too_many_columns_ = false;
 };
 

@@ -165,7 +165,7 @@ class GridReader {
           .name = name,
           .original_name = name,
           .bus = buses_.resolve_name<BusId>(row, "substation"),
-          .peak_mw = row.get_number("peak_mw", {-1000, 1000}),
+          .peak_mw = row.get_number("peak_mw", {-max_feeder_mw, max_feeder_mw}),
           .customer_count = row.get_integer("customers", {0, 1e6}),
           .tariff = to_lower_case(row.get_text("tariff")),
           .continuity_price = row.get_number("continuity_price", {0, 1e9}),

@@ -6,6 +6,8 @@
 
 namespace zomara {
 
+inline constexpr double max_feeder_mw = 1000;
+
 /// Reads and checks the five CSV files in `directory`, or the built-in grid if it is empty. A
 /// `relay_count` other than 0 splits the feeders into that many. Throws `InputError`.
 Grid load_grid(const std::filesystem::path& directory = {}, std::size_t relay_count = 0);

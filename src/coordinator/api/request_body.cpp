@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "common/core/control_characters.hpp"
 #include "common/core/error.hpp"
 
 namespace zomara::api {
@@ -88,9 +89,9 @@ std::optional<std::string> RequestBody::take_text(const std::string& key, std::s
   if (text.size() > max_size) {
     throw InputError("{} has {} bytes; the limit is {}", key, text.size(), max_size);
   }
-  if (std::any_of(text.begin(), text.end(),
-                  [](unsigned char byte) { return std::iscntrl(byte); })) {
-    throw InputError("{} must not contain control characters, got {}", key, value->dump());
+  if (replace_control_characters(text) != text) {
+    throw InputError("{} must not contain control characters, got {}", key,
+                     value->dump(-1, ' ', true));
   }
   return text;
 }

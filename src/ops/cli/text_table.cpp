@@ -1,11 +1,11 @@
 #include "ops/cli/text_table.hpp"
 
 #include <algorithm>
-#include <cctype>
 #include <set>
 
 #include <fmt/format.h>
 
+#include "common/core/control_characters.hpp"
 #include "common/core/time_format.hpp"
 
 namespace zomara::cli {
@@ -67,10 +67,7 @@ std::string format_value(const std::string& key, const Json& value) {
     return format_list(value);
   }
   // Names and notes are users' text, which must not reach the terminal as escape sequences.
-  std::string text = value;
-  std::replace_if(
-      text.begin(), text.end(), [](unsigned char byte) { return std::iscntrl(byte); }, '?');
-  return text;
+  return replace_control_characters(value.get<std::string>());
 }
 
 std::string format_table(const Json& items, const std::vector<std::string>& keys,

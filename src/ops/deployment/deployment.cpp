@@ -25,6 +25,11 @@ constexpr std::uint32_t max_server_count = 32;
 
 /// Returns the dotted IPv4 address of `name`, or an empty string.
 std::string resolve_address(const std::string& name) {
+  // getaddrinfo also accepts octal, hexadecimal and abbreviated addresses: "021" would be 17.
+  in_addr parsed{};
+  if (::inet_aton(name.c_str(), &parsed) != 0 && ::inet_pton(AF_INET, name.c_str(), &parsed) != 1) {
+    return {};
+  }
   const addrinfo hints{.ai_family = AF_INET};
   addrinfo* result = nullptr;
   if (::getaddrinfo(name.c_str(), nullptr, &hints, &result) != 0) {
@@ -135,9 +140,11 @@ class DeploymentReader {
     }
     host.address = resolve_address(host.dns_name);
     if (host.address.empty() || host.address == "0.0.0.0") {
-      table.throw_error("address", fmt::format("address must be a host's IPv4 address or a name "
-                                               "that resolves to one, got \"{}\"",
-                                               host.dns_name));
+      table.throw_error(
+          "address",
+          fmt::format("address must be a host's IPv4 address without leading zeros, or a name "
+                      "that resolves to one, got \"{}\"",
+                      host.dns_name));
     }
     if (!deployment_.hosts.empty() && Endpoint{host.address}.is_loopback() !=
                                           Endpoint{deployment_.hosts[0].address}.is_loopback()) {

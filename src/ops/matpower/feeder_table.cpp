@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/core/grid.hpp"
+#include "common/input/grid_files.hpp"
 #include "ops/matpower/grid_tables.hpp"
 
 namespace zomara {
@@ -65,6 +66,10 @@ std::string format_feeders(const MatpowerCase& source, double feeder_mw, ImportN
       weights.push_back(1 + get_sequence_value(first_index + weights.size(), std::numbers::sqrt2));
     }
     const double weight_sum = std::reduce(weights.begin(), weights.end());
+    if (!weights.empty() &&
+        std::abs(bus.load_mw) * std::ranges::max(weights) / weight_sum > max_feeder_mw) {
+      std::ranges::fill(weights, weight_sum / weights.size());
+    }
     for (std::size_t index = 0; index < weights.size(); ++index) {
       const Tariff& tariff = select_tariff(first_index + index);
       const double peak_mw = bus.load_mw * weights[index] / weight_sum;

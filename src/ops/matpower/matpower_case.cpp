@@ -166,7 +166,8 @@ MatpowerCase parse_matpower_case(std::string_view text, const std::string& file_
     }
     result.buses.push_back({number, row.get_number(2, "BUS_TYPE") == 4,
                             row.get_number(3, "PD") + row.get_number(5, "GS"),
-                            row.get_number(4, "QD"), row.get_number(6, "BS")});
+                            row.get_number(4, "QD"), row.get_number(6, "BS"),
+                            row.get_number(2, "BUS_TYPE") == 3});
   }
   const auto get_bus = [&](const MatrixRow& row, std::size_t column, std::string_view name) {
     const auto match = bus_indexes.find(std::lround(row.get_number(column, name)));

@@ -13,6 +13,7 @@ struct MatpowerBus {
   double load_mw = 0;  ///< Includes the shunt conductance.
   double load_mvar = 0;
   double shunt_mvar = 0;  ///< Positive for a capacitor.
+  bool is_reference = false;
 };
 
 struct MatpowerGenerator {

@@ -10,6 +10,7 @@ namespace zomara {
 namespace {
 
 constexpr double rated_power_factor = 0.85;
+constexpr double balance_tolerance = 0.05;
 /// Cases write this, or more, for a limit that they do not model.
 constexpr double placeholder_limit = 9999;
 
@@ -90,15 +91,39 @@ void apply_output_limits(ImportedUnit& unit, ImportNotes& notes) {
   }
 }
 
-/// Feeder loads scale to generation, so an unsolved case would change them.
-void balance_dispatch(const MatpowerCase& source, std::vector<ImportedUnit>& units,
-                      ImportNotes& notes) {
+double compute_demand_mw(const MatpowerCase& source) {
   constexpr double typical_loss_share = 0.02;
-  constexpr double tolerance = 0.05;
   double demand_mw = 0;
   for (const MatpowerBus& bus : source.buses) {
     demand_mw += (1 + typical_loss_share) * bus.load_mw;
   }
+  return demand_mw;
+}
+
+/// A power flow case may leave both PG and PMAX of its slack generator at 0.
+void assign_slack_output(const MatpowerCase& source, std::vector<ImportedUnit>& units,
+                         ImportNotes& notes) {
+  double output_mw = 0;
+  double capacity_mw = 0;
+  for (const ImportedUnit& unit : units) {
+    output_mw += unit.is_in_service ? unit.output_mw : 0;
+    capacity_mw += unit.is_in_service ? std::max(unit.max_mw, unit.output_mw) : 0;
+  }
+  const auto slack = std::ranges::find_if(units, [&](const ImportedUnit& unit) {
+    return source.buses[unit.bus].is_reference && unit.is_in_service && unit.max_mw == 0 &&
+           unit.output_mw == 0;
+  });
+  const double demand_mw = compute_demand_mw(source);
+  if (slack != units.end() && capacity_mw < (1 - balance_tolerance) * demand_mw) {
+    slack->output_mw = demand_mw - output_mw;
+    notes.add_note("PG of the slack generator is the remaining load", slack->name);
+  }
+}
+
+/// Feeder loads scale to generation, so an unsolved case would change them.
+void balance_dispatch(const MatpowerCase& source, std::vector<ImportedUnit>& units,
+                      ImportNotes& notes) {
+  const double demand_mw = compute_demand_mw(source);
   double shortfall_mw = demand_mw;
   for (const ImportedUnit& unit : units) {
     shortfall_mw -= unit.output_mw;
@@ -110,7 +135,7 @@ void balance_dispatch(const MatpowerCase& source, std::vector<ImportedUnit>& uni
   for (const ImportedUnit& unit : units) {
     margin_mw += get_margin_mw(unit);
   }
-  if (std::abs(shortfall_mw) > tolerance * demand_mw) {
+  if (std::abs(shortfall_mw) > balance_tolerance * demand_mw) {
     const double share = margin_mw == 0 ? 0 : std::min(shortfall_mw / margin_mw, 1.0);
     for (ImportedUnit& unit : units) {
       unit.output_mw += share * get_margin_mw(unit);
@@ -160,6 +185,7 @@ std::vector<ImportedUnit> list_units(const MatpowerCase& source, const ImportOpt
   for (const MatpowerGenerator& generator : source.generators) {
     units.push_back({generator, fmt::format("G{}", generator.row_number)});
   }
+  assign_slack_output(source, units, notes);
   for (const auto& [name, type] : options.unit_types) {
     const auto index = find_by_name<std::size_t>(units, name);
     if (!index) {

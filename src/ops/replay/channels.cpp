@@ -1,6 +1,7 @@
 #include "ops/replay/channels.hpp"
 
 #include <algorithm>
+#include <regex>
 
 #include <fmt/format.h>
 #include <boost/algorithm/string.hpp>
@@ -17,12 +18,28 @@ std::optional<std::size_t> find_index(const std::vector<Channel>& channels, Pred
   return match == channels.end() ? std::optional<std::size_t>() : match - channels.begin();
 }
 
+/// "Voltage Phase" is an angle, but "Voltage Phase A" is a magnitude.
+bool is_other_quantity(const Channel& channel) {
+  return channel.has_any_word({"angle", "ang", "deg", "degrees", "rad", "current", "amps", "ka",
+                               "power", "kw", "mw", "kvar", "mvar", "status"}) ||
+         boost::iends_with(channel.name, "phase");
+}
+
+/// True for a name such as "F012" or "U1", which may be that of a feeder or a unit.
+bool is_ambiguous(const Channel& channel) {
+  return channel.has_any_word({"f", "u"}) && !channel.is_per_unit() &&
+         !channel.has_any_word({"hz", "freq", "frequency", "v", "kv", "volts", "voltage"});
+}
+
 std::optional<std::size_t> select_channel(const std::vector<Channel>& channels,
                                           const std::string& name,
                                           bool (Channel::*is_quantity)() const,
                                           const std::string& file_name) {
   if (name.empty()) {
-    return find_index(channels, is_quantity);
+    const auto index = find_index(channels, [&](const Channel& channel) {
+      return (channel.*is_quantity)() && !is_ambiguous(channel);
+    });
+    return index ? index : find_index(channels, is_quantity);
   }
   const std::optional<std::size_t> index = find_channel(channels, name);
   if (!index) {
@@ -43,8 +60,14 @@ bool Channel::has_any_word(std::initializer_list<std::string_view> words) const 
 }
 
 bool Channel::is_frequency() const {
-  return (has_any_word({"hz"}) || (unit.empty() && has_any_word({"f", "freq", "frequency"}))) &&
-         !has_any_word({"s", "sec", "rocof", "dfreq", "df", "rate", "nominal"});
+  static const std::regex rate_unit("hz[ _/]{1,3}(per[ _])?s(ec|econd)?($|[^a-z0-9])");
+  const bool has_symbol = has_any_word({"f"}) && !is_other_quantity(*this) &&
+                          !has_any_word({"v", "kv", "voltage", "pu"});
+  return (has_any_word({"hz"}) ||
+          (unit.empty() && (has_symbol || has_any_word({"freq", "frequency"})))) &&
+         !has_any_word(
+             {"rocof", "dfreq", "df", "rate", "nominal", "setpoint", "target", "scheduled"}) &&
+         !std::regex_search(to_lower_case(name + " " + unit), rate_unit);
 }
 
 bool Channel::is_voltage() const {
@@ -53,7 +76,7 @@ bool Channel::is_voltage() const {
   }
   return has_any_word({"voltage", "volts", "v", "kv", "u", "va", "vb", "vc", "vab", "vm", "vmag",
                        "vrms", "vpu"}) &&
-         !has_any_word({"angle", "ang", "deg", "degrees", "rad"}) && !is_frequency();
+         !is_other_quantity(*this) && !is_frequency();
 }
 
 bool Channel::is_per_unit() const {

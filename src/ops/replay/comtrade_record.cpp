@@ -98,6 +98,7 @@ struct Configuration {
   std::vector<Scaling> scalings;
   std::size_t status_count = 0;
   std::vector<RateSegment> rates;  ///< Empty if the timestamps give the times.
+  double sample_count = 0;
   DataFormat format = DataFormat::ascii;
   double timestamp_unit_s = 1e-6;
   double missing_ascii_value = 99'999;
@@ -137,7 +138,7 @@ void read_channels(LineReader& lines, Configuration& configuration) {
   }
 }
 
-std::vector<RateSegment> read_rates(LineReader& lines) {
+void read_rates(LineReader& lines, Configuration& configuration) {
   lines.read_line("the count of sample rates");
   const std::size_t rate_count = lines.get_count(0, "the count of sample rates", 999);
   std::vector<RateSegment> rates;
@@ -148,7 +149,8 @@ std::vector<RateSegment> read_rates(LineReader& lines) {
   }
   const bool has_rates =
       rate_count > 0 && std::ranges::all_of(rates, [](auto rate) { return rate.rate_hz > 0; });
-  return has_rates ? rates : std::vector<RateSegment>();
+  configuration.sample_count = rates.back().last_sample_number;
+  configuration.rates = has_rates ? rates : std::vector<RateSegment>();
 }
 
 DataFormat read_data_format(LineReader& lines) {
@@ -170,7 +172,7 @@ Configuration read_configuration(const Section& section) {
   }
   read_channels(lines, configuration);
   lines.read_line("the line frequency");
-  configuration.rates = read_rates(lines);
+  read_rates(lines, configuration);
   lines.read_line("the time of the first sample");
   // Timestamps count nanoseconds if this time has more than six decimals.
   if (lines.get_text(1).size() > std::string_view("hh:mm:ss.ssssss").size()) {
@@ -207,6 +209,12 @@ class RecordBuilder {
     } else {
       read_binary_data(data);
     }
+    // Some recorders number their samples from 0, and some skip the numbers of lost samples.
+    if (std::max<double>(last_sample_number_, record_.samples.size()) <
+        configuration_.sample_count) {
+      throw InputError("{}: the data ends after {} of its {} samples", data.file_name,
+                       record_.samples.size(), configuration_.sample_count);
+    }
     return std::move(record_);
   }
 
@@ -215,6 +223,9 @@ class RecordBuilder {
     const std::size_t field_count = 2 + configuration_.channels.size();
     for (LineReader lines(data); lines.has_line();) {
       lines.read_line("a sample");
+      if (lines.get_field_count() == 1 && lines.get_text(0).empty()) {
+        continue;
+      }
       if (lines.get_field_count() < field_count) {
         lines.throw_error(fmt::format("the sample has {} fields, expected at least {}",
                                       lines.get_field_count(), field_count));
@@ -263,6 +274,7 @@ class RecordBuilder {
 
   void append_sample(const Section& data, double sample_number, double timestamp,
                      const auto& get_stored_value) {
+    last_sample_number_ = sample_number;
     const double time_s = configuration_.get_time_s(sample_number, timestamp);
     if (!std::isfinite(time_s) ||
         (!record_.samples.empty() && time_s <= record_.samples.back().time_s)) {
@@ -283,6 +295,7 @@ class RecordBuilder {
   Configuration configuration_;
   ChannelSelection selection_;
   SourceRecord record_;
+  double last_sample_number_ = 0;
 };
 
 /// Returns what follows the separator of `type` in a .cff file. DAT is the last section.

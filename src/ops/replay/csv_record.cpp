@@ -3,10 +3,13 @@
 #include <cmath>
 #include <regex>
 
+#include <boost/algorithm/string/trim.hpp>
+
 #include "common/core/error.hpp"
 #include "common/core/grid.hpp"
 #include "common/input/csv_table.hpp"
 #include "common/input/files.hpp"
+#include "ops/replay/calendar_date.hpp"
 #include "ops/replay/source_record.hpp"
 
 namespace zomara {
@@ -25,12 +28,28 @@ const Channel* find_time_column(const std::vector<Channel>& channels) {
   for (const std::string_view word : {"time", "timestamp", "datetime", "t", "utc", "date"}) {
     for (const Channel& channel : channels) {
       if (channel.has_any_word({word}) && !channel.is_frequency() &&
-          !channel.has_any_word({"quality", "zone"})) {
+          !channel.has_any_word({"quality", "zone", "error", "deviation", "drift"})) {
         return &channel;
       }
     }
   }
   return nullptr;
+}
+
+double get_time_unit_s(const Channel& column) {
+  if (column.has_any_word({"ms", "msec", "milliseconds"})) {
+    return 1e-3;
+  }
+  if (column.has_any_word({"us", "usec", "microseconds"})) {
+    return 1e-6;
+  }
+  if (column.has_any_word({"min", "mins", "minute", "minutes"})) {
+    return 60;
+  }
+  if (column.has_any_word({"h", "hr", "hrs", "hour", "hours"})) {
+    return hour_s;
+  }
+  return column.has_any_word({"d", "days"}) ? day_s : 1;
 }
 
 /// Converts the cells of a time column, in row order, to seconds.
@@ -40,13 +59,13 @@ class TimeReader {
       : column_(column.name),
         has_date_stamps_(first_row.get_text(column_).find(':') != std::string::npos) {
     if (has_date_stamps_) {
-      origin_s_ = read_time_of_day_s(first_row);
+      origin_s_ = read_stamp(first_row).time_of_day_s;
       return;
     }
     constexpr double min_unix_time_s = 1e9;
     const double first_value = first_row.get_number(column_, value_range);
     if (first_value < min_unix_time_s || column_ == "time_s") {
-      unit_s_ = column.has_any_word({"ms"}) ? 1e-3 : column.has_any_word({"us"}) ? 1e-6 : 1;
+      unit_s_ = get_time_unit_s(column);
       return;
     }
     // Unix time: its magnitude selects among seconds, milliseconds, microseconds and nanoseconds.
@@ -58,16 +77,31 @@ class TimeReader {
     if (!has_date_stamps_) {
       return row.get_number(column_, value_range) * unit_s_ - origin_s_;
     }
-    // The time of day is unwrapped at midnight, so the order of day and month does not matter.
-    const double wrapped_s = read_time_of_day_s(row) - origin_s_;
-    previous_s_ = wrapped_s + day_s * std::round((previous_s_ - wrapped_s) / day_s);
+    const Stamp stamp = read_stamp(row);
+    const double wrapped_s = stamp.time_of_day_s - origin_s_;
+    if (stamp.date.empty() || previous_date_.empty()) {
+      day_count_ = std::round((previous_s_ - wrapped_s) / day_s);
+    } else if (stamp.date != previous_date_) {
+      if (!may_be_consecutive_dates(previous_date_, stamp.date)) {
+        row.throw_error(
+            fmt::format("the date must be {} or the next day, got {}", previous_date_, stamp.date));
+      }
+      ++day_count_;
+    }
+    previous_date_ = stamp.date;
+    previous_s_ = wrapped_s + day_s * day_count_;
     return previous_s_;
   }
 
  private:
   static constexpr NumberRange value_range{-1e9, 1e19};
 
-  double read_time_of_day_s(const CsvRow& row) const {
+  struct Stamp {
+    std::string date;  ///< Empty if the row has none.
+    double time_of_day_s = 0;
+  };
+
+  Stamp read_stamp(const CsvRow& row) const {
     static const std::regex pattern(R"((?:[^:]*[ T_])?(\d\d?):(\d\d):(\d\d)(?:[.,](\d+))?)"
                                     R"( ?(?:(AM)|(PM))? ?[A-Z]{0,5}(?:([+-])(\d\d):?(\d\d)?)?)",
                                     std::regex::icase);
@@ -85,8 +119,12 @@ class TimeReader {
         is_12_hour_clock ? std::fmod(get_field(1), 12) + (match[6].matched ? 12 : 0) : get_field(1);
     const double offset_s =
         (match[7] == "-" ? -1 : 1) * (get_field(8) * hour_s + get_field(9) * 60);
-    return hours * hour_s + get_field(2) * 60 + get_field(3) +
-           get_field(4) / std::pow(10, match[4].length()) - offset_s;
+    std::string date = text.substr(0, std::max<std::ptrdiff_t>(match.position(1) - 1, 0));
+    if (date.empty() && column_ != "date" && row.has_value("date")) {
+      date = row.get_text("date");
+    }
+    return {boost::trim_copy(date), hours * hour_s + get_field(2) * 60 + get_field(3) +
+                                        get_field(4) / std::pow(10, match[4].length()) - offset_s};
   }
 
   std::string column_;
@@ -94,6 +132,8 @@ class TimeReader {
   double unit_s_ = 1;
   double origin_s_ = 0;
   double previous_s_ = 0;
+  double day_count_ = 0;
+  std::string previous_date_;
 };
 
 double read_value(const CsvRow& row, const std::optional<Channel>& channel) {
@@ -132,7 +172,7 @@ SourceRecord read_csv_record(const std::filesystem::path& path, const ChannelNam
     record.voltage_channel = channels[*selection.voltage_index];
     columns.push_back(channels[*selection.voltage_index].name);
   }
-  const std::vector<CsvRow> rows = parse_csv(text, path.string(), columns);
+  const std::vector<CsvRow> rows = parse_csv(text, path.string(), columns, {"date"});
   if (rows.empty()) {
     return record;
   }

@@ -13,6 +13,8 @@ constexpr double period_s = to_seconds(sample_period);
 constexpr int history_sample_count = 3s / sample_period;
 constexpr double max_duration_s = to_seconds(24h);
 constexpr double min_rate_hz = 10;
+/// Day numbers that are read as seconds give at least 864,000 samples a second.
+constexpr double max_rate_hz = 100'000;
 constexpr double min_samples_per_cycle = 4;
 /// Allows for times that the file has rounded.
 constexpr double rate_tolerance = 0.05;
@@ -63,9 +65,18 @@ bool is_waveform(const std::vector<SourceSample>& samples, double nominal_hz) {
 std::vector<SourceSample> convert_sample_rate(SourceRecord& record, const std::string& file_name,
                                               const RecordingOptions& options) {
   const double rate_hz = 1 / compute_sample_interval_s(record.samples);
+  const double lowest_rate_hz = 1 / compute_slowest_interval_s(record.samples);
+  const auto require_rate = [&](double required_hz) {
+    if (lowest_rate_hz < (1 - rate_tolerance) * required_hz) {
+      throw InputError(
+          "{}: the record has a segment of {:.3g} samples a second, expected at least {}",
+          file_name, lowest_rate_hz, required_hz);
+    }
+  };
   if (record.voltage_channel &&
       rate_hz >= (1 - rate_tolerance) * min_samples_per_cycle * options.nominal_hz &&
       is_waveform(record.samples, options.nominal_hz)) {
+    require_rate(min_samples_per_cycle * options.nominal_hz);
     options.report_assumption(fmt::format("Frequency is measured from the waveform \"{}\".",
                                           record.voltage_channel->name));
     return measure_waveform(record.samples, options.nominal_hz);
@@ -76,10 +87,15 @@ std::vector<SourceSample> convert_sample_rate(SourceRecord& record, const std::s
         "cycles with {} samples a cycle; name one with --frequency-channel or --voltage-channel",
         file_name, min_samples_per_cycle);
   }
-  if (rate_hz < (1 - rate_tolerance) * min_rate_hz) {
-    throw InputError("{}: the record has {:.3g} samples a second, expected at least {}", file_name,
-                     rate_hz, min_rate_hz);
+  require_rate(min_rate_hz);
+  if (rate_hz > max_rate_hz) {
+    throw InputError(
+        "{}: the record has {:.3g} samples a second, expected at most {}; name the unit of time, "
+        "as in \"Time (days)\"",
+        file_name, rate_hz, max_rate_hz);
   }
+  options.report_assumption(fmt::format("Frequency is \"{}\"; --frequency-channel selects another.",
+                                        record.frequency_channel->name));
   if (!record.voltage_channel) {
     options.report_assumption("The record has no voltage channel, so voltage is 1 pu.");
     for (SourceSample& sample : record.samples) {
@@ -166,6 +182,10 @@ Recording load_recording(const std::filesystem::path& path, const RecordingOptio
     recording.push_back({sample.time_s, sample.frequency_hz, sample.voltage / base_voltage});
   }
   check_nominal_frequency(recording, path.string(), options.nominal_hz);
+  options.report_assumption(
+      fmt::format("The record spans {:.2f} s, of which {:.2f} s have valid samples.",
+                  record.samples.back().time_s - record.samples.front().time_s + period_s,
+                  period_s * std::ranges::count_if(samples, is_measurement)));
   return recording;
 }
 

@@ -67,6 +67,14 @@ std::optional<std::complex<double>> measure_phasor(std::span<const SourceSample>
          (weight_sum * weight_sum - std::norm(image_sum));
 }
 
+/// The median of the intervals around the one that ends at `index`. A recorder can change its rate.
+double compute_local_interval_s(std::span<const SourceSample> samples, std::size_t index) {
+  const std::size_t count = std::min<std::size_t>(12, samples.size());
+  const std::size_t first_index =
+      std::min(index - std::min(index, count / 2), samples.size() - count);
+  return compute_sample_interval_s(samples.subspan(first_index, count));
+}
+
 }  // namespace
 
 double compute_median(std::vector<double> values) { return select_median(std::span(values)); }
@@ -77,6 +85,17 @@ double compute_sample_interval_s(std::span<const SourceSample> samples) {
     intervals_s.push_back(samples[index].time_s - samples[index - 1].time_s);
   }
   return compute_median(std::move(intervals_s));
+}
+
+double compute_slowest_interval_s(std::span<const SourceSample> samples) {
+  double interval_s = compute_sample_interval_s(samples);
+  const double max_regular_interval_s = gap_factor * interval_s;
+  for (std::size_t index = 1; index < samples.size(); ++index) {
+    if (samples[index].time_s - samples[index - 1].time_s > max_regular_interval_s) {
+      interval_s = std::max(interval_s, compute_local_interval_s(samples, index));
+    }
+  }
+  return interval_s;
 }
 
 bool is_measurement(const SourceSample& sample) {
@@ -95,7 +114,9 @@ std::vector<SourceSample> resample_measurements(std::span<const SourceSample> sa
     if (after.time_s > time_s + time_tolerance_s) {
       sources = {&after - 1, 2};
       const SourceSample& before = sources.front();
-      if (after.time_s - before.time_s > max_interval_s) {
+      const double interval_s = after.time_s - before.time_s;
+      if (interval_s > max_interval_s &&
+          interval_s > gap_factor * compute_local_interval_s(samples, &after - samples.data())) {
         continue;
       }
       const double fraction = (time_s - before.time_s) / (after.time_s - before.time_s);

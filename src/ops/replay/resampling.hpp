@@ -13,6 +13,9 @@ double compute_median(std::vector<double> values);
 /// The median time between samples.
 double compute_sample_interval_s(std::span<const SourceSample> samples);
 
+/// The time between samples in the segment with the lowest rate. A gap is not a segment.
+double compute_slowest_interval_s(std::span<const SourceSample> samples);
+
 /// False for a missing value, a zero, and a frequency that no power system has.
 bool is_measurement(const SourceSample& sample);
 

@@ -186,12 +186,12 @@ bool contains_record(const std::filesystem::path& directory) {
   return prefix == expected_prefix;
 }
 
-void reject_unrelated_files(const std::filesystem::path& directory,
-                            std::string_view scenario_text) {
-  const auto reject_file = [](const std::filesystem::path& path) {
-    throw InputError("{} exists and is not part of a run record; choose another output directory",
-                     path.string());
-  };
+[[noreturn]] void reject_file(const std::filesystem::path& path) {
+  throw InputError("{} exists and is not part of a run record; choose another output directory",
+                   path.string());
+}
+
+void reject_unrelated_files(const std::filesystem::path& directory) {
   for (const RecordFile& file : record_files) {
     if (exists(directory / file.name)) {
       reject_file(directory / file.name);
@@ -202,9 +202,22 @@ void reject_unrelated_files(const std::filesystem::path& directory,
       reject_file(directory / name);
     }
   }
-  const std::filesystem::path scenario_path = directory / scenario_file_name;
-  if (exists(scenario_path) && read_file(scenario_path) != scenario_text) {
-    reject_file(scenario_path);
+}
+
+/// A scenario.toml that precedes the record, or that has been a run's input, is the user's file.
+void write_scenario(const std::filesystem::path& directory, std::string_view text,
+                    const std::filesystem::path& input_path) {
+  const std::filesystem::path path = directory / scenario_file_name;
+  const std::filesystem::path marker_path = directory / ".scenario-is-input";
+  std::error_code ignored_error;
+  if (!exists(path) || (contains_record(directory) && !exists(marker_path) &&
+                        !equivalent(path, input_path, ignored_error))) {
+    remove(marker_path);
+    write_file(path, text);
+  } else if (read_file(path) == text) {
+    write_file(marker_path, "");
+  } else {
+    reject_file(path);
   }
 }
 
@@ -221,15 +234,17 @@ std::vector<std::string_view> list_record_columns(std::string_view file_name) {
 }
 
 void prepare_record_directory(const std::filesystem::path& directory,
-                              std::string_view scenario_text) {
+                              std::string_view scenario_text,
+                              const std::filesystem::path& scenario_path) {
   std::error_code error;
   create_directories(directory, error);
   if (error) {
     throw InputError("cannot create the directory {}: {}", directory.string(), error.message());
   }
   if (!contains_record(directory)) {
-    reject_unrelated_files(directory, scenario_text);
+    reject_unrelated_files(directory);
   }
+  write_scenario(directory, scenario_text, scenario_path);
   // A run that fails must not leave an earlier run's rows to be read as its result.
   for (const RecordFile& file : record_files) {
     write_file(directory / file.name, file.header);
@@ -237,7 +252,6 @@ void prepare_record_directory(const std::filesystem::path& directory,
   for (const std::string_view name : runner_file_names) {
     remove(directory / name);
   }
-  write_file(directory / scenario_file_name, scenario_text);
 }
 
 void write_record(const std::filesystem::path& directory, const RunRecord& record,

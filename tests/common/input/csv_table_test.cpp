@@ -47,5 +47,13 @@ TEST(CsvTable, ErrorsNameFileLineAndCause) {
   }
 }
 
+TEST(CsvTable, StrayQuoteDoesNotJoinRows) {
+  EXPECT_INPUT_ERROR(
+      read_values_mw("feeder,peak_mw,note\n\nF1,1,\"Old\" mill\nF2,2\nF3,3,\"school\"\n"),
+      "line 3: a quotation");
+  EXPECT_EQ(
+      read_values_mw("feeder,peak_mw,note\n\nF1,1,6\" main\nF2,2,\"a \"\"b\"\"\nc\"\n").size(), 2);
+}
+
 }  // namespace
 }  // namespace zomara

@@ -250,5 +250,41 @@ TEST_F(OperatorCommands, ExportMayTakeLongerThanOneAttemptWhileDataArrives) {
   shutdown(listener.get(), SHUT_RDWR);
 }
 
+TEST_F(OperatorCommands, NumberIsNeitherEmptyNorOctal) {
+  for (const std::string option :
+       {"--price", "--inhibit", "--rotation-period", "--reserve-credit"}) {
+    EXPECT_THAT(run_zomara("settings --feeders F003 " + option + " ''", 2), HasSubstr(option));
+  }
+  EXPECT_EQ(cluster.read_json("/audit")["total_count"], 0);
+  run_zomara("tag F001,F002,F003,F004,F005,F006,F007,F008,F009,F010");
+  run_zomara("tag F010 --remove --id 010");
+}
+
+TEST_F(OperatorCommands, FeederNameMayContainAComma) {
+  Json feeders;
+  intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (request.method == "POST") {
+      feeders = Json::parse(request.body).at("feeders");
+    } else if (request.target.ends_with("/grid")) {
+      return HttpResponse{.body = R"({"feeders": [{"name": "Mill, North"}]})"};
+    }
+    return std::nullopt;
+  };
+  run_zomara("tag 'mill, north' F001,F002", 2);
+  EXPECT_EQ(feeders, Json::array({"mill, north", "F001", "F002"}));
+}
+
+TEST_F(OperatorCommands, C1ControlCharacterIsNeitherStoredNorPrinted) {
+  EXPECT_THAT(run_zomara("tag F002 --note 'a\xC2\x9B'", 2), HasSubstr("control characters"));
+  run_zomara("tag F002 --note 'Û£'");
+  Json tags = cluster.read_json("/tags");
+  tags["items"][0]["note"] = "Û£\xC2\x9B";
+  intercept_request = [&](const HttpRequest& request) {
+    return request.target.ends_with("/tags") ? std::optional(HttpResponse{.body = tags.dump()})
+                                             : std::nullopt;
+  };
+  EXPECT_THAT(run_zomara("tag"), HasSubstr("Û£?"));
+}
+
 }  // namespace
 }  // namespace zomara

@@ -56,6 +56,9 @@ TEST_F(DeploymentTest, ErrorsNameFileLineAndCause) {
   EXPECT_INPUT_ERROR(load_edited("field", "../field"), "line 8: name must be");
   EXPECT_INPUT_ERROR(load_edited("192.0.2.2", "192.0.2.1"), "overlap another host's");
   EXPECT_INPUT_ERROR(load_edited("192.0.2.2", "127.0.0.1"), "line 9: either every address");
+  for (const char* address : {"192.000.002.021", "192.0.2", "0xC0.0.2.2"}) {
+    EXPECT_INPUT_ERROR(load_edited("192.0.2.2", address), "line 9: address must be");
+  }
 }
 
 TEST_F(DeploymentTest, SecretKeyIsInOneFileThatOnlyItsUserCanRead) {

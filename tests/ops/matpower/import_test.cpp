@@ -132,5 +132,15 @@ TEST_F(MatpowerImport, RefusesToOverwriteGrid) {
   EXPECT_INPUT_ERROR(import_case(), "the output directory must be empty");
 }
 
+TEST_F(MatpowerImport, SlackGeneratorWithoutLimitsSuppliesTheRemainingLoad) {
+  const Grid grid = import_variant("10 120 0 Inf -Inf 1 180 1 150", "10 0 0 Inf -Inf 1 180 1 0");
+  EXPECT_EQ(grid.units[0].type, "gas_turbine");
+  EXPECT_NEAR(grid.dispatches[0].output_mw[0], 120, 0.1);
+}
+
+TEST_F(MatpowerImport, SplitsAVeryLargeLoadWithinTheFeederLimit) {
+  EXPECT_EQ(import_variant("20 1 160", "20 1 60000").feeders[0].peak_mw, 937.5);
+}
+
 }  // namespace
 }  // namespace zomara

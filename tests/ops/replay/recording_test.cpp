@@ -2,6 +2,7 @@
 
 #include <numbers>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/input/files.hpp"
@@ -222,6 +223,89 @@ TEST_F(RecordingFile, ReadsIncidentExport) {
   EXPECT_TRUE(std::isnan(recording[1].frequency_hz));
   EXPECT_DOUBLE_EQ(recording[2].frequency_hz, 49.9);
   EXPECT_EQ(recording[2].voltage_pu, 1);
+}
+
+TEST_F(RecordingFile, ResamplesEachRateSegmentAndRejectsASlowOne) {
+  std::string data;
+  for (int number = 1; number <= 1300; ++number) {
+    data += fmt::format("{},0,7,11000,0,0\n", number);
+  }
+  EXPECT_EQ(load_comtrade(make_configuration("2\n1200,1200\n100,1300", "ASCII"), data).size(), 100);
+  EXPECT_INPUT_ERROR(load_comtrade(make_configuration("2\n1200,1200\n2,1300", "ASCII"), data),
+                     "2 samples a second");
+}
+
+TEST_F(RecordingFile, RejectsTruncatedDataAndSkipsBlankLines) {
+  const std::string data = "1,0,7,11000,10,0\r\n\r\n2,2000,7,11000,10,0\r\n";
+  EXPECT_EQ(load_comtrade(make_configuration("1\n50,2", "ASCII"), data).size(), 2);
+  EXPECT_INPUT_ERROR(load_comtrade(make_configuration("0\n0,9", "ASCII"), data),
+                     "2 of its 9 samples");
+  EXPECT_INPUT_ERROR(
+      load_comtrade(make_configuration("1\n50,9", "BINARY"), encode_samples<std::int16_t>()),
+      "3 of its 9 samples");
+}
+
+TEST_F(RecordingFile, DoesNotSelectAColumnOfAnotherQuantity) {
+  for (const char* column : {"F012 current (A)", "F012", "Voltage Phase", "U1 (MW)", "U1",
+                             "Time error", "Frequency setpoint (Hz)", "Slope (Hz/s)"}) {
+    const Recording recording = load_csv(
+        fmt::format("{},Timestamp,Frequency (Hz),voltage_pu\n51,0,50,1\n51,0.02,49,0.9\n", column));
+    EXPECT_EQ(recording.at(1).frequency_hz, 49) << column;
+    EXPECT_EQ(recording.at(1).voltage_pu, 0.9) << column;
+  }
+}
+
+TEST_F(RecordingFile, SelectsAndReportsTheFrequencyOfANumberedSubstation) {
+  std::string assumptions;
+  const Recording recording =
+      load_csv("time_s,S01 Frequency (Hz),Mainland (Hz)\n0,50,50\n0.02,49,50\n",
+               {.report_assumption = [&](const std::string& text) { assumptions += text; }});
+  EXPECT_EQ(recording.at(1).frequency_hz, 49);
+  EXPECT_THAT(assumptions, testing::HasSubstr("s01_frequency"));
+}
+
+TEST_F(RecordingFile, ConvertsTimeUnitsAndRejectsSpreadsheetDayNumbers) {
+  EXPECT_EQ(load_csv("Time (min),f\n0,50\n0.001,50\n").size(), 4);
+  EXPECT_EQ(load_csv("Time (h),f\n0,50\n0.00002,50\n").size(), 4);
+  EXPECT_INPUT_ERROR(load_csv("Time,f\n45352.58,50\n45352.5800002315,50\n"), "unit of time");
+}
+
+TEST_F(RecordingFile, ReadsTheDateOfEachStamp) {
+  const auto load_stamps = [&](const char* columns, const char* date, const char* last_stamp) {
+    return load_csv(
+        fmt::format("{0},f\n{1}01:00:00,50\n{1}01:00:00.02,50\n{1}01:00:00.04,50\n{2},50\n",
+                    columns, date, last_stamp));
+  };
+  EXPECT_INPUT_ERROR(load_stamps("time", "2024-02-29T", "2024-03-01T01:00:00.06"),
+                     "exceeds the limit");
+  EXPECT_INPUT_ERROR(load_stamps("date,time", "1.3.2024,", "5.3.2024,01:00:00.06"), "next day");
+  EXPECT_NEAR(load_stamps("time", "3/1/24 ", "3/1/24 14:00:00").back().time_s, 13 * 3600, 1e-6);
+  for (const auto& [first, second] :
+       {std::pair{"2/29/24", "3/1/24"}, {"31-Dec-2024", "01-Jan-2025"}, {"20240229", "20240301"}}) {
+    EXPECT_EQ(
+        load_csv(fmt::format("time,f\n{} 23:59:59.98,50\n{} 00:00:00,50\n", first, second)).size(),
+        2);
+  }
+}
+
+using KnownIssueRecording = RecordingFile;
+
+TEST_F(KnownIssueRecording, StepIsNotVisibleBeforeItsSample) {
+  const Recording recording = load_csv(header + "0,50,1\n0.1,49,1\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recording.at(1).frequency_hz, 50), "");
+}
+
+TEST_F(KnownIssueRecording, VoltageOfAWaveformIsThePositiveSequence) {
+  std::string text = "time_s,f,va_pu,vb_pu,vc_pu\n";
+  for (int index = 0; index < 400; ++index) {
+    const auto get_voltage = [&](int phase) {
+      return std::numbers::sqrt2 * std::sin(2 * std::numbers::pi * (index / 20.0 - phase / 3.0));
+    };
+    text += fmt::format("{},50,{},{},{}\n", index / 1e3, index < 200 ? get_voltage(0) : 0,
+                        get_voltage(1), get_voltage(2));
+  }
+  const Recording recording = load_csv(text);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(recording.back().voltage_pu, 2.0 / 3, 0.01), "");
 }
 
 }  // namespace

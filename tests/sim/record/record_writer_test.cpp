@@ -36,5 +36,15 @@ TEST(RecordWriter, QuotesNamesAndWritesAnUnansweredRestoreAsNull) {
   EXPECT_THAT(read_file(directory / "client.jsonl"), testing::HasSubstr("\"accepted\":null"));
 }
 
+TEST(RecordWriter, NeverReplacesAScenarioThatItDidNotWrite) {
+  const TemporaryDirectory directory;
+  for (const char* text : {"seed = 1", "seed = 2"}) {
+    write_file(directory / "scenario.toml", text);
+    prepare_record_directory(directory.get_path(), text);
+    EXPECT_INPUT_ERROR(prepare_record_directory(directory.get_path(), "seed = 3"), "scenario.toml");
+    EXPECT_EQ(read_file(directory / "scenario.toml"), text);
+  }
+}
+
 }  // namespace
 }  // namespace zomara

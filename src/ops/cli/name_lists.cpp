@@ -1,0 +1,40 @@
+#include "ops/cli/name_lists.hpp"
+
+#include <algorithm>
+#include <sstream>
+
+#include "common/core/error.hpp"
+#include "common/core/grid.hpp"
+
+namespace zomara::cli {
+
+Json split_name_lists(ApiClient& client, const std::string& key, const Json& arguments) {
+  Json items;
+  const auto is_name = [&](const std::string& text) {
+    if (items.is_null()) {
+      items = client.get_json("/grid").at(key == "lines" ? "lines" : "feeders");
+    }
+    return std::any_of(items.begin(), items.end(), [&](const Json& item) {
+      return equals_ignoring_case(item.at("name").get<std::string>(), text);
+    });
+  };
+  Json names = Json::array();
+  for (const std::string& argument : arguments.get<std::vector<std::string>>()) {
+    if (argument.find(',') == std::string::npos || is_name(argument)) {
+      names.push_back(argument);
+      continue;
+    }
+    std::istringstream stream(argument);
+    for (std::string name; std::getline(stream, name, ',');) {
+      if (!name.empty()) {
+        names.push_back(name);
+      }
+    }
+  }
+  if (names.empty() && !arguments.empty()) {
+    throw InputError("{} must contain a name, got {}", key, arguments.dump());
+  }
+  return names;
+}
+
+}  // namespace zomara::cli
