@@ -9,4 +9,6 @@ noise gives the same samples on a steady grid.
 
 **Cost.** A relay with noiseless inputs does not check rounds.
 
+**Rerun.** With this fix alone no rank was skipped, but openings from 0.9 to 3.9 s took the shed to 130%. That was not traced.
+
 **Test.** `ProtectionTest.FollowsARoundWhileItsMeterIsFrozenAtNominalFrequency`.

@@ -17,6 +17,7 @@ left cheap feeders closed. Relays that reconnected after the round stayed closed
 - A relay that has missed a round opens by its deadline if the newest round still reserves its load.
 
 Of 18 studies with the cheapest cut off, 5 broke before and 1 after. Of 12 with a reconnection, 5 and 1. These seeds guided the work.
+On 36 fresh ones, 4 broke before and 1 after.
 
 **Failed attempt.** Remembering that a fit had been close before the openings changed nothing in the case that showed the bug.
 

@@ -9,4 +9,7 @@ for over 20 s. The relay subtracted it, and waited until its deadline, when it h
 **Fix.** Only the surplus that arose in the 2 s before the loss offsets it. An older one counts only if the loss could be that load's
 return: it is no certain trip, and at most 2.5 times the surplus. Studies with no network went from 5 of 6 broken to 0. No cost was seen.
 
+**What remains.** With 46 cut off, 1 of 12 fresh studies still broke (10 before), and the one real rerun shed 114%. Both were trips of G06,
+and neither was traced.
+
 **Tests.** Scenarios `blackout-trip-after-manual-shed` and `cut-off-relays-trip-after-manual-shed`.

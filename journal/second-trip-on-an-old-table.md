@@ -18,7 +18,7 @@ that would pass the minimum.
 | Wider sizes, and less evidence required of a scaled signature | 5 | 0 |
 | No wait for a fleet that is known to be absent | 3 | 0 |
 
-These seeds guided the work.
+These seeds guided the work. On 18 fresh ones, 13 broke before and 7 after, with no collapse in either.
 
 **Failed attempts.** Trusting every fit once the network had been down, with the full amount at the deadline, gave 114 to 133%.
 Halving the added error gave 111%. Scaling alone took `blackout-second-loss` to 48.70 Hz: the old over-estimate had hidden
