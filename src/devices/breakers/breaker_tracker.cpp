@@ -37,6 +37,10 @@ BreakerTracker::BreakerTracker(const CounterRecord& saved)
 
 void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
                                  Duration poll_duration) {
+  if (debounce_opening(now, reading)) {
+    response_time_ = now;
+    return;
+  }
   has_polling_gap_ |= now - read_time_ > device_timeout;
   const std::uint32_t count = record_.movement_count;
   record_.movement_count = move_to_position(count, reading.is_open);
@@ -44,15 +48,33 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   if (std::exchange(reading_, reading) != reading) {
     stable_since_ = now;
   } else if (reading.counter && is_confirmed_ && now - stable_since_ >= counter_settling_time) {
+    if (is_counter_ahead()) {
+      unknown_until_sample_ = read_time_;
+    }
+    has_polling_gap_ = false;
     apply_counter(*reading.counter);
   }
   if (record_.movement_count != count) {
     previous_count_ = count;
     change_time_ = read_time_;
+    movement_time_ = now;
   }
   read_time_ = response_time_ = now;
   request_time_ = now - poll_duration;
   resolve_command(now, record_.movement_count != count);
+}
+
+bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
+  if (pending_ || !reading.is_open || !reading.counter ||
+      reading_ != BreakerReading{false, reading.counter} || is_counter_ahead()) {
+    debounce_start_.reset();
+    return false;
+  }
+  debounce_start_ = debounce_start_.value_or(now);
+  if (now - *debounce_start_ >= counter_settling_time) {
+    debounce_start_.reset();
+  }
+  return debounce_start_.has_value();
 }
 
 void BreakerTracker::resolve_command(GridTime now, bool has_moved) {
@@ -130,7 +152,16 @@ void BreakerTracker::apply_counter(std::uint16_t counter) {
   CounterBaseline baseline{counter, state.operation_count};
   if (record_.baseline) {
     const std::uint16_t step = counter - record_.baseline->counter;
-    if (step <= max_counter_step) {
+    const auto& old = baseline_before_reset_;
+    const bool is_preset =
+        old && step > 1 &&
+        counter ==
+            static_cast<std::uint16_t>(old->counter + state.operation_count - old->operation_count);
+    if (is_preset) {
+      baseline_before_reset_.reset();
+    } else if (step > max_counter_step) {
+      baseline_before_reset_ = record_.baseline;
+    } else {
       baseline.operation_count = record_.baseline->operation_count + step;
     }
   }
@@ -162,11 +193,13 @@ bool BreakerTracker::is_reachable(GridTime now) const {
 BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) const {
   const std::uint32_t count = sample_time > change_time_ ? record_.movement_count : previous_count_;
   // A closing is withheld until it is saved. Otherwise a trip and a crash could follow it, and the
-  // restarted tracker would take the open breaker for the previous opening.
-  const std::uint32_t visible_count = std::min(count, saved_count_ | 1);
+  // restarted tracker would take the open breaker for the previous opening. If the disk fails,
+  // the breaker must still trip, and `confirm_state` recovers the closing from the coordinators.
+  const std::uint32_t visible_count =
+      now - movement_time_ > device_timeout ? count : std::min(count, saved_count_ | 1);
   // The counter of a closed breaker that is being polled may merely lead its contacts.
   const bool is_current =
-      now - read_time_ <= device_timeout && now >= unknown_until_ &&
+      now - read_time_ <= device_timeout && now >= unknown_until_ && !debounce_start_ &&
       sample_time > unknown_until_sample_ &&
       !(pending_ && pending_->invalidates_reading(request_time_, std::min(sample_time, now))) &&
       !(is_counter_ahead() && (has_polling_gap_ || count % 2 == 1));

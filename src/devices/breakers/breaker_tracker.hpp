@@ -76,6 +76,8 @@ class BreakerTracker {
  private:
   void apply_counter(std::uint16_t counter);
   void resolve_command(GridTime now, bool has_moved);
+  /// Returns true while `reading` shows a recent opening that no command or counter supports.
+  bool debounce_opening(GridTime now, const BreakerReading& reading);
   bool matches_state(const BreakerCommand& command) const;
   /// Whether the device's counter holds openings that `apply_counter` has yet to add.
   bool is_counter_ahead() const;
@@ -94,6 +96,9 @@ class BreakerTracker {
   GridTime request_time_;  ///< Of `reading_`.
   GridTime response_time_;
   GridTime stable_since_;
+  GridTime movement_time_;
+  std::optional<GridTime> debounce_start_;
+  std::optional<CounterBaseline> baseline_before_reset_;
   bool has_polling_gap_ = false;  ///< Since the counter was last applied.
 
   std::optional<PendingCommand> pending_;

@@ -120,7 +120,8 @@ BreakerPoints read_breaker_points(const CsvRow& row, bool is_sheddable) {
 
 /// Names what `points` must not share. A copied row would otherwise operate another feeder's
 /// breaker.
-std::vector<std::string> list_exclusive_resources(const FeederPoints& points, const Grid& grid) {
+std::vector<std::string> list_exclusive_resources(const CsvRow& row, const FeederPoints& points,
+                                                  const Grid& grid) {
   const MeasurementPoints& measurement = points.measurement;
   std::vector<std::string> names = {
       "feeder " + grid[points.feeder].name,
@@ -133,9 +134,11 @@ std::vector<std::string> list_exclusive_resources(const FeederPoints& points, co
                     to_string(points.breaker_device)));
   };
   std::ranges::for_each(points.breaker.list_inputs(), add_point);
-  for (const auto& coil : {points.breaker.trip_coil, points.breaker.close_coil}) {
-    if (coil) {
-      add_point({ModbusTable::coil, *coil});
+  // An unsheddable feeder's coils are never written, so no other row may name them either.
+  for (const std::string_view column : {"trip_coil", "close_coil"}) {
+    if (row.has_value(column)) {
+      add_point(
+          {ModbusTable::coil, static_cast<std::uint16_t>(row.get_integer(column, {0, 65535}))});
     }
   }
   return names;
@@ -183,7 +186,7 @@ std::vector<FeederPoints> parse_point_map(std::string_view text, const std::stri
     rows.push_back({feeder, read_address(row, "stream", false), read_measurement_points(row),
                     read_address(row, "breaker_device", true),
                     read_breaker_points(row, grid[feeder].is_sheddable)});
-    for (const std::string& name : list_exclusive_resources(rows.back(), grid)) {
+    for (const std::string& name : list_exclusive_resources(row, rows.back(), grid)) {
       if (const auto [entry, is_new] = resource_lines.emplace(name, row.line); !is_new) {
         row.throw_error(fmt::format("{} is already used on line {}", name, entry->second));
       }

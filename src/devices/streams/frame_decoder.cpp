@@ -16,6 +16,7 @@ constexpr std::uint16_t data_error_bits = 0xc000;
 constexpr std::uint16_t sync_lost_bit = 0x2000;
 constexpr std::uint16_t sorted_by_arrival_bit = 0x1000;
 constexpr std::uint16_t configuration_change_bit = 0x0400;
+constexpr std::uint16_t data_modified_bit = 0x0200;
 
 // The codes for a time error of at most 1 ms, in STAT and in FRACSEC.
 constexpr int max_station_time_quality = 5;
@@ -27,6 +28,9 @@ std::string_view find_invalid_cause(std::uint16_t status, std::uint8_t time_qual
   }
   if ((status & (sync_lost_bit | sorted_by_arrival_bit)) != 0) {
     return "STAT reports that time synchronization is lost";
+  }
+  if ((status & data_modified_bit) != 0) {
+    return "STAT reports that the data was modified";
   }
   if ((status >> 6 & 7) > max_station_time_quality ||
       (time_quality & 0xf) > max_frame_time_quality) {

@@ -30,6 +30,10 @@ class CommandTracker {
   /// so a stuck breaker that frees later adds no late cut.
   std::optional<BreakerCommand> get_unexpired_trip(GridTime now) const;
 
+  bool has_outstanding_trip() const {
+    return outstanding_ && outstanding_->decision.command.operation == BreakerOperation::open;
+  }
+
   /// True from a command that had no effect until the breaker next moves.
   bool is_breaker_stuck() const { return is_breaker_stuck_; }
 

@@ -11,8 +11,9 @@ namespace zomara {
 /// outlast the table that brought it, and a restart.
 class OperatorBlock {
  public:
-  explicit OperatorBlock(const DiskContents& disk)
-      : expiry_(to_grid_time(read_integer(disk, disk_key))) {}
+  /// An unread disk may hold a block, so `has_unread_disk` blocks until the first table.
+  OperatorBlock(const DiskContents& disk, bool has_unread_disk)
+      : expiry_(has_unread_disk ? GridTime::max() : to_grid_time(read_integer(disk, disk_key))) {}
 
   void set_expiry(Now now, GridTime expiry, DiskWriter& writer) {
     if (expiry != expiry_) {

@@ -79,7 +79,7 @@ class Relay::Implementation {
         steady_monitor_(config_.options),
         event_log_(config_.substation_feeders, breaker_index_, disk, disk_writer_),
         model_fetcher_(config_.feeder, services_.model_cache),
-        block_(disk),
+        block_(disk, config_.has_unread_disk),
         shadow_(config_.options.start_in_shadow, disk) {
     check_disk_format(disk);
   }
@@ -102,7 +102,10 @@ class Relay::Implementation {
     protection_.handle_sample(now, sample, decision);
     apply_decision(now, decision, output);
 
-    load_filter_.add_sample(sample, breaker_.is_open);
+    // The current stops before a slow device reports the opening.
+    if (!commands_.has_outstanding_trip()) {
+      load_filter_.add_sample(sample, breaker_.is_open);
+    }
     steady_monitor_.add_sample(sample.time, sample.frequency_hz, sample.frequency_hz);
     advance_log(now, output);
     shadow_.send_trip(now.monotonic, concentrators_, output.messages);

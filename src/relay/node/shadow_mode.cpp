@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* begin_key = "shadow_begin_ns";
 constexpr const char* end_key = "shadow_end_ns";
+constexpr const char* next_begin_key = "shadow_next_begin_ns";
 
 /// The breaker stays closed, so an element repeats its trip while the disturbance lasts.
 constexpr Duration min_trip_interval = 10s;
@@ -19,9 +20,10 @@ constexpr std::size_t max_trip_count = 64;
 
 ShadowMode::ShadowMode(bool starts_in_shadow, const DiskContents& disk)
     : begin_(to_grid_time(read_integer(disk, begin_key))),
-      end_(starts_in_shadow && !disk.contains(end_key)
-               ? GridTime::max()
-               : to_grid_time(read_integer(disk, end_key))) {}
+      end_(starts_in_shadow && !disk.contains(end_key) ? GridTime::max()
+                                                       : to_grid_time(read_integer(disk, end_key))),
+      next_begin_(disk.contains(next_begin_key) ? to_grid_time(read_integer(disk, next_begin_key))
+                                                : GridTime::max()) {}
 
 void ShadowMode::handle_table(Now now, const wire::TableHeader& header, const wire::TableRow& row,
                               DiskWriter& writer) {
@@ -32,13 +34,21 @@ void ShadowMode::handle_table(Now now, const wire::TableHeader& header, const wi
   GridTime begin = begin_ <= get_activation(0) ? begin_ : GridTime();
   GridTime end = std::min(end_, get_activation(0));
   // This selects the first run of shadowed orders that has not ended, or else the last run.
-  for (int index = 0; index < row.positions_size(); ++index) {
+  int index = 0;
+  for (; index < row.positions_size(); ++index) {
     if (row.positions(index).is_shadowed()) {
       begin = end == get_activation(index) ? begin : get_activation(index);
       end = get_activation(index + 1);
     } else if (end > now.grid) {
       break;
     }
+  }
+  while (index < row.positions_size() && !row.positions(index).is_shadowed()) {
+    ++index;
+  }
+  if (std::exchange(next_begin_, get_activation(index)) != get_activation(index)) {
+    writer.stage_change({next_begin_key, std::to_string(to_nanoseconds(next_begin_))},
+                        now.monotonic);
   }
   if (begin != begin_ || end != end_) {
     begin_ = begin;

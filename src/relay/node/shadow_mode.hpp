@@ -22,7 +22,9 @@ class ShadowMode {
 
   /// True if shadow mode applied at any time from `onset` to `now`. The fleet sizes an incident by
   /// the order that was active at its onset, so a feeder armed since then would add to the amount.
-  bool overlaps(GridTime onset, GridTime now) const { return begin_ <= now && onset < end_; }
+  bool overlaps(GridTime onset, GridTime now) const {
+    return (begin_ <= now && onset < end_) || next_begin_ <= now;
+  }
   bool is_active(GridTime now) const { return overlaps(now, now); }
 
   /// Queues `record`, unless it repeats a trip of the same incident.
@@ -34,6 +36,7 @@ class ShadowMode {
  private:
   GridTime begin_;
   GridTime end_;
+  GridTime next_begin_;  ///< Of a later interval, which only a newer table ends.
   GridTime last_trip_time_;
   MonotonicTime send_time_;
   std::deque<std::shared_ptr<const wire::Message>> trips_;  ///< Oldest first.

@@ -1,6 +1,7 @@
 #include <random>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "devices/breakers/counter_file.hpp"
 
@@ -190,6 +191,66 @@ TEST_F(PendingCommandTest, LateOpeningIsFirstKnownOnlyAfterAnAcknowledgedTrip) {
     poll_for(20ms, true, 0);
     EXPECT_EQ(get_status().is_known, result == WriteResult::acknowledged);
   }
+}
+
+TEST_F(BreakerTrackerTest, PresetAfterAResetAddsNoOpening) {
+  tracker.confirm_state({});
+  for (const int counter : {57, 0, 57}) {
+    poll_for(1s, false, counter);
+  }
+  EXPECT_EQ(tracker.get_record().movement_count, 0);
+  poll_for(1s, false, 58);
+  EXPECT_EQ(tracker.get_record().movement_count, 2);
+}
+
+TEST_F(BreakerTrackerTest, BriefOpenContactWithAnUnchangedCounterIsNoOpening) {
+  tracker.confirm_state({});
+  poll_for(1s, false, 7);
+  poll_for(400ms, true, 7);
+  EXPECT_FALSE(get_status().is_known);
+  poll_for(1s, false, 7);
+  EXPECT_EQ(get_status(), BreakerStatus{});
+}
+
+TEST_F(BreakerTrackerTest, IsUnknownUntilOpeningsInAPollingGapAreCounted) {
+  tracker.confirm_state({});
+  poll_for(1s, false, 7);
+  now += 5s;
+  poll_for(200ms, false, 8);
+  EXPECT_FALSE(get_status().is_known);
+}
+
+TEST_F(BreakerTrackerTest, TripsAfterAClosingThatCannotBeSaved) {
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  save_record();
+  poll_for(1s, false);
+  EXPECT_EQ(get_status(), (BreakerStatus{{1, false}, false, true}));
+  EXPECT_TRUE(tracker.accepts_command(now, {.operation_count = 1, .expiry = now}));
+}
+
+using KnownIssueBreakerTracker = BreakerTrackerTest;
+
+TEST_F(KnownIssueBreakerTracker, CountsAnUnreadOpeningAfterACounterReset) {
+  tracker.confirm_state({});
+  poll_for(1s, false, 57);
+  now += 5s;
+  poll_for(1s, false, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
+}
+
+TEST_F(KnownIssueBreakerTracker, IgnoresContactBounceWithoutACounter) {
+  tracker.confirm_state({1, true});
+  for (const bool is_open : {true, false, true, false}) {
+    poll_for(20ms, is_open);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
+}
+
+TEST_F(KnownIssueBreakerTracker, CountsNoOpeningFromBeforeTheFirstStart) {
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().state.operation_count, 0), "");
 }
 
 }  // namespace

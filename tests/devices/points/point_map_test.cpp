@@ -44,6 +44,7 @@ TEST_F(PointMap, NamesTheLineAndCauseOfEachError) {
             "line 3: coil:10 of modbus://10.0.0.6:502/1 is already used on line 2"},
            {"12,13", "12,12", "line 3: coil:12"},
            {"discrete:1", "discrete:0", "line 4: discrete:0"},
+           {"discrete:1,,", "discrete:1,10,11", "line 4: coil:10"},
            {"I3", "i1", "line 4: channel \"i1\""},
            {"10,11", ",11", "line 2: trip_coil is empty"},
            {"holding:4:3", "holding:4:16", "line 3: closed_point must be"},

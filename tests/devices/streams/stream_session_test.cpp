@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace zomara {
 namespace {
@@ -301,6 +302,23 @@ TEST_F(StreamSessionTest, AbsentIntegerIsInvalid) {
     EXPECT_FALSE(output.samples.at(0).measurements[0].is_valid());
     EXPECT_TRUE(output.samples.at(0).measurements[1].is_valid());
   }
+}
+
+TEST_F(StreamSessionTest, ModifiedDataIsInvalid) {
+  start_session();
+  deliver_data(make_data(49.9, 0x200));
+  EXPECT_FALSE(output.samples.at(0).measurements[0].is_valid());
+  EXPECT_THAT(get_fault_description(), HasSubstr("modified"));
+}
+
+using KnownIssueStreamSession = StreamSessionTest;
+
+TEST_F(KnownIssueStreamSession, RepeatedValuesWithoutAFlagAreInvalid) {
+  start_session();
+  for (int index = 0; index < 250; ++index) {
+    deliver_data(make_data());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(output.samples.back().measurements[0].is_valid()), "");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include "relay/node/shadow_mode.hpp"
+
 #include <set>
 
 #include "relay/node/relay_fixture.hpp"
@@ -78,6 +80,20 @@ TEST_F(ShadowModeTest, ReportsEachIncidentOnceUntilATableAcknowledgesIt) {
     run_for(5s);
   }
   EXPECT_TRUE(list_sent_trip_times().empty());
+}
+
+TEST(ShadowMode, KeepsALaterIntervalWithoutANewerTable) {
+  wire::TableHeader header;
+  wire::TableRow row;
+  for (const Duration activation : {100s, 130s, 134s}) {
+    header.add_orders()->set_activation_ns(activation.count());
+    row.add_positions()->set_is_shadowed(activation != 130s);
+  }
+  ShadowMode shadow(true, {});
+  DiskWriter writer;
+  shadow.handle_table({{}, GridTime(110s)}, header, row, writer);
+  EXPECT_FALSE(shadow.is_active(GridTime(132s)));
+  EXPECT_TRUE(shadow.is_active(GridTime(200s)));
 }
 
 }  // namespace

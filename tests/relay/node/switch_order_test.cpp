@@ -1,5 +1,7 @@
 #include "relay/node/switch_order.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "relay/node/relay_fixture.hpp"
 
 namespace zomara {
@@ -142,6 +144,35 @@ TEST_F(SwitchOrderTest, AllowsForTheConfiguredFrameLatency) {
   advance_clock(120ms);
   deliver_message(make_order(false, 0));
   EXPECT_EQ(commands.size(), 1);
+}
+
+TEST_F(SwitchOrderTest, UnreadDiskBlocksTheFeederUntilTheFirstTable) {
+  config.has_unread_disk = true;
+  restart_relay();
+  run_until_trip();
+  EXPECT_TRUE(commands.empty());
+  frequency_hz = 50;
+  run_for(60s);
+  deliver_message(make_order(false, 0));
+  EXPECT_TRUE(commands.empty());
+  deliver_message(sign_slice(make_slice(1)));
+  deliver_message(make_order(false, 0));
+  EXPECT_FALSE(commands.empty());
+}
+
+using KnownIssueRelayDisk = RelayFixture;
+
+TEST_F(KnownIssueRelayDisk, CutOffRelayKeepsItsProtectionWithAnEmptyDisk) {
+  disk = {{"format", "1"}, {"blocked_until_ns", std::to_string(to_nanoseconds(GridTime::max()))}};
+  restart_relay();
+  run_until_trip();
+  ASSERT_TRUE(commands.empty());
+  disk.clear();
+  frequency_hz = 50;
+  restart_relay();
+  run_for(2s);
+  run_until_trip();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commands.empty()), "");
 }
 
 }  // namespace

@@ -68,5 +68,19 @@ TEST_F(UnknownBreakerTest, DetailsFollowACorrectedCount) {
   }
 }
 
+TEST_F(UnknownBreakerTest, LogsTheLoadFromBeforeItsCommand) {
+  run_for(2s);
+  const float expected_mw = reports.back().report.load_mw;
+  deliver_message(make_order(false, 0));
+  for (int count = 0; count < 10; ++count) {
+    advance_clock(sample_period);
+    RelayOutput output;
+    relay->handle_sample(now, {now.grid, 50, 1, 0, breakers}, output);
+  }
+  open_breaker(own_index);
+  run_for(100ms);
+  EXPECT_EQ(list_sent_records().at(0).load_mw(), expected_mw);
+}
+
 }  // namespace
 }  // namespace zomara
