@@ -50,6 +50,10 @@ std::size_t PhasorStreams::get_stream_count() const {
 }
 
 void PhasorStreams::add_report(const Report& report) {
+  // A relay reports a value that it could not measure as 0.
+  if (!report.protection.is_sample_valid && report.frequency_hz == 0) {
+    return;
+  }
   if (const auto item = station_indexes_.find(report.feeder); item != station_indexes_.end()) {
     History& history = histories_[item->second];
     history[get_frame_index(report.sample_time) % history.size()] = report;

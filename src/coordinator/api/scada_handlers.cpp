@@ -42,6 +42,23 @@ int read_unit(const Grid& grid, RequestBody& entry, wire::UnitTelemetry& telemet
   return *index;
 }
 
+/// One unit may draw its auxiliary load, but together they generate. Batteries may charge.
+void check_output_sign(const Grid& grid, const wire::UnitTelemetry& telemetry) {
+  constexpr double max_auxiliary_share = 0.05;
+  double output_mw = 0;
+  double capacity_mw = 0;
+  for (int index = 0; index < telemetry.output_mw_size(); ++index) {
+    if (telemetry.is_online(index) && grid.units[index].kind != UnitKind::battery) {
+      output_mw += telemetry.output_mw(index);
+      capacity_mw += grid.units[index].max_mw;
+    }
+  }
+  if (output_mw < -max_auxiliary_share * capacity_mw) {
+    throw InputError("output_mw must be positive for generation, got a total of {:g} MW",
+                     output_mw);
+  }
+}
+
 }  // namespace
 
 wire::UnitTelemetry parse_telemetry(const ApiRequest& request) {
@@ -61,6 +78,7 @@ wire::UnitTelemetry parse_telemetry(const ApiRequest& request) {
                        entry_counts[index], grid.units[index].name);
     }
   }
+  check_output_sign(grid, telemetry);
   const LineIndexes open_lines = body.take_lines("open_lines", grid).value_or(LineIndexes());
   telemetry.mutable_open_lines()->Assign(open_lines.begin(), open_lines.end());
   body.reject_unknown_keys();

@@ -12,6 +12,7 @@ struct Coordinator::Implementation {
 
   void advance_protocol(Now now, CoordinatorOutput& output) {
     resign_if_telemetry_stopped(now);
+    resign_if_relays_are_unserved(now);
     const bool is_eligible = node.is_eligible(now.grid) && !is_abstaining(now);
     apply_event(now, node.replica.advance_protocol(now, is_eligible, output.store_requests),
                 output);
@@ -30,11 +31,31 @@ struct Coordinator::Implementation {
     }
   }
 
+  /// A node resigns only once until it has seen the relays served again, so a fault that no
+  /// coordinator avoids causes no loop of elections.
+  void resign_if_relays_are_unserved(Now now) {
+    if (!leader) {
+      service_deadline = now.monotonic + service_timeout;
+    }
+    if (now.monotonic < next_service_check_time || !node.fleet.is_current(now.grid)) {
+      return;
+    }
+    next_service_check_time = now.monotonic + service_check_period;
+    if (node.are_relays_served(now.grid)) {
+      may_resign = true;
+    } else if (now.monotonic >= service_deadline && std::exchange(may_resign, false)) {
+      abstention_end = now.monotonic + abstention_duration;
+    }
+  }
+
   bool is_abstaining(Now now) const { return now.monotonic < abstention_end; }
 
   std::string_view describe_deposition(Now now) const {
     if (!node.fleet.is_current(now.grid)) {
       return "concentrator summaries stopped";
+    }
+    if (is_abstaining(now) && !may_resign) {
+      return "most concentrators or relays are unreachable";
     }
     return is_abstaining(now) ? "unit telemetry stopped" : "another node changed the store";
   }
@@ -121,11 +142,17 @@ struct Coordinator::Implementation {
 
   /// Longer than the lease plus the election timeout.
   static constexpr Duration abstention_duration = 4s;
+  /// A new leader has this long to deliver a table.
+  static constexpr Duration service_timeout = 2s;
+  static constexpr Duration service_check_period = 200ms;
 
   Observations node;
   std::optional<Leader> leader;
   bool had_telemetry = false;
   MonotonicTime abstention_end;
+  MonotonicTime service_deadline;
+  MonotonicTime next_service_check_time = MonotonicTime::min();
+  bool may_resign = true;
   std::vector<bool> online_units;  ///< At the previous timer.
 };
 

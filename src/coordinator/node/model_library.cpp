@@ -87,7 +87,8 @@ std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOpti
 ModelInputs read_model_inputs(const Grid& grid, const CommittedState& state) {
   const stored::TableRows& table = state.tables.rows.back();
   ModelInputs inputs{.bus_load_mw = std::vector<double>(grid.buses.size()),
-                     .open_lines = list_out_of_service_lines(grid, state.settings)};
+                     .open_lines = omit_disconnecting_lines(
+                         grid, list_out_of_service_lines(grid, state.settings))};
   if (state.inertia) {
     add_trip_estimates(*state.inertia, to_grid_time(table.header().planned_ns()), inputs);
   }

@@ -205,6 +205,17 @@ bool Observations::is_eligible(GridTime now) const {
   return fleet.is_current(now) && !units.get_state().output_mw.empty() && switching_error_.empty();
 }
 
+bool Observations::are_relays_served(GridTime now) const {
+  const stored::TableRecord* delivered = get_state().tables.find_record(now - max_delivery_time);
+  int margin_count = 0;
+  for (const FeederStatus& status : fleet.get_feeders()) {
+    if (status.is_reporting(now)) {
+      margin_count += has_missed_table(status, delivered) ? -1 : 1;
+    }
+  }
+  return margin_count >= 0 && fleet.has_concentrator_majority(now);
+}
+
 const std::string& Observations::get_storage_error() const {
   return switching_error_.empty() ? replica.get_mirror().get_error() : switching_error_;
 }

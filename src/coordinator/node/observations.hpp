@@ -46,6 +46,8 @@ struct Observations {
 
   /// A node that cannot plan a correct table must not lead.
   bool is_eligible(GridTime now) const;
+  /// False if this node hears a minority of the concentrators, or most relays miss tables.
+  bool are_relays_served(GridTime now) const;
   const CommittedState& get_state() const { return replica.get_state(); }
   const std::string& get_storage_error() const;
   SwitchingContext make_switching_context(GridTime now) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
+#include <utility>
 
 namespace zomara {
 
@@ -28,6 +30,35 @@ LineIndexes list_out_of_service_lines(const Grid& grid, const stored::Settings& 
   LineIndexes lines;
   std::ranges::set_union(find_lines(grid, settings.marked_lines()),
                          find_lines(grid, settings.open_lines()), std::back_inserter(lines));
+  return lines;
+}
+
+LineIndexes omit_disconnecting_lines(const Grid& grid, const LineIndexes& open_lines) {
+  std::vector<std::size_t> parents(grid.buses.size());
+  std::iota(parents.begin(), parents.end(), 0);
+  const auto find_root = [&](BusId bus) {
+    std::size_t index = to_index(bus);
+    while (parents[index] != index) {
+      parents[index] = parents[parents[index]];
+      index = parents[index];
+    }
+    return index;
+  };
+  const auto join_islands = [&](const Line& line) {
+    const std::size_t root = find_root(line.to_bus);
+    return std::exchange(parents[find_root(line.from_bus)], root) != root;
+  };
+  for (std::uint32_t line = 0; line < grid.lines.size(); ++line) {
+    if (!std::ranges::binary_search(open_lines, line)) {
+      join_islands(grid.lines[line]);
+    }
+  }
+  LineIndexes lines;
+  for (const std::uint32_t line : open_lines) {
+    if (!join_islands(grid.lines[line])) {
+      lines.push_back(line);
+    }
+  }
   return lines;
 }
 

@@ -20,6 +20,10 @@ LineNames get_line_names(const Grid& grid, const LineIndexes& lines);
 /// network may be disconnected.
 LineIndexes list_out_of_service_lines(const Grid& grid, const stored::Settings& settings);
 
+/// Returns `open_lines` less the fewest that keep the network connected, which a power flow needs.
+/// A bus without supply has no load, so such a line carries nothing in the model either.
+LineIndexes omit_disconnecting_lines(const Grid& grid, const LineIndexes& open_lines);
+
 /// Adds or removes the operator's mark on `lines`.
 void mark_lines(const Grid& grid, const LineIndexes& lines, bool is_out_of_service,
                 stored::Settings& settings);

@@ -1,4 +1,5 @@
 #include <arpa/inet.h>
+#include <gtest/gtest-spi.h>
 #include <sys/socket.h>
 
 #include <fmt/format.h>
@@ -190,6 +191,24 @@ TEST(PhasorServerTest, DisconnectsClientThatDoesNotRead) {
   for (int count = 0; count < 2'000'000 && client.send_bytes(command); ++count) {
   }
   EXPECT_EQ(server.get_drop_count(), 1);
+}
+
+TEST(PhasorTest, FlagsUnmeasuredFrequencyAsMissing) {
+  PhasorStreams streams = make_streams();
+  for (const Report& report :
+       {make_report(0, 0ms, 0), make_report(1, -20ms, 50), make_report(1, 20ms, 0)}) {
+    streams.add_report(report);
+  }
+  EXPECT_EQ(streams.make_data_frame(1, frame_time), make_streams().make_data_frame(1, frame_time));
+}
+
+TEST(KnownIssuePhasorServer, ListensOnceItsPortIsFree) {
+  auto first = std::make_unique<PhasorServer>(make_streams(), Endpoint{"127.0.0.1", 0});
+  const std::uint16_t port = first->get_port();
+  PhasorServer second(make_streams(), {"127.0.0.1", port});
+  first.reset();
+  second.publish_reports(frame_time, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second.get_port(), port), "");
 }
 
 }  // namespace

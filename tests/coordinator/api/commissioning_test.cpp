@@ -103,6 +103,18 @@ TEST_F(Commissioning, MergesMarkedAndOpenLines) {
   EXPECT_THAT(list_lines(), testing::ElementsAre("L02"));
 }
 
+TEST_F(Commissioning, RefusesNegatedTelemetry) {
+  has_plant = false;
+  Json telemetry = make_telemetry();
+  for (Json& unit : telemetry["units"]) {
+    unit["output_mw"] = -unit["output_mw"].get<double>();
+  }
+  const std::string expected = "must be positive for generation";
+  const HttpResponse response = post_telemetry(telemetry);
+  EXPECT_EQ(response.status, 400);
+  EXPECT_THAT(response.body, HasSubstr(expected));
+}
+
 TEST_F(Commissioning, RefusesBadTelemetryAsAWhole) {
   has_plant = false;
   for (const auto& [path, value, expected] :

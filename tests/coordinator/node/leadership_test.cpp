@@ -228,5 +228,19 @@ TEST_F(Leadership, FollowsAStoreRestoredFromABackup) {
   EXPECT_TRUE(get_follower().get_state().log.get_entries().empty());
 }
 
+TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {
+  run_for(3s);
+  const std::size_t first_index = get_leader_index();
+  for (MockFeeder& feeder : feeders) {
+    feeder.table_version = header.version();
+    feeder.table_age = 3s;
+  }
+  EXPECT_TRUE(
+      run_until([&] { return find_leader_index().value_or(first_index) != first_index; }, 5s));
+  run_for(15s);
+  const std::size_t last_index = get_leader_index();
+  EXPECT_FALSE(run_until([&] { return find_leader_index() != last_index; }, 15s));
+}
+
 }  // namespace
 }  // namespace zomara

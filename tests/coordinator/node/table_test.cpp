@@ -1,7 +1,9 @@
+#include <gtest/gtest-spi.h>
 #include "common/input/grid_files.hpp"
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/node/model_library.hpp"
 #include "coordinator/node/table_slices.hpp"
+#include "coordinator/tables/line_status.hpp"
 
 namespace zomara {
 namespace {
@@ -316,6 +318,37 @@ TEST_F(Tables, ImplausibleLoadIsEstimatedAndRaisesAnAlarm) {
   feeders[0].load_mw = 25;
   run_for(5s);
   EXPECT_NEAR(rows[0].load_mw(), 25, 0.01);
+}
+
+TEST(ModelInputs, KeepTheNetworkConnectedIfARadialLineIsMarked) {
+  TestCluster cluster(load_grid());
+  cluster.run_until_table();
+  CommittedState state = cluster.get_leader().get_state();
+  state.settings.add_marked_lines("L33");
+  state.settings.add_marked_lines(cluster.grid.lines[0].name);
+  ASSERT_EQ(list_out_of_service_lines(cluster.grid, state.settings).size(), 2);
+  EXPECT_THAT(read_model_inputs(cluster.grid, state).open_lines, testing::ElementsAre(0));
+}
+
+using KnownIssueTables = Tables;
+
+TEST_F(KnownIssueTables, OneOutlyingTripDoesNotReplaceTheInertia) {
+  CoordinatorOutput output;
+  get_leader().handle_trip_measurement({now.grid, {1.41, 0.03}}, output);
+  run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(header.inertia_factor(), 1.3), "");
+}
+
+TEST_F(KnownIssueTables, FeederWithAnUnreadBreakerIsNotArmed) {
+  feeders[0].is_read = false;
+  run_for(35s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rows[0].state(), wire::FEEDER_ARMED), "");
+}
+
+TEST_F(KnownIssueTables, TenfoldLoadErrorIsExcluded) {
+  feeders[0].load_mw *= 10;
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rows[0].load_mw(), 50), "");
 }
 
 }  // namespace

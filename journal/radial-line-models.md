@@ -1,0 +1,5 @@
+# A marked radial line emptied every model
+
+Independent model testers of the decision and of the clients marked a line that supplies one bus. The power flow refused two islands, so every
+model lost its hypotheses, and a trip with no network reached 48.7 Hz. Models now keep the fewest open lines that connect the network.
+Other states with no power flow still give empty models. Test: `KeepTheNetworkConnectedIfARadialLineIsMarked`.
