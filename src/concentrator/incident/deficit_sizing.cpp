@@ -1,6 +1,7 @@
 // The part of DeficitTracker that sizes disturbances from the power balance and from telemetry.
 
 #include <algorithm>
+#include <numeric>
 
 #include "concentrator/incident/deficit_tracker.hpp"
 
@@ -22,6 +23,9 @@ constexpr double max_relief_ratio = 1.35;
 constexpr double max_unit_relief_ratio = 2.5;
 constexpr double max_evident_relief_ratio = 5;
 constexpr double typical_dip_pu = 0.02;  ///< The first ratio allows for this much.
+
+/// One standard error under the measured sum of a trip and a loss that it hides.
+constexpr double merged_loss_share = 0.97;
 
 /// How fast the balance moved before the first step, as in a ramp or a forced oscillation.
 double measure_ambient_drift_mw(const std::vector<BalanceRow>& rows, int end_row) {
@@ -150,10 +154,29 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
       item.governor_mw =
           rows.back().terms_mw[BalanceRow::governor] - rows.front().terms_mw[BalanceRow::governor];
     }
-    item.is_final = step == 0 && item.size &&
+    item.is_final = index == first_open && item.size &&
                     (now - item.last_index >= max_balance_count ||
                      (has_telemetry_after(item) &&
                       now - item.round_index.value_or(item.last_index) >= full_balance_count));
+  }
+  if (newest.is_final) {
+    add_merged_loss(newest);
+  }
+}
+
+/// The jump of a small loss can be lost in that of a trip, or among its openings. The balance and
+/// the course of frequency then both end above the trip's telemetry.
+void DeficitTracker::add_merged_loss(Disturbance& trip) const {
+  const std::optional<PowerEstimate> measured = measure_deficit(trip.first_index);
+  if (!measured || !trip.is_reported || !trip.is_tabled || trip.hidden_mw > 0) {
+    return;
+  }
+  const double mw = merged_loss_share * std::midpoint(trip.present_mw, measured->mean_mw);
+  const double output_mw = trip.size->mean_mw - trip.growth_mw;
+  if (mw > output_mw &&
+      std::min(trip.present_mw, measured->mean_mw) > output_mw + 0.7 * ShedSchedule::min_loss_mw) {
+    trip.size->mean_mw = mw;
+    trip.growth_mw = 0;
   }
 }
 

@@ -256,8 +256,10 @@ bool DeficitTracker::is_swing(const Disturbance& disturbance) const {
 /// Openings only unload the machines, so among their jumps a loss shows as a sudden rise of power.
 bool DeficitTracker::has_hidden_jump() const {
   const SampleIndex now = get_newest_index();
-  if (now - get_last_shed_index() > ShedSchedule::max_fault_count || disturbances_.empty() ||
-      now - disturbances_.back().last_index <= schedule_.jump_count + 1 ||
+  static const Disturbance none;
+  const Disturbance& newest = disturbances_.empty() ? none : disturbances_.back();
+  if (now - get_last_shed_index() > ShedSchedule::max_fault_count ||
+      now - newest.last_index <= schedule_.jump_count + 1 ||
       trace_.find_frame(now - 2) == nullptr) {
     return false;
   }
@@ -266,7 +268,7 @@ bool DeficitTracker::has_hidden_jump() const {
                          make_row(now - 2, now - 2, load_mw).get_typical_mw();
   return rise_mw > get_resolution_mw() + std::max(sum_automatic_mw(now - signature_length),
                                                   measure_activity_mw(now)) *
-                                             (disturbances_.back().is_single_jump() ? 0.1 : 0.2);
+                                             (newest.is_single_jump() ? 0.1 : 0.2);
 }
 
 void DeficitTracker::add_frame(BusFrame frame) {
@@ -282,6 +284,11 @@ void DeficitTracker::add_frame(BusFrame frame) {
   }
   if (index - earliest_index > ShedSchedule::max_fault_count) {
     return clear_disturbances();
+  }
+  // With no headroom, a small loss takes frequency out of the band after its size is final.
+  if (!disturbances_.empty() && disturbances_.back().is_final &&
+      index - disturbances_.back().first_index < ShedSchedule::incident_count) {
+    disturbances_.back().is_low |= is_frequency_low();
   }
   const Trace& means = trace_.get_means();
   const bool is_shedding = index <= round_index_ + schedule_.get_settling_count() ||
@@ -424,8 +431,13 @@ SampleIndex DeficitTracker::get_last_shed_index() const {
 /// absence, and on any other when it has lasted.
 SampleIndex DeficitTracker::get_cut_off_deadline(const Disturbance& disturbance) const {
   const SampleIndex round_index = disturbance.round_index.value_or(get_newest_index());
-  SampleIndex decision_index = disturbance.first_index + ShedSchedule::standalone_count;
-  if (disturbance.size && disturbance.is_single_jump() &&
+  // A relay may count from any jump of a fault.
+  SampleIndex decision_index = disturbance.last_index + ShedSchedule::standalone_count;
+  const bool is_interrupted = std::ranges::any_of(disturbances_, [&](const Disturbance& item) {
+    return item.first_index > disturbance.first_index &&
+           item.first_index - disturbance.first_index < signature_length && !is_swing(item);
+  });
+  if (disturbance.size && disturbance.is_single_jump() && !is_interrupted &&
       round_index - disturbance.first_index < signature_length) {
     const bool is_visible = disturbance.shed_mw > 0.8 * disturbance.size->mean_mw;
     decision_index = std::max(

@@ -131,6 +131,7 @@ class DeficitTracker {
     return to_sample_index(units_.get_telemetry_time()) > disturbance.last_index;
   }
   void fit_sizes(std::size_t first_open);
+  void add_merged_loss(Disturbance& trip) const;
   double limit_by_fall_mw(const Disturbance& disturbance, double confirmed_mw,
                           double fall_mw) const;
   void set_size(Disturbance& disturbance, const StepEstimate& estimate, double ambient_mw,

@@ -20,6 +20,12 @@ constexpr double spare_sigmas = 1.3;
 /// After a step is shed, line losses and voltage can leave this share of it as imbalance.
 constexpr double max_remainder_share = 0.25;
 
+/// From a sample until the openings that it causes have stopped the fall at every bus.
+constexpr double replacement_time_s = 0.3;
+
+/// The share of the allowed fall up to which an emergency waits for silent relays.
+constexpr double max_wait_share = 0.85;
+
 double compute_remainder_mw(const DeficitTracker& tracker) {
   return max_remainder_share * tracker.find_largest_step_mw();
 }
@@ -38,6 +44,7 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
   const bool was_in_emergency =
       std::exchange(is_in_emergency_, is_past_hold(tracker.get_trace(), schedule_));
   if (!is_in_emergency_) {
+    can_wait_for_silent_relays_ = false;
     return 0;
   }
   if (!was_in_emergency && now - emergency_index_ > ShedSchedule::standalone_count) {
@@ -59,12 +66,22 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
       tracker.measure_imbalance(has_round ? ramp_window_count : emergency_window_count);
   const SwingModel& model = tracker.get_swing_model();
   const double inertia = model.get_inertia(now);
+  // Governors that have backed off for a drop of load have the reserve for its return.
+  const bool is_returned_load = imbalance.total_mw < 1.3 * sum_returned_load_mw(tracker);
   if (imbalance.inertial_mw <= 0 ||
-      (has_round &&
+      ((has_round || is_returned_load) &&
        !schedule_.threatens_minimum(tracker.get_trace().get_lowest_deviation_hz(),
                                     imbalance.inertial_mw / inertia * (is_sized ? 0.5 : 1)))) {
     return 0;
   }
+  // Silent relays may be cut off and about to open, so they are replaced only at the last moment.
+  const double forecast_hz = tracker.get_trace().get_lowest_deviation_hz() -
+                             replacement_time_s * imbalance.inertial_mw / inertia;
+  can_wait_for_silent_relays_ =
+      incident.last != nullptr &&
+      now <= std::max(tracker.get_cut_off_deadline(*incident.first),
+                      tracker.get_cut_off_deadline(*incident.last)) &&
+      forecast_hz > max_wait_share * (options_.minimum_hz - options_.nominal_hz);
   if (is_sized) {
     return std::min(imbalance.inertial_mw, compute_spare_mw(tracker, incident));
   }
@@ -85,7 +102,7 @@ double FrequencyRules::size_ramp(const DeficitTracker& tracker, const NetDeficit
     return 0;
   }
 
-  double allowance_mw = compute_remainder_mw(tracker);
+  double allowance_mw = compute_remainder_mw(tracker) + sum_returned_load_mw(tracker);
   for (const Disturbance& item : disturbances) {
     // A jump that began at a normal frequency may be a fault, and is sized first.
     if ((!item.size || item.may_reverse) &&
@@ -164,7 +181,8 @@ std::optional<ShedRequest> FrequencyRules::request_top_up(const DeficitTracker& 
       .limit_mw = mw + max_excess_mw / 2,
       .order_limit_mw = 1.3 * mw,
       .covered_rank = tracker.get_covered_rank(),
-      .may_silent_relays_open = now - emergency_index_ <= schedule_.get_settling_count()};
+      .may_silent_relays_open =
+          can_wait_for_silent_relays_ || now - emergency_index_ <= schedule_.get_settling_count()};
 }
 
 }  // namespace zomara

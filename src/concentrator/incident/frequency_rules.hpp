@@ -33,6 +33,7 @@ class FrequencyRules {
   SampleIndex evaluated_index_ = 0;
   SampleIndex emergency_index_ = to_sample_index(distant_past);  ///< When the newest began.
   bool is_in_emergency_ = false;
+  bool can_wait_for_silent_relays_ = false;
   SampleIndex top_up_index_ = to_sample_index(distant_past);
   SampleIndex expiry_index_ = top_up_index_;
   double target_mw_ = 0;  ///< For `sum_shed_mw`.

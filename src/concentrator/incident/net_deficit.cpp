@@ -9,8 +9,14 @@ constexpr double min_loss_mw = ShedSchedule::min_loss_mw;
 
 constexpr float min_hold_voltage_pu = 0.92F;
 
-/// The longest dead time of an automatic recloser. Load that returns later is a deficit.
+/// The longest dead time of an automatic recloser.
 constexpr int max_return_count = count_samples(15s);
+
+/// Until then, a later step is a return only if it has both the bus and the size of the drop.
+constexpr int max_exact_return_count = count_samples(50s);
+
+/// Governors have absorbed an older drop, so it is no part of a loss's net deficit.
+constexpr int max_offset_count = count_samples(2s);
 
 /// The measured deficit overrides the proven one if they differ by this many standard deviations.
 constexpr double proof_sigmas = 1.5;
@@ -24,14 +30,17 @@ bool undoes_drop(const std::deque<Disturbance>& disturbances, const Disturbance&
     return false;
   }
   double net_mw = 0;
+  double recent_mw = 0;
   for (const Disturbance& item : disturbances) {
     const SampleIndex age = loss.first_index - item.first_index;
-    if (age >= 0 && age <= max_return_count && item.is_single_jump() && item.location &&
+    if (age >= 0 && age <= max_exact_return_count && item.is_single_jump() && item.location &&
         item.location->bus == loss.location->bus) {
       net_mw += item.location->flow_mw;
+      recent_mw += age <= max_return_count ? item.location->flow_mw : 0;
     }
   }
-  return loss.is_single_jump() && net_mw < loss.location->flow_mw / 3;
+  return loss.is_single_jump() &&
+         std::min(recent_mw, std::abs(net_mw)) < loss.location->flow_mw / 3;
 }
 
 /// Load that has dropped, and has neither returned nor offset a loss.
@@ -51,9 +60,11 @@ class Surplus {
   double subtract_returned_load(const Disturbance& loss, double mw) {
     if (get_mw(loss) <= 0 ||
         (loss.is_single_jump() &&
-         (loss.is_reported || (drop_->is_confirmed && drop_->location->flow_mw < 0 &&
-                               loss.is_confirmed && drop_->location->bus != loss.location->bus &&
-                               (loss.is_certain_trip() || std::abs(mw - mw_) > mw_ / 10))))) {
+         (loss.is_reported ||
+          (drop_->is_located() && drop_->location->flow_mw < 0 && loss.is_confirmed &&
+           drop_->location->bus != loss.location->bus &&
+           (!is_recent(loss) || (drop_->is_confirmed &&
+                                 (loss.is_certain_trip() || std::abs(mw - mw_) > mw_ / 10))))))) {
       return mw;
     }
     const double returned_mw = mw < 1.2 * mw_ + min_loss_mw ? mw : mw_;
@@ -62,13 +73,20 @@ class Surplus {
   }
 
   /// Returns the part of `mw` that can be shed without leaving more than `safe_mw` of surplus.
-  double offset_loss(const Disturbance& loss, double mw, double safe_mw) {
+  double offset_loss(const Disturbance& loss, double mw, double safe_mw, bool is_frequency_high) {
+    if (!is_recent(loss) && !is_frequency_high) {
+      return mw;
+    }
     const double offset_mw = std::clamp(get_mw(loss) - safe_mw, 0.0, mw);
     mw_ = offset_mw < mw ? 0 : mw_ - mw;
     return mw - offset_mw;
   }
 
  private:
+  bool is_recent(const Disturbance& later) const {
+    return drop_ != nullptr && later.first_index - drop_->last_index <= max_offset_count;
+  }
+
   const Disturbance* drop_ = nullptr;
   double mw_ = 0;
 };
@@ -116,6 +134,15 @@ bool is_released(const Disturbance& disturbance, bool is_surplus_known,
          is_past_hold(tracker.get_trace(), schedule);
 }
 
+/// A step that is not significant counts once frequency is low, unless it may be load switching.
+bool changes_deficit(const Disturbance& step, double resolution_mw) {
+  const double mw = step.size->mean_mw;
+  const bool exceeds_switching =
+      mw > 2 * resolution_mw || (step.is_final && (step.is_reported || mw > 0.8 * min_loss_mw));
+  return step.round_index || step.hidden_mw > 0 || is_significant(*step.size) ||
+         (step.is_low && step.is_confirmed && exceeds_switching);
+}
+
 /// The part of the size of `loss` that needs no further measurement.
 double compute_proven_mw(const Disturbance& loss) {
   const std::optional<PowerEstimate>& output = loss.get_location().output;
@@ -148,6 +175,10 @@ void reconcile_deficit(NetDeficit& incident) {
       variance = mw < incident.deficit_mw && incident.open_variance > 0
                      ? std::pow(measured->sigma_mw, 2)
                      : incident.open_variance;
+    }
+    // Two steps can each claim the same loss.
+    if (incident.last->swing_mw > 0) {
+      mw = std::min(mw, std::max(0.0, measured->mean_mw + bound_sigmas * measured->sigma_mw));
     }
     // A tripped unit does not return, so only a measured surplus offsets it.
     mw = std::max(
@@ -187,10 +218,7 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
   NetDeficit incident;
   Surplus surplus;
   for (const Disturbance& disturbance : tracker.get_disturbances()) {
-    if (!disturbance.size || !(disturbance.round_index || disturbance.hidden_mw > 0 ||
-                               (disturbance.is_low && disturbance.is_confirmed &&
-                                disturbance.size->mean_mw > 2 * tracker.get_resolution_mw()) ||
-                               is_significant(*disturbance.size))) {
+    if (!disturbance.size || !changes_deficit(disturbance, tracker.get_resolution_mw())) {
       continue;
     }
     if (incident.last != nullptr &&
@@ -217,7 +245,10 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
     if (mw > 0) {
       incident.first = incident.first == nullptr ? &disturbance : incident.first;
       incident.last = &disturbance;
-      incident.last_mw = surplus.offset_loss(disturbance, mw, safe_surplus_mw);
+      incident.last_mw = surplus.offset_loss(
+          disturbance, mw, safe_surplus_mw,
+          tracker.get_trace().get_means().get_point(disturbance.get_before_index()).deviation_hz >
+              1.25 * schedule.hold_fall_hz);
       incident.deficit_mw += incident.last_mw;
       incident.confirmed_mw += disturbance.is_confirmed ? incident.last_mw : 0;
       incident.proven_mw += std::min(incident.last_mw, compute_proven_mw(disturbance));
@@ -243,6 +274,20 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
                                        add_tolerance(incident.deficit_mw - incident.last_mw));
   }
   return incident;
+}
+
+double sum_returned_load_mw(const DeficitTracker& tracker) {
+  double mw = 0;
+  for (const Disturbance& item : tracker.get_disturbances()) {
+    if (item.size &&
+        tracker.get_newest_index() - item.first_index < ShedSchedule::overshoot_count &&
+        undoes_drop(tracker.get_disturbances(), item)) {
+      mw += std::max(0.0, item.size->mean_mw - item.growth_mw);
+    } else if (item.size && is_significant(*item.size) && item.size->mean_mw > 0) {
+      mw = 0;
+    }
+  }
+  return mw;
 }
 
 /// What governors supplied before a loss is a gradual loss, and part of the deficit.

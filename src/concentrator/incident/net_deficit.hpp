@@ -53,6 +53,9 @@ bool is_significant(const PowerEstimate& size);
 
 NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& schedule);
 
+/// The load that has recently returned to the bus where it dropped, with no loss since.
+double sum_returned_load_mw(const DeficitTracker& tracker);
+
 /// The gradual loss that was not shed before `loss`.
 double measure_earlier_mw(const DeficitTracker& tracker, const Disturbance& loss,
                           const SystemOptions& options);

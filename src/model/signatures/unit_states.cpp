@@ -16,10 +16,15 @@ constexpr double min_ramp_share = 0.025;
 /// Dispatch moves a unit at about this rate without a visible ramp.
 constexpr double drift_share_per_s = 0.002;
 
+/// If a table's telemetry is older than this, a ramp of about this rate may have begun unseen.
+constexpr Duration usual_age = 2500ms;
+constexpr double ramp_share_per_s = 0.015;
+
 }  // namespace
 
 void UnitStates::apply_header(const wire::GridModel& model, const wire::TableHeader& header) {
   const GridTime time = to_grid_time(header.telemetry_ns());
+  overdue_s_ = std::max(0.0, to_seconds(to_grid_time(header.planned_ns()) - time - usual_age));
   const bool has_previous = std::ssize(states_) == model.units_size();
   if (has_previous && time <= telemetry_time_) {
     return;
@@ -56,9 +61,12 @@ std::optional<PowerEstimate> UnitStates::predict_output(std::size_t unit, GridTi
   const double age_s = std::max(0.0, to_seconds(time - telemetry_time_));
   // A ramp usually continues, but may have ended at any time since the reading.
   const double ramp_mw = *state.ramp_mw_per_s * age_s;
-  return PowerEstimate{state.output_mw + 0.8 * ramp_mw,
-                       std::hypot(reading_relative_sigma * state.output_mw,
-                                  drift_share_per_s * age_s * state.output_mw, 0.4 * ramp_mw)};
+  return PowerEstimate{
+      state.output_mw + 0.8 * ramp_mw,
+      std::hypot(reading_relative_sigma * state.output_mw,
+                 (drift_share_per_s * age_s + ramp_share_per_s * std::min(age_s, overdue_s_)) *
+                     state.output_mw,
+                 0.4 * ramp_mw)};
 }
 
 }  // namespace zomara

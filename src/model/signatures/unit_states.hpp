@@ -42,6 +42,7 @@ class UnitStates {
  private:
   std::vector<State> states_;
   GridTime telemetry_time_;
+  double overdue_s_ = 0;  ///< How much older than usual it was in the newest table.
 };
 
 }  // namespace zomara

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/input/grid_files.hpp"
 #include "concentrator/incident/net_deficit.hpp"
@@ -124,6 +125,17 @@ TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
     EXPECT_NEAR(loss.size.value().mean_mw, 100, std::min(10.0, 3 * loss.size.value().sigma_mw))
         << "bus " << bus;
   }
+}
+
+TEST(KnownIssueDeficitTracker, SizesAddedLoadWithinTheTolerance) {
+  double largest_mw = 0;
+  for (std::size_t bus = 0; bus < 40; bus += 5) {
+    TrackedGrid run;
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), 100});
+    run.run_until(event_time + 400ms);
+    largest_mw = std::max(largest_mw, run.tracker.get_disturbances().at(0).size.value().mean_mw);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(largest_mw, 110), "");
 }
 
 TEST(DeficitTracker, SumsSimultaneousTrips) {
