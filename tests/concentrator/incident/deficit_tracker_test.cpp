@@ -207,5 +207,19 @@ TEST(DeficitTracker, KeepsTheSizeOfAStepAcrossAGapInTheOpenings) {
   EXPECT_EQ(run.tracker.measure_imbalance(count_samples(400ms)).total_mw, 0);
 }
 
+TEST(UnitStates, WidensOverdueTelemetry) {
+  wire::GridModel model;
+  model.add_units();
+  model.add_tabled_units(0);
+  wire::TableHeader header;
+  header.set_telemetry_ns(to_nanoseconds(start_time));
+  header.set_planned_ns(to_nanoseconds(start_time + 17s));
+  header.set_online_units(1);
+  header.add_unit_output_mw(100);
+  UnitStates units;
+  units.apply_header(model, header);
+  EXPECT_GT(units.predict_output(0, start_time + 17s).value().sigma_mw, 15);
+}
+
 }  // namespace
 }  // namespace zomara
