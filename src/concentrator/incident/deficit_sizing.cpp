@@ -159,7 +159,7 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
                      (has_telemetry_after(item) &&
                       now - item.round_index.value_or(item.last_index) >= full_balance_count));
   }
-  if (newest.is_final) {
+  if (newest.is_final && newest.swing_mw == 0) {
     add_merged_loss(newest);
   }
 }
