@@ -32,3 +32,6 @@ system could pass. These excuses stay:
 | Limits follow `minimum_hz` and the like | The defaults are the contract's, and its scenarios cannot set them |
 | A feeder that was open during a table's inputs is not armed | The contract arms only closed feeders |
 | A later `set_price` to the old price clears an ignored one | The table then has the requested price |
+
+`protection` seed 132 swings apart and opens feeders 32 s before its loss. The old rule excluded it; the sweep test now
+lists it as a known collapse.

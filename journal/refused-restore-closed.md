@@ -13,3 +13,6 @@ amount and the headroom. Accepting the restore instead was rejected: it may have
 **Cost.** A substation that is lost during its step holds the restore until it returns or is field-checked.
 
 **Tests.** `UnreadOrder.LeavesTheOutcomeOfItsRestoreUnknown`, `UnreadOrder.KeepsARestoreWithinItsAmount`.
+
+An independent model tester then closed 3.7 MW with `--mw 2`: a closing that only a field check confirmed was not counted
+(`UnreadOrder.CountsAgainstTheAmountIfAFieldCheckFindsItClosed`).

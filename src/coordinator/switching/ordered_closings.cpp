@@ -59,6 +59,16 @@ bool record_ordered_closings(const SwitchingContext& context, wire::SwitchingSta
   return state.ordered_closings_size() != previous_count;
 }
 
+bool is_found_closed(const wire::SwitchTarget& target, const SwitchingContext& context,
+                     const wire::SwitchingState& state) {
+  return has_obeyed(target, BreakerOperation::close, context) ||
+         std::ranges::any_of(state.ordered_closings(), [&](const wire::OrderedClosing& order) {
+           return order.target().feeder() == target.feeder() &&
+                  order.target().operation_count() == target.operation_count() &&
+                  get_result(order, context, state) == OrderResult::obeyed;
+         });
+}
+
 std::vector<FeederId> list_unseen_closings(const SwitchingContext& context,
                                            const wire::SwitchingState& state, GridTime since) {
   std::vector<FeederId> feeders;

@@ -14,6 +14,10 @@ namespace zomara {
 /// Returns true if `state` changed.
 bool record_ordered_closings(const SwitchingContext& context, wire::SwitchingState& state);
 
+/// True if a reading, or a field check after its order, shows that the opening `target` was undone.
+bool is_found_closed(const wire::SwitchTarget& target, const SwitchingContext& context,
+                     const wire::SwitchingState& state);
+
 /// Returns the feeders that an order may have closed since their last reading, or may still close.
 /// Only steps that started at or after `since` count.
 std::vector<FeederId> list_unseen_closings(const SwitchingContext& context,

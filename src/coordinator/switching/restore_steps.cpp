@@ -209,7 +209,7 @@ bool record_closings(const SwitchingContext& context, wire::SwitchingState& stat
   auto& pending = *program.mutable_pending();
   const auto closed = std::stable_partition(
       pending.begin(), pending.end(),
-      [&](const auto& target) { return !has_obeyed(target, BreakerOperation::close, context); });
+      [&](const auto& target) { return !is_found_closed(target, context, state); });
   if (closed == pending.end()) {
     return false;
   }

@@ -128,5 +128,15 @@ TEST_F(UnreadOrder, DoesNotSuspendAManualShedBeyondItsRestore) {
   EXPECT_THAT(switched_feeders, ElementsAre(6, 7));
 }
 
+TEST_F(UnreadOrder, CountsAgainstTheAmountIfAFieldCheckFindsItClosed) {
+  order_closing({.mw = 2});
+  set_reachable(5, false);
+  advance_time(3s);
+  apply_command(FieldCheckCommand{SubstationId{1}, to_feeders({4})});
+  advance_time(10s);
+  EXPECT_TRUE(switched_feeders.empty());
+  EXPECT_EQ(state.restore().switched_count(), 1);
+}
+
 }  // namespace
 }  // namespace zomara
