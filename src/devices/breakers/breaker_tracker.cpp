@@ -16,6 +16,9 @@ constexpr Duration counter_settling_time = 500ms;
 constexpr std::uint16_t max_counter_step = 100;
 /// Close commands with shorter intervals repeat one order, which gets one pulse.
 constexpr Duration close_lockout_time = 2s;
+/// Without a counter, a breaker that reads open after a pulse may have closed onto a fault. This
+/// outlasts the retries of a restore.
+constexpr Duration uncounted_lockout_time = std::chrono::minutes(10);
 /// Half of the time for which a relay reports that its unread breaker is opening.
 constexpr Duration max_trip_delay = 2s;
 
@@ -112,7 +115,9 @@ void BreakerTracker::add_command(GridTime now, const BreakerCommand& command) {
     return;
   }
   if (now < close_lockout_end_) {
-    close_lockout_end_ = now + close_lockout_time;
+    if (!may_repeat_close_) {
+      close_lockout_end_ = std::max(close_lockout_end_, now + close_lockout_time);
+    }
   } else if (!pending_) {
     pending_ = {command, now};
   } else if (pending_->result == WriteResult::unsent) {
@@ -128,7 +133,11 @@ void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
   pending_->execution_time =
       result == WriteResult::acknowledged ? std::optional(now) : std::nullopt;
   if (pending_->command.operation == BreakerOperation::close) {
-    close_lockout_end_ = result == WriteResult::unsent ? GridTime() : now + close_lockout_time;
+    const bool has_counter = reading_ && reading_->counter;
+    close_lockout_end_ = result == WriteResult::unsent
+                             ? GridTime()
+                             : now + (has_counter ? close_lockout_time : uncounted_lockout_time);
+    may_repeat_close_ = has_counter && result == WriteResult::unanswered;
   }
 }
 

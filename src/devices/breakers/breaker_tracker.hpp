@@ -105,6 +105,7 @@ class BreakerTracker {
   GridTime unknown_until_;
   GridTime unknown_until_sample_;  ///< Delayed samples from before a movement that was read late.
   GridTime close_lockout_end_;
+  bool may_repeat_close_ = false;  ///< An unchanged counter will show that the request was lost.
 };
 
 }  // namespace zomara

@@ -253,5 +253,25 @@ TEST_F(KnownIssueBreakerTracker, CountsNoOpeningFromBeforeTheFirstStart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().state.operation_count, 0), "");
 }
 
+TEST_F(PendingCommandTest, LostCloseIsRepeatedIfTheCounterHasNotMoved) {
+  start_tracker(true);
+  add_command();
+  tracker.set_write_result(now, WriteResult::unanswered);
+  for (int count = 0; count < 15; ++count) {
+    poll_for(200ms, true, 0);
+    add_command();
+  }
+  EXPECT_TRUE(tracker.accepts_command(now, add_command()));
+}
+
+TEST_F(PendingCommandTest, LaterRetryGetsNoPulseWithoutACounter) {
+  start_tracker(true);
+  poll_for(1s, true, std::nullopt);
+  ASSERT_TRUE(tracker.accepts_command(now, add_command()));
+  tracker.set_write_result(now, WriteResult::acknowledged);
+  poll_for(30s, true, std::nullopt);
+  EXPECT_FALSE(tracker.accepts_command(now, add_command()));
+}
+
 }  // namespace
 }  // namespace zomara
