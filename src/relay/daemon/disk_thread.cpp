@@ -19,11 +19,8 @@ DiskContents DiskThread::load_contents(Duration timeout) {
   std::future<DiskContents> future = promise->get_future();
   worker_.post_task([this, promise] {
     if (std::error_code error; std::filesystem::exists(path_, error)) {
-      const bool is_read = access_database(
+      access_database(
           [&](RelayDatabase& database) { confirmed_contents_ = database.read_contents(); });
-      if (!is_read && !has_unknown_format_) {
-        has_unread_contents_ = true;
-      }
     }
     promise->set_value(confirmed_contents_);
     set_thread_priority(ThreadPriority::background);
@@ -31,9 +28,8 @@ DiskContents DiskThread::load_contents(Duration timeout) {
     access_database(&RelayDatabase::rewrite_inherited_log);
   });
   if (future.wait_for(timeout) != std::future_status::ready) {
-    spdlog::error("{}: not read within {} s; fixed stages wait for the first table", path_.string(),
+    spdlog::error("{}: not read within {} s; protection starts without it", path_.string(),
                   to_seconds(timeout));
-    has_unread_contents_ = true;
     return {};
   }
   return future.get();
@@ -80,10 +76,7 @@ bool DiskThread::access_database(const std::function<void(RelayDatabase&)>& oper
 void DiskThread::open_database() {
   std::filesystem::create_directories(path_.parent_path());
   database_.emplace(path_);
-  const DiskContents contents = database_->read_contents();
-  has_unknown_format_ = true;  // Stays set if the check throws.
-  check_disk_format(contents);
-  has_unknown_format_ = false;
+  check_disk_format(database_->read_contents());
   if (needs_rewrite_) {
     DiskWrite write;
     for (const auto& [key, value] : confirmed_contents_) {

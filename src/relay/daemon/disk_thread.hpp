@@ -25,8 +25,6 @@ class DiskThread {
   /// Call once, first. If the disk cannot be read within `timeout`, the result is empty: the relay
   /// then recovers its openings from the breakers' counters, as after losing its disk.
   DiskContents load_contents(Duration timeout);
-  /// Whether `load_contents` failed or timed out. An unknown format version does not count.
-  bool has_unread_contents() const { return has_unread_contents_; }
 
   void start_write(DiskWrite write);
 
@@ -49,8 +47,6 @@ class DiskThread {
   // Only the worker uses these.
   std::optional<RelayDatabase> database_;
   DiskContents confirmed_contents_;  ///< Rewritten into the replacement of a corrupt file.
-  std::atomic<bool> has_unread_contents_ = false;
-  bool has_unknown_format_ = false;
   bool needs_rewrite_ = false;
   std::string previous_failure_;
 

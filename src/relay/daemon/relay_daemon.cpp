@@ -79,13 +79,6 @@ std::uint32_t get_batch_phase(const NodeConfig& config) {
   return to_index(feeders.front()) + (position - feeders.begin()) / 2;
 }
 
-Relay load_relay(const NodeConfig& config, DiskThread& disk) {
-  const DiskContents contents = disk.load_contents(disk_load_timeout);
-  RelayConfig relay_config = make_relay_config(config);
-  relay_config.has_unread_disk = disk.has_unread_contents();
-  return {std::move(relay_config), make_relay_services(config), generate_boot_id(), contents};
-}
-
 class RelayDaemon {
  public:
   RelayDaemon(const NodeConfig& config, const HostClock& clock)
@@ -94,7 +87,8 @@ class RelayDaemon {
         bus_(config),
         network_(config, clock.get_now().grid),
         disk_(config.data_directory, InputWaiter::interrupt_wait),
-        relay_(load_relay(config, disk_)) {}
+        relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
+               disk_.load_contents(disk_load_timeout)) {}
 
   /// An unprivileged thread cannot regain a priority that it gave up. So the deferred class has its
   /// own thread, and one thread at a time runs the relay.
