@@ -10,5 +10,13 @@ Six records of one fall printed `opened=false`, and a gap of 24 hours vanished.
 - Minutes and day numbers were read as seconds. A named unit is converted, and an impossible rate is refused.
 - Dates were ignored. A new date must now be the next day, and adds one.
 
-The cost is that a record with any segment under 10 samples a second is refused. Interpolation still shows a step early,
-and a waveform still uses one phase (`KnownIssueRecording`). Tests: tests/ops/replay/recording_test.cpp.
+The cost is that a record with any segment under 10 samples a second is refused.
+
+A waveform used one phase, so a fault on that phase blocked the relay by undervoltage. It is now the positive sequence.
+Phases are recognized by their angles, not by their names: `V1`, `V2` and `V3` can be three phases or three buses.
+
+That interpolation shows a step early cannot be fixed. The samples (0 s, 50 Hz) and (0.1 s, 49 Hz) are those of a step at
+any time between them, and of a ramp. The expected-failure test demanded 50 Hz at 0.02 s, and `ResamplesRampAtEveryRate`
+demands the ramp for such samples, so the first was removed. Holding each value would turn a ramp into jumps.
+
+Tests: tests/ops/replay/recording_test.cpp.

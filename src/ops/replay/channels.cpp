@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <regex>
+#include <span>
 
 #include <fmt/format.h>
 #include <boost/algorithm/string.hpp>
@@ -95,8 +96,19 @@ std::optional<std::size_t> find_channel(const std::vector<Channel>& channels,
 
 ChannelSelection select_channels(const std::vector<Channel>& channels, const ChannelNames& names,
                                  const std::string& file_name) {
-  return {select_channel(channels, names.frequency, &Channel::is_frequency, file_name),
-          select_channel(channels, names.voltage, &Channel::is_voltage, file_name)};
+  ChannelSelection selection{
+      select_channel(channels, names.frequency, &Channel::is_frequency, file_name),
+      select_channel(channels, names.voltage, &Channel::is_voltage, file_name)};
+  if (selection.voltage_index && names.voltage.empty()) {
+    std::vector<std::string>& phase_names = selection.other_phase_names;
+    for (const Channel& channel : std::span(channels).subspan(*selection.voltage_index + 1)) {
+      if (channel.is_voltage() && !channel.name.empty()) {
+        phase_names.push_back(channel.name);
+      }
+    }
+    phase_names.resize(phase_names.size() >= 2 ? 2 : 0);
+  }
+  return selection;
 }
 
 }  // namespace zomara

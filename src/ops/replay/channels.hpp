@@ -28,6 +28,9 @@ struct ChannelNames {
 struct ChannelSelection {
   std::optional<std::size_t> frequency_index;
   std::optional<std::size_t> voltage_index;
+  /// The two voltage channels after the first, which may be its other phases. Empty if there are
+  /// fewer, or if the user named the voltage.
+  std::vector<std::string> other_phase_names;
 };
 
 /// Compares names without regard to letter case, and treats spaces as underscores.

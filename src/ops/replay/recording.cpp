@@ -62,8 +62,24 @@ bool is_waveform(const std::vector<SourceSample>& samples, double nominal_hz) {
   return false;
 }
 
-std::vector<SourceSample> convert_sample_rate(SourceRecord& record, const std::string& file_name,
+/// Reads the other two phases of the waveform in `record`, if the file at `path` has them.
+Waveforms read_phases(const SourceRecord& record, const std::filesystem::path& path,
+                      const RecordingOptions& options) {
+  Waveforms phases = {record.samples};
+  for (const std::string& name : record.other_phase_names) {
+    phases.push_back(read_record(path, {options.channels.frequency, name}).samples);
+  }
+  if (phases.size() == 3 && !is_positive_sequence(phases, options.nominal_hz)) {
+    std::swap(phases[1], phases[2]);
+    phases.resize(is_positive_sequence(phases, options.nominal_hz) ? 3 : 1);
+  }
+  return phases;
+}
+
+std::vector<SourceSample> convert_sample_rate(SourceRecord& record,
+                                              const std::filesystem::path& path,
                                               const RecordingOptions& options) {
+  const std::string file_name = path.string();
   const double rate_hz = 1 / compute_sample_interval_s(record.samples);
   const double lowest_rate_hz = 1 / compute_slowest_interval_s(record.samples);
   const auto require_rate = [&](double required_hz) {
@@ -77,9 +93,14 @@ std::vector<SourceSample> convert_sample_rate(SourceRecord& record, const std::s
       rate_hz >= (1 - rate_tolerance) * min_samples_per_cycle * options.nominal_hz &&
       is_waveform(record.samples, options.nominal_hz)) {
     require_rate(min_samples_per_cycle * options.nominal_hz);
-    options.report_assumption(fmt::format("Frequency is measured from the waveform \"{}\".",
-                                          record.voltage_channel->name));
-    return measure_waveform(record.samples, options.nominal_hz);
+    const Waveforms phases = read_phases(record, path, options);
+    options.report_assumption(fmt::format(
+        "Frequency is measured from the waveform \"{}\"{}.", record.voltage_channel->name,
+        phases.size() == 1
+            ? ""
+            : fmt::format(" and its other phases \"{}\" and \"{}\"", record.other_phase_names[0],
+                          record.other_phase_names[1])));
+    return measure_waveform(phases, options.nominal_hz);
   }
   if (!record.frequency_channel) {
     throw InputError(
@@ -169,7 +190,7 @@ void check_nominal_frequency(const Recording& recording, const std::string& file
 
 Recording load_recording(const std::filesystem::path& path, const RecordingOptions& options) {
   SourceRecord record = read_record(path, options.channels);
-  const std::vector<SourceSample> samples = convert_sample_rate(record, path.string(), options);
+  const std::vector<SourceSample> samples = convert_sample_rate(record, path, options);
   const double base_voltage =
       record.voltage_channel ? find_base_voltage(*record.voltage_channel, samples, options) : 1;
   const double energized_pu = find_energized_voltage(samples) / base_voltage;

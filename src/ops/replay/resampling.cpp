@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <complex>
 #include <numbers>
+#include <numeric>
 
 #include "common/core/median.hpp"
 #include "common/core/time.hpp"
@@ -65,6 +66,25 @@ std::optional<std::complex<double>> measure_phasor(std::span<const SourceSample>
   // The least-squares solution. `image_sum` is zero if a cycle has a whole number of samples.
   return std::numbers::sqrt2 * (weight_sum * sum - image_sum * std::conj(sum)) /
          (weight_sum * weight_sum - std::norm(image_sum));
+}
+
+/// Each phase's phasor, rotated so that those of a positive sequence coincide. It is empty if the
+/// window has a gap.
+std::vector<std::complex<double>> measure_aligned_phasors(const Waveforms& phases, double end_s,
+                                                          double nominal_hz) {
+  std::vector<std::complex<double>> phasors;
+  for (const std::vector<SourceSample>& samples : phases) {
+    const auto phasor = measure_phasor(samples, end_s, nominal_hz);
+    if (!phasor) {
+      return {};
+    }
+    phasors.push_back(*phasor * std::polar(1.0, cycle_rad * phasors.size() / 3));
+  }
+  return phasors;
+}
+
+std::complex<double> compute_mean(const std::vector<std::complex<double>>& phasors) {
+  return std::reduce(phasors.begin(), phasors.end()) / static_cast<double>(phasors.size());
 }
 
 /// The median of the intervals around the one that ends at `index`. A recorder can change its rate.
@@ -134,12 +154,34 @@ std::vector<SourceSample> resample_measurements(std::span<const SourceSample> sa
   return output;
 }
 
-std::vector<SourceSample> measure_waveform(std::span<const SourceSample> samples,
-                                           double nominal_hz) {
+bool is_positive_sequence(const Waveforms& phases, double nominal_hz) {
+  constexpr double max_unbalance = 0.2;
+  double highest_voltage = 0;
+  bool is_balanced = false;
+  for (const double time_s : list_output_times_s(phases.front())) {
+    const auto phasors = measure_aligned_phasors(phases, time_s, nominal_hz);
+    if (phasors.empty()) {
+      continue;
+    }
+    const std::complex<double> mean = compute_mean(phasors);
+    const double voltage =
+        std::abs(std::ranges::min(phasors, {}, [](auto phasor) { return std::abs(phasor); }));
+    if (voltage > highest_voltage && std::isfinite(std::abs(mean))) {
+      highest_voltage = voltage;
+      is_balanced = std::ranges::all_of(phasors, [&](auto phasor) {
+        return std::abs(phasor - mean) < max_unbalance * std::abs(mean);
+      });
+    }
+  }
+  return is_balanced;
+}
+
+std::vector<SourceSample> measure_waveform(const Waveforms& phases, double nominal_hz) {
   std::vector<SourceSample> output;
   std::optional<std::complex<double>> previous;
-  for (const double time_s : list_output_times_s(samples)) {
-    const auto phasor = measure_phasor(samples, time_s, nominal_hz);
+  for (const double time_s : list_output_times_s(phases.front())) {
+    const auto phasors = measure_aligned_phasors(phases, time_s, nominal_hz);
+    const auto phasor = phasors.empty() ? std::nullopt : std::optional(compute_mean(phasors));
     if (phasor && previous) {
       const double change_rad = std::arg(*phasor * std::conj(*previous));
       output.push_back(

@@ -22,9 +22,14 @@ bool is_measurement(const SourceSample& sample);
 /// Interpolates between consecutive measurements. Any other sample is passed on unchanged.
 std::vector<SourceSample> resample_measurements(std::span<const SourceSample> samples);
 
-/// Returns the RMS voltage and the frequency of a point-on-wave voltage, as a protection-class
-/// phasor filter measures them.
-std::vector<SourceSample> measure_waveform(std::span<const SourceSample> samples,
-                                           double nominal_hz);
+/// Point-on-wave voltages at the same times: one phase, or three in the order of their rotation.
+using Waveforms = std::vector<std::vector<SourceSample>>;
+
+/// Returns the RMS voltage and the frequency of the positive sequence, as a protection-class phasor
+/// filter measures them.
+std::vector<SourceSample> measure_waveform(const Waveforms& phases, double nominal_hz);
+
+/// True if three phases are balanced at the time when the weakest of them is highest.
+bool is_positive_sequence(const Waveforms& phases, double nominal_hz);
 
 }  // namespace zomara

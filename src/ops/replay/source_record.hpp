@@ -18,6 +18,7 @@ struct SourceRecord {
   std::optional<Channel> frequency_channel;
   std::optional<Channel> voltage_channel;
   std::vector<SourceSample> samples;
+  std::vector<std::string> other_phase_names;  ///< As in `ChannelSelection`.
 };
 
 // Both functions throw `InputError`.

@@ -2,7 +2,6 @@
 
 #include <numbers>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/input/files.hpp"
@@ -288,24 +287,33 @@ TEST_F(RecordingFile, ReadsTheDateOfEachStamp) {
   }
 }
 
-using KnownIssueRecording = RecordingFile;
-
-TEST_F(KnownIssueRecording, StepIsNotVisibleBeforeItsSample) {
-  const Recording recording = load_csv(header + "0,50,1\n0.1,49,1\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recording.at(1).frequency_hz, 50), "");
-}
-
-TEST_F(KnownIssueRecording, VoltageOfAWaveformIsThePositiveSequence) {
+/// Three voltages that lag each other by `lag_cycles`. The first is lost after 0.2 s.
+std::string make_phase_loss_csv(double lag_cycles) {
   std::string text = "time_s,f,va_pu,vb_pu,vc_pu\n";
   for (int index = 0; index < 400; ++index) {
     const auto get_voltage = [&](int phase) {
-      return std::numbers::sqrt2 * std::sin(2 * std::numbers::pi * (index / 20.0 - phase / 3.0));
+      return std::numbers::sqrt2 *
+             std::sin(2 * std::numbers::pi * (index / 20.0 - phase * lag_cycles));
     };
     text += fmt::format("{},50,{},{},{}\n", index / 1e3, index < 200 ? get_voltage(0) : 0,
                         get_voltage(1), get_voltage(2));
   }
-  const Recording recording = load_csv(text);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(recording.back().voltage_pu, 2.0 / 3, 0.01), "");
+  return text;
+}
+
+TEST_F(RecordingFile, VoltageOfAWaveformIsThePositiveSequence) {
+  for (const double lag_cycles : {1.0 / 3, -1.0 / 3}) {
+    const RecordedSample sample = load_csv(make_phase_loss_csv(lag_cycles)).back();
+    EXPECT_NEAR(sample.voltage_pu, 2.0 / 3, 0.01) << lag_cycles;
+    EXPECT_NEAR(sample.frequency_hz, 50, 0.001) << lag_cycles;
+  }
+}
+
+TEST_F(RecordingFile, UsesOnePhaseIfItIsNamedOrTheOthersBelongToOtherBuses) {
+  EXPECT_EQ(load_csv(make_phase_loss_csv(0.01)).back().voltage_pu, 0);
+  EXPECT_EQ(
+      load_csv(make_phase_loss_csv(1.0 / 3), {.channels = {.voltage = "va_pu"}}).back().voltage_pu,
+      0);
 }
 
 }  // namespace
