@@ -7,15 +7,16 @@
 namespace zomara {
 namespace {
 
-/// Returns the trace of a grid at nominal frequency, in which three buses read 2 Hz less at
-/// `voltage_pu`, too briefly to be excluded as outliers.
-FleetTrace record_low_readings(const Grid& grid, double voltage_pu) {
+/// Returns the trace of a grid at nominal frequency, in which three buses read `deviation_hz` at
+/// `voltage_pu` for `sample_count` samples.
+FleetTrace record_low_readings(const Grid& grid, double voltage_pu, float deviation_hz,
+                               SampleIndex sample_count) {
   FleetTrace trace(grid, SystemOptions());
   trace.set_weights(wire::GridModel(), std::vector<bool>(grid.units.size(), true));
-  for (SampleIndex index = 50'000; index < 50'005; ++index) {
+  for (SampleIndex index = 50'000; index < 50'000 + sample_count; ++index) {
     BusFrame frame{index, std::vector<float>(grid.buses.size(), 0),
                    std::vector<float>(grid.buses.size(), 1)};
-    std::fill_n(frame.deviations_hz.begin(), 3, -2);
+    std::fill_n(frame.deviations_hz.begin(), 3, deviation_hz);
     std::fill_n(frame.voltages_pu.begin(), 3, voltage_pu);
     EXPECT_TRUE(trace.add_frame(frame));
   }
@@ -25,8 +26,21 @@ FleetTrace record_low_readings(const Grid& grid, double voltage_pu) {
 TEST(FleetTrace, IgnoresTheFrequencyOfBusesBelowTheUndervoltageSetting) {
   const Grid grid = load_grid();
   const double setting_pu = SystemOptions().undervoltage_pu;
-  EXPECT_EQ(record_low_readings(grid, setting_pu - 0.01).get_lowest_deviation_hz(), 0);
-  EXPECT_EQ(record_low_readings(grid, setting_pu + 0.01).get_lowest_deviation_hz(), -2);
+  // Neither the brief deviation nor the small one is an outlier.
+  for (const auto& [deviation_hz, sample_count] : {std::pair(-2.0F, 5), std::pair(-0.02F, 20)}) {
+    const auto get_lowest_hz = [&, hz = deviation_hz, count = sample_count](double voltage_pu) {
+      return record_low_readings(grid, voltage_pu, hz, count).get_lowest_deviation_hz();
+    };
+    EXPECT_EQ(get_lowest_hz(setting_pu - 0.01), 0);
+    EXPECT_EQ(get_lowest_hz(setting_pu + 0.01), deviation_hz);
+  }
+}
+
+TEST(FleetTrace, IgnoresBusesThatContradictASteadyGridAtAnyVoltage) {
+  const Grid grid = load_grid();
+  for (const double voltage_pu : {0.6, 0.71, 1.0}) {
+    EXPECT_EQ(record_low_readings(grid, voltage_pu, -2, 20).get_lowest_deviation_hz(), 0);
+  }
 }
 
 }  // namespace
