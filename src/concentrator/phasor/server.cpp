@@ -22,6 +22,8 @@ using boost::system::error_code;
 /// A frame waits this long for delayed reports.
 constexpr Duration alignment_delay = 120ms;
 
+constexpr Duration listen_retry_interval = 1s;
+
 constexpr std::size_t max_queued_batch_count = 64;
 
 struct Client {
@@ -38,8 +40,8 @@ using ClientPointer = std::shared_ptr<Client>;
 
 class PhasorServer::Implementation {
  public:
-  Implementation(PhasorStreams streams, const Endpoint& endpoint)
-      : streams_(std::move(streams)),
+  Implementation(PhasorStreams& streams, const Endpoint& endpoint)
+      : streams_(streams),
         acceptor_(context_, {asio::ip::make_address_v4(endpoint.address), endpoint.port}),
         port_(acceptor_.local_endpoint().port()) {
     accept_client();
@@ -158,7 +160,7 @@ class PhasorServer::Implementation {
   std::atomic<std::size_t> queued_batch_count_ = 0;
   std::atomic<std::uint64_t> drop_count_ = 0;
 
-  PhasorStreams streams_;
+  PhasorStreams& streams_;
   asio::io_context context_;
   tcp::acceptor acceptor_;
   std::uint16_t port_;
@@ -167,20 +169,34 @@ class PhasorServer::Implementation {
   std::jthread thread_;  ///< Last, so that it is joined before the other members are destroyed.
 };
 
-PhasorServer::PhasorServer(PhasorStreams streams, Endpoint endpoint) {
-  if (!endpoint.is_loopback()) {
-    endpoint.address = "127.0.0.1";
+PhasorServer::PhasorServer(PhasorStreams streams, Endpoint endpoint)
+    : streams_(std::move(streams)), endpoint_(std::move(endpoint)) {
+  if (!endpoint_.is_loopback()) {
+    endpoint_.address = "127.0.0.1";
   }
-  try {
-    implementation_ = std::make_unique<Implementation>(std::move(streams), endpoint);
-  } catch (const boost::system::system_error& error) {
-    spdlog::error("cannot serve IEEE C37.118.2 on {}: {}", to_string(endpoint), error.what());
+  if (const std::optional<std::string> cause = try_listen()) {
+    spdlog::error("cannot serve IEEE C37.118.2 on {}, retrying: {}", to_string(endpoint_), *cause);
   }
 }
 
 PhasorServer::~PhasorServer() = default;
 
+std::optional<std::string> PhasorServer::try_listen() {
+  try {
+    implementation_ = std::make_unique<Implementation>(streams_, endpoint_);
+    return std::nullopt;
+  } catch (const boost::system::system_error& error) {
+    return error.what();
+  }
+}
+
 void PhasorServer::publish_reports(GridTime now, const std::vector<Report>& reports) {
+  if (!implementation_ && std::chrono::abs(now - attempt_time_) >= listen_retry_interval) {
+    attempt_time_ = now;
+    if (!try_listen()) {
+      spdlog::info("serving IEEE C37.118.2 on {}", to_string(endpoint_));
+    }
+  }
   if (implementation_) {
     implementation_->publish_reports(now, reports);
   }

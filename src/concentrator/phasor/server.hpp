@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "common/core/endpoint.hpp"
@@ -17,13 +19,15 @@ class PhasorServer {
   static constexpr std::size_t max_backlog_size = 1 << 20;  ///< Unsent bytes for one client.
 
   /// An address off loopback is replaced by 127.0.0.1, and port 0 by a free one.
-  /// If it cannot listen, it logs an error and serves nothing, so that protection still runs.
+  /// If it cannot listen, it logs an error, so that protection still runs, and `publish_reports`
+  /// tries again once a second.
   PhasorServer(PhasorStreams streams, Endpoint endpoint);
   ~PhasorServer();
 
   /// Call it with every batch, empty or not: `now` paces the frames. It never waits for a client.
   void publish_reports(GridTime now, const std::vector<Report>& reports);
 
+  /// 0 while it is not listening.
   std::uint16_t get_port() const;
 
   /// Batches dropped, and clients disconnected for an invalid command or for passing a limit.
@@ -31,6 +35,12 @@ class PhasorServer {
 
  private:
   class Implementation;
+  /// Returns the cause of a failure.
+  std::optional<std::string> try_listen();
+
+  PhasorStreams streams_;
+  Endpoint endpoint_;
+  GridTime attempt_time_;
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -19,6 +19,8 @@ Json encode_log_entry(const Grid& grid, const LogEntry& entry) {
   return {{"feeder", feeder.name},
           {"substation", grid[feeder.substation].name},
           {"operation_count", record.operation_count()},
+          {"onset_s", encode_time(record.onset_ns())},
+          {"command_s", encode_time(record.command_ns())},
           {"opened_s", encode_time(record.opened_ns())},
           {"committed_s", encode_time(entry.committed_time)},
           {"cause", get_cause_name(record.cause())},

@@ -1,5 +1,4 @@
 #include <arpa/inet.h>
-#include <gtest/gtest-spi.h>
 #include <sys/socket.h>
 
 #include <fmt/format.h>
@@ -202,13 +201,15 @@ TEST(PhasorTest, FlagsUnmeasuredFrequencyAsMissing) {
   EXPECT_EQ(streams.make_data_frame(1, frame_time), make_streams().make_data_frame(1, frame_time));
 }
 
-TEST(KnownIssuePhasorServer, ListensOnceItsPortIsFree) {
+TEST(PhasorTest, ListensOnceItsPortIsFree) {
   auto first = std::make_unique<PhasorServer>(make_streams(), Endpoint{"127.0.0.1", 0});
   const std::uint16_t port = first->get_port();
   PhasorServer second(make_streams(), {"127.0.0.1", port});
-  first.reset();
   second.publish_reports(frame_time, {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second.get_port(), port), "");
+  EXPECT_EQ(second.get_port(), 0);
+  first.reset();
+  second.publish_reports(frame_time + 1s, {});
+  EXPECT_EQ(second.get_port(), port);
 }
 
 }  // namespace

@@ -98,6 +98,8 @@ class ApiCluster {
       record.set_load_mw(static_cast<float>(grid[feeder].peak_mw));
     }
     if (cause == wire::CAUSE_ADAPTIVE) {
+      record.set_onset_ns(to_nanoseconds(now.grid - 200ms));
+      record.set_command_ns(to_nanoseconds(now.grid - 60ms));
       record.set_table_version(1);
       record.set_estimate_mw(18);
     }

@@ -5,7 +5,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/config/client_config.hpp"
 #include "common/core/file_descriptor.hpp"
@@ -208,14 +207,12 @@ TEST_F(OperatorCommands, AdvisedRepeatKeepsTheTimeOfTheFirstAttempt) {
   }
 }
 
-using KnownIssueArchive = OperatorCommands;
-
-TEST_F(KnownIssueArchive, HoldsTheTimesOfOnsetAndCommand) {
+TEST_F(OperatorCommands, ArchiveHoldsTheTimesOfOnsetAndCommand) {
   cluster.simulate_incident();
   run_zomara("archive archive.json");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_file(directory / "archive.json"),
-                                      AllOf(HasSubstr("onset_s"), HasSubstr("command_s"))),
-                          "");
+  EXPECT_THAT(read_file(directory / "archive.json"),
+              AllOf(testing::ContainsRegex(R"("onset_s": ?[0-9])"),
+                    testing::ContainsRegex(R"("command_s": ?[0-9])")));
 }
 
 TEST_F(OperatorCommands, ExportMayTakeLongerThanOneAttemptWhileDataArrives) {
