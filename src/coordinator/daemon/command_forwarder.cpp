@@ -31,12 +31,15 @@ bool CommandForwarder::forward_request(MonotonicTime now, HttpRequest request,
   calls_.remove_if([](const auto& call) { return call.wait_for(0s) == std::future_status::ready; });
   const NodeId leader_id{Role::coordinator, leader_index_.value_or(config_.self.id.index)};
   const auto leader = std::ranges::find(config_.peers, leader_id, &Peer::id);
-  const bool was_forwarded = !request.headers.empty();
+  // A proxy adds a Via header too.
+  const bool was_forwarded = std::ranges::any_of(request.headers, [](const auto& header) {
+    return header.second.find(" coordinator:") != std::string::npos;
+  });
   if (leader == config_.peers.end() || leader_id == config_.self.id || was_forwarded ||
       now - leader_since_ < min_following_time || calls_.size() >= max_call_count) {
     return false;
   }
-  request.headers.emplace_back("Via", "1.1 " + to_string(config_.self.id));
+  request.headers = {{"Via", "1.1 " + to_string(config_.self.id)}};
   const Endpoint endpoint = leader->get_endpoint(http_port_offset);
   calls_.push_back(std::async(std::launch::async, [=, this, request = std::move(request)] {
     const HttpResult result = send_http_request(

@@ -55,6 +55,12 @@ TEST_F(CommandForwarding, NeverForwardsTwice) {
   EXPECT_FALSE(forward_request(request));
 }
 
+TEST_F(CommandForwarding, ForwardsARequestThatPassedAProxy) {
+  HttpRequest request = command;
+  request.headers = {{"Via", "1.1 squid"}};
+  EXPECT_EQ(forward_request(request).value().body, forward_request(command).value().body);
+}
+
 TEST_F(CommandForwarding, DeclinesARequestThatMayHaveWaitedThroughAPause) {
   forwarder.set_leader(now += 30s, 1);
   EXPECT_FALSE(forward_request(command));
