@@ -13,11 +13,19 @@ std::vector<LastKnownPosition> list_last_known_positions(const Observations& nod
   const bool has_record = record != alarms.end() && record->cleared_ns() == 0;
   std::vector<LastKnownPosition> positions(node.fleet.get_feeders().size());
   for (std::size_t index = 0; index < positions.size(); ++index) {
-    const FeederStatus& status = node.fleet.get_feeders()[index];
-    positions[index] = {status.read_time != GridTime()
-                            ? status.breaker.is_open
-                            : has_record && has_active_feeder(*record, to_id<FeederId>(index)),
-                        status.read_time};
+    const auto feeder = to_id<FeederId>(index);
+    const FeederStatus& status = node.fleet[feeder];
+    const bool is_recorded_open = has_record && has_active_feeder(*record, feeder);
+    // Another coordinator has read the breaker later if the log holds its next opening.
+    const LogEntry* next =
+        node.get_state().log.find_entry(feeder, status.breaker.operation_count + 1);
+    if (status.read_time == GridTime()) {
+      positions[index] = {is_recorded_open, status.read_time};
+    } else if (next != nullptr && next->get_opening_time() > status.read_time) {
+      positions[index] = {is_recorded_open, next->get_opening_time()};
+    } else {
+      positions[index] = {status.breaker.is_open, status.read_time};
+    }
   }
   for (const wire::FieldCheck& check : node.switching.field_checks()) {
     const GridTime time = to_grid_time(check.checked_ns());

@@ -129,6 +129,7 @@ ReplicaEvent Replica::resolve_write(Now now, const PreparedWrite& write,
   }
   mirror_.apply_write(write);
   mirror_.apply_loss_mark(response);
+  commit_latency_ = std::min(now.monotonic - write_submit_time_, lease_duration);
   ++counters_.commits;
   counters_.commit_duration += now.monotonic - write_submit_time_;
   counters_.elections_won += was_leading ? 0 : 1;

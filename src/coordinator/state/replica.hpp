@@ -54,6 +54,8 @@ class Replica {
   }
   /// The latest time at which the last committed write can have applied.
   GridTime get_commit_time() const { return commit_time_; }
+  /// How long the last committed write took, up to `lease_duration`.
+  Duration get_commit_latency() const { return commit_latency_; }
   bool is_synchronized(Now now) const;
   /// The state includes every write that was committed before this time.
   MonotonicTime get_synchronized_time(Now now) const {
@@ -85,6 +87,7 @@ class Replica {
   std::optional<PreparedWrite> write_;
   MonotonicTime write_submit_time_;
   GridTime commit_time_;
+  Duration commit_latency_{};
 
   std::uint64_t request_id_ = 0;
   bool is_request_pending_ = false;

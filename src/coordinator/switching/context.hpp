@@ -37,6 +37,7 @@ struct SwitchingContext {
   const Grid* grid = nullptr;
   SystemOptions options;
   GridTime now;
+  Duration commit_latency{};  ///< Of the store. No order precedes the commit of its step.
 
   std::vector<SwitchingFeeder> feeders;  ///< By feeder.
   std::vector<FeederId> ranking;         ///< Every feeder in the active order, cheapest first.

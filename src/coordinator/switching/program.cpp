@@ -19,6 +19,10 @@ constexpr Duration order_lifetime = 500ms;
 
 constexpr Duration program_idle_timeout = 60s;
 
+std::int64_t compute_step_expiry_ns(const SwitchingContext& context) {
+  return to_nanoseconds(context.now + context.commit_latency + step_timeout);
+}
+
 }  // namespace
 
 SwitchingResult make_acceptance(std::string message) {
@@ -98,7 +102,7 @@ void start_step(wire::SwitchingProgram& program, const std::vector<FeederId>& fe
   for (const FeederId feeder : feeders) {
     *step.add_targets() = make_target(feeder, context);
   }
-  step.set_expiry_ns(to_nanoseconds(context.now + step_timeout));
+  step.set_expiry_ns(compute_step_expiry_ns(context));
   step.set_attempt_count(1);
   step.set_started_ns(to_nanoseconds(context.now));
 }
@@ -124,7 +128,7 @@ bool resolve_step(wire::SwitchingProgram& program, BreakerOperation operation,
     if (!step.is_cancelled() && !is_searching && step.attempt_count() < max_attempt_count &&
         std::any_of(step.targets().begin(), step.targets().end(), may_obey)) {
       step.set_attempt_count(step.attempt_count() + 1);
-      step.set_expiry_ns(to_nanoseconds(context.now + step_timeout));
+      step.set_expiry_ns(compute_step_expiry_ns(context));
       return true;
     }
   }

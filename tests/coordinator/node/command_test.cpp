@@ -124,6 +124,20 @@ TEST_F(Commands, CorrectedFieldCheckLeavesNoLogEntryAndNoAlarm) {
   EXPECT_GE(log.get_entries()[0].committed_time, opening_time);
 }
 
+TEST_F(Commands, LastKnownPositionIncludesAnOpeningThatOnlyTheLeaderRead) {
+  run_for(20s);
+  TestNode& follower = nodes[(get_leader_index() + 1) % nodes.size()];
+  follower.hears_concentrators = false;
+  run_for(1s);
+  shed_feeder_and_wait(3s);
+  feeders[0].is_read = feeders[0].is_reporting = false;
+  feeders[0].breaker = {};  // As a restarted concentrator reports it.
+  follower.hears_concentrators = true;
+  run_for(3s);
+  EXPECT_TRUE(get_leader().get_last_known_positions()[0].is_open);
+  EXPECT_TRUE(follower.coordinator->get_last_known_positions()[0].is_open);
+}
+
 TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {
   shed_feeder_and_wait(35s);
   feeders[0].obeys_close_orders = false;
@@ -140,6 +154,25 @@ TEST_F(Commands, RestoreContinuesUnderTheNextLeaderOnly) {
   feeders[0].obeys_close_orders = true;
   EXPECT_EQ(execute_command(RestoreCommand{}, "restore").status, CommandStatus::accepted);
   EXPECT_EQ(get_leader().get_state().audit.size(), 1);
+}
+
+TEST_F(Commands, StepsReachTheirBreakersOnASlowStore) {
+  shed_feeder_and_wait(35s);
+  store_latency = 900ms;
+  run_for(10s);
+  const auto submit_to_leader = [&](const OperatorCommand& command) {
+    ASSERT_TRUE(run_until([&] { return find_leader_index().has_value(); }));
+    submit_command(get_leader_index(), command);
+  };
+  submit_to_leader({"restore", "operator", RestoreCommand{}});
+  EXPECT_TRUE(run_until([&] { return !feeders[0].breaker.is_open; }));
+  run_for(10s);
+  switch_orders.clear();
+  submit_to_leader({"shed", "operator", ManualShedCommand{10}});
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  EXPECT_EQ(grid.feeders.at(switch_orders[0].feeder()).continuity_price, 0);
+  ASSERT_TRUE(run_until([&] { return find_leader_index().has_value(); }));
+  EXPECT_THAT(get_leader().get_switching_state().manual_shed().failed_feeders(), ElementsAre());
 }
 
 TEST_F(Commands, RestoreThatClosesNothingIsRefusedAndAuditedOnce) {

@@ -1,0 +1,10 @@
+# A restore can miss a breaker that is operable only briefly
+
+An independent model reader of the journal listed it: of 125 refused restores, 11 had an operable breaker for under 2 s.
+
+No fix is possible. A stuck breaker and a healthy one give the same readings until each is ordered to close. Take a grid
+with more open load than one step, in which only one breaker obeys, and only during the first step. Whichever feeders
+that step orders, the operable one can be another. Ordering all of them at once would pass the 5 MW step, the headroom and
+the order whenever they are healthy, which is the usual case. Four search policies are compared in restore.md.
+
+The refusal is true, `feeders_unavailable`, and the restore can be repeated. `KnownIssueSwitching` shows the case.
