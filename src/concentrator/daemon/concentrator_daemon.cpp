@@ -103,6 +103,8 @@ class ConcentratorDaemon {
     reports_.take_batch(batch_);
     concentrator_.handle_reports(now, batch_);
     concentrator_.handle_timer(now, outbox_);
+    batch_.reports.insert(batch_.reports.begin(), batch_.earlier_reports.begin(),
+                          batch_.earlier_reports.end());
     phasors_.publish_reports(now.grid, batch_.reports);
   }
 

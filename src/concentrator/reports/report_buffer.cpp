@@ -19,6 +19,12 @@ void ReportBuffer::absorb_report(NodeId sender, const Report& report) {
     return;
   }
   ++batch_.superseded_count;
+  constexpr std::size_t max_earlier_reports_per_relay = 3;
+  if (report.sample_time != reports[slot].sample_time &&
+      batch_.earlier_reports.size() < max_earlier_reports_per_relay * reports.size()) {
+    batch_.earlier_reports.push_back(
+        report.sample_time < reports[slot].sample_time ? report : reports[slot]);
+  }
   if (report.sample_time > reports[slot].sample_time) {
     reports[slot] = report;
   }
@@ -26,7 +32,9 @@ void ReportBuffer::absorb_report(NodeId sender, const Report& report) {
 
 void ReportBuffer::take_batch(ReportBatch& batch) {
   batch.reports.clear();
-  batch = std::exchange(batch_, ReportBatch{.reports = std::move(batch.reports)});
+  batch.earlier_reports.clear();
+  batch = std::exchange(batch_, ReportBatch{.reports = std::move(batch.reports),
+                                            .earlier_reports = std::move(batch.earlier_reports)});
 }
 
 }  // namespace zomara

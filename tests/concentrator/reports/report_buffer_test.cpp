@@ -22,6 +22,19 @@ TEST(ReportBufferTest, StormLeavesNewestReportOfEachRelay) {
   }
 }
 
+TEST(ReportBufferTest, KeepsABoundedNumberOfEarlierSamples) {
+  ReportBuffer buffer(3);
+  for (int index = 0; index < 1000; ++index) {
+    buffer.absorb_report(to_node(FeederId{0}), {.sample_time = GridTime(index / 2 * 40ms)});
+  }
+  ReportBatch batch;
+  buffer.take_batch(batch);
+  ASSERT_EQ(batch.earlier_reports.size(), 3);
+  EXPECT_EQ(batch.earlier_reports[1].sample_time, GridTime(40ms));
+  buffer.take_batch(batch);
+  EXPECT_TRUE(batch.earlier_reports.empty());
+}
+
 TEST(ReportBufferTest, RejectsWrongSenderUnknownFeederAndNan) {
   ReportBuffer buffer(3);
   buffer.absorb_report({Role::relay, 1}, {.feeder = FeederId{0}});
