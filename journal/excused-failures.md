@@ -35,3 +35,10 @@ system could pass. These excuses stay:
 
 `protection` seed 132 swings apart and opens feeders 32 s before its loss. The old rule excluded it; the sweep test now
 lists it as a known collapse.
+
+## Scenarios that were changed after they failed
+
+- `double-counting.toml` trips G06 again. The naive design sheds 185% of it, above the 150% that the test requires.
+- `restarted-concentrator-second-loss.toml` keeps S04. With its original S01, the two sources' 190 MW make the plant
+  unstable: the substations are 0.1 Hz apart 1.4 s before the first loss, and units trip before it. That version tests no
+  concentrator, and `unstable-grid.toml` already shows the fault.
