@@ -26,16 +26,6 @@ constexpr Duration max_log_delay = 3s;
 /// Rounds for a loss can follow its first opening for this long.
 constexpr Duration max_incident_time = 10s;
 
-/// Returns, by substation, the time of its last field check or of the last complete log.
-std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state) {
-  std::vector<GridTime> times(grid.substations.size(), to_grid_time(state.log_confirmed_ns()));
-  for (const wire::FieldCheck& check : state.field_checks()) {
-    times[check.substation()] =
-        to_grid_time(std::max(check.checked_ns(), state.log_confirmed_ns()));
-  }
-  return times;
-}
-
 /// Names the substations in which no relay reads one of `interlock.feeders`.
 void add_unreachable_substations(const SwitchingContext& context, Interlock& interlock) {
   std::set<SubstationId> substations;
@@ -53,6 +43,15 @@ void add_unreachable_substations(const SwitchingContext& context, Interlock& int
 }
 
 }  // namespace
+
+std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state) {
+  std::vector<GridTime> times(grid.substations.size(), to_grid_time(state.log_confirmed_ns()));
+  for (const wire::FieldCheck& check : state.field_checks()) {
+    times[check.substation()] =
+        to_grid_time(std::max(check.checked_ns(), state.log_confirmed_ns()));
+  }
+  return times;
+}
 
 Duration get_steady_duration(const SwitchingContext& context) {
   if (!context.steady_since) {
@@ -98,7 +97,7 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
     // can precede this coordinator's frequency measurements.
     const bool is_read =
         read_time > since &&
-        (feeder.is_known || (read_time > context.steady_since &&
+        (feeder.is_known || (read_time > context.steady_since.value_or(GridTime::max()) &&
                              read_time > find_order_deadline(state, to_id<FeederId>(index)) &&
                              std::ranges::count(closing, to_id<FeederId>(index)) == 0));
     unread_count += is_read ? 0 : 1;

@@ -32,6 +32,9 @@ struct Interlock {
 /// Frequency has stayed in the steady band, with no automatic opening, for `steady_hold_time`.
 Interlock check_frequency_steady(const SwitchingContext& context);
 
+/// Returns, by substation, the time of its last field check or of the last complete log.
+std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state);
+
 /// Every breaker was read since the last incident, and each counted opening is committed.
 Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state);
 

@@ -114,6 +114,18 @@ std::optional<SwitchingResult> check_interlocks(double next_load_mw,
 
 SwitchingResult make_pending_result() { return {.is_accepted = true, .is_pending = true}; }
 
+/// True if `program` has closed a breaker, and its amount leaves no room for the next feeder.
+bool has_spent_amount(const wire::SwitchingProgram& program, const SwitchingContext& context,
+                      const wire::SwitchingState& state) {
+  if (!program.has_requested_mw() || program.switched_count() == 0 || program.has_step() ||
+      !list_unseen_closings(context, state).empty()) {
+    return false;
+  }
+  const std::vector<FeederId> feeders = list_outstanding_feeders(program, context, state).available;
+  return !feeders.empty() &&
+         program.switched_mw() + context[feeders.front()].load_mw > program.requested_mw();
+}
+
 /// Adds the openings of `program` to the running restore, if both come from the same command.
 SwitchingResult join_restore(const wire::SwitchingProgram& program, const SwitchingContext& context,
                              wire::SwitchingState& state) {
@@ -172,6 +184,11 @@ std::optional<SwitchingResult> describe_end(const SwitchingContext& context,
   if (program.status() == wire::PROGRAM_ABORTED || program.stop_reason() == "manual_shed") {
     return describe_countermand(context, state);
   }
+  if (has_spent_amount(program, context, state) && program.status() == wire::PROGRAM_COMPLETED) {
+    return make_refusal("restore_in_progress",
+                        "The running restore had already ordered that amount, and has now ended. "
+                        "Send a new request to restore more.");
+  }
   if (program.status() == wire::PROGRAM_COMPLETED) {
     return refuse_empty_restore(program, context, state);
   }
@@ -206,7 +223,7 @@ SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin
   if (auto refusal = check_named_feeders(command.feeders, context, state)) {
     return *refusal;
   }
-  if (is_running(state.restore())) {
+  if (is_running(state.restore()) && !has_spent_amount(state.restore(), context, state)) {
     return join_restore(program, context, state);
   }
   const auto is_seen = [&](const auto& target) { return is_still_open(target, context); };

@@ -130,6 +130,18 @@ TEST_F(IncidentApi, IsIncompleteIfALaterEntryWithoutAnyTimeMayBelongToIt) {
   EXPECT_EQ(read_incident()["is_log_complete"], false);
 }
 
+TEST_F(IncidentApi, IsIncompleteIfOnlyAnUnreachableSubstationMayHaveShed) {
+  advance_time(5s);
+  isolated_substation = grid.feeders[400].substation;
+  advance_time(5s);
+  output_mw.back() = 0;
+  advance_time(20s);
+  EXPECT_EQ(read_incident()["is_log_complete"], false);
+  isolated_substation.reset();
+  advance_time(2s);
+  EXPECT_EQ(read_incident()["is_log_complete"], true);
+}
+
 TEST_F(IncidentApi, ShedIsBrokenOnlyIfFrequencyConfirmsTheError) {
   simulate_incident();
   for (std::uint32_t feeder = 3; feeder < 60; ++feeder) {

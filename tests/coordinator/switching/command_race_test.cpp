@@ -183,6 +183,37 @@ TEST_F(CommandRace, UnobservedIntervalNeedsAReadingOfAnUnreachableSubstation) {
   EXPECT_TRUE(apply_command(RestoreCommand{}).is_pending);
 }
 
+TEST_F(CommandRace, UnreachableSubstationLeavesTheLogIncompleteWithoutFrequency) {
+  context.last_incident = context.last_automatic_opening = context.steady_since = std::nullopt;
+  disconnect_substation(2);
+  EXPECT_FALSE(check_log_complete(context, state).is_satisfied);
+}
+
+TEST_F(CommandRace, RestoreOfAnAmountFollowsOneThatHasSpentItsAmount) {
+  apply_command(RestoreCommand{.mw = 3});
+  advance_time(400ms);
+  ASSERT_THAT(switched_feeders, ElementsAre(5, 4));
+  ASSERT_EQ(state.restore().status(), wire::PROGRAM_RUNNING);
+  const GridTime request_time = context.now;
+  apply_command(RestoreCommand{.mw = 3});
+  advance_time(5s);
+  EXPECT_TRUE(find_restore_outcome(request_time, context, state).value().is_accepted);
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2));
+}
+
+TEST_F(CommandRace, RestoreThatJoinsTheLastStepOfAnAmountIsRefusedAsInProgress) {
+  stuck_feeders = {5, 4};
+  apply_command(RestoreCommand{.mw = 3});
+  advance_time(400ms);
+  const GridTime request_time = context.now;
+  apply_command(RestoreCommand{.mw = 3});
+  stuck_feeders.clear();
+  advance_time(5s);
+  EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason,
+            "restore_in_progress");
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4));
+}
+
 TEST(KnownIssueSwitching, RestoreFindsABreakerThatIsOperableOnlyBriefly) {
   SwitchingFixture fixture;
   fixture.stuck_feeders = {1, 2, 3, 4, 5};
