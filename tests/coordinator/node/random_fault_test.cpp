@@ -86,6 +86,23 @@ struct RandomFaults : ArmedCluster, testing::WithParamInterface<int> {
   std::size_t accepted_count = 0;
 };
 
+/// Returns the only version that each position of the history may have. Versions count from 1, and
+/// a table that follows an outage of 5 s advances by one for each 20 ms of it.
+std::map<TableVersion, std::size_t> get_expected_positions(const TableArchive& tables) {
+  std::map<TableVersion, std::size_t> positions;
+  std::uint64_t version = 0;
+  GridTime previous_time = to_grid_time(tables.records.front().header().planned_ns());
+  for (const stored::TableRecord& record : tables.records) {
+    const GridTime time = to_grid_time(record.header().planned_ns());
+    const Duration gap = time - std::exchange(previous_time, time);
+    version += gap < 5s ? 0 : gap / 20ms - 1;
+    for (int order = 0; order < record.header().orders_size(); ++order) {
+      positions.emplace(TableVersion{++version}, positions.size());
+    }
+  }
+  return positions;
+}
+
 TEST_P(RandomFaults, LoseAndDuplicateNothing) {
   for (int round = 0; round < 1'000; ++round) {
     if (random.draw_bernoulli(0.12)) {
@@ -115,17 +132,13 @@ TEST_P(RandomFaults, LoseAndDuplicateNothing) {
     EXPECT_EQ(state.settings.rotation_count(), issued_count);
     EXPECT_EQ(state.audit.size(), issued_count);
     const std::vector<CommittedVersion> versions = state.tables.list_versions();
-    for (std::size_t index = 1; index < versions.size(); ++index) {
-      // Versions skip ahead only after an outage.
-      const CommittedVersion& previous = versions[index - 1];
-      EXPECT_GT(versions[index].version, previous.version);
-      EXPECT_TRUE(to_index(versions[index].version) == to_index(previous.version) + 1 ||
-                  versions[index].committed_time - previous.measured_time >= 5s);
+    const std::map<TableVersion, std::size_t> positions = get_expected_positions(state.tables);
+    ASSERT_EQ(positions.size(), versions.size());
+    for (const auto& [version, position] : positions) {
+      ASSERT_EQ(versions[position].version, version);
     }
     for (const auto& [version, sent] : sent_versions) {
-      const auto match = std::ranges::find(versions, version, &CommittedVersion::version);
-      ASSERT_NE(match, versions.end());
-      const CommittedVersion& committed = *match;
+      const CommittedVersion& committed = versions.at(positions.at(version));
       EXPECT_EQ(committed.measured_time, sent.measured_time);
       EXPECT_LE(committed.committed_time, sent.committed_time);
     }
