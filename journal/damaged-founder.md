@@ -14,7 +14,7 @@ A member.toml that cannot be parsed also counts as an empty disk (`DamagedMember
 **Rejected.** Comparing members' hashes cannot decide between two copies. A checksum inside the protobuf would be copied
 stale by coordinators of the previous release, which keep unknown fields.
 
-**Cost and limits.** Twice the keys, and one read of the whole store for each start of a member. Values from earlier
-releases are unchecked until replaced.
+**Cost and limits.** Twice the keys, and one read of the whole store for each start of a member. Checksums alone missed
+other damage: see damaged-page-structure.md.
 
 **Tests.** `RecoveryRealTime.FounderWith*`, `RecoveryRealTime.WritesWithoutChecksumsAreNoDamage`.

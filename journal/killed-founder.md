@@ -9,6 +9,6 @@
 **Fix.** A signal or a timeout does not count. Refusing every founder that is behind a damaged log was rejected: one
 damaged disk would then stop two good ones.
 
-**Cost.** A damaged disk on which etcd hangs still blocks a cold start.
+**Cost.** Damage on which etcd hangs must be found before it starts (damaged-page-structure.md).
 
 **Tests.** `RecoveryRealTime.KilledFounderDoesNotCountAsDamaged`.

@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/core/error.hpp"
 #include "store/etcd/transaction_codec.hpp"
+#include "store/supervisor/replica_replay.hpp"
+#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 namespace {
 
 constexpr Duration founding_timeout = 60s;
+constexpr Duration exit_delay = 100ms;
 
 void start_single_voter(LocalMember& member, const std::filesystem::path& directory,
                         const std::string& mode_flag) {
@@ -40,10 +44,24 @@ void update_peer_url(LocalMember& member) {
   }
 }
 
+void verify_served_data(LocalMember& member, std::int64_t revision, std::uint64_t expected_digest) {
+  StoreContent content;
+  try {
+    content = read_content({&member.local_etcd});
+  } catch (const InputError& error) {
+    member.sleep_while_running(exit_delay);  // Throws if etcd has failed, or was killed.
+    throw MemberInterruption(error.what());
+  }
+  member.verify_content(content);
+  if (get_state_digest(compute_content_digest(content), revision) != expected_digest) {
+    throw DamagedData("etcd serves other data than this member's files held");
+  }
+}
+
 }  // namespace
 
 void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
-                   const StartDecision& decision) {
+                   const StartDecision& decision, std::uint64_t expected_digest) {
   DiskState state = member.disk.get_state();
   state.has_unmarked_loss |= decision.accepts_data_loss;
   // Once sealed, this log outranks the lost ones, even if the member crashes before the mark.
@@ -55,14 +73,18 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
     start_single_voter(member, member.disk.prepare_replacement(), "--initial-cluster-state=new");
   }
   // Even an empty transaction waits until the whole log is applied.
-  StoreRequest request;
-  if (state.has_unmarked_loss) {
-    request.puts.push_back({loss_mark_key, fmt::format("{}/{}", decision.term, get_clock_term())});
+  const std::int64_t revision =
+      call_local_etcd(member, etcd::txn_method, encode_transaction({})).header().revision();
+  if (tail) {
+    verify_served_data(member, revision, expected_digest);
   }
-  call_local_etcd(member, etcd::txn_method, encode_transaction(request));
+  if (state.has_unmarked_loss) {
+    const std::string mark = fmt::format("{}/{}", decision.term, get_clock_term());
+    call_local_etcd(member, etcd::txn_method,
+                    encode_transaction({.puts = {{loss_mark_key, mark}}}));
+  }
   update_peer_url(member);
   if (tail) {
-    member.verify_replica();
     member.disk.set_content(DiskContent::replica);
     spdlog::info("cold start from term {}, index {}", tail->last_term, tail->last_index);
   } else {

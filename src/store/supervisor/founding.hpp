@@ -5,9 +5,10 @@
 
 namespace zomara {
 
-/// Starts a one-member cluster from the log that ends at `tail`, or an empty one. It verifies the
-/// data and marks an accepted loss before any other member can copy it.
+/// Starts a one-member cluster from the log that ends at `tail`, or an empty one. Before any other
+/// member can copy it, it marks an accepted loss, and throws `DamagedData` unless etcd serves the
+/// data that `expected_digest` identifies.
 void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
-                   const StartDecision& decision);
+                   const StartDecision& decision, std::uint64_t expected_digest);
 
 }  // namespace zomara

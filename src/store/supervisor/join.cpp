@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/runtime/daemon.hpp"
+#include "store/etcd/value_checksum.hpp"
 #include "store/supervisor/raft_log.hpp"
+#include "store/supervisor/replica_replay.hpp"
 #include "store/supervisor/verification.hpp"
 
 namespace zomara {
@@ -65,14 +67,66 @@ class Join {
     }
   }
 
+  /// The leader may be the copy's only source, so another voter is the better witness.
+  std::uint32_t choose_witness() {
+    const ClusterView view = member_.query_supervisors();
+    for (std::uint32_t index = 0; index < view.members.size(); ++index) {
+      if (index != leader_index_ && view.members[index] && view.members[index]->has_leader()) {
+        return index;
+      }
+    }
+    return leader_index_;
+  }
+
+  /// A value of an earlier release has no checksum that would show which of two copies is damaged.
+  /// If this member's former replica decides, it stores one.
+  void resolve_differences(std::vector<StoreContent> copies) {
+    std::vector<std::string> keys;
+    for (const auto& [key, value] : copies.front()) {
+      const auto other = copies.back().find(key);
+      if (key >= first_data_key && other != copies.back().end() &&
+          other->second.mod_revision == value.mod_revision) {
+        keys.push_back(key);
+      }
+    }
+    copies.push_back(replay_replica(member_.disk.get_replica_directory()).content);
+    store_agreed_checksums({&member_.remote_etcd, leader_index_}, keys, copies, copies.size());
+  }
+
+  void compare_with_witness(std::uint32_t witness_index) {
+    StoreContent own_differences;
+    StoreContent witness_differences;
+    const StoreContent content = read_content({&member_.local_etcd}, [&](const ContentPage& page) {
+      const StoreContent other = reread_page({&member_.remote_etcd, witness_index}, page);
+      std::ranges::set_difference(page.content, other,
+                                  std::inserter(own_differences, own_differences.end()));
+      std::ranges::set_difference(other, page.content,
+                                  std::inserter(witness_differences, witness_differences.end()));
+    });
+    member_.verify_content(content);
+    if (!own_differences.empty() || !witness_differences.empty()) {
+      const std::string key =
+          (own_differences.empty() ? witness_differences : own_differences).rbegin()->first;
+      spdlog::error("{} differs between the copy and store:{}", key, witness_index);
+      resolve_differences({std::move(own_differences), std::move(witness_differences)});
+      throw DamagedData(fmt::format("{} differs", key));
+    }
+  }
+
+  /// The former replica stays unless the copy is intact and equals an independent one.
   void verify_copy() {
-    if (const auto key = find_damaged_key(member_.local_etcd, 0)) {
+    const std::uint32_t witness_index = choose_witness();
+    try {
+      member_.verify_database(directory_);
+      compare_with_witness(witness_index);
+    } catch (const DamagedData& error) {
       MemberQuery query;
       query.set_requests_verification(true);
-      member_.supervisors.call_target(leader_index_, member_status_method, query,
-                                      member_status_timeout);
+      for (const std::uint32_t index : std::set{leader_index_, witness_index}) {
+        member_.supervisors.call_target(index, member_status_method, query, member_status_timeout);
+      }
       throw MemberRestart(
-          fmt::format("{} is damaged in the copy from store:{}", *key, leader_index_));
+          fmt::format("the copy from store:{} is refused: {}", leader_index_, error.what()));
     }
   }
 

@@ -1,11 +1,17 @@
 #include "store/supervisor/local_member.hpp"
 
+#include <sys/wait.h>
+
 #include <fmt/core.h>
 
 #include "common/runtime/daemon.hpp"
-#include "store/supervisor/verification.hpp"
 
 namespace zomara {
+namespace {
+
+constexpr Duration pause_timeout = 10s;
+
+}  // namespace
 
 LocalMember::LocalMember(const NodeConfig& node_config)
     : config(node_config),
@@ -59,10 +65,33 @@ ClusterView LocalMember::query_supervisors() {
           status_server.get_lost_members(), get_clock_term()};
 }
 
-void LocalMember::verify_replica() {
-  if (const auto key = find_damaged_key(local_etcd, 0)) {
-    throw DamagedReplica(fmt::format("{} is damaged on this member's disk", *key));
+void LocalMember::verify_content(const StoreContent& content) {
+  const ChecksumReport report = compare_checksums(content);
+  if (report.damaged_key) {
+    throw DamagedData(fmt::format("{} is damaged on this member's disk", *report.damaged_key));
   }
+  has_unchecked_values = !report.unchecked_keys.empty();
+}
+
+void LocalMember::verify_database(const std::filesystem::path& directory) const {
+  const auto is_paused = [&] {
+    siginfo_t state{};
+    return ::waitid(P_PID, etcd_process->get_pid(), &state, WSTOPPED | WNOHANG | WNOWAIT) == 0 &&
+           state.si_pid != 0;
+  };
+  wait_until("pausing etcd", pause_timeout, [&] {
+    etcd_process->signal_group(SIGSTOP);
+    return is_paused();
+  });
+  try {
+    read_database(get_database_path(directory));
+  } catch (const DamagedData&) {
+    if (!is_paused()) {
+      throw MemberInterruption("etcd was resumed while its database was read");
+    }
+    throw;
+  }
+  etcd_process->signal_group(SIGCONT);
 }
 
 }  // namespace zomara

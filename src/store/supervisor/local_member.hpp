@@ -7,6 +7,7 @@
 #include "common/process/child_process.hpp"
 #include "store/etcd/member_disk.hpp"
 #include "store/etcd/methods.hpp"
+#include "store/supervisor/database.hpp"
 #include "store/supervisor/etcd_command.hpp"
 #include "store/supervisor/member_network.hpp"
 #include "store/supervisor/membership_rules.hpp"
@@ -22,12 +23,6 @@ class MemberRestart : public std::runtime_error {
 
 /// etcd was killed or was too slow, which says nothing about its data.
 class MemberInterruption : public MemberRestart {
- public:
-  using MemberRestart::MemberRestart;
-};
-
-/// The member's own replica failed its verification.
-class DamagedReplica : public MemberRestart {
  public:
   using MemberRestart::MemberRestart;
 };
@@ -54,8 +49,13 @@ struct LocalMember {
 
   ClusterView query_supervisors();
 
-  /// Throws `DamagedReplica` if a value in the running etcd does not match its checksum.
-  void verify_replica();
+  /// Throws `DamagedData` if a value in `content`, from the running etcd, does not match its
+  /// checksum. Updates `has_unchecked_values`.
+  void verify_content(const StoreContent& content);
+
+  /// Pauses etcd and reads its database in `directory`, which throws `DamagedData`. A running etcd
+  /// serves a damaged page structure without an error, and sends it to learners.
+  void verify_database(const std::filesystem::path& directory) const;
 
   const NodeConfig& config;
   MemberNetwork network;  ///< First, so that a second process fails at the ports and does no harm.
@@ -65,6 +65,7 @@ struct LocalMember {
   RpcClient remote_etcd;
   RpcClient local_etcd;
   std::optional<ChildProcess> etcd_process;
+  bool has_unchecked_values = false;
 };
 
 }  // namespace zomara

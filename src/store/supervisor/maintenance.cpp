@@ -11,8 +11,8 @@
 #include "store/etcd/transaction_codec.hpp"
 #include "store/supervisor/etcd_command.hpp"
 #include "store/supervisor/raft_log.hpp"
+#include "store/supervisor/replica_replay.hpp"
 #include "store/supervisor/status_server.hpp"
-#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 namespace {
@@ -96,16 +96,19 @@ void back_up_store(const NodeConfig& config, const fs::path& backup_path) {
            .response) {
     throw InputError("the store is not serving; see `zomara store status`");
   }
-  if (const auto key = find_damaged_key(members, *leader_index)) {
-    throw InputError("{} is damaged on store:{}; restart that member, which replaces its data",
-                     *key, *leader_index);
-  }
   const fs::path temporary_path = get_temporary_path(fs::absolute(backup_path));
   const TlsFiles& tls = get_required_tls(config);
   const Endpoint endpoint = get_store_endpoints(config, StorePort::client)[*leader_index];
   run_etcdctl({"snapshot", "save", temporary_path},
               {"--endpoints=https://" + to_string(endpoint), "--cacert=" + tls.authority.string(),
                "--cert=" + tls.certificate.string(), "--key=" + tls.private_key.string()});
+  try {
+    read_database(temporary_path);
+  } catch (const DamagedData& error) {
+    fs::remove(temporary_path);
+    throw InputError("{}, the copy from store:{}; restart that member, which replaces its data",
+                     error.what(), *leader_index);
+  }
   publish_new_file(temporary_path, backup_path);
 }
 
@@ -117,8 +120,14 @@ void restore_store(const NodeConfig& config, const fs::path& backup_path) {
     }
   }
   MemberDisk disk(config.data_directory);
+  const fs::path directory = disk.prepare_replacement();
   run_etcdctl({"snapshot", "restore", fs::absolute(backup_path)},
-              make_identity_flags(config.self.id.index, disk.prepare_replacement()));
+              make_identity_flags(config.self.id.index, directory));
+  try {
+    replay_replica(directory);
+  } catch (const DamagedData& error) {
+    throw InputError("{}: {}", backup_path.string(), error.what());
+  }
   const RaftLogTail tail = read_raft_log_tail(disk.get_replica_directory()).value_or(RaftLogTail{});
   disk.commit_replacement(DiskContent::restored, std::max(get_clock_term(), tail.term + 1));
 }

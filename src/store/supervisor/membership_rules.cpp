@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <tuple>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -88,9 +90,58 @@ std::set<std::uint32_t> list_lost_disks(const ClusterView& view) {
   return lost_disks;
 }
 
+/// Returns a damaged member whose log holds a committed write that the founder's lacks.
+std::optional<std::uint32_t> find_sole_holder(const ClusterView& view) {
+  const auto get_write = [](const MemberStatus& member) {
+    return std::pair(member.committed_write_term(), member.committed_write_index());
+  };
+  const auto holder = find_best_member(view, get_write);
+  const auto founder = find_founder(view);
+  return holder && founder &&
+                 get_write(*view.members[*holder]) > std::pair(view.members[*founder]->last_term(),
+                                                               view.members[*founder]->last_index())
+             ? holder
+             : std::nullopt;
+}
+
 /// A confirmed write is on a majority of the disks, so it survives the loss of any minority.
-bool may_have_lost_writes(const ClusterView& view) {
+bool has_lost_majority(const ClusterView& view) {
   return list_lost_disks(view).size() >= get_majority(view.members.size());
+}
+
+/// Compares the data after the last entry for which both have a digest, if there is one.
+std::optional<bool> compare_data(const MemberStatus& first, const MemberStatus& second) {
+  if (first.disk_content() != second.disk_content() || second.digests().empty()) {
+    return std::nullopt;
+  }
+  for (auto state = first.digests().rbegin(); state != first.digests().rend(); ++state) {
+    const std::uint64_t offset = state->index() - second.digests(0).index();
+    if (std::cmp_less(offset, second.digests_size()) &&
+        second.digests(offset).term() == state->term()) {
+      return second.digests(offset).digest() == state->digest();
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_confirmed_by_majority(const ClusterView& view, const MemberStatus& member) {
+  return count_members(view, [&](const MemberStatus& other) {
+           return compare_data(member, other) == true;
+         }) >= get_majority(view.members.size());
+}
+
+/// If the founder's disk is damaged, an intact one holds every entry that the founder has applied,
+/// so their digests overlap. Returns such a member with other data, a confirmed one if possible.
+std::optional<std::uint32_t> find_contradicting_member(const ClusterView& view,
+                                                       const MemberStatus& founder) {
+  const auto get_key = [&](const MemberStatus& member) {
+    return std::pair(compare_data(founder, member) == false,
+                     is_confirmed_by_majority(view, member));
+  };
+  const auto index = find_best_member(view, get_key);
+  return index && get_key(*view.members[*index]).first && !is_confirmed_by_majority(view, founder)
+             ? index
+             : std::nullopt;
 }
 
 /// A restore that a later cluster used, or omitted, must not replace that cluster's writes.
@@ -103,6 +154,7 @@ ClusterView discard_superseded_restores(ClusterView view) {
     };
     if (member && member->restore_term() != 0 && count_members(view, is_later) > 0) {
       member->set_disk_content(to_index(DiskContent::empty));
+      member->clear_restore_term();
     }
   }
   return view;
@@ -116,14 +168,27 @@ std::optional<std::string> find_disk_problem(const ClusterView& view) {
   if (restored_count == 1) {
     return std::nullopt;
   }
+  const auto unusable = find_best_member(view, std::mem_fn(&MemberStatus::restore_term));
+  if (unusable && view.members[*unusable]->restore_term() != 0 &&
+      !view.lost_members.contains(*unusable)) {
+    return fmt::format(
+        "store:{0} holds a restored backup, but its disk is damaged or full; free space there, "
+        "restore on another host, or cancel the restore with `zomara store start-without {0}`",
+        *unusable);
+  }
   if (count_disks(view, DiskContent::replica) + count_disks(view, DiskContent::bootstrap) == 0) {
     return "no member has data; run `zomara store restore`";
   }
-  if (may_have_lost_writes(view) &&
-      !std::ranges::includes(view.lost_members, list_lost_disks(view))) {
+  if (has_lost_majority(view) && !std::ranges::includes(view.lost_members, list_lost_disks(view))) {
     return "a majority of the disks is empty, damaged or lost, so confirmed writes may be missing; "
            "run "
            "`zomara store start-without` or `zomara store restore`";
+  }
+  if (const auto index = find_sole_holder(view); index && !view.lost_members.contains(*index)) {
+    return fmt::format(
+        "only store:{0} holds the last committed write, and its disk is damaged or full; free "
+        "space there, or accept the loss with `zomara store start-without {0}`",
+        *index);
   }
   return std::nullopt;
 }
@@ -140,7 +205,7 @@ StartDecision plan_founding(const ClusterView& view) {
   }
   return {.action = StartDecision::Action::found,
           .term = term,
-          .accepts_data_loss = is_restore || may_have_lost_writes(view)};
+          .accepts_data_loss = is_restore || has_lost_majority(view) || find_sole_holder(view)};
 }
 
 }  // namespace
@@ -174,10 +239,19 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
   if (const auto problem = find_disk_problem(view)) {
     return {.wait_reason = *problem, .has_disk_problem = true};
   }
-  if (const auto index = find_founder(view); index != self_index) {
-    return {.wait_reason = fmt::format("store:{} has the most complete log", *index)};
+  const std::uint32_t founder = *find_founder(view);
+  const auto other = find_contradicting_member(view, *view.members[founder]);
+  if (other && !is_confirmed_by_majority(view, *view.members[*other])) {
+    return {.wait_reason = fmt::format(
+                "store:{} and store:{} hold different data, and no majority decides; stop the one "
+                "with the damaged disk and run `zomara store start-without` for it",
+                founder, *other)};
   }
-  return plan_founding(view);
+  if (founder != self_index) {
+    return {.wait_reason = fmt::format("store:{} has the most complete log", founder)};
+  }
+  return other ? StartDecision{.action = StartDecision::Action::report_damage}
+               : plan_founding(view);
 }
 
 bool is_cold_start_pending(const ClusterView& view) {

@@ -27,6 +27,7 @@ struct StartDecision {
     wait,
     join,   ///< Enter the cluster of `leader_index` as a learner, with a new identity and no data.
     found,  ///< Start a one-member cluster from its own log, in `term`.
+    report_damage,  ///< It would found, but a majority of the members holds other data.
   };
   Action action = Action::wait;
   std::uint32_t leader_index = 0;
@@ -37,7 +38,9 @@ struct StartDecision {
 };
 
 /// `previous` is the round before `current`. A member founds a cluster only if the two rounds show
-/// that all members were stopped at one instant, and its log was then the most complete.
+/// that all members were stopped at one instant, and its log was then the most complete. Its data
+/// must equal that of a majority, or of every member that has a digest for one of its log's
+/// entries.
 StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous,
                            const ClusterView& current);
 

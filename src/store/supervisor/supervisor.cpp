@@ -8,6 +8,7 @@
 #include "store/supervisor/founding.hpp"
 #include "store/supervisor/join.hpp"
 #include "store/supervisor/raft_log.hpp"
+#include "store/supervisor/replica_replay.hpp"
 #include "store/supervisor/voter_monitor.hpp"
 
 namespace zomara {
@@ -47,25 +48,6 @@ std::optional<RaftLogTail> read_usable_log(const MemberDisk& disk) {
   return tail && !tail->has_own_removal ? tail : std::nullopt;
 }
 
-MemberStatus make_stopped_status(const DiskState& disk, const std::optional<RaftLogTail>& tail,
-                                 bool is_damaged) {
-  std::random_device random_device;
-  MemberStatus status;
-  status.set_phase(MemberStatus::STOPPED);
-  status.set_stop_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
-  status.set_is_damaged(is_damaged);
-  if (!is_damaged && (tail || disk.content == DiskContent::bootstrap)) {
-    status.set_disk_content(to_index(disk.content));
-    status.set_restore_term(disk.restore_term);
-  }
-  if (tail) {
-    status.set_term(tail->term);
-    status.set_last_term(tail->last_term);
-    status.set_last_index(tail->last_index);
-  }
-  return status;
-}
-
 /// Returns `wait` only if a damaged member should offer its data again.
 StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
   auto retry_time = Clock::now() + damaged_retry_delay;
@@ -92,27 +74,76 @@ StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
   }
 }
 
+/// Adds what a cold start must know about the data in `disk`. Returns false if it is damaged.
+bool add_digests(const MemberDisk& disk, MemberStatus& status) {
+  try {
+    for (StateDigest& state : replay_replica(disk.get_replica_directory()).digests) {
+      *status.add_digests() = std::move(state);
+    }
+    return true;
+  } catch (const DamagedData& error) {
+    spdlog::error("{}; the disk counts as empty", error.what());
+    return false;
+  }
+}
+
+MemberStatus make_stopped_status(const MemberDisk& disk, const std::optional<RaftLogTail>& tail,
+                                 bool has_failed) {
+  std::random_device random_device;
+  MemberStatus status;
+  status.set_phase(MemberStatus::STOPPED);
+  status.set_stop_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
+  status.set_restore_term(disk.get_state().restore_term);
+  const bool has_data = tail && disk.get_content() > DiskContent::bootstrap;
+  status.set_is_damaged(has_failed || (has_data && !add_digests(disk, status)));
+  if (!status.is_damaged() && (tail || disk.get_content() == DiskContent::bootstrap)) {
+    status.set_disk_content(to_index(disk.get_content()));
+  } else if (tail) {
+    const wal::Entry write = find_last_committed_write(read_raft_log(disk.get_replica_directory()));
+    status.set_committed_write_term(write.term());
+    status.set_committed_write_index(write.index());
+  }
+  if (tail) {
+    status.set_term(tail->term);
+    status.set_last_term(tail->last_term);
+    status.set_last_index(tail->last_index);
+  }
+  return status;
+}
+
 /// `failure_count` is the number of consecutive failures to found a cluster.
 void become_voter(LocalMember& member, int& failure_count) {
-  const bool is_damaged = failure_count >= max_founding_failure_count;
-  const auto tail = read_usable_log(member.disk);
-  member.status_server.set_status(make_stopped_status(member.disk.get_state(), tail, is_damaged));
-  const StartDecision decision = wait_for_start_decision(member, is_damaged);
-  member.status_server.set_status({});
-  if (decision.action == StartDecision::Action::wait) {
-    --failure_count;
-    throw MemberRestart("no other member can found a cluster, so this one tries again");
-  }
-  if (decision.action == StartDecision::Action::join) {
-    join_cluster(member, decision.leader_index);
-  } else {
-    ++failure_count;
-    try {
-      found_cluster(member, tail, decision);
-    } catch (const MemberInterruption&) {
+  // Joining needs nothing from this member's disk, which takes time to read.
+  std::optional<std::uint32_t> leader_index = find_leading_member(member.query_supervisors());
+  if (!leader_index) {
+    const bool has_failed = failure_count >= max_founding_failure_count;
+    const auto tail = read_usable_log(member.disk);
+    const MemberStatus status = make_stopped_status(member.disk, tail, has_failed);
+    member.status_server.set_status(status);
+    const StartDecision decision = wait_for_start_decision(member, has_failed);
+    member.status_server.set_status({});
+    if (decision.action == StartDecision::Action::wait) {
       --failure_count;
-      throw;
+      throw MemberRestart("no other member can found a cluster, so this one tries again");
     }
+    if (decision.action == StartDecision::Action::report_damage) {
+      throw DamagedData("this member's data differs from that of a majority");
+    }
+    if (decision.action == StartDecision::Action::join) {
+      leader_index = decision.leader_index;
+    } else {
+      ++failure_count;
+      try {
+        found_cluster(member, tail, decision,
+                      status.digests().empty() ? 0 : status.digests().rbegin()->digest());
+      } catch (const MemberInterruption&) {
+        --failure_count;
+        throw;
+      }
+    }
+  }
+  if (leader_index) {
+    join_cluster(member, *leader_index);
   }
   failure_count = 0;
 }
@@ -140,7 +171,7 @@ void supervise_store_member(NodeConfig config) {
       become_voter(member, founding_failure_count);
       restart_delay = {};
       monitor_voter(member);
-    } catch (const DamagedReplica& error) {
+    } catch (const DamagedData& error) {
       spdlog::error("etcd stops: {}", error.what());
       founding_failure_count = max_founding_failure_count;
     } catch (const MemberRestart& restart) {

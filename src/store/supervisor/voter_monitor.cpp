@@ -5,11 +5,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/core/error.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/transport/exit_detector.hpp"
 #include "common/transport/wait.hpp"
 #include "store/etcd/value_checksum.hpp"
 #include "store/supervisor/early_election.hpp"
+#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 namespace {
@@ -26,6 +28,10 @@ constexpr Duration rejoin_delay = 10s;
 
 /// Longer than the restart delay of a member in a crash loop.
 constexpr Duration settling_time = 10s;
+
+constexpr Duration database_check_spacing = 30s;
+constexpr Duration first_checksum_delay = 2s;
+constexpr Duration max_checksum_delay = 2min;
 
 /// Half of etcd's default quota.
 constexpr std::int64_t max_bytes_to_clear_alarm = 1 << 30;
@@ -67,9 +73,9 @@ class VoterMonitor {
     publish_status(status, is_serving);
     defragment_if_needed(status);
     clear_space_alarm(status);
-    if (member_.status_server.take_verification_request() ||
-        (is_serving && has_new_damage_report())) {
-      member_.verify_replica();
+    verify_if_requested(is_serving);
+    if (is_serving && is_leader(status)) {
+      add_missing_checksums();
     }
 
     const ClusterView view = is_serving ? ClusterView{} : member_.query_supervisors();
@@ -99,6 +105,45 @@ class VoterMonitor {
 
  private:
   static constexpr std::uint32_t no_member = -1;
+
+  void verify_if_requested(bool is_serving) {
+    // The pause can cause an election, and a learner with a bad disk repeats its request.
+    if (Clock::now() >= next_database_check_time_ &&
+        member_.status_server.take_verification_request()) {
+      member_.verify_database(member_.disk.get_replica_directory());
+      member_.verify_content(read_content({&member_.local_etcd}));
+      next_database_check_time_ = Clock::now() + database_check_spacing;
+    } else if (is_serving && has_new_damage_report()) {
+      member_.verify_content(read_content({&member_.local_etcd}));
+    }
+  }
+
+  /// Gives each value of an earlier release the checksum on which a majority of the copies agree.
+  void add_missing_checksums() {
+    if (!member_.has_unchecked_values || Clock::now() < next_checksum_time_) {
+      return;
+    }
+    std::vector<StoreContent> copies{read_content({&member_.local_etcd})};
+    const ChecksumReport report = compare_checksums(copies.front());
+    member_.has_unchecked_values = !report.unchecked_keys.empty();
+    if (member_.has_unchecked_values && report.is_writer_current) {
+      const ClusterView view = member_.query_supervisors();
+      for (std::size_t index = 0; index < view.members.size(); ++index) {
+        try {
+          if (index != member_.get_index() && view.members[index] &&
+              view.members[index]->is_serving()) {
+            copies.push_back(read_content({&member_.remote_etcd, index}));
+          }
+        } catch (const InputError& error) {
+          spdlog::warn("store:{}: {}", index, error.what());
+        }
+      }
+      store_agreed_checksums({&member_.local_etcd}, report.unchecked_keys, copies,
+                             view.members.size());
+    }
+    checksum_delay_ = std::min(2 * checksum_delay_, max_checksum_delay);
+    next_checksum_time_ = Clock::now() + checksum_delay_;
+  }
 
   bool has_new_damage_report() {
     etcd::RequestOp::Range request;
@@ -199,6 +244,9 @@ class VoterMonitor {
   bool has_voter_majority_ = false;
   bool has_served_ = false;
   std::int64_t verified_revision_ = 0;
+  MonotonicTime next_database_check_time_;
+  Duration checksum_delay_ = first_checksum_delay;
+  MonotonicTime next_checksum_time_ = start_time_ + first_checksum_delay;
   ConditionTimer cold_start_timer_{cold_start_delay};
   ConditionTimer rejoin_timer_{rejoin_delay};
   ConditionTimer fragmentation_timer_;

@@ -59,6 +59,41 @@ TEST(MembershipRules, JoinsNewestLeaderWhateverItsOwnDiskHolds) {
   EXPECT_EQ(decision.leader_index, 2);
 }
 
+/// A replica of term 2 whose data has `digest` after each entry from `first_index` on.
+MemberStatus make_digested_replica(std::uint64_t first_index, std::uint64_t last_index,
+                                   std::uint64_t digest) {
+  MemberStatus status = make_replica(2, last_index);
+  for (std::uint64_t index = first_index; index <= last_index; ++index) {
+    StateDigest& state = *status.add_digests();
+    state.set_term(2);
+    state.set_index(index);
+    state.set_digest(digest);
+  }
+  return status;
+}
+
+TEST(MembershipRules, FounderThatDiffersFromAMajorityReportsDamage) {
+  const MemberStatus intact = make_digested_replica(498, 500, 1);
+  const MemberStatus damaged = make_digested_replica(500, 502, 7);
+  const ClusterView view{{intact, damaged, intact}};
+  EXPECT_THAT(find_founders(view), IsEmpty());
+  EXPECT_EQ(decide_start(1, view, view).action, Action::report_damage);
+  EXPECT_THAT(find_founders({{make_digested_replica(500, 503, 1), damaged, intact}}),
+              ElementsAre(0));
+}
+
+TEST(MembershipRules, NoMemberFoundsWhileCopiesDifferWithoutAMajority) {
+  const MemberStatus intact = make_digested_replica(498, 500, 1);
+  const MemberStatus damaged = make_digested_replica(500, 502, 7);
+  const MemberStatus lagging = make_digested_replica(200, 201, 3);
+  for (const ClusterView& view : {ClusterView{{damaged, intact, lagging}},
+                                  ClusterView{{damaged, intact, damaged, lagging, lagging}}}) {
+    EXPECT_THAT(find_founders(view), IsEmpty());
+    EXPECT_THAT(decide_start(0, view, view).wait_reason, HasSubstr("store:0 and store:1 hold"));
+  }
+  EXPECT_THAT(find_founders({{std::nullopt, intact, lagging}, {0}}), ElementsAre(1));
+}
+
 TEST(MembershipRules, LastTermOutranksLastIndex) {
   EXPECT_THAT(find_founders({{make_replica(2, 900), make_replica(3, 10), make_replica(3, 11)}}),
               ElementsAre(2));
@@ -186,6 +221,18 @@ TEST(MembershipRules, LaterRestoreSupersedesOneOnAnotherMember) {
                     make_stopped(DiskContent::restored, 1, 1), make_replica(2, 900)}};
   view.members[0]->set_restore_term(1'000);
   view.members[1]->set_restore_term(2'000);
+  EXPECT_THAT(find_founders(view), ElementsAre(1));
+}
+
+TEST(MembershipRules, RestoreOnAnUnusableDiskIsNeitherDroppedNorAppliedLater) {
+  ClusterView view{{empty_disk, make_replica(2, 900), make_replica(2, 900)}, {}, 3'000};
+  view.members[0]->set_is_damaged(true);
+  view.members[0]->set_restore_term(2'000);
+  EXPECT_THAT(decide_start(1, view, view).wait_reason, HasSubstr("store:0 holds a restored"));
+  view.lost_members = {0};
+  EXPECT_EQ(decide_start(1, view, view).term, 3'000);
+  view.lost_members = {};
+  view.members[1] = make_replica(3'000, 910);
   EXPECT_THAT(find_founders(view), ElementsAre(1));
 }
 

@@ -9,8 +9,10 @@
 #include "store/etcd/member_disk.hpp"
 #include "store/etcd/methods.hpp"
 #include "store/etcd/transaction_codec.hpp"
+#include "store/etcd/value_checksum.hpp"
 #include "store/supervisor/maintenance.hpp"
 #include "store/supervisor/raft_log.hpp"
+#include "store/supervisor/replica_replay.hpp"
 #include "store/supervisor/store_cluster.hpp"
 #include "store/supervisor/verification.hpp"
 #include "support/input_error.hpp"
@@ -101,30 +103,72 @@ class RecoveryRealTime : public testing::Test {
     seal_raft_log(*tail, tail->term + 10);
   }
 
-  void expect_recovery_from_flipped_bit(const std::string& damaged_text) {
-    start_cluster();
-    write_to_databases("crew");
-    stop_with_first_member_ahead();
-    std::string bytes = read_file(get_database_path(0));
-    ASSERT_NE(bytes.find(damaged_text), std::string::npos);
-    for (std::size_t offset = 0; (offset = bytes.find(damaged_text)) != std::string::npos;) {
-      bytes[offset + damaged_text.size() - 1] ^= 2;
+  /// Calls `damage` with the offset of each `text` in the database, and writes the result in place.
+  void damage_database(std::uint32_t index, const std::string& text,
+                       const std::function<void(std::string&, std::size_t)>& damage) {
+    const std::string original = read_file(get_database_path(index));
+    std::string bytes = original;
+    for (std::size_t offset = 0; (offset = original.find(text, offset + 1)) != std::string::npos;) {
+      damage(bytes, offset);
     }
-    write_file(get_database_path(0), bytes);
-    cluster.start_all_members();
+    ASSERT_FALSE(bytes == original);
+    std::fstream database(get_database_path(index));
+    for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+      if (bytes[offset] != original[offset]) {
+        database.seekp(offset).put(bytes[offset]).flush();
+      }
+    }
+  }
+
+  void flip_last_byte(std::uint32_t index, const std::string& text) {
+    damage_database(index, text, [&](std::string& bytes, std::size_t offset) {
+      bytes[offset + text.size() - 1] ^= 2;
+    });
+  }
+
+  void expect_note() {
     EXPECT_EQ(cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value,
               "crew value");
     EXPECT_FALSE(has_loss_mark());
   }
 
+  void expect_recovery_from_flipped_bit(const std::string& damaged_text) {
+    start_cluster();
+    write_to_databases("crew");
+    stop_with_first_member_ahead();
+    flip_last_byte(0, damaged_text);
+    cluster.start_all_members();
+    expect_note();
+  }
+
+  /// Writes the note as an earlier release does, with no checksum.
+  void write_unchecked_note() {
+    etcd::TxnRequest request;
+    etcd::RequestOp::Put& put = *request.add_success()->mutable_put();
+    put.set_key("note/crew");
+    put.set_value("crew value");
+    RpcClient client(cluster.get_config(0), StorePort::client);
+    wait_until("a write", [&] {
+      return client.call_target(leader, etcd::txn_method, request, 30s).response.has_value();
+    });
+  }
+
+  /// A learner gets a snapshot only once the leader has dropped entries, after 6,000.
+  void extend_log() {
+    RpcClient client(cluster.get_config(0), StorePort::client);
+    std::vector<std::jthread> writers(32);
+    std::ranges::generate(writers, [&] {
+      return std::jthread([&] {
+        for (int count = 0; count < 220; ++count) {
+          client.call_target(leader, etcd::txn_method, encode_transaction({}), 30s);
+        }
+      });
+    });
+  }
+
   void damage_running_leader() {
     leader = cluster.wait_for_leader();
-    const std::string bytes = read_file(get_database_path(leader));
-    std::fstream database(get_database_path(leader));
-    for (std::size_t offset = 0;
-         (offset = bytes.find("crew value", offset + 1)) != std::string::npos;) {
-      database.seekp(offset).put('b').flush();
-    }
+    flip_last_byte(leader, "crew value");
   }
 
   StoreCluster cluster;
@@ -285,6 +329,123 @@ TEST_F(RecoveryRealTime, FounderWithADamagedKeyReplacesNoCopy) {
   expect_recovery_from_flipped_bit("\tnote/crew");  // With its length, 9.
 }
 
+TEST_F(RecoveryRealTime, FounderWithAWrongElementCountReplacesNoCopy) {
+  start_cluster();
+  write_keys(40);
+  write_to_databases("crew");
+  stop_with_first_member_ahead();
+  // The page loses a value together with its checksum. Its count is at offset 10.
+  damage_database(0, "crew value", [](std::string& bytes, std::size_t offset) {
+    bytes[offset - offset % getpagesize() + 10] -= 2;
+  });
+  cluster.start_all_members();
+  expect_note();
+  expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, FounderWithAWrongAppliedIndexDoesNotBlockTheOthers) {
+  start_cluster();
+  write_to_databases("crew");
+  stop_with_first_member_ahead();
+  const std::string key = "consistent_index";
+  damage_database(
+      0, key, [&](std::string& bytes, std::size_t offset) { bytes[offset + key.size() + 4] ^= 1; });
+  cluster.start_all_members();
+  expect_note();
+}
+
+TEST_F(RecoveryRealTime, FounderWithADamagedUncheckedValueIsOutvoted) {
+  start_cluster();
+  write_unchecked_note();
+  write_to_databases("other");
+  stop_with_first_member_ahead();
+  flip_last_byte(0, "crew value");
+  cluster.start_all_members();
+  expect_note();
+}
+
+TEST_F(RecoveryRealTime, LeaderWithADamagedUncheckedValueReplacesNoCopy) {
+  start_cluster();
+  write_unchecked_note();
+  write_to_databases("other");
+  extend_log();
+  damage_running_leader();
+  cluster.kill_member((leader + 1) % 3);
+  cluster.start_all_members();
+  expect_note();
+}
+
+TEST_F(RecoveryRealTime, UncheckedValueGetsAChecksumAfterAStart) {
+  start_cluster();
+  write_unchecked_note();
+  write_keys(1);
+  cluster.kill_all_members();
+  start_cluster();
+  RpcClient client(cluster.get_config(0), StorePort::membership);
+  wait_until("a checksum", [&] {
+    return compare_checksums(read_content({&client, leader})).unchecked_keys.empty();
+  });
+  write_to_databases("other");
+  damage_running_leader();
+  expect_note();
+}
+
+TEST_F(RecoveryRealTime, DamagedDiskWithTheOnlyCopyOfAWriteIsNotReplaced) {
+  start_cluster();
+  write_to_databases("crew");
+  cluster.save_disk(follower);
+  write_without_lagging_member();
+  cluster.kill_all_members();
+  cluster.roll_back_disk(follower);
+  flip_last_byte(leader, "crew value");
+  cluster.set_isolation({Role::store, lagging}, {});
+  for (const std::uint32_t index : {leader, follower, lagging}) {
+    cluster.start_member(index);
+  }
+  expect_unavailable();
+  start_store_without(cluster.get_config(0), {leader}, false);
+  EXPECT_TRUE(has_loss_mark());
+}
+
+TEST_F(RecoveryRealTime, ReplayNoticesEveryFlippedBitThatChangesTheData) {
+  start_cluster();
+  write_keys(60);
+  cluster.commit_request({.deletes = {{"key/2", "key/3"}}, .puts = {{"key/1", "new value"}}});
+  write_to_databases("crew");
+  cluster.kill_all_members();
+  const auto directory = MemberDisk(cluster.get_config(0).data_directory).get_replica_directory();
+  const ReplayedReplica intact = replay_replica(directory);
+  ASSERT_EQ(
+      compute_content_digest(intact.content),
+      compute_content_digest(
+          replay_replica(MemberDisk(cluster.get_config(1).data_directory).get_replica_directory())
+              .content));
+  const std::string bytes = read_file(get_database_path(0));
+  std::fstream database(get_database_path(0));
+  const StoreContent data(intact.content.lower_bound(first_data_key), intact.content.end());
+  std::size_t detected_count = 0;
+  for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+    // Every bit of a page's header and first element, and a sample of the others.
+    const bool is_header = offset % getpagesize() < 32;
+    for (int bit = is_header ? 0 : offset % 97; bit < 8; bit += is_header ? 1 : 8) {
+      database.seekp(offset).put(static_cast<char>(bytes[offset] ^ 1 << bit)).flush();
+      try {
+        // A damaged checksum's key can become a new key, which only another copy contradicts.
+        const ReplayedReplica replica = replay_replica(directory);
+        EXPECT_TRUE(std::ranges::includes(replica.content, data)) << offset << ", bit " << bit;
+        EXPECT_TRUE(replica.digests.back().digest() != intact.digests.back().digest() ||
+                    StoreContent(replica.content.lower_bound(first_data_key),
+                                 replica.content.end()) == data)
+            << offset << ", bit " << bit;
+      } catch (const DamagedData&) {
+        ++detected_count;
+      }
+    }
+    database.seekp(offset).put(bytes[offset]).flush();
+  }
+  EXPECT_GT(detected_count, 1000);
+}
+
 TEST_F(RecoveryRealTime, FounderWithAnUnreadableDatabaseDoesNotBlockTheOthers) {
   start_cluster();
   write_keys(5);
@@ -367,17 +528,7 @@ TEST_F(RecoveryRealTime, MemberThatCannotJoinFreesTheLearnerSlot) {
 TEST_F(RecoveryRealTime, LeaderThatIsDamagedWhileItRunsReplacesNoCopy) {
   start_cluster();
   write_to_databases("crew");
-  // A learner gets a snapshot only once the leader has dropped entries, after 6,000.
-  RpcClient client(cluster.get_config(0), StorePort::client);
-  std::vector<std::jthread> writers(32);
-  std::ranges::generate(writers, [&] {
-    return std::jthread([&] {
-      for (int count = 0; count < 220; ++count) {
-        client.call_target(leader, etcd::txn_method, encode_transaction({}), 30s);
-      }
-    });
-  });
-  writers.clear();
+  extend_log();
   damage_running_leader();
   const TemporaryDirectory directory;
   EXPECT_INPUT_ERROR(back_up_store(cluster.get_config(0), directory / "backup.db"),

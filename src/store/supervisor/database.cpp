@@ -1,0 +1,104 @@
+#include "store/supervisor/database.hpp"
+
+#include <fmt/core.h>
+#include <boost/endian/conversion.hpp>
+
+#include "store/etcd/rpc.pb.h"
+#include "store/etcd/value_checksum.hpp"
+
+namespace zomara {
+namespace {
+
+// A revision is its big-endian number, '_', and the big-endian index of the change in its
+// transaction. A deletion adds 't' (etcd's mvcc/revision.go and mvcc/kvstore.go).
+constexpr std::size_t revision_size = 17;
+
+class DatabaseReader {
+ public:
+  explicit DatabaseReader(std::filesystem::path path) : path_(std::move(path)) {}
+
+  Database read_file() {
+    visit_bolt_file(path_, [&](auto bucket, auto key, auto value) {
+      if (bucket == "key") {
+        add_change(key, value);
+      } else if (bucket == "meta") {
+        add_metadata(key, value);
+      } else if (bucket == "alarm") {
+        add_alarm(key);
+      }
+    });
+    database_.revision = std::max(database_.revision, finished_compaction_);
+    require(finished_compaction_ <= scheduled_compaction_ &&
+                scheduled_compaction_ <= database_.revision,
+            "the compaction revision");
+    const ChecksumReport report = compare_checksums(database_.content);
+    require(!report.damaged_key, report.damaged_key.value_or(""));
+    for (const std::string& key : report.unchecked_keys) {
+      // A transaction stores the checksums of all its values or of none.
+      require(!checked_revisions_.contains(database_.content.at(key).mod_revision), key);
+    }
+    return std::move(database_);
+  }
+
+ private:
+  void require(bool condition, std::string_view subject) const {
+    if (!condition) {
+      throw DamagedData(fmt::format("{} is damaged in {}", subject, path_.string()));
+    }
+  }
+
+  std::int64_t parse_integer(std::string_view bytes) const {
+    require(bytes.size() >= sizeof(std::int64_t), "an integer");
+    return boost::endian::load_big_s64(reinterpret_cast<const unsigned char*>(bytes.data()));
+  }
+
+  void add_change(std::string_view revision, std::string_view bytes) {
+    etcd::ResponseOp::KeyValue entry;
+    require(revision.size() >= revision_size && entry.ParseFromArray(bytes.data(), bytes.size()),
+            "a record");
+    database_.revision = parse_integer(revision);
+    if (revision.substr(revision_size) == "t") {
+      database_.content.erase(entry.key());
+      return;
+    }
+    require(revision.size() == revision_size && entry.mod_revision() == database_.revision &&
+                entry.version() > 0,
+            "a record's revision");
+    if (entry.key().starts_with(get_checksum_key(""))) {
+      checked_revisions_.insert(entry.mod_revision());
+    }
+    database_.content[entry.key()] = {entry.mod_revision(), compute_value_checksum(entry.value())};
+  }
+
+  void add_metadata(std::string_view key, std::string_view value) {
+    if (key == "consistent_index") {
+      database_.applied_index = parse_integer(value);
+    } else if (key == "scheduledCompactRev") {
+      scheduled_compaction_ = parse_integer(value);
+    } else if (key == "finishedCompactRev") {
+      finished_compaction_ = parse_integer(value);
+    }
+  }
+
+  void add_alarm(std::string_view bytes) {
+    etcd::AlarmResponse::Alarm alarm;
+    require(alarm.ParseFromArray(bytes.data(), bytes.size()), "an alarm");
+    if (alarm.alarm() == etcd::NOSPACE) {
+      database_.full_member_ids.insert(alarm.member_id());
+    }
+  }
+
+  std::filesystem::path path_;
+  Database database_;
+  std::set<std::int64_t> checked_revisions_;
+  std::int64_t scheduled_compaction_ = 0;
+  std::int64_t finished_compaction_ = 0;
+};
+
+}  // namespace
+
+Database read_database(const std::filesystem::path& path) {
+  return DatabaseReader(path).read_file();
+}
+
+}  // namespace zomara

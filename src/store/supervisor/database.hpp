@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+
+#include "store/supervisor/bolt_file.hpp"
+#include "store/supervisor/store_content.hpp"
+
+namespace zomara {
+
+/// The state in etcd's database file, or in a backup.
+struct Database {
+  StoreContent content;
+  std::int64_t revision = 1;
+  std::uint64_t applied_index = 0;          ///< etcd applies only the log's entries after this one.
+  std::set<std::uint64_t> full_member_ids;  ///< Those with a NOSPACE alarm.
+};
+
+inline std::filesystem::path get_database_path(const std::filesystem::path& directory) {
+  return directory / "member" / "snap" / "db";
+}
+
+/// Reads a file that no process writes. Throws `DamagedData` for an invalid page or record, and for
+/// a value that does not match its checksum.
+Database read_database(const std::filesystem::path& path);
+
+}  // namespace zomara

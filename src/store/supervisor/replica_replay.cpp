@@ -1,0 +1,172 @@
+#include "store/supervisor/replica_replay.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "store/etcd/rpc.pb.h"
+#include "store/etcd/value_checksum.hpp"
+#include "store/supervisor/raft_log.hpp"
+
+namespace zomara {
+namespace {
+
+namespace fs = std::filesystem;
+using Operations = google::protobuf::RepeatedPtrField<etcd::RequestOp>;
+
+/// Logs that hold every committed entry differ by far fewer.
+constexpr std::size_t max_digest_count = 1000;
+
+bool has_put(const Operations& operations) {
+  return std::ranges::any_of(operations, &etcd::RequestOp::has_put);
+}
+
+/// The part of etcd's state machine (etcdserver/apply.go) that this project's requests use.
+class StateMachine {
+ public:
+  explicit StateMachine(Database database)
+      : database_(std::move(database)), digest_(compute_content_digest(database_.content)) {}
+
+  std::uint64_t get_digest() const { return get_state_digest(digest_, database_.revision); }
+  StoreContent take_content() { return std::move(database_.content); }
+
+  /// Returns true if `request` changed the content.
+  bool apply_request(const etcd::RaftRequest& request) {
+    apply_alarm(request.alarm());
+    const etcd::TxnRequest& transaction = request.txn();
+    if (!database_.full_member_ids.empty() &&
+        (has_put(transaction.success()) || has_put(transaction.failure()))) {
+      return false;
+    }
+    const bool is_success = std::ranges::all_of(
+        transaction.compare(), [&](const etcd::Compare& compare) { return is_true(compare); });
+    bool has_changed = false;
+    for (const auto& operation : is_success ? transaction.success() : transaction.failure()) {
+      has_changed |= apply_operation(operation);
+    }
+    database_.revision += has_changed ? 1 : 0;
+    return has_changed;
+  }
+
+  /// True if `transaction` can be the one that wrote the newest revision.
+  bool is_last_write(const etcd::TxnRequest& transaction) const {
+    const Operations& operations = transaction.success();
+    if (!has_put(operations)) {
+      return std::ranges::any_of(operations, &etcd::RequestOp::has_delete_range);
+    }
+    return std::ranges::all_of(operations, [&](const etcd::RequestOp& operation) {
+      return !operation.has_put() ||
+             get_value(operation.put().key()) ==
+                 ValueSummary{database_.revision, compute_value_checksum(operation.put().value())};
+    });
+  }
+
+ private:
+  ValueSummary get_value(const std::string& key) const {
+    const auto entry = database_.content.find(key);
+    return entry == database_.content.end() ? ValueSummary{} : entry->second;
+  }
+
+  bool is_true(const etcd::Compare& compare) const {
+    const ValueSummary value = get_value(compare.key());
+    // A version is compared only with 0, which like revision 0 means that the key is absent.
+    return compare.target() == etcd::Compare::VALUE
+               ? value.checksum == compute_value_checksum(compare.value())
+               : value.mod_revision == compare.mod_revision();
+  }
+
+  void apply_alarm(const etcd::AlarmRequest& request) {
+    if (request.alarm() == etcd::NOSPACE && request.action() == etcd::AlarmRequest::ACTIVATE) {
+      database_.full_member_ids.insert(request.member_id());
+    } else if (request.alarm() == etcd::NOSPACE &&
+               request.action() == etcd::AlarmRequest::DEACTIVATE) {
+      database_.full_member_ids.erase(request.member_id());
+    }
+  }
+
+  bool apply_operation(const etcd::RequestOp& operation) {
+    if (!operation.has_put()) {
+      return operation.has_delete_range() &&
+             delete_range(operation.delete_range().key(), operation.delete_range().range_end());
+    }
+    const std::string& key = operation.put().key();
+    const ValueSummary value{database_.revision + 1,
+                             compute_value_checksum(operation.put().value())};
+    delete_range(key, "");
+    database_.content[key] = value;
+    digest_ += compute_entry_digest(key, value);
+    return true;
+  }
+
+  /// An empty `end` selects `begin` alone, and a zero byte every key from `begin` on.
+  bool delete_range(const std::string& begin, const std::string& end) {
+    const std::size_t key_count = database_.content.size();
+    auto entry = database_.content.lower_bound(begin);
+    while (
+        entry != database_.content.end() &&
+        (entry->first < end || (end.empty() ? entry->first == begin : end == std::string(1, 0)))) {
+      digest_ -= compute_entry_digest(entry->first, entry->second);
+      entry = database_.content.erase(entry);
+    }
+    return database_.content.size() != key_count;
+  }
+
+  Database database_;
+  std::uint64_t digest_;
+};
+
+/// After a crash, a snapshot from the leader may not have replaced the database yet.
+Database read_newest_database(const fs::path& directory, std::uint64_t snapshot_index) {
+  const fs::path path = get_database_path(directory);
+  const fs::path received_path =
+      path.parent_path() / fmt::format("{:016x}.snap.db", snapshot_index);
+  Database database = fs::exists(path) ? read_database(path) : Database();
+  return database.applied_index < snapshot_index && fs::exists(received_path)
+             ? read_database(received_path)
+             : std::move(database);
+}
+
+}  // namespace
+
+ReplayedReplica replay_replica(const fs::path& directory) {
+  const RaftLog log = read_raft_log(directory);
+  Database database = read_newest_database(directory, log.snapshot_index);
+  const std::uint64_t applied_index = database.applied_index;
+  if (log.entries.empty() || applied_index < log.snapshot_index ||
+      applied_index + 1 < log.entries.front().index() ||
+      applied_index > log.entries.back().index()) {
+    throw DamagedData(fmt::format("{}: the database's applied index, {}, is not in the log",
+                                  directory.string(), applied_index));
+  }
+  StateMachine machine(std::move(database));
+  // The entries after the last write met the present content, and must have left it unchanged.
+  const std::size_t applied_count = applied_index + 1 - log.entries.front().index();
+  std::size_t position = applied_count;
+  while (position > 0) {
+    const etcd::RaftRequest request = parse_request(log.entries[--position]);
+    if (request.has_alarm() || machine.is_last_write(request.txn())) {
+      break;
+    }
+    if (machine.apply_request(request)) {
+      throw DamagedData(fmt::format("{}: the database lacks the write at index {}",
+                                    directory.string(), log.entries[position].index()));
+    }
+  }
+  ReplayedReplica replica;
+  for (; position < log.entries.size(); ++position) {
+    const wal::Entry& entry = log.entries[position];
+    if (position >= applied_count) {
+      machine.apply_request(parse_request(entry));
+    }
+    if (position + max_digest_count >= log.entries.size()) {
+      StateDigest& state = replica.digests.emplace_back();
+      state.set_term(entry.term());
+      state.set_index(entry.index());
+      state.set_digest(machine.get_digest());
+    }
+  }
+  replica.content = machine.take_content();
+  return replica;
+}
+
+}  // namespace zomara
