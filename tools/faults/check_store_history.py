@@ -227,10 +227,8 @@ class StoreHistory:
             assert not has_alarm(), f"{ALARM_ID} without an accepted loss"
             return
         wait_until(f"{ALARM_ID} after an accepted loss", has_alarm, 5)
-        wait_until(
-            "the acknowledgement",
-            lambda: self.testbed.run_command("alarms", "--acknowledge", ALARM_ID) and not has_alarm(),
-        )
+        command = ["alarms", "--acknowledge", ALARM_ID]
+        wait_until("the alarm ends", lambda: self.testbed.run_command(*command) and not has_alarm())
         self.retained_ids = None
 
     def run_round(self) -> None:
