@@ -37,6 +37,7 @@ constexpr int deficit_window_count = count_samples(1500ms);
 
 // Standard errors of `measure_deficit`. The last is divided by the length of its window.
 constexpr double voltage_exponent_sigma = 0.35;
+constexpr double governor_error_share = 0.1;
 constexpr double deficit_error_share = 0.04;
 constexpr double swing_error_s = 0.04;
 
@@ -259,12 +260,14 @@ std::optional<PowerEstimate> DeficitTracker::measure_deficit(SampleIndex onset) 
   std::vector<double> deviations_hz;
   double response_mw_s = 0;
   double voltage_mw = 0;
+  double governor_mw = 0;
   double response_mw = 0;
   for (SampleIndex index = first; index <= now - onset_margin_count; ++index) {
     if (BalanceRow row = make_row(reference, index, get_load_mw()); row.is_valid) {
       float& term_mw = row.terms_mw[BalanceRow::voltage];
       term_mw = may_be_in_fault ? std::max(0.0F, term_mw) : term_mw;
       voltage_mw += term_mw / (now - first);
+      governor_mw += row.terms_mw[BalanceRow::governor] / (now - first);
       response_mw = row.get_typical_mw() - row.inertial_mw - sum_automatic_mw(index + 1);
     }
     response_mw_s += response_mw * to_seconds(sample_period);
@@ -286,10 +289,11 @@ std::optional<PowerEstimate> DeficitTracker::measure_deficit(SampleIndex onset) 
     mw -= fall_hz_per_s * swing_model_->get_largest_unit_inertia(mw + sum_automatic_mw(onset));
   }
   const double total_mw = std::abs(mw + sum_automatic_mw(onset));
-  return PowerEstimate{
-      mw + sum_automatic_mw(onset),
-      std::hypot(voltage_exponent_sigma * voltage_mw, deficit_error_share * total_mw,
-                 swing_error_s * total_mw / (times_s.back() - times_s.front()))};
+  return PowerEstimate{mw + sum_automatic_mw(onset),
+                       std::hypot(std::hypot(voltage_exponent_sigma * voltage_mw,
+                                             governor_error_share * governor_mw),
+                                  deficit_error_share * total_mw,
+                                  swing_error_s * total_mw / (times_s.back() - times_s.front()))};
 }
 
 Imbalance DeficitTracker::measure_imbalance(int sample_count) const {

@@ -22,6 +22,9 @@ constexpr double max_flow_ratio = 1.5;
 /// An opening raises bus frequency by its RoCoF times this, for a moment.
 constexpr double opening_jump_s = 0.15;
 
+/// Ten times what noise and load switching do to the mean voltage.
+constexpr double min_decline_pu = 0.02;
+
 double measure_range_hz(const Trace& trace, SampleIndex first, SampleIndex last) {
   float lowest_hz = std::nanf("");
   float highest_hz = lowest_hz;
@@ -99,6 +102,9 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
     }
   }
   std::optional<Location> location = locate_step(*grid_, trace_, playback_, inputs);
+  if (location && disturbance.is_trip_refuted && location->trip_margin < certain_trip_margin) {
+    location->clear_trips();
+  }
   // A step is constant, so a later flow that is far from a confirmed one is a sensor's error, and
   // one that absorbs far more Mvar is the start of a fault.
   if (!disturbance.is_confirmed ||
@@ -124,6 +130,18 @@ double DeficitTracker::measure_slip_mw_s(SampleIndex index) const {
             : 0;
   }
   return slip_mw_s;
+}
+
+bool DeficitTracker::has_steady_baseline(const Disturbance& disturbance) const {
+  const SampleIndex before = disturbance.get_before_index();
+  return measure_range_hz(trace_.get_means(), before - baseline_count, before) <
+         schedule_.surplus_hz / 4;
+}
+
+double DeficitTracker::measure_voltage_decline_pu(const Disturbance& disturbance) const {
+  const Trace& means = trace_.get_means();
+  return means.get_point(disturbance.get_settled_index(schedule_)).voltage_pu -
+         means.get_point(get_newest_index()).voltage_pu;
 }
 
 bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
@@ -156,8 +174,7 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
                                          &wire::GridModel::id);
     // Their baseline cannot follow an oscillation, unless it is the slow swing after a shed.
     const bool is_baseline_valid = now - get_last_shed_index() < ShedSchedule::overshoot_count ||
-                                   measure_range_hz(trace_.get_means(), before - baseline_count,
-                                                    before) < schedule_.surplus_hz / 4;
+                                   has_steady_baseline(disturbance);
     return is_baseline_valid && location.output &&
            location.flow_mw < max_flow_ratio * location.output->mean_mw &&
            location.units.size() == 1 && disturbance.is_single_jump() && model != models_.end() &&
@@ -167,6 +184,14 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
     // The playback has restarted from the flows, so it cannot check them.
     return disturbance.is_certain_trip() ||
            location.rival_mw < std::abs(location.flow_mw) / 4 + get_resolution_mw();
+  }
+  // No fault imitates the outputs of several units.
+  if (location.units.size() > 1 && disturbance.is_certain_trip()) {
+    return true;
+  }
+  // A fault's dip is a step. A loss that overloads the lines keeps lowering the voltage.
+  if (location.flow_mw > 0 && measure_voltage_decline_pu(disturbance) > min_decline_pu) {
+    return true;
   }
   // Later, the rotors of the playback have swung back from a phase jump.
   return sample_count < schedule_.confirmation_count + schedule_.jump_count &&

@@ -23,6 +23,7 @@ constexpr double max_relief_ratio = 1.35;
 constexpr double max_unit_relief_ratio = 2.5;
 constexpr double max_evident_relief_ratio = 5;
 constexpr double typical_dip_pu = 0.02;  ///< The first ratio allows for this much.
+constexpr double max_voltage_exponent = 2;
 
 /// One standard error under the measured sum of a trip and a loss that it hides.
 constexpr double merged_loss_share = 0.97;
@@ -61,6 +62,15 @@ bool matches_output(const Disturbance& disturbance, const PowerEstimate& measure
   }
   return std::abs(measured.mean_mw - output.mean_mw) <
          sigmas * std::hypot(measured.sigma_mw, output.sigma_mw) + output.mean_mw / 10;
+}
+
+/// The flows of a stiff bus cannot tell its unit's trip from another loss there. The balance can.
+bool refutes_trip(const Disturbance& disturbance, const PowerEstimate& measured) {
+  const std::optional<PowerEstimate>& output = disturbance.get_location().output;
+  return output && disturbance.is_confirmed && disturbance.is_single_jump() &&
+         !disturbance.is_certain_trip() && disturbance.location->dropped_mw == 0 &&
+         output->mean_mw - measured.mean_mw >
+             3 * std::hypot(measured.sigma_mw, output->sigma_mw) + output->mean_mw / 10;
 }
 
 /// The part of `size_mw` that a step of the flows, or telemetry, confirms.
@@ -139,6 +149,13 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
       newest.drift_mw = steps.back().drift_mw;
     }
   }
+  if (refutes_trip(newest, fit.steps.back().initial)) {
+    Location location = *newest.location;
+    location.clear_trips();
+    newest.is_trip_refuted = true;
+    set_location(newest, std::move(location));
+    return fit_sizes(first_open);
+  }
   for (std::size_t step = first_open - first_step; step < steps.size(); ++step) {
     const std::size_t index = first_step + step;
     const SampleIndex last =
@@ -159,7 +176,12 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
                      (has_telemetry_after(item) &&
                       now - item.round_index.value_or(item.last_index) >= full_balance_count));
   }
-  if (newest.is_final && newest.swing_mw == 0) {
+  if (newest.is_final) {
+    newest.measured = measure_deficit(newest.first_index);
+  }
+  // After a fault or in the governors' swing, both measurements are too rough for that.
+  if (newest.is_final && newest.swing_mw == 0 && newest.is_single_jump() &&
+      has_steady_baseline(newest)) {
     add_merged_loss(newest);
   }
 }
@@ -167,7 +189,7 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
 /// The jump of a small loss can be lost in that of a trip, or among its openings. The balance and
 /// the course of frequency then both end above the trip's telemetry.
 void DeficitTracker::add_merged_loss(Disturbance& trip) const {
-  const std::optional<PowerEstimate> measured = measure_deficit(trip.first_index);
+  const std::optional<PowerEstimate>& measured = trip.measured;
   if (!measured || !trip.is_reported || !trip.is_tabled || trip.hidden_mw > 0) {
     return;
   }
@@ -187,11 +209,18 @@ double DeficitTracker::limit_by_fall_mw(const Disturbance& disturbance, double c
   if (!disturbance.is_unit_trip()) {
     // At a weak bus, the voltage of the whole grid can fall instead.
     const Trace& means = trace_.get_means();
-    const double dip_pu = means.get_point(disturbance.get_before_index()).voltage_pu -
-                          means.get_point(get_newest_index()).voltage_pu;
+    const SampleIndex settled = disturbance.get_settled_index(schedule_);
+    // The dip that a fault leaves is no evidence of a loss.
+    const float start_pu =
+        means.get_point(disturbance.is_single_jump() ? disturbance.get_before_index() : settled)
+            .voltage_pu;
+    double dip_pu = typical_dip_pu;
+    for (SampleIndex index = settled; index <= get_newest_index(); ++index) {
+      dip_pu = std::fmax(dip_pu, start_pu - means.get_point(index).voltage_pu);
+    }
     return max_relief_ratio * fall_mw +
-           (disturbance.is_confirmed && disturbance.is_single_jump() && dip_pu > typical_dip_pu
-                ? get_load_mw() * (dip_pu - typical_dip_pu)
+           (disturbance.is_confirmed
+                ? max_voltage_exponent * get_load_mw() * (dip_pu - typical_dip_pu)
                 : 0);
   }
   const double relief_ratio =

@@ -23,9 +23,24 @@ constexpr double max_swing_hz = 0.026;
 bool undoes_step(const Disturbance& earlier, const Disturbance& later) {
   return earlier.location && later.location && !earlier.round_index &&
          later.first_index - earlier.first_index <= ShedSchedule::max_fault_count &&
-         earlier.location->bus == later.location->bus &&
+         earlier.location->overlaps(*later.location) &&
          std::abs(earlier.location->flow_mw + later.location->flow_mw) <
              std::abs(earlier.location->flow_mw) / 2;
+}
+
+/// A fault at a power station can pass for its unit's trip, but frequency does not fall until the
+/// next jump, at `index`.
+bool was_fault_onset(const Disturbance& disturbance, SampleIndex index) {
+  return disturbance.is_unit_trip() && !disturbance.is_reported && !disturbance.round_index &&
+         disturbance.size && disturbance.size->mean_mw == 0 &&
+         index - disturbance.first_index <= ShedSchedule::max_fault_count;
+}
+
+/// Whether a jump just after `disturbance` is no clearing of a fault. The playback then stays
+/// valid, and can name every unit that has tripped.
+bool may_be_further_trip(const Disturbance& disturbance) {
+  return disturbance.is_single_jump() && disturbance.is_evident_trip() &&
+         disturbance.location->absorbed_mvar < disturbance.location->flow_mw / 3;
 }
 
 }  // namespace
@@ -69,6 +84,9 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
       Location location = *disturbance.location;
       std::erase_if(location.units, is_running);
       location.output.reset();
+      if (location.units.empty()) {
+        location.clear_trips();
+      }
       set_location(disturbance, location);
     }
   }
@@ -325,6 +343,12 @@ void DeficitTracker::restart_after_jumps(Disturbance& disturbance) {
 void DeficitTracker::add_jump(SampleIndex earliest_index) {
   const Trace& means = trace_.get_means();
   const SampleIndex index = get_newest_index();
+  if (!disturbances_.empty() && was_fault_onset(disturbances_.back(), index)) {
+    Disturbance& fault = disturbances_.back();
+    set_location(fault, std::nullopt);
+    fault.is_over = fault.is_confirmed = fault.is_tabled = false;
+    fault.size.reset();
+  }
   if (!disturbances_.empty() && !disturbances_.back().is_over) {
     Disturbance& newest = disturbances_.back();
     if (index - newest.first_index > ShedSchedule::max_fault_count + schedule_.jump_count) {
@@ -332,6 +356,9 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
     } else if (is_swing(newest) || trace_.is_undisturbed(newest.first_index - 1, index - 1)) {
       set_location(newest, std::nullopt);
       disturbances_.pop_back();
+    } else if (may_be_further_trip(newest)) {
+      newest.tail_count = static_cast<int>(index - newest.first_index);
+      return;
     } else {
       set_location(newest, std::nullopt);
       // Only the net effect of a fault matters.

@@ -80,6 +80,9 @@ class DeficitTracker {
   /// samples are clear of jumps and openings.
   std::optional<PowerEstimate> measure_deficit(SampleIndex onset) const;
 
+  /// How far the mean voltage has fallen since the jumps of `disturbance` ended.
+  double measure_voltage_decline_pu(const Disturbance& disturbance) const;
+
   /// The last sample at which a cut-off relay may open for `disturbance`.
   SampleIndex get_cut_off_deadline(const Disturbance& disturbance) const;
 
@@ -116,6 +119,7 @@ class DeficitTracker {
   void set_location(Disturbance& disturbance, std::optional<Location> location);
   void locate_disturbance(Disturbance& disturbance);
   double measure_slip_mw_s(SampleIndex index) const;
+  bool has_steady_baseline(const Disturbance& disturbance) const;
   bool is_power_step(const Disturbance& disturbance) const;
 
   BalanceRow make_row(SampleIndex first, SampleIndex index, double load_mw) const;

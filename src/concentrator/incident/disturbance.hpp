@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -11,15 +12,19 @@ namespace zomara {
 /// A small step can begin this many samples before its jump is detected.
 inline constexpr int onset_margin_count = 2;
 
+/// A `Location::trip_margin` above this leaves no doubt that a unit has tripped.
+inline constexpr double certain_trip_margin = 8;
+
 /// Where a step of power happened, by the flows in the lines.
 struct Location {
   std::size_t bus = 0;
-  double flow_mw = 0;        ///< The loss. It is as uncertain as the lines' reactances.
-  double rival_mw = 0;       ///< The largest unexplained flow at any other bus.
-  double line_error_mw = 0;  ///< The part of that which wrong reactances may explain.
-  double dropped_mw = 0;     ///< Load that dropped at another bus, together with a trip.
-  double residual_mw = 0;    ///< The loss, if no unit had tripped.
-  double absorbed_mvar = 0;  ///< The most that any bus draws, beyond what a tripped unit gave.
+  std::vector<std::size_t> zone;  ///< `bus`, and those that missing readings have merged with it.
+  double flow_mw = 0;             ///< The loss. It is as uncertain as the lines' reactances.
+  double rival_mw = 0;            ///< The largest unexplained flow at any other bus.
+  double line_error_mw = 0;       ///< The part of that which wrong reactances may explain.
+  double dropped_mw = 0;          ///< Load that dropped at another bus, together with a trip.
+  double residual_mw = 0;         ///< The loss, if no unit had tripped.
+  double absorbed_mvar = 0;       ///< The most that any bus draws, beyond what a tripped unit gave.
   std::vector<std::uint32_t> units;  ///< Those that have tripped.
   double trip_margin = 0;  ///< Twice the log odds of that against a source that is no unit.
   std::optional<PowerEstimate> output;  ///< Their sum, if telemetry gives each.
@@ -31,6 +36,18 @@ struct Location {
     }
     return PowerEstimate{output->mean_mw - dropped_mw,
                          std::hypot(output->sigma_mw, dropped_mw / 4)};
+  }
+
+  /// Whether both steps may have been at the same bus.
+  bool overlaps(const Location& other) const {
+    return std::ranges::find_first_of(zone, other.zone) != zone.end();
+  }
+
+  /// Takes the step for the loss of a source that is no unit.
+  void clear_trips() {
+    units.clear();
+    output.reset();
+    flow_mw = residual_mw;
   }
 
   /// The errors of single lines give other buses up to half of a step.
@@ -50,6 +67,7 @@ struct Disturbance {
   /// The rise of the deficit, less any load that opened unseen. It is negative for a loss of load.
   std::optional<PowerEstimate> size;
   bool is_reported = false;      ///< Telemetry has shown its trip.
+  bool is_trip_refuted = false;  ///< The balance contradicts the output of the unit at its bus.
   bool is_tabled = false;        ///< `size` includes the units' telemetry.
   bool may_reverse = false;      ///< It came with a fault.
   bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
@@ -62,6 +80,8 @@ struct Disturbance {
   double present_mw = 0;  ///< What the balance alone now shows, if the size may drift.
   double hidden_mw = 0;   ///< Later trips that only telemetry has shown, and that `size` lacks.
   double drift_mw = 0;    ///< How fast its size changes, as in `BalanceStep`.
+  /// By `DeficitTracker::measure_deficit`, when it became final. Load drifts in a later one.
+  std::optional<PowerEstimate> measured;
 
   /// When the first round for it was issued, and through which rank.
   std::optional<SampleIndex> round_index;
@@ -90,11 +110,11 @@ struct Disturbance {
     return is_unit_trip() && location->output && location->trip_margin > 25;
   }
   bool is_certain_trip() const {
-    return is_unit_trip() && (is_reported || location->trip_margin > 8);
+    return is_unit_trip() && (is_reported || location->trip_margin > certain_trip_margin);
   }
   /// Whether the flows alone show that it is a new step.
   bool is_independent_step() const {
-    if (!is_confirmed || !size) {
+    if (!is_confirmed || !size || size->sigma_mw > std::abs(size->mean_mw) / 3) {
       return false;
     }
     const double flow_mw = location->flow_mw;

@@ -30,10 +30,22 @@ double compute_remainder_mw(const DeficitTracker& tracker) {
   return max_remainder_share * tracker.find_largest_step_mw();
 }
 
+bool is_undersized(const NetDeficit& incident) {
+  return incident.measured &&
+         incident.measured->mean_mw - bound_sigmas * incident.measured->sigma_mw >
+             add_tolerance(incident.deficit_mw);
+}
+
 /// How much more can open within the tolerance.
 double compute_spare_mw(const DeficitTracker& tracker, const NetDeficit& incident) {
-  return add_tolerance(incident.deficit_mw) - spare_sigmas * incident.last->size->sigma_mw -
-         max_excess_mw / 2 - tracker.sum_automatic_mw(incident.first->first_index);
+  double limit_mw = add_tolerance(incident.deficit_mw - incident.added_mw) -
+                    spare_sigmas * incident.last->size->sigma_mw;
+  // The steps of a ramp are too small to be sized, but the course of frequency shows their sum.
+  if (incident.measured && incident.last->growth_mw > tracker.get_resolution_mw() / 2) {
+    limit_mw = std::max(limit_mw, add_tolerance(incident.measured->mean_mw) -
+                                      spare_sigmas * incident.measured->sigma_mw);
+  }
+  return limit_mw - max_excess_mw / 2 - tracker.sum_automatic_mw(incident.first->first_index);
 }
 
 }  // namespace
@@ -60,7 +72,8 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
     return 0;
   }
   const bool is_sized = incident.last != nullptr && incident.last == &disturbances.back() &&
-                        incident.last->is_confirmed && incident.last->growth_mw == 0;
+                        incident.last->is_confirmed && incident.last->growth_mw == 0 &&
+                        !is_undersized(incident);
   const bool has_round = now - tracker.get_last_shed_index() < ShedSchedule::standalone_count;
   const Imbalance imbalance =
       tracker.measure_imbalance(has_round ? ramp_window_count : emergency_window_count);
@@ -144,7 +157,9 @@ double FrequencyRules::size_recovery(const DeficitTracker& tracker,
   goal.last_shed_index = incident.get_shed_deadline() - evaluation_period_count;
   goal.horizon = goal.deadline + swing_count;
   goal.margin_hz = std::min(tracker.get_trace().measure_spread_hz(), schedule_.surplus_hz) / 2;
-  return tracker.get_swing_model().compute_recovery_mw(means, first, goal);
+  const double mw = tracker.get_swing_model().compute_recovery_mw(means, first, goal);
+  // The postponed part of the cut must open anyway, and damps the swing best now.
+  return mw > 0 ? std::max(mw, std::min(*goal.max_mw, incident.deficit_mw - incident.shed_mw)) : mw;
 }
 
 /// It begins before the evaluation, because an opening can be reported after a later sample.

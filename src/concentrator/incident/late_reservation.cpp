@@ -38,8 +38,11 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
   const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
   // A larger imbalance would be an emergency before the deadline.
   const double max_mw = schedule_.urgent_hz_per_s / 2 * tracker.get_swing_model().get_inertia(now);
+  const bool is_standalone_loss =
+      loss->size->mean_mw > 0.8 * schedule_.get_standalone_mw(tracker.get_header().load_mw());
   is_active_ =
-      silent_mw < std::min((1 - min_opened_share) * max_silent_mw_, max_mw) &&
+      silent_mw < max_mw &&
+      (is_standalone_loss || silent_mw < (1 - min_opened_share) * max_silent_mw_) &&
       now <= loss->first_index + ShedSchedule::standalone_count + schedule_.max_breaker_count;
   if (is_active_ && !request.may_silent_relays_open) {
     request.may_silent_relays_open = true;

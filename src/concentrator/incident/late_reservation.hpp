@@ -6,8 +6,9 @@ namespace zomara {
 
 /// Keeps silent relays from being replaced while they may still open.
 ///
-/// A cut-off relay that distrusts its first estimate opens only at its deadline. Crashed relays
-/// must be replaced long before that. Silent relays count as cut off once some of them have opened.
+/// A cut-off relay that distrusts its first estimate opens only at its deadline. Silent relays
+/// stay reserved until then, unless their load is too much for frequency to wait for. For a loss on
+/// which they need not act, they count as cut off only once some of them have opened.
 class LateReservation {
  public:
   explicit LateReservation(const SystemOptions& options) : schedule_(options) {}

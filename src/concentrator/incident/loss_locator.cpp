@@ -229,6 +229,11 @@ std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
   const double sign = -means_mw.minCoeff() > 1.5 * means_mw.maxCoeff() ? -1 : 1;
   Location location;
   location.residual_mw = sign * (sign * means_mw).maxCoeff(&location.bus);
+  for (std::size_t bus = 0; bus < residuals.zones.size(); ++bus) {
+    if (residuals.zones[bus] == residuals.zones[location.bus]) {
+      location.zone.push_back(bus);
+    }
+  }
   if (const auto trip = location.residual_mw > inputs.resolution_mw / 2
                             ? find_zone_trip(location.bus)
                             : std::nullopt) {

@@ -21,6 +21,11 @@ constexpr int max_offset_count = count_samples(2s);
 /// The measured deficit overrides the proven one if they differ by this many standard deviations.
 constexpr double proof_sigmas = 1.5;
 
+constexpr double contradiction_sigmas = 2.5;
+
+/// The error of the playback that the variance of a size omits.
+constexpr double size_bias_share = 0.03;
+
 /// Telemetry shows a trip within this time.
 constexpr int max_attribution_count = count_samples(4500ms);
 
@@ -34,7 +39,7 @@ bool undoes_drop(const std::deque<Disturbance>& disturbances, const Disturbance&
   for (const Disturbance& item : disturbances) {
     const SampleIndex age = loss.first_index - item.first_index;
     if (age >= 0 && age <= max_exact_return_count && item.is_single_jump() && item.location &&
-        item.location->bus == loss.location->bus) {
+        item.location->overlaps(*loss.location)) {
       net_mw += item.location->flow_mw;
       recent_mw += age <= max_return_count ? item.location->flow_mw : 0;
     }
@@ -62,7 +67,7 @@ class Surplus {
         (loss.is_single_jump() &&
          (loss.is_reported ||
           (drop_->is_located() && drop_->location->flow_mw < 0 && loss.is_confirmed &&
-           drop_->location->bus != loss.location->bus &&
+           !drop_->location->overlaps(*loss.location) &&
            (!is_recent(loss) || (drop_->is_confirmed &&
                                  (loss.is_certain_trip() || std::abs(mw - mw_) > mw_ / 10))))))) {
       return mw;
@@ -111,17 +116,10 @@ double subtract_returned_generation(double mw, NetDeficit& incident) {
 bool is_released(const Disturbance& disturbance, bool is_surplus_known,
                  const DeficitTracker& tracker, const ShedSchedule& schedule) {
   const bool is_small = disturbance.size->mean_mw < 2.5 * tracker.get_resolution_mw();
-  // A loss that depresses the voltage of the whole grid threatens synchronism before frequency.
-  const bool is_voltage_collapsing =
-      tracker.get_trace().get_means().get_point(tracker.get_newest_index()).voltage_pu <
-      std::min(min_hold_voltage_pu, tracker.get_trace()
-                                        .get_means()
-                                        .get_point(disturbance.get_settled_index(schedule))
-                                        .voltage_pu);
   const bool must_wait =
       disturbance.is_certain_trip()
           ? is_small && !disturbance.is_tabled
-          : is_small || (disturbance.may_reverse && !is_voltage_collapsing) ||
+          : is_small || (disturbance.may_reverse && !is_voltage_collapsing(tracker, disturbance)) ||
                 (disturbance.follows_surplus && !is_surplus_known &&
                  disturbance.size->mean_mw <
                      1.5 * schedule.urgent_hz_per_s *
@@ -172,9 +170,10 @@ void reconcile_deficit(NetDeficit& incident) {
     if (measured->mean_mw - proof_sigmas * measured->sigma_mw > incident.proven_mw &&
         mw < incident.deficit_mw) {
       mw = std::min(incident.deficit_mw, measured->mean_mw);
-      variance = mw < incident.deficit_mw && incident.open_variance > 0
-                     ? std::pow(measured->sigma_mw, 2)
-                     : incident.open_variance;
+      variance = incident.open_variance > 0
+                     ? std::max(mw < incident.deficit_mw ? 0 : incident.open_variance,
+                                std::pow(measured->sigma_mw, 2))
+                     : 0;
     }
     // Two steps can each claim the same loss.
     if (incident.last->swing_mw > 0) {
@@ -190,6 +189,26 @@ void reconcile_deficit(NetDeficit& incident) {
   incident.open_variance = variance;
 }
 
+/// If the final measurement contradicts sizes that no telemetry gives, a step was missed or
+/// misread. The cut is then completed to a lower bound of that measurement.
+void apply_final_measurement(const DeficitTracker& tracker, NetDeficit& incident) {
+  const Disturbance& newest = tracker.get_disturbances().back();
+  if (!newest.is_final || !newest.measured || incident.untabled_variance == 0 ||
+      incident.deficit_mw == 0 ||
+      newest.first_index - incident.last->last_index > max_offset_count) {
+    return;
+  }
+  const double earlier_mw =
+      tracker.sum_automatic_mw(incident.onset_index) - tracker.sum_automatic_mw(newest.first_index);
+  const double sigma_mw = newest.measured->sigma_mw + size_bias_share * earlier_mw;
+  const double error_mw = newest.measured->mean_mw + earlier_mw - incident.deficit_mw;
+  if (error_mw >
+      contradiction_sigmas * std::sqrt(incident.untabled_variance + sigma_mw * sigma_mw)) {
+    incident.added_mw = error_mw - proof_sigmas * sigma_mw;
+    incident.deficit_mw += incident.added_mw;
+  }
+}
+
 }  // namespace
 
 bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
@@ -199,6 +218,13 @@ bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
           trace.get_sustained_deviation_hz() < -0.7 * schedule.hold_fall_hz) ||
          (lowest_hz < -0.8 * schedule.hold_fall_hz &&
           means.get_point(means.get_newest_index()).deviation_hz < -schedule.hold_fall_hz);
+}
+
+bool is_voltage_collapsing(const DeficitTracker& tracker, const Disturbance& loss) {
+  const float voltage_pu =
+      tracker.get_trace().get_means().get_point(tracker.get_newest_index()).voltage_pu;
+  return tracker.measure_voltage_decline_pu(loss) >
+         (voltage_pu < min_hold_voltage_pu ? 0 : (1 - min_hold_voltage_pu) * 0.6);
 }
 
 double add_tolerance(double mw) {
@@ -256,6 +282,10 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
           disturbance.is_reported ? std::min(incident.last_mw, compute_proven_mw(disturbance)) : 0;
       const double variance = disturbance.is_final ? 0 : std::pow(disturbance.size->sigma_mw, 2);
       incident.open_variance += variance;
+      if (!disturbance.is_tabled || disturbance.growth_mw > 0) {
+        incident.untabled_variance +=
+            std::pow(disturbance.size->sigma_mw, 2) + std::pow(size_bias_share * mw, 2);
+      }
       incident.proven_variance += disturbance.is_independent_step() ? variance : 0;
     }
   }
@@ -266,6 +296,7 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
   incident.onset_index = find_earliest_onset(tracker.get_disturbances(), *incident.first);
   incident.measured = tracker.measure_deficit(incident.onset_index);
   reconcile_deficit(incident);
+  apply_final_measurement(tracker, incident);
   incident.shed_mw = tracker.sum_automatic_mw(incident.onset_index);
   if (incident.last->is_independent_step()) {
     // Whatever opened beyond the earlier losses was for a deficit that no step explains.

@@ -23,14 +23,16 @@ struct NetDeficit {
   const Disturbance* last = nullptr;
   SampleIndex onset_index = 0;  ///< Openings from this sample count against `deficit_mw`.
   double deficit_mw = 0;
-  double shed_mw = 0;                     ///< What has opened for it.
-  double proven_mw = 0;                   ///< The part that telemetry or an independent step shows.
-  double tripped_mw = 0;                  ///< The trips that telemetry has shown.
-  double last_mw = 0;                     ///< The part of that from `last`.
-  double confirmed_mw = 0;                ///< The part that line flows confirm.
-  double open_variance = 0;               ///< Of the sizes that are not final.
-  double proven_variance = 0;             ///< The part of that from independent steps.
-  double held_mw = 0;                     ///< Further losses that may yet return.
+  double shed_mw = 0;            ///< What has opened for it.
+  double proven_mw = 0;          ///< The part that telemetry or an independent step shows.
+  double tripped_mw = 0;         ///< The trips that telemetry has shown.
+  double last_mw = 0;            ///< The part of that from `last`.
+  double confirmed_mw = 0;       ///< The part that line flows confirm.
+  double open_variance = 0;      ///< Of the sizes that are not final.
+  double proven_variance = 0;    ///< The part of that from independent steps.
+  double untabled_variance = 0;  ///< Of the sizes that no telemetry gives, final or not.
+  double added_mw = 0;  ///< The part of `deficit_mw` that only the final measurement shows.
+  double held_mw = 0;   ///< Further losses that may yet return.
   std::optional<PowerEstimate> measured;  ///< By `DeficitTracker::measure_deficit`.
 
   /// The last sample for an opening that frequency does not force. A step just after the first may
@@ -44,6 +46,10 @@ struct NetDeficit {
 
 /// Whether frequency has fallen so far that no loss may wait.
 bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule);
+
+/// Whether `loss` depresses the voltage of the whole grid so far that machines may lose synchronism
+/// before frequency shows an emergency.
+bool is_voltage_collapsing(const DeficitTracker& tracker, const Disturbance& loss);
 
 /// The most that may open for a deficit of `mw`.
 double add_tolerance(double mw);

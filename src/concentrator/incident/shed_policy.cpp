@@ -16,10 +16,24 @@ constexpr double correction_time_s = 1.2;
 
 /// A smaller response of the governors, as a share of an urgent loss, swings within the steady
 /// band.
-constexpr double min_swing_share = 0.15;
+constexpr double min_swing_share = 0.07;
 
 /// Customers lose slightly less than the deficit on average.
 constexpr double target_share = 0.99;
+
+/// Exciters have usually reversed a fall of voltage above this.
+constexpr double critical_voltage_pu = 0.9;
+
+/// Whether the voltage is critical and still falls, after cut-off relays that act on schedule have
+/// opened. Waiting for the others risks a collapse, which is worse than their over-shed.
+bool is_synchronism_at_risk(const DeficitTracker& tracker, const Disturbance& loss) {
+  const Trace& means = tracker.get_trace().get_means();
+  const SampleIndex now = means.get_newest_index();
+  const float voltage_pu = means.get_point(now).voltage_pu;
+  return now - loss.last_index > signature_length && &loss == &tracker.get_disturbances().back() &&
+         voltage_pu < critical_voltage_pu &&
+         voltage_pu < means.get_point(now - emergency_window_count / 2).voltage_pu;
+}
 
 /// Every round and top-up passes here. With all that the incident has opened, it stays within the
 /// tolerance of the sized deficit, or of the measured one.
@@ -83,8 +97,9 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
       tracker.get_trace().get_sustained_deviation_hz() + options_.nominal_hz - options_.minimum_hz;
   const double tolerable_mw =
       tracker.get_swing_model().get_inertia(now) * margin_hz / correction_time_s;
+  const bool is_at_risk = is_synchronism_at_risk(tracker, last);
   const double sigmas =
-      std::clamp(tolerable_mw / (sigma_mw + 1e-9) - 1, 1.0,
+      std::clamp(is_at_risk ? 0 : tolerable_mw / (sigma_mw + 1e-9) - 1, 1.0,
                  last.size->mean_mw > urgent_mw ? emergency_sigmas : bound_sigmas);
   const double bound_mw = incident.deficit_mw - sigmas * sigma_mw;
   ShedRequest request{
@@ -96,7 +111,7 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
                                 may_silent_relays_open(tracker, *incident.first, now),
       .is_first_round = !incident.last->round_index};
   // Governors that have responded will overshoot and swing back, which a later shed damps.
-  const double max_postponed_mw = unconfirmed_share * last.size->mean_mw;
+  const double max_postponed_mw = is_at_risk ? 0 : unconfirmed_share * last.size->mean_mw;
   if (last.may_reverse && !last.is_certain_trip() &&
       now - last.first_index < ShedSchedule::lasting_loss_count) {
     request.target_mw -= max_postponed_mw;
@@ -140,6 +155,9 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
   late_reservation_.update_request(tracker, incident.last, load, request);
   if (request.is_first_round && is_late(tracker, *incident.last)) {
     request.reach_rank = std::numeric_limits<std::uint32_t>::max();
+  }
+  if (incident.last != nullptr && is_synchronism_at_risk(tracker, *incident.last)) {
+    request.may_silent_relays_open = false;
   }
   std::optional<FleetLoad::Selection> selection =
       select_within_evidence(request, tracker, incident, load);

@@ -231,7 +231,10 @@ struct Protection::Implementation {
     if (position->is_shadowed) {
       is_included = position->get_threshold_mw() <= step.mw;
     } else if (is_included && is_excluded(summary, settings.feeder)) {
-      is_included = position->get_threshold_mw() <= round.reserved_mw();
+      // A table that was planned during the shed omits the opened feeders, which the reserve
+      // counts.
+      const auto latched = tables.get_latched().find_position(now.monotonic, round.order_id());
+      is_included = latched.value_or(*position).get_threshold_mw() <= round.reserved_mw();
     }
     if (is_included) {
       command_trip(now, *position, step, output);
