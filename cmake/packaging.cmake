@@ -19,7 +19,8 @@ foreach(schema ${schemas})
 endforeach()
 
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
-install(FILES packaging/zomara@.service DESTINATION lib/systemd/system)
+install(FILES packaging/zomara@.service packaging/zomara-cleanup@.service
+        DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Zomara Island Power <protection@zomara.example>")

@@ -4,10 +4,13 @@
 
 **Cause.** `apply` read only the host's own relays.
 
-**Fix.** Coordinators and concentrators note each frequency excursion in shared memory, which `apply` reads.
+**Fix.** Coordinators and concentrators note each frequency excursion in shared memory, which `apply` reads. A host
+with only a store member reads the open incident from the store.
 
 **Rejected.** Asking the API: a host holds no token.
 
-**Cost and limits.** A host with only a store member or the plant still sees no disturbance.
+**Cost and limits.** A store-only host learns of an incident when it is committed, within about a second. A host with only the
+simulated plant sees none, and has no server or relay to restart.
 
-**Tests.** `DisturbanceMonitor.HostWithoutRelaysHoldsAfterAnExcursionThatAServerSaw`.
+**Tests.** `DisturbanceMonitor.HostWithoutRelaysHoldsAfterAnExcursionThatAServerSaw`,
+`DisturbanceMonitor.HostWithOnlyAStoreMemberHoldsWhileAnIncidentIsOpen`.

@@ -5,6 +5,7 @@ revision.
 
 **Cause.** A relay on the previous revision knows neither new address, and has only two concentrators.
 
-**Fix.** `init --from` moves at most one.
+**Fix.** `init --from` moves at most one. Another tester found the same with three moved coordinators, whose new keys
+left every relay without a table, so the limit applies to them too.
 
-**Tests.** `StoppedHostUpdate.RevisionMovesAtMostOneConcentrator`.
+**Tests.** `StoppedHostUpdate.RevisionMovesAtMostOneConcentrator`, `RevisionMovesAtMostOneCoordinator`.

@@ -123,6 +123,13 @@ std::string CertificateAuthority::get_certificate_pem() const {
   return encode_certificate(certificate_.get());
 }
 
+bool CertificateAuthority::should_reissue(const std::filesystem::path& certificate,
+                                          const HostPlan& host) const {
+  return key_ && !host.dns_name.empty() &&
+         X509_check_host(read_pem(certificate, PEM_read_bio_X509, X509_free).get(),
+                         host.dns_name.data(), host.dns_name.size(), 0, nullptr) != 1;
+}
+
 void CertificateAuthority::issue_certificate(const std::string& name, const HostPlan& host,
                                              const TlsFiles& files) const {
   if (!key_) {

@@ -22,6 +22,9 @@ class CertificateAuthority {
 
   std::string get_certificate_pem() const;
 
+  /// True if `certificate` lacks the DNS name of `host`, and this authority can replace it.
+  bool should_reissue(const std::filesystem::path& certificate, const HostPlan& host) const;
+
   /// Writes a new key and a server and client certificate for `host`'s addresses and 127.0.0.1.
   void issue_certificate(const std::string& name, const HostPlan& host,
                          const TlsFiles& files) const;

@@ -129,9 +129,11 @@ class DeploymentWriter {
     const auto get_previous_path = [&](const fs::path& path) {
       return secrets_.certificate_directory / host.name / path.lexically_relative(host.directory);
     };
-    if (secrets_.certificate_directory.empty() ||
-        !fs::exists(get_previous_path(files.certificate))) {
-      return secrets_.authority.issue_certificate(name, deployment_.hosts[host.host_index], files);
+    const HostPlan& plan = deployment_.hosts[host.host_index];
+    const fs::path previous_path = get_previous_path(files.certificate);
+    if (secrets_.certificate_directory.empty() || !fs::exists(previous_path) ||
+        secrets_.authority.should_reissue(previous_path, plan)) {
+      return secrets_.authority.issue_certificate(name, plan, files);
     }
     for (const fs::path& path : {files.certificate, files.private_key}) {
       fs::copy_file(get_previous_path(path), path);

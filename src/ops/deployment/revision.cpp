@@ -19,6 +19,16 @@ std::vector<NodeId> list_nodes(const HostPlan* host, Role role) {
   return nodes;
 }
 
+std::size_t count_moved_nodes(const Deployment& previous, const Deployment& deployment, Role role) {
+  std::size_t count = 0;
+  for (const HostPlan& host : previous.hosts) {
+    for (const NodeId node : list_nodes(&host, role)) {
+      count += 1 - std::ranges::count(list_nodes(deployment.find_host(host.name), role), node);
+    }
+  }
+  return count;
+}
+
 std::uint32_t take_free_index(std::set<std::uint32_t>& used_indexes) {
   std::uint32_t index = 0;
   while (!used_indexes.insert(index).second) {
@@ -80,6 +90,16 @@ void check_grid_change(const Grid& previous, const Grid& grid, const fs::path& d
                   "; only substations with feeders count");
 }
 
+void check_same_grid(const Deployment& previous, const Deployment& deployment) {
+  check_grid_change(*previous.grid, *deployment.grid, deployment.grid_directory);
+  if (previous.count_nodes(Role::plant) != deployment.count_nodes(Role::plant)) {
+    throw InputError(
+        "the key points cannot be added or removed, because the arming and the records of a "
+        "simulated plant do not apply to real devices; write a new deployment, with no --from or "
+        "--renew, and keep no data");
+  }
+}
+
 }  // namespace
 
 Deployment load_written_deployment(const fs::path& directory) {
@@ -123,7 +143,7 @@ Deployment load_renewed_deployment(const fs::path& path, Deployment previous) {
   }
   Deployment deployment = load_deployment(path, previous);
   if (previous.grid) {
-    check_grid_change(*previous.grid, *deployment.grid, deployment.grid_directory);
+    check_same_grid(previous, deployment);
   }
   return deployment;
 }
@@ -156,7 +176,7 @@ void keep_ports(const Deployment& previous, Deployment& deployment) {
 }
 
 void check_online_change(const Deployment& previous, const Deployment& deployment) {
-  check_grid_change(*previous.grid, *deployment.grid, deployment.grid_directory);
+  check_same_grid(previous, deployment);
   const auto check_unchanged = [](bool is_unchanged, std::string_view subject) {
     if (!is_unchanged) {
       throw InputError("{} cannot change online; use --renew, and restart every host", subject);
@@ -165,17 +185,12 @@ void check_online_change(const Deployment& previous, const Deployment& deploymen
   check_unchanged(previous.has_fault_injection == deployment.has_fault_injection &&
                       previous.is_testbed == deployment.is_testbed,
                   "fault_injection and testbed");
-  for (const Role role : {Role::plant, Role::store, Role::coordinator, Role::concentrator}) {
+  for (const Role role : {Role::store, Role::coordinator, Role::concentrator}) {
     check_unchanged(previous.count_nodes(role) == deployment.count_nodes(role),
                     fmt::format("the number of {} nodes", to_string(role)));
   }
-  std::size_t moved_concentrator_count = 0;
   for (const HostPlan& host : previous.hosts) {
     const HostPlan* next = deployment.find_host(host.name);
-    for (const NodeId node : list_nodes(&host, Role::concentrator)) {
-      moved_concentrator_count +=
-          1 - std::ranges::count(list_nodes(next, Role::concentrator), node);
-    }
     check_unchanged(
         next == nullptr || (next->address == host.address && next->first_port == host.first_port),
         fmt::format("the address and first_port of host \"{}\"", host.name));
@@ -184,10 +199,12 @@ void check_online_change(const Deployment& previous, const Deployment& deploymen
                       fmt::format("the {} role of host \"{}\"", to_string(role), host.name));
     }
   }
-  // A relay on the previous revision reaches no moved concentrator, and has only two.
-  if (moved_concentrator_count > 1) {
-    throw InputError("{} concentrators change their host; move only one in each revision",
-                     moved_concentrator_count);
+  // A moved server has a new key, so it counts as failed for a relay on the previous revision.
+  for (const Role role : {Role::concentrator, Role::coordinator}) {
+    if (const std::size_t count = count_moved_nodes(previous, deployment, role); count > 1) {
+      throw InputError("{} {}s change their host; move only one in each revision", count,
+                       to_string(role));
+    }
   }
 }
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/config/client_config.hpp"
-#include "common/config/host_config.hpp"
+#include "common/config/fields.hpp"
 #include "common/config/node_config.hpp"
 
 namespace zomara {
@@ -75,6 +75,10 @@ void DeploymentSecrets::save_authorities(const fs::path& directory) const {
   }
 }
 
+bool is_from_first_release(const HostConfig& host) {
+  return !load_private_config(host.directory / host_file_name).contains("revision");
+}
+
 DeploymentSecrets load_secrets(const Deployment& previous, const fs::path& directory) {
   DeploymentSecrets secrets{.certificate_directory = directory};
   for (const HostPlan& plan : previous.hosts) {
@@ -84,6 +88,9 @@ DeploymentSecrets load_secrets(const Deployment& previous, const fs::path& direc
     secrets.key_step = config.key_step;
     secrets.control_token = config.control_token;
     HostSecrets& host = secrets.hosts[plan.name] = {config.runtime_directory};
+    if (is_from_first_release(config)) {
+      continue;  // New keys shut out any host that still runs it.
+    }
     for (const NodeId node : plan.nodes) {
       const NodeConfig identity = load_node_identity(config.get_node_file(node));
       host.nodes.emplace(node, NodeSecrets{identity.keys, identity.alternate_keys});

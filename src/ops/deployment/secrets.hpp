@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/config/host_config.hpp"
 #include "common/protocol/keys.hpp"
 #include "common/protocol/token.hpp"
 #include "ops/deployment/certificate_authority.hpp"
@@ -50,5 +51,8 @@ struct DeploymentSecrets {
 
 /// Returns the secrets for the revision after `previous`, which was read from `directory`.
 DeploymentSecrets load_secrets(const Deployment& previous, const std::filesystem::path& directory);
+
+/// True if release 0.1.0 wrote the host's files. Its nodes cannot work with those of a later one.
+bool is_from_first_release(const HostConfig& host);
 
 }  // namespace zomara

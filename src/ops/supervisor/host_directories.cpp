@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "common/bus/layout.hpp"
 #include "common/core/error.hpp"
 #include "ops/supervisor/running_nodes.hpp"
 
@@ -14,6 +15,19 @@ bool has_nodes_of_copy(const std::filesystem::path& owner_link, const HostConfig
   std::error_code ignored_error;
   return !std::filesystem::equivalent(owner_link, config.directory, ignored_error) &&
          !list_running_nodes({.directory = owner_link}).empty();
+}
+
+/// The killed supervisor of another release leaves shared memory that no node of this one can map.
+void remove_foreign_memory(const HostConfig& config) {
+  try {
+    map_bus_layout(config.runtime_directory);
+  } catch (const InputError&) {
+    if (list_running_nodes(config).empty()) {
+      for (const auto& entry : std::filesystem::directory_iterator(config.runtime_directory)) {
+        std::filesystem::remove_all(entry);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -41,6 +55,7 @@ HostDirectories::HostDirectories(const HostConfig& config)
     throw InputError("{}: host {} is already running from another directory",
                      config.directory.string(), config.name);
   }
+  remove_foreign_memory(config);
   std::filesystem::remove(owner_link);
   std::filesystem::create_directory_symlink(config.directory, owner_link);
 }

@@ -1,2 +1,3 @@
-zomara_add_library(update PUBLIC zomara::config zomara::runtime
-                   PRIVATE zomara::bus zomara::etcd zomara::supervisor spdlog::spdlog)
+zomara_add_library(update PUBLIC zomara::config zomara::runtime zomara::store
+                   PRIVATE zomara::bus zomara::deployment zomara::etcd zomara::state
+                           zomara::supervisor spdlog::spdlog)

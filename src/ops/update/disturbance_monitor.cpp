@@ -4,6 +4,7 @@
 
 #include "common/bus/layout.hpp"
 #include "common/protocol/report.hpp"
+#include "coordinator/state/stream.hpp"
 
 namespace zomara {
 namespace {
@@ -14,8 +15,10 @@ constexpr double min_energized_voltage_pu = 0.5;
 
 }  // namespace
 
-DisturbanceMonitor::DisturbanceMonitor(const HostConfig& host, const SystemOptions& options)
-    : bus_(map_bus_layout(host.runtime_directory)),
+DisturbanceMonitor::DisturbanceMonitor(const HostConfig& host, const SystemOptions& options,
+                                       StoreReader read_store)
+    : read_store_(std::move(read_store)),
+      bus_(map_bus_layout(host.runtime_directory)),
       excursions_(host.runtime_directory),
       options_(options) {
   for (const NodeId node : host.nodes) {
@@ -25,8 +28,21 @@ DisturbanceMonitor::DisturbanceMonitor(const HostConfig& host, const SystemOptio
   }
 }
 
+/// The leader rewrites an open incident under a new key at least every 6 s, and then empties it.
+bool DisturbanceMonitor::poll_open_incident() {
+  const StoreResponse response =
+      read_store_({.reads = {{get_record_key(Stream::open_incident, 0),
+                              get_record_key(Stream::open_incident, UINT64_MAX), 1}}});
+  if (response.reads.empty() || response.reads.front().empty()) {
+    return false;
+  }
+  const auto& [key, value] = response.reads.front().front();
+  return std::exchange(incident_key_, key) != key && !value.empty();
+}
+
 bool DisturbanceMonitor::poll_disturbance(MonotonicTime now) {
   const GridTime time = to_grid_time(bus_->newest_sample_ns);
+  const bool has_incident = read_store_ && poll_open_incident();
   bool has_movement = false;
   int abnormal_majority = 0;
   for (auto& [feeder, previous_count] : movement_counts_) {
@@ -42,7 +58,7 @@ bool DisturbanceMonitor::poll_disturbance(MonotonicTime now) {
       abnormal_majority += is_abnormal ? 1 : -1;
     }
   }
-  if (has_movement || abnormal_majority > 0) {
+  if (has_incident || has_movement || abnormal_majority > 0) {
     end_time_ = now + hold_time;
   }
   return now < end_time_ || excursions_.has_excursion_after(now - hold_time);

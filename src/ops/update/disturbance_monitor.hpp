@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "common/config/host_config.hpp"
 #include "common/core/options.hpp"
 #include "common/core/time.hpp"
 #include "common/runtime/excursion_record.hpp"
+#include "store/interface/transaction.hpp"
 
 namespace zomara {
 
@@ -15,13 +17,22 @@ struct BusLayout;
 /// all of it, so further restarts would exceed the fault budget.
 class DisturbanceMonitor {
  public:
-  DisturbanceMonitor(const HostConfig& host, const SystemOptions& options);
+  using StoreReader = std::function<StoreResponse(const StoreRequest&)>;
+
+  /// `read_store` may be empty.
+  DisturbanceMonitor(const HostConfig& host, const SystemOptions& options,
+                     StoreReader read_store = nullptr);
 
   /// Returns true for 10 s after a breaker of the host has moved, or most of its energized relays
-  /// or one of its servers have measured a frequency outside the steady band.
+  /// or one of its servers have measured a frequency outside the steady band, or the store's open
+  /// incident has changed.
   bool poll_disturbance(MonotonicTime now);
 
  private:
+  bool poll_open_incident();
+
+  StoreReader read_store_;
+  std::string incident_key_;
   std::shared_ptr<const BusLayout> bus_;
   ExcursionRecord excursions_;
   SystemOptions options_;

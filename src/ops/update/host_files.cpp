@@ -6,6 +6,7 @@
 #include "common/core/error.hpp"
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
+#include "ops/deployment/secrets.hpp"
 
 namespace zomara {
 namespace {
@@ -45,10 +46,11 @@ void check_revision(const HostConfig& installed, const HostConfig& next) {
         source, installed.revision);
   }
   load_grid(next.directory / "grid");
+  const bool keeps_keys = !is_from_first_release(installed);
   for (const NodeId node : next.nodes) {
     const NodeConfig config = load_node_config(next.get_node_file(node));
     hash_startup_settings(config);  // It reads every file that the node needs.
-    if (!fs::exists(installed.get_node_file(node))) {
+    if (!keeps_keys || !fs::exists(installed.get_node_file(node))) {
       continue;
     }
     const Peer current = load_node_identity(installed.get_node_file(node)).self;

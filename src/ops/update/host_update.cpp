@@ -86,17 +86,21 @@ void check_running_nodes(const HostConfig& host) {
   }
 }
 
-bool update_nodes(const HostConfig& host, const UpdateOptions& options) {
+bool update_nodes(const HostConfig& host, const std::set<NodeId>& deferred_nodes,
+                  const UpdateOptions& options) {
   // Every host has a bus node or the plant, and relays sort first.
   const NodeConfig server = load_node_config(host.get_node_file(std::ranges::max(host.nodes)));
   const std::size_t max_relay_count = get_max_relay_count(host, server, options.restart_percent);
   NodeMonitor monitor(host);
-  DisturbanceMonitor disturbances(host, server.options);
+  DisturbanceMonitor disturbances(host, server.options, monitor.get_store_reader());
   MonotonicTime progress_time = std::chrono::steady_clock::now();
   std::size_t min_pending_count = host.nodes.size();
   for (bool was_held = false;; std::this_thread::sleep_for(poll_period)) {
     const MonotonicTime now = std::chrono::steady_clock::now();
     std::vector<NodeObservation> nodes = monitor.observe_nodes(now);
+    std::erase_if(nodes, [&](const NodeObservation& node) {
+      return node.pid != 0 && deferred_nodes.contains(node.id);
+    });
     const std::vector<NodeObservation> restarts = select_restarts(nodes, max_relay_count);
     const bool is_held = disturbances.poll_disturbance(now) && !restarts.empty();
     if (!std::exchange(was_held, is_held) && is_held) {
@@ -110,6 +114,10 @@ bool update_nodes(const HostConfig& host, const UpdateOptions& options) {
     std::erase_if(nodes, std::mem_fn(&NodeObservation::is_updated));
     if (nodes.empty()) {
       spdlog::info("all {} nodes run revision {}", host.nodes.size(), host.revision);
+      if (!deferred_nodes.empty()) {
+        spdlog::info("{} new nodes enter service once the other servers have it",
+                     deferred_nodes.size());
+      }
       return true;
     }
     if (!restarts.empty() || nodes.size() < min_pending_count) {
@@ -149,7 +157,7 @@ bool update_host(const UpdateOptions& options) {
     spdlog::info("revision {} is installed, and the host is not running", host.revision);
     return true;
   }
-  return update_nodes(host, options);
+  return update_nodes(host, list_deferred_nodes(installed.nodes, host.nodes), options);
 }
 
 }  // namespace zomara

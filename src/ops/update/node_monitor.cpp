@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 #include <utility>
 
 #include "ops/supervisor/running_nodes.hpp"
@@ -69,6 +70,21 @@ std::vector<NodeObservation> NodeMonitor::observe_nodes(MonotonicTime now) {
     observation.is_in_service = now >= node.in_service_time;
   }
   return observations;
+}
+
+DisturbanceMonitor::StoreReader NodeMonitor::get_store_reader() const {
+  if (!store_ || std::ranges::any_of(host_.nodes, [](NodeId node) {
+        return node.role == Role::relay || node.role == Role::coordinator ||
+               node.role == Role::concentrator;
+      })) {
+    return nullptr;
+  }
+  return [this](const StoreRequest& request) {
+    const auto promise = std::make_shared<std::promise<StoreResponse>>();
+    store_->send_request(
+        request, [promise](StoreResponse response) { promise->set_value(std::move(response)); });
+    return promise->get_future().get();
+  };
 }
 
 void NodeMonitor::restart_node(const NodeObservation& node) {

@@ -6,6 +6,7 @@
 #include "common/config/host_config.hpp"
 #include "common/config/node_status.hpp"
 #include "common/core/time.hpp"
+#include "ops/update/disturbance_monitor.hpp"
 #include "ops/update/restart_plan.hpp"
 
 namespace zomara {
@@ -25,6 +26,9 @@ class NodeMonitor {
 
   /// Ends the node's process. The supervisor starts the next.
   void restart_node(const NodeObservation& node);
+
+  /// Empty unless the host has a store member, and no node that measures or receives frequency.
+  DisturbanceMonitor::StoreReader get_store_reader() const;
 
  private:
   struct Node {

@@ -25,6 +25,21 @@ std::vector<NodeObservation> select_within_limit(const std::vector<NodeObservati
 
 }  // namespace
 
+std::set<NodeId> list_deferred_nodes(const std::vector<NodeId>& previous_nodes,
+                                     const std::vector<NodeId>& nodes) {
+  const auto is_field_node = [](NodeId node) {
+    return node.role == Role::relay || node.role == Role::bus || node.role == Role::devices;
+  };
+  std::set<NodeId> deferred_nodes;
+  if (!std::ranges::all_of(nodes, is_field_node)) {
+    std::ranges::copy_if(nodes, std::inserter(deferred_nodes, deferred_nodes.end()), is_field_node);
+    for (const NodeId node : previous_nodes) {
+      deferred_nodes.erase(node);
+    }
+  }
+  return deferred_nodes;
+}
+
 std::vector<NodeObservation> select_restarts(std::span<const NodeObservation> nodes,
                                              std::size_t max_relay_count) {
   std::vector<NodeObservation> relays;

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,11 @@ struct NodeObservation {
 
   bool is_updated() const { return is_in_service && !needs_restart && !needs_reload; }
 };
+
+/// Returns the relays and gateways that a revision adds to a host with a server. They can enter
+/// service only after the hosts that follow this one have the revision, so nothing waits for them.
+std::set<NodeId> list_deferred_nodes(const std::vector<NodeId>& previous_nodes,
+                                     const std::vector<NodeId>& nodes);
 
 /// Returns the nodes to restart now, in the order of `nodes`: one server at a time, and then as
 /// many relays as keep at most `max_relay_count` out of service. So a revision that breaks the

@@ -1,6 +1,7 @@
 #include "common/config/node_config.hpp"
 #include "common/input/files.hpp"
 #include "ops/deployment/deployment_writer.hpp"
+#include "ops/deployment/revision.hpp"
 #include "support/input_error.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -33,6 +34,14 @@ TEST_F(DeviceDeploymentTest, RefusesTheSimulatedPlantAndFaultInjection) {
   EXPECT_INPUT_ERROR(load_deployment(path), "line 1: fault_injection is for the simulated plant");
   write_file(path, text.insert(text.find("\"store\""), "\"plant\", "));
   EXPECT_INPUT_ERROR(load_deployment(path), "and never with it, got 1");
+}
+
+TEST_F(DeviceDeploymentTest, DoesNotContinueASimulatedDeployment) {
+  Deployment simulated = load_deployment(path);
+  simulated.hosts[0].nodes.push_back({Role::plant, 0});
+  EXPECT_INPUT_ERROR(load_renewed_deployment(path, simulated), "write a new deployment");
+  EXPECT_INPUT_ERROR(check_online_change(simulated, load_deployment(path)),
+                     "write a new deployment");
 }
 
 }  // namespace

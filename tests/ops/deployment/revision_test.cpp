@@ -162,5 +162,18 @@ TEST_F(Revision, NewCertificateWithoutTheAuthorityKeyNeedsARotation) {
   EXPECT_TRUE(load_nodes(revision).at({Role::coordinator, 0}).alternate_keys);
 }
 
+TEST_F(Revision, NewDnsNameOfAHostReplacesItsCertificates) {
+  const Deployment previous = load_written_deployment(directory / "1");
+  Deployment deployment = load_deployment(directory / "island.toml", previous);
+  deployment.hosts[0].dns_name = "spare.example";
+  write_deployment(deployment, directory / "2", DeploymentData::omit,
+                   load_secrets(previous, directory / "1"));
+  const auto is_kept = [&](const std::string& path) {
+    return read_file(directory / "1" / path) == read_file(directory / "2" / path);
+  };
+  EXPECT_FALSE(is_kept("spare/nodes/coordinator-0.pem"));
+  EXPECT_TRUE(is_kept("centre/nodes/coordinator-1.pem"));
+}
+
 }  // namespace
 }  // namespace zomara

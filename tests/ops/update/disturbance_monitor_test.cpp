@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "common/bus/layout.hpp"
+#include "coordinator/state/stream.hpp"
+#include "store/interface/memory_store.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace zomara {
@@ -41,6 +43,24 @@ TEST(DisturbanceMonitor, HostWithoutRelaysHoldsAfterAnExcursionThatAServerSaw) {
   EXPECT_TRUE(poll_trace(2s, 49.7F));
   EXPECT_TRUE(poll_trace(11s, 50));
   EXPECT_FALSE(poll_trace(12s, 50));
+}
+
+TEST(DisturbanceMonitor, HostWithOnlyAStoreMemberHoldsWhileAnIncidentIsOpen) {
+  const TemporaryDirectory directory;
+  MemoryStore store;
+  DisturbanceMonitor monitor(
+      {.nodes = {{Role::store, 0}}, .runtime_directory = directory / "runtime"}, {},
+      [&](const StoreRequest& request) { return store.apply_request(request); });
+  const auto poll_record = [&](Duration time, std::uint64_t index, const std::string& record) {
+    store = {};
+    store.apply_request({.puts = {{get_record_key(Stream::open_incident, index), record}}});
+    return monitor.poll_disturbance(MonotonicTime(time));
+  };
+  EXPECT_FALSE(poll_record(1s, 4, ""));
+  EXPECT_TRUE(poll_record(2s, 5, "incident"));
+  EXPECT_TRUE(poll_record(8s, 6, "incident"));
+  EXPECT_TRUE(poll_record(17s, 7, ""));
+  EXPECT_FALSE(poll_record(18s, 7, ""));
 }
 
 }  // namespace

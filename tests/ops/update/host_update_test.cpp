@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "common/bus/layout.hpp"
+#include "common/config/node_config.hpp"
 #include "common/process/child_process.hpp"
 #include "ops/deployment/deployment_fixture.hpp"
 #include "ops/supervisor/host_data.hpp"
@@ -141,6 +143,36 @@ TEST_F(StoppedHostUpdate, RevisionMovesAtMostOneConcentrator) {
   move_concentrator();
   move_concentrator();
   EXPECT_INPUT_ERROR(write_revision(), "move only one in each revision");
+}
+
+TEST_F(StoppedHostUpdate, RevisionMovesAtMostOneCoordinator) {
+  edit_file("island.toml", R"(, "coordinator", "coordinator"])", "]");
+  edit_file("island.toml", R"("relay"])", R"("relay", "coordinator", "coordinator"])");
+  EXPECT_INPUT_ERROR(write_revision(), "2 coordinators change their host");
+}
+
+TEST_F(StoppedHostUpdate, UpgradeFromTheFirstReleaseReplacesTheKeysOfItsNodes) {
+  for (const char* path : {"1/spare", "1/centre", "1/field", "host"}) {
+    edit_file(fs::path(path) / "host.toml", "revision = 1\n", "");
+    fs::permissions(directory / path / "host.toml", fs::perms::owner_read | fs::perms::owner_write);
+  }
+  const auto get_key = [&] {
+    return load_node_identity(host_directory / "nodes/relay-0.toml").self.public_key;
+  };
+  const PublicKey first_key = get_key();
+  write_revision();
+  EXPECT_TRUE(apply_revision("2/field"));
+  EXPECT_NE(get_key(), first_key);
+  EXPECT_EQ(read_file(directory / "2/client/ana.toml"), read_file(directory / "1/client/ana.toml"));
+}
+
+TEST_F(StoppedHostUpdate, StartRemovesTheSharedMemoryOfAnotherRelease) {
+  const HostConfig host = load_host_config(host_directory);
+  fs::create_directory(host.runtime_directory);
+  fs::permissions(host.runtime_directory, fs::perms::owner_all);
+  write_file(host.runtime_directory / "process-bus", "\1");
+  const HostDirectories supervisor_lock(host);
+  EXPECT_NO_THROW(map_bus_layout(host.runtime_directory));
 }
 
 }  // namespace

@@ -55,5 +55,13 @@ TEST_F(RestartPlan, FailedRelayRestartsFirstAndCountsTowardTheLimit) {
   EXPECT_THAT(restart_selected(), ElementsAre(5, 2));
 }
 
+TEST(DeferredNodes, AreTheRelaysThatAServerHostGains) {
+  const NodeId server{Role::concentrator, 0};
+  const NodeId kept{Role::relay, 1};
+  const NodeId added{Role::relay, 2};
+  EXPECT_THAT(list_deferred_nodes({kept}, {server, kept, added}), ElementsAre(added));
+  EXPECT_THAT(list_deferred_nodes({kept}, {kept, added}), IsEmpty());
+}
+
 }  // namespace
 }  // namespace zomara
