@@ -2,7 +2,7 @@
 
 #include <sys/wait.h>
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "common/runtime/daemon.hpp"
 
@@ -10,6 +10,7 @@ namespace zomara {
 namespace {
 
 constexpr Duration pause_timeout = 10s;
+constexpr Duration slow_step_time = 3s;
 
 }  // namespace
 
@@ -46,12 +47,15 @@ void LocalMember::sleep_while_running(Duration duration) const {
 
 void LocalMember::wait_until(std::string_view goal, Duration timeout,
                              const std::function<bool()>& is_done) const {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const auto start_time = std::chrono::steady_clock::now();
   while (!is_done()) {
-    if (std::chrono::steady_clock::now() > deadline) {
+    if (std::chrono::steady_clock::now() > start_time + timeout) {
       throw MemberInterruption(fmt::format("{} took over {} s", goal, to_seconds(timeout)));
     }
     sleep_while_running(10ms);
+  }
+  if (const Duration time = std::chrono::steady_clock::now() - start_time; time > slow_step_time) {
+    spdlog::warn("{} took {:.1f} s", goal, to_seconds(time));
   }
 }
 
