@@ -405,11 +405,7 @@ void DeficitTracker::clear_disturbances() {
 }
 
 void DeficitTracker::add_load(SampleIndex now, const FleetLoad& load) {
-  // The shards' lists begin up to a few samples apart.
-  const SampleIndex first = now - listed_opening_count + 4;
-  openings_.erase(openings_.lower_bound(first), openings_.end());
-  openings_.erase(openings_.begin(), openings_.lower_bound(now - retention_count));
-  openings_.insert(load.get_openings().lower_bound(first), load.get_openings().end());
+  openings_ = load.get_openings();
   for (Disturbance& disturbance : disturbances_) {
     if (!disturbance.is_final) {
       disturbance.unobserved_mw = load.sum_unobserved_mw(disturbance.round_rank);

@@ -1,6 +1,7 @@
 #include "concentrator/incident/fleet_load.hpp"
 
-#include <numeric>
+#include <cmath>
+#include <utility>
 
 namespace zomara {
 namespace {
@@ -9,12 +10,13 @@ constexpr double cut_off_reach = 0.8;
 
 }  // namespace
 
-FleetLoad::FleetLoad(std::size_t rank_count)
+FleetLoad::FleetLoad(std::size_t rank_count, OpeningHistory openings)
     : rank_count_(rank_count),
       available_(rank_count, RankHistogram::fine_bin_count),
       unconfirmed_(rank_count, RankHistogram::coarse_bin_count),
       silent_(unconfirmed_),
-      unobserved_(unconfirmed_) {}
+      unobserved_(unconfirmed_),
+      openings_(std::move(openings)) {}
 
 void FleetLoad::add_shard(const wire::ShardLoad& load) {
   available_.add_message(load.available());
@@ -25,11 +27,6 @@ void FleetLoad::add_shard(const wire::ShardLoad& load) {
   opening_mw_ += load.opening_mw();
   pending_mw_ += load.pending_mw();
   commanded_rank_ = std::max(commanded_rank_, load.commanded_rank());
-  for (int index = 0; index < load.opening_ages_size(); ++index) {
-    OpenedLoad& opened = openings_[load.sample_index() - load.opening_ages(index)];
-    opened.automatic_mw += load.automatic_mw(index);
-    opened.manual_mw += load.manual_mw(index);
-  }
 }
 
 double FleetLoad::sum_unobserved_mw(std::uint32_t last_rank) const {
@@ -72,17 +69,13 @@ bool is_valid_load(const wire::ShardLoad& load, GridTime now) {
   // A sum is finite only if every term is.
   const float sum = load.relay_count() + load.opening_mw() + load.pending_mw() +
                     load.available().quantum_mw() + load.unconfirmed().quantum_mw() +
-                    load.silent().quantum_mw() + load.unobserved().quantum_mw() +
-                    std::reduce(load.automatic_mw().begin(), load.automatic_mw().end()) +
-                    std::reduce(load.manual_mw().begin(), load.manual_mw().end());
+                    load.silent().quantum_mw() + load.unobserved().quantum_mw();
   const float lowest_quantum_mw =
       std::min({load.available().quantum_mw(), load.unconfirmed().quantum_mw(),
                 load.silent().quantum_mw(), load.unobserved().quantum_mw()});
   return std::isfinite(sum) && lowest_quantum_mw >= 0 &&
-         load.automatic_mw_size() == load.opening_ages_size() &&
-         load.manual_mw_size() == load.opening_ages_size() && load.sample_index() >= 0 &&
          load.table_ns() <= to_nanoseconds(now + 1s) &&
-         load.sample_index() <= to_sample_index(now + 1s);
+         load.movement_version() <= to_nanoseconds(now + 1s);
 }
 
 }  // namespace zomara

@@ -13,8 +13,10 @@ struct OpenedLoad {
   double manual_mw = 0;
 };
 
-/// By the sample that first showed each opening.
+/// By the first sample that followed each opening.
 using OpeningHistory = std::map<SampleIndex, OpenedLoad>;
+
+inline constexpr Duration opening_retention = 60s;
 
 /// How much more an incident should shed.
 struct ShedRequest {
@@ -28,7 +30,7 @@ struct ShedRequest {
   bool is_first_round = false;  ///< It is issued even for silent relays alone, which may hear it.
 };
 
-/// The sum of every present concentrator's `ShardLoad`.
+/// The sum of every present concentrator's `ShardLoad`, with the openings that they omit.
 class FleetLoad {
  public:
   struct Selection {
@@ -37,7 +39,7 @@ class FleetLoad {
     std::optional<std::uint32_t> reach_rank;  ///< Cut-off relays above it stay closed.
   };
 
-  explicit FleetLoad(std::size_t rank_count);
+  explicit FleetLoad(std::size_t rank_count, OpeningHistory openings = {});
 
   void add_shard(const wire::ShardLoad& load);
 

@@ -117,6 +117,9 @@ bool IncidentMonitor::handle_update(GridTime now, std::uint32_t sender,
     return false;
   }
   Peer& peer = peers_[sender];
+  if (update.has_movements() && !add_peer_movements(now, peer, update.movements())) {
+    return false;
+  }
   peer.update_time = std::max(peer.update_time, sent_time);
   peer_disturbed_time_ = update.is_disturbed() ? now : peer_disturbed_time_;
   if (update.has_load() && sent_time >= peer.load_time) {
@@ -130,6 +133,45 @@ bool IncidentMonitor::handle_update(GridTime now, std::uint32_t sender,
     send_summary(now, outbox);
   }
   return !update.has_readings() || frames_.add_medians(now, update.readings());
+}
+
+bool IncidentMonitor::add_peer_movements(GridTime now, Peer& peer, const wire::MovementList& part) {
+  const std::optional<std::vector<Movement>> movements = decode_movements(part, now);
+  if (!movements) {
+    return false;
+  }
+  ledger_.add_movements(now, *movements);
+  if (part.version() > peer.movement_version) {
+    peer.movement_version = part.version();
+    peer.movement_parts.clear();
+  }
+  if (part.version() == peer.movement_version) {
+    peer.movement_parts.insert(part.part_index());
+    if (peer.movement_parts.size() == part.part_count()) {
+      peer.complete_movement_version = part.version();
+    }
+  }
+  return true;
+}
+
+/// Sends each change at once, and repeats the list at each sample, against loss.
+void IncidentMonitor::send_movements(GridTime now, Outbox& outbox) {
+  Peer& own = peers_[index_];
+  std::vector<Movement> movements = roster_.list_movements(now);
+  ledger_.add_movements(now, movements);
+  if (movements != sent_movements_) {
+    sent_movements_ = std::move(movements);
+    own.complete_movement_version = to_nanoseconds(now);
+  } else if (now - movements_sent_time_ < sample_period) {
+    return;
+  }
+  movements_sent_time_ = now;
+  for (wire::MovementList& part :
+       encode_movements(sent_movements_, own.complete_movement_version)) {
+    wire::ShardUpdate update;
+    update.mutable_movements()->Swap(&part);
+    send_update(now, std::move(update), outbox);
+  }
 }
 
 void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
@@ -146,11 +188,6 @@ void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
     }
     tracker_.add_frame(std::move(*frame));
   }
-  const auto& disturbances = tracker_.get_disturbances();
-  const auto first = std::ranges::find_if(disturbances, [this](const Disturbance& item) {
-    return frame_index_ - item.first_index < ShedSchedule::incident_count;
-  });
-  roster_.set_incident_onset(first == disturbances.end() ? frame_index_ : first->first_index);
 }
 
 void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
@@ -174,6 +211,7 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
   send_gaps(now, outbox);
   const bool is_load_due = now - peers_[index_].load_time >= load_period;
   if (is_load_due) {
+    send_movements(now, outbox);
     update_own_load(now);
   }
   const bool has_new_round = issue_round(now);
@@ -221,6 +259,7 @@ void IncidentMonitor::update_own_load(GridTime now) {
   own.update_time = own.load_time = now;
   own.load.Clear();
   own.load.set_order_id(get_active_order(tracker_.get_header(), order_time).order_id());
+  own.load.set_movement_version(sent_movements_.empty() ? 0 : own.complete_movement_version);
   own.load.set_table_ns(to_nanoseconds(roster_.get_table_time()));
   std::vector<const wire::ShardLoad*> loads;
   loads.reserve(peers_.size());
@@ -234,10 +273,6 @@ void IncidentMonitor::update_own_load(GridTime now) {
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
     const bool is_absent = loads[index] == nullptr || std::ranges::count(excluded, index) > 0;
-    const bool is_known = !is_absent && std::cmp_less(index, peer.load.return_indexes_size());
-    own.load.add_return_indexes(index == index_ ? roster_.get_return_index()
-                                : is_known      ? peer.load.return_indexes(static_cast<int>(index))
-                                                : 0);
     if (is_absent) {
       own.load.add_absent_concentrators(index);
     } else if (now - peer.load_time <= peer_timeout &&
@@ -249,13 +284,14 @@ void IncidentMonitor::update_own_load(GridTime now) {
   roster_.write_load(now, own.load);
 }
 
-/// The parts add up only while all present concentrators agree on the order and on who is absent.
+/// The parts add up only while all present concentrators agree on the order and on who is absent,
+/// and the openings that they omit have arrived.
 std::optional<FleetLoad> IncidentMonitor::merge_loads(GridTime now) const {
   const wire::ShardLoad& own = peers_[index_].load;
   if (std::ranges::count(own.absent_concentrators(), index_) > 0) {
     return std::nullopt;
   }
-  FleetLoad fleet(grid_->feeders.size());
+  FleetLoad fleet(grid_->feeders.size(), ledger_.get_openings());
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
     if (std::ranges::count(own.absent_concentrators(), index) > 0) {
@@ -263,7 +299,7 @@ std::optional<FleetLoad> IncidentMonitor::merge_loads(GridTime now) const {
     }
     if (now - peer.load_time > peer_timeout || peer.load.order_id() != own.order_id() ||
         !std::ranges::equal(peer.load.absent_concentrators(), own.absent_concentrators()) ||
-        !std::ranges::equal(peer.load.return_indexes(), own.return_indexes())) {
+        peer.load.movement_version() > peer.complete_movement_version) {
       return std::nullopt;
     }
     fleet.add_shard(peer.load);

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <set>
+
 #include "common/protocol/outbox.hpp"
+#include "concentrator/incident/movement_ledger.hpp"
 #include "concentrator/incident/shard_roster.hpp"
 #include "concentrator/incident/shed_policy.hpp"
 
 namespace zomara {
 
-/// A concentrator's part in an incident. It exchanges fixed-size updates with the other
+/// A concentrator's part in an incident. It exchanges updates with the other
 /// concentrators, pools what the relays have measured, and broadcasts one summary to its shard.
 /// Every concentrator does the same work, so none is needed.
 class IncidentMonitor {
@@ -33,12 +36,17 @@ class IncidentMonitor {
     GridTime update_time = distant_past;
     GridTime load_time = distant_past;
     wire::ShardLoad load;
+    std::int64_t movement_version = 0;       ///< Of the newest list of which a part has arrived.
+    std::set<std::uint32_t> movement_parts;  ///< Those that have arrived.
+    std::int64_t complete_movement_version = 0;
   };
 
   void exchange_frames(GridTime now, Outbox& outbox);
   bool may_have_missed_onset() const;
   bool is_replaced(GridTime now) const;
   void send_gaps(GridTime now, Outbox& outbox);
+  bool add_peer_movements(GridTime now, Peer& peer, const wire::MovementList& part);
+  void send_movements(GridTime now, Outbox& outbox);
   void update_own_load(GridTime now);
   std::optional<FleetLoad> merge_loads(GridTime now) const;
   bool is_leading() const;
@@ -53,6 +61,9 @@ class IncidentMonitor {
   std::vector<NodeId> peer_ids_;
   std::vector<Peer> peers_;  ///< By concentrator, with this one.
   ShardRoster roster_;
+  MovementLedger ledger_;
+  std::vector<Movement> sent_movements_;
+  GridTime movements_sent_time_ = distant_past;
   std::vector<VoltageCorrection> corrections_;  ///< By feeder.
   FrameAssembler frames_;
   DeficitTracker tracker_;

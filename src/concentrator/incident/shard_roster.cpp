@@ -55,7 +55,6 @@ std::uint32_t ShardRoster::Relay::read_rank(std::uint64_t order_id) const {
 ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
                          std::uint32_t concentrator_index, std::uint32_t concentrator_count)
     : grid_(&grid),
-      concentrator_index_(concentrator_index),
       opening_timeout_(ShedSchedule(options).opening_timeout),
       sample_delay_(get_sample_delay(options)),
       overdue_time_(min_overdue_time + get_sample_jitter(options)),
@@ -108,9 +107,6 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   if (now - report.sample_time > sample_delay_ + max_report_delay) {
     return;
   }
-  if (now - arrival_time_ > listed_opening_count / 4 * sample_period) {
-    return_index_ = to_sample_index(now);
-  }
   // If every relay was silent, this concentrator was, and its relays are not returning ones.
   if (now - std::exchange(arrival_time_, now) > overdue_time_) {
     first_arrival_time_ = now;
@@ -135,18 +131,16 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   relay.ready_time = was_follower ? relay.ready_time : now;
   read_breakers(now, stations_[relay.station], report);
   if (relay.is_undated && to_sample_index(report.sample_time) >= relay.opening_index) {
-    date_opening(now, relay, report);
+    // A relay that has restarted does not know the age of its opening.
+    relay.opening_index = std::clamp(to_sample_index(report.sample_time - report.load_age_ms * 1ms),
+                                     relay.previous_index + 1, relay.opening_index);
+    relay.is_undated = false;
   }
 }
 
-/// An opening of this incident that is too old to be listed at its own sample stays at the sample
-/// that showed it.
-void ShardRoster::date_opening(GridTime now, Relay& relay, const Report& report) const {
-  relay.is_undated = false;
-  const SampleIndex index = to_sample_index(report.sample_time - report.load_age_ms * 1ms);
-  if (index < onset_index_ || to_sample_index(now) - index < listed_opening_count / 2) {
-    relay.opening_index = std::min(relay.opening_index, index);
-  }
+/// An opening that a neighbour shows after a gap may belong to an earlier incident.
+bool ShardRoster::awaits_date(GridTime now, const Relay& relay) const {
+  return relay.is_undated && now - relay.movement_arrival_time <= exclusion_time_;
 }
 
 void ShardRoster::read_breakers(GridTime now, Station& station, const Report& report) {
@@ -155,22 +149,24 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
   }
   const bool is_first_reading = station.read_time == distant_past;
   const bool ends_gap = is_unheard(now, station);
-  if (ends_gap) {
-    station.gap = {to_sample_index(station.read_time), to_sample_index(report.sample_time)};
-  }
-  station.read_time = report.sample_time;
+  station.return_time = ends_gap ? now : station.return_time;
+  const SampleIndex index = to_sample_index(report.sample_time);
+  const SampleIndex previous_index =
+      std::min(to_sample_index(std::exchange(station.read_time, report.sample_time)), index - 1);
   station.arrival_time = now;
   const std::uint64_t mask = report.protection.open_breakers;
   if (std::exchange(station.open_breakers, mask) == mask) {
     return;
   }
   const std::size_t count = (*grid_)[(*grid_)[report.feeder].substation].feeders.size();
-  for (std::size_t index = 0; index < count; ++index) {
-    Relay& relay = relays_[station.first_relay + index];
-    const bool is_open = (mask >> index & 1) != 0;
+  for (std::size_t breaker = 0; breaker < count; ++breaker) {
+    Relay& relay = relays_[station.first_relay + breaker];
+    const bool is_open = (mask >> breaker & 1) != 0;
     if (std::exchange(relay.is_open, is_open) != is_open && !is_first_reading) {
-      last_opening_index_ = relay.opening_index = to_sample_index(report.sample_time);
-      relay.has_moved_in_gap = ends_gap;
+      last_opening_index_ = to_sample_index(now);
+      relay.previous_index = previous_index;
+      relay.opening_index = index;
+      relay.movement_arrival_time = now;
       relay.is_undated = ends_gap && is_open;
     }
   }
@@ -184,12 +180,10 @@ std::vector<wire::SubstationGap> ShardRoster::list_gaps(GridTime now) const {
   std::vector<wire::SubstationGap> gaps;
   for (const Station& station : stations_) {
     const bool is_lasting = is_unheard(now, station);
-    if (is_lasting || to_sample_index(now) - station.gap.last_index < listed_opening_count) {
+    if (is_lasting || now - station.return_time <= partner_gap_timeout) {
       wire::SubstationGap& gap = gaps.emplace_back();
       gap.set_substation(to_index(station.id));
-      gap.set_first_index(is_lasting ? to_sample_index(station.read_time)
-                                     : station.gap.first_index);
-      gap.set_return_index(is_lasting ? 0 : station.gap.last_index);
+      gap.set_has_ended(!is_lasting);
     }
   }
   return gaps;
@@ -203,11 +197,7 @@ void ShardRoster::add_partner_gap(GridTime now, std::uint32_t sender,
       relays_[station->first_relay].partner != sender) {
     return;
   }
-  const bool is_lasting = gap.return_index() == 0;
-  const SampleIndex last_index = to_sample_index(now + partner_gap_timeout);
-  station->partner_gap = {gap.first_index(),
-                          is_lasting ? last_index : std::min(gap.return_index(), last_index)};
-  station->partner_gap_time = is_lasting ? now : distant_past;
+  station->partner_gap_time = gap.has_ended() ? distant_past : now;
 }
 
 GridTime ShardRoster::get_table_time() const {
@@ -239,9 +229,13 @@ void ShardRoster::apply_round(wire::IncidentSummary& summary) {
     const bool is_counted = relay.is_follower() && time - relay.arrival_time < exclusion_time_ &&
                             time - relay.ready_time >= admission_time &&
                             relay.arrival_time > relay.ready_time;
-    if (is_counted || excluded.size() == max_excluded_count) {
+    // Its other concentrator may have heard it more recently, and it follows either.
+    const bool may_be_counted =
+        relay.is_follower() && time - relay.arrival_time < exclusion_time_ + admission_time;
+    if (may_be_counted || excluded.size() == max_excluded_count) {
       relay.round_expiry = to_grid_time(round.expiry_ns());
-    } else {
+    }
+    if (!is_counted && excluded.size() < max_excluded_count) {
       excluded.push_back(to_index(relay.feeder));
     }
   }
@@ -262,35 +256,6 @@ bool ShardRoster::may_still_open(GridTime now, const Relay& relay) const {
   return stations_[relay.station].read_time < deadline && now < deadline + exclusion_time_;
 }
 
-/// Each of two concentrators counts half of an opening, unless one was away when it may have
-/// happened.
-float ShardRoster::get_opening_share(const Relay& relay, const wire::ShardLoad& load) const {
-  if (!load.return_indexes().empty()) {
-    const SampleIndex own_index = load.return_indexes(static_cast<int>(concentrator_index_));
-    const SampleIndex partner_index = load.return_indexes(static_cast<int>(relay.partner));
-    if (own_index != partner_index &&
-        relay.opening_index <= std::max(own_index, partner_index) + count_samples(report_period)) {
-      return own_index < partner_index ? 1 : 0;
-    }
-  }
-  const Station& station = stations_[relay.station];
-  const Gap& partner_gap = station.partner_gap;
-  if (relay.has_moved_in_gap && partner_gap.last_index > station.gap.first_index &&
-      partner_gap.last_index >= relay.opening_index &&
-      partner_gap.first_index < relay.opening_index) {
-    // Both missed it, and the first to return counts it.
-    const SampleIndex lead = partner_gap.last_index - station.gap.last_index;
-    return lead == 0 ? 0.5F : lead > 0 ? 1 : 0;
-  }
-  if (relay.has_moved_in_gap) {
-    return 0;
-  }
-  return relay.opening_index > partner_gap.first_index &&
-                 relay.opening_index <= partner_gap.last_index
-             ? 1
-             : 0.5F;
-}
-
 /// For a closed feeder whose other concentrator is present. A concentrator that stops hearing a
 /// substation keeps its half, as unconfirmed, until the partner has had time to take it over.
 float ShardRoster::get_load_share(GridTime now, const Station& station) const {
@@ -300,26 +265,20 @@ float ShardRoster::get_load_share(GridTime now, const Station& station) const {
   return now - station.arrival_time > exclusion_time_ + sample_period ? 0 : 0.5F;
 }
 
-void ShardRoster::write_openings(wire::ShardLoad& load) const {
-  std::array<std::array<float, 2>, listed_opening_count> opened_mw{};
+std::vector<Movement> ShardRoster::list_movements(GridTime now) const {
+  std::vector<Movement> movements;
   for (const Relay& relay : relays_) {
-    const SampleIndex age = load.sample_index() - relay.opening_index;
-    if (age < 0 || age >= listed_opening_count ||
-        (relay.is_undated && age <= count_samples(exclusion_time_))) {
-      continue;
-    }
-    const bool is_shared = std::ranges::count(load.absent_concentrators(), relay.partner) == 0;
-    opened_mw[age][relay.readiness == Readiness::switched || !relay.is_open ? 1 : 0] +=
-        (is_shared ? get_opening_share(relay, load) : 1) *
-        (relay.is_open ? relay.load_mw : -relay.load_mw);
-  }
-  for (std::size_t age = 0; age < opened_mw.size(); ++age) {
-    if (opened_mw[age] != std::array<float, 2>{}) {
-      load.add_opening_ages(age);
-      load.add_automatic_mw(opened_mw[age][0]);
-      load.add_manual_mw(opened_mw[age][1]);
+    if (now - relay.movement_arrival_time < listed_opening_count * sample_period &&
+        !awaits_date(now, relay)) {
+      movements.push_back({.feeder = relay.feeder,
+                           .previous_index = relay.previous_index,
+                           .index = relay.opening_index,
+                           .load_mw = relay.load_mw,
+                           .is_open = relay.is_open,
+                           .is_ordered = relay.readiness == Readiness::switched});
     }
   }
+  return movements;
 }
 
 void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
@@ -328,14 +287,13 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
   RankHistogram unconfirmed(rank_count, RankHistogram::coarse_bin_count);
   RankHistogram silent = unconfirmed;
   RankHistogram unobserved = unconfirmed;
-  load.set_sample_index(to_sample_index(now) + 1);
   for (const Relay& relay : relays_) {
     const bool is_shared = std::ranges::count(load.absent_concentrators(), relay.partner) == 0;
     const float signed_mw =
         relay.load_mw * (is_shared ? get_load_share(now, stations_[relay.station]) : 1);
     const float mw = std::max(signed_mw, 0.0F);
     load.set_relay_count(load.relay_count() + (is_shared ? 0.5F : 1));
-    const SampleIndex age = load.sample_index() - relay.opening_index;
+    const SampleIndex age = to_sample_index(now) + 1 - relay.opening_index;
     const std::uint32_t rank = relay.find_rank(load.order_id());
     if (rank == 0 || relay.readiness == Readiness::switched) {
       continue;
@@ -347,6 +305,7 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       load.set_commanded_rank(std::max(load.commanded_rank(), rank));
     }
     if (relay.is_open) {
+      load.set_pending_mw(load.pending_mw() + (awaits_date(now, relay) ? mw : 0));
       continue;
     }
     if (is_unheard(now, stations_[relay.station])) {
@@ -372,7 +331,6 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
   unconfirmed.write_message(*load.mutable_unconfirmed());
   silent.write_message(*load.mutable_silent());
   unobserved.write_message(*load.mutable_unobserved());
-  write_openings(load);
 }
 
 }  // namespace zomara

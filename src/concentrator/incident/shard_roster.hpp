@@ -1,6 +1,5 @@
 #pragma once
 
-#include <limits>
 #include <memory>
 #include <vector>
 
@@ -8,6 +7,7 @@
 #include "common/protocol/incident.pb.h"
 #include "common/protocol/report.hpp"
 #include "common/protocol/table.pb.h"
+#include "concentrator/incident/movement_list.hpp"
 #include "model/signatures/shed_schedule.hpp"
 
 namespace zomara {
@@ -26,7 +26,6 @@ class ShardRoster {
   bool is_current(GridTime now) const;
 
   SampleIndex get_last_opening_index() const { return last_opening_index_; }
-  SampleIndex get_return_index() const { return return_index_; }
   const std::vector<NodeId>& get_relays() const { return relay_ids_; }
 
   /// When the oldest row was planned.
@@ -36,13 +35,13 @@ class ShardRoster {
   std::vector<wire::SubstationGap> list_gaps(GridTime now) const;
   void add_partner_gap(GridTime now, std::uint32_t sender, const wire::SubstationGap& gap);
 
-  /// An opening that is reported late counts only if it followed `index`.
-  void set_incident_onset(SampleIndex index) { onset_index_ = index; }
+  /// The movements that were first read within `listed_opening_count` samples.
+  std::vector<Movement> list_movements(GridTime now) const;
 
   /// Expects the relays that `summary.round()` counts to open, and lists the others in `summary`.
   void apply_round(wire::IncidentSummary& summary);
 
-  /// `load` has its order, absent concentrators and return indexes, and gets its other fields.
+  /// `load` has its order and absent concentrators, and gets its other fields.
   void write_load(GridTime now, wire::ShardLoad& load) const;
 
  private:
@@ -63,10 +62,12 @@ class ShardRoster {
     GridTime command_time = distant_past;  ///< The first report of its newest command.
     GridTime round_expiry = distant_past;  ///< Of the newest round that counted it.
     bool has_missed_round = false;
+    // Its last movement is after `previous_index`, and not after `opening_index`.
+    SampleIndex previous_index = to_sample_index(distant_past);
     SampleIndex opening_index = to_sample_index(distant_past);
+    GridTime movement_arrival_time = distant_past;
     bool is_open = false;
-    bool has_moved_in_gap = false;  ///< Its last movement was found after a gap in the readings.
-    bool is_undated = false;        ///< Until its own report says when in that gap it opened.
+    bool is_undated = false;  ///< Until its own report says when in a gap it opened.
 
     bool is_follower() const {
       return readiness == Readiness::connected ||
@@ -77,34 +78,23 @@ class ShardRoster {
     std::uint32_t read_rank(std::uint64_t order_id) const;
   };
 
-  /// A movement after `first_index` is first read at `last_index`.
-  struct Gap {
-    SampleIndex first_index = to_sample_index(distant_past);
-    SampleIndex last_index = to_sample_index(distant_past);
-  };
-
   struct Station {
     SubstationId id{};
     std::uint32_t first_relay = 0;
     std::uint64_t open_breakers = 0;
     GridTime read_time = distant_past;
     GridTime arrival_time = distant_past;
-    Gap gap;  ///< The newest that has ended.
-    Gap partner_gap;
+    GridTime return_time = distant_past;       ///< The end of the newest gap.
     GridTime partner_gap_time = distant_past;  ///< When the partner last said that its gap lasts.
   };
 
-  void date_opening(GridTime now, Relay& relay, const Report& report) const;
+  bool awaits_date(GridTime now, const Relay& relay) const;
   bool is_unheard(GridTime now, const Station& station) const;
   float get_load_share(GridTime now, const Station& station) const;
-  void write_openings(wire::ShardLoad& load) const;
   void read_breakers(GridTime now, Station& station, const Report& report);
   bool may_still_open(GridTime now, const Relay& relay) const;
-  float get_opening_share(const Relay& relay, const wire::ShardLoad& load) const;
 
   const Grid* grid_;
-  std::uint32_t concentrator_index_;
-  SampleIndex return_index_ = 0;  ///< The end of the newest gap in which openings cannot be dated.
   Duration opening_timeout_;
   Duration sample_delay_;
   Duration overdue_time_;
@@ -118,11 +108,10 @@ class ShardRoster {
   std::size_t untabled_relay_count_ = 0;  ///< Added feeders that the leader does not know yet.
   GridTime arrival_time_ = distant_past;
   GridTime first_arrival_time_ = distant_past;  ///< Of an unbroken stream of reports.
-  SampleIndex onset_index_ = std::numeric_limits<SampleIndex>::max();
   SampleIndex last_opening_index_ = to_sample_index(distant_past);
 };
 
-/// A `ShardLoad` lists the openings of this many samples.
+/// A concentrator repeats a movement for this many samples.
 inline constexpr int listed_opening_count = 24;
 
 }  // namespace zomara

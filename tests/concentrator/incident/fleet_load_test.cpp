@@ -7,6 +7,7 @@
 #include "common/protocol/outbox.hpp"
 #include "common/protocol/routing.hpp"
 #include "concentrator/incident/membership.hpp"
+#include "concentrator/incident/movement_ledger.hpp"
 #include "concentrator/incident/shard_roster.hpp"
 #include "support/synthetic_model.hpp"
 #include "support/table_rows.hpp"
@@ -82,7 +83,13 @@ struct TestFleet {
   }
 
   FleetLoad merge_loads(const std::set<std::uint32_t>& absent = {}) const {
-    FleetLoad fleet(relays.size());
+    MovementLedger ledger;
+    for (std::uint32_t index = 0; index < rosters.size(); ++index) {
+      if (!absent.contains(index)) {
+        ledger.add_movements(now, rosters[index].list_movements(now));
+      }
+    }
+    FleetLoad fleet(relays.size(), ledger.get_openings());
     for (std::uint32_t index = 0; index < rosters.size(); ++index) {
       if (!absent.contains(index)) {
         fleet.add_shard(write_load(index, absent));
@@ -203,9 +210,7 @@ TEST_F(FleetLoadTest, RejectsImpossibleLoads) {
   const std::vector<void (*)(wire::ShardLoad&)> mutations = {
       [](auto& load) { load.set_pending_mw(NAN); },
       [](auto& load) { load.mutable_available()->set_quantum_mw(INFINITY); },
-      [](auto& load) { load.add_opening_ages(1); },
-      [](auto& load) { load.set_sample_index(INT64_MIN); },
-      [](auto& load) { load.set_sample_index(INT64_MAX); }};
+      [](auto& load) { load.set_movement_version(INT64_MAX); }};
   for (std::size_t index = 0; index < mutations.size(); ++index) {
     wire::ShardLoad load = write_load(0, {});
     mutations[index](load);
@@ -280,6 +285,7 @@ TEST(ShardRoster, MessagesOfTheLargestFleetFitADatagram) {
     update.set_is_disturbed(true);
     *update.mutable_load() = fleet.write_load(index, {24, 25, 26, 27, 28, 29, 30, 31});
     update.mutable_load()->set_history_s(1);
+    update.mutable_load()->set_movement_version(1);
     update.mutable_load()->set_opening_mw(1);
     update.mutable_load()->set_pending_mw(1);
     *update.mutable_round() = fleet.make_round(50'000);
