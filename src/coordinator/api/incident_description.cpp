@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <set>
 
 #include <fmt/chrono.h>
 
+#include "common/protocol/log_limits.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/annotations.hpp"
@@ -37,6 +39,23 @@ ReportedOpening describe_opening(const ApiRequest& request, const LogEntry& entr
           .reason = describe_reason(request.grid, record),
           .is_load_estimated = load && load->is_estimated,
           .is_timed = record.has_opened_ns()};
+}
+
+/// Returns the feeders that an operator or a crew opened just before `time`, which a table can
+/// still arm.
+std::set<FeederId> list_switched_feeders(const EventLog& log, GridTime onset, GridTime time) {
+  // No breaker recloses sooner.
+  constexpr Duration max_lead = 5s;
+  std::set<FeederId> feeders;
+  for (const LogEntry& entry : log.get_entries()) {
+    const wire::OpeningCause cause = entry.record.cause();
+    const GridTime opening_time = entry.estimate_opening_time();
+    if ((cause == wire::CAUSE_OPERATOR || cause == wire::CAUSE_EXTERNAL) &&
+        onset - max_lead <= opening_time && opening_time <= time + max_travel_time) {
+      feeders.insert(FeederId{entry.record.feeder()});
+    }
+  }
+  return feeders;
 }
 
 }  // namespace
@@ -90,9 +109,14 @@ IncidentReport describe_incident(const ApiRequest& request, const stored::Incide
     return incident;
   }
   const TableArchive& tables = request.coordinator.get_state().tables;
+  const GridTime onset = to_grid_time(stored.onset_ns());
+  const std::set<FeederId> switched_feeders = list_switched_feeders(
+      request.coordinator.get_state().log, onset, onset + from_seconds(opening->time_s));
   for (const RankedFeeder& row :
        tables.find_ranking(TableVersion{opening->table_version}).value_or(Ranking())) {
-    incident.ranking.push_back({row.feeder, row.state != wire::FEEDER_DISARMED, row.load_mw});
+    incident.ranking.push_back(
+        {row.feeder, row.state != wire::FEEDER_DISARMED && !switched_feeders.contains(row.feeder),
+         row.load_mw});
     if (row.state == wire::FEEDER_SILENT) {
       incident.known_faults[row.feeder] = "silent before the onset";
     }

@@ -59,6 +59,14 @@ wire::FrequencyTrace merge_traces(wire::FrequencyTrace first, wire::FrequencyTra
   return first;
 }
 
+/// A unit can restart and trip again. A source of telemetry that lags repeats the old output.
+bool is_same_trip(const stored::UnitLoss& left, const stored::UnitLoss& right) {
+  constexpr double output_tolerance = 0.02;
+  return left.unit() == right.unit() &&
+         ((left.online_ns() < right.reported_ns() && right.online_ns() < left.reported_ns()) ||
+          std::abs(left.output_mw() - right.output_mw()) <= output_tolerance * left.output_mw());
+}
+
 }  // namespace
 
 std::optional<GridTime> find_onset(const wire::FrequencyTrace& trace) {
@@ -86,7 +94,8 @@ void merge_incident(const stored::Incident& other, stored::Incident& incident) {
   incident.set_end_ns(std::max(incident.end_ns(), other.end_ns()));
   auto& losses = *incident.mutable_losses();
   for (const stored::UnitLoss& loss : other.losses()) {
-    const auto match = std::ranges::find(losses, loss.unit(), &stored::UnitLoss::unit);
+    const auto match = std::ranges::find_if(
+        losses, [&](const stored::UnitLoss& known) { return is_same_trip(known, loss); });
     (match == losses.end() ? *losses.Add() : *match) = loss;
   }
   std::stable_sort(losses.begin(), losses.end(), [](const auto& left, const auto& right) {

@@ -182,6 +182,16 @@ TEST_F(IncidentApi, FeederFoundClosedByAFieldCheckIsNotListedAsOpen) {
   EXPECT_EQ(read_json("/restore")["total_count"], 1);
 }
 
+TEST_F(IncidentApi, FeederThatAnOperatorHasJustOpenedHasNotFailedToAct) {
+  const Json rows = read_json("/table")["items"];
+  for (std::size_t index = 0; index < 5; ++index) {
+    open_breaker(*find_by_name<FeederId>(grid.feeders, rows[index]["feeder"].get<std::string>()),
+                 index == 0 ? wire::CAUSE_OPERATOR : wire::CAUSE_ADAPTIVE);
+  }
+  advance_time(15s);
+  EXPECT_THAT(read_report(), HasSubstr("failed to act</h3><p>None."));
+}
+
 TEST_F(IncidentApi, OpeningFoundByAFieldCheckIsNeitherCommittedNorAFailure) {
   const Json rows = read_json("/table")["items"];
   const auto get_feeder = [&](const Json& row) {

@@ -118,6 +118,17 @@ TEST_F(IncidentRecording, SizesATripWhoseOutputFallsOneScanBeforeItsStatus) {
   EXPECT_EQ(incident.losses(1).output_mw(), expected_mw);
 }
 
+TEST_F(IncidentRecording, KeepsBothTripsOfOneUnit) {
+  trip_unit();
+  unit_output_mw[0] = 19;
+  run_for(6s);
+  unit_output_mw[0] = 0;
+  const stored::Incident incident = wait_for_only_incident();
+  ASSERT_EQ(incident.losses_size(), 2);
+  EXPECT_EQ(incident.losses(0).output_mw(), 40);
+  EXPECT_EQ(incident.losses(1).output_mw(), 19);
+}
+
 TEST_F(IncidentRecording, UnitThatRampsDownDuringAnIncidentHasNotTripped) {
   frequency_hz = 49.7;
   for (int output_mw = 32; output_mw >= 0; output_mw -= 8) {
