@@ -10,6 +10,13 @@ It bounds the table's load through the round's rank from its own position.
 
 **Cost.** The remainder opens after 5 s, because until then a working fleet could still be completing the shed.
 
-**What remains.** In 70002099 the servers restart after 1.3 s, knowing nothing of the loss, and their summaries stop the top-up.
+**Servers that return.** Their first table replaced a relay's latched one, and with it the knowledge of how far failed relays
+had moved the cut. The top-up then reached only failed relays. The test passed only because its election ended after the top-up:
+with other seeds 2 of 5 failed. A relay that has an incident and hears no summary now keeps its latched table, and 5 of 5 hold.
+
+**Wrong guess.** Summaries of the restarted concentrators were blamed. Withholding them for 10 s changed no verdict in 18 studies.
+
+**What remains.** With a block of the cheapest relays failed as well, the relays' estimate of the remainder gives 85 to 115%. The
+contract combines an outage of every server only with random crashes.
 
 **Tests.** Scenario `servers-stop-between-rounds`; known failure `servers-restart-between-rounds`.

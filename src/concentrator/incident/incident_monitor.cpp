@@ -345,6 +345,12 @@ bool IncidentMonitor::issue_round(GridTime now) {
 bool IncidentMonitor::adopt_round(GridTime now, const wire::ShedRound& round) {
   const wire::ShedRound& current = summary_.round();
   const GridTime expiry = to_grid_time(round.expiry_ns());
+  // Its summaries must not repeat a reservation that a round which it missed has ended.
+  if (std::max(expiry, to_grid_time(current.expiry_ns())) <= now &&
+      round.issued_ns() > current.issued_ns() && round.issued_ns() <= round.expiry_ns()) {
+    *summary_.mutable_round() = round;
+    summary_.clear_excluded_feeders();
+  }
   const bool is_covered =
       now < to_grid_time(current.expiry_ns()) &&
       (round.order_id() != current.order_id() || round.rank() <= current.rank());

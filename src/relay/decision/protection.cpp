@@ -335,9 +335,14 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
     state.disarmed_index = state.sample_index;
   }
   const SampleIndex jump_index = state.identifier.get_first_jump_index();
-  state.tables.update_latch(state.sample_index - jump_index <= ShedSchedule::standalone_count
-                                ? std::optional(to_sample_time(jump_index))
-                                : std::nullopt);
+  // Servers that restart in an incident send tables but no summaries. The relays then complete the
+  // shed, and only the latched table tells them how far failed relays have moved the cut.
+  if (!state.has_incident() || state.is_connected(sample.time) ||
+      !state.tables.get_latched().is_fresh(now.monotonic)) {
+    state.tables.update_latch(state.sample_index - jump_index <= ShedSchedule::standalone_count
+                                  ? std::optional(to_sample_time(jump_index))
+                                  : std::nullopt);
+  }
   state.quality = state.supervisor.classify_sample(sample);
   if (state.quality != SampleQuality::blocked && state.scheme == Scheme::adaptive) {
     state.apply_adaptive_scheme(now, sample, output);
