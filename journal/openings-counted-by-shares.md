@@ -21,3 +21,6 @@ release treats the other's concentrators as absent.
 
 Tests: `MovementLedger`, and the scenarios `network-gap-after-round`, `concentrator-two-gaps`, `two-substation-outages`,
 `substation-outage-after-round`, `substations-restart-after-round` and `outbound-cut-before-round`.
+
+A first version kept an excluded relay pending also when its other concentrator was absent. A healthy relay whose reports
+had been lost then waited 160 ms for the next round, and `missed-step-is-measured-later` broke the order.

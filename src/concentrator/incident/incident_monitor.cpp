@@ -359,7 +359,7 @@ bool IncidentMonitor::adopt_round(GridTime now, const wire::ShedRound& round) {
     return false;
   }
   *summary_.mutable_round() = round;
-  roster_.apply_round(summary_);
+  roster_.apply_round(peers_[index_].load, summary_);
   tracker_.add_round(round);
   return true;
 }

@@ -172,6 +172,11 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
   }
 }
 
+/// Whether its other concentrator is present.
+bool ShardRoster::is_shared(const Relay& relay, const wire::ShardLoad& load) {
+  return std::ranges::count(load.absent_concentrators(), relay.partner) == 0;
+}
+
 bool ShardRoster::is_unheard(GridTime now, const Station& station) const {
   return now - station.arrival_time > overdue_time_ + sample_period;
 }
@@ -214,7 +219,7 @@ bool ShardRoster::is_current(GridTime now) const {
           (now - arrival_time_ <= overdue_time_ && now - first_arrival_time_ > overdue_time_));
 }
 
-void ShardRoster::apply_round(wire::IncidentSummary& summary) {
+void ShardRoster::apply_round(const wire::ShardLoad& load, wire::IncidentSummary& summary) {
   const wire::ShedRound& round = summary.round();
   const GridTime time = to_grid_time(round.issued_ns());
   std::vector<std::uint32_t> excluded;
@@ -231,7 +236,8 @@ void ShardRoster::apply_round(wire::IncidentSummary& summary) {
                             relay.arrival_time > relay.ready_time;
     // Its other concentrator may have heard it more recently, and it follows either.
     const bool may_be_counted =
-        relay.is_follower() && time - relay.arrival_time < exclusion_time_ + admission_time;
+        is_counted || (is_shared(relay, load) && relay.is_follower() &&
+                       time - relay.arrival_time < exclusion_time_ + admission_time);
     if (may_be_counted || excluded.size() == max_excluded_count) {
       relay.round_expiry = to_grid_time(round.expiry_ns());
     }
@@ -288,11 +294,11 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
   RankHistogram silent = unconfirmed;
   RankHistogram unobserved = unconfirmed;
   for (const Relay& relay : relays_) {
-    const bool is_shared = std::ranges::count(load.absent_concentrators(), relay.partner) == 0;
     const float signed_mw =
-        relay.load_mw * (is_shared ? get_load_share(now, stations_[relay.station]) : 1);
+        relay.load_mw *
+        (is_shared(relay, load) ? get_load_share(now, stations_[relay.station]) : 1);
     const float mw = std::max(signed_mw, 0.0F);
-    load.set_relay_count(load.relay_count() + (is_shared ? 0.5F : 1));
+    load.set_relay_count(load.relay_count() + (is_shared(relay, load) ? 0.5F : 1));
     const SampleIndex age = to_sample_index(now) + 1 - relay.opening_index;
     const std::uint32_t rank = relay.find_rank(load.order_id());
     if (rank == 0 || relay.readiness == Readiness::switched) {

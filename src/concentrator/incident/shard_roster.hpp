@@ -39,7 +39,8 @@ class ShardRoster {
   std::vector<Movement> list_movements(GridTime now) const;
 
   /// Expects the relays that `summary.round()` counts to open, and lists the others in `summary`.
-  void apply_round(wire::IncidentSummary& summary);
+  /// `load` has the absent concentrators.
+  void apply_round(const wire::ShardLoad& load, wire::IncidentSummary& summary);
 
   /// `load` has its order and absent concentrators, and gets its other fields.
   void write_load(GridTime now, wire::ShardLoad& load) const;
@@ -89,6 +90,7 @@ class ShardRoster {
   };
 
   bool awaits_date(GridTime now, const Relay& relay) const;
+  static bool is_shared(const Relay& relay, const wire::ShardLoad& load);
   bool is_unheard(GridTime now, const Station& station) const;
   float get_load_share(GridTime now, const Station& station) const;
   void read_breakers(GridTime now, Station& station, const Report& report);

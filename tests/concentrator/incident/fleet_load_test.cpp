@@ -128,7 +128,7 @@ struct TestFleet {
       summary.set_sent_ns(to_nanoseconds(now));
       summary.set_deviation_hz(-1);
       *summary.mutable_round() = make_round(rank);
-      roster.apply_round(summary);
+      roster.apply_round({}, summary);
       EXPECT_LE(message.ByteSizeLong(), max_message_size);
       std::uint32_t feeder = 0;
       for (const std::uint32_t difference : summary.excluded_feeders()) {
