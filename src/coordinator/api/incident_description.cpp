@@ -128,7 +128,7 @@ std::vector<GridTime> list_log_confirmation_times(const ApiRequest& request) {
   const SwitchingContext& context = request.get_summary().context;
   const wire::SwitchingState& state = request.coordinator.get_switching_state();
   std::vector<GridTime> times(context.feeders.size(), GridTime::max());
-  // The interlock knows of no trip that left frequency steady and opened no reachable feeder.
+  // An incident lasts beyond the last reading that the interlock requires.
   const std::vector<GridTime> substation_times = list_confirmation_times(request.grid, state);
   for (std::size_t index = 0; index < times.size(); ++index) {
     if (!context.feeders[index].is_known) {

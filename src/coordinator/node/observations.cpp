@@ -78,6 +78,14 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
   }
 }
 
+/// A trip can leave frequency steady, and open only feeders of unreachable substations.
+void add_unit_trips(const stored::Incident& incident, SwitchingContext& context) {
+  for (const stored::UnitLoss& loss : incident.losses()) {
+    context.last_incident =
+        std::max(context.last_incident, std::optional(to_grid_time(loss.reported_ns())));
+  }
+}
+
 }  // namespace
 
 Observations::Observations(CoordinatorConfig coordinator_config)
@@ -229,6 +237,10 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.last_incident = frequency.get_last_excursion();
   context.is_store_rolled_back = get_state().is_rolled_back();
   add_feeders(fleet, get_state(), context);
+  for (const stored::Incident* incident : list_stored_incidents(get_state())) {
+    add_unit_trips(*incident, context);
+  }
+  add_unit_trips(incidents.get_current_incident().value_or(stored::Incident()), context);
   attribute_openings(switching, context);
   const UnitState& unit_state = units.get_state();
   context.telemetry_time = unit_state.measured_time;

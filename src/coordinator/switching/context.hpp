@@ -53,7 +53,7 @@ struct SwitchingContext {
   std::optional<GridTime> steady_since;  ///< `SteadyMonitor::get_steady_since(now)`.
   /// The newest opening, committed or only seen, that may have been automatic.
   std::optional<GridTime> last_automatic_opening;
-  /// The newest opening of any cause, or frequency excursion. Breakers must be read after it.
+  /// The newest opening of any cause, unit trip or excursion. Breakers must be read after it.
   std::optional<GridTime> last_incident;
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
 

@@ -97,6 +97,15 @@ TEST_F(Commands, RestoreNeedsEveryCountedOpeningAndEveryBreakerRead) {
   EXPECT_TRUE(switch_orders.empty());
 }
 
+TEST_F(Commands, RestoreNeedsEveryBreakerReadAfterATripThatLeavesFrequencySteady) {
+  shed_feeder_and_wait(35s);
+  feeders[7].is_read = false;
+  run_for(3s);
+  unit_output_mw[1] = 0;
+  run_for(20s);
+  EXPECT_EQ(request_restore(), "log_incomplete");
+}
+
 TEST_F(Commands, FieldCheckIsAuditedAndPermitsARestore) {
   feeders[7].is_read = false;
   shed_feeder_and_wait(35s);
