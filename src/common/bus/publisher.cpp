@@ -51,10 +51,12 @@ class BusPublisher::Implementation {
       const BreakerState breaker = sample.breakers[breaker_indexes_[feeder]];
       const bool is_saved = saved_breakers.empty() ||
                             saved_breakers[feeder].operation_count == breaker.operation_count;
+      const bool is_explained = (sample.unexplained_openings >> breaker_indexes_[feeder] & 1) == 0;
       readings_[feeder] = {static_cast<float>(sample.frequency_hz),
                            static_cast<float>(sample.voltage_pu),
                            static_cast<float>(sample.load_mw),
-                           pack_breaker(breaker) | (is_saved ? 0 : unsaved_counter_flag)};
+                           pack_breaker(breaker) | (is_saved ? 0 : unsaved_counter_flag) |
+                               (is_explained ? 0 : unexplained_opening_flag)};
     }
     const GridTime time = samples.front().time;
     if (remote_hosts_) {

@@ -62,10 +62,13 @@ std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
       continue;
     }
     breakers_[index] = unpack_breaker(reading->breaker);
-    sample.unsaved_counters |= std::uint64_t{(reading->breaker & unsaved_counter_flag) != 0}
-                               << index;
-    sample.unknown_breakers |= std::uint64_t{(reading->breaker & unknown_breaker_flag) != 0}
-                               << index;
+    const auto get_mask = [&](std::uint32_t flag) {
+      return std::uint64_t{(reading->breaker & flag) != 0} << index;
+    };
+    sample.unsaved_counters |= get_mask(unsaved_counter_flag);
+    sample.unknown_breakers |= get_mask(unknown_breaker_flag);
+    sample.unexplained_openings |= get_mask(unexplained_opening_flag);
+    sample.untimed_openings |= get_mask(untimed_opening_flag);
   }
   return sample;
 }

@@ -28,6 +28,11 @@ struct Sample {
   std::uint64_t unsaved_counters = 0;
   /// Bit i is set while `breakers[i]` is not a current reading, as when its device is unreachable.
   std::uint64_t unknown_breakers = 0;
+  /// Bit i is set if nothing shows that a command caused the newest opening of `breakers[i]`. It
+  /// lasts until the next opening, so a relay that misses samples still reads it.
+  std::uint64_t unexplained_openings = 0;
+  /// Bit i is set if that opening may be over 100 ms older than the first sample that shows it.
+  std::uint64_t untimed_openings = 0;
 };
 
 enum class BreakerOperation : std::uint8_t { open, close };

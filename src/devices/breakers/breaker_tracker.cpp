@@ -21,6 +21,12 @@ constexpr Duration close_lockout_time = 2s;
 constexpr Duration uncounted_lockout_time = std::chrono::minutes(10);
 /// Half of the time for which a relay reports that its unread breaker is opening.
 constexpr Duration max_trip_delay = 2s;
+/// From an opening until the gateway has a sample without its load.
+constexpr Duration max_interruption_delay = 160ms;
+/// See `Sample::untimed_openings`.
+constexpr Duration max_timing_error = 100ms;
+/// The longest from a relay's command until its expiry.
+constexpr Duration max_command_lifetime = 100ms;
 
 std::uint32_t move_to_position(std::uint32_t movement_count, bool is_open) {
   return movement_count + ((movement_count % 2 == 1) == is_open ? 0 : 1);
@@ -32,14 +38,16 @@ BreakerState to_breaker_state(std::uint32_t movement_count) {
 
 }  // namespace
 
-BreakerTracker::BreakerTracker(const CounterRecord& saved)
+BreakerTracker::BreakerTracker(const CounterRecord& saved, double peak_mw)
     : record_(saved),
       initial_count_(saved.movement_count),
       saved_count_(saved.movement_count),
-      previous_count_(saved.movement_count) {}
+      previous_count_(saved.movement_count),
+      current_(peak_mw) {}
 
 void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
                                  Duration poll_duration) {
+  const GridTime first_read_time = debounce_start_.value_or(now);
   if (debounce_opening(now, reading)) {
     response_time_ = now;
     return;
@@ -48,6 +56,14 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   const std::uint32_t count = record_.movement_count;
   record_.movement_count = move_to_position(count, reading.is_open);
   first_read_count_ = first_read_count_.value_or(record_.movement_count);
+  if (reading.is_open && record_.movement_count != count) {
+    describe_opening(first_read_time);
+  } else if (reading.is_open && !reading.counter && reading_ == reading &&
+             current_.has_pulsed_since(read_time_)) {
+    // The breaker closed and opened again between two polls.
+    record_.movement_count += 2;
+    record_.is_opening_explained = is_opening_timed_ = false;
+  }
   if (std::exchange(reading_, reading) != reading) {
     stable_since_ = now;
   } else if (reading.counter && is_confirmed_ && now - stable_since_ >= counter_settling_time) {
@@ -55,7 +71,7 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
       unknown_until_sample_ = read_time_;
     }
     has_polling_gap_ = false;
-    apply_counter(*reading.counter);
+    apply_counter(now, *reading.counter);
   }
   if (record_.movement_count != count) {
     previous_count_ = count;
@@ -68,30 +84,40 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
-  if (pending_ || !reading.is_open || !reading.counter ||
-      reading_ != BreakerReading{false, reading.counter} || is_counter_ahead()) {
-    debounce_start_.reset();
-    return false;
-  }
-  debounce_start_ = debounce_start_.value_or(now);
-  if (now - *debounce_start_ >= counter_settling_time) {
-    debounce_start_.reset();
-  }
-  return debounce_start_.has_value();
+  const bool is_unsupported = !pending_ && reading.is_open &&
+                              reading_ == BreakerReading{false, reading.counter} &&
+                              !is_counter_ahead() && !find_interruption_time();
+  const GridTime start_time = debounce_start_.value_or(now);
+  // A device that restarts can report all its inputs as 0.
+  const bool is_doubted =
+      is_unsupported &&
+      (current_.is_flowing(now) || (reading.counter && now - start_time < counter_settling_time));
+  debounce_start_ = is_doubted ? std::optional(start_time) : std::nullopt;
+  return is_doubted;
+}
+
+std::optional<GridTime> BreakerTracker::find_interruption_time() const {
+  const std::optional<GridTime> time = current_.get_interruption_time();
+  return time > request_time_ - device_timeout ? time : std::nullopt;
+}
+
+bool BreakerTracker::has_trip_interrupted_load() const {
+  const std::optional<GridTime> time = find_interruption_time();
+  return pending_ && time && pending_->explains_opening(*time);
+}
+
+void BreakerTracker::describe_opening(GridTime read_time) {
+  const GridTime time = std::min(read_time, find_interruption_time().value_or(read_time));
+  record_.is_opening_explained = pending_ && pending_->explains_opening(time);
+  is_opening_timed_ = read_time - std::min(request_time_, time) <= max_timing_error;
 }
 
 void BreakerTracker::resolve_command(GridTime now, bool has_moved) {
   if (has_moved) {
-    close_lockout_end_ = {};
+    close_lockout_end_ = record_.close_time = {};
   }
   if (!pending_) {
     return;
-  }
-  // Nothing shows that the command caused this movement. A relay attributes no late opening that
-  // it first sees as unknown.
-  if (has_moved && pending_->result != WriteResult::acknowledged &&
-      now > pending_->execution_time.value_or(pending_->command.expiry) + max_travel_time) {
-    unknown_until_ = now + device_timeout;
   }
   if (pending_->result == WriteResult::unanswered) {
     pending_->execution_time = pending_->execution_time.value_or(now);
@@ -99,7 +125,7 @@ void BreakerTracker::resolve_command(GridTime now, bool has_moved) {
   if (has_moved && pending_->invalidates_reading(change_time_, now)) {
     unknown_until_sample_ = change_time_;
   }
-  if (has_moved || request_time_ > pending_->get_deadline()) {
+  if (has_moved || (request_time_ > pending_->get_deadline() && !has_trip_interrupted_load())) {
     pending_.reset();
   }
 }
@@ -114,9 +140,9 @@ void BreakerTracker::add_command(GridTime now, const BreakerCommand& command) {
   if (!matches_state(command)) {
     return;
   }
-  if (now < close_lockout_end_) {
+  if (command.operation == BreakerOperation::close && is_close_locked(now)) {
     if (!may_repeat_close_) {
-      close_lockout_end_ = std::max(close_lockout_end_, now + close_lockout_time);
+      close_lockout_end_ = now + close_lockout_time;
     }
   } else if (!pending_) {
     pending_ = {command, now};
@@ -133,12 +159,50 @@ void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
   pending_->execution_time =
       result == WriteResult::acknowledged ? std::optional(now) : std::nullopt;
   if (pending_->command.operation == BreakerOperation::close) {
-    const bool has_counter = reading_ && reading_->counter;
-    close_lockout_end_ = result == WriteResult::unsent
-                             ? GridTime()
-                             : now + (has_counter ? close_lockout_time : uncounted_lockout_time);
-    may_repeat_close_ = has_counter && result == WriteResult::unanswered;
+    const bool is_sent = result != WriteResult::unsent;
+    record_.close_time = is_sent ? now : GridTime();
+    close_lockout_end_ = is_sent ? now + close_lockout_time : GridTime();
+    may_repeat_close_ = result == WriteResult::unanswered;
+  } else if (result == WriteResult::unsent) {
+    pending_->first_effect_time = pending_->last_effect_time = {};
+  } else if (now <= pending_->last_effect_time) {
+    pending_->last_effect_time =
+        now + max_travel_time + (result == WriteResult::unanswered ? response_timeout : 0s);
+  } else if (result == WriteResult::unanswered && !has_trip_interrupted_load() &&
+             (now - read_time_ <= device_timeout || current_.is_flowing(now))) {
+    // Without a recent reading or load, the breaker may have been open before the write.
+    pending_->first_effect_time = now;
+    pending_->last_effect_time = now + response_timeout + max_travel_time;
   }
+}
+
+void BreakerTracker::inherit_command(GridTime now, const BreakerCommand& command) {
+  // The previous gateway may not have saved the beginning of its pulse.
+  if (now <= command.expiry + max_trip_delay + device_timeout) {
+    set_coil_state(command.operation, true);
+  }
+  if (!matches_state(command)) {
+    return;
+  }
+  const GridTime write_time = std::min(now, command.expiry);
+  if (now <= command.expiry + device_timeout) {
+    pending_ = {.command = command,
+                .arrival_time = now,
+                .result = WriteResult::unanswered,
+                .first_effect_time = command.expiry - max_command_lifetime,
+                .last_effect_time = write_time + response_timeout + max_travel_time};
+  }
+  if (command.operation == BreakerOperation::close) {
+    record_.close_time = std::max(record_.close_time, write_time);
+    close_lockout_end_ = write_time + close_lockout_time;
+    may_repeat_close_ = true;
+  }
+}
+
+bool BreakerTracker::is_close_locked(GridTime now) const {
+  const bool has_counter = reading_ && reading_->counter;
+  return now < close_lockout_end_ || (!has_counter && record_.close_time != GridTime() &&
+                                      now < record_.close_time + uncounted_lockout_time);
 }
 
 bool BreakerTracker::matches_state(const BreakerCommand& command) const {
@@ -156,32 +220,47 @@ bool BreakerTracker::is_counter_ahead() const {
 }
 
 /// Adds the openings that were reclosed between two polls.
-void BreakerTracker::apply_counter(std::uint16_t counter) {
+void BreakerTracker::apply_counter(GridTime now, std::uint16_t counter) {
   BreakerState state = to_breaker_state(record_.movement_count);
   CounterBaseline baseline{counter, state.operation_count};
   if (record_.baseline) {
     const std::uint16_t step = counter - record_.baseline->counter;
     const auto& old = baseline_before_reset_;
-    const bool is_preset =
-        old && step > 1 &&
-        counter ==
-            static_cast<std::uint16_t>(old->counter + state.operation_count - old->operation_count);
-    if (is_preset) {
+    const bool is_restored =
+        old && counter == static_cast<std::uint16_t>(old->counter + state.operation_count -
+                                                     old->operation_count);
+    if (step > 1 && is_restored) {
       baseline_before_reset_.reset();
     } else if (step > max_counter_step) {
       baseline_before_reset_ = record_.baseline;
-    } else {
+      // A replacement's counter need not start from 0, so only the load confirms its openings.
+      const std::uint32_t interruption_count =
+          current_.get_interruption_count() - baseline_interruption_count_;
+      baseline.operation_count =
+          std::max(state.operation_count, record_.baseline->operation_count +
+                                              std::min<std::uint32_t>(counter, interruption_count));
+    } else if (step <= 1 || !current_.has_flowed_since(baseline_time_, now)) {
       baseline.operation_count = record_.baseline->operation_count + step;
     }
   }
-  state.operation_count = std::max(state.operation_count, baseline.operation_count);
-  record_ = {count_movements(state), baseline};
+  if (baseline.operation_count > state.operation_count) {
+    state.operation_count = baseline.operation_count;
+    record_.is_opening_explained = is_opening_timed_ = false;
+  }
+  record_.movement_count = count_movements(state);
+  record_.baseline = baseline;
+  baseline_time_ = now;
+  baseline_interruption_count_ = current_.get_interruption_count();
 }
 
 void BreakerTracker::confirm_state(const BreakerState& fleet_state) {
   const std::uint32_t fleet_count = count_movements(fleet_state);
   if (std::exchange(is_confirmed_, true) || fleet_count <= initial_count_) {
     return;
+  }
+  if (record_.movement_count == initial_count_) {
+    record_.is_opening_explained = false;
+    record_.close_time = {};
   }
   record_.movement_count = first_read_count_
                                ? move_to_position(fleet_count, *first_read_count_ % 2 == 1) +
@@ -208,8 +287,9 @@ BreakerStatus BreakerTracker::get_status(GridTime sample_time, GridTime now) con
       now - movement_time_ > device_timeout ? count : std::min(count, saved_count_ | 1);
   // The counter of a closed breaker that is being polled may merely lead its contacts.
   const bool is_current =
-      now - read_time_ <= device_timeout && now >= unknown_until_ && !debounce_start_ &&
-      sample_time > unknown_until_sample_ &&
+      now - read_time_ <= device_timeout &&
+      now - debounce_start_.value_or(now) <= max_interruption_delay &&
+      !has_trip_interrupted_load() && sample_time > unknown_until_sample_ &&
       !(pending_ && pending_->invalidates_reading(request_time_, std::min(sample_time, now))) &&
       !(is_counter_ahead() && (has_polling_gap_ || count % 2 == 1));
   return {.state = to_breaker_state(visible_count),
@@ -226,7 +306,7 @@ bool BreakerTracker::accepts_command(GridTime now, const BreakerCommand& command
                               now <= command.expiry + max_trip_delay && is_reachable(now);
   return (now <= command.expiry || is_queued_trip) &&
          status.state == BreakerState{command.operation_count, is_close} &&
-         (!is_close || (status.is_saved && status.is_known && now >= close_lockout_end_));
+         (!is_close || (status.is_saved && status.is_known && !is_close_locked(now)));
 }
 
 }  // namespace zomara

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
 #include "common/core/process_bus.hpp"
+#include "devices/breakers/current_monitor.hpp"
 #include "devices/breakers/pending_command.hpp"
 
 namespace zomara {
@@ -29,6 +31,11 @@ struct CounterRecord {
   std::uint32_t movement_count =
       0;  ///< See `count_movements`. It is odd while the breaker is open.
   std::optional<CounterBaseline> baseline;
+  bool is_opening_explained = false;  ///< See `Sample::unexplained_openings`.
+  /// Of the newest close pulse, until the breaker moves. Otherwise it is the epoch.
+  GridTime close_time;
+  /// By `BreakerOperation`: whether its coil may be on.
+  std::array<bool, 2> is_coil_on{};
 
   bool operator==(const CounterRecord&) const = default;
 };
@@ -46,7 +53,12 @@ struct BreakerStatus {
 /// shown as saved only if no crash and no loss of the disk can give it to another opening.
 class BreakerTracker {
  public:
-  explicit BreakerTracker(const CounterRecord& saved);
+  /// `peak_mw` is the feeder's; see `CurrentMonitor`.
+  explicit BreakerTracker(const CounterRecord& saved, double peak_mw = 0);
+
+  void add_measurement(GridTime time, const Measurement& measurement) {
+    current_.add_sample(time, measurement);
+  }
 
   /// `poll_duration` is the time since the poll's first request.
   void add_reading(GridTime now, const BreakerReading& reading, Duration poll_duration = {});
@@ -55,8 +67,13 @@ class BreakerTracker {
 
   /// Registers a relay's `command` on its arrival. Ignores one that names another state.
   void add_command(GridTime now, const BreakerCommand& command);
-  /// Sets the result of the registered command's write.
+  /// Sets the result of the registered command's write. `unanswered` begins a write.
   void set_write_result(GridTime now, WriteResult result);
+  /// Registers the newest `command` that the previous gateway was given, and may have written.
+  void inherit_command(GridTime now, const BreakerCommand& command);
+  void set_coil_state(BreakerOperation operation, bool is_on) {
+    record_.is_coil_on.at(to_index(operation)) = is_on;
+  }
 
   /// Takes the newest state that the coordinators know. If it is ahead of the record from which the
   /// tracker started, that record was old, and the count continues from `fleet_state`.
@@ -68,15 +85,24 @@ class BreakerTracker {
 
   bool is_reachable(GridTime now) const;
   BreakerStatus get_status(GridTime sample_time, GridTime now) const;
+  /// See `Sample::untimed_openings`.
+  bool is_opening_timed() const { return is_opening_timed_; }
 
   /// False if `command` has expired, names another count, would change nothing, or repeats a
   /// closing. An automatic trip that arrived in time waits for a device that keeps responding.
   bool accepts_command(GridTime now, const BreakerCommand& command) const;
 
  private:
-  void apply_counter(std::uint16_t counter);
+  void apply_counter(GridTime now, std::uint16_t counter);
+  /// Records the cause and timing of an opening that the poll of `read_time` was the first to show.
+  void describe_opening(GridTime read_time);
   void resolve_command(GridTime now, bool has_moved);
-  /// Returns true while `reading` shows a recent opening that no command or counter supports.
+  /// Returns the time at which the load stopped, unless the breaker was read closed long after it.
+  std::optional<GridTime> find_interruption_time() const;
+  /// Whether the load stopped when the pending trip should have stopped it.
+  bool has_trip_interrupted_load() const;
+  bool is_close_locked(GridTime now) const;
+  /// Returns true while `reading` shows an opening that no command, counter or load supports.
   bool debounce_opening(GridTime now, const BreakerReading& reading);
   bool matches_state(const BreakerCommand& command) const;
   /// Whether the device's counter holds openings that `apply_counter` has yet to add.
@@ -100,9 +126,12 @@ class BreakerTracker {
   std::optional<GridTime> debounce_start_;
   std::optional<CounterBaseline> baseline_before_reset_;
   bool has_polling_gap_ = false;  ///< Since the counter was last applied.
+  GridTime baseline_time_;        ///< When the counter was last applied.
+  std::uint32_t baseline_interruption_count_ = 0;
+  bool is_opening_timed_ = false;
+  CurrentMonitor current_;
 
   std::optional<PendingCommand> pending_;
-  GridTime unknown_until_;
   GridTime unknown_until_sample_;  ///< Delayed samples from before a movement that was read late.
   GridTime close_lockout_end_;
   bool may_repeat_close_ = false;  ///< An unchanged counter will show that the request was lost.

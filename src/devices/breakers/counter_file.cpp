@@ -15,22 +15,30 @@ std::vector<std::string_view> list_columns() {
   return {"format_version", "feeder_index", "movement_count", "baseline_counter", "baseline_count"};
 }
 
+/// Files of release 0.2.0 lack these.
+std::vector<std::string_view> list_optional_columns() {
+  return {"is_opening_explained", "close_s", "is_trip_coil_on", "is_close_coil_on"};
+}
+
 }  // namespace
 
 std::string format_counter_file(const CounterRecords& records) {
-  std::string text = fmt::format("{}\n", fmt::join(list_columns(), ","));
+  std::string text = fmt::format("{},{}\n", fmt::join(list_columns(), ","),
+                                 fmt::join(list_optional_columns(), ","));
   for (const auto& [feeder, record] : records) {
     const auto& baseline = record.baseline;
     text += fmt::format(
-        "{},{},{},{}\n", format_version, to_index(feeder), record.movement_count,
-        baseline ? fmt::format("{},{}", baseline->counter, baseline->operation_count) : ",");
+        "{},{},{},{},{},{:.3f},{}\n", format_version, to_index(feeder), record.movement_count,
+        baseline ? fmt::format("{},{}", baseline->counter, baseline->operation_count) : ",",
+        record.is_opening_explained, to_seconds(record.close_time.time_since_epoch()),
+        fmt::join(record.is_coil_on, ","));
   }
   return text;
 }
 
 CounterRecords parse_counter_file(std::string_view text, const std::string& file_name) {
   CounterRecords records;
-  for (const CsvRow& row : parse_csv(text, file_name, list_columns())) {
+  for (const CsvRow& row : parse_csv(text, file_name, list_columns(), list_optional_columns())) {
     row.get_integer("format_version", {format_version, format_version});
     CounterRecord& record =
         records[to_id<FeederId>(row.get_integer("feeder_index", {0, max_feeder_count}))];
@@ -39,6 +47,11 @@ CounterRecords parse_counter_file(std::string_view text, const std::string& file
       CounterBaseline& baseline = record.baseline.emplace();
       baseline.counter = row.get_integer("baseline_counter", {0, 65535});
       baseline.operation_count = row.get_integer("baseline_count", count_range);
+    }
+    if (row.has_value("close_s")) {
+      record.is_opening_explained = row.get_boolean("is_opening_explained");
+      record.close_time = GridTime(from_seconds(row.get_number("close_s", {0, 9e9})));
+      record.is_coil_on = {row.get_boolean("is_trip_coil_on"), row.get_boolean("is_close_coil_on")};
     }
   }
   return records;

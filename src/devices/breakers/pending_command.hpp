@@ -19,6 +19,15 @@ struct PendingCommand {
   /// The latest time at which the device can have executed the write. Without a response, that is
   /// the next successful poll.
   std::optional<GridTime> execution_time;
+  /// A write can have opened the breaker between these times. Until a write, they are the epoch.
+  GridTime first_effect_time;
+  GridTime last_effect_time;
+
+  /// Whether it can have caused an opening whose earliest evidence is from `time`.
+  bool explains_opening(GridTime time) const {
+    return command.operation == BreakerOperation::open && first_effect_time <= time &&
+           time <= last_effect_time;
+  }
 
   /// A poll that is requested after this time shows the command's effect.
   GridTime get_deadline() const {

@@ -35,39 +35,24 @@ std::string save_records(const std::filesystem::path& path, const CounterRecords
 }  // namespace
 
 BreakerBank::BreakerBank(const std::filesystem::path& data_directory,
-                         const std::vector<FeederId>& feeders)
+                         const std::map<FeederId, double>& peak_loads_mw)
     : path_(data_directory / "breaker-counters.csv") {
-  CounterRecords records = feeders.empty() ? CounterRecords() : load_records(path_);
-  for (const FeederId feeder : feeders) {
-    trackers_.emplace(feeder, records[feeder]);
+  CounterRecords records = peak_loads_mw.empty() ? CounterRecords() : load_records(path_);
+  for (const auto& [feeder, peak_mw] : peak_loads_mw) {
+    trackers_.try_emplace(feeder, records[feeder], peak_mw);
   }
   thread_ = std::jthread(std::bind_front(&BreakerBank::save_changes, this), list_records());
 }
 
-void BreakerBank::add_reading(FeederId feeder, GridTime now, const BreakerReading& reading,
-                              Duration poll_duration) {
+void BreakerBank::update_tracker(FeederId feeder,
+                                 const std::function<void(BreakerTracker&)>& update) {
   const std::scoped_lock lock(mutex_);
   BreakerTracker& tracker = trackers_.at(feeder);
   const CounterRecord previous = tracker.get_record();
-  tracker.add_reading(now, reading, poll_duration);
+  update(tracker);
   if (tracker.get_record() != previous) {
     change_condition_.notify_one();
   }
-}
-
-void BreakerBank::add_response(FeederId feeder, GridTime now) {
-  const std::scoped_lock lock(mutex_);
-  trackers_.at(feeder).add_response(now);
-}
-
-void BreakerBank::add_command(GridTime now, const BreakerCommand& command) {
-  const std::scoped_lock lock(mutex_);
-  trackers_.at(command.feeder).add_command(now, command);
-}
-
-void BreakerBank::set_write_result(FeederId feeder, GridTime now, WriteResult result) {
-  const std::scoped_lock lock(mutex_);
-  trackers_.at(feeder).set_write_result(now, result);
 }
 
 void BreakerBank::confirm_state(FeederId feeder, const BreakerState& fleet_state) {

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -14,13 +15,12 @@ namespace zomara {
 /// and no call waits for the disk.
 class BreakerBank {
  public:
-  BreakerBank(const std::filesystem::path& data_directory, const std::vector<FeederId>& feeders);
+  /// `peak_loads_mw` has an entry for each feeder of the host.
+  BreakerBank(const std::filesystem::path& data_directory,
+              const std::map<FeederId, double>& peak_loads_mw);
 
-  void add_reading(FeederId feeder, GridTime now, const BreakerReading& reading,
-                   Duration poll_duration = {});
-  void add_response(FeederId feeder, GridTime now);
-  void add_command(GridTime now, const BreakerCommand& command);
-  void set_write_result(FeederId feeder, GridTime now, WriteResult result);
+  /// Calls `update` with the feeder's tracker, and starts to save any change of its record.
+  void update_tracker(FeederId feeder, const std::function<void(BreakerTracker&)>& update);
   /// Ignores a feeder of another host.
   void confirm_state(FeederId feeder, const BreakerState& fleet_state);
 

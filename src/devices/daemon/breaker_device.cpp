@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/transport/scheduling.hpp"
+#include "devices/points/host_points.hpp"
 
 namespace zomara {
 namespace {
@@ -14,6 +15,15 @@ constexpr Duration poll_period = sample_period;
 constexpr Duration min_connection_interval = 200ms;
 /// Longer than a breaker needs to latch, and than a relay repeats its command.
 constexpr Duration pulse_duration = 250ms;
+
+std::optional<std::uint16_t> find_coil(const BreakerPoints& points, BreakerOperation operation) {
+  return operation == BreakerOperation::open ? points.trip_coil : points.close_coil;
+}
+
+int count_trip_coils(const std::vector<FeederPoints>& rows) {
+  return static_cast<int>(std::ranges::count_if(
+      rows, [](const FeederPoints& row) { return row.breaker.trip_coil.has_value(); }));
+}
 
 }  // namespace
 
@@ -24,18 +34,16 @@ BreakerDevice::BreakerDevice(std::vector<FeederPoints> rows, const Grid& grid,
       clock_(clock),
       bank_(bank),
       blocks_(plan_poll(rows_)),
+      queue_monitor_(count_trip_coils(rows_)),
       thread_(std::bind_front(&BreakerDevice::run_until_stopped, this)) {}
 
 void BreakerDevice::queue_command(const QueuedCommand& queued) {
   const GridTime now = clock_.get_now().grid;
-  bank_.add_command(now, queued.command);
-  if (queued.is_inherited && now <= queued.command.expiry + device_timeout) {
-    bank_.set_write_result(queued.command.feeder, now, WriteResult::unanswered);
-  }
+  bank_.update_tracker(queued.command.feeder,
+                       [&](BreakerTracker& tracker) { tracker.add_command(now, queued.command); });
   {
     const std::scoped_lock lock(mutex_);
-    QueuedCommand& entry = commands_[queued.command.feeder];
-    entry = {queued.command, queued.sample_time, queued.is_inherited || entry.is_inherited};
+    commands_[queued.command.feeder] = queued;
   }
   command_condition_.notify_one();
 }
@@ -48,16 +56,38 @@ std::optional<DeviceFault> BreakerDevice::find_fault(GridTime now) const {
     }
   }
   const std::scoped_lock lock(mutex_);
+  std::string cause = fault_cause_.empty() ? "responses are too slow" : fault_cause_;
   if (feeders.empty()) {
-    return std::nullopt;
+    if (queue_monitor_.get_delay() <= TripQueueMonitor::max_delay) {
+      return std::nullopt;
+    }
+    feeders = list_feeders(rows_);
+    cause = fmt::format(
+        "responses take over {:.1f} ms, so the last of its {} trip coils can be written too late "
+        "to keep the order",
+        1e3 * to_seconds(TripQueueMonitor::max_delay) / count_trip_coils(rows_),
+        count_trip_coils(rows_));
   }
-  return DeviceFault{fmt::format("Device {}: {}", to_string(rows_.front().breaker_device),
-                                 fault_cause_.empty() ? "responses are too slow" : fault_cause_),
+  return DeviceFault{fmt::format("Device {}: {}", to_string(rows_.front().breaker_device), cause),
                      feeders};
+}
+
+void BreakerDevice::inherit_pulses() {
+  const GridTime end_time = clock_.get_now().grid + pulse_duration;
+  for (const FeederPoints& row : rows_) {
+    const CounterRecord record = bank_.get_tracker(row.feeder).get_record();
+    for (const BreakerOperation operation : {BreakerOperation::open, BreakerOperation::close}) {
+      const std::optional<std::uint16_t> coil = find_coil(row.breaker, operation);
+      if (coil && record.is_coil_on.at(to_index(operation))) {
+        pulses_[*coil] = {row.feeder, operation, end_time};
+      }
+    }
+  }
 }
 
 void BreakerDevice::run_until_stopped(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::process_bus);
+  inherit_pulses();
   while (!stop.stop_requested()) {
     const MonotonicTime attempt_time = clock_.get_now().monotonic;
     try {
@@ -90,14 +120,19 @@ void BreakerDevice::serve_connection(const std::stop_token& stop, ModbusConnecti
 void BreakerDevice::poll_breakers(ModbusConnection& connection) {
   const GridTime request_time = clock_.get_now().grid;
   for (PollBlock& block : blocks_) {
+    const MonotonicTime start_time = clock_.get_now().monotonic;
     connection.read_block(block);
+    record_response_time(clock_.get_now().monotonic - start_time);
     send_commands(connection);
   }
   const GridTime now = clock_.get_now().grid;
   std::string error;
   for (const FeederPoints& row : rows_) {
-    if (const std::optional<BreakerReading> reading = decode_breaker(blocks_, row.breaker, error)) {
-      bank_.add_reading(row.feeder, now, *reading, now - request_time);
+    const std::optional<BreakerReading> reading = decode_breaker(blocks_, row.breaker, error);
+    if (reading && debouncers_[row.feeder].accept_position(now, reading->is_open)) {
+      bank_.update_tracker(row.feeder, [&](BreakerTracker& tracker) {
+        tracker.add_reading(now, *reading, now - request_time);
+      });
     }
   }
   set_fault_cause(std::move(error));
@@ -121,24 +156,26 @@ void BreakerDevice::send_command(ModbusConnection& connection, const QueuedComma
   const BreakerCommand& command = queued.command;
   const BreakerPoints& points =
       std::ranges::find(rows_, command.feeder, &FeederPoints::feeder)->breaker;
-  const auto coil =
-      command.operation == BreakerOperation::open ? points.trip_coil : points.close_coil;
+  const std::optional<std::uint16_t> coil = find_coil(points, command.operation);
   const GridTime now = clock_.get_now().grid;
-  if (coil && queued.is_inherited) {
-    pulses_.try_emplace(*coil, Pulse{std::min(now, command.expiry) + pulse_duration});
-  }
   if (!coil || !bank_.get_tracker(command.feeder).accepts_command(now, command) ||
       pulses_[*coil].is_acknowledged) {
     return;
   }
-  Pulse& pulse = pulses_[*coil];
-  pulse.end_time = now + pulse_duration;
-  bank_.set_write_result(command.feeder, now, WriteResult::unanswered);
+  Pulse& pulse = pulses_[*coil] = {command.feeder, command.operation, now + pulse_duration};
+  bank_.update_tracker(command.feeder, [&](BreakerTracker& tracker) {
+    tracker.add_command(now, command);  // A poll may have ended an earlier one since its arrival.
+    tracker.set_write_result(now, WriteResult::unanswered);
+    tracker.set_coil_state(command.operation, true);
+  });
   const std::string exception = write_coil(connection, *coil, true);
   pulse.is_acknowledged = exception.empty();
   if (pulse.is_acknowledged || is_refusal(exception)) {
-    bank_.set_write_result(command.feeder, clock_.get_now().grid,
-                           pulse.is_acknowledged ? WriteResult::acknowledged : WriteResult::unsent);
+    bank_.update_tracker(command.feeder, [&](BreakerTracker& tracker) {
+      tracker.set_write_result(clock_.get_now().grid, pulse.is_acknowledged
+                                                          ? WriteResult::acknowledged
+                                                          : WriteResult::unsent);
+    });
   }
   spdlog::info("{}: {} command sent {:.3f} ms after sample {:.3f}: {}", grid_[command.feeder].name,
                to_string(command.operation), 1e3 * to_seconds(now - queued.sample_time),
@@ -151,7 +188,7 @@ std::string BreakerDevice::write_coil(ModbusConnection& connection, std::uint16_
   std::string exception = connection.write_coil(coil, value);
   const GridTime now = clock_.get_now().grid;
   for (const FeederPoints& row : rows_) {
-    bank_.add_response(row.feeder, now);
+    bank_.update_tracker(row.feeder, [&](BreakerTracker& tracker) { tracker.add_response(now); });
   }
   return exception;
 }
@@ -164,10 +201,21 @@ void BreakerDevice::end_pulses(ModbusConnection& connection, GridTime time) {
     }
     // A device whose coils reset themselves may refuse this. Any other exception is retried.
     const std::string exception = write_coil(connection, pulse->first, false);
-    pulse = exception.empty() || is_permanent_refusal(exception) ? pulses_.erase(pulse)
-                                                                 : std::next(pulse);
+    if (exception.empty() || is_permanent_refusal(exception)) {
+      bank_.update_tracker(pulse->second.feeder, [&](BreakerTracker& tracker) {
+        tracker.set_coil_state(pulse->second.operation, false);
+      });
+      pulse = pulses_.erase(pulse);
+    } else {
+      ++pulse;
+    }
     send_commands(connection);
   }
+}
+
+void BreakerDevice::record_response_time(Duration response_time) {
+  const std::scoped_lock lock(mutex_);
+  queue_monitor_.add_response_time(response_time);
 }
 
 void BreakerDevice::set_fault_cause(std::string cause) {

@@ -42,19 +42,34 @@ std::vector<FeederPoints> load_host_points(const NodeConfig& config, const Grid&
   return select_host_points(parse_point_map(read_file(path), path, grid), nodes);
 }
 
+std::map<FeederId, double> list_peak_loads(const Grid& grid, const std::vector<FeederId>& feeders) {
+  std::map<FeederId, double> peak_loads_mw;
+  for (const FeederId feeder : feeders) {
+    peak_loads_mw[feeder] = grid[feeder].peak_mw;
+  }
+  return peak_loads_mw;
+}
+
 class DeviceDaemon {
  public:
   DeviceDaemon(const NodeConfig& config, const Grid& grid, const std::vector<FeederPoints>& rows,
                UtcClock& clock, CoordinatorLink& link)
-      : config_(config), feeders_(list_feeders(rows)), clock_(clock), link_(link) {
+      : config_(config),
+        feeders_(list_feeders(rows)),
+        clock_(clock),
+        link_(link),
+        bank_(config.data_directory, list_peak_loads(grid, feeders_)) {
     inherit_breaker_states(*layout_, clock_.get_now().grid, bank_);
+    const std::vector<QueuedCommand> commands = inherit_commands();
     for (const auto& [address, group] : group_points(rows, &FeederPoints::breaker_device)) {
       BreakerDevice& device = devices_.emplace_back(group, grid, clock_, bank_);
       for (const FeederPoints& row : group) {
         device_by_feeder_[row.feeder] = &device;
       }
     }
-    inherit_commands();
+    for (const QueuedCommand& queued : commands) {
+      device_by_feeder_.at(queued.command.feeder)->queue_command(queued);
+    }
     const GridTime now = clock_.get_now().grid;
     for (const auto& [address, group] : group_points(rows, &FeederPoints::stream)) {
       streams_.emplace_back(context_, clock_, StreamSession(group, config.options, now),
@@ -87,14 +102,22 @@ class DeviceDaemon {
   }
 
  private:
-  /// The previous gateway may have taken a command and not sent it, or not ended its pulse.
-  void inherit_commands() {
-    for (const auto& [feeder, device] : device_by_feeder_) {
+  /// The previous gateway may have taken a command and not sent it, or not ended its pulse. Returns
+  /// the commands that are still valid. Call it before the first poll.
+  std::vector<QueuedCommand> inherit_commands() {
+    const GridTime now = clock_.get_now().grid;
+    std::vector<QueuedCommand> commands;
+    for (const FeederId feeder : feeders_) {
       const std::optional<PackedCommand> packed = layout_->read_command(feeder);
       if (const auto command = packed ? unpack_command(*packed) : std::nullopt) {
-        device->queue_command({*command, to_grid_time(packed->sample_ns), /*is_inherited=*/true});
+        bank_.update_tracker(
+            feeder, [&](BreakerTracker& tracker) { tracker.inherit_command(now, *command); });
+        if (now <= command->expiry) {
+          commands.push_back({*command, to_grid_time(packed->sample_ns)});
+        }
       }
     }
+    return commands;
   }
 
   void publish_sample(std::size_t stream_index, const StreamSample& sample) {
@@ -154,7 +177,7 @@ class DeviceDaemon {
   std::shared_ptr<BusLayout> layout_ = map_bus_layout(config_.runtime_directory);
   UtcClock& clock_;
   CoordinatorLink& link_;
-  BreakerBank bank_{config_.data_directory, feeders_};
+  BreakerBank bank_;
   SamplePublisher publisher_{*layout_, bank_};
   std::deque<BreakerDevice> devices_;
   std::map<FeederId, BreakerDevice*> device_by_feeder_;

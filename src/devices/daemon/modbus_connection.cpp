@@ -8,10 +8,10 @@
 #include <fmt/core.h>
 #include <modbus.h>
 
+#include "devices/points/device_fault.hpp"
+
 namespace zomara {
 namespace {
-
-constexpr Duration response_timeout = 200ms;
 
 void destroy_context(modbus_t* context) {
   modbus_close(context);

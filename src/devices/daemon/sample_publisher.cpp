@@ -6,6 +6,17 @@
 #include "devices/streams/stream_session.hpp"
 
 namespace zomara {
+namespace {
+
+/// Returns `Reading::breaker`.
+std::uint32_t pack_status(const BreakerTracker& tracker, const BreakerStatus& status) {
+  return pack_breaker(status.state) | (status.is_saved ? 0 : unsaved_counter_flag) |
+         (status.is_known ? 0 : unknown_breaker_flag) |
+         (tracker.get_record().is_opening_explained ? 0 : unexplained_opening_flag) |
+         (tracker.is_opening_timed() ? 0 : untimed_opening_flag);
+}
+
+}  // namespace
 
 std::size_t SamplePublisher::add_stream(std::vector<FeederId> feeders, GridTime now) {
   const GridTime time = std::max(floor_to_sample(now), to_grid_time(layout_.newest_sample_ns));
@@ -17,6 +28,11 @@ void SamplePublisher::publish_sample(std::size_t stream_index, const StreamSampl
                                      GridTime now) {
   Stream& stream = streams_[stream_index];
   stream.received_time = sample.time;
+  for (std::size_t index = 0; index < stream.feeders.size(); ++index) {
+    bank_.update_tracker(stream.feeders[index], [&](BreakerTracker& tracker) {
+      tracker.add_measurement(sample.time, sample.measurements[index]);
+    });
+  }
   write_readings(stream, sample, now);
 }
 
@@ -33,9 +49,7 @@ void SamplePublisher::write_readings(Stream& stream, const StreamSample& sample,
     layout_.write_reading(
         stream.feeders[index], sample.time,
         {static_cast<float>(measurement.frequency_hz), static_cast<float>(measurement.voltage_pu),
-         static_cast<float>(measurement.load_mw),
-         pack_breaker(status.state) | (status.is_saved ? 0 : unsaved_counter_flag) |
-             (status.is_known ? 0 : unknown_breaker_flag)});
+         static_cast<float>(measurement.load_mw), pack_status(tracker, status)});
   }
   stream.published_time = sample.time;
   newest_time_ = std::max(newest_time_, sample.time);

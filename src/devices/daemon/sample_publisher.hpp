@@ -9,7 +9,7 @@ namespace zomara {
 /// Writes each stream's samples to the process bus as they arrive, so no stream waits for another.
 class SamplePublisher {
  public:
-  SamplePublisher(BusLayout& layout, const BreakerBank& bank) : layout_(layout), bank_(bank) {}
+  SamplePublisher(BusLayout& layout, BreakerBank& bank) : layout_(layout), bank_(bank) {}
 
   /// Returns the stream's index.
   std::size_t add_stream(std::vector<FeederId> feeders, GridTime now);
@@ -36,7 +36,7 @@ class SamplePublisher {
   void write_readings(Stream& stream, const StreamSample& sample, GridTime now);
 
   BusLayout& layout_;
-  const BreakerBank& bank_;
+  BreakerBank& bank_;
   std::vector<Stream> streams_;
   GridTime newest_time_;
   bool has_unannounced_samples_ = false;

@@ -12,6 +12,9 @@ namespace zomara {
 /// one request that times out and the reconnection.
 inline constexpr Duration device_timeout = 500ms;
 
+/// The limit for one Modbus response.
+inline constexpr Duration response_timeout = 200ms;
+
 struct DeviceFault {
   std::string description;  ///< The device and the cause.
   std::vector<FeederId> feeders;

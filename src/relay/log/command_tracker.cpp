@@ -39,23 +39,22 @@ wire::LogRecord describe_trip(GridTime command_time, const TripDecision& decisio
 
 void CommandTracker::add_command(GridTime now, const TripDecision& decision) {
   if (!outstanding_ || outstanding_->decision.command.operation != decision.command.operation) {
-    outstanding_ = {decision, now, decision.command.expiry + max_travel_time, is_breaker_known_};
+    outstanding_ = {decision, now, decision.command.expiry + max_travel_time};
   }
   outstanding_->timeout =
       std::max(outstanding_->timeout, decision.command.expiry + max_travel_time);
 }
 
-wire::LogRecord CommandTracker::describe_opening(GridTime sample_time, std::uint32_t previous_count,
-                                                 bool is_known) const {
+wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count,
+                                                 bool is_explained) const {
   if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
       outstanding_->decision.command.operation_count != previous_count) {
     wire::LogRecord record;
     record.set_cause(may_have_inherited_command_ ? wire::CAUSE_UNKNOWN : wire::CAUSE_EXTERNAL);
     return record;
   }
-  // The command may never have reached the device. A gateway first publishes such an opening as
-  // unknown.
-  if (sample_time > outstanding_->timeout && !(is_known && outstanding_->was_breaker_known)) {
+  // The command may not have reached the device, or the breaker may have been stuck.
+  if (!is_explained) {
     return {};
   }
   return describe_trip(outstanding_->command_time, outstanding_->decision);
@@ -72,7 +71,6 @@ std::optional<BreakerCommand> CommandTracker::get_unexpired_trip(GridTime now) c
 
 void CommandTracker::observe_breaker(GridTime sample_time, const BreakerState& state,
                                      bool is_known) {
-  is_breaker_known_ = is_known;
   // A breaker that cannot be read is not stuck, and its command may yet explain an opening.
   if (!is_known && state == state_) {
     return;

@@ -20,9 +20,9 @@ class CommandTracker {
   void add_command(GridTime now, const TripDecision& decision);
 
   /// Returns the cause and details of an opening from `previous_count`, first seen in the present
-  /// sample. Call it before `observe_breaker` for that sample.
-  wire::LogRecord describe_opening(GridTime sample_time, std::uint32_t previous_count,
-                                   bool is_known) const;
+  /// sample. Call it before `observe_breaker` for that sample. `is_explained` is false if the
+  /// breaker's bit of `Sample::unexplained_openings` is set.
+  wire::LogRecord describe_opening(std::uint32_t previous_count, bool is_explained) const;
 
   void observe_breaker(GridTime sample_time, const BreakerState& state, bool is_known);
 
@@ -42,13 +42,11 @@ class CommandTracker {
     TripDecision decision;
     GridTime command_time;
     GridTime timeout;
-    bool was_breaker_known = true;  ///< At `command_time`.
   };
 
   std::optional<GridTime> first_sample_time_;
   bool may_have_inherited_command_ = true;  ///< From the process that ran before a restart.
   bool is_breaker_stuck_ = false;
-  bool is_breaker_known_ = true;
   BreakerState state_;
   std::optional<OutstandingCommand> outstanding_;
 };

@@ -42,7 +42,8 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
   const bool is_first_sample = states_.empty();
   const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
   read_time_ = sample.time;
-  const std::uint64_t untimed_breakers = std::exchange(unknown_breakers_, sample.unknown_breakers);
+  const std::uint64_t untimed_breakers =
+      std::exchange(unknown_breakers_, sample.unknown_breakers) | sample.untimed_openings;
   states_.resize(logs_.size());
   if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
     for (std::size_t index = 0; index < logs_.size(); ++index) {
@@ -67,8 +68,12 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
     } else if (count == previous_count + 1 && !is_first_sample) {
       wire::LogRecord record;
       if (index == breaker_index_) {
-        record = commands.describe_opening(sample.time, previous_count, is_known);
-        record.set_load_mw(static_cast<float>(load_mw));
+        record = commands.describe_opening(previous_count,
+                                           (sample.unexplained_openings >> index & 1) == 0);
+        // Without a measurement, the coordinators take the load from their tables.
+        if (load_mw != 0) {
+          record.set_load_mw(static_cast<float>(load_mw));
+        }
       }
       if (is_continuous && (untimed_breakers >> index & 1) == 0) {
         record.set_opened_ns(to_nanoseconds(sample.time));

@@ -18,7 +18,8 @@ class RelayEventLog {
   RelayEventLog(const std::vector<FeederId>& substation_feeders, std::uint32_t breaker_index,
                 const DiskContents& disk, DiskWriter& writer);
 
-  /// Finds openings by comparing operation counts. `load_mw` is the relay's own filtered load.
+  /// Finds openings by comparing operation counts. `load_mw` is the relay's own filtered load,
+  /// or 0 if it has none.
   void observe_breakers(MonotonicTime now, const Sample& sample, const CommandTracker& commands,
                         double load_mw);
 

@@ -24,6 +24,10 @@ constexpr double normal_range_pu = 0.1;
 /// Limits the effect of a bad frequency sensor.
 constexpr double max_frequency_correction = 0.04;
 
+/// A sample below this share of the estimate may be from an open breaker, for this many samples.
+constexpr double max_interrupted_share = 0.1;
+constexpr int max_interrupted_count = 5s / sample_period;
+
 }  // namespace
 
 void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
@@ -53,6 +57,13 @@ void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
                  1 + max_frequency_correction);
   sample_count_ = std::min(sample_count_ + 1, averaged_sample_count);
   load_mw_ += (sample.load_mw / (voltage_ratio * frequency_ratio) - load_mw_) / sample_count_;
+  const bool is_interrupted =
+      sample_count_ > 1 &&
+      std::abs(sample.load_mw) < max_interrupted_share * std::abs(uninterrupted_mw_);
+  interrupted_count_ = is_interrupted ? std::min(interrupted_count_ + 1, max_interrupted_count) : 0;
+  if (!is_interrupted || interrupted_count_ == max_interrupted_count) {
+    uninterrupted_mw_ = load_mw_;
+  }
 }
 
 bool LoadFilter::track_frequency(double frequency_hz) {

@@ -21,6 +21,10 @@ class LoadFilter {
 
   double get_load_mw() const { return load_mw_; }
 
+  /// Returns the estimate from before a recent loss of nearly all the load. The current of an
+  /// opening breaker stops before a slow device reports it.
+  double get_uninterrupted_load_mw() const { return uninterrupted_mw_; }
+
   /// How long the estimate of a closed feeder had been held at the last sample, or how long an open
   /// feeder had been open.
   Duration get_age() const { return age_; }
@@ -34,6 +38,8 @@ class LoadFilter {
 
   double nominal_hz_;
   double load_mw_ = 0;
+  double uninterrupted_mw_ = 0;
+  int interrupted_count_ = 0;  ///< Consecutive samples without load.
   std::optional<double> normal_voltage_pu_;
   std::optional<double> recent_frequency_hz_;
   int sample_count_ = 0;  ///< In the estimate, up to `averaged_sample_count`.

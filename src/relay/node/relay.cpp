@@ -94,7 +94,11 @@ class Relay::Implementation {
     sample_time_ = sample.time;
     breaker_ = sample.breakers[breaker_index_];
     is_breaker_known_ = !is_breaker_unknown(sample);
-    event_log_.observe_breakers(now.monotonic, sample, commands_, load_filter_.get_load_mw());
+    is_frequency_measured_ = !std::isnan(sample.frequency_hz);
+    event_log_.observe_breakers(now.monotonic, sample, commands_,
+                                commands_.has_outstanding_trip()
+                                    ? load_filter_.get_load_mw()
+                                    : load_filter_.get_uninterrupted_load_mw());
     commands_.observe_breaker(sample.time, breaker_, is_breaker_known_);
     output.command = commands_.get_unexpired_trip(now.grid);
 
@@ -261,6 +265,7 @@ class Relay::Implementation {
         .sample_time = sample_time_,
         .breaker = breaker_,
         .steady_since = steady_monitor_.get_steady_since(now.grid),
+        .is_frequency_measured = is_frequency_measured_,
         .has_incident = protection_.has_incident(),
         .is_sizing_loss = protection_.is_sizing_loss(),
         .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid),
@@ -395,6 +400,7 @@ class Relay::Implementation {
   GridTime sample_time_ = GridTime::min();
   BreakerState breaker_;
   bool is_breaker_known_ = false;
+  bool is_frequency_measured_ = false;
 
   PauseDetector pause_detector_;
   Protection protection_;

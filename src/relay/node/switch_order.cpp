@@ -20,8 +20,10 @@ std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::Swit
   const bool is_cause_permitted =
       conditions.opening_cause != wire::CAUSE_EXTERNAL &&
       (conditions.opening_cause != wire::CAUSE_UNKNOWN || !order.is_cause_unconfirmed());
-  const bool may_close = is_cause_permitted && !conditions.has_incident &&
+  // A relay without measurements relies on the fleet's, as it does for a round.
+  const bool is_steady = !conditions.is_frequency_measured ||
                          now - conditions.steady_since.value_or(now) >= min_steady_time;
+  const bool may_close = is_cause_permitted && !conditions.has_incident && is_steady;
   const bool may_open = conditions.is_sheddable && !conditions.is_sizing_loss;
   if (!is_current || !(order.is_close() ? may_close : may_open)) {
     return std::nullopt;

@@ -12,6 +12,7 @@ struct SwitchConditions {
   GridTime sample_time;  ///< When the other members were measured.
   BreakerState breaker;
   std::optional<GridTime> steady_since;
+  bool is_frequency_measured = true;  ///< False while the stream is down or invalid.
   bool has_incident = false;
   bool is_sizing_loss = false;
   bool is_sheddable = true;  ///< By configuration, and not blocked by an operator.

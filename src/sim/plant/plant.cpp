@@ -195,11 +195,11 @@ class Plant::Implementation {
     is_travelling_[index] = true;
     actions_.emplace(arrival_time + breaker_times_[index], [=, this] {
       is_travelling_[index] = false;
-      operate_breaker(arrival_time, command);
+      operate_breaker(arrival_time, command, /*is_commanded=*/true);
     });
   }
 
-  void operate_breaker(GridTime command_time, const BreakerCommand& command) {
+  void operate_breaker(GridTime command_time, const BreakerCommand& command, bool is_commanded) {
     const bool is_opening = command.operation == BreakerOperation::open;
     const BreakerState previous = loads_.get_breaker(command.feeder);
     if (previous.is_open == is_opening) {
@@ -208,7 +208,9 @@ class Plant::Implementation {
     const std::uint32_t operation_count = previous.operation_count + (is_opening ? 1 : 0);
     const double mw = loads_.get_demand_mw(command.feeder);
     loads_.set_breaker(command.feeder, {operation_count, is_opening});
-    if (!is_opening) {
+    if (is_opening) {
+      sensors_.record_opening(command.feeder, is_commanded);
+    } else {
       dispatcher_.change_dispatch(mw);
     }
     record_.breakers.push_back({time_, command_time, command.feeder, command.operation,
@@ -275,9 +277,11 @@ class Plant::Implementation {
   }
 
   void apply_event(const LocalSwitching& switching) {
-    operate_breaker(time_, {switching.feeder,
-                            switching.is_open ? BreakerOperation::open : BreakerOperation::close,
-                            TripMode::operator_command});
+    operate_breaker(
+        time_,
+        {switching.feeder, switching.is_open ? BreakerOperation::open : BreakerOperation::close,
+         TripMode::operator_command},
+        /*is_commanded=*/false);
   }
 
   void apply_event(const SensorFault& fault) { sensors_.set_fault(time_, fault); }

@@ -90,6 +90,12 @@ void Sensors::read_feeder(std::size_t index) {
   sample.load_mw = sample.breakers[feeder.breaker_index].is_open ? 0 : load_mw;
 }
 
+void Sensors::record_opening(FeederId feeder, bool is_commanded) {
+  const std::uint64_t mask = std::uint64_t{1} << grid_[feeder].breaker_index;
+  std::uint64_t& openings = samples_[to_index(feeder)].unexplained_openings;
+  openings = is_commanded ? openings & ~mask : openings | mask;
+}
+
 void Sensors::take_samples(GridTime time, const DynamicsOutputs& state) {
   const std::vector<Complex>& phasors_pu =
       filter_.compute_phasors(settings_.sample_delay_ms / 1000);

@@ -26,6 +26,9 @@ class Sensors {
   /// Call once for each sample instant, after `record_voltages`.
   void take_samples(GridTime time, const DynamicsOutputs& state);
 
+  /// Sets the feeder's bit of `Sample::unexplained_openings`, as a device gateway does.
+  void record_opening(FeederId feeder, bool is_commanded);
+
   const std::vector<Sample>& get_samples() const { return samples_; }
 
  private:

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "devices/breakers/contact_debouncer.hpp"
 #include "devices/breakers/counter_file.hpp"
+#include "devices/breakers/trip_queue_monitor.hpp"
 
 namespace zomara {
 namespace {
@@ -11,7 +13,15 @@ namespace {
 struct BreakerTrackerTest : testing::Test {
   void poll_for(Duration duration, bool is_open, std::optional<std::uint16_t> counter = {}) {
     for (const GridTime end = now + duration; now < end;) {
-      tracker.add_reading(now += sample_period, {is_open, counter});
+      run_for(sample_period);
+      tracker.add_reading(now, {is_open, counter});
+    }
+  }
+
+  /// Delivers samples of `load_mw`, and no poll.
+  void run_for(Duration duration) {
+    for (const GridTime end = now + duration; now < end;) {
+      tracker.add_measurement(now += sample_period, {50, 1, load_mw});
     }
   }
 
@@ -21,14 +31,16 @@ struct BreakerTrackerTest : testing::Test {
   }
 
   void restart_tracker() {
-    tracker = BreakerTracker(disk.empty() ? CounterRecord()
-                                          : parse_counter_file(disk, "disk").at(FeederId{3}));
+    tracker = BreakerTracker(
+        disk.empty() ? CounterRecord() : parse_counter_file(disk, "disk").at(FeederId{3}), peak_mw);
   }
 
   BreakerStatus get_status() const { return tracker.get_status(now, now); }
 
+  static constexpr double peak_mw = 3;
   GridTime now{1000s};
-  BreakerTracker tracker{CounterRecord()};
+  double load_mw = std::nan("");  ///< NaN while the stream is down.
+  BreakerTracker tracker{CounterRecord(), peak_mw};
   std::string disk;
 };
 
@@ -140,6 +152,22 @@ struct PendingCommandTest : BreakerTrackerTest {
     tracker.add_command(now, command);
     return command;
   }
+
+  /// Registers a command, and writes it with `result`.
+  BreakerCommand write_command(WriteResult result = WriteResult::acknowledged) {
+    const BreakerCommand command = add_command();
+    tracker.set_write_result(now, WriteResult::unanswered);
+    tracker.set_write_result(now, result);
+    return command;
+  }
+
+  /// Returns whether a command explains the opening that the next polls show.
+  bool read_opening() {
+    const std::uint32_t count = tracker.get_record().movement_count;
+    poll_for(1s, true, 1);
+    EXPECT_EQ(tracker.get_record().movement_count, count + 1);
+    return tracker.get_record().is_opening_explained;
+  }
 };
 
 TEST_F(PendingCommandTest, RepeatedCloseGetsOnePulse) {
@@ -179,18 +207,151 @@ TEST_F(PendingCommandTest, TripWaitsOnlyForADeviceThatKeepsResponding) {
   EXPECT_FALSE(tracker.accepts_command(now + 600ms, command));
 }
 
-TEST_F(PendingCommandTest, LateOpeningIsFirstKnownOnlyAfterAnAcknowledgedTrip) {
+TEST_F(PendingCommandTest, PromptOpeningIsExplainedAcrossARestart) {
+  start_tracker(false);
+  write_command();
+  poll_for(60ms, false, 0);
+  EXPECT_TRUE(read_opening());
+  EXPECT_TRUE(tracker.is_opening_timed());
+  save_record();
+  restart_tracker();
+  EXPECT_TRUE(tracker.get_record().is_opening_explained);
+}
+
+TEST_F(PendingCommandTest, OpeningInAnOutageIsExplainedOnlyIfTheLoadStoppedAfterAWrite) {
   for (const WriteResult result :
        {WriteResult::unsent, WriteResult::unanswered, WriteResult::acknowledged}) {
-    start_tracker(false);
-    add_command();
-    tracker.set_write_result(now, result);
-    now += 100ms;
-    EXPECT_FALSE(get_status().is_known);
-    now += 20s;
-    poll_for(20ms, true, 0);
-    EXPECT_EQ(get_status().is_known, result == WriteResult::acknowledged);
+    for (const Duration delay : {80ms, 2000ms}) {
+      for (const double flowing_mw : {2.0, std::nan("")}) {
+        disk.clear();
+        restart_tracker();
+        load_mw = flowing_mw;
+        start_tracker(false);
+        write_command(result);
+        run_for(delay);
+        EXPECT_FALSE(get_status().is_known);
+        load_mw *= 0;
+        run_for(20s);
+        EXPECT_EQ(read_opening(),
+                  result != WriteResult::unsent && delay == 80ms && flowing_mw == 2);
+        EXPECT_FALSE(tracker.is_opening_timed());
+      }
+    }
   }
+}
+
+TEST_F(PendingCommandTest, TripExplainsNoOpeningThatPrecededIt) {
+  load_mw = 2;
+  start_tracker(false);
+  load_mw = 0;
+  run_for(100ms);
+  write_command();
+  EXPECT_FALSE(read_opening());
+}
+
+TEST_F(PendingCommandTest, TripAtTheEndOfAnOutageExplainsNoOpening) {
+  start_tracker(false);
+  write_command();
+  run_for(4s);
+  write_command();
+  EXPECT_FALSE(read_opening());
+}
+
+TEST_F(PendingCommandTest, ClosedContactIsUnknownAfterATripHasInterruptedTheLoad) {
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  poll_for(60ms, false, 0);
+  load_mw = 0;
+  poll_for(400ms, false, 0);
+  EXPECT_FALSE(get_status().is_known);
+  EXPECT_TRUE(read_opening());
+  EXPECT_FALSE(tracker.is_opening_timed());
+}
+
+TEST_F(PendingCommandTest, SuccessorExplainsAnOpeningAndEndsThePulse) {
+  start_tracker(false);
+  const BreakerCommand command = write_command();
+  run_for(60ms);
+  restart_tracker();
+  tracker.inherit_command(now, command);
+  EXPECT_THAT(tracker.get_record().is_coil_on, testing::ElementsAre(true, false));
+  EXPECT_TRUE(read_opening());
+  run_for(10s);
+  restart_tracker();
+  tracker.inherit_command(now, command);
+  EXPECT_THAT(tracker.get_record().is_coil_on, testing::Each(false));
+  EXPECT_FALSE(read_opening());
+}
+
+TEST_F(PendingCommandTest, CloseLockoutOutlastsAFailoverAndARestart) {
+  for (const bool is_saved : {false, true}) {
+    disk.clear();
+    restart_tracker();
+    tracker.confirm_state({});
+    poll_for(1s, true);
+    save_record();
+    const BreakerCommand command = write_command();
+    if (is_saved) {
+      save_record();
+    }
+    poll_for(5s, true);
+    restart_tracker();
+    tracker.confirm_state({1, true});
+    if (!is_saved) {
+      tracker.inherit_command(now, command);
+    }
+    poll_for(5s, true);
+    EXPECT_FALSE(tracker.accepts_command(now, add_command()));
+    poll_for(600s, true);
+    EXPECT_TRUE(tracker.accepts_command(now, add_command()));
+  }
+}
+
+TEST_F(BreakerTrackerTest, SavesItsCoilsAndReadsAFileWithoutThem) {
+  tracker.set_coil_state(BreakerOperation::close, true);
+  save_record();
+  restart_tracker();
+  EXPECT_THAT(tracker.get_record().is_coil_on, testing::ElementsAre(false, true));
+  disk = "format_version,feeder_index,movement_count,baseline_counter,baseline_count\n1,3,5,9,3\n";
+  restart_tracker();
+  EXPECT_EQ(tracker.get_record(), (CounterRecord{5, CounterBaseline{9, 3}}));
+}
+
+TEST_F(BreakerTrackerTest, OpenContactIsNoOpeningWhileLoadFlows) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  poll_for(5s, true);
+  EXPECT_FALSE(get_status().is_known);
+  poll_for(1s, false);
+  EXPECT_EQ(get_status(), BreakerStatus{});
+  poll_for(40ms, true);  // Samples are later than polls.
+  EXPECT_TRUE(get_status().is_known);
+  load_mw = 0;
+  poll_for(20ms, true);
+  EXPECT_EQ(get_status().state, (BreakerState{1, true}));
+  EXPECT_TRUE(tracker.is_opening_timed());
+}
+
+TEST_F(BreakerTrackerTest, LoadShowsAnUnreadReclosingAndOpeningWithoutACounter) {
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  for (const double mw : {2, 0}) {
+    load_mw = mw;
+    run_for(1s);
+  }
+  poll_for(1s, true);
+  EXPECT_EQ(get_status().state, (BreakerState{2, true}));
+}
+
+TEST_F(BreakerTrackerTest, CounterStepsAddNoOpeningWhileLoadFlows) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  for (const int counter : {0, 57, 3, 60}) {
+    poll_for(1s, false, counter);
+  }
+  EXPECT_EQ(get_status(), BreakerStatus{});
 }
 
 TEST_F(BreakerTrackerTest, PresetAfterAResetAddsNoOpening) {
@@ -229,28 +390,70 @@ TEST_F(BreakerTrackerTest, TripsAfterAClosingThatCannotBeSaved) {
   EXPECT_TRUE(tracker.accepts_command(now, {.operation_count = 1, .expiry = now}));
 }
 
-using KnownIssueBreakerTracker = BreakerTrackerTest;
-
-TEST_F(KnownIssueBreakerTracker, CountsAnUnreadOpeningAfterACounterReset) {
+TEST_F(BreakerTrackerTest, CountsAnUnreadOpeningAfterACounterReset) {
+  load_mw = 2;
   tracker.confirm_state({});
   poll_for(1s, false, 57);
-  now += 5s;
+  for (const double mw : {2, 0, 2}) {
+    load_mw = mw;
+    run_for(1s);
+  }
+  poll_for(1s, false, 1);
+  EXPECT_EQ(tracker.get_record().movement_count, 2);
+}
+
+// It may have opened while the host was down and lost its disk, which gives the same inputs.
+TEST_F(BreakerTrackerTest, BreakerThatIsOpenAtTheFirstStartHasOneOpeningWithoutTimeOrCause) {
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  EXPECT_EQ(get_status().state, (BreakerState{1, true}));
+  EXPECT_FALSE(tracker.is_opening_timed());
+  EXPECT_FALSE(tracker.get_record().is_opening_explained);
+}
+
+using KnownIssueBreakerTracker = BreakerTrackerTest;
+
+TEST_F(KnownIssueBreakerTracker, CountsAnOpeningAfterACounterResetWhileTheStreamIsDown) {
+  tracker.confirm_state({});
+  poll_for(1s, false, 57);
+  run_for(5s);
   poll_for(1s, false, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
 }
 
-TEST_F(KnownIssueBreakerTracker, IgnoresContactBounceWithoutACounter) {
-  tracker.confirm_state({1, true});
-  for (const bool is_open : {true, false, true, false}) {
-    poll_for(20ms, is_open);
+TEST_F(KnownIssueBreakerTracker, CountsAnOpeningThatIsReclosedBetweenPollsWithoutACounter) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  for (const double mw : {0, 2}) {
+    load_mw = mw;
+    run_for(400ms);
   }
+  poll_for(1s, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
 }
 
-TEST_F(KnownIssueBreakerTracker, CountsNoOpeningFromBeforeTheFirstStart) {
-  tracker.confirm_state({});
-  poll_for(1s, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().state.operation_count, 0), "");
+TEST(ContactDebouncer, RejectsBounceAndAcceptsALastingReversal) {
+  ContactDebouncer debouncer;
+  GridTime now{1000s};
+  std::vector<bool> results;
+  for (const bool is_open : {true, false, true, false, false, true, false, false, false}) {
+    results.push_back(debouncer.accept_position(now += sample_period, is_open));
+  }
+  EXPECT_THAT(results,
+              testing::ElementsAre(true, true, false, true, true, true, false, false, true));
+}
+
+TEST(TripQueueMonitor, FollowsLastingResponseTimesOnly) {
+  TripQueueMonitor monitor(12);
+  for (int count = 0; count < 20; ++count) {
+    monitor.add_response_time(count % 5 == 0 ? 190ms : 2ms);
+    EXPECT_LE(monitor.get_delay(), 24ms);
+  }
+  for (int count = 0; count < 8; ++count) {
+    monitor.add_response_time(15ms);
+  }
+  EXPECT_EQ(monitor.get_delay(), 180ms);
 }
 
 TEST_F(PendingCommandTest, LostCloseIsRepeatedIfTheCounterHasNotMoved) {

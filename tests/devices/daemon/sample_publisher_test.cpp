@@ -28,7 +28,8 @@ struct SamplePublisherTest : testing::Test {
   void advance_sample(const std::vector<FeederId>& polled_feeders, bool is_open = false) {
     now += sample_period;
     for (const FeederId feeder : polled_feeders) {
-      bank.add_reading(feeder, now, {is_open});
+      bank.update_tracker(feeder,
+                          [&](BreakerTracker& tracker) { tracker.add_reading(now, {is_open}); });
     }
     publisher.publish_sample(0, {now, {{49.5, 1, 2}}}, now);
     publisher.fill_missing_samples(now);
@@ -38,8 +39,9 @@ struct SamplePublisherTest : testing::Test {
   TemporaryDirectory directory;
   GridTime now{1000s};
   std::vector<FeederId> feeders = {FeederId{0}, FeederId{1}};
+  std::map<FeederId, double> peak_loads_mw = {{feeders[0], 0}, {feeders[1], 0}};
   std::shared_ptr<BusLayout> layout = map_bus_layout(directory / "bus");
-  BreakerBank bank{directory / "data", feeders};
+  BreakerBank bank{directory / "data", peak_loads_mw};
   SamplePublisher publisher{*layout, bank};
   std::deque<BusSubscriber> relays;
 };
@@ -79,6 +81,18 @@ TEST_F(SamplePublisherTest, UnreachableBreakerIsUnknownAndBlocksItsRelay) {
   EXPECT_EQ(sample.unknown_breakers & 1, 1);
 }
 
+TEST_F(SamplePublisherTest, UncommandedOpeningIsUnexplainedInEveryLaterSample) {
+  advance_sample(feeders);
+  advance_sample(feeders, true);
+  for (int count = 0; count < 100; ++count) {
+    advance_sample(feeders, true);
+  }
+  const Sample sample = relays[0].read_sample(now).value();
+  EXPECT_EQ(sample.breakers[0], (BreakerState{1, true}));
+  EXPECT_EQ(sample.unexplained_openings & 1, 1);
+  EXPECT_EQ(sample.untimed_openings & 1, 0);
+}
+
 TEST_F(SamplePublisherTest, OpeningIsUnsavedUntilTheDiskRecovers) {
   write_file(directory / "data", "a file in place of the directory");
   advance_sample(feeders, true);
@@ -88,22 +102,26 @@ TEST_F(SamplePublisherTest, OpeningIsUnsavedUntilTheDiskRecovers) {
   ASSERT_TRUE(wait_until([&] { return bank.get_disk_error().empty(); }));
   advance_sample(feeders, true);
   EXPECT_EQ(relays[0].read_sample(now).value().unsaved_counters & 1, 0);
-  EXPECT_EQ(
-      BreakerBank(directory / "data", feeders).get_tracker(feeders[0]).get_record().movement_count,
-      1);
+  EXPECT_EQ(BreakerBank(directory / "data", peak_loads_mw)
+                .get_tracker(feeders[0])
+                .get_record()
+                .movement_count,
+            1);
 }
 
 TEST_F(SamplePublisherTest, SuccessorWithAnEmptyDiskContinuesOnlyRecentCounts) {
   ASSERT_TRUE(wait_until([&] {
     advance_sample(feeders, true);
-    return layout->read_reading(feeders[0], now).value().breaker == pack_breaker({1, true});
+    return layout->read_reading(feeders[0], now).value().breaker ==
+           (pack_breaker({1, true}) | unexplained_opening_flag | untimed_opening_flag);
   }));
-  BreakerBank successor(directory / "empty", feeders);
+  BreakerBank successor(directory / "empty", peak_loads_mw);
   inherit_breaker_states(*layout, now + 1s, successor);
   EXPECT_EQ(successor.list_unconfirmed_feeders(), feeders);
   now += 3 * sample_period;
   inherit_breaker_states(*layout, now, successor);
-  successor.add_reading(feeders[0], now, {true});
+  successor.update_tracker(feeders[0],
+                           [&](BreakerTracker& tracker) { tracker.add_reading(now, {true}); });
   EXPECT_EQ(successor.get_tracker(feeders[0]).get_status(now, now), (BreakerStatus{{1, true}}));
 }
 

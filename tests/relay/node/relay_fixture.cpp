@@ -46,8 +46,10 @@ void RelayFixture::advance_clock(Duration duration) {
 void RelayFixture::deliver_sample(GridTime time) {
   RelayOutput output;
   const double load_mw = breakers[own_index].is_open ? 0 : 2 * frequency_hz / 50;
-  relay->handle_sample(
-      now, {time, frequency_hz, 1, load_mw, breakers, unsaved_counters, unknown_breakers}, output);
+  relay->handle_sample(now,
+                       {time, frequency_hz, 1, load_mw, breakers, unsaved_counters,
+                        unknown_breakers, unexplained_openings, untimed_openings},
+                       output);
   perform_output(output);
 }
 

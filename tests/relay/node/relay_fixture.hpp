@@ -47,6 +47,8 @@ class RelayFixture : public testing::Test {
   std::vector<BreakerState> breakers{4};
   std::uint64_t unsaved_counters = 0;
   std::uint64_t unknown_breakers = 0;
+  std::uint64_t unexplained_openings = 0;
+  std::uint64_t untimed_openings = 0;
   DiskContents disk;
   DiskMode disk_mode = DiskMode::working;
   std::optional<DiskWrite> write_in_flight;

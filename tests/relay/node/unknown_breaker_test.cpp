@@ -38,10 +38,49 @@ TEST_F(UnknownBreakerTest, TripOfAnUnreachableBreakerExplainsNoLaterOpening) {
   run_until_trip();
   frequency_hz = 50;
   run_for(20s);
+  unexplained_openings = 1 << own_index;
   unknown_breakers = 0;
   open_breaker(own_index);
   run_for(100ms);
   EXPECT_EQ(list_sent_records().at(0).cause(), wire::CAUSE_UNKNOWN);
+}
+
+TEST_F(UnknownBreakerTest, PausedRelayDoesNotClaimAnUnexplainedOpening) {
+  deliver_message(make_order(false, 0));
+  unknown_breakers = 1 << own_index;
+  run_for(5s);
+  advance_clock(1500ms);
+  unknown_breakers = 0;
+  unexplained_openings = 1 << own_index;
+  open_breaker(own_index);
+  run_for(1s);
+  EXPECT_EQ(list_sent_records().at(0).cause(), wire::CAUSE_UNKNOWN);
+}
+
+TEST_F(UnknownBreakerTest, LateExternalOpeningHasItsEarlierLoadAndNoTime) {
+  const float expected_mw = reports.back().report.load_mw;
+  for (int count = 0; count < 20; ++count) {
+    advance_clock(sample_period);
+    RelayOutput output;
+    relay->handle_sample(now, {now.grid, 50, 1, 0, breakers}, output);
+  }
+  untimed_openings = 1 << own_index;
+  open_breaker(own_index);
+  run_for(100ms);
+  EXPECT_EQ(list_sent_records().at(0).load_mw(), expected_mw);
+  EXPECT_FALSE(list_sent_records().at(0).has_opened_ns());
+}
+
+TEST_F(UnknownBreakerTest, RelayWithoutMeasurementsLogsNoLoadAndObeysARestore) {
+  frequency_hz = std::nan("");
+  restart_relay();
+  run_for(2s);
+  deliver_message(make_order(false, 0));
+  open_breaker(own_index);
+  run_for(2s);
+  EXPECT_FALSE(list_sent_records().at(0).has_load_mw());
+  deliver_message(make_order(true, 1));
+  EXPECT_EQ(commands.back().operation, BreakerOperation::close);
 }
 
 TEST_F(UnknownBreakerTest, StaysOpeningUntilItIsRead) {

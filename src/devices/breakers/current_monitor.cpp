@@ -1,0 +1,45 @@
+#include "devices/breakers/current_monitor.hpp"
+
+namespace zomara {
+namespace {
+
+// Shares of `peak_mw`. A load between them is no evidence, so noise cannot alternate the result.
+constexpr double min_flowing_share = 0.1;
+constexpr double max_interrupted_share = 0.03;
+
+/// In a line fault or on a dead bus, a closed feeder draws no load either.
+constexpr double min_voltage_pu = 0.7;
+
+/// A frame's longest latency, and its interpolation.
+constexpr Duration max_sample_age = 160ms;
+
+}  // namespace
+
+void CurrentMonitor::add_sample(GridTime time, const Measurement& measurement) {
+  if (!measurement.is_valid() || measurement.voltage_pu < min_voltage_pu || peak_mw_ == 0) {
+    return;
+  }
+  const double share = std::abs(measurement.load_mw) / peak_mw_;
+  if (share >= min_flowing_share) {
+    flow_start_ = time - flow_end_ > sample_period ? time : flow_start_;
+    flow_end_ = time;
+    interruption_time_.reset();
+  } else if (share <= max_interrupted_share && flow_end_ != GridTime() && !interruption_time_) {
+    interruption_time_ = time;
+    ++interruption_count_;
+  }
+}
+
+bool CurrentMonitor::is_flowing(GridTime now) const {
+  return !interruption_time_ && now - flow_end_ <= max_sample_age;
+}
+
+bool CurrentMonitor::has_flowed_since(GridTime time, GridTime now) const {
+  return is_flowing(now) && flow_start_ <= time;
+}
+
+bool CurrentMonitor::has_pulsed_since(GridTime time) const {
+  return interruption_time_ && flow_start_ > time && flow_end_ > flow_start_;
+}
+
+}  // namespace zomara

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "devices/streams/measurement.hpp"
+
+namespace zomara {
+
+/// Follows whether a feeder carries load. That shows when its breaker opened, while the breaker's
+/// device is slow or unreachable.
+class CurrentMonitor {
+ public:
+  /// With a `peak_mw` of 0, it reports no flow and no interruption.
+  explicit CurrentMonitor(double peak_mw = 0) : peak_mw_(std::abs(peak_mw)) {}
+
+  void add_sample(GridTime time, const Measurement& measurement);
+
+  /// Whether a sample that is recent at `now` shows load.
+  bool is_flowing(GridTime now) const;
+  /// Whether every sample from `time` until `now` shows load, and none is missing.
+  bool has_flowed_since(GridTime time, GridTime now) const;
+  /// Returns the first sample without load after the newest flow, unless the load has returned.
+  std::optional<GridTime> get_interruption_time() const { return interruption_time_; }
+  /// Whether load appeared after `time`, lasted for more than one sample, and was interrupted.
+  bool has_pulsed_since(GridTime time) const;
+  /// It wraps.
+  std::uint32_t get_interruption_count() const { return interruption_count_; }
+
+ private:
+  double peak_mw_;
+  // The newest run of consecutive samples with load.
+  GridTime flow_start_;
+  GridTime flow_end_;
+  std::optional<GridTime> interruption_time_;
+  std::uint32_t interruption_count_ = 0;
+};
+
+}  // namespace zomara
