@@ -9,6 +9,8 @@ noise gives the same samples on a steady grid.
 
 **Cost.** A relay with noiseless inputs does not check rounds.
 
-**Rerun.** With this fix alone no rank was skipped, but openings from 0.9 to 3.9 s took the shed to 130%. That was not traced.
+**Rerun.** With this fix alone no rank was skipped, but openings from 0.9 to 3.9 s took the shed to 130%. The frozen values were still in the
+fleet's mean. With STAT bit 9 refused it is 98%. The gateway now also invalidates a bus whose values repeat for 200 ms with no flag
+(`RepeatedValuesWithoutAFlagAreInvalid`).
 
 **Test.** `ProtectionTest.FollowsARoundWhileItsMeterIsFrozenAtNominalFrequency`.

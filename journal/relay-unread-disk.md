@@ -1,7 +1,13 @@
 # Relay unread disk
 
 - **Found by** an independent model tester, on real processes.
-- **Symptom:** A cut-off relay with an unreadable disk shed its protected feeder.
-- **Cause:** A failed read counted as no block.
-- **Fix:** It blocks until the first table. An empty disk or a silently truncated write-ahead log is not detected.
-- **Tests:** UnreadDiskBlocksTheFeederUntilTheFirstTable.
+- **Symptom:** A cut-off relay that restarted with an empty, damaged or locked disk shed its protected feeder.
+- **Cause:** A failed read counted as no block, and was never repeated. The same held for shadow mode.
+- **Failed attempt:** Blocking until the first table. A relay with a corrupt disk then never tripped on its fixed stage, and an
+  empty disk or a truncated write-ahead log was not detected at all.
+- **Fix:** The block and shadow mode have a second copy in the host's runtime directory, which wins at a start. A failed read is
+  repeated. `SQLITE_ERROR` counts as damage, because a damaged schema gave it and the file was never replaced.
+- **Not fixable:** If the host restarts too, the disk is lost and no table arrives, the relay has the same inputs as a new relay of
+  an unprotected feeder, which must trip.
+- **Cost:** One page of shared memory for each relay.
+- **Tests:** SettingsCopy, `LockedFileIsReadOnceItIsFree`, `DamagedSchemaIsReplaced`, `BlockFromADiskThatIsReadLate*`.

@@ -273,9 +273,13 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
             });
   add_alarm({"breaker_counter_reset", critical, "Breakers whose counter is below the log's"},
             [&](FeederId feeder, const FeederStatus& status) {
-              const LogEntry* next =
-                  node.get_state().log.find_entry(feeder, status.breaker.operation_count + 1);
-              return next != nullptr && status.read_time > next->committed_time + alarm_delay;
+              const EventLog& log = node.get_state().log;
+              const std::uint32_t count = status.breaker.operation_count + 1;
+              const LogEntry* next = log.find_entry(feeder, count);
+              // A committed count without an entry has been archived.
+              return next == nullptr ? status.is_known(now) && log.is_complete(feeder, count) &&
+                                           !(*node.config.grid)[feeder].is_retired
+                                     : status.read_time > next->committed_time + alarm_delay;
             });
   add_alarm({"relay_unreachable", warning, "Relays unreachable"},
             [&](FeederId, const FeederStatus& status) { return !status.is_reporting(now); });

@@ -111,7 +111,7 @@ struct Coordinator::Implementation {
     }
     if (sender.role == Role::devices) {
       return message.has_device_fault()
-                 ? node.devices.add_fault(now.grid, *node.config.grid, message.device_fault())
+                 ? node.devices.add_fault(now.grid, message.device_fault(), node.fleet)
                  : answer_breaker_states(now, sender, message, outbox);
     }
     if (sender.role != Role::concentrator ||

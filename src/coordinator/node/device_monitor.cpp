@@ -45,10 +45,11 @@ bool has_closed_since(const AlarmRecords& alarms, FeederId feeder, const LogEntr
 
 }  // namespace
 
-bool DeviceMonitor::add_fault(GridTime now, const Grid& grid, const wire::DeviceFault& fault) {
+bool DeviceMonitor::add_fault(GridTime now, const wire::DeviceFault& fault, FleetState& fleet) {
   if (!wire::DeviceKind_IsValid(fault.kind()) ||
-      std::ranges::any_of(fault.feeders(),
-                          [&](std::uint32_t feeder) { return feeder >= grid.feeders.size(); })) {
+      std::ranges::any_of(fault.feeders(), [&](std::uint32_t feeder) {
+        return feeder >= fleet.get_feeders().size();
+      })) {
     return false;
   }
   Faults& faults = faults_.at(fault.kind());
@@ -58,6 +59,9 @@ bool DeviceMonitor::add_fault(GridTime now, const Grid& grid, const wire::Device
   faults.descriptions[fault.description()] = now + fault_lifetime;
   for (const std::uint32_t feeder : fault.feeders()) {
     faults.feeders[FeederId{feeder}] = now + fault_lifetime;
+    if (fault.kind() == wire::DEVICE_BREAKER) {
+      fleet.set_device_fault(FeederId{feeder}, now + fault_lifetime);
+    }
   }
   return true;
 }

@@ -15,8 +15,8 @@ namespace zomara {
 /// The device faults that hosts have lately reported.
 class DeviceMonitor {
  public:
-  /// Returns false if `fault` is invalid.
-  bool add_fault(GridTime now, const Grid& grid, const wire::DeviceFault& fault);
+  /// Marks the feeders of a breaker device's fault in `fleet`. Returns false if `fault` is invalid.
+  bool add_fault(GridTime now, const wire::DeviceFault& fault, FleetState& fleet);
 
   /// Adds one alarm for each kind of device that has a fault.
   void add_alarms(GridTime now, std::vector<Alarm>& alarms) const;

@@ -47,7 +47,8 @@ struct FeederStatus {
   /// Stands in for the time of the last opening if the log lacks it. It is just after the last
   /// reading with a lower count: a relay that kept running after that would have logged the time.
   GridTime inferred_opening_time;
-  GridTime closing_time;  ///< Of the first reading that showed the last closing.
+  GridTime closing_time;      ///< Of the first reading that showed the last closing.
+  GridTime device_fault_end;  ///< Until then, the breaker's device is unreachable or too slow.
 
   /// Its load then counts as not measured.
   bool has_implausible_load() const { return report_time < load_distrust_end; }
@@ -79,6 +80,9 @@ class FleetState {
   bool add_summary(GridTime now, std::uint32_t concentrator, const wire::FleetSummary& summary);
   /// A valid log record is a synced reading, and arrives up to 100 ms before the next summary.
   void add_opening(const wire::LogRecord& record);
+  void set_device_fault(FeederId feeder, GridTime end_time) {
+    feeders_[to_index(feeder)].device_fault_end = end_time;
+  }
   void set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters);
 
   /// True once fresh summaries have arrived without a gap for long enough to cover every relay.

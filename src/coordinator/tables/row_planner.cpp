@@ -163,12 +163,16 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
   for (std::size_t index = 0; index < rows.size(); ++index) {
     FeederRow& row = rows[index];
     const FeederStatus& status = fleet.get_feeders()[index];
-    const bool can_shed = grid_->feeders[index].is_sheddable && row.load_mw > 0;
+    const bool has_device_fault = now < status.device_fault_end;
+    const bool is_unreachable = has_device_fault && !status.is_known(now);
+    const bool can_shed = grid_->feeders[index].is_sheddable && row.load_mw > 0 && !is_unreachable;
     const bool is_closed = row.is_estimated ? row.load_mw != 0 : !status.breaker.is_open;
     GridTime may_act_until = previous_rows[index].may_act_until;
     if (can_shed && !row.is_estimated) {
       const bool is_new = is_newly_closed(previous_rows[index], status, now);
-      row.state = is_new ? wire::FEEDER_SILENT : wire::FEEDER_ARMED;
+      // A slow device still opens its breakers, but their order is not promised.
+      const bool is_promised = !is_new && !has_device_fault && status.is_known(now);
+      row.state = is_promised ? wire::FEEDER_ARMED : wire::FEEDER_SILENT;
       may_act_until = now + table_max_age;
       const Duration load_age = status.load_age <= max_load_age ? status.load_age : 0s;
       measured_time = std::min(measured_time, status.report_time - load_age);

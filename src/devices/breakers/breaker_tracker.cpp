@@ -45,6 +45,13 @@ BreakerTracker::BreakerTracker(const CounterRecord& saved, double peak_mw)
       previous_count_(saved.movement_count),
       current_(peak_mw) {}
 
+void BreakerTracker::set_counter_id(std::uint32_t counter_id) {
+  if (record_.counter_id != 0 && record_.counter_id != counter_id) {
+    record_.baseline.reset();
+  }
+  record_.counter_id = counter_id;
+}
+
 void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
                                  Duration poll_duration) {
   const GridTime first_read_time = debounce_start_.value_or(now);

@@ -31,6 +31,8 @@ struct CounterRecord {
   std::uint32_t movement_count =
       0;  ///< See `count_movements`. It is odd while the breaker is open.
   std::optional<CounterBaseline> baseline;
+  std::uint32_t counter_id =
+      0;  ///< Identifies the register of `baseline`, or 0 if that is unknown.
   bool is_opening_explained = false;  ///< See `Sample::unexplained_openings`.
   /// Of the newest close pulse, until the breaker moves. Otherwise it is the epoch.
   GridTime close_time;
@@ -55,6 +57,9 @@ class BreakerTracker {
  public:
   /// `peak_mw` is the feeder's; see `CurrentMonitor`.
   explicit BreakerTracker(const CounterRecord& saved, double peak_mw = 0);
+
+  /// Discards a baseline that was read from another register than `counter_id`, which is not 0.
+  void set_counter_id(std::uint32_t counter_id);
 
   void add_measurement(GridTime time, const Measurement& measurement) {
     current_.add_sample(time, measurement);

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include <fmt/format.h>
+#include <boost/crc.hpp>
+
 namespace zomara {
 namespace {
 
@@ -34,6 +37,15 @@ std::vector<PollBlock> plan_poll(const std::vector<FeederPoints>& rows) {
     blocks.back().values.push_back(0);
   }
   return blocks;
+}
+
+std::uint32_t compute_counter_id(const FeederPoints& row) {
+  const ModbusPoint point = row.breaker.counter.value_or(ModbusPoint());
+  const std::string text = fmt::format("{} {} {} {}", to_string(row.breaker_device),
+                                       to_index(point.table), point.address, point.mask);
+  boost::crc_32_type checksum;
+  checksum.process_bytes(text.data(), text.size());
+  return 1 + checksum.checksum() % 1'000'000'000;
 }
 
 std::optional<BreakerReading> decode_breaker(const std::vector<PollBlock>& blocks,

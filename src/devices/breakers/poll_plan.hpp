@@ -19,6 +19,9 @@ struct PollBlock {
 /// address.
 std::vector<PollBlock> plan_poll(const std::vector<FeederPoints>& rows);
 
+/// Returns a number from 1 to 10^9 that changes with the device or the `counter_point` of `row`.
+std::uint32_t compute_counter_id(const FeederPoints& row);
+
 /// Returns nothing, and sets `error`, if a point was not read or the two contacts contradict each
 /// other.
 std::optional<BreakerReading> decode_breaker(const std::vector<PollBlock>& blocks,

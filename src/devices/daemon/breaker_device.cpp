@@ -63,7 +63,7 @@ std::optional<DeviceFault> BreakerDevice::find_fault(GridTime now) const {
     }
     feeders = list_feeders(rows_);
     cause = fmt::format(
-        "responses take over {:.1f} ms, so the last of its {} trip coils can be written too late "
+        "requests take over {:.1f} ms, so the last of its {} trip coils can be written too late "
         "to keep the order",
         1e3 * to_seconds(TripQueueMonitor::max_delay) / count_trip_coils(rows_),
         count_trip_coils(rows_));
@@ -87,6 +87,11 @@ void BreakerDevice::inherit_pulses() {
 
 void BreakerDevice::run_until_stopped(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::process_bus);
+  for (const FeederPoints& row : rows_) {
+    bank_.update_tracker(row.feeder, [&](BreakerTracker& tracker) {
+      tracker.set_counter_id(compute_counter_id(row));
+    });
+  }
   inherit_pulses();
   while (!stop.stop_requested()) {
     const MonotonicTime attempt_time = clock_.get_now().monotonic;
@@ -95,6 +100,9 @@ void BreakerDevice::run_until_stopped(const std::stop_token& stop) {
       serve_connection(stop, connection);
     } catch (const ModbusError& error) {
       set_fault_cause(error.what());
+      // A trip waits for the failed request and for the next connection too.
+      record_response_time(response_timeout);
+      record_response_time(min_connection_interval);
       std::this_thread::sleep_until(attempt_time + min_connection_interval);
     }
   }

@@ -87,7 +87,7 @@ class DeviceDaemon {
     while (!is_stop_requested()) {
       lock.record_progress();
       const Now now = clock_.get_now();
-      clock_.slew_clock(timer_period);
+      clock_.slew_clock();
       std::ranges::for_each(streams_, &StreamClient::maintain_connection);
       publisher_.fill_missing_samples(now.grid);
       publisher_.announce_samples();
@@ -167,7 +167,7 @@ class DeviceDaemon {
       add_host_fault(error);
     }
     if (std::chrono::abs(clock_.get_error()) > max_clock_error) {
-      add_host_fault("UTC has stepped, and the sample clock follows it at 1 ms a second");
+      add_host_fault("UTC has stepped, and the sample clock follows it at up to 20 ms a second");
     }
     link_.send_report(now);
   }

@@ -1,13 +1,20 @@
 #include "devices/daemon/utc_clock.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/bus/layout.hpp"
 
 namespace zomara {
 namespace {
 
-constexpr int slew_divisor = 1000;
+/// A rate of 1/1000 is for drift and leap seconds. One of 1/50 changes a measured RoCoF by 4%.
+constexpr int slow_slew_divisor = 1000;
+constexpr int fast_slew_divisor = 50;
+constexpr Duration max_drift_error = 5ms;
+constexpr Duration max_leap_error = 1100ms;
+/// A standby or a paused gateway corrects no more than this interval at once.
+constexpr Duration max_slew_interval = 100ms;
 
 /// Returns UTC less `get_boot_time`. A preemption between two readings can only raise the
 /// difference, so the lowest of three is the best.
@@ -22,6 +29,15 @@ Duration measure_utc_offset() {
 }
 
 }  // namespace
+
+Duration compute_clock_correction(Duration error, Duration utc, Duration elapsed) {
+  const Duration time_of_day = (utc + max_leap_error) % std::chrono::days(1);
+  const bool may_follow_leap = time_of_day < slow_slew_divisor * max_leap_error;
+  const bool is_slow =
+      std::chrono::abs(error) <= (may_follow_leap ? max_leap_error : max_drift_error);
+  const Duration limit = elapsed / (is_slow ? slow_slew_divisor : fast_slew_divisor);
+  return std::clamp(error, -limit, limit);
+}
 
 UtcClock::UtcClock(const std::filesystem::path& runtime_directory)
     : layout_(map_bus_layout(runtime_directory)), clock_(runtime_directory) {
@@ -39,9 +55,11 @@ Duration UtcClock::get_error() const {
   return measure_utc_offset() - Duration(layout_->clock_offset_ns.load());
 }
 
-void UtcClock::slew_clock(Duration elapsed) {
-  const Duration limit = elapsed / slew_divisor;
-  layout_->clock_offset_ns += std::clamp(get_error(), -limit, limit).count();
+void UtcClock::slew_clock() {
+  const MonotonicTime now = get_now().monotonic;
+  const Duration elapsed = std::min(now - std::exchange(slew_time_, now), max_slew_interval);
+  layout_->clock_offset_ns +=
+      compute_clock_correction(get_error(), get_stream_time().utc, elapsed).count();
 }
 
 }  // namespace zomara

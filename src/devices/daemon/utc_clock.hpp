@@ -7,6 +7,10 @@
 
 namespace zomara {
 
+/// Returns the correction of a sample clock that is `error` behind `utc`, for an interval of
+/// `elapsed`. It depends on nothing else, so hosts whose UTC steps together stay together.
+Duration compute_clock_correction(Duration error, Duration utc, Duration elapsed);
+
 /// Derives the host's sample clock from its UTC, which PTP or NTP must keep close to the PMUs'. A
 /// step of UTC, such as a leap second, is absorbed gradually.
 class UtcClock {
@@ -20,12 +24,13 @@ class UtcClock {
   /// Returns UTC less the sample clock.
   Duration get_error() const;
 
-  /// Corrects the sample clock by at most 0.1% of `elapsed`.
-  void slew_clock(Duration elapsed);
+  /// Applies `compute_clock_correction` for the time since the previous call.
+  void slew_clock();
 
  private:
   std::shared_ptr<BusLayout> layout_;
   HostClock clock_;
+  MonotonicTime slew_time_;
 };
 
 }  // namespace zomara

@@ -8,6 +8,8 @@ namespace zomara {
 namespace {
 
 constexpr Duration reconnection_timeout = 1s;
+/// A PMU may begin to send at a later full second.
+constexpr Duration first_frame_timeout = 5s;
 /// Allows for the error of the host's clock.
 constexpr Duration max_frame_lead = 10ms;
 
@@ -24,6 +26,7 @@ StreamSession::StreamSession(const std::vector<FeederPoints>& rows, const System
 
 void StreamSession::start_connection(StreamTime now, StreamOutput& output) {
   buffer_.clear();
+  is_starting_ = false;
   activity_time_ = now.grid;
   // A PMU in spontaneous mode ignores requests, and repeats its configuration only once a minute.
   if (address_.local_port == 0) {
@@ -58,6 +61,7 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
           encode_phasor_frame(frame.type, address_.id, GridTime(now.utc), frame.body);
     }
     fault_cause_.clear();
+    is_starting_ = address_.scheme == "tcp";
     send_request(now, PhasorRequest::start_data, output);
   } else if (frame.type == PhasorFrameType::data && decoder_) {
     handle_data_frame(now, frame, output);
@@ -66,6 +70,7 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
 
 void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
                                       StreamOutput& output) {
+  is_starting_ = false;
   DecodedFrame decoded = decoder_->decode_frame(frame);
   // The flag falls at a change in the 2011 edition, and rises at it in the 2005 edition.
   if (std::exchange(has_configuration_flag_, decoded.has_configuration_flag) !=
@@ -83,6 +88,9 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
   }
   activity_time_ = now.grid;
   fault_cause_ = decoded.invalid_cause;
+  if (freeze_detector_.invalidate_repeats(now.grid - age, decoded.measurements)) {
+    fault_cause_ = "frames repeat the same values";
+  }
   // Such a frame is still used, but the shed schedule does not allow for its delay.
   const bool is_late = age > from_seconds(options_.frame_latency_s);
   if (is_late && fault_cause_.empty()) {
@@ -114,7 +122,7 @@ void StreamSession::send_request(StreamTime now, PhasorRequest request,
 }
 
 bool StreamSession::needs_reconnection(GridTime now) const {
-  return now - activity_time_ >= reconnection_timeout;
+  return now - activity_time_ >= (is_starting_ ? first_frame_timeout : reconnection_timeout);
 }
 
 std::optional<DeviceFault> StreamSession::find_fault(GridTime now) const {

@@ -2,6 +2,7 @@
 
 #include "devices/points/device_fault.hpp"
 #include "devices/streams/frame_decoder.hpp"
+#include "devices/streams/freeze_detector.hpp"
 #include "devices/streams/resampler.hpp"
 
 namespace zomara {
@@ -38,7 +39,8 @@ class StreamSession {
 
   void set_fault_cause(std::string cause) { fault_cause_ = std::move(cause); }
 
-  /// True if the connection has delivered no timely data frame for a second.
+  /// True if the connection has delivered no timely data frame for a second. After its
+  /// configuration, a TCP stream has 5 s for the first.
   bool needs_reconnection(GridTime now) const;
 
   /// Returns the feeders that have had no valid, timely measurement for half a second, if any.
@@ -61,8 +63,10 @@ class StreamSession {
   std::string buffer_;  ///< An incomplete frame.
   std::optional<FrameDecoder> decoder_;
   bool has_configuration_flag_ = false;
+  FreezeDetector freeze_detector_;
   Resampler resampler_{options_.nominal_hz};
   GridTime activity_time_;
+  bool is_starting_ = false;  ///< A TCP stream has sent its configuration, and no data frame.
   std::string fault_cause_;
 };
 

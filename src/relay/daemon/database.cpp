@@ -11,7 +11,8 @@ namespace zomara {
 namespace {
 
 int check_status(sqlite3* connection, int status) {
-  if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB) {
+  // The statements are constant, so SQLITE_ERROR means that the header or the schema is damaged.
+  if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB || status == SQLITE_ERROR) {
     throw CorruptDatabaseError(sqlite3_errmsg(connection));
   }
   if (status != SQLITE_OK && status != SQLITE_ROW && status != SQLITE_DONE) {

@@ -1,7 +1,5 @@
 #include "relay/daemon/disk_thread.hpp"
 
-#include <future>
-
 #include <spdlog/spdlog.h>
 
 #include "common/transport/scheduling.hpp"
@@ -14,25 +12,42 @@ DiskThread::DiskThread(const std::filesystem::path& data_directory,
     : path_(data_directory / relay_database_name),
       notify_completion_(std::move(notify_completion)) {}
 
-DiskContents DiskThread::load_contents(Duration timeout) {
-  const auto promise = std::make_shared<std::promise<DiskContents>>();
-  std::future<DiskContents> future = promise->get_future();
+void DiskThread::start_read() {
+  const auto promise = std::make_shared<std::promise<std::optional<DiskContents>>>();
+  contents_ = promise->get_future();
   worker_.post_task([this, promise] {
-    if (std::error_code error; std::filesystem::exists(path_, error)) {
-      access_database(
-          [&](RelayDatabase& database) { confirmed_contents_ = database.read_contents(); });
-    }
-    promise->set_value(confirmed_contents_);
+    std::error_code error;
+    const bool is_read = std::filesystem::exists(path_, error)
+                             ? access_database([&](RelayDatabase& database) {
+                                 confirmed_contents_ = database.read_contents();
+                               })
+                             : !error;
+    promise->set_value(is_read ? std::optional(confirmed_contents_) : std::nullopt);
     set_thread_priority(ThreadPriority::background);
     // Creating or rewriting the file takes several syncs, for which the start does not wait.
     access_database(&RelayDatabase::rewrite_inherited_log);
   });
-  if (future.wait_for(timeout) != std::future_status::ready) {
+}
+
+DiskContents DiskThread::load_contents(Duration timeout) {
+  start_read();
+  if (contents_.wait_for(timeout) != std::future_status::ready) {
     spdlog::error("{}: not read within {} s; protection starts without it", path_.string(),
                   to_seconds(timeout));
     return {};
   }
-  return future.get();
+  return poll_late_contents().value_or(DiskContents());
+}
+
+std::optional<DiskContents> DiskThread::poll_late_contents() {
+  if (!contents_.valid() || contents_.wait_for(0s) != std::future_status::ready) {
+    return std::nullopt;
+  }
+  std::optional<DiskContents> contents = contents_.get();
+  if (!contents) {
+    start_read();
+  }
+  return contents;
 }
 
 void DiskThread::start_write(DiskWrite write) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <optional>
 #include <string>
 
@@ -26,6 +27,10 @@ class DiskThread {
   /// then recovers its openings from the breakers' counters, as after losing its disk.
   DiskContents load_contents(Duration timeout);
 
+  /// If `load_contents` could not read the disk, returns its contents once a later attempt has. A
+  /// call that finds a failed attempt starts the next.
+  std::optional<DiskContents> poll_late_contents();
+
   void start_write(DiskWrite write);
 
   /// Returns whether the write is durable, once, after it has finished.
@@ -34,6 +39,7 @@ class DiskThread {
  private:
   enum class Completion : std::uint8_t { none, durable, failed };
 
+  void start_read();
   /// Opens the database if needed and calls `operation`. Returns false after any failure.
   bool access_database(const std::function<void(RelayDatabase&)>& operation);
   void open_database();
@@ -43,6 +49,7 @@ class DiskThread {
   std::filesystem::path path_;
   std::function<void()> notify_completion_;
   std::atomic<Completion> completion_ = Completion::none;
+  std::future<std::optional<DiskContents>> contents_;  ///< Valid until a read has succeeded.
 
   // Only the worker uses these.
   std::optional<RelayDatabase> database_;

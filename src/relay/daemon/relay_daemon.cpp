@@ -18,6 +18,8 @@
 #include "relay/daemon/model_directory.hpp"
 #include "relay/daemon/overload_control.hpp"
 #include "relay/daemon/resident_memory.hpp"
+#include "relay/daemon/settings_copy.hpp"
+#include "relay/log/disk_writer.hpp"
 #include "relay/node/pause_detector.hpp"
 #include "relay/node/relay.hpp"
 
@@ -87,8 +89,9 @@ class RelayDaemon {
         bus_(config),
         network_(config, clock.get_now().grid),
         disk_(config.data_directory, InputWaiter::interrupt_wait),
+        settings_copy_(config.runtime_directory, FeederId{config.self.id.index}),
         relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
-               disk_.load_contents(disk_load_timeout)) {}
+               settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout))) {}
 
   /// An unprivileged thread cannot regain a priority that it gave up. So the deferred class has its
   /// own thread, and one thread at a time runs the relay.
@@ -192,6 +195,11 @@ class RelayDaemon {
       append_drop_report(network_.get_drop_counts(), network_.get_concentrators().front(),
                          output_.messages);
     }
+    if (disk_retry_timer_.consume_expiry(now)) {
+      if (std::optional<DiskContents> contents = disk_.poll_late_contents()) {
+        relay_.restore_settings(settings_copy_.merge_contents(std::move(*contents)));
+      }
+    }
     perform_output(now, output_.command && output_.command->expiry != command_expiry_);
     return true;
   }
@@ -212,6 +220,7 @@ class RelayDaemon {
       announce_ready();
     }
     if (output_.write) {
+      settings_copy_.apply_changes(*output_.write);
       disk_.start_write(std::move(*output_.write));
     }
     output_.clear();
@@ -222,9 +231,11 @@ class RelayDaemon {
   BusSubscriber bus_;
   RelayNetwork network_;
   DiskThread disk_;
+  SettingsCopy settings_copy_;
   Relay relay_;
   RelayOutput output_;
   PeriodicTimer drop_report_timer_{drop_report_period};
+  PeriodicTimer disk_retry_timer_{DiskWriter::retry_interval};
   OverloadControl overload_{get_batch_phase(config_)};
   GridTime command_expiry_;  ///< Of the previous command. A repeat has the same.
   WakeGroup wake_group_;

@@ -6,18 +6,12 @@
 #include "common/core/error.hpp"
 
 namespace zomara {
-namespace {
-
-constexpr const char* format_key = "format";
-constexpr std::int64_t format_version = 1;
-
-}  // namespace
 
 void check_disk_format(const DiskContents& disk) {
-  const std::int64_t version = read_integer(disk, format_key);
-  if (!disk.empty() && version != format_version) {
+  const std::int64_t version = read_integer(disk, disk_format_key);
+  if (!disk.empty() && version != disk_format_version) {
     throw InputError("the relay's disk has format version {}, expected {}", version,
-                     format_version);
+                     disk_format_version);
   }
 }
 
@@ -50,7 +44,7 @@ void DiskWriter::start_write(MonotonicTime now, std::optional<DiskWrite>& write)
   in_flight_.swap(staged_);
   deadline_ = MonotonicTime::max();
   write_start_ = now;
-  write = DiskWrite{{format_key, std::to_string(format_version)}};
+  write = DiskWrite{{disk_format_key, std::to_string(disk_format_version)}};
   for (const auto& [key, value] : in_flight_) {
     write->push_back({key, value});
   }

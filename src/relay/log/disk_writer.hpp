@@ -7,6 +7,9 @@
 
 namespace zomara {
 
+inline constexpr const char* disk_format_key = "format";
+inline constexpr std::int64_t disk_format_version = 1;
+
 /// Throws `InputError` unless `disk` is empty or has the format version that `DiskWriter` writes.
 void check_disk_format(const DiskContents& disk);
 

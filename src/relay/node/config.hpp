@@ -25,7 +25,6 @@ struct RelayConfig {
   bool is_fallback_compensated = true;
   SystemOptions options;
   ServerCounts server_counts;
-  bool has_unread_disk = false;  ///< The database was damaged, locked or too slow at the start.
 };
 
 /// What the driver supplies, so that a study can replace it.

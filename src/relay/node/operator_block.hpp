@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 
 #include "common/core/time.hpp"
 #include "relay/log/disk_writer.hpp"
@@ -11,12 +12,14 @@ namespace zomara {
 /// outlast the table that brought it, and a restart.
 class OperatorBlock {
  public:
-  /// An unread disk may hold a block, so `has_unread_disk` blocks until the first table.
-  OperatorBlock(const DiskContents& disk, bool has_unread_disk)
-      : expiry_(has_unread_disk ? GridTime::max() : to_grid_time(read_integer(disk, disk_key))) {}
+  static constexpr const char* disk_key = "blocked_until_ns";
+
+  explicit OperatorBlock(const DiskContents& disk)
+      : expiry_(to_grid_time(read_integer(disk, disk_key))) {}
 
   void set_expiry(Now now, GridTime expiry, DiskWriter& writer) {
-    if (expiry != expiry_) {
+    // A block may have come from another copy than the disk, so the first table saves it again.
+    if (expiry != expiry_ || (!std::exchange(has_table_, true) && is_active(now.grid))) {
       expiry_ = expiry;
       writer.stage_change({disk_key, std::to_string(to_nanoseconds(expiry))}, now.monotonic);
     }
@@ -25,9 +28,8 @@ class OperatorBlock {
   bool is_active(GridTime now) const { return now < expiry_; }
 
  private:
-  static constexpr const char* disk_key = "blocked_until_ns";
-
   GridTime expiry_;
+  bool has_table_ = false;
 };
 
 }  // namespace zomara

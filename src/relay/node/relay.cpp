@@ -79,7 +79,7 @@ class Relay::Implementation {
         steady_monitor_(config_.options),
         event_log_(config_.substation_feeders, breaker_index_, disk, disk_writer_),
         model_fetcher_(config_.feeder, services_.model_cache),
-        block_(disk, config_.has_unread_disk),
+        block_(disk),
         shadow_(config_.options.start_in_shadow, disk) {
     check_disk_format(disk);
   }
@@ -135,6 +135,13 @@ class Relay::Implementation {
     counters_.failed_writes += is_durable ? 0 : 1;
     disk_writer_.complete_write(now.monotonic, is_durable);
     advance_log(now, output);
+  }
+
+  void restore_settings(const DiskContents& disk) {
+    if (slice_signature_.empty()) {
+      block_ = OperatorBlock(disk);
+      shadow_ = ShadowMode(config_.options.start_in_shadow, disk);
+    }
   }
 
   bool has_fresh_table(Now now) const {
@@ -445,6 +452,8 @@ void Relay::handle_message(Now now, NodeId sender, const wire::Message& message,
 void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& output) {
   implementation_->handle_write_completion(now, is_durable, output);
 }
+
+void Relay::restore_settings(const DiskContents& disk) { implementation_->restore_settings(disk); }
 
 bool Relay::has_fresh_table(Now now) const { return implementation_->has_fresh_table(now); }
 

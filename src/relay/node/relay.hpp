@@ -71,6 +71,10 @@ class Relay {
   /// `is_durable` is false if the write failed; the relay then retries it.
   void handle_write_completion(Now now, bool is_durable, RelayOutput& output);
 
+  /// Takes the block and shadow mode from a `disk` that could not be read at the start. It does
+  /// nothing once a table has set them.
+  void restore_settings(const DiskContents& disk);
+
   /// True while the relay holds an unexpired table, and its response model if the scheme needs one.
   bool has_fresh_table(Now now) const;
 

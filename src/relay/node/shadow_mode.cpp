@@ -6,10 +6,6 @@
 namespace zomara {
 namespace {
 
-constexpr const char* begin_key = "shadow_begin_ns";
-constexpr const char* end_key = "shadow_end_ns";
-constexpr const char* next_begin_key = "shadow_next_begin_ns";
-
 /// The breaker stays closed, so an element repeats its trip while the disturbance lasts.
 constexpr Duration min_trip_interval = 10s;
 /// The table that acknowledges a trip arrives within two table periods.
@@ -23,7 +19,8 @@ ShadowMode::ShadowMode(bool starts_in_shadow, const DiskContents& disk)
       end_(starts_in_shadow && !disk.contains(end_key) ? GridTime::max()
                                                        : to_grid_time(read_integer(disk, end_key))),
       next_begin_(disk.contains(next_begin_key) ? to_grid_time(read_integer(disk, next_begin_key))
-                                                : GridTime::max()) {}
+                                                : GridTime::max()),
+      needs_save_(disk.contains(end_key) || disk.contains(next_begin_key)) {}
 
 void ShadowMode::handle_table(Now now, const wire::TableHeader& header, const wire::TableRow& row,
                               DiskWriter& writer) {
@@ -46,11 +43,11 @@ void ShadowMode::handle_table(Now now, const wire::TableHeader& header, const wi
   while (index < row.positions_size() && !row.positions(index).is_shadowed()) {
     ++index;
   }
-  if (std::exchange(next_begin_, get_activation(index)) != get_activation(index)) {
+  if (std::exchange(next_begin_, get_activation(index)) != get_activation(index) || needs_save_) {
     writer.stage_change({next_begin_key, std::to_string(to_nanoseconds(next_begin_))},
                         now.monotonic);
   }
-  if (begin != begin_ || end != end_) {
+  if (std::exchange(needs_save_, false) || begin != begin_ || end != end_) {
     begin_ = begin;
     end_ = end;
     writer.stage_change({begin_key, std::to_string(to_nanoseconds(begin))}, now.monotonic);

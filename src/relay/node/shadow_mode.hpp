@@ -13,6 +13,10 @@ namespace zomara {
 /// is kept on disk, because it must outlast the table that brought it, and a restart.
 class ShadowMode {
  public:
+  static constexpr const char* begin_key = "shadow_begin_ns";
+  static constexpr const char* end_key = "shadow_end_ns";
+  static constexpr const char* next_begin_key = "shadow_next_begin_ns";
+
   /// `starts_in_shadow` applies until the first table if `disk` holds no interval.
   ShadowMode(bool starts_in_shadow, const DiskContents& disk);
 
@@ -37,6 +41,8 @@ class ShadowMode {
   GridTime begin_;
   GridTime end_;
   GridTime next_begin_;  ///< Of a later interval, which only a newer table ends.
+  /// The interval may have come from another copy than the disk, so the first table saves it again.
+  bool needs_save_;
   GridTime last_trip_time_;
   MonotonicTime send_time_;
   std::deque<std::shared_ptr<const wire::Message>> trips_;  ///< Oldest first.

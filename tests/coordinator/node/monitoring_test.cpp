@@ -95,6 +95,20 @@ TEST_F(Alarms, AreCriticalOnceMoreThanATenthOfTheRelaysHaveFailed) {
   EXPECT_EQ(get_follower().get_alarms().at(0).id, "fault_budget_exceeded");
 }
 
+TEST_F(Alarms, ReportACounterThatWouldReuseArchivedLogKeys) {
+  deliver_records({open_breaker(0)});
+  run_for(1s);
+  feeders[0].breaker.is_open = false;
+  run_for(130s);
+  ASSERT_EQ(execute_command(TrimCommand{now.grid - 65s}).status, CommandStatus::accepted);
+  run_for(1s);
+  ASSERT_TRUE(get_leader().get_state().log.get_entries().empty());
+  EXPECT_EQ(std::ranges::count(get_leader().get_alarms(), "breaker_counter_reset", &Alarm::id), 0);
+  feeders[0].breaker = {};
+  run_for(3s);
+  EXPECT_EQ(std::ranges::count(get_leader().get_alarms(), "breaker_counter_reset", &Alarm::id), 1);
+}
+
 TEST_F(Alarms, ReportACounterThatWouldReuseLogKeys) {
   deliver_records({open_breaker(0)});
   run_for(1s);

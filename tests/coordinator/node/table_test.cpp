@@ -294,6 +294,31 @@ TEST(NaiveLoadLag, DelaysTheLoadsOfATable) {
   EXPECT_EQ(cluster.rows[0].load_mw(), 13);
 }
 
+TEST_F(Tables, FeederWithAnUnreadBreakerIsNotArmed) {
+  feeders[0].is_read = false;
+  run_for(35s);
+  EXPECT_NE(rows[0].state(), wire::FEEDER_ARMED);
+}
+
+TEST_F(Tables, SlowDeviceIsSilentAndUnreachableDeviceIsDisarmed) {
+  feeders[1].is_read = false;
+  wire::Message message;
+  message.mutable_device_fault()->set_kind(wire::DEVICE_BREAKER);
+  message.mutable_device_fault()->add_feeders(0);
+  message.mutable_device_fault()->add_feeders(1);
+  for (int count = 0; count < 10; ++count) {
+    CoordinatorOutput output;
+    get_leader().handle_message(now, {Role::devices, 0}, message, output);
+    run_for(1s);
+  }
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  EXPECT_EQ(rows[1].state(), wire::FEEDER_DISARMED);
+  feeders[1].is_read = true;
+  run_for(4s);
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+  EXPECT_EQ(rows[1].state(), wire::FEEDER_ARMED);
+}
+
 TEST(LargeFleet, StoresATableInThreeBytesAFeederAndLogsACutInOneWrite) {
   TestCluster cluster(load_grid({}, 10'000));
   cluster.run_until_table();
@@ -337,12 +362,6 @@ TEST_F(KnownIssueTables, OneOutlyingTripDoesNotReplaceTheInertia) {
   get_leader().handle_trip_measurement({now.grid, {1.41, 0.03}}, output);
   run_for(3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(header.inertia_factor(), 1.3), "");
-}
-
-TEST_F(KnownIssueTables, FeederWithAnUnreadBreakerIsNotArmed) {
-  feeders[0].is_read = false;
-  run_for(35s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rows[0].state(), wire::FEEDER_ARMED), "");
 }
 
 TEST_F(KnownIssueTables, TenfoldLoadErrorIsExcluded) {

@@ -345,6 +345,17 @@ TEST_F(BreakerTrackerTest, LoadShowsAnUnreadReclosingAndOpeningWithoutACounter) 
   EXPECT_EQ(get_status().state, (BreakerState{2, true}));
 }
 
+TEST_F(BreakerTrackerTest, OnlyTheSameRegisterAddsOpeningsAfterARestart) {
+  for (const auto& [counter_id, counter] : {std::pair(7, 12), std::pair(8, 47), std::pair(8, 48)}) {
+    restart_tracker();
+    tracker.set_counter_id(counter_id);
+    tracker.confirm_state({});
+    poll_for(1s, false, counter);
+    save_record();
+  }
+  EXPECT_EQ(get_status().state, (BreakerState{1, false}));
+}
+
 TEST_F(BreakerTrackerTest, CounterStepsAddNoOpeningWhileLoadFlows) {
   load_mw = 2;
   tracker.confirm_state({});

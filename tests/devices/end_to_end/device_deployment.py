@@ -50,6 +50,7 @@ class DeviceDeployment(contextlib.ExitStack):
         groups = self.grid.substations.values()
         self.pmus = [PmuServer(self.grid, index, feeders) for index, feeders in enumerate(groups)]
         self.breaker_servers = [BreakerServer(self.grid, feeders) for feeders in groups]
+        self.has_counters = False
         self.trip_times_s = {}
         self.hosts = {}
 
@@ -66,14 +67,20 @@ class DeviceDeployment(contextlib.ExitStack):
             for index in range(process_count):
                 self.start_process(serve_devices, servers[index::process_count])
 
+    def find_breaker_server(self, feeder):
+        return next(server for server in self.breaker_servers if feeder in server.feeders)
+
     def write_point_map(self, path):
         text = ("feeder,stream,voltage_channel,nominal_kv,load_channel,"
-                "breaker_device,closed_point,open_point,trip_coil,close_coil\n")
-        for pmu, breakers in zip(self.pmus, self.breaker_servers):
-            for index, feeder in enumerate(pmu.feeders):
-                name, first, second = self.grid.feeders[feeder], 2 * index, 2 * index + 1
-                text += (f"{name},{pmu.url},V1,{NOMINAL_KV},I1 {name},{breakers.url},"
-                         f"discrete:{first},discrete:{second},{first},{second}\n")
+                "breaker_device,closed_point,open_point,counter_point,trip_coil,close_coil\n")
+        for pmu in self.pmus:
+            for feeder in pmu.feeders:
+                name, server = self.grid.feeders[feeder], self.find_breaker_server(feeder)
+                index = server.feeders.index(feeder)
+                first, second = 2 * index, 2 * index + 1
+                counter = f"input:{index}" if self.has_counters else ""
+                text += (f"{name},{pmu.url},V1,{NOMINAL_KV},I1 {name},{server.url},"
+                         f"discrete:{first},discrete:{second},{counter},{first},{second}\n")
         path.write_text(text)
 
     def write_files(self):

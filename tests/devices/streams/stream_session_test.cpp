@@ -6,7 +6,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace zomara {
 namespace {
@@ -121,6 +120,7 @@ TEST_F(StreamSessionTest, FramesBeyondTheConfiguredLatencyAreUsedAndRaiseAFault)
   for (const Duration age : {40ms, 60ms}) {
     start_session();
     for (int index = 0; index < 50; ++index) {
+      angle_rad += 0.001;
       deliver_data(make_data(), age);
     }
     EXPECT_EQ(output.samples.size(), 50);
@@ -311,14 +311,35 @@ TEST_F(StreamSessionTest, ModifiedDataIsInvalid) {
   EXPECT_THAT(get_fault_description(), HasSubstr("modified"));
 }
 
-using KnownIssueStreamSession = StreamSessionTest;
-
-TEST_F(KnownIssueStreamSession, RepeatedValuesWithoutAFlagAreInvalid) {
+TEST_F(StreamSessionTest, RepeatedValuesWithoutAFlagAreInvalid) {
   start_session();
   for (int index = 0; index < 250; ++index) {
     deliver_data(make_data());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(output.samples.back().measurements[0].is_valid()), "");
+  EXPECT_FALSE(output.samples.back().measurements[0].is_valid());
+  EXPECT_THAT(get_fault_description(), HasSubstr("repeat"));
+  angle_rad += 0.001;
+  deliver_data(make_data());
+  EXPECT_TRUE(output.samples.back().measurements[0].is_valid());
+}
+
+TEST(FreezeDetector, KeepsADeadBusAndAnOpenFeederOfALiveOne) {
+  FreezeDetector detector;
+  std::vector<Measurement> frame;
+  for (int index = 0; index < 20; ++index) {
+    frame = {{50, 1, 0, 0.5}, {50, 1, 2 + index * 1e-4, 0.5}, {50, 0, 0, 0}, {50, 1, 2, 0.7}};
+    detector.invalidate_repeats(GridTime(1000s) + index * sample_period, frame);
+  }
+  for (std::size_t index = 0; index < frame.size(); ++index) {
+    EXPECT_EQ(frame[index].is_valid(), index < 3);
+  }
+}
+
+TEST_F(StreamSessionTest, WaitsLongerForTheFirstFrame) {
+  start_session();
+  EXPECT_FALSE(session->needs_reconnection(now + 3s));
+  deliver_data(make_data());
+  EXPECT_TRUE(session->needs_reconnection(now + 1s));
 }
 
 }  // namespace

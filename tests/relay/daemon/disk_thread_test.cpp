@@ -6,7 +6,9 @@
 
 #include "common/input/files.hpp"
 #include "relay/daemon/faulty_disk.hpp"
+#include "relay/daemon/settings_copy.hpp"
 #include "support/input_error.hpp"
+#include "support/wait_until.hpp"
 
 namespace zomara {
 namespace {
@@ -118,6 +120,39 @@ TEST_F(DiskThreadTest, CorruptFileIsKeptUnderAnotherNameAndReplaced) {
   EXPECT_TRUE(write_changes(first_write));
   EXPECT_EQ(read_file(path.string() + ".corrupt"), garbage);
   EXPECT_EQ(start_relay(directory), first_contents);
+}
+
+TEST_F(DiskThreadTest, DamagedSchemaIsReplaced) {
+  RelayDatabase(path).write_changes(first_write);
+  sqlite3* connection = nullptr;
+  sqlite3_open(path.c_str(), &connection);
+  sqlite3_exec(connection, "ALTER TABLE entries RENAME TO entrids", nullptr, nullptr, nullptr);
+  sqlite3_close(connection);
+  EXPECT_TRUE(start_relay(directory).empty());
+  EXPECT_TRUE(write_changes(first_write));
+}
+
+TEST_F(DiskThreadTest, LockedFileIsReadOnceItIsFree) {
+  std::optional<RelayDatabase> holder(path);
+  holder->write_changes(first_write);
+  EXPECT_TRUE(start_relay(directory).empty());
+  holder.reset();
+  EXPECT_TRUE(wait_until([&] { return thread->poll_late_contents() == first_contents; }));
+  EXPECT_FALSE(thread->poll_late_contents());
+}
+
+TEST(SettingsCopy, ReplacesTheSettingsOfAnEmptyOrOldDisk) {
+  const TemporaryDirectory directory;
+  SettingsCopy copy(directory.get_path(), FeederId{3});
+  const DiskContents old_disk = {
+      {"format", "1"}, {"shadow_end_ns", "5"}, {"blocked_until_ns", "0"}};
+  EXPECT_EQ(copy.merge_contents(old_disk), old_disk);
+  copy.apply_changes({{"blocked_until_ns", "9"}, {"opening/3/1", "record"}});
+  for (const DiskContents& disk : {DiskContents(), old_disk}) {
+    EXPECT_EQ(SettingsCopy(directory.get_path(), FeederId{3}).merge_contents(disk),
+              (DiskContents{{"format", "1"}, {"shadow_end_ns", "5"}, {"blocked_until_ns", "9"}}));
+  }
+  EXPECT_TRUE(SettingsCopy(directory.get_path(), FeederId{4}).merge_contents({}).empty());
 }
 
 TEST_F(DiskThreadTest, UnknownRecordFormatIsNeitherReadNorOverwritten) {

@@ -20,7 +20,7 @@ DiskContents read_released_database(const std::string& node) {
 
 TEST(RelayUpgrade, KeepsAProtectionAndTheCommittedCounts) {
   const DiskContents disk = read_released_database("relay-1");
-  EXPECT_TRUE(OperatorBlock(disk, false).is_active(GridTime::max() - 1s));
+  EXPECT_TRUE(OperatorBlock(disk).is_active(GridTime::max() - 1s));
   EXPECT_EQ(read_integer(disk, "committed/5"), 1);
 }
 

@@ -146,23 +146,21 @@ TEST_F(SwitchOrderTest, AllowsForTheConfiguredFrameLatency) {
   EXPECT_EQ(commands.size(), 1);
 }
 
-TEST_F(SwitchOrderTest, UnreadDiskBlocksTheFeederUntilTheFirstTable) {
-  config.has_unread_disk = true;
-  restart_relay();
-  run_until_trip();
-  EXPECT_TRUE(commands.empty());
-  frequency_hz = 50;
-  run_for(60s);
+TEST_F(SwitchOrderTest, BlockFromADiskThatIsReadLateAppliesOnlyUntilTheFirstTable) {
+  const DiskContents contents = {
+      {"blocked_until_ns", std::to_string(to_nanoseconds(GridTime::max()))}};
+  relay->restore_settings(contents);
   deliver_message(make_order(false, 0));
   EXPECT_TRUE(commands.empty());
   deliver_message(sign_slice(make_slice(1)));
+  relay->restore_settings(contents);
   deliver_message(make_order(false, 0));
   EXPECT_FALSE(commands.empty());
 }
 
 using KnownIssueRelayDisk = RelayFixture;
 
-TEST_F(KnownIssueRelayDisk, CutOffRelayKeepsItsProtectionWithAnEmptyDisk) {
+TEST_F(KnownIssueRelayDisk, CutOffRelayKeepsItsProtectionWithNoCopyOnItsHost) {
   disk = {{"format", "1"}, {"blocked_until_ns", std::to_string(to_nanoseconds(GridTime::max()))}};
   restart_relay();
   run_until_trip();
