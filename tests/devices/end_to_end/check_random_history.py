@@ -1,6 +1,6 @@
 """Runs sheds, restores, tags and a crew's openings among random device and node faults. Judged by
 the plant's and the devices' own record, no closing may be wrong, and the log must list exactly the
-true openings. An even --seed maps the devices' counters. A round takes about 80 s."""
+true openings. An even --seed maps the devices' counters. A round takes about 90 s."""
 
 import argparse
 import collections
@@ -46,7 +46,7 @@ class History:
         self.open_feeders = set()
         # Sheds reach only the cheapest feeders, so the faults are aimed at those.
         self.targets = [self.grid.feeders.index(row["feeder"])
-                        for row in deployment.list_items("table")[:5]]
+                        for row in deployment.list_items("table")[:8]]
         threading.Thread(target=self.record_plant, daemon=True).start()
 
     def record_plant(self):
@@ -100,24 +100,25 @@ class History:
         self.start_action(self.fail_device, choose(self.targets), choose([0, 0, 0.03, 0.1, 0.19]),
                           choose([0, 0.3, 1.5, 5]), choose(list(WriteFault)))
 
-    def run_faults(self, *command):
-        """Runs `command` among 12 s of faults, and then heals them."""
-        for _ in range(2):
+    def run_faults(self, duration_s, *command):
+        """Runs `command` among `duration_s` of faults, and then heals them."""
+        for _ in range(3):
             self.start_device_fault()
         self.start_action(self.send_command, *command)
-        choose, end_s = self.random.choice, time.time() + 12
+        choose, end_s = self.random.choice, time.time() + duration_s
         while time.time() < end_s:
-            time.sleep(self.random.uniform(0, 1.2))
+            time.sleep(self.random.uniform(0, 1.5))
             feeder, draw = choose(self.targets), self.random.random()
             if draw < 0.3:
                 self.start_device_fault()
-            elif draw < 0.5:
+            elif draw < 0.42:
                 self.start_action(self.open_locally, feeder)
-            elif draw < 0.57:
+            elif draw < 0.46:
                 self.start_action(self.tag_feeder, feeder)
             else:
-                node = choose([f"relay:{feeder}"] * 3 + [f"devices:{choose(range(6))}"] * 3
-                              + [f"{choose(['coordinator', 'concentrator'])}:{choose(range(3))}"])
+                gateway = f"devices:{choose([1, 2, 1001, 1002])}"
+                server = f"{choose(['coordinator', 'concentrator'])}:{choose(range(3))}"
+                node = choose([f"relay:{feeder}", gateway] * 3 + [server])
                 self.start_action(self.fail_node, node, choose([0, 0.3, 1.5]))
         for server in self.deployment.breaker_servers:
             server.clear_faults()
@@ -128,9 +129,10 @@ class History:
         time.sleep(3)
 
     def run_round(self):
-        self.run_faults("shed", str(self.random.choice([3, 5, 7])))
+        for _ in range(2):
+            self.run_faults(7, "shed", str(self.random.choice([4, 6])))
         time.sleep(32)
-        self.run_faults("restore", "--all")
+        self.run_faults(20, "restore", "--all")
         for feeder, tags in self.tags.items():
             for tag in tags:
                 tag[1] = min(tag[1], time.time())
