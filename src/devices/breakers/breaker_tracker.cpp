@@ -25,6 +25,9 @@ constexpr Duration max_trip_delay = 2s;
 constexpr Duration max_interruption_delay = 160ms;
 /// See `Sample::untimed_openings`.
 constexpr Duration max_timing_error = 100ms;
+/// A trip that waited for a failover is still written this late. Concentrators replace a silent
+/// relay no sooner than 150 ms after its command's expiry.
+constexpr Duration failover_allowance = 60ms;
 /// The longest from a relay's command until its expiry.
 constexpr Duration max_command_lifetime = 100ms;
 
@@ -183,13 +186,13 @@ void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
   }
 }
 
-void BreakerTracker::inherit_command(GridTime now, const BreakerCommand& command) {
+BreakerCommand BreakerTracker::inherit_command(GridTime now, BreakerCommand command) {
   // The previous gateway may not have saved the beginning of its pulse.
   if (now <= command.expiry + max_trip_delay + device_timeout) {
     set_coil_state(command.operation, true);
   }
   if (!matches_state(command)) {
-    return;
+    return command;
   }
   const GridTime write_time = std::min(now, command.expiry);
   if (now <= command.expiry + device_timeout) {
@@ -203,7 +206,10 @@ void BreakerTracker::inherit_command(GridTime now, const BreakerCommand& command
     record_.close_time = std::max(record_.close_time, write_time);
     close_lockout_end_ = write_time + close_lockout_time;
     may_repeat_close_ = true;
+  } else if (command.mode != TripMode::operator_command) {
+    command.expiry += failover_allowance;
   }
+  return command;
 }
 
 bool BreakerTracker::is_close_locked(GridTime now) const {

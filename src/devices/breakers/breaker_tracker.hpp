@@ -75,7 +75,8 @@ class BreakerTracker {
   /// Sets the result of the registered command's write. `unanswered` begins a write.
   void set_write_result(GridTime now, WriteResult result);
   /// Registers the newest `command` that the previous gateway was given, and may have written.
-  void inherit_command(GridTime now, const BreakerCommand& command);
+  /// Returns it with the expiry that applies to this gateway.
+  BreakerCommand inherit_command(GridTime now, BreakerCommand command);
   void set_coil_state(BreakerOperation operation, bool is_on) {
     record_.is_coil_on.at(to_index(operation)) = is_on;
   }

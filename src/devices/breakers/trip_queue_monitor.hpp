@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "common/core/time.hpp"
 
@@ -12,27 +13,29 @@ class TripQueueMonitor {
  public:
   /// The order allows 100 ms, and the breakers' own times differ by 30 ms.
   static constexpr Duration max_delay = 70ms;
+  /// A device or host that is busy for less than this is not slow.
+  static constexpr Duration min_slow_time = 2s;
 
   explicit TripQueueMonitor(int trip_coil_count) : trip_coil_count_(trip_coil_count) {}
 
-  void add_response_time(Duration response_time) {
+  void add_response_time(GridTime now, Duration response_time) {
     std::shift_left(response_times_.begin(), response_times_.end(), 1);
     response_times_.back() = response_time;
-  }
-
-  /// Returns the median of the recent response times, which ignores a brief stall.
-  Duration get_response_time() const {
     auto times = response_times_;
     std::ranges::sort(times);
-    return times[times.size() / 2];
+    // The last trip waits for a poll, and for the trips of all the other breakers.
+    const bool is_slow = trip_coil_count_ * times[times.size() / 2] > max_delay;
+    slow_since_ = is_slow ? std::optional(slow_since_.value_or(now)) : std::nullopt;
   }
 
-  /// Returns the wait of the last trip, behind a poll and the trips of all the other breakers.
-  Duration get_delay() const { return trip_coil_count_ * get_response_time(); }
+  /// Whether the median of the recent response times has given more than `max_delay` for
+  /// `min_slow_time`.
+  bool is_too_slow(GridTime now) const { return now - slow_since_.value_or(now) >= min_slow_time; }
 
  private:
   int trip_coil_count_;
   std::array<Duration, 15> response_times_{};  ///< Oldest first.
+  std::optional<GridTime> slow_since_;
 };
 
 }  // namespace zomara

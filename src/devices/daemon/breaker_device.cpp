@@ -58,7 +58,7 @@ std::optional<DeviceFault> BreakerDevice::find_fault(GridTime now) const {
   const std::scoped_lock lock(mutex_);
   std::string cause = fault_cause_.empty() ? "responses are too slow" : fault_cause_;
   if (feeders.empty()) {
-    if (queue_monitor_.get_delay() <= TripQueueMonitor::max_delay) {
+    if (!queue_monitor_.is_too_slow(now)) {
       return std::nullopt;
     }
     feeders = list_feeders(rows_);
@@ -223,7 +223,7 @@ void BreakerDevice::end_pulses(ModbusConnection& connection, GridTime time) {
 
 void BreakerDevice::record_response_time(Duration response_time) {
   const std::scoped_lock lock(mutex_);
-  queue_monitor_.add_response_time(response_time);
+  queue_monitor_.add_response_time(clock_.get_now().grid, response_time);
 }
 
 void BreakerDevice::set_fault_cause(std::string cause) {

@@ -109,9 +109,10 @@ class DeviceDaemon {
     std::vector<QueuedCommand> commands;
     for (const FeederId feeder : feeders_) {
       const std::optional<PackedCommand> packed = layout_->read_command(feeder);
-      if (const auto command = packed ? unpack_command(*packed) : std::nullopt) {
-        bank_.update_tracker(
-            feeder, [&](BreakerTracker& tracker) { tracker.inherit_command(now, *command); });
+      if (std::optional<BreakerCommand> command = packed ? unpack_command(*packed) : std::nullopt) {
+        bank_.update_tracker(feeder, [&](BreakerTracker& tracker) {
+          command = tracker.inherit_command(now, *command);
+        });
         if (now <= command->expiry) {
           commands.push_back({*command, to_grid_time(packed->sample_ns)});
         }

@@ -457,14 +457,27 @@ TEST(ContactDebouncer, RejectsBounceAndAcceptsALastingReversal) {
 
 TEST(TripQueueMonitor, FollowsLastingResponseTimesOnly) {
   TripQueueMonitor monitor(12);
-  for (int count = 0; count < 20; ++count) {
-    monitor.add_response_time(count % 5 == 0 ? 190ms : 2ms);
-    EXPECT_LE(monitor.get_delay(), 24ms);
-  }
-  for (int count = 0; count < 8; ++count) {
-    monitor.add_response_time(15ms);
-  }
-  EXPECT_EQ(monitor.get_delay(), 180ms);
+  GridTime now{1000s};
+  const auto respond_for = [&](Duration duration, Duration response_time) {
+    for (const GridTime end = now + duration; now < end;) {
+      monitor.add_response_time(now += std::max(response_time, sample_period), response_time);
+    }
+    return monitor.is_too_slow(now);
+  };
+  EXPECT_FALSE(respond_for(10s, 5ms));
+  EXPECT_FALSE(respond_for(1s, 15ms));
+  EXPECT_TRUE(respond_for(2s, 15ms));
+  EXPECT_FALSE(respond_for(1s, 1ms));
+  EXPECT_TRUE(respond_for(4s, 190ms));
+}
+
+TEST_F(PendingCommandTest, SuccessorSendsOnlyAnAutomaticTripShortlyAfterItsExpiry) {
+  start_tracker(false);
+  BreakerCommand command{.expiry = now - 50ms};
+  EXPECT_TRUE(tracker.accepts_command(now, tracker.inherit_command(now, command)));
+  EXPECT_FALSE(tracker.accepts_command(now + 20ms, tracker.inherit_command(now + 20ms, command)));
+  command.mode = TripMode::operator_command;
+  EXPECT_FALSE(tracker.accepts_command(now, tracker.inherit_command(now, command)));
 }
 
 TEST_F(PendingCommandTest, LostCloseIsRepeatedIfTheCounterHasNotMoved) {
