@@ -94,14 +94,14 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
-  const bool is_unsupported = !pending_ && reading.is_open &&
-                              reading_ == BreakerReading{false, reading.counter} &&
-                              !is_counter_ahead() && !find_interruption_time();
+  const bool is_unsupported = !pending_ && reading.is_open && reading_ && !reading_->is_open &&
+                              reading_->counter == reading.counter && !is_counter_ahead() &&
+                              !find_interruption_time();
   const GridTime start_time = debounce_start_.value_or(now);
   // A device that restarts can report all its inputs as 0.
   const bool is_doubted =
-      is_unsupported &&
-      (current_.is_flowing(now) || (reading.counter && now - start_time < counter_settling_time));
+      is_unsupported && ((!reading.has_two_contacts && current_.is_flowing(now)) ||
+                         (reading.counter && now - start_time < counter_settling_time));
   debounce_start_ = is_doubted ? std::optional(start_time) : std::nullopt;
   return is_doubted;
 }

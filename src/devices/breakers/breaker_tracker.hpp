@@ -14,6 +14,7 @@ namespace zomara {
 struct BreakerReading {
   bool is_open = false;
   std::optional<std::uint16_t> counter;  ///< The device's own operation counter, if it has one.
+  bool has_two_contacts = false;         ///< 52b confirms the position.
 
   bool operator==(const BreakerReading&) const = default;
 };

@@ -56,7 +56,8 @@ std::optional<BreakerReading> decode_breaker(const std::vector<PollBlock>& block
     cause = block.error.empty() ? cause : block.error;
     return block.values[point.address - block.first_address] & point.mask;
   };
-  BreakerReading reading{.is_open = read_point(points.closed) == 0};
+  BreakerReading reading{.is_open = read_point(points.closed) == 0,
+                         .has_two_contacts = points.open.has_value()};
   if (points.counter) {
     reading.counter = read_point(*points.counter);
   }

@@ -334,6 +334,14 @@ TEST_F(BreakerTrackerTest, OpenContactIsNoOpeningWhileLoadFlows) {
   EXPECT_TRUE(tracker.is_opening_timed());
 }
 
+TEST_F(BreakerTrackerTest, TwoContactsOutweighTheLoad) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  tracker.add_reading(now += sample_period, {.is_open = true, .has_two_contacts = true});
+  EXPECT_EQ(get_status().state, (BreakerState{1, true}));
+}
+
 TEST_F(BreakerTrackerTest, LoadShowsAnUnreadReclosingAndOpeningWithoutACounter) {
   tracker.confirm_state({});
   poll_for(1s, true);

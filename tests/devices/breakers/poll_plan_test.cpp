@@ -23,7 +23,7 @@ TEST(PollPlan, DecodesOnlyContactsThatWereReadAndAgree) {
   const BreakerPoints points{{holding, 7, 1}, ModbusPoint{holding, 7, 2}, ModbusPoint{input, 0}};
   std::vector<PollBlock> blocks = {{holding, 7, {0b110}}, {input, 0, {42}}};
   std::string error;
-  EXPECT_EQ(decode_breaker(blocks, points, error), (BreakerReading{true, 42}));
+  EXPECT_EQ(decode_breaker(blocks, points, error), (BreakerReading{true, 42, true}));
   blocks[0].values[0] = 0b100;
   EXPECT_FALSE(decode_breaker(blocks, points, error));
   EXPECT_THAT(error, testing::HasSubstr("same value"));
