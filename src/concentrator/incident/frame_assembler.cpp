@@ -4,6 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "common/core/grid.hpp"
+
 namespace zomara {
 namespace {
 
@@ -90,12 +92,14 @@ void FrameAssembler::add_reading(GridTime now, SampleIndex index, BusId bus_id, 
 bool FrameAssembler::add_medians(GridTime now, const wire::BusReadings& readings) {
   const std::string& counts = readings.reading_counts();
   const auto value_count = std::ssize(counts) - std::ranges::count(counts, 0);
-  if (readings.first_bus() + counts.size() > slots_[0].buses.size() ||
+  if (readings.first_bus() + counts.size() > max_bus_count ||
       readings.deviations_hz_size() != value_count || readings.voltages_pu_size() != value_count) {
     return false;
   }
   Slot* slot = find_slot(now, readings.sample_index());
-  for (int offset = 0, value = 0; slot != nullptr && offset < std::ssize(counts); ++offset) {
+  // The sender may have a later revision of the grid, with more buses.
+  const auto count = std::min(std::ssize(counts), std::ssize(voltages_pu_) - readings.first_bus());
+  for (int offset = 0, value = 0; slot != nullptr && offset < count; ++offset) {
     if (counts[offset] == 0) {
       continue;
     }

@@ -61,6 +61,22 @@ IncidentMonitor::IncidentMonitor(const Grid& grid, const SystemOptions& options,
   }
 }
 
+/// A revision only appends rows. A unit that the leader does not know counts as offline.
+void IncidentMonitor::set_model(wire::GridModel model) {
+  while (model.units_size() > std::ssize(grid_->units)) {
+    model.mutable_units()->RemoveLast();
+  }
+  while (model.units_size() < std::ssize(grid_->units)) {
+    const Unit& unit = grid_->units[model.units_size()];
+    wire::ModelUnit& entry = *model.add_units();
+    entry.set_droop_pu(static_cast<float>(unit.droop_pu));
+    entry.set_servo_time_s(static_cast<float>(unit.servo_time_s));
+    entry.set_turbine_time_s(static_cast<float>(unit.turbine_time_s));
+  }
+  model.mutable_bus_load_mw()->Resize(static_cast<int>(grid_->buses.size()), 0);
+  tracker_.set_model(model);
+}
+
 void IncidentMonitor::handle_slice(GridTime now,
                                    const std::shared_ptr<const wire::TableSlice>& slice) {
   const wire::TableHeader& header = slice->header();

@@ -18,7 +18,8 @@ class IncidentMonitor {
   IncidentMonitor(const Grid& grid, const SystemOptions& options, std::uint32_t index,
                   std::uint32_t concentrator_count);
 
-  void set_model(const wire::GridModel& model) { tracker_.set_model(model); }
+  /// `model` may be for another revision of the grid, with fewer or more units and buses.
+  void set_model(wire::GridModel model);
   void handle_slice(GridTime now, const std::shared_ptr<const wire::TableSlice>& slice);
 
   /// `report` is the newest of a relay of this shard.
@@ -30,6 +31,9 @@ class IncidentMonitor {
                      Outbox& outbox);
 
   void handle_timer(GridTime now, Outbox& outbox);
+
+  /// Whether the frequency of `bus` contradicts the other buses.
+  bool is_bus_excluded(BusId bus) const { return tracker_.get_trace().is_excluded(to_index(bus)); }
 
  private:
   struct Peer {

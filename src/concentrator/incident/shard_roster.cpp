@@ -24,9 +24,8 @@ constexpr Duration admission_time = report_period + sample_period;
 /// For this long after it misses a round, a relay counts only while it receives summaries.
 constexpr Duration missed_round_time = 5s;
 
-/// A relay whose reports are later than this counts as silent: its opening would be reported after
-/// its load had been replaced.
-constexpr Duration max_report_delay = 200ms;
+/// A relay whose reports are later than this counts as silent: no round would reach it unexpired.
+constexpr Duration max_report_delay = 300ms;
 
 /// A partner repeats its gaps at each sample.
 constexpr Duration partner_gap_timeout = 3 * sample_period;
@@ -259,7 +258,10 @@ bool ShardRoster::may_still_open(GridTime now, const Relay& relay) const {
   }
   const GridTime deadline =
       (has_commanded ? relay.command_time : relay.round_expiry - sample_period) + opening_timeout_;
-  return stations_[relay.station].read_time < deadline && now < deadline + exclusion_time_;
+  const Station& station = stations_[relay.station];
+  // A slow link is still delivering the readings up to the deadline.
+  return station.read_time < deadline &&
+         (now < deadline + exclusion_time_ || !is_unheard(now, station));
 }
 
 /// For a closed feeder whose other concentrator is present. A concentrator that stops hearing a

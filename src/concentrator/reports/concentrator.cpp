@@ -23,7 +23,8 @@ class Concentrator::Implementation {
  public:
   Implementation(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
                  std::uint32_t index, CacheFiles cache_files)
-      : coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
+      : grid_(grid),
+        coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
         incidents_(grid, options, index, server_counts.concentrator_count),
         cache_(options, std::move(cache_files)),
@@ -38,7 +39,8 @@ class Concentrator::Implementation {
     superseded_report_count_ += batch.superseded_count;
     rejected_report_count_ += batch.rejected_count;
     for (const Report& report : batch.reports) {
-      if (const ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
+      if (ServedFeeder* feeder = shard_.add_report(now.grid, report)) {
+        feeder->is_bus_excluded = incidents_.is_bus_excluded(grid_[report.feeder].bus);
         incidents_.handle_report(now.grid, report, feeder->has_sensor_alarm);
         trace_.add_report(*feeder);
         cache_.add_report(now.grid, report);
@@ -154,6 +156,7 @@ class Concentrator::Implementation {
     if (!slice->ParseFromString(message.table_slice().slice()) || slice->rows().empty()) {
       return false;
     }
+    ++slice_count_;
     cache_.add_slice(*slice, message.table_slice().slice());
     tables_.queue_slice(message, *slice, shard_);
     for (const wire::TableRow& row : slice->rows()) {
@@ -181,6 +184,7 @@ class Concentrator::Implementation {
     set_counter("reports_superseded", superseded_report_count_);
     set_counter("reports_rejected", rejected_report_count_);
     set_counter("messages_rejected", rejected_message_count_);
+    set_counter("table_slices_received", slice_count_);
     set_counter("table_resends", tables_.get_resend_count());
     set_counter("model_cache_misses", models_.get_miss_count());
     auto message = std::make_shared<wire::Message>();
@@ -189,6 +193,7 @@ class Concentrator::Implementation {
     send_to_each(coordinators_, message, outbox);
   }
 
+  const Grid& grid_;
   std::vector<NodeId> coordinators_;
   Shard shard_;
   IncidentMonitor incidents_;
@@ -202,6 +207,7 @@ class Concentrator::Implementation {
 
   IntervalTimer counter_timer_{1s};
   std::map<std::string, std::uint64_t> counters_;
+  std::uint64_t slice_count_ = 0;
   std::uint64_t accepted_report_count_ = 0;
   std::uint64_t superseded_report_count_ = 0;
   std::uint64_t rejected_report_count_ = 0;

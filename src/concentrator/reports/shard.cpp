@@ -42,7 +42,7 @@ ServedFeeder* Shard::find_feeder(std::uint32_t feeder_index) {
   return &feeders_[slots_[feeder_index]];
 }
 
-const ServedFeeder* Shard::add_report(GridTime now, const Report& report) {
+ServedFeeder* Shard::add_report(GridTime now, const Report& report) {
   ServedFeeder* feeder = find_feeder(to_index(report.feeder));
   if (feeder == nullptr || feeder->has_reported_since(report.sample_time) ||
       report.sample_time > now + max_clock_lead) {

@@ -16,11 +16,15 @@ struct ServedFeeder {
   BreakerState breaker;
   GridTime breaker_read_time = GridTime::min();  ///< By the relay or a neighbour.
   bool has_sensor_alarm = false;                 ///< Its frequency differs from its neighbours'.
+  bool is_bus_excluded = false;  ///< Its bus's frequency differs from the other buses'.
+
+  bool has_wrong_frequency() const { return has_sensor_alarm || is_bus_excluded; }
 
   bool has_reported_since(GridTime time) const { return report.sample_time >= time; }
 
   std::uint32_t get_alarms() const {
-    return report.alarms | (has_sensor_alarm ? wire::RELAY_ALARM_SENSOR : wire::RELAY_ALARM_NONE);
+    return report.alarms |
+           (has_wrong_frequency() ? wire::RELAY_ALARM_SENSOR : wire::RELAY_ALARM_NONE);
   }
 };
 
@@ -34,7 +38,7 @@ class Shard {
   ServedFeeder* find_feeder(std::uint32_t feeder_index);
 
   /// Returns the feeder if `report` is valid and is its newest, and null otherwise.
-  const ServedFeeder* add_report(GridTime now, const Report& report);
+  ServedFeeder* add_report(GridTime now, const Report& report);
 
   /// `sender` is a served relay. Returns false if `status` is invalid.
   bool add_status(GridTime now, FeederId sender, const wire::RelayStatus& status);

@@ -5,6 +5,11 @@ namespace {
 
 constexpr int max_resend_count = 5;
 
+/// One pass resends to at most this share of the shard, which is half of it for each table. If more
+/// relays miss a table, the network is overloaded or down, and further datagrams add to that.
+constexpr std::size_t relays_per_resend = 40;
+constexpr std::size_t min_resend_budget = 4;
+
 }  // namespace
 
 void TableDistributor::queue_slice(const wire::Message& message, const wire::TableSlice& slice,
@@ -50,12 +55,17 @@ void TableDistributor::resend_slices(GridTime now, const Shard& shard, Outbox& o
   if (!timer_.poll_expiry(now)) {
     return;
   }
-  for (const ServedFeeder& feeder : shard.get_feeders()) {
+  const std::span<const ServedFeeder> feeders = shard.get_feeders();
+  std::size_t budget = std::max(min_resend_budget, feeders.size() / relays_per_resend);
+  for (std::size_t count = 0; count < feeders.size() && budget > 0; ++count) {
+    resend_index_ = (resend_index_ + 1) % feeders.size();
+    const ServedFeeder& feeder = feeders[resend_index_];
     const Report& report = feeder.report;
     Delivery& delivery = deliveries_[to_index(report.feeder)];
     if (report.table_version < delivery.version && report.boot_id == delivery.boot_id &&
         delivery.remaining_resend_count > 0 &&
         feeder.has_reported_since(delivery.sent_time + delivery_timeout)) {
+      --budget;
       --delivery.remaining_resend_count;
       delivery.sent_time = now;
       ++resend_count_;

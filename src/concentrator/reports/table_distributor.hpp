@@ -47,6 +47,7 @@ class TableDistributor {
   IntervalTimer timer_{40ms};
   std::vector<Delivery> deliveries_;  ///< By feeder.
   std::deque<FeederId> queue_;        ///< Holds each feeder at most once.
+  std::size_t resend_index_ = 0;      ///< In the shard: the last feeder that was checked.
   std::uint64_t resend_count_ = 0;
 };
 

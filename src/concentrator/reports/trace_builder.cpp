@@ -44,7 +44,7 @@ void TraceBuilder::add_report(const ServedFeeder& feeder) {
   const Report& report = feeder.report;
   const std::int64_t index = report.sample_time.time_since_epoch() / sample_period;
   if (index <= std::max(summarized_index_, newest_index_ - frame_count) ||
-      feeder.has_sensor_alarm) {
+      feeder.has_wrong_frequency()) {
     return;
   }
   newest_index_ = std::max(newest_index_, index);

@@ -37,6 +37,9 @@ void UnitStates::apply_header(const wire::GridModel& model, const wire::TableHea
       {model.tabled_units_size(), header.unit_output_mw_size(), int{max_tabled_unit_count}});
   for (int index = 0; index < count; ++index) {
     const std::uint32_t unit = model.tabled_units(index);
+    if (unit >= states.size()) {
+      continue;  // Only a later revision of the grid has it.
+    }
     State& state = states[unit];
     state = {(header.online_units() >> index & 1) != 0, header.unit_output_mw(index)};
     if (!has_previous) {

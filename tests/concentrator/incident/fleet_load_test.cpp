@@ -66,7 +66,7 @@ struct TestFleet {
       report.protection.readiness = relays[to_index(feeder)].readiness;
       const NodeId destination = get_report_destination(pair, grid[feeder].breaker_index, now);
       const bool is_delayed = destination.index == 0 && to_index(substation.feeders.front()) < 100;
-      report.sample_time = is_delayed ? now - first_link_delay : now;
+      report.sample_time = now - (is_delayed ? first_link_delay : report_delay);
       if (relays[to_index(feeder)].is_reporting) {
         rosters[destination.index].add_report(now, report);
       }
@@ -143,6 +143,7 @@ struct TestFleet {
   std::vector<Relay> relays;
   std::vector<ShardRoster> rosters;
   Duration first_link_delay{};  ///< From the first substations to concentrator 0.
+  Duration report_delay{};      ///< On every other link.
   GridTime now{1'800'000'000s};
 };
 
@@ -347,6 +348,18 @@ TEST_F(FleetLoadTest, CountsSubstationsOnceIfOneConcentratorDoesNotHearThemInTim
   const OpeningHistory openings = merge_loads().get_openings();
   ASSERT_EQ(openings.size(), 1);
   EXPECT_DOUBLE_EQ(openings.begin()->second.automatic_mw, 160);
+}
+
+TEST_F(FleetLoadTest, CountsEveryRelayAndAwaitsItsOpeningIfAllReportsAreLate) {
+  report_delay = 260ms;
+  run_for(1s);
+  EXPECT_TRUE(rosters[0].is_current(now));
+  EXPECT_EQ(select_rank(request), 20);
+  issue_round(20);
+  run_for(report_delay);
+  std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::opening});
+  run_for(100ms);
+  EXPECT_EQ(select_rank(request), 0);
 }
 
 TEST(Membership, ExcludesOneEndOfAFailedLinkOrAnOldTable) {

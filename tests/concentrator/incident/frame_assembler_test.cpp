@@ -88,7 +88,7 @@ TEST(FrameAssembler, RejectsMalformedMedians) {
   FrameAssembler frames(1);
   add_readings(frames, first_index, 0, {0});
   wire::BusReadings readings = frames.take_changed_medians().at(0);
-  for (const std::uint32_t first_bus : {1U, UINT32_MAX, 0U}) {
+  for (const std::uint32_t first_bus : {std::uint32_t{max_bus_count}, UINT32_MAX, 0U}) {
     readings.set_first_bus(first_bus);
     EXPECT_EQ(frames.add_medians(start_time, readings), first_bus == 0);
   }

@@ -1,5 +1,9 @@
+#include <set>
+
 #include "concentrator/reports/concentrator_fixture.hpp"
 #include "concentrator/reports/model_cache.hpp"
+#include "support/synthetic_model.hpp"
+#include "support/table_rows.hpp"
 
 namespace zomara {
 namespace {
@@ -55,6 +59,21 @@ TEST_F(ForwardingTest, ResendsSliceOnlyToRelayThatMissedIt) {
   EXPECT_EQ(list_sent({Role::relay, 1}, wire::Message::kTableSlice).size(), 1);
 }
 
+TEST_F(ForwardingTest, LimitsTheRateOfResendsAndStillReachesEveryRelay) {
+  row_count = grid.feeders.size();
+  deliver_slice(5);
+  run_for(800ms);
+  EXPECT_LE(std::ranges::count_if(outbox,
+                                  [](const auto& item) { return item.message->has_table_slice(); }),
+            row_count + row_count / 2);
+  run_for(1200ms);
+  std::vector<int> slice_counts(row_count);
+  for (const OutgoingMessage& item : outbox) {
+    slice_counts[item.destination.index] += item.message->has_table_slice() ? 1 : 0;
+  }
+  EXPECT_GE(std::ranges::min(slice_counts), 2);
+}
+
 TEST_F(ForwardingTest, SpreadsFanOutOver200Ms) {
   filter_report = [](Report&) { return false; };
   const auto count_slices = [&] {
@@ -101,6 +120,66 @@ TEST_F(ForwardingTest, FetchesModelOnceAndLimitsRateToRelays) {
   EXPECT_EQ(count_chunks(), 800);
   EXPECT_EQ(list_sent(leader, wire::Message::kModelRequest).size(), 1);
 }
+
+/// The concentrator has a table, and a model with `GetParam()` units and no buses.
+class OtherGridRevision : public ConcentratorFixture, public testing::WithParamInterface<int> {
+ protected:
+  OtherGridRevision() {
+    ResponseModel response = make_synthetic_model();
+    while (response.grid.units_size() < GetParam()) {
+      response.grid.add_tabled_units(response.grid.units_size());
+      *response.grid.add_units() = wire::ModelUnit(response.grid.units(0));
+    }
+    const ChunkedModel model(serialize_response_model(response));
+    wire::TableSlice slice;
+    *slice.mutable_header() = make_synthetic_header(now.grid);
+    slice.mutable_header()->mutable_unit_output_mw()->Resize(GetParam(), 0);
+    slice.set_model_hash(model.get_hash());
+    for (std::uint32_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+      *slice.add_rows() = make_armed_row(feeder, feeder + 1, 0);
+    }
+    wire::Message message;
+    message.mutable_table_slice()->set_slice(slice.SerializeAsString());
+    concentrator.handle_message(now, leader, message, outbox);
+    run_for(Concentrator::timer_period);
+    Outbox chunks;
+    model.answer_request({}, list_sent(leader, wire::Message::kModelRequest).at(0).model_request(),
+                         chunks);
+    for (const OutgoingMessage& chunk : chunks) {
+      concentrator.handle_message(now, leader, *chunk.message, outbox);
+    }
+  }
+};
+
+TEST_P(OtherGridRevision, StillComparesBusesAndRaisesTheAlarmForAWrongFrequency) {
+  float error_hz = 0;
+  filter_report = [&](Report& report) {
+    report.protection.is_sample_valid = true;
+    report.frequency_hz += grid[report.feeder].bus == BusId{3} ? error_hz : 0;
+    return true;
+  };
+  const auto list_alarmed_buses = [&] {
+    run_for(4s);
+    outbox.clear();
+    run_for(400ms);
+    std::set<BusId> buses;
+    for (const wire::Message& message : list_sent(leader, wire::Message::kFleetSummary)) {
+      for (const wire::RelaySummary& relay : message.fleet_summary().relays()) {
+        if (relay.alarms() == wire::RELAY_ALARM_SENSOR) {
+          buses.insert(grid.feeders[relay.feeder()].bus);
+        }
+      }
+    }
+    return buses;
+  };
+  EXPECT_TRUE(list_alarmed_buses().empty());
+  error_hz = -0.5F;
+  EXPECT_EQ(list_alarmed_buses(), std::set{BusId{3}});
+  error_hz = 0;
+  EXPECT_TRUE(list_alarmed_buses().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(UnitCounts, OtherGridRevision, testing::Values(10, 40));
 
 TEST_F(ForwardingTest, BatchesRecordsWithinOneTimerPeriod) {
   for (std::uint32_t feeder = 0; feeder < 100; ++feeder) {
