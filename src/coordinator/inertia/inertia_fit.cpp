@@ -1,5 +1,7 @@
 #include "coordinator/inertia/inertia_fit.hpp"
 
+#include <array>
+
 #include <Eigen/Cholesky>
 
 namespace zomara {
@@ -18,6 +20,9 @@ constexpr double power_relative_sigma = 0.01;        ///< The gain of the MW tra
 
 /// Differences of structure from the real grid, which the simulations cannot show.
 constexpr double model_relative_sigma = 0.01;
+
+/// The times after the trip at which the fit tests for a further step.
+constexpr std::array<Duration, 3> step_delays{0ms, 200ms, 600ms};
 
 constexpr int stacked_size = 2 * trip_sample_count;
 
@@ -43,6 +48,7 @@ class InertiaFit {
 
  private:
   Eigen::VectorXd compute_swing_hz(const TripTrace& trace) const;
+  Eigen::VectorXd compute_step_hz(Duration delay) const;
   Eigen::MatrixXd compute_noise_covariance() const;
 
   const SystemOptions& options_;
@@ -81,6 +87,17 @@ Eigen::VectorXd InertiaFit::compute_swing_hz(const TripTrace& trace) const {
     }
   }
   return swing_hz;
+}
+
+/// The shape of the frequency that a further step gives, `delay` after the trip.
+Eigen::VectorXd InertiaFit::compute_step_hz(Duration delay) const {
+  Eigen::VectorXd step_hz = Eigen::VectorXd::Zero(stacked_size);
+  for (int sample = 0; sample < trip_sample_count; ++sample) {
+    step_hz[sample] =
+        hz_per_mw_s_ *
+        std::max(0.0, to_seconds(sample * sample_period - ensemble_.trip_time - delay));
+  }
+  return step_hz;
 }
 
 Eigen::MatrixXd InertiaFit::compute_noise_covariance() const {
@@ -146,14 +163,26 @@ std::optional<InertiaSolution> InertiaFit::solve_least_squares() const {
   // The covariance understates the error on a trace that it was not estimated from. Each
   // simulation's leave-one-out error shows by how much.
   whitening.solveInPlace(remainders);
-  const Eigen::ArrayXd errors = remainders.transpose() * swing / swing.squaredNorm();
   const Eigen::ArrayXd leverages = remainders.colwise().squaredNorm().transpose() / count;
-  const double variance =
-      1 / swing.squaredNorm() + (errors / (1 - leverages)).square().mean() - errors.square().mean();
+  const auto compute_variance = [&](const Eigen::VectorXd& shape) {
+    const Eigen::ArrayXd errors = remainders.transpose() * shape / shape.squaredNorm();
+    return 1 / shape.squaredNorm() + (errors / (1 - leverages)).square().mean() -
+           errors.square().mean();
+  };
+  const double variance = compute_variance(swing);
+
+  // The shed is a known step, so the slope after it separates an unknown one from inertia.
+  double step_sigmas = 0;
+  for (const Duration delay : step_delays) {
+    Eigen::VectorXd step = whitening.solve(compute_step_hz(delay));
+    step -= swing * (swing.dot(step) / swing.squaredNorm());
+    step_sigmas = std::max(step_sigmas, std::abs(step.dot(measured)) / step.squaredNorm() /
+                                            std::sqrt(compute_variance(step)));
+  }
   const double relative_sigma =
       std::hypot(factor * std::sqrt(variance), power_relative_sigma, model_relative_sigma);
   return std::isfinite(relative_sigma + misfit)
-             ? std::optional(InertiaSolution{{factor, relative_sigma}, misfit})
+             ? std::optional(InertiaSolution{{factor, relative_sigma}, misfit, step_sigmas})
              : std::nullopt;
 }
 

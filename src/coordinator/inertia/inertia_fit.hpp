@@ -8,6 +8,8 @@ namespace zomara {
 struct InertiaSolution {
   InertiaFactor factor;
   double misfit = 0;  ///< The mean squared residual, in units of its variance.
+  /// The strongest evidence, in standard deviations, for a step of power besides the unit's output.
+  double step_sigmas = 0;
 };
 
 /// Fits the swing equation to one trip:

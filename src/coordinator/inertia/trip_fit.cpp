@@ -19,6 +19,9 @@ constexpr int second_pass_count = 384;
 constexpr double second_pass_inertia_error = 0.15;
 
 constexpr double max_misfit = 1.5;
+/// A load step or a second loss at the trip imitates another inertia. Each sigma is conservative,
+/// so an undisturbed trip stays under this (journal/load-step-in-a-trip.md).
+constexpr double max_step_sigmas = 2.2;
 /// A fit further from the nameplates than this is wrong itself.
 constexpr double min_plausible_factor = 0.6;
 constexpr double max_plausible_factor = 1.5;
@@ -28,6 +31,9 @@ constexpr double max_load_effect_sigmas = 1.5;
 
 /// How much the factor may change between trips.
 constexpr double drift_relative_sigma = 0.015;
+
+/// Too high a factor causes an over-shed, so a larger rise needs a second trip.
+constexpr double max_rise_ratio = 1.25;
 
 bool is_plausible(const InertiaSolution& solution) {
   return solution.misfit <= max_misfit && solution.factor.value >= min_plausible_factor &&
@@ -83,19 +89,24 @@ std::optional<TripMeasurement> fit_in_two_passes(const Grid& grid, const SystemO
                         second_pass_count, random);
   keep_nearest_members(trip.trace, ensemble.members);
   const auto without_load = fit_inertia(grid, options, trip, ensemble, LoadResponse::assumed);
-  if (!without_load || !is_plausible(*without_load)) {
+  if (!without_load || !is_plausible(*without_load) ||
+      without_load->step_sigmas > max_step_sigmas) {
     return std::nullopt;
   }
   TripMeasurement measurement{trip.start_time + ensemble.trip_time, without_load->factor,
                               estimates};
   const auto with_load = fit_inertia(grid, options, trip, ensemble, LoadResponse::measured);
-  if (!with_load || !is_plausible(*with_load)) {
+  if (!with_load || !is_load_consistent(trip.trace, first_pass, estimates)) {
     return measurement;
+  }
+  // Correct feeder MW reveals a smaller step than frequency and voltage do.
+  if (with_load->step_sigmas > max_step_sigmas) {
+    return std::nullopt;
   }
   const double difference =
       std::abs(std::log(with_load->factor.value / without_load->factor.value));
   if (difference <= max_load_effect_sigmas * without_load->factor.relative_sigma &&
-      is_load_consistent(trip.trace, first_pass, estimates)) {
+      is_plausible(*with_load)) {
     // An error of the feeder MW that passes these checks still separates the two fits.
     measurement.factor = {with_load->factor.value,
                           std::hypot(with_load->factor.relative_sigma, difference)};
@@ -125,8 +136,9 @@ InertiaFactor update_inertia_factor(const InertiaFactor& prior, const InertiaFac
   const double gain =
       std::pow(prior_sigma / std::hypot(prior_sigma, measurement.relative_sigma), 2);
   // A measurement that was too noisy to prove that still stays within 2 sigma of the result.
-  return {prior.value * std::exp(gain * innovation),
-          std::hypot(std::sqrt(gain) * measurement.relative_sigma, (1 - gain) * innovation / 2)};
+  const double change = std::min(gain * innovation, std::log(max_rise_ratio));
+  return {prior.value * std::exp(change),
+          std::hypot(std::sqrt(gain) * measurement.relative_sigma, (innovation - change) / 2)};
 }
 
 }  // namespace zomara

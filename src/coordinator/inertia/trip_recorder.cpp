@@ -60,6 +60,8 @@ class TripRecorder::Implementation {
     telemetry_ = telemetry;
   }
 
+  void set_open_lines(std::vector<std::uint32_t> lines) { open_lines_ = std::move(lines); }
+
   void add_opening(const wire::LogRecord& record) {
     if (record.feeder() >= openings_.size() || !record.has_opened_ns()) {
       return;
@@ -117,7 +119,7 @@ class TripRecorder::Implementation {
       return std::nullopt;
     }
     trip.point = make_operating_point(grid_, dispatch);
-    trip.point.open_lines.assign(before.open_lines().begin(), before.open_lines().end());
+    trip.point.open_lines.assign(open_lines_.begin(), open_lines_.end());
     return PendingTrip{std::move(trip), before.measured_ns(), after.measured_ns()};
   }
 
@@ -216,6 +218,7 @@ class TripRecorder::Implementation {
   const Grid& grid_;
   std::vector<TraceHistory> histories_;  ///< By concentrator.
   std::vector<Opening> openings_;        ///< By feeder: its newest.
+  std::vector<std::uint32_t> open_lines_;
   wire::UnitTelemetry telemetry_;
   std::optional<PendingTrip> pending_;
 };
@@ -231,6 +234,10 @@ void TripRecorder::add_trace(NodeId concentrator, const wire::FrequencyTrace& tr
 
 void TripRecorder::add_telemetry(const wire::UnitTelemetry& telemetry) {
   implementation_->add_telemetry(telemetry);
+}
+
+void TripRecorder::set_open_lines(std::vector<std::uint32_t> lines) {
+  implementation_->set_open_lines(std::move(lines));
 }
 
 void TripRecorder::add_opening(const wire::LogRecord& record) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "common/core/grid.hpp"
 #include "common/core/options.hpp"
@@ -23,6 +24,8 @@ class TripRecorder {
 
   void add_trace(NodeId concentrator, const wire::FrequencyTrace& trace);
   void add_telemetry(const wire::UnitTelemetry& telemetry);
+  /// Sets the lines that the next trip's models omit. The network must stay connected.
+  void set_open_lines(std::vector<std::uint32_t> lines);
   /// Takes each record of each `LogAppend`, committed or not.
   void add_opening(const wire::LogRecord& record);
 

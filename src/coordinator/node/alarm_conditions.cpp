@@ -130,6 +130,11 @@ void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>&
                                   options.steady_minimum_hz, options.steady_maximum_hz)});
     alarms.back().raised_time = *node.frequency.get_last_excursion();
   }
+  if (node.models.has_failed()) {
+    alarms.push_back({"model_unsolved", warning,
+                      "The grid files give no power flow for the present load and generation. "
+                      "Relays keep their previous models, if any."});
+  }
   if (!node.units.is_current(now)) {
     alarms.push_back({"telemetry_stale", warning,
                       "Unit telemetry has stopped. Tables carry the last known outputs."});
@@ -225,12 +230,24 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
   }
   const std::vector<double>& outputs_mw = node.units.get_state().output_mw;
   const auto largest = std::ranges::max_element(outputs_mw);
-  const double armed_mw = sum_armed_mw(tables.get_current_ranking(now));
+  const Ranking ranking = tables.get_current_ranking(now);
+  const double armed_mw = sum_armed_mw(ranking);
   if (largest != outputs_mw.end() && armed_mw < min_shed_share * *largest) {
     alarms.push_back({"largest_unit_uncovered", critical,
                       fmt::format("{} produces {:.0f} MW, and only {:.0f} MW is armed.",
                                   node.config.grid->units.at(largest - outputs_mw.begin()).name,
                                   *largest, armed_mw)});
+  } else if (!tables.rows.empty()) {
+    const Grid& grid = *node.config.grid;
+    const stored::TableRows& table = tables.rows.back();
+    const std::vector<UnitCoverage> units = compute_coverage(
+        grid, node.config.options, table.header(), read_unit_state(table), ranking);
+    if (const auto unit = std::ranges::find(units, false, &UnitCoverage::is_covered);
+        unit != units.end()) {
+      alarms.push_back({"largest_unit_uncovered", critical,
+                        fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
+                                    grid[unit->unit].name, unit->nadir_hz)});
+    }
   }
 }
 
@@ -292,7 +309,7 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
     add_alarm({"relay_sensor", warning, "Relays with a faulty sensor"},
               make_relay_condition(wire::RELAY_ALARM_SENSOR));
   }
-  add_alarm({"load_implausible", warning, "Feeders whose measured load contradicts peak_mw"},
+  add_alarm({"load_implausible", warning, "Feeders whose load contradicts peak_mw and generation"},
             [&](FeederId, const FeederStatus& status) {
               return status.is_reporting(now) && status.has_implausible_load();
             });

@@ -124,7 +124,7 @@ struct Coordinator::Implementation {
       case wire::Message::kFrequencyTrace:
         return node.add_trace(now.grid, sender, message.frequency_trace());
       case wire::Message::kNodeCounters:
-        node.fleet.set_counters(sender.index, message.node_counters());
+        node.fleet.set_counters(now.grid, sender.index, message.node_counters());
         return true;
       case wire::Message::kLogAppend:
         return add_log_records(now.grid, message.log_append());

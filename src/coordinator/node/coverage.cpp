@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "coordinator/tables/ranking.hpp"
+#include "coordinator/tables/stored_inertia.hpp"
 
 namespace zomara {
 namespace {
@@ -117,7 +118,7 @@ std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions
     peak_mw += feeder.peak_mw;
   }
   stored::TableRows table;
-  set_unit_fields(grid, options, units, get_inertia_or_prior({}), table);
+  set_unit_fields(grid, options, units, get_inertia_or_prior(grid, {}), table);
   table.mutable_header()->set_load_mw(static_cast<float>(generation_mw));
   for (const Feeder& feeder : grid.feeders) {
     const bool is_armed = feeder.is_sheddable && feeder.peak_mw > 0;

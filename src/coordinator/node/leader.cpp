@@ -5,6 +5,7 @@
 #include "common/protocol/routing.hpp"
 #include "coordinator/node/command_executor.hpp"
 #include "coordinator/switching/switching.hpp"
+#include "coordinator/tables/stored_inertia.hpp"
 
 namespace zomara {
 namespace {
@@ -19,12 +20,14 @@ void add_inertia(const Observations& node, WriteBatch& batch) {
     return;
   }
   const TripMeasurement& measurement = *node.trip_measurement;
-  stored::Inertia inertia = get_inertia_or_prior(node.get_state().inertia);
+  stored::Inertia inertia = get_inertia_or_prior(*node.config.grid, node.get_state().inertia);
   if (measurement.onset - to_grid_time(inertia.onset_ns()) > onset_tolerance) {
     const InertiaFactor factor =
         update_inertia_factor({inertia.factor(), inertia.relative_sigma()}, measurement.factor);
     inertia.set_factor(factor.value);
     inertia.set_relative_sigma(factor.relative_sigma);
+    inertia.set_has_step_check(true);
+    set_nameplates(*node.config.grid, inertia);
     inertia.set_trip_count(inertia.trip_count() + 1);
     inertia.set_onset_ns(to_nanoseconds(measurement.onset));
     inertia.clear_parameters();

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "coordinator/tables/line_status.hpp"
+#include "coordinator/tables/stored_inertia.hpp"
 #include "coordinator/tables/unit_tracker.hpp"
+#include "model/signatures/response_model.hpp"
 
 namespace zomara {
 namespace {
@@ -78,8 +80,20 @@ double compute_load_ratio(const Grid& grid, const stored::TableRows& table) {
 std::shared_ptr<const ModelSet> run_model_job(const Grid& grid, const SystemOptions& options,
                                               const ModelJob& job, std::size_t thread_count) {
   auto set = std::make_shared<ModelSet>();
+  bool is_checked = false;  // Every bus has the same hypotheses.
   for (const std::string& content : build_response_models(grid, options, job, thread_count)) {
+    if (!is_checked && !content.empty()) {
+      is_checked = true;
+      const auto model = parse_response_model(content);
+      set->has_power_flow = model && !model->grid.hypotheses().empty();
+    }
     set->models.emplace_back(content);
+  }
+  // The real grid is running, so the lines that prevent a power flow are probably in service.
+  if (!set->has_power_flow && !job.open_lines.empty()) {
+    ModelJob intact_job = job;
+    intact_job.open_lines.clear();
+    return run_model_job(grid, options, intact_job, thread_count);
   }
   return set;
 }
@@ -90,7 +104,8 @@ ModelInputs read_model_inputs(const Grid& grid, const CommittedState& state) {
                      .open_lines = omit_disconnecting_lines(
                          grid, list_out_of_service_lines(grid, state.settings))};
   if (state.inertia) {
-    add_trip_estimates(*state.inertia, to_grid_time(table.header().planned_ns()), inputs);
+    add_trip_estimates(get_inertia_or_prior(grid, state.inertia),
+                       to_grid_time(table.header().planned_ns()), inputs);
   }
   const UnitState units = read_unit_state(table);
   for (std::size_t unit = 0; unit < units.output_mw.size(); ++unit) {
@@ -124,6 +139,10 @@ void ModelLibrary::follow_inputs(GridTime planned_time, ModelInputs inputs,
 
 void ModelLibrary::add_models(std::shared_ptr<const ModelSet> models) {
   is_job_running_ = false;
+  has_failed_ = !models->has_power_flow && inputs_ && has_load(*inputs_);
+  if (!models->has_power_flow && !sets_.empty() && sets_.front()->has_power_flow) {
+    return;
+  }
   sets_.push_front(std::move(models));
   sets_.resize(std::min(sets_.size(), max_set_count));
 }

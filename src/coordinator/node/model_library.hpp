@@ -12,6 +12,7 @@ namespace zomara {
 
 struct ModelSet {
   std::vector<ChunkedModel> models;  ///< By bus.
+  bool has_power_flow = true;        ///< Otherwise the models have no hypothesis.
 };
 
 /// The state of the grid in the newest committed table, so that all coordinators build the same
@@ -24,7 +25,11 @@ class ModelLibrary {
   /// Requests new models if `inputs` have moved from those of the last request. Tables name the
   /// previous set meanwhile, so a slow job never delays one.
   void follow_inputs(GridTime planned_time, ModelInputs inputs, std::vector<ModelJob>& jobs);
+  /// Models without a power flow replace no set that has one.
   void add_models(std::shared_ptr<const ModelSet> models);
+
+  /// True if the newest job found no power flow for a grid that has load.
+  bool has_failed() const { return has_failed_; }
 
   const ModelSet* get_current_set() const { return sets_.empty() ? nullptr : sets_.front().get(); }
   void answer_request(NodeId requester, const wire::ModelRequest& request, Outbox& outbox) const;
@@ -34,6 +39,7 @@ class ModelLibrary {
   std::optional<ModelInputs> inputs_;
   GridTime similar_time_;  ///< When the loading last resembled `inputs_`.
   bool is_job_running_ = false;
+  bool has_failed_ = false;
 };
 
 }  // namespace zomara

@@ -18,6 +18,8 @@ constexpr Duration max_delivery_time = 2s;
 /// From a trip command to the opening, for a working breaker.
 constexpr Duration max_opening_delay = 500ms;
 
+constexpr Duration load_validation_period = 200ms;
+
 bool has_missed_table(const FeederStatus& status, const stored::TableRecord* table) {
   return table != nullptr && status.table_age > max_delivery_time &&
          to_index(status.table_version) < table->header().version();
@@ -95,7 +97,8 @@ Observations::Observations(CoordinatorConfig coordinator_config)
       units(*config.grid),
       frequency(config.options, config.server_counts.concentrator_count),
       incidents(frequency, units, replica.get_state()),
-      trips(*config.grid, config.server_counts) {}
+      trips(*config.grid, config.server_counts),
+      load_validator_(*config.grid) {}
 
 bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::FrequencyTrace& trace) {
   if (!frequency.add_trace(now, concentrator.index, trace)) {
@@ -132,12 +135,16 @@ bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
     return false;
   }
   fleet.add_opening(record);
-  trips.add_opening(record);
   // An invalid reason must not keep the opening out of the log.
   wire::LogRecord queued = record;
   if (!is_valid_reason(*config.grid, record.reason())) {
     queued.clear_reason();
   }
+  // Reports and restores then use the table's estimate.
+  if (fleet[FeederId{record.feeder()}].has_implausible_load()) {
+    queued.clear_load_mw();
+  }
+  trips.add_opening(queued);
   log_queue.add_record(queued, true);
   return true;
 }
@@ -191,12 +198,23 @@ void Observations::follow_tables(std::vector<ModelJob>& jobs) {
   if (config.options.scheme == Scheme::adaptive &&
       std::exchange(modelled_version_, header.version()) != header.version() &&
       header.kinetic_energy_mw_s() > 0) {
-    models.follow_inputs(to_grid_time(header.planned_ns()),
-                         read_model_inputs(*config.grid, get_state()), jobs);
+    ModelInputs inputs = read_model_inputs(*config.grid, get_state());
+    trips.set_open_lines(inputs.open_lines);
+    models.follow_inputs(to_grid_time(header.planned_ns()), std::move(inputs), jobs);
+  }
+}
+
+void Observations::validate_loads(GridTime now) {
+  load_validation_time_ = now;
+  if (replica.is_loaded() && fleet.is_current(now)) {
+    load_validator_.validate_loads(now, get_state().tables, units.get_state(), fleet);
   }
 }
 
 void Observations::advance_time(Now now, CoordinatorOutput& output) {
+  if (now.grid - load_validation_time_ >= load_validation_period) {
+    validate_loads(now.grid);
+  }
   follow_tables(output.model_jobs);
   if (replica.has_lease(now)) {
     const auto is_open = [this](FeederId id) { return fleet[id].breaker.is_open; };
@@ -221,7 +239,9 @@ bool Observations::are_relays_served(GridTime now) const {
       margin_count += has_missed_table(status, delivered) ? -1 : 1;
     }
   }
-  return margin_count >= 0 && fleet.has_concentrator_majority(now);
+  // No other leader could repair the links from the concentrators to the relays.
+  return (margin_count >= 0 || fleet.do_concentrators_receive_tables(now)) &&
+         fleet.has_concentrator_majority(now);
 }
 
 const std::string& Observations::get_storage_error() const {

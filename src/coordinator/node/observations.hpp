@@ -18,6 +18,7 @@
 #include "coordinator/switching/switching.pb.h"
 #include "coordinator/tables/fleet_state.hpp"
 #include "coordinator/tables/line_status.hpp"
+#include "coordinator/tables/load_validator.hpp"
 #include "coordinator/tables/unit_tracker.hpp"
 
 namespace zomara {
@@ -43,10 +44,13 @@ struct Observations {
   /// Call after each store response.
   void follow_store(std::vector<std::string>& log_lines);
   void advance_time(Now now, CoordinatorOutput& output);
+  /// Call before a table is planned from `fleet`.
+  void validate_loads(GridTime now);
 
   /// A node that cannot plan a correct table must not lead.
   bool is_eligible(GridTime now) const;
-  /// False if this node hears a minority of the concentrators, or most relays miss tables.
+  /// False if this node hears a minority of the concentrators, or if most relays miss tables
+  /// that the concentrators miss too.
   bool are_relays_served(GridTime now) const;
   const CommittedState& get_state() const { return replica.get_state(); }
   const std::string& get_storage_error() const;
@@ -76,6 +80,8 @@ struct Observations {
   void follow_tables(std::vector<ModelJob>& jobs);
 
   TelemetryAssembler telemetry_assembler_;
+  LoadValidator load_validator_;
+  GridTime load_validation_time_;
   std::uint64_t modelled_version_ = 0;
   std::string switching_bytes_;
   std::string switching_error_;

@@ -4,6 +4,7 @@
 
 #include "coordinator/node/table_slices.hpp"
 #include "coordinator/tables/shadow_settings.hpp"
+#include "coordinator/tables/stored_inertia.hpp"
 
 namespace zomara {
 namespace {
@@ -138,6 +139,7 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   if (!poll_schedule(now.grid)) {
     return;
   }
+  node_.validate_loads(now.grid);
   const CommittedState& state = node_.get_state();
   stored::TableRows table = row_planner_.plan_rows(node_.fleet, state, now.grid);
   if (node_.frequency.describe_nominal_mismatch()) {
@@ -149,7 +151,7 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
       node_.replica.get_mirror().get_head().streams(to_index(Stream::audit)).next()));
   header.set_reserve_credit(static_cast<float>(state.settings.reserve_credit()));
   set_unit_fields(*node_.config.grid, node_.config.options, node_.units.get_state(),
-                  get_inertia_or_prior(state.inertia), table);
+                  get_inertia_or_prior(*node_.config.grid, state.inertia), table);
   for (const stored::Order* order : list_live_orders(state.tables, now.grid)) {
     add_order_header(*order, table);
   }

@@ -20,6 +20,8 @@ constexpr Duration opening_report_timeout = 300ms;
 constexpr Duration load_recovery_time = 3s;
 
 constexpr std::size_t max_counter_count = 128;
+/// Counters arrive once a second, and one message may be lost.
+constexpr Duration slice_timeout = 2200ms;
 
 void add_reading(FeederStatus& feeder, GridTime read_time, const BreakerState& breaker) {
   if (read_time <= feeder.read_time) {
@@ -33,6 +35,11 @@ void add_reading(FeederStatus& feeder, GridTime read_time, const BreakerState& b
   }
   feeder.read_time = read_time;
   feeder.breaker = breaker;
+}
+
+void discard_load(FeederStatus& feeder) {
+  feeder.load_mw = 0;
+  feeder.load_age = load_recovery_time;
 }
 
 }  // namespace
@@ -98,17 +105,16 @@ bool FleetState::add_relay(GridTime now, const wire::RelaySummary& relay) {
     feeder.report_time = to_grid_time(relay.sample_ns());
     feeder.boot_id = BootId{relay.boot_id()};
     feeder.relay_time = to_monotonic_time(relay.monotonic_ns());
+    if (relay.load_mw() != 0 || !feeder.breaker.is_open) {
+      feeder.reported_load_mw = relay.load_mw();
+    }
+    feeder.load_mw = feeder.reported_load_mw;
+    feeder.load_age = std::chrono::milliseconds(relay.load_age_ms());
     if (!is_plausible_load(relay.load_mw(), peak_loads_mw_[relay.feeder()])) {
-      feeder.load_distrust_end = feeder.report_time + load_recovery_time;
+      distrust_load(FeederId{relay.feeder()});
+    } else if (feeder.has_implausible_load()) {
+      discard_load(feeder);
     }
-    if (feeder.has_implausible_load()) {
-      feeder.load_mw = 0;
-    } else if (relay.load_mw() != 0 || !feeder.breaker.is_open) {
-      feeder.load_mw = relay.load_mw();
-    }
-    feeder.load_age = feeder.has_implausible_load()
-                          ? load_recovery_time
-                          : std::chrono::milliseconds(relay.load_age_ms());
     const bool has_table = relay.table_age_ms() != saved_table_age_ms;
     feeder.last_held_version = TableVersion{relay.table_version()};
     feeder.table_version = has_table ? feeder.last_held_version : TableVersion{};
@@ -140,9 +146,19 @@ void FleetState::add_opening(const wire::LogRecord& record) {
   last_trip_time_ = std::max(last_trip_time_, to_grid_time(record.opened_ns()));
 }
 
-void FleetState::set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters) {
+void FleetState::distrust_load(FeederId feeder) {
+  FeederStatus& status = feeders_[to_index(feeder)];
+  status.load_distrust_end = status.report_time + load_recovery_time;
+  discard_load(status);
+}
+
+void FleetState::set_counters(GridTime now, std::uint32_t concentrator,
+                              const wire::NodeCounters& counters) {
   auto& values = concentrators_.at(concentrator).counters;
   for (const auto& [name, value] : counters.counters()) {
+    if (name == "table_slices_received" && values.contains(name) && value > values[name]) {
+      concentrators_[concentrator].slice_time = now;
+    }
     if (values.size() < max_counter_count || values.contains(name)) {
       values[name] = value;
     }
@@ -159,6 +175,12 @@ bool FleetState::has_concentrator_majority(GridTime now) const {
     return now - concentrator.summary_time <= report_timeout;
   };
   return 2 * std::ranges::count_if(concentrators_, is_reachable) > std::ssize(concentrators_);
+}
+
+bool FleetState::do_concentrators_receive_tables(GridTime now) const {
+  return std::ranges::count_if(concentrators_, [now](const ConcentratorStatus& concentrator) {
+           return now - concentrator.slice_time > slice_timeout;
+         }) <= 1;
 }
 
 std::optional<BreakerView> FleetState::get_view(GridTime now) const {

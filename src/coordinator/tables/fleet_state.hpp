@@ -32,10 +32,11 @@ inline bool is_valid_timestamp(std::int64_t time_ns, GridTime now) {
 struct FeederStatus {
   GridTime report_time;
   BootId boot_id{};
-  MonotonicTime relay_time;    ///< The relay's own clock in that report.
-  double load_mw = 0;          ///< For an open feeder, the load before it opened, if known.
-  Duration load_age{};         ///< At `report_time`.
-  GridTime load_distrust_end;  ///< Shortly after the last load that `peak_mw` contradicts.
+  MonotonicTime relay_time;     ///< The relay's own clock in that report.
+  double load_mw = 0;           ///< For an open feeder, the load before it opened, if known.
+  Duration load_age{};          ///< At `report_time`.
+  double reported_load_mw = 0;  ///< As `load_mw`, which is 0 instead while it is implausible.
+  GridTime load_distrust_end;   ///< Shortly after the last load that other evidence contradicts.
   TableVersion table_version{};
   Duration table_age{};
   TableVersion last_held_version{};  ///< `table_version`, or one that it saved before a restart.
@@ -62,6 +63,7 @@ struct FeederStatus {
 
 struct ConcentratorStatus {
   GridTime summary_time;
+  GridTime slice_time;  ///< When its counters last showed that it had received a table.
   std::map<std::string, std::uint64_t> counters;
 };
 
@@ -83,7 +85,9 @@ class FleetState {
   void set_device_fault(FeederId feeder, GridTime end_time) {
     feeders_[to_index(feeder)].device_fault_end = end_time;
   }
-  void set_counters(std::uint32_t concentrator, const wire::NodeCounters& counters);
+  /// Makes the load of `feeder` implausible, until its filter has had time to recover.
+  void distrust_load(FeederId feeder);
+  void set_counters(GridTime now, std::uint32_t concentrator, const wire::NodeCounters& counters);
 
   /// True once fresh summaries have arrived without a gap for long enough to cover every relay.
   /// Otherwise a missing report says nothing about the relay: this node may be the one cut off.
@@ -92,6 +96,9 @@ class FleetState {
   /// False on the minority side of a partition, where a breaker is unknown although its relay is
   /// healthy and other coordinators hear it.
   bool has_concentrator_majority(GridTime now) const;
+
+  /// True if at most one concentrator receives no tables, so that one of each relay's two does.
+  bool do_concentrators_receive_tables(GridTime now) const;
 
   /// True while breakers are opening and one that closed within a view's 2 s is still shown closed.
   /// It has the lowest rank, so a view would show a restoration that is already being undone.

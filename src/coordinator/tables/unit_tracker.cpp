@@ -14,7 +14,6 @@ constexpr Duration min_scan_timeout = 5s;
 constexpr Duration max_scan_timeout = 2min;
 constexpr double relative_noise = 0.005;
 constexpr double confidence_sigmas = 1.5;
-constexpr double nameplate_relative_sigma = 0.03;
 
 /// The share of the steady band's lower half that governors may use in steady state. Twice this
 /// misses the recovery limit (journal/shed-policy.md).
@@ -46,13 +45,6 @@ std::uint64_t encode_online_units(const Grid& grid, const UnitState& units) {
     bit <<= 1;
   }
   return online_bits;
-}
-
-stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia) {
-  stored::Inertia prior;
-  prior.set_factor(1);
-  prior.set_relative_sigma(nameplate_relative_sigma);
-  return inertia.value_or(prior);
 }
 
 void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitState& units,

@@ -32,9 +32,6 @@ UnitState read_unit_state(const stored::TableRows& table);
 /// Bit i is set if entry i of `list_tabled_units` is online.
 std::uint64_t encode_online_units(const Grid& grid, const UnitState& units);
 
-/// Returns the committed inertia estimate, or the nameplate prior if there is none.
-stored::Inertia get_inertia_or_prior(const std::optional<stored::Inertia>& inertia);
-
 /// Sets the unit, inertia and reserve fields of `table`.
 void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitState& units,
                      const stored::Inertia& inertia, stored::TableRows& table);

@@ -262,6 +262,14 @@ TEST_F(TripFitTest, RejectsTripWithSecondLossInWindow) {
   EXPECT_TRUE(recording.collect_measurements().empty());
 }
 
+TEST_F(TripFitTest, RejectsTripWithSimultaneousLoadStep) {
+  for (const double step_mw : {-25.0, -15.0, 15.0}) {
+    TripRecording recording(grid, peak);
+    recording.plant.schedule_event(recording.schedule_trip(UnitId{1}), LoadStep{BusId{1}, step_mw});
+    EXPECT_TRUE(recording.collect_measurements().empty()) << step_mw;
+  }
+}
+
 TEST_F(TripFitTest, RejectsTripInsideVoltageSag) {
   TripRecording recording(grid, peak);
   recording.plant.schedule_event(recording.schedule_trip(UnitId{0}) - 60ms,

@@ -228,6 +228,23 @@ TEST_F(Leadership, FollowsAStoreRestoredFromABackup) {
   EXPECT_TRUE(get_follower().get_state().log.get_entries().empty());
 }
 
+TEST_F(Leadership, LeaderStaysIfOnlyTheRelaysMissItsTables) {
+  run_for(3s);
+  const std::uint64_t term = get_leader().get_status(now).term;
+  for (MockFeeder& feeder : feeders) {
+    feeder.table_version = header.version();
+    feeder.table_age = 3s;
+  }
+  wire::Message message;
+  for (int second = 0; second < 20; ++second) {
+    ++(*message.mutable_node_counters()->mutable_counters())["table_slices_received"];
+    deliver_message({Role::concentrator, 0}, message);
+    deliver_message({Role::concentrator, 1}, message);
+    run_for(1s);
+  }
+  EXPECT_EQ(get_leader().get_status(now).term, term);
+}
+
 TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {
   run_for(3s);
   const std::size_t first_index = get_leader_index();

@@ -147,6 +147,7 @@ TEST_F(History, HasEveryMinuteAcrossARestartAndMarksEstimates) {
   step = 100ms;
   run_for(89s);
   feeders[0].load_mw = 20;
+  unit_output_mw[1] += 10;
   feeders[1].is_reporting = false;
   restart_all_nodes();
   run_for(95s);
@@ -163,8 +164,10 @@ TEST_F(History, HasEveryMinuteAcrossARestartAndMarksEstimates) {
 TEST_F(History, EstimatesALongSilentFeederFromYesterday) {
   step = 100ms;
   feeders[0].load_mw = 17;
+  unit_output_mw[1] += 7;
   run_for(3min);
   feeders[0].load_mw = 10;
+  unit_output_mw[1] -= 7;
   advance_clock(24h - 3min);
   run_for(10s);
   feeders[0].is_reporting = false;

@@ -1,9 +1,11 @@
-#include <gtest/gtest-spi.h>
+#include <numeric>
+
 #include "common/input/grid_files.hpp"
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/node/model_library.hpp"
 #include "coordinator/node/table_slices.hpp"
 #include "coordinator/tables/line_status.hpp"
+#include "coordinator/tables/stored_inertia.hpp"
 
 namespace zomara {
 namespace {
@@ -114,6 +116,7 @@ TEST_F(Tables, AreEarlyAtALimitedRate) {
 TEST_F(Tables, KeepTheirOrderWhenLoadsChange) {
   const std::uint32_t expected_rank = rows[4].positions(0).rank();
   feeders[4].load_mw = 30;
+  unit_output_mw[1] += 20;
   run_for(40s);
   EXPECT_EQ(header.orders(0).order_id(), 1);
   EXPECT_EQ(rows[4].positions(0).rank(), expected_rank);
@@ -340,9 +343,116 @@ TEST_F(Tables, ImplausibleLoadIsEstimatedAndRaisesAnAlarm) {
     EXPECT_NEAR(header.load_mw(), 12 * feeders[1].load_mw, 0.1);
     EXPECT_EQ(std::ranges::count(get_leader().get_alarms(), "load_implausible", &Alarm::id), 1);
   }
-  feeders[0].load_mw = 25;
+  feeders[0].load_mw = 14;
   run_for(5s);
-  EXPECT_NEAR(rows[0].load_mw(), 25, 0.01);
+  EXPECT_NEAR(rows[0].load_mw(), 14, 0.01);
+}
+
+struct LoadValidation : Tables {
+  bool has_alarm() const {
+    return std::ranges::count(get_leader().get_alarms(), "load_implausible", &Alarm::id) > 0;
+  }
+
+  /// Returns the largest absolute load of feeder 0 in the tables of the next `duration`.
+  double measure_largest_load_mw(Duration duration) {
+    double largest_mw = 0;
+    const auto record_load = [&] {
+      largest_mw = std::max<double>(largest_mw, std::abs(rows[0].load_mw()));
+      return false;
+    };
+    run_until(record_load, duration);
+    return largest_mw;
+  }
+};
+
+TEST_F(LoadValidation, ExcludesALoadThatGenerationDoesNotFollow) {
+  for (const double load_mw : {100.0, 17.0, -40.0}) {
+    feeders[0].load_mw = load_mw;
+    EXPECT_NEAR(measure_largest_load_mw(15s), 10, 0.01);
+    EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+    EXPECT_TRUE(has_alarm());
+    feeders[0].load_mw = 11;
+    run_for(5s);
+    EXPECT_EQ(rows[0].load_mw(), 11);
+    EXPECT_FALSE(has_alarm());
+    feeders[0].load_mw = 10;
+    run_for(2s);
+  }
+}
+
+TEST_F(LoadValidation, ExcludesEveryLoadOfAWronglyScaledSubstation) {
+  for (const std::size_t feeder : {0, 1, 2, 3}) {
+    feeders[feeder].load_mw = 17.3;
+  }
+  run_for(15s);
+  EXPECT_NEAR(header.load_mw(), 120, 0.1);
+}
+
+TEST_F(LoadValidation, ExcludesADriftingLoad) {
+  for (int second = 0; second < 100; ++second) {
+    feeders[0].load_mw += 0.3;
+    EXPECT_LT(measure_largest_load_mw(1s), 15.5);
+  }
+}
+
+TEST_F(LoadValidation, AcceptsAStepOnceGenerationHasFollowed) {
+  feeders[0].load_mw = 25;
+  run_for(4s);
+  unit_output_mw[1] += 14;
+  run_for(6s);
+  EXPECT_EQ(rows[0].load_mw(), 25);
+  run_for(10s);
+  unit_output_mw[2] -= 15;  // An unmetered source starts.
+  run_for(20s);
+  EXPECT_EQ(rows[0].load_mw(), 25);
+  EXPECT_FALSE(has_alarm());
+}
+
+TEST_F(LoadValidation, FollowsATrueRampWithoutAnAlarm) {
+  for (int second = 0; second < 30; ++second) {
+    feeders[0].load_mw += 0.5;
+    run_for(1s);
+    unit_output_mw[1] += 0.5;
+    EXPECT_FALSE(has_alarm());
+  }
+  EXPECT_NEAR(rows[0].load_mw(), 25, 0.6);
+}
+
+TEST_F(LoadValidation, KeepsALoadExcludedIfGenerationRisesLater) {
+  feeders[0].load_mw = 25;
+  run_for(15s);
+  unit_output_mw[1] += 15;
+  EXPECT_NEAR(measure_largest_load_mw(20s), 10, 0.01);
+}
+
+TEST_F(LoadValidation, KeepsBothResultsThroughARestartOfEveryCoordinator) {
+  feeders[1].load_mw = 25;
+  unit_output_mw[1] += 15;
+  run_for(15s);
+  feeders[0].load_mw = 50;
+  run_for(15s);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    restart_node(index);
+  }
+  EXPECT_LT(measure_largest_load_mw(20s), 12);
+  EXPECT_EQ(rows[1].load_mw(), 25);
+}
+
+TEST_F(LoadValidation, LogsNoExcludedLoad) {
+  feeders[0].load_mw = 50;
+  run_for(2s);
+  deliver_records({open_breaker(0)});
+  run_for(1s);
+  EXPECT_FALSE(get_leader().get_state().log.get_entries().at(0).record.has_load_mw());
+}
+
+TEST(FirstTable, ExcludesALoadThatIsWrongFromTheStart) {
+  TestCluster cluster;
+  cluster.feeders[0].load_mw = 100;
+  cluster.run_until_table();
+  EXPECT_NEAR(cluster.header.load_mw(), 120, 0.1);
+  cluster.run_for(20s);
+  EXPECT_NEAR(cluster.header.load_mw(), 120, 0.1);
 }
 
 TEST(ModelInputs, KeepTheNetworkConnectedIfARadialLineIsMarked) {
@@ -355,19 +465,82 @@ TEST(ModelInputs, KeepTheNetworkConnectedIfARadialLineIsMarked) {
   EXPECT_THAT(read_model_inputs(cluster.grid, state).open_lines, testing::ElementsAre(0));
 }
 
-using KnownIssueTables = Tables;
-
-TEST_F(KnownIssueTables, OneOutlyingTripDoesNotReplaceTheInertia) {
-  CoordinatorOutput output;
-  get_leader().handle_trip_measurement({now.grid, {1.41, 0.03}}, output);
-  run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(header.inertia_factor(), 1.3), "");
+TEST(ModelJob, IgnoresOpenLinesThatPreventAPowerFlow) {
+  Grid grid = load_grid(ZOMARA_SOURCE_DIRECTORY "/examples/small-island");
+  ModelJob job{.bus_load_mw = std::vector<double>(grid.buses.size(), 17)};
+  job.output_mw = to_unit_outputs(grid.dispatches[0].output_mw, {});
+  job.open_lines.resize(grid.lines.size());
+  std::iota(job.open_lines.begin(), job.open_lines.end(), 0);
+  EXPECT_TRUE(run_model_job(grid, {}, job)->has_power_flow);
+  job.bus_load_mw[0] = 1e5;
+  EXPECT_FALSE(run_model_job(grid, {}, job)->has_power_flow);
 }
 
-TEST_F(KnownIssueTables, TenfoldLoadErrorIsExcluded) {
-  feeders[0].load_mw *= 10;
-  run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rows[0].load_mw(), 50), "");
+TEST_F(Tables, KeepThePreviousModelsAndRaiseAnAlarmIfNoPowerFlowExists) {
+  run_for(2s);
+  const std::string previous_hash = model_hash;
+  auto models = std::make_shared<ModelSet>(ModelSet{.has_power_flow = false});
+  models->models.resize(grid.buses.size(), ChunkedModel("no hypothesis"));
+  CoordinatorOutput output;
+  get_leader().handle_models(now, models, output);
+  run_for(3s);
+  EXPECT_EQ(model_hash, previous_hash);
+  EXPECT_EQ(std::ranges::count(get_leader().get_alarms(), "model_unsolved", &Alarm::id), 1);
+}
+
+TEST(CoverageAlarm, IsRaisedIfTheShedWouldComeTooLate) {
+  Grid grid = make_small_grid();
+  for (Unit& unit : grid.units) {
+    unit.inertia_h_s = 0.8;
+  }
+  TestCluster cluster(grid);
+  cluster.run_for(8s);
+  const std::vector<Alarm> alarms = cluster.get_leader().get_alarms();
+  EXPECT_EQ(std::ranges::count(alarms, "largest_unit_uncovered", &Alarm::id), 1);
+}
+
+TEST_F(Tables, OneOutlyingTripDoesNotReplaceTheInertia) {
+  CoordinatorOutput output;
+  get_leader().handle_trip_measurement({now.grid, {1.41, 0.03}}, output);
+  run_for(6s);
+  EXPECT_LT(header.inertia_factor(), 1.3);
+  get_leader().handle_trip_measurement({now.grid, {1.41, 0.03}}, output);
+  run_for(3s);
+  EXPECT_NEAR(header.inertia_factor(), 1.41, 0.04);
+}
+
+TEST_F(Tables, DoNotScaleCorrectedNameplatesAgain) {
+  CoordinatorOutput output;
+  get_leader().handle_trip_measurement({now.grid, {1.2, 0.01}}, output);
+  run_for(3s);
+  ASSERT_NEAR(header.kinetic_energy_mw_s(), 1200, 5);
+  for (Unit& unit : grid.units) {
+    unit.inertia_h_s *= 1.2;
+  }
+  restart_all_nodes();
+  run_until_table();
+  EXPECT_NEAR(header.kinetic_energy_mw_s(), 1200, 5);
+}
+
+TEST(StoredInertia, DropsTheReactanceFactorIfALineIsCorrected) {
+  Grid grid = load_grid();
+  stored::Inertia inertia;
+  inertia.add_parameters()->set_id(to_index(CommonParameter::line_reactance_factor));
+  set_nameplates(grid, inertia);
+  grid.lines.push_back(grid.lines[0]);
+  EXPECT_EQ(get_inertia_or_prior(grid, inertia).parameters_size(), 1);
+  grid.lines[0].reactance_pu *= 1.2;
+  EXPECT_EQ(get_inertia_or_prior(grid, inertia).parameters_size(), 0);
+}
+
+TEST_F(Tables, IgnoreAnInertiaAboveTheNameplatesThatWasStoredWithoutAStepCheck) {
+  CommittedState state = get_leader().get_state();
+  state.inertia.emplace().set_factor(1.41);
+  state.inertia->set_trip_count(1);
+  EXPECT_EQ(read_model_inputs(grid, state).inertia_factor, 1);
+  EXPECT_EQ(get_inertia_or_prior(grid, state.inertia).trip_count(), 1);
+  state.inertia->set_has_step_check(true);
+  EXPECT_EQ(read_model_inputs(grid, state).inertia_factor, 1.41);
 }
 
 }  // namespace

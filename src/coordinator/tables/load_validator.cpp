@@ -1,0 +1,202 @@
+#include "coordinator/tables/load_validator.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "common/core/median.hpp"
+#include "common/protocol/load_limits.hpp"
+#include "common/protocol/report.hpp"
+
+namespace zomara {
+namespace {
+
+/// A reading is suspect above this ratio of its `peak_mw`, if it also exceeds the fleet's median
+/// ratio by `max_ratio_excess`.
+constexpr double min_suspect_ratio = 1.2;
+constexpr double max_ratio_excess = 0.5;
+
+/// Of each unit's output. Telemetry cannot confirm or contradict a smaller change.
+constexpr double telemetry_resolution_share = 0.008;
+
+/// A baseline precedes at least this share of the largest change within `max_baseline_age`.
+constexpr double min_change_share = 0.8;
+constexpr Duration max_baseline_age = 2min;
+
+/// A suspect reading that has changed by less than this share of itself is not the failed one.
+constexpr double min_own_change_share = 0.2;
+
+/// Governors and telemetry have followed a true step by then, so the result is final.
+constexpr Duration settling_time = 10s;
+
+bool is_measured(const FeederStatus& status, GridTime now) {
+  return status.is_reporting(now) && !status.breaker.is_open && status.load_age <= max_load_age &&
+         !status.has_implausible_load();
+}
+
+double compute_load_ratio(const Grid& grid, const FleetState& fleet, GridTime now) {
+  std::vector<double> ratios;
+  for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
+    const FeederStatus& status = fleet.get_feeders()[index];
+    if (is_measured(status, now) && grid.feeders[index].peak_mw > 0) {
+      ratios.push_back(status.reported_load_mw / grid.feeders[index].peak_mw);
+    }
+  }
+  return ratios.empty() ? 1 : select_median<double>(ratios);
+}
+
+double sum_outputs_mw(const UnitState& units) {
+  return std::reduce(units.output_mw.begin(), units.output_mw.end());
+}
+
+double compute_resolution_mw(const UnitState& units) {
+  const std::vector<double>& outputs_mw = units.output_mw;
+  return telemetry_resolution_share *
+         std::sqrt(
+             std::transform_reduce(outputs_mw.begin(), outputs_mw.end(), outputs_mw.begin(), 0.0));
+}
+
+}  // namespace
+
+/// An open feeder still reports the load from before it opened.
+std::vector<FeederId> LoadValidator::list_suspect_feeders(GridTime now,
+                                                          const FleetState& fleet) const {
+  const double max_ratio = std::max(min_suspect_ratio, load_ratio_ + max_ratio_excess);
+  std::vector<FeederId> suspects;
+  for (std::size_t index = 0; index < grid_->feeders.size(); ++index) {
+    const auto feeder = to_id<FeederId>(index);
+    const FeederStatus& status = fleet[feeder];
+    const bool was_excluded = status.has_implausible_load();
+    if ((was_excluded || is_measured(status, now)) &&
+        std::abs(status.reported_load_mw) > max_ratio * std::abs((*grid_)[feeder].peak_mw)) {
+      suspects.push_back(feeder);
+    }
+  }
+  return suspects;
+}
+
+/// Returns nothing if `table` knows no load of `feeder`.
+std::optional<double> LoadValidator::get_baseline_mw(const stored::TableRows& table,
+                                                     FeederId feeder) const {
+  if (std::cmp_greater_equal(to_index(feeder), table.rows_size())) {
+    return std::nullopt;
+  }
+  const FeederRow row = decode_row(table.rows(static_cast<int>(to_index(feeder))));
+  return row.is_estimated && row.load_mw == 0 ? std::nullopt : std::optional(row.load_mw);
+}
+
+double LoadValidator::compute_change_mw(const stored::TableRows& table, FeederId feeder,
+                                        const FleetState& fleet) const {
+  return fleet[feeder].reported_load_mw -
+         get_baseline_mw(table, feeder).value_or(load_ratio_ * (*grid_)[feeder].peak_mw);
+}
+
+double LoadValidator::sum_changes_mw(const stored::TableRows& table,
+                                     const std::vector<FeederId>& feeders,
+                                     const FleetState& fleet) const {
+  double change_mw = 0;
+  for (const FeederId feeder : feeders) {
+    change_mw += compute_change_mw(table, feeder, fleet);
+  }
+  return change_mw;
+}
+
+/// A recent baseline has the least change of unmetered load and sources since it.
+const stored::TableRows& LoadValidator::find_baseline(const TableArchive& tables,
+                                                      const std::vector<FeederId>& suspects,
+                                                      const FleetState& fleet) const {
+  if (tables.rows.empty()) {
+    return stored::TableRows::default_instance();
+  }
+  const GridTime oldest_time = std::max(
+      confirmed_time_, to_grid_time(tables.rows.back().header().planned_ns()) - max_baseline_age);
+  std::vector<double> changes_mw;
+  for (auto table = tables.rows.rbegin(); table != tables.rows.rend(); ++table) {
+    changes_mw.push_back(std::abs(sum_changes_mw(*table, suspects, fleet)));
+    if (to_grid_time(table->header().planned_ns()) <= oldest_time) {
+      break;
+    }
+  }
+  const double min_change_mw = min_change_share * std::ranges::max(changes_mw);
+  const auto change = std::ranges::find_if(
+      changes_mw, [min_change_mw](double change_mw) { return change_mw >= min_change_mw; });
+  return tables.rows.rbegin()[change - changes_mw.begin()];
+}
+
+/// Returns how much more the load than the generation has risen since the baseline.
+double LoadValidator::compute_imbalance_mw(GridTime now, const std::vector<FeederId>& suspects,
+                                           const UnitState& units, const FleetState& fleet) const {
+  const stored::TableRows& baseline = comparison_->baseline;
+  double imbalance_mw = sum_changes_mw(baseline, suspects, fleet);
+  if (baseline.rows().empty()) {
+    return imbalance_mw;
+  }
+  for (std::size_t index = 0; index < grid_->feeders.size(); ++index) {
+    const auto feeder = to_id<FeederId>(index);
+    const std::optional<double> baseline_mw = get_baseline_mw(baseline, feeder);
+    if (baseline_mw && fleet[feeder].breaker.is_open) {
+      imbalance_mw -= *baseline_mw;
+    } else if (baseline_mw && is_measured(fleet[feeder], now) &&
+               !std::ranges::binary_search(suspects, feeder)) {
+      imbalance_mw += fleet[feeder].reported_load_mw - *baseline_mw;
+    }
+  }
+  return imbalance_mw - (sum_outputs_mw(units) - sum_outputs_mw(read_unit_state(baseline)));
+}
+
+void LoadValidator::compare_suspects(GridTime now, const TableArchive& tables,
+                                     const UnitState& units, const std::vector<FeederId>& suspects,
+                                     FleetState& fleet) {
+  // Tables omit a contradicted change, so a newer baseline would hide that generation has followed.
+  if (!comparison_) {
+    comparison_ = {find_baseline(tables, suspects, fleet), false, now};
+  }
+  const double change_mw = sum_changes_mw(comparison_->baseline, suspects, fleet);
+  if (std::abs(change_mw) <= compute_resolution_mw(units)) {
+    return comparison_.reset();
+  }
+  const bool is_contradicted = compute_imbalance_mw(now, suspects, units, fleet) / change_mw > 0.5;
+  if (std::exchange(comparison_->is_contradicted, is_contradicted) != is_contradicted) {
+    comparison_->result_time = now;
+  }
+  const bool is_final = units.measured_time - comparison_->result_time >= settling_time;
+  for (const FeederId feeder : suspects) {
+    if (is_contradicted && std::abs(compute_change_mw(comparison_->baseline, feeder, fleet)) >
+                               min_own_change_share * std::abs(fleet[feeder].reported_load_mw)) {
+      fleet.distrust_load(feeder);
+      if (is_final) {
+        rejected_feeders_.insert(std::ranges::upper_bound(rejected_feeders_, feeder), feeder);
+      }
+    }
+  }
+  if (is_final) {
+    confirmed_time_ = now - settling_time / 2;
+    comparison_.reset();
+  }
+}
+
+void LoadValidator::validate_loads(GridTime now, const TableArchive& tables, const UnitState& units,
+                                   FleetState& fleet) {
+  // The leader has validated the tables that precede this node's start.
+  confirmed_time_ = confirmed_time_ == GridTime() ? now : confirmed_time_;
+  load_ratio_ = compute_load_ratio(*grid_, fleet, now);
+  std::erase_if(rejected_feeders_,
+                [&](FeederId feeder) { return !fleet[feeder].has_implausible_load(); });
+  std::vector<FeederId> suspects;
+  for (const FeederId feeder : list_suspect_feeders(now, fleet)) {
+    const FeederStatus& status = fleet[feeder];
+    if (status.breaker.is_open || std::ranges::binary_search(rejected_feeders_, feeder)) {
+      fleet.distrust_load(feeder);
+    } else if (status.is_reporting(now) &&
+               is_plausible_load(status.reported_load_mw, (*grid_)[feeder].peak_mw)) {
+      suspects.push_back(feeder);
+    }
+  }
+  if (suspects.empty()) {
+    comparison_.reset();
+  } else {
+    compare_suspects(now, tables, units, suspects, fleet);
+  }
+}
+
+}  // namespace zomara
