@@ -82,23 +82,24 @@ void attribute_to_cuts(const OrderTimes& order_times, SwitchingContext& context)
 }  // namespace
 
 void record_ordered_openings(const SwitchingContext& context, wire::SwitchingState& state) {
-  std::map<std::uint32_t, wire::OrderedOpening> orders;
+  // By feeder and count: an order explains its opening until the next one has been read.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, wire::OrderedOpening> orders;
   for (const wire::OrderedOpening& order : state.ordered_openings()) {
     const SwitchingFeeder& feeder = context.feeders[order.feeder()];
     if (is_unseen(order, feeder) || matches_order(order, feeder)) {
-      orders[order.feeder()] = order;
+      orders[{order.feeder(), order.operation_count()}] = order;
     }
   }
   const wire::SwitchingStep& step = state.manual_shed().step();
   for (const wire::SwitchTarget& target : step.targets()) {
-    wire::OrderedOpening& order = orders[target.feeder()];
+    wire::OrderedOpening& order = orders[{target.feeder(), target.operation_count() + 1}];
     order.set_feeder(target.feeder());
     order.set_operation_count(target.operation_count() + 1);
     order.set_started_ns(step.started_ns());
     order.set_expiry_ns(step.expiry_ns());
   }
   state.clear_ordered_openings();
-  for (auto& [feeder, order] : orders) {
+  for (auto& [key, order] : orders) {
     *state.add_ordered_openings() = std::move(order);
   }
 }
@@ -116,9 +117,10 @@ std::vector<wire::SwitchTarget> list_unseen_openings(const SwitchingContext& con
 }
 
 GridTime find_order_deadline(const wire::SwitchingState& state, FeederId feeder) {
-  const auto order =
-      std::ranges::find(state.ordered_openings(), to_index(feeder), &wire::OrderedOpening::feeder);
-  return order == state.ordered_openings().end() ? GridTime() : get_deadline(*order);
+  const auto& orders = state.ordered_openings();
+  const auto order = std::ranges::find(orders.rbegin(), orders.rend(), to_index(feeder),
+                                       &wire::OrderedOpening::feeder);
+  return order == orders.rend() ? GridTime() : get_deadline(*order);
 }
 
 void attribute_openings(const wire::SwitchingState& state, SwitchingContext& context) {

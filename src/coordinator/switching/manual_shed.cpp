@@ -143,6 +143,12 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   }
   program.set_requested_mw(program.requested_mw() + command.mw);
   program.set_awaits_restore(false);
+  // The interval between steps also applies after the previous shed, whose last step may be
+  // running.
+  if (!program.has_step()) {
+    program.set_last_step_ns(
+        std::max(state.manual_shed().last_step_ns(), state.manual_shed().step().expiry_ns()));
+  }
   *state.mutable_manual_shed() = std::move(program);
   if (is_running(state.restore())) {
     end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, "manual_shed");

@@ -130,14 +130,17 @@ bool has_spent_amount(const wire::SwitchingProgram& program, const SwitchingCont
 SwitchingResult join_restore(const wire::SwitchingProgram& program, const SwitchingContext& context,
                              wire::SwitchingState& state) {
   wire::SwitchingProgram& current = *state.mutable_restore();
-  const bool has_same_feeders =
-      current.has_named_feeders() == program.has_named_feeders() &&
-      (!program.has_named_feeders() || list_outstanding_feeders(current, context, state).all ==
-                                           list_outstanding_feeders(program, context, state).all);
+  const bool has_same_openings = list_outstanding_feeders(current, context, state).all ==
+                                 list_outstanding_feeders(program, context, state).all;
+  const bool has_same_feeders = current.has_named_feeders() == program.has_named_feeders() &&
+                                (!program.has_named_feeders() || has_same_openings);
   if (current.requested_mw() != program.requested_mw() || !has_same_feeders) {
     return make_refusal("restore_in_progress", "A different restore has not ended.");
   }
   record_closings(context, state);
+  current.set_has_redundant_request(
+      has_same_openings && (current.has_redundant_request() ||
+                            has_closed_since(current, to_grid_time(current.last_requested_ns()))));
   current.set_last_requested_ns(program.last_requested_ns());
   current.set_issued_ns(std::max(current.issued_ns(), program.issued_ns()));
   *current.mutable_pending() = program.pending();
@@ -258,11 +261,17 @@ std::optional<SwitchingResult> find_restore_outcome(GridTime request_time,
       (!has_joined && std::ranges::any_of(program.pending(), is_closed))) {
     return describe_start(context, state);
   }
-  if (is_running(program) || program.has_step() ||
+  const bool has_timed_out = to_grid_time(program.last_requested_ns()) < request_time;
+  if ((is_running(program) && !has_timed_out) || program.has_step() ||
       !list_unseen_closings(context, state, request_time).empty() ||
       context.now <
           std::max(request_time, to_grid_time(program.last_step_ns())) + confirmation_timeout) {
     return std::nullopt;
+  }
+  if (is_running(program)) {
+    return make_refusal("restore_in_progress",
+                        "An earlier restore of the same feeders continues. " +
+                            find_restore_wait(context, state).value_or(ProgramWait()).message);
   }
   return describe_end(context, state);
 }

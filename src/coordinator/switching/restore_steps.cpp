@@ -242,10 +242,17 @@ bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_ti
 bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state) {
   const std::string_view reason =
       is_running(state.restore()) ? find_stop_reason(context, state) : "";
-  if (!reason.empty()) {
-    end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED, reason);
+  if (reason.empty()) {
+    return false;
   }
-  return !reason.empty();
+  wire::SwitchingProgram& program = *state.mutable_restore();
+  if (program.has_redundant_request() && reason != "feeders_unavailable") {
+    // Only that request has timed out. The accepted one keeps its longer timeout.
+    program.set_last_requested_ns(program.started_ns());
+  } else {
+    end_program(program, wire::PROGRAM_STOPPED, reason);
+  }
+  return true;
 }
 
 std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,

@@ -11,7 +11,8 @@ bool record_closings(const SwitchingContext& context, wire::SwitchingState& stat
 /// True if `record_closings` has seen a closing that answers the request at `request_time`.
 bool has_closed_since(const wire::SwitchingProgram& program, GridTime request_time);
 
-/// Stops a restore that has closed nothing for too long. Returns true if it did.
+/// Stops a restore that has closed nothing for too long, or only withdraws its redundant requests.
+/// Returns true if `state` changed.
 bool stop_idle_restore(const SwitchingContext& context, wire::SwitchingState& state);
 
 /// Returns what keeps the running restore from its next step.

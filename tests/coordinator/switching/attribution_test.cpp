@@ -37,6 +37,17 @@ TEST_F(Attribution, OpeningDuringItsOrderIsManual) {
   EXPECT_EQ(context.last_automatic_opening, cut_time);
 }
 
+TEST_F(Attribution, OpeningStaysManualWhenItsFeederIsOrderedAgain) {
+  order_opening();
+  log_opening(6, context.now + 100ms, wire::CAUSE_UNKNOWN);
+  advance_time(10s);
+  context.feeders[6].breaker.is_open = false;
+  order_opening();
+  attribute_openings(state, context);
+  EXPECT_EQ(context.last_automatic_opening, cut_time);
+  EXPECT_GT(find_order_deadline(state, FeederId{6}), context.now);
+}
+
 TEST_F(Attribution, OpeningAfterItsOrderExpiredStaysUnknown) {
   order_opening();
   log_opening(6, context.now + 2s, wire::CAUSE_UNKNOWN);

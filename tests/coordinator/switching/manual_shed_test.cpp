@@ -54,6 +54,15 @@ TEST_F(ManualShed, WaitsWhileFrequencyIsRisingTowardTheLimit) {
   EXPECT_EQ(find_manual_shed_wait(context, state).value_or(ProgramWait()).reason, "frequency");
 }
 
+TEST_F(ManualShed, WaitsForTheEffectOfThePreviousShedsLastStep) {
+  run_shed(1.5, 300ms);
+  ASSERT_EQ(state.manual_shed().status(), wire::PROGRAM_COMPLETED);
+  run_shed(1.5, 500ms);
+  EXPECT_THAT(switched_feeders, ElementsAre(6));
+  advance_time(200ms);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 7));
+}
+
 TEST_F(ManualShed, OpensTheFeedersOfItsPreview) {
   context.feeders[7].is_blocked = true;
   EXPECT_EQ(preview_manual_shed({4}, context, state).feeders, to_feeders({6, 8, 9}));

@@ -238,6 +238,28 @@ TEST_F(Restore, RepeatedRequestIsRefusedIfNothingMoreCloses) {
   EXPECT_EQ(find_outcome().value().feeders, to_feeders({0}));
 }
 
+TEST_F(Restore, RefusedRepeatDoesNotEndAnAcceptedRestoreThatWaits) {
+  run_restore({}, 500ms);
+  context.frequency_hz = 49.85;
+  run_restore({}, 16s);
+  EXPECT_EQ(find_outcome().value().reason, "restore_in_progress");
+  context.frequency_hz = 50;
+  advance_time(20s);
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 2, 1, 0));
+}
+
+TEST_F(Restore, RefusedRepeatNeverClosesAnOpeningThatItAdded) {
+  run_restore({}, 500ms);
+  context.frequency_hz = 49.85;
+  log_opening(6, context.now, wire::CAUSE_OPERATOR);
+  run_restore({}, 5s);
+  run_restore({}, 16s);
+  EXPECT_FALSE(find_outcome().value().is_accepted);
+  context.frequency_hz = 50;
+  advance_time(20s);
+  EXPECT_TRUE(context.feeders[6].breaker.is_open);
+}
+
 TEST_F(Restore, RepeatedRequestAddsAnOpeningSinceTheFirst) {
   run_restore({}, 500ms);
   context.feeders[6].breaker = {.operation_count = 1, .is_open = true};
