@@ -8,6 +8,7 @@ Six records of one fall printed `opened=false`, and a gap of 24 hours vanished.
 - The last sample number was not compared with the data. A truncated file is now refused.
 - `S01` matched the word `s` of Hz/s, and `F012` the word `f`. Only the unit excludes now, and a bare letter ranks last.
 - Minutes and day numbers were read as seconds. A named unit is converted, and an impossible rate is refused.
+- `Time (cycles)` was read as seconds too. A unit that counts cycles, samples or ticks is now refused.
 - Dates were ignored. A new date must now be the next day, and adds one.
 
 The cost is that a record with any segment under 10 samples a second is refused.

@@ -86,6 +86,7 @@ void check_grid_change(const Grid& previous, const Grid& grid, const fs::path& d
                        feeders_path.string(), grid.feeders[index].name, substation);
     }
   }
+  check_rows_kept(previous.buses, grid.buses, directory / "substations.csv");
   check_rows_kept(previous.substations, grid.substations, directory / "substations.csv",
                   "; only substations with feeders count");
 }

@@ -36,7 +36,16 @@ const Channel* find_time_column(const std::vector<Channel>& channels) {
   return nullptr;
 }
 
-double get_time_unit_s(const Channel& column) {
+double get_time_unit_s(const Channel& column, const CsvRow& first_row) {
+  if (column.has_any_word(
+          {"cycles", "cycle", "cyc", "cy", "periods", "samples", "frames", "ticks"}) &&
+      !column.has_any_word({"s", "sec", "seconds", "ms", "us"})) {
+    first_row.throw_error(
+        fmt::format("{} has an unknown unit; expected ns, us, ms, s, min, h or days", column.name));
+  }
+  if (column.has_any_word({"ns", "nsec", "nanoseconds"})) {
+    return 1e-9;
+  }
   if (column.has_any_word({"ms", "msec", "milliseconds"})) {
     return 1e-3;
   }
@@ -65,7 +74,7 @@ class TimeReader {
     constexpr double min_unix_time_s = 1e9;
     const double first_value = first_row.get_number(column_, value_range);
     if (first_value < min_unix_time_s || column_ == "time_s") {
-      unit_s_ = get_time_unit_s(column);
+      unit_s_ = get_time_unit_s(column, first_row);
       return;
     }
     // Unix time: its magnitude selects among seconds, milliseconds, microseconds and nanoseconds.

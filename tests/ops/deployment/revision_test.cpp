@@ -134,6 +134,17 @@ TEST_F(Revision, NodesOfARetiredHostMoveWithNewKeysAndNoOtherNodeMoves) {
   }
 }
 
+TEST_F(Revision, RefusesToMoveASubstationWithoutFeeders) {
+  const Grid grid = load_grid(directory / "grid");
+  const std::string text = read_file(directory / "grid/substations.csv");
+  const std::size_t first_row = text.find('\n') + 1;
+  const std::size_t last_row = text.rfind('\n', text.size() - 2) + 1;
+  ASSERT_GT(grid.buses.size(), grid.substations.size());
+  write_file(directory / "grid/substations.csv", text.substr(0, first_row) + text.substr(last_row) +
+                                                     text.substr(first_row, last_row - first_row));
+  EXPECT_INPUT_ERROR(write_revision(), "is missing or has moved");
+}
+
 TEST_F(Revision, RefusesChangesThatWouldReassignStoredData) {
   edit_file("grid/feeders.csv", "\nB,", "\nX,");
   EXPECT_INPUT_ERROR(write_revision(), "feeders.csv: \"B\" is missing or has moved");

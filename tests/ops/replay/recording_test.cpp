@@ -128,6 +128,14 @@ TEST_F(RecordingFile, ReadsTimeNotations) {
   }
 }
 
+TEST_F(RecordingFile, RejectsAnUnknownTimeUnit) {
+  for (const char* column : {"Time (cycles)", "time_cyc", "t [samples]", "Time (ticks)"}) {
+    EXPECT_INPUT_ERROR(load_csv(fmt::format("{},Freq\n0,50\n0.02,50\n0.04,50\n", column)),
+                       "has an unknown unit");
+  }
+  EXPECT_NEAR(load_csv("Time (ns),Freq\n0,50\n20000000,50\n").back().time_s, 0.02, 1e-9);
+}
+
 TEST_F(RecordingFile, ScalesKilovoltsByNominalOrFirstEnergizedVoltage) {
   std::string text = "Time (s),ROCOF (Hz/s),V angle,Frequency (Hz),Voltage (kV),Bus 2\n";
   for (int index = 0; index < 60; ++index) {
