@@ -90,7 +90,7 @@ TEST_F(ModelBuilder, TripEstimatesSetTheUncertaintyOfTheSignatures) {
                        {CommonParameter::load_voltage_exponent, {1.2, 0.1}}};
   EXPECT_LT(compute_variance(), default_variance);
 
-  inputs.inertia_relative_sigma = 0.2;
+  inputs.inertia_relative_sigma = 0.1;
   EXPECT_GT(compute_variance(), default_variance);
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
+#include "common/protocol/report.hpp"
 
 namespace zomara {
 namespace {
@@ -46,6 +47,20 @@ TEST_F(LoadFilterTest, CorrectsForTheLoadReliefOfAnIncident) {
     add_samples(1, 1, 1 - 0.08 * std::exp(-index / 35.0), 49);
     ASSERT_NEAR(filter.get_load_mw(), 1, 0.02);
   }
+}
+
+TEST_F(LoadFilterTest, IgnoresTheLoadReliefOfAModerateIncident) {
+  add_samples(50, 1);
+  for (int index = 0; index < 250; ++index) {
+    add_samples(1, 1, 1 - 0.03 * std::exp(-index / 35.0), 49);
+    ASSERT_NEAR(filter.get_load_mw(), 1, 0.007) << index;
+  }
+}
+
+TEST_F(LoadFilterTest, HoldsThroughASagForTheMaximumLoadAge) {
+  add_samples(50, 1);
+  add_samples(max_load_age / sample_period, 1, 0.6);
+  EXPECT_NEAR(filter.get_load_mw(), 1, 0.005);
 }
 
 TEST_F(LoadFilterTest, HoldsWhileMotorsSupplyPowerFromTheirInertia) {
