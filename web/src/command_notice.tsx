@@ -14,6 +14,8 @@ const AUDIT_PERIOD_MS = 2_000;
 export interface SentCommand extends PendingCommand {
   onAccepted?: () => void;
   onOutcome?: () => void;
+  /** Differs between submissions that share a `requestId`, so that each is sent. */
+  noticeId?: string;
   /** An earlier page sent it. It is sent again only on Retry. */
   isRestored?: boolean;
 }

@@ -1,7 +1,12 @@
 import { type ComponentChildren, createContext } from "preact";
 import { useCallback, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { CommandNotice, type SentCommand } from "./command_notice";
-import { loadPendingCommands, removePendingCommand, savePendingCommand } from "./pending_commands";
+import {
+  findRepeatedCommand,
+  loadPendingCommands,
+  removePendingCommand,
+  savePendingCommand,
+} from "./pending_commands";
 import { useRequiredContext, useSession } from "./session";
 
 export interface Command {
@@ -60,8 +65,17 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
   const submitCommand = useCallback(
     (command: Command) => {
       if (command.confirmation) return setUnconfirmed((displayed) => displayed ?? command);
-      const sent = { ...command, requestId: crypto.randomUUID(), issuedS: client.getSampleTime() };
-      setCommands((previous) => [sent, ...previous]);
+      const noticeId = crypto.randomUUID();
+      const { body, requestId, issuedS } = findRepeatedCommand(account, command) ?? {
+        body: command.body,
+        requestId: noticeId,
+        issuedS: client.getSampleTime(),
+      };
+      const sent = { ...command, body, requestId, issuedS, noticeId };
+      setCommands((previous) => [
+        sent,
+        ...previous.filter((other) => other.requestId !== requestId),
+      ]);
       savePendingCommand(account, sent);
     },
     [client, account],
@@ -85,7 +99,11 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
       {unconfirmed && <ConfirmationDialog command={unconfirmed} onClose={closeDialog} />}
       <div class="notices" role="log">
         {commands.map((command) => (
-          <CommandNotice key={command.requestId} command={command} onDismiss={dismissCommand} />
+          <CommandNotice
+            key={command.noticeId ?? command.requestId}
+            command={command}
+            onDismiss={dismissCommand}
+          />
         ))}
       </div>
     </CommandContext.Provider>

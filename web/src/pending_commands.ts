@@ -19,6 +19,23 @@ export function removePendingCommand(account: string, { requestId }: PendingComm
   localStorage.removeItem(getPrefix(account) + requestId);
 }
 
+/** The commands at these paths have a further effect each time that they are accepted. */
+const CUMULATIVE_PATHS = ["/shed", "/restore", "/settings"];
+
+/** Returns the pending command that `command` repeats, if a second acceptance would act again. */
+export function findRepeatedCommand(
+  account: string,
+  command: Pick<PendingCommand, "path" | "body">,
+) {
+  // The feeders of a preview change once the first command has acted.
+  const encodeCommand = ({ path, body }: typeof command) =>
+    JSON.stringify([path, { ...body, previewed_feeders: undefined }]);
+  if (!CUMULATIVE_PATHS.includes(command.path)) return undefined;
+  return loadPendingCommands(account).find(
+    (pending) => encodeCommand(pending) === encodeCommand(command),
+  );
+}
+
 /** Returns the newest first. */
 export function loadPendingCommands(account: string) {
   return Object.entries<string>(localStorage)

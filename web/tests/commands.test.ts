@@ -56,6 +56,27 @@ test("retries a command with the same request_id after its responses are lost", 
   expect(new Set(cluster.commands.map((command) => command.request_id)).size).toBe(1);
 });
 
+test("sends a resubmitted shed with the request_id of the one whose outcome is unknown", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.shouldDropCommandResponses = true;
+  const submitShed = async () => {
+    await selectPage(page, "Manual shed");
+    await page.getByLabel("Amount in MW").fill("20");
+    await confirmCommand(page, "Shed");
+  };
+  const countRequestIds = () => new Set(cluster.commands.map((item) => item.request_id)).size;
+  await submitShed();
+  await expect.poll(countRequestIds).toBe(1);
+  await page.reload();
+  await expectNotice(page, "Outcome unknown");
+  cluster.shouldDropCommandResponses = false;
+  await submitShed();
+  await expectNotice(page, "Accepted");
+  expect(countRequestIds()).toBe(1);
+  await submitShed();
+  await expect.poll(countRequestIds).toBe(2);
+});
+
 test("previews a large manual shed, and requires a second confirmation", async () => {
   const { cluster, page } = await openMockedConsole();
   await selectPage(page, "Manual shed");

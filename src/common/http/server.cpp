@@ -83,6 +83,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   /// Returns the largest time while the handler has the request.
   MonotonicTime get_idle_since() const { return idle_since_; }
+  bool is_authenticated() const { return is_authenticated_; }
 
  private:
   using Serializer = http::response_serializer<http::string_body>;
@@ -165,7 +166,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
       }
     });
     try {
-      server_.handler(convert_request(parser_->release()), make_responder(index));
+      HttpRequest request = convert_request(parser_->release());
+      is_authenticated_ = is_authenticated_ || server_.limits.is_authenticated(request);
+      server_.handler(std::move(request), make_responder(index));
     } catch (const std::exception&) {
       complete_request(index, make_error(500, "internal_error", "The request handler failed."));
     }
@@ -264,6 +267,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<std::size_t> checked_size_;  ///< The last `body_size` passed to `check_header`.
   MonotonicTime idle_since_ = MonotonicTime::clock::now();
   std::uint64_t response_count_ = 0;
+  bool is_authenticated_ = !server_.limits.is_authenticated;
   bool is_keep_alive_ = false;
   bool is_head_ = false;
   bool accepts_gzip_ = false;
@@ -291,10 +295,16 @@ struct HttpServer::Implementation {
   void enforce_connection_limit() {
     std::erase_if(connections, [](const auto& connection) { return connection.expired(); });
     if (connections.size() >= state.limits.max_connection_count) {
-      const auto oldest = std::min_element(
-          connections.begin(), connections.end(), [](const auto& left, const auto& right) {
-            return left.lock()->get_idle_since() < right.lock()->get_idle_since();
-          });
+      // A new connection is anonymous too, so a share of the limit is reserved for those.
+      const std::size_t anonymous_count = std::ranges::count_if(
+          connections,
+          [](const auto& connection) { return !connection.lock()->is_authenticated(); });
+      const bool evicts_anonymous = 4 * anonymous_count > connections.size();
+      const auto oldest = std::ranges::min_element(connections, {}, [&](const auto& pointer) {
+        const std::shared_ptr<Connection> connection = pointer.lock();
+        return std::pair(evicts_anonymous && connection->is_authenticated(),
+                         connection->get_idle_since());
+      });
       oldest->lock()->close();
       connections.erase(oldest);
     }

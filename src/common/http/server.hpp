@@ -33,6 +33,9 @@ struct HttpLimits {
   std::function<std::optional<HttpResponse>(const HttpRequest&, std::size_t body_size,
                                             std::size_t checked_size)>
       check_header;
+  /// Optional. Once over a quarter of `max_connection_count` have sent no request for which this
+  /// is true, the limit closes only those connections.
+  std::function<bool(const HttpRequest&)> is_authenticated;
 };
 
 /// Serves HTTP on its own thread until it is destroyed.

@@ -23,8 +23,16 @@ Json encode_alarm(const ApiRequest& request, const Alarm& alarm) {
 }  // namespace
 
 HttpResponse list_alarms(const ApiRequest& request) {
+  const std::vector<Alarm> alarms = request.coordinator.get_latched_alarms();
+  // Until the store is loaded the list lacks the committed alarms, so it must state that fault.
+  if (!request.coordinator.get_status(request.now).is_loaded &&
+      std::ranges::none_of(alarms, [](const Alarm& alarm) {
+        return alarm.id == "store_unreachable" || alarm.id == "store_unusable";
+      })) {
+    throw ApiError(503, "not_synchronized", "This coordinator has not read the stored alarms yet.");
+  }
   Json body = {{"items", Json::array()}, {"cleared", Json::array()}};
-  for (const Alarm& alarm : request.coordinator.get_latched_alarms()) {
+  for (const Alarm& alarm : alarms) {
     body[alarm.is_active() ? "items" : "cleared"].push_back(encode_alarm(request, alarm));
   }
   return make_json_response(body);

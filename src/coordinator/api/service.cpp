@@ -161,8 +161,15 @@ void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output
         pending_commands_.begin(), pending_commands_.end(),
         [&](const auto& other) { return !other.command && other.request_id == result.request_id; });
     if (pending != pending_commands_.end()) {
-      send_response(pending->id, api::make_command_response(result, coordinator_, now), output);
-      pending_commands_.erase(pending);
+      // Identical repeats share the result. One at a time, they would fill the queue.
+      const HttpResponse response = api::make_command_response(result, coordinator_, now);
+      std::erase_if(pending_commands_, [&, content = pending->content](const auto& other) {
+        const bool is_answered = other.request_id == result.request_id && other.content == content;
+        if (is_answered) {
+          send_response(other.id, response, output);
+        }
+        return is_answered;
+      });
     }
   }
   coordinator_output.command_results.clear();
@@ -227,7 +234,8 @@ std::optional<HttpResponse> ApiService::route_request(Now now, std::uint64_t id,
     }
     OperatorCommand command = route.parse_command(routed);
     command.operator_name = account.name;
-    pending_commands_.push_back({id, command.request_id, command});
+    pending_commands_.push_back(
+        {id, command.request_id, command, {account.name, request.target, request.body}});
     return std::nullopt;
   }
   return make_unrouted_response(allowed_methods);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -54,6 +55,7 @@ class ApiService {
     std::uint64_t id = 0;
     std::string request_id;
     std::optional<OperatorCommand> command;  ///< Empty once it has been submitted.
+    std::array<std::string, 3> content;      ///< The account's name, the target and the body.
   };
 
   struct DeferredRead {

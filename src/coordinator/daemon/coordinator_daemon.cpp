@@ -96,11 +96,17 @@ class CoordinatorDaemon {
                        [this](std::uint32_t index) { peer_exits_.post_item(index); }),
         http_server_(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),
                      std::bind_front(&CoordinatorDaemon::queue_request, this),
-                     {.check_header = [this](const HttpRequest& request, std::size_t body_size,
-                                             std::size_t checked_size) {
-                       return requests_.check_header(std::chrono::steady_clock::now(), request,
-                                                     body_size, checked_size);
-                     }}) {
+                     {.check_header =
+                          [this](const HttpRequest& request, std::size_t body_size,
+                                 std::size_t checked_size) {
+                            return requests_.check_header(std::chrono::steady_clock::now(), request,
+                                                          body_size, checked_size);
+                          },
+                      .is_authenticated =
+                          [this](const HttpRequest& request) {
+                            return requests_.authenticate_request(request).role !=
+                                   Access::anonymous;
+                          }}) {
     coordinator_.get_server_monitor().set_nodes(clock.get_now().grid, list_monitored_nodes(config));
     for (WorkerThread* worker : {&model_worker_, &trip_worker_}) {
       worker->post_task([] { set_thread_priority(ThreadPriority::background); });

@@ -38,6 +38,9 @@ class RequestQueue {
   std::optional<HttpResponse> check_header(MonotonicTime now, const HttpRequest& request,
                                            std::size_t body_size, std::size_t checked_size = 0);
 
+  /// For the server's thread.
+  Account authenticate_request(const HttpRequest& request);
+
   /// For the server's thread. Responds with status 429 if the request's queue is full.
   void add_request(QueuedRequest queued);
 
@@ -51,7 +54,6 @@ class RequestQueue {
  private:
   using QueueKey = std::pair<RequestClass, std::string>;
 
-  Account authenticate_request(const HttpRequest& request);
   HttpResponse refuse_request(int status, std::string_view reason, const std::string& message);
 
   // Only the server's thread uses these.

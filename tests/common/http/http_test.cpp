@@ -1,6 +1,7 @@
 #include <arpa/inet.h>
 
 #include <array>
+#include <deque>
 #include <future>
 
 #include <gmock/gmock.h>
@@ -143,6 +144,21 @@ TEST_F(Http, EvictsTheOldestIdleConnectionAtTheLimit) {
   EXPECT_EQ(send_request().response.value().status, 200);
   EXPECT_EQ(oldest.exchange_bytes("GET / HTTP/1.0\r\n\r\n"), "");
   EXPECT_THAT(newer.exchange_bytes("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Http, ConnectionsWithoutATokenEvictEachOtherFirst) {
+  const auto has_token = [](const HttpRequest& request) { return request.token == "secret"; };
+  enable_tls();
+  start_server(echo_request, {.max_connection_count = 4, .is_authenticated = has_token});
+  HttpClient client(endpoint, client_tls);
+  ASSERT_TRUE(client.send_request({.target = "/", .token = "secret"}, 30s).response);
+  std::deque<RawConnection> connections;
+  for (int index = 0; index < 8; ++index) {
+    connections.emplace_back(endpoint.port);
+  }
+  ASSERT_TRUE(send_request().response);  // The server has accepted all of them.
+  remove(client_tls->authority);         // A second handshake would fail.
+  EXPECT_TRUE(client.send_request({.target = "/", .token = "secret"}, 30s).response);
 }
 
 TEST_F(Http, AnswersForAHandlerThatThrowsOrNeverResponds) {

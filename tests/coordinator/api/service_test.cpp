@@ -200,6 +200,31 @@ TEST_F(Service, PendingCommandsAreBounded) {
               HasSubstr(R"(zomara_api_responses_total{status="429"} 1)"));
 }
 
+TEST_F(Service, RepeatsOfAnUnansweredCommandShareOneResult) {
+  is_store_available = false;
+  const HttpRequest restore = make_command("/restore");
+  std::vector<std::uint64_t> ids;
+  for (int index = 0; index < 10; ++index) {
+    ids.push_back(start_request(restore, get_leader()));
+  }
+  const int status = wait_for_response(ids.front()).status;
+  const GridTime result_time = now.grid;
+  EXPECT_EQ(wait_for_response(ids.back()).status, status);
+  EXPECT_EQ(now.grid, result_time);
+}
+
+TEST(RestartedCoordinator, ListsNoAlarmsUntilItHasReadTheStoreOrReportsThatItCannot) {
+  ApiCluster cluster;
+  cluster.is_store_available = false;
+  cluster.restart_last_coordinator();
+  const auto read_alarms = [&] {
+    return cluster.wait_for_response(cluster.start_request(ApiCluster::make_read("/alarms"), 1));
+  };
+  EXPECT_EQ(read_alarms().status, 503);
+  cluster.advance_time(2s);
+  EXPECT_THAT(read_alarms().body, HasSubstr("store_unreachable"));
+}
+
 TEST(RestartedCoordinator, ShowsNoOldTableWhileItReadsTheStore) {
   ApiCluster cluster;
   const std::uint64_t page_size = get_page_size(Stream::table_record, cluster.grid.feeders.size());
