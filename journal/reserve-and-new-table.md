@@ -6,3 +6,4 @@
 omits the feeders that have opened since the loss.
 
 **Fix.** It uses the latched table. Test: scenario `reserve-outlasts-new-table`.
+An independent tester saw the same on real processes, at up to 120% (scenario `replaced-relays-hear-later-rounds`).

@@ -17,6 +17,13 @@ constexpr double tolerance_hz = 0.03;
 constexpr double max_drift_rad = std::numbers::pi / 2;
 constexpr int drift_count = count_samples(4s);
 
+/// The flows integrate an offset of frequency, so one of this size misreads a loss at a stiff bus.
+constexpr double max_offset_hz = 0.008;
+constexpr int offset_count = count_samples(300ms);
+
+/// A true movement of one bus's angle takes its neighbours at least this share of the way.
+constexpr double min_neighbor_share = 0.25;
+
 /// A reading is frozen after this many repeats, and valid again after this many agreements.
 constexpr int persistence_count = count_samples(1s);
 constexpr float repeat_tolerance_pu = 1e-5F;
@@ -26,6 +33,27 @@ constexpr float repeat_tolerance_pu = 1e-5F;
 BusComparison::BusComparison(std::size_t bus_count, const SystemOptions& options)
     : schedule_(options), buses_(bus_count) {}
 
+std::optional<std::size_t> BusComparison::find_offset_bus(const BusFrame& frame, float median_hz) {
+  std::size_t largest_bus = 0;
+  double largest_hz = 0;
+  double second_hz = 0;
+  for (std::size_t index = 0; index < buses_.size(); ++index) {
+    // With this limit, no phase jump lasts long enough to count.
+    const double error_hz =
+        std::clamp<double>(frame.deviations_hz[index] - median_hz, -tolerance_hz, tolerance_hz);
+    double& offset_hz = buses_[index].offset_hz;
+    offset_hz += ((std::isnan(error_hz) ? 0 : error_hz) - offset_hz) / offset_count;
+    second_hz = std::max(second_hz, std::min(largest_hz, std::abs(offset_hz)));
+    if (std::abs(offset_hz) > largest_hz) {
+      largest_hz = std::abs(offset_hz);
+      largest_bus = index;
+    }
+  }
+  return largest_hz > max_offset_hz && second_hz < min_neighbor_share * largest_hz
+             ? std::optional(largest_bus)
+             : std::nullopt;
+}
+
 void BusComparison::remove_outliers(BusFrame& frame, bool is_swinging) {
   std::vector<float> valid_hz = frame.deviations_hz;
   std::erase_if(valid_hz, [](float deviation_hz) { return std::isnan(deviation_hz); });
@@ -33,6 +61,8 @@ void BusComparison::remove_outliers(BusFrame& frame, bool is_swinging) {
     return;
   }
   const auto median_hz = select_median<float>(valid_hz);
+  const std::optional<std::size_t> offset_bus =
+      is_swinging ? std::nullopt : find_offset_bus(frame, median_hz);
   for (std::size_t index = 0; index < buses_.size(); ++index) {
     float& deviation_hz = frame.deviations_hz[index];
     float& voltage_pu = frame.voltages_pu[index];
@@ -56,7 +86,7 @@ void BusComparison::remove_outliers(BusFrame& frame, bool is_swinging) {
       bus.is_excluded = false;
       bus.drift_rad = 0;
     }
-    bus.is_excluded |= std::abs(bus.drift_rad) > max_drift_rad ||
+    bus.is_excluded |= index == offset_bus || std::abs(bus.drift_rad) > max_drift_rad ||
                        bus.disagreement_count >= schedule_.confirmation_count ||
                        (bus.repeat_count >= persistence_count && !agrees);
     if (bus.is_excluded) {

@@ -21,12 +21,15 @@ class BusComparison {
     float deviation_hz = 0;  ///< The previous reading.
     float voltage_pu = 0;
     double drift_rad = 0;  ///< Its recent change of angle against the median bus.
+    double offset_hz = 0;  ///< Its mean difference from the median bus, while the grid is steady.
     // Numbers of consecutive samples.
     SampleIndex repeat_count = 0;
     SampleIndex agreement_count = 0;
     SampleIndex disagreement_count = 0;
     bool is_excluded = false;
   };
+
+  std::optional<std::size_t> find_offset_bus(const BusFrame& frame, float median_hz);
 
   ShedSchedule schedule_;
   std::vector<Bus> buses_;

@@ -144,6 +144,17 @@ double DeficitTracker::measure_voltage_decline_pu(const Disturbance& disturbance
          means.get_point(get_newest_index()).voltage_pu;
 }
 
+/// A fault's dip is a step. A loss that overloads the lines keeps lowering the voltage.
+bool DeficitTracker::is_voltage_declining(const Disturbance& disturbance) const {
+  const Trace& means = trace_.get_means();
+  const SampleIndex now = get_newest_index();
+  // A phasor filter that is longer than its setting has settled by the second test.
+  return measure_voltage_decline_pu(disturbance) > min_decline_pu &&
+         now > disturbance.get_settled_index(schedule_) + schedule_.jump_count &&
+         means.get_point(now - 2).voltage_pu - means.get_point(now).voltage_pu >
+             min_decline_pu / 10;
+}
+
 bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
   const SampleIndex now = get_newest_index();
   const auto sample_count = static_cast<int>(now - disturbance.last_index + 1);
@@ -155,6 +166,15 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
       sum_automatic_mw(disturbance.first_index - schedule_.get_settling_count());
   const double activity_mw = measure_activity_mw(disturbance.first_index);
   const SampleIndex before = disturbance.get_before_index();
+  // No fault imitates the outputs of several units, together with such a fall.
+  const double fall_hz =
+      trace_.get_means().get_point(before).deviation_hz - trace_.get_sustained_deviation_hz();
+  if (disturbance.is_certain_trip() &&
+      now - disturbance.first_index >= schedule_.confirmation_count &&
+      (is_voltage_declining(disturbance) ||
+       (location.units.size() > 1 && fall_hz > schedule_.low_fall_hz))) {
+    return true;
+  }
   if (!disturbance.is_evident_trip() &&
       (trace_.find_frame(now)->undervoltage_count > trace_.find_frame(before)->undervoltage_count ||
        location.absorbed_mvar >
@@ -185,12 +205,7 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
     return disturbance.is_certain_trip() ||
            location.rival_mw < std::abs(location.flow_mw) / 4 + get_resolution_mw();
   }
-  // No fault imitates the outputs of several units.
-  if (location.units.size() > 1 && disturbance.is_certain_trip()) {
-    return true;
-  }
-  // A fault's dip is a step. A loss that overloads the lines keeps lowering the voltage.
-  if (location.flow_mw > 0 && measure_voltage_decline_pu(disturbance) > min_decline_pu) {
+  if (location.flow_mw > 0 && is_voltage_declining(disturbance)) {
     return true;
   }
   // Later, the rotors of the playback have swung back from a phase jump.

@@ -193,10 +193,11 @@ void DeficitTracker::add_merged_loss(Disturbance& trip) const {
   if (!measured || !trip.is_reported || !trip.is_tabled || trip.hidden_mw > 0) {
     return;
   }
-  const double mw = merged_loss_share * std::midpoint(trip.present_mw, measured->mean_mw);
+  const double mw = merged_loss_share * measured->mean_mw;
   const double output_mw = trip.size->mean_mw - trip.growth_mw;
-  if (mw > output_mw &&
-      std::min(trip.present_mw, measured->mean_mw) > output_mw + 0.7 * ShedSchedule::min_loss_mw) {
+  // The balance takes much of such a loss for errors of its coefficients.
+  if (mw > output_mw && measured->mean_mw > output_mw + ShedSchedule::min_loss_mw &&
+      trip.present_mw > output_mw + ShedSchedule::min_loss_mw / 4) {
     trip.size->mean_mw = mw;
     trip.growth_mw = 0;
   }
@@ -229,6 +230,7 @@ double DeficitTracker::limit_by_fall_mw(const Disturbance& disturbance, double c
           : max_unit_relief_ratio;
   const bool has_fallen =
       disturbance.is_reported ||
+      (&disturbance == &disturbances_.back() && is_voltage_declining(disturbance)) ||
       disturbance.size.value_or(PowerEstimate()).mean_mw > confirmed_mw / 2 ||
       relief_ratio * fall_mw >
           confirmed_mw + get_resolution_mw() + measure_activity_mw(disturbance.first_index) / 2;

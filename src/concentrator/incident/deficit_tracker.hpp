@@ -120,6 +120,7 @@ class DeficitTracker {
   void locate_disturbance(Disturbance& disturbance);
   double measure_slip_mw_s(SampleIndex index) const;
   bool has_steady_baseline(const Disturbance& disturbance) const;
+  bool is_voltage_declining(const Disturbance& disturbance) const;
   bool is_power_step(const Disturbance& disturbance) const;
 
   BalanceRow make_row(SampleIndex first, SampleIndex index, double load_mw) const;

@@ -31,7 +31,7 @@ double compute_remainder_mw(const DeficitTracker& tracker) {
 }
 
 bool is_undersized(const NetDeficit& incident) {
-  return incident.measured &&
+  return incident.measured && !incident.is_clean_step() &&
          incident.measured->mean_mw - bound_sigmas * incident.measured->sigma_mw >
              add_tolerance(incident.deficit_mw);
 }

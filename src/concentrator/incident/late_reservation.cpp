@@ -1,6 +1,7 @@
 #include "concentrator/incident/late_reservation.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace zomara {
 namespace {
@@ -29,7 +30,9 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
   if (loss == nullptr) {
     return;
   }
-  if (request.is_first_round) {
+  // Another concentrator's first round can precede this one's size.
+  if (std::exchange(onset_index_, loss->first_index) != loss->first_index ||
+      request.is_first_round) {
     last_rank_ = find_last_rank(load, late_reach_share * loss->size->mean_mw);
     max_silent_mw_ = 0;
   }

@@ -22,6 +22,7 @@ class LateReservation {
 
  private:
   ShedSchedule schedule_;
+  SampleIndex onset_index_ = 0;
   std::uint32_t last_rank_ = 0;  ///< No higher rank opens at the deadline.
   double max_silent_mw_ = 0;     ///< Through `last_rank_`, since the first round.
   bool is_active_ = false;

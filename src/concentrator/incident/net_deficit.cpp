@@ -111,6 +111,22 @@ double subtract_returned_generation(double mw, NetDeficit& incident) {
   return mw - held_mw - returned_mw;
 }
 
+/// Whether frequency contradicts a loss that has been unshed for a second. Medians remove most of
+/// an oscillation.
+bool lacks_fall(const Disturbance& loss, const DeficitTracker& tracker) {
+  constexpr int window_count = count_samples(1s);
+  const Trace& means = tracker.get_trace().get_means();
+  const SampleIndex now = tracker.get_newest_index();
+  const auto find_level_hz = [&](SampleIndex last) {
+    return means.find_median(&TracePoint::deviation_hz, last - window_count, last)
+        .value_or(std::nan(""));
+  };
+  const double expected_hz = loss.size->mean_mw / tracker.get_swing_model().get_inertia(now) *
+                             to_seconds(window_count * sample_period);
+  return now - loss.last_index > window_count + window_count / 2 && !loss.is_low &&
+         find_level_hz(loss.get_before_index()) - find_level_hz(now) < expected_hz / 3;
+}
+
 /// A loss waits, while frequency leaves time, if it may return, may be returning load whose drop
 /// was not seen, or is small enough for an oscillation to imitate.
 bool is_released(const Disturbance& disturbance, bool is_surplus_known,
@@ -128,7 +144,10 @@ bool is_released(const Disturbance& disturbance, bool is_surplus_known,
   const bool has_lasted = is_small ? disturbance.is_final
                                    : tracker.get_newest_index() - disturbance.first_index >=
                                          ShedSchedule::lasting_loss_count;
-  return !must_wait || disturbance.round_index || has_lasted ||
+  const bool is_doubtful = !disturbance.is_certain_trip() && !disturbance.follows_surplus &&
+                           lacks_fall(disturbance, tracker) &&
+                           !is_voltage_collapsing(tracker, disturbance);
+  return ((!must_wait || has_lasted) && !is_doubtful) || disturbance.round_index ||
          is_past_hold(tracker.get_trace(), schedule);
 }
 
@@ -179,9 +198,11 @@ void reconcile_deficit(NetDeficit& incident) {
     if (incident.last->swing_mw > 0) {
       mw = std::min(mw, std::max(0.0, measured->mean_mw + bound_sigmas * measured->sigma_mw));
     }
-    // A tripped unit does not return, so only a measured surplus offsets it.
-    mw = std::max(
-        mw, std::min(incident.tripped_mw, measured->mean_mw + proof_sigmas * measured->sigma_mw));
+    // A tripped unit does not return, so only a measured surplus offsets it. That surplus needs no
+    // proof if breakers that nobody reads may have opened.
+    const double sigmas = incident.first->unobserved_mw > 0 ? -proof_sigmas : proof_sigmas;
+    mw = std::max(mw,
+                  std::min(incident.tripped_mw, measured->mean_mw + sigmas * measured->sigma_mw));
   }
   incident.last_mw = std::max(0.0, incident.last_mw + mw - incident.deficit_mw);
   incident.deficit_mw = mw;
@@ -194,7 +215,7 @@ void reconcile_deficit(NetDeficit& incident) {
 void apply_final_measurement(const DeficitTracker& tracker, NetDeficit& incident) {
   const Disturbance& newest = tracker.get_disturbances().back();
   if (!newest.is_final || !newest.measured || incident.untabled_variance == 0 ||
-      incident.deficit_mw == 0 ||
+      incident.deficit_mw == 0 || incident.is_clean_step() ||
       newest.first_index - incident.last->last_index > max_offset_count) {
     return;
   }

@@ -35,6 +35,13 @@ struct NetDeficit {
   double held_mw = 0;   ///< Further losses that may yet return.
   std::optional<PowerEstimate> measured;  ///< By `DeficitTracker::measure_deficit`.
 
+  /// Whether it is one step that the playback fits without a drift. Line losses and voltage can
+  /// then make `measured` far larger than the loss.
+  bool is_clean_step() const {
+    return first == last && last->is_single_jump() && last->is_confirmed && last->drift_mw == 0 &&
+           last->present_mw < 1.1 * last->size->mean_mw;
+  }
+
   /// The last sample for an opening that frequency does not force. A step just after the first may
   /// be load, which does not extend the incident.
   SampleIndex get_shed_deadline() const {

@@ -133,7 +133,9 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
   const bool is_negligible =
       incident.open_variance > 0 && !request.is_first_round &&
       std::min(request.target_mw, request.limit_mw) < min_round_share * incident.deficit_mw;
-  if (may_have_returned || is_negligible) {
+  // It may also be the opening of breakers that nobody reads.
+  const bool may_have_opened = last.unobserved_mw > 0 && !tracker.get_disturbances().back().size;
+  if (may_have_returned || may_have_opened || is_negligible) {
     request.target_mw = 0;
   }
   return request;

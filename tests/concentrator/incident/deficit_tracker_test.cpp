@@ -184,6 +184,19 @@ TEST(DeficitTracker, ExcludesOneBusWithAWrongFrequency) {
   }
 }
 
+TEST(DeficitTracker, SizesATripWhoseBusReadsASmallOffset) {
+  for (const float offset_hz : {-0.06F, -0.02F, 0.02F}) {
+    TrackedGrid run;
+    run.corrupt_frame = [offset_hz](BusFrame& frame) {
+      frame.deviations_hz[0] += to_sample_time(frame.index) > event_time - 1s ? offset_hz : 0;
+    };
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(0)});
+    run.run_until(event_time + 300ms);
+    const double expected_mw = run.plant.get_record().losses.at(0).mw;
+    EXPECT_NEAR(run.sum_deficit().deficit_mw, expected_mw, 0.1 * expected_mw) << offset_hz;
+  }
+}
+
 TEST(DeficitTracker, SizesATripWhileOneBusIsFrozen) {
   for (const std::size_t bus : {1, 7, 20}) {
     TrackedGrid run;
