@@ -90,8 +90,11 @@ class TripFitTest : public testing::Test {
 };
 
 TEST_F(TripFitTest, CorrectsNameplateErrorAfterOneTrip) {
-  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
+    // A trip under 5% of generation is not measured.
+    const TrialResult result = measure_error(seed, 20, 200);
+    EXPECT_TRUE(!result.is_measured || result.relative_error < 0.05) << "seed " << seed;
   }
 }
 
