@@ -11,3 +11,6 @@ aborts have a second 16 MB.
 **Rejected.** Accepting an idle abort without an entry: a delayed restore would then not be superseded.
 
 **Tests.** `Capacity.FullAuditTrailRefusesCommandsUntilATrim`.
+
+A full trail also refused a new tag and a manual shed, which cannot wait for an archive. They now have another 8 MB.
+Test: `Commands.FullAuditTrailAdmitsATagAndAManualShed`.

@@ -20,12 +20,17 @@ constexpr Duration max_commit_gap = 5s;
 constexpr Duration alarm_delay = 2s;
 constexpr double capacity_alarm_share = 0.75;
 
-/// Returns true if the committed alarm `id` is active for `server`.
-bool is_committed_for_server(const Observations& node, const std::string& id, NodeId server) {
+/// Returns the committed alarm `id`, unless it has cleared.
+const stored::AlarmRecord* find_active_record(const Observations& node, const std::string& id) {
   const auto& records = node.get_state().alarms.entries();
   const auto record = std::ranges::find(records, id, &stored::AlarmRecord::alarm_id);
-  return record != records.end() && record->cleared_ns() == 0 &&
-         has_active_node(*record, to_string(server));
+  return record != records.end() && record->cleared_ns() == 0 ? &*record : nullptr;
+}
+
+/// Returns true if the committed alarm `id` is active for `server`.
+bool is_committed_for_server(const Observations& node, const std::string& id, NodeId server) {
+  const stored::AlarmRecord* record = find_active_record(node, id);
+  return record != nullptr && has_active_node(*record, to_string(server));
 }
 
 void add_server_alarms(Now now, const Observations& node, std::vector<Alarm>& alarms) {
@@ -141,30 +146,37 @@ void add_grid_alarms(GridTime now, const Observations& node, std::vector<Alarm>&
   }
 }
 
+/// Returns the alarm `id` for the newest loss of `unit` in an incident that has not been stored.
+std::optional<Alarm> find_recent_trip(const Observations& node, std::uint32_t unit,
+                                      const std::string& id) {
+  for (const stored::Incident* incident : node.incidents.list_unfinished_incidents()) {
+    const auto& losses = incident->losses();
+    const auto loss =
+        std::ranges::find(losses.rbegin(), losses.rend(), unit, &stored::UnitLoss::unit);
+    if (loss != losses.rend()) {
+      const bool has_begun_incident = incident->onset_ns() >= loss->online_ns();
+      return Alarm{.id = id,
+                   .severity = critical,
+                   .message = fmt::format("{} tripped at {:.1f} MW.",
+                                          node.config.grid->units[unit].name, loss->output_mw()),
+                   .raised_time = to_grid_time(has_begun_incident ? incident->onset_ns()
+                                                                  : loss->reported_ns())};
+    }
+  }
+  return std::nullopt;
+}
+
 /// A trip's alarm lasts while the unit is offline, until it is acknowledged and no feeder is open.
 void add_unit_alarms(const Observations& node, bool has_open_feeder, std::vector<Alarm>& alarms) {
-  const auto& incident = node.incidents.get_current_incident();
-  const auto& losses = (incident ? *incident : stored::Incident::default_instance()).losses();
-  const auto& records = node.get_state().alarms.entries();
   for (std::uint32_t unit = 0; unit < node.config.grid->units.size(); ++unit) {
     if (node.units.get_state().is_online(unit)) {
       continue;
     }
     const std::string id = fmt::format("unit_{}_tripped", unit);
-    const auto loss =
-        std::ranges::find(losses.rbegin(), losses.rend(), unit, &stored::UnitLoss::unit);
-    const auto record = std::ranges::find(records, id, &stored::AlarmRecord::alarm_id);
-    if (loss != losses.rend()) {
-      const bool has_begun_incident = incident->onset_ns() >= loss->online_ns();
-      alarms.push_back(
-          {.id = id,
-           .severity = critical,
-           .message = fmt::format("{} tripped at {:.1f} MW.", node.config.grid->units[unit].name,
-                                  loss->output_mw()),
-           .raised_time =
-               to_grid_time(has_begun_incident ? incident->onset_ns() : loss->reported_ns())});
-    } else if (record != records.end() && record->cleared_ns() == 0 &&
-               (record->acknowledged_ns() == 0 || has_open_feeder)) {
+    const stored::AlarmRecord* record = find_active_record(node, id);
+    if (std::optional<Alarm> alarm = find_recent_trip(node, unit, id)) {
+      alarms.push_back(std::move(*alarm));
+    } else if (record != nullptr && (record->acknowledged_ns() == 0 || has_open_feeder)) {
       alarms.push_back(decode_alarm(*record));
     }
   }
@@ -260,6 +272,35 @@ void add_shadow_alarm(GridTime now, const TableArchive& tables, std::vector<Alar
   }
 }
 
+/// A relay forgets a stuck breaker when it restarts, so `record` applies until the breaker moves or
+/// the process that reported the fault withdraws it.
+std::optional<stored::StuckBreaker> find_stuck_breaker(GridTime now, FeederId feeder,
+                                                       const FeederStatus& status,
+                                                       const stored::AlarmRecord* record) {
+  if (status.is_reporting(now) && (status.alarms & wire::RELAY_ALARM_BREAKER_STUCK) != 0) {
+    stored::StuckBreaker breaker;
+    breaker.set_feeder(to_index(feeder));
+    breaker.set_relay_boot_id(to_index(status.boot_id));
+    breaker.set_operation_count(status.breaker.operation_count);
+    breaker.set_is_open(status.breaker.is_open);
+    return breaker;
+  }
+  if (record == nullptr || !has_active_feeder(*record, feeder)) {
+    return std::nullopt;
+  }
+  const auto& breakers = record->stuck_breakers();
+  const auto breaker = std::ranges::find(breakers, to_index(feeder), &stored::StuckBreaker::feeder);
+  if (breaker == breakers.end()) {
+    return std::nullopt;
+  }
+  const bool has_moved =
+      status.is_known(now) &&
+      status.breaker != BreakerState{breaker->operation_count(), breaker->is_open()};
+  const bool is_withdrawn =
+      status.is_reporting(now) && to_index(status.boot_id) == breaker->relay_boot_id();
+  return has_moved || is_withdrawn ? std::nullopt : std::optional(*breaker);
+}
+
 void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
   const auto add_alarm = [&](Alarm alarm, auto has_condition) {
     for (std::size_t index = 0; index < node.fleet.get_feeders().size(); ++index) {
@@ -279,8 +320,19 @@ void add_feeder_alarms(GridTime now, const Observations& node, std::vector<Alarm
     };
   };
   // No start-up causes a stuck breaker or a disk fault, so a `raised_time` commits them at once.
+  const stored::AlarmRecord* stuck_record = find_active_record(node, "breaker_stuck");
+  std::vector<stored::StuckBreaker> stuck_breakers;
   add_alarm({"breaker_stuck", critical, "Breakers that ignored a command", {}, now},
-            make_relay_condition(wire::RELAY_ALARM_BREAKER_STUCK));
+            [&](FeederId feeder, const FeederStatus& status) {
+              const auto breaker = find_stuck_breaker(now, feeder, status, stuck_record);
+              if (breaker) {
+                stuck_breakers.push_back(*breaker);
+              }
+              return breaker.has_value();
+            });
+  if (!stuck_breakers.empty()) {
+    alarms.back().stuck_breakers = std::move(stuck_breakers);
+  }
   add_alarm({"breaker_unknown", warning, "Breakers that no reachable relay reads"},
             [&](FeederId, const FeederStatus& status) { return !status.is_known(now); });
   add_alarm({"log_incomplete", warning, "Breakers with an uncommitted opening"},
@@ -326,7 +378,8 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   add_shed_alarms(node, alarms);
   if (node.fleet.is_current(now.grid)) {
     add_feeder_alarms(now.grid, node, alarms);
-    add_fault_budget_alarm(node.fleet.get_feeders().size(), alarms);
+    add_fault_budget_alarm(
+        std::ranges::count(node.config.grid->feeders, false, &Feeder::is_retired), alarms);
   }
   add_shadow_alarm(now.grid, node.get_state().tables, alarms);
   node.devices.add_alarms(now.grid, alarms);

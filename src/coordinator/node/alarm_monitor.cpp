@@ -117,10 +117,10 @@ bool AlarmMonitor::is_evaluation_due(GridTime now) const {
 }
 
 void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete,
-                                  const stored::AlarmList& committed) {
+                                  const stored::AlarmList& committed, bool is_store_loaded) {
   start_time_ = start_time_ == GridTime() ? now : start_time_;
   evaluation_time_ = now;
-  is_complete_ = is_complete;
+  is_complete_ = is_complete && is_store_loaded;
   const auto is_committed = [&](const Alarm& alarm) {
     return std::ranges::any_of(committed.entries(), [&](const stored::AlarmRecord& record) {
       return record.alarm_id() == alarm.id && record.cleared_ns() == 0 &&
@@ -128,7 +128,7 @@ void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool 
     });
   };
   is_starting_ = is_starting_ && now - start_time_ < max_startup_duration &&
-                 !(is_complete && std::ranges::all_of(alarms, is_committed));
+                 !(is_complete_ && std::ranges::all_of(alarms, is_committed));
   std::vector<Condition> conditions;
   for (Alarm& alarm : alarms) {
     const bool has_own_time = alarm.raised_time != GridTime();
@@ -152,8 +152,13 @@ void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool 
 }
 
 void AlarmMonitor::remove_cleared(GridTime commit_time) {
+  for (Condition& condition : conditions_) {
+    if (!condition.is_active() && condition.next_commit_time < condition.cleared_time) {
+      condition.next_commit_time = commit_time;
+    }
+  }
   std::erase_if(conditions_, [&](const Condition& condition) {
-    return !condition.is_active() && commit_time - condition.cleared_time > max_commit_delay;
+    return !condition.is_active() && commit_time - condition.next_commit_time > max_commit_delay;
   });
 }
 
@@ -188,6 +193,8 @@ AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& com
       record->clear_cleared_ns();
       record->set_active_feeders(encode_bitmap(condition.feeders));
       record->mutable_active_nodes()->Assign(condition.nodes.begin(), condition.nodes.end());
+      record->mutable_stuck_breakers()->Assign(condition.stuck_breakers.begin(),
+                                               condition.stuck_breakers.end());
     }
   }
   const bool may_clear =
@@ -210,6 +217,7 @@ void AlarmMonitor::Update::append_to(const stored::AlarmList& committed, WriteBa
     stored::AlarmList history = replaced;
     for (stored::AlarmRecord& record : *history.mutable_entries()) {
       record.clear_active_feeders();
+      record.clear_stuck_breakers();
     }
     batch.push_back({Stream::alarm_history, history.SerializeAsString()});
   }

@@ -23,11 +23,12 @@ class AlarmMonitor {
   bool is_evaluation_due(GridTime now) const;
 
   /// `alarms` are the conditions that hold. Unless `is_complete`, some could not be evaluated, so
-  /// none clears.
+  /// none clears. Unless `is_store_loaded`, no alarm that only `committed` has clears.
   void set_conditions(GridTime now, std::vector<Alarm> alarms, bool is_complete,
-                      const stored::AlarmList& committed = {});
+                      const stored::AlarmList& committed = {}, bool is_store_loaded = true);
 
-  /// Drops the conditions that cleared before a leader was known to write, at `commit_time`.
+  /// Drops the cleared conditions that a leader has had time to commit. `commit_time` is that of
+  /// the newest write.
   void remove_cleared(GridTime commit_time);
 
   /// Returns the time of the first evaluation.
@@ -51,6 +52,8 @@ class AlarmMonitor {
   struct Condition : Alarm {
     /// False if it has held only during start-up, when other nodes are not running yet.
     bool is_recordable = false;
+    /// Of the first write that was seen after it cleared. After an outage that is only an election.
+    GridTime next_commit_time;
   };
 
   struct Update {

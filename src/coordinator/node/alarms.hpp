@@ -8,6 +8,7 @@
 
 #include "common/core/ids.hpp"
 #include "common/core/time.hpp"
+#include "coordinator/state/stored.pb.h"
 
 namespace zomara {
 
@@ -33,6 +34,7 @@ struct Alarm {
   std::string acknowledged_by;
   GridTime acknowledged_time;
   std::set<std::string> nodes;  ///< The names of the servers that have the condition.
+  std::vector<stored::StuckBreaker> stuck_breakers;  ///< For `breaker_stuck`, as in `feeders`.
 
   bool is_active() const { return cleared_time == GridTime(); }
 };

@@ -14,7 +14,10 @@ namespace {
 constexpr std::size_t max_record_count = 10'000;
 
 std::size_t count_audit_entries_before(const CommittedState& state, GridTime time) {
-  const auto is_later = [&](const auto& entry) { return to_grid_time(entry.time_ns()) >= time; };
+  // An archive that was read while a request was pending lacks its entry.
+  const auto is_later = [&](const auto& entry) {
+    return to_grid_time(std::max(entry.time_ns(), entry.resolved_ns())) >= time;
+  };
   return std::ranges::find_if(state.audit, is_later) - state.audit.begin();
 }
 

@@ -12,7 +12,7 @@ namespace zomara {
 /// Further openings wait on the relays' disks.
 inline constexpr std::size_t max_log_entry_count = 200'000;
 
-/// Further commands are refused, except a trim and an abort.
+/// Further commands are refused, except a trim, an abort, a new tag and a manual shed.
 inline constexpr std::size_t max_audit_size_bytes = 16'000'000;
 
 /// Returns the larger of the two shares of capacity in use.

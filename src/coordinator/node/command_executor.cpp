@@ -127,8 +127,15 @@ struct ActionVisitor {
 bool is_audit_full(const Observations& node, const OperatorCommand& command) {
   const std::size_t size_bytes = node.get_state().audit_size_bytes;
   const auto* action = std::get_if<SwitchingCommand>(&command.action);
-  if (action == nullptr || !std::holds_alternative<AbortCommand>(*action)) {
+  if (action == nullptr) {
     return size_bytes >= max_audit_size_bytes;
+  }
+  if (!std::holds_alternative<AbortCommand>(*action)) {
+    // These protect a crew or the grid, so they cannot wait for an archive.
+    const auto* tag = std::get_if<TagCommand>(action);
+    const bool is_urgent =
+        (tag != nullptr && tag->is_tagged) || std::holds_alternative<ManualShedCommand>(*action);
+    return size_bytes >= max_audit_size_bytes + (is_urgent ? max_audit_size_bytes / 2 : 0);
   }
   // An idle abort needs its entry too, which supersedes delayed commands.
   return size_bytes >= 2 * max_audit_size_bytes && !is_running(node.switching.restore()) &&
@@ -200,6 +207,7 @@ void resolve_pending_requests(const stored::PendingRequests& requests,
   for (stored::AuditEntry entry : requests.entries()) {
     if (const auto result = find_restore_outcome(to_grid_time(entry.time_ns()), context, state)) {
       set_outcome(entry, *result);
+      entry.set_resolved_ns(to_nanoseconds(context.now));
       batch.push_back({Stream::audit, entry.SerializeAsString()});
     } else {
       *remaining.add_entries() = std::move(entry);

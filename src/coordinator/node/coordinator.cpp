@@ -77,8 +77,8 @@ struct Coordinator::Implementation {
 
   void evaluate_alarms(Now now) {
     node.alarms.set_conditions(now.grid, evaluate_alarm_conditions(now, node),
-                               node.fleet.is_current(now.grid) && node.replica.is_loaded(),
-                               node.get_state().alarms);
+                               node.fleet.is_current(now.grid), node.get_state().alarms,
+                               node.replica.is_loaded());
     node.alarms.remove_cleared(to_grid_time(node.replica.get_mirror().get_head().submitted_ns()));
   }
 

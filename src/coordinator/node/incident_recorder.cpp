@@ -174,13 +174,29 @@ stored::Incident IncidentRecorder::complete_record(stored::Incident incident) co
   return incident;
 }
 
-/// Returns this node's oldest incident that the store has not ended or passed over.
+/// True if the store has neither ended nor passed over `incident`.
+bool IncidentRecorder::is_uncommitted(const stored::Incident& incident) const {
+  return get_last_trigger(incident) > to_grid_time(get_newest(state_.incidents).end_ns()) &&
+         incident.end_ns() >= state_.open_incident.onset_ns();
+}
+
+std::vector<const stored::Incident*> IncidentRecorder::list_unfinished_incidents() const {
+  std::vector<const stored::Incident*> incidents;
+  if (current_) {
+    incidents.push_back(&*current_);
+  }
+  for (auto incident = finished_.rbegin(); incident != finished_.rend(); ++incident) {
+    if (is_uncommitted(*incident)) {
+      incidents.push_back(&*incident);
+    }
+  }
+  return incidents;
+}
+
+/// Returns this node's oldest uncommitted incident.
 std::optional<stored::Incident> IncidentRecorder::find_uncommitted() const {
-  const auto is_uncommitted = [&](const stored::Incident& incident) {
-    return get_last_trigger(incident) > to_grid_time(get_newest(state_.incidents).end_ns()) &&
-           incident.end_ns() >= state_.open_incident.onset_ns();
-  };
-  if (const auto match = std::ranges::find_if(finished_, is_uncommitted);
+  if (const auto match = std::ranges::find_if(
+          finished_, [this](const auto& incident) { return is_uncommitted(incident); });
       match != finished_.end()) {
     return *match;
   }

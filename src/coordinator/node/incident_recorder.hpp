@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "coordinator/node/frequency_monitor.hpp"
 #include "coordinator/state/store_mirror.hpp"
@@ -28,6 +29,9 @@ class IncidentRecorder {
   /// Returns the incident in progress, without its trace.
   const std::optional<stored::Incident>& get_current_incident() const { return current_; }
 
+  /// Returns the incidents that are in progress or that the store lacks, newest first.
+  std::vector<const stored::Incident*> list_unfinished_incidents() const;
+
  private:
   void add_trigger(GridTime now, GridTime time);
   void add_openings(GridTime now);
@@ -36,6 +40,7 @@ class IncidentRecorder {
   void finish_incident();
   void add_retained_samples(stored::Incident& incident) const;
   stored::Incident complete_record(stored::Incident incident) const;
+  bool is_uncommitted(const stored::Incident& incident) const;
   std::optional<stored::Incident> find_uncommitted() const;
 
   const FrequencyMonitor& frequency_;

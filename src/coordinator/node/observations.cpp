@@ -51,6 +51,27 @@ void add_last_opening(FeederId feeder, const FeederStatus& status, const Committ
   context.last_incident = std::max(context.last_incident, std::optional(result.opening_time));
 }
 
+/// Revisions only append units and lines, so `telemetry` from another revision fits `grid` while
+/// the units that one of them lacks are offline and the lines are open.
+void convert_revision(const Grid& grid, const UnitState& state, wire::UnitTelemetry& telemetry) {
+  const auto unit_count = static_cast<int>(grid.units.size());
+  const int sent_count = telemetry.is_online_size();
+  for (int unit = std::min(unit_count, sent_count); unit < std::max(unit_count, sent_count);
+       ++unit) {
+    if (unit < sent_count ? telemetry.is_online(unit) : state.is_online(unit)) {
+      return;
+    }
+  }
+  if (sent_count > 0 && telemetry.output_mw_size() == sent_count) {
+    telemetry.mutable_is_online()->Resize(unit_count, false);
+    telemetry.mutable_output_mw()->Resize(unit_count, 0);
+  }
+  auto& lines = *telemetry.mutable_open_lines();
+  lines.erase(std::remove_if(lines.begin(), lines.end(),
+                             [&](std::uint32_t line) { return line >= grid.lines.size(); }),
+              lines.end());
+}
+
 void add_feeders(const FleetState& fleet, const CommittedState& state, SwitchingContext& context) {
   const stored::TableRecord* delivered = state.tables.find_record(context.now - max_delivery_time);
   context.feeders.reserve(fleet.get_feeders().size());
@@ -126,8 +147,12 @@ bool Observations::add_telemetry_part(GridTime now, const wire::UnitTelemetry& p
   if (!TelemetryAssembler::is_valid_part(part) || !is_valid_timestamp(part.measured_ns(), now)) {
     return false;
   }
-  const std::optional<wire::UnitTelemetry> telemetry = telemetry_assembler_.add_part(part);
-  return !telemetry || add_telemetry(now, *telemetry);
+  std::optional<wire::UnitTelemetry> telemetry = telemetry_assembler_.add_part(part);
+  if (!telemetry) {
+    return true;
+  }
+  convert_revision(*config.grid, units.get_state(), *telemetry);
+  return add_telemetry(now, *telemetry);
 }
 
 bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {

@@ -192,6 +192,76 @@ TEST_F(AlarmLifecycle, StuckBreakerIsRecordedDuringStartUp) {
   EXPECT_FALSE(get_alarm("breaker_stuck").is_active());
 }
 
+TEST_F(AlarmLifecycle, TripAlarmOutlastsItsIncidentInAStoreOutage) {
+  set_store_links(StoreLink::loses_requests);
+  unit_output_mw[0] = 0;
+  run_for(18s);
+  EXPECT_THAT(nodes[0].coordinator->get_alarms(),
+              Contains(testing::Field(&Alarm::id, "unit_0_tripped")));
+  set_store_links(StoreLink::connected);
+  run_for(20s);
+  EXPECT_TRUE(get_alarm("unit_0_tripped").is_active());
+  execute_command(AlarmAcknowledgement{"unit_0_tripped"});
+  run_for(5s);
+  EXPECT_THAT(get_follower().get_alarms(), IsEmpty());
+}
+
+TEST_F(AlarmLifecycle, AlarmsClearOnACoordinatorThatStartedWithoutTheStore) {
+  restart_all_nodes();
+  set_store_links(StoreLink::loses_requests);
+  feeders[1].is_reporting = false;
+  run_for(3s);
+  const auto has_alarm = testing::Contains(testing::Field(&Alarm::id, "relay_unreachable"));
+  EXPECT_THAT(nodes[0].coordinator->get_alarms(), has_alarm);
+  feeders[1].is_reporting = true;
+  run_for(2s);
+  EXPECT_THAT(nodes[0].coordinator->get_alarms(), Not(has_alarm));
+}
+
+TEST_F(AlarmLifecycle, NewLeaderRecordsAnAlarmThatClearedInAStoreOutage) {
+  const std::size_t leader = get_leader_index();
+  set_store_links(StoreLink::loses_requests);
+  run_for(2s);
+  simulate_relay_fault(wire::RELAY_ALARM_SENSOR, 2s);
+  set_store_links(StoreLink::connected);
+  restart_node(leader);
+  nodes[leader].store_link = StoreLink::loses_requests;
+  run_for(10s);
+  EXPECT_THAT(get_leader().get_latched_alarms(),
+              Contains(testing::Field(&Alarm::id, "relay_sensor")));
+}
+
+TEST_F(AlarmLifecycle, BreakerStaysStuckAcrossRestartsUntilItMoves) {
+  feeders[2].alarms = wire::RELAY_ALARM_BREAKER_STUCK;
+  run_for(2s);
+  execute_command(AlarmAcknowledgement{"breaker_stuck"});
+  feeders[2].is_reporting = false;
+  run_for(3s);
+  feeders[2].is_reporting = true;
+  feeders[2].alarms = 0;
+  ++feeders[2].restart_count;
+  restart_all_nodes();
+  run_for(20s);
+  EXPECT_TRUE(get_alarm("breaker_stuck").is_active());
+  EXPECT_TRUE(get_alarm("breaker_stuck").is_acknowledged);
+  deliver_records({open_breaker(2)});
+  run_for(2s);
+  EXPECT_THAT(get_follower().get_alarms(),
+              Not(Contains(testing::Field(&Alarm::id, "breaker_stuck"))));
+}
+
+TEST(FaultBudget, OmitsRetiredFeeders) {
+  Grid grid = make_small_grid();
+  for (const std::size_t index : {8, 9, 10}) {
+    grid.feeders[index].is_retired = true;
+  }
+  TestCluster cluster(grid);
+  cluster.feeders[1].is_reporting = false;
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.get_leader().get_alarms(),
+              Contains(testing::Field(&Alarm::message, testing::StartsWith("1 of 9 relays"))));
+}
+
 TEST_F(AlarmLifecycle, BlackoutIsNotASensorFault) {
   frequency_hz = 0;
   run_for(2s);

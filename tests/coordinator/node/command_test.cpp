@@ -1,4 +1,5 @@
 #include "coordinator/node/armed_cluster.hpp"
+#include "coordinator/node/capacity.hpp"
 #include "coordinator/state/replica.hpp"
 
 namespace zomara {
@@ -35,6 +36,40 @@ TEST_F(Commands, ApplyOnceWhenRepeatedAfterAnUnknownOutcome) {
   EXPECT_EQ(execute_command(rotation, "first").status, CommandStatus::accepted);
   EXPECT_EQ(get_leader().get_state().settings.rotation_count(), 1);
   EXPECT_EQ(get_leader().get_state().audit.size(), 1);
+}
+
+TEST_F(Commands, TrimKeepsARestoreThatGotItsOutcomeAfterTheArchiveWasRead) {
+  shed_feeder_and_wait(35s);
+  feeders[0].obeys_close_orders = false;
+  submit_command(get_leader_index(), {"restore", "operator", RestoreCommand{}});
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  feeders[0].is_read = feeders[0].is_reporting = false;
+  run_for(70s);
+  ASSERT_TRUE(get_leader().get_state().audit.empty());
+  const TrimCommand trim{now.grid - 61s};
+  feeders[0].is_read = feeders[0].is_reporting = true;
+  feeders[0].breaker.is_open = false;
+  run_for(2s);
+  execute_command(trim);
+  EXPECT_EQ(get_leader().get_state().audit.front().request_id(), "restore");
+}
+
+TEST_F(Commands, FullAuditTrailAdmitsATagAndAManualShed) {
+  while (get_leader().get_state().audit_size_bytes < max_audit_size_bytes) {
+    execute_command(RestoreCommand{.feeders = std::vector<FeederId>(500'000)});
+  }
+  TagCommand tag{.feeders = {FeederId{3}}, .is_tagged = true};
+  EXPECT_EQ(execute_command(tag).status, CommandStatus::accepted);
+  EXPECT_EQ(execute_command(ManualShedCommand{10}).status, CommandStatus::accepted);
+  tag.is_tagged = false;
+  EXPECT_EQ(execute_command(tag).outcome.reason(), "audit_full");
+}
+
+TEST_F(Commands, ReadingFromBeforeTheLastPossibleRoundLeavesTheLogIncomplete) {
+  shed_feeder_and_wait(5s);
+  feeders[7].is_read = false;
+  run_for(36s);
+  EXPECT_EQ(request_restore(), "log_incomplete");
 }
 
 TEST_F(Commands, CannotReuseTheIdOfAnotherCommand) {

@@ -77,6 +77,26 @@ TEST(Telemetry, HeaderListsTheLargestOf500UnitsAndTheStoreKeepsAll) {
             expected_mw);
 }
 
+TEST(Telemetry, OfAnotherRevisionIsUsedWhileItsAddedUnitIsOffline) {
+  for (const std::size_t unit_count : {4, 6}) {
+    TestCluster cluster;
+    cluster.unit_output_mw.resize(unit_count);
+    const auto is_fresh = [&] {
+      cluster.run_for(10s);
+      return check_telemetry_fresh(
+                 cluster.nodes[0].coordinator->make_switching_context(cluster.now))
+          .is_satisfied;
+    };
+    EXPECT_TRUE(is_fresh()) << unit_count;
+    // The last unit starts, and either the sender's or the receiver's revision lacks it.
+    cluster.unit_output_mw.resize(std::max<std::size_t>(unit_count, 5));
+    cluster.unit_output_mw.back() = 10;
+    cluster.run_for(2s);
+    cluster.unit_output_mw.resize(unit_count);
+    EXPECT_FALSE(is_fresh()) << unit_count;
+  }
+}
+
 TEST(Telemetry, CountsChargingBatteryAndGivesSolarNoHeadroom) {
   Grid grid = make_small_grid();
   grid.units.resize(3);

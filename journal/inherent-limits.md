@@ -1,0 +1,28 @@
+# Limits that no change can remove
+
+A model's review of the project's own records listed these. In each of the first seven, two histories look the same to
+every node and need different actions.
+
+| Limit | Why |
+|---|---|
+| A cold start waits for every store member | Disks A (old image) and B (which missed a write that A and C confirmed) equal those of a history without that write. Only C tells them apart |
+| Restore is refused if every open feeder's relay or breaker has failed | No other device can close the breaker. Accepting would promise a closing |
+| A breaker is unknown while no relay of its substation can write | Showing it open reports an opening that is not durable; showing it closed is false |
+| A relay that dies before its write loses an opening's cause | Neighbours see the same contacts as for a crew's opening. A write before the command would put a disk on the trip path |
+| Without `counter_point`, an opening that is reclosed while unread is not logged | Every reading equals that of a breaker that stayed closed |
+| A view trails a lost substation by 1.5 s; a block takes up to 35 s | A silent relay may be slow or cut off. One that is cut off must keep using its table for 25 s |
+| A cut-off coordinator accepts a revoked token until `apply` runs there | No message reaches it. Views must not depend on the store |
+| A manual shed of one feeder over 2% of the load passes 50.2 Hz | A feeder opens whole |
+| A command sent while every server is down never applies; an incident's last samples die with every coordinator; a crashed plant loses an unreported opening | Nothing had confirmed them |
+| An order outlives an abort by 0.5 s | A datagram cannot be recalled. The time is its expiry |
+| C37.118 and Modbus are unauthenticated | The devices' protocols have no authentication |
+
+Two are choices, and lose no opening. A relay keeps the details of 256 unacknowledged openings a breaker, and logs older
+ones without them. Reaching that takes 256 closings with no commit, and Zomara closes nothing while the log is
+incomplete. A finite store needs some capacity; see [full-audit-refusals.md](full-audit-refusals.md).
+
+## A datagram that is accepted twice
+
+The second copy reaches a process that has restarted, so only effects that outlive a process matter. By reading, each is
+keyed: a log record and its acknowledgement by feeder and count, a shadow trip by its time, and a breaker command by the
+operation count, with an expiry. A gateway takes the larger of two counts. To everything else it is a first, late copy.
