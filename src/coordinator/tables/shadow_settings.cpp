@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace zomara {
 
@@ -40,6 +41,13 @@ std::vector<FeederId> list_shadowed_feeders(const TableArchive& tables, GridTime
     std::ranges::transform(order->shadowed_feeders(), std::back_inserter(feeders), to_id<FeederId>);
   }
   return feeders;
+}
+
+bool is_shadowed_by_default(const stored::Settings& settings, const TableArchive& tables,
+                            GridTime time) {
+  const std::size_t shadowed_count = list_shadowed_feeders(tables, time).size();
+  return settings.shadowed_feeders().empty() && shadowed_count > 0 &&
+         std::cmp_greater_equal(shadowed_count, tables.rows.back().rows_size());
 }
 
 }  // namespace zomara

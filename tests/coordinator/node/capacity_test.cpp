@@ -124,6 +124,38 @@ TEST_F(StoreRollback, ReplacedStoreContinuesTheVersionsAndBlocksRestoreUntilAckn
   EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
 }
 
+TEST(StoreRollbackOfRealFleet, EmptyStoreSendsNoTableThatDisarmsIt) {
+  for (const bool arms_again : {true, false}) {
+    TestCluster cluster(make_small_grid(), {.start_in_shadow = true});
+    ShadowCommand arm_command{.is_shadowed = false};
+    for (std::size_t index = 0; index < cluster.feeders.size(); ++index) {
+      arm_command.feeders.push_back(to_id<FeederId>(index));
+    }
+    const auto is_armed = [&] { return !cluster.rows.at(0).positions().rbegin()->is_shadowed(); };
+    cluster.run_until_table();
+    cluster.execute_command(arm_command);
+    cluster.run_for(40s);
+    ASSERT_TRUE(is_armed());
+    const std::uint64_t version = cluster.header.version();
+    for (MockFeeder& feeder : cluster.feeders) {
+      feeder.table_version = version;
+    }
+    cluster.run_step();
+    cluster.store = {};
+    cluster.run_for(40s);
+    EXPECT_LE(cluster.header.version(), version + 1);
+    EXPECT_TRUE(is_armed());
+    if (arms_again) {
+      cluster.execute_command(arm_command);
+    } else {
+      cluster.execute_command(AlarmAcknowledgement{"store_rolled_back"});
+    }
+    cluster.run_for(36s);
+    EXPECT_GT(cluster.header.version(), version + 1);
+    EXPECT_EQ(is_armed(), arms_again);
+  }
+}
+
 TEST_F(StoreRollback, OneRelayWithAWrongVersionIsNoRollback) {
   feeders[0].table_version = 1'000'000;
   run_for(3s);
