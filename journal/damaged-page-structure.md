@@ -15,6 +15,11 @@ applied, so the digests overlap, and a majority decides. The founder's etcd must
 learner checks its copy's pages and compares each value with another voter's. The leader gives old values the checksum on
 which a majority agrees.
 
+Flipping each header bit and a sample of the others showed what a member's own checks miss: a checksum's key that turns
+into a new key. So between two differing copies, one with every checksum wins. member.toml has a checksum too, because a
+flipped `format_version` stopped the member. A second tester found that a disk whose reads fail never reported its state,
+which blocked every cold start; it now counts as empty.
+
 A damaged or full disk still reports its last committed write. If no usable log has it, the store waits for an operator.
 
 **Rejected.** etcd's `HashKV` needs a running quorum, so the copies would be gone before it could run. A scratch etcd on
@@ -22,8 +27,9 @@ each member hangs on the same damage, and applies uncommitted tails that legitim
 needs the values that a range deletion removes.
 
 **Cost and limits.** The supervisor depends on bbolt's file format, and reads the database and the log once more at a cold
-start. A learner reads the store once from another voter. If two copies differ, both pass their own checks and the third is
-too old to compare, the store waits for an operator and discards nothing.
+start. A learner reads the store once from another voter. If two copies differ, both hold values of an earlier release that
+pass their own checks, and the third is too old to compare, the store waits for an operator and discards nothing.
 
 **Tests.** `RecoveryRealTime.FounderWith*`, `*UncheckedValue*`, `DamagedDiskWithTheOnlyCopyOfAWriteIsNotReplaced`,
-`ReplayNoticesEveryFlippedBitThatChangesTheData`, `MembershipRules.*Majority*`.
+`ReplayNoticesEveryFlippedBitThatChangesTheData`, `UnreadableLogDoesNotBlockTheOthers`,
+`VoterThatLosesAChecksumDoesNotKeepALearnerOut`, `MembershipRules.*Majority*`, `MemberDiskTest.FlippedBit*`.

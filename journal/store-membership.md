@@ -41,13 +41,14 @@ Each was removed alone, and the named test was run on real etcd.
 | Sealing | `LearnerFoundsClusterWithWritePastItsCommitIndex` | etcd panics |
 | Client port closed below a majority of voters | `SingleVoterConfirmsNothing` | One member answered alone |
 
-One guard comes from reasoning alone and has no test: a joining etcd takes its identity from the first
+One guard comes from reasoning, and `JoinerAsksOnlyTheLeaderForItsIdentity` tests it: a joining etcd takes its identity from the first
 peer that answers, so it may reach only the leader until its log exists.
 
 `RandomFaultRealTime` increments a counter while disks are damaged and members are killed, paused and
 isolated during recovery. Seeds 0 to 19, on 3 and on 5 members, lost no write. When 36 of these
 clusters shared the machine, two were cut off by an outer limit of 38 s; both passed when run with
-fewer neighbours. SIGKILL keeps the page cache, so these runs do not test the loss of unsynced writes.
+fewer neighbours. SIGKILL keeps the page cache, so these runs do not test the loss of unsynced writes;
+`tools/faults/check_store_history.py` does. See slow-rejoin.md for the two slow runs.
 
 ## Forwarders
 

@@ -12,6 +12,7 @@
 #include "common/core/ids.hpp"
 #include "common/input/files.hpp"
 #include "common/input/toml_table.hpp"
+#include "store/etcd/value_checksum.hpp"
 
 namespace zomara {
 namespace {
@@ -23,6 +24,12 @@ constexpr const char* state_file_name = "member.toml";
 constexpr std::string_view directory_prefix = "etcd-";
 constexpr std::array<std::string_view, 4> content_names{"empty", "bootstrap", "replica",
                                                         "restored"};
+
+constexpr std::string_view checksum_prefix = "checksum = ";
+
+std::string append_checksum(const std::string& text) {
+  return fmt::format("{}{}{}\n", text, checksum_prefix, compute_value_checksum(text));
+}
 
 void sync_path(const fs::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -63,9 +70,15 @@ MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(dire
   if (!fs::exists(directory_ / state_file_name)) {
     return;
   }
-  read_file(directory_ / state_file_name);  // An unreadable file is not a damaged one.
+  // An unreadable file is not a damaged one.
+  const std::string text = read_file(directory_ / state_file_name);
   std::int64_t version = format_version;
   try {
+    // An earlier release wrote no checksum.
+    if (const std::size_t offset = text.find(checksum_prefix);
+        offset != std::string::npos && text != append_checksum(text.substr(0, offset))) {
+      throw InputError("{}: the checksum does not match", (directory_ / state_file_name).string());
+    }
     const TomlTable table = TomlTable::load(directory_ / state_file_name);
     version = table.get_integer("format_version", {});
     if (version != format_version) {
@@ -101,11 +114,12 @@ fs::path MemberDisk::get_directory(std::int64_t generation) const {
 }
 
 void MemberDisk::save_state(std::int64_t generation, const DiskState& state) {
-  write_durable_file(directory_ / state_file_name,
-                     fmt::format("format_version = {}\ngeneration = {}\ncontent = \"{}\"\n"
-                                 "restore_term = {}\nhas_unmarked_loss = {}\n",
-                                 format_version, generation, to_string(state.content),
-                                 state.restore_term, state.has_unmarked_loss));
+  write_durable_file(
+      directory_ / state_file_name,
+      append_checksum(fmt::format("format_version = {}\ngeneration = {}\ncontent = \"{}\"\n"
+                                  "restore_term = {}\nhas_unmarked_loss = {}\n",
+                                  format_version, generation, to_string(state.content),
+                                  state.restore_term, state.has_unmarked_loss)));
   generation_ = generation;
   state_ = state;
 }

@@ -1,6 +1,9 @@
 #include "store/supervisor/database.hpp"
 
 #include <fmt/core.h>
+#include <algorithm>
+#include <array>
+
 #include <boost/endian/conversion.hpp>
 
 #include "store/etcd/rpc.pb.h"
@@ -12,6 +15,9 @@ namespace {
 // A revision is its big-endian number, '_', and the big-endian index of the change in its
 // transaction. A deletion adds 't' (etcd's mvcc/revision.go and mvcc/kvstore.go).
 constexpr std::size_t revision_size = 17;
+
+constexpr std::array<std::string_view, 7> other_buckets{
+    "auth", "authRoles", "authUsers", "cluster", "lease", "members", "members_removed"};
 
 class DatabaseReader {
  public:
@@ -25,6 +31,8 @@ class DatabaseReader {
         add_metadata(key, value);
       } else if (bucket == "alarm") {
         add_alarm(key);
+      } else {
+        require(std::ranges::count(other_buckets, bucket) == 1, "a bucket's name");
       }
     });
     database_.revision = std::max(database_.revision, finished_compaction_);

@@ -5,7 +5,6 @@
 #include "common/core/error.hpp"
 #include "store/etcd/transaction_codec.hpp"
 #include "store/supervisor/replica_replay.hpp"
-#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 namespace {
@@ -47,12 +46,11 @@ void update_peer_url(LocalMember& member) {
 void verify_served_data(LocalMember& member, std::int64_t revision, std::uint64_t expected_digest) {
   StoreContent content;
   try {
-    content = read_content({&member.local_etcd});
+    content = member.verify_content();
   } catch (const InputError& error) {
     member.sleep_while_running(exit_delay);  // Throws if etcd has failed, or was killed.
     throw MemberInterruption(error.what());
   }
-  member.verify_content(content);
   if (get_state_digest(compute_content_digest(content), revision) != expected_digest) {
     throw DamagedData("etcd serves other data than this member's files held");
   }

@@ -31,7 +31,7 @@ class Join {
   void run_steps() {
     wait_for_turn();
     while (!clear_membership()) {
-      member_.sleep_while_running(turn_poll_period);
+      member_.sleep_while_running(get_poll_period(start_time_, turn_poll_period));
     }
     const std::uint64_t member_id = add_learner();
     try {
@@ -96,14 +96,13 @@ class Join {
   void compare_with_witness(std::uint32_t witness_index) {
     StoreContent own_differences;
     StoreContent witness_differences;
-    const StoreContent content = read_content({&member_.local_etcd}, [&](const ContentPage& page) {
+    member_.verify_content([&](const ContentPage& page) {
       const StoreContent other = reread_page({&member_.remote_etcd, witness_index}, page);
       std::ranges::set_difference(page.content, other,
                                   std::inserter(own_differences, own_differences.end()));
       std::ranges::set_difference(other, page.content,
                                   std::inserter(witness_differences, witness_differences.end()));
     });
-    member_.verify_content(content);
     if (!own_differences.empty() || !witness_differences.empty()) {
       const std::string key =
           (own_differences.empty() ? witness_differences : own_differences).rbegin()->first;
@@ -168,7 +167,7 @@ class Join {
     const auto deadline = Clock::now() + turn_timeout;
     while (has_earlier_joiner(member_.get_index(), member_.query_supervisors()) &&
            Clock::now() < deadline) {
-      member_.sleep_while_running(turn_poll_period);
+      member_.sleep_while_running(get_poll_period(start_time_, turn_poll_period));
     }
   }
 
@@ -252,6 +251,7 @@ class Join {
   LocalMember& member_;
   std::uint32_t leader_index_;
   std::filesystem::path directory_;
+  MonotonicTime start_time_ = Clock::now();
 };
 
 }  // namespace

@@ -11,8 +11,14 @@ namespace {
 
 constexpr Duration pause_timeout = 10s;
 constexpr Duration slow_step_time = 3s;
+constexpr Duration max_poll_period = 250ms;
 
 }  // namespace
+
+Duration get_poll_period(MonotonicTime start_time, Duration min_period) {
+  return std::clamp<Duration>((std::chrono::steady_clock::now() - start_time) / 10, min_period,
+                              max_poll_period);
+}
 
 LocalMember::LocalMember(const NodeConfig& node_config)
     : config(node_config),
@@ -25,6 +31,7 @@ LocalMember::LocalMember(const NodeConfig& node_config)
 
 void LocalMember::start_etcd(const Arguments& identity_flags, const std::string& mode_flag) {
   etcd_process.reset();
+  checked_revision = 0;
   // etcd replaces a stale peer socket, but not a stale client socket.
   std::filesystem::remove(etcd_client_socket);
   etcd_process.emplace(make_etcd_command(config, identity_flags, mode_flag),
@@ -52,7 +59,7 @@ void LocalMember::wait_until(std::string_view goal, Duration timeout,
     if (std::chrono::steady_clock::now() > start_time + timeout) {
       throw MemberInterruption(fmt::format("{} took over {} s", goal, to_seconds(timeout)));
     }
-    sleep_while_running(10ms);
+    sleep_while_running(get_poll_period(start_time, 10ms));
   }
   if (const Duration time = std::chrono::steady_clock::now() - start_time; time > slow_step_time) {
     spdlog::warn("{} took {:.1f} s", goal, to_seconds(time));
@@ -69,12 +76,28 @@ ClusterView LocalMember::query_supervisors() {
           status_server.get_lost_members(), get_clock_term()};
 }
 
-void LocalMember::verify_content(const StoreContent& content) {
-  const ChecksumReport report = compare_checksums(content);
+StoreContent LocalMember::verify_content(
+    const std::function<void(const ContentPage&)>& visit_page) {
+  std::int64_t revision = INT64_MAX;
+  StoreContent content = read_content({&local_etcd}, [&](const ContentPage& page) {
+    revision = std::min(revision, page.revision);
+    if (visit_page) {
+      visit_page(page);
+    }
+  });
+  ChecksumReport report = compare_checksums(content);
+  for (const std::string& key : report.unchecked_keys) {
+    revision = std::min(revision, content.at(key).mod_revision - 1);
+    if (content.at(key).mod_revision <= checked_revision) {
+      report.damaged_key = key;
+    }
+  }
   if (report.damaged_key) {
     throw DamagedData(fmt::format("{} is damaged on this member's disk", *report.damaged_key));
   }
   has_unchecked_values = !report.unchecked_keys.empty();
+  checked_revision = revision;
+  return content;
 }
 
 void LocalMember::verify_database(const std::filesystem::path& directory) const {

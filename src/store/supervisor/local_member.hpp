@@ -12,6 +12,7 @@
 #include "store/supervisor/member_network.hpp"
 #include "store/supervisor/membership_rules.hpp"
 #include "store/supervisor/status_server.hpp"
+#include "store/supervisor/verification.hpp"
 
 namespace zomara {
 
@@ -26,6 +27,10 @@ class MemberInterruption : public MemberRestart {
  public:
   using MemberRestart::MemberRestart;
 };
+
+/// Returns the time until the next poll of a wait that began at `start_time`. It grows with the
+/// wait, because polls take the CPU that a slow host needs to end it.
+Duration get_poll_period(MonotonicTime start_time, Duration min_period);
 
 /// The resources of this store member, which each phase of the supervisor uses in turn.
 struct LocalMember {
@@ -49,9 +54,9 @@ struct LocalMember {
 
   ClusterView query_supervisors();
 
-  /// Throws `DamagedData` if a value in `content`, from the running etcd, does not match its
-  /// checksum. Updates `has_unchecked_values`.
-  void verify_content(const StoreContent& content);
+  /// Returns `read_content` of the running etcd. Throws `DamagedData` if a value does not match its
+  /// checksum, or has lost it. Updates `has_unchecked_values` and `checked_revision`.
+  StoreContent verify_content(const std::function<void(const ContentPage&)>& visit_page = nullptr);
 
   /// Pauses etcd and reads its database in `directory`, which throws `DamagedData`. A running etcd
   /// serves a damaged page structure without an error, and sends it to learners.
@@ -66,6 +71,8 @@ struct LocalMember {
   RpcClient local_etcd;
   std::optional<ChildProcess> etcd_process;
   bool has_unchecked_values = false;
+  /// The running etcd had a checksum for each value up to this revision.
+  std::int64_t checked_revision = 0;
 };
 
 }  // namespace zomara

@@ -56,6 +56,14 @@ std::optional<std::uint32_t> find_founder(const ClusterView& view) {
   });
 }
 
+/// A cluster that a majority serves is the current one, whatever an old disk holds.
+bool is_superseded(const ClusterView& view, const MemberStatus& voter) {
+  return !has_serving_majority(view) &&
+         count_members(view, [&](const MemberStatus& member) {
+           return std::max(member.term(), member.restore_term()) > voter.term();
+         }) > 0;
+}
+
 std::optional<std::uint32_t> find_awaited_member(const ClusterView& view) {
   for (std::uint32_t index = 0; index < view.members.size(); ++index) {
     if (!view.members[index] && !view.lost_members.contains(index)) {
@@ -130,18 +138,26 @@ bool is_confirmed_by_majority(const ClusterView& view, const MemberStatus& membe
          }) >= get_majority(view.members.size());
 }
 
+/// Decides between two copies that differ. Damage can remove a checksum, but creates no valid one.
+bool is_more_credible(const ClusterView& view, const MemberStatus& first,
+                      const MemberStatus& second) {
+  return is_confirmed_by_majority(view, first) ||
+         (!is_confirmed_by_majority(view, second) && !first.has_unchecked_values() &&
+          second.has_unchecked_values());
+}
+
 /// If the founder's disk is damaged, an intact one holds every entry that the founder has applied,
-/// so their digests overlap. Returns such a member with other data, a confirmed one if possible.
+/// so their digests overlap. Returns such a member with other data, a more credible one if
+/// possible.
 std::optional<std::uint32_t> find_contradicting_member(const ClusterView& view,
                                                        const MemberStatus& founder) {
   const auto get_key = [&](const MemberStatus& member) {
-    return std::pair(compare_data(founder, member) == false,
-                     is_confirmed_by_majority(view, member));
+    return std::pair(
+        compare_data(founder, member) == false && !is_more_credible(view, founder, member),
+        is_more_credible(view, member, founder));
   };
   const auto index = find_best_member(view, get_key);
-  return index && get_key(*view.members[*index]).first && !is_confirmed_by_majority(view, founder)
-             ? index
-             : std::nullopt;
+  return index && get_key(*view.members[*index]).first ? index : std::nullopt;
 }
 
 /// A restore that a later cluster used, or omitted, must not replace that cluster's writes.
@@ -218,7 +234,9 @@ std::optional<std::uint32_t> find_leading_member(const ClusterView& view) {
   const auto index = find_best_member(view, [](const MemberStatus& member) {
     return std::pair(member.is_leader(), member.term());
   });
-  return index && view.members[*index]->is_leader() ? index : std::nullopt;
+  return index && view.members[*index]->is_leader() && !is_superseded(view, *view.members[*index])
+             ? index
+             : std::nullopt;
 }
 
 StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous,
@@ -241,7 +259,7 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
   }
   const std::uint32_t founder = *find_founder(view);
   const auto other = find_contradicting_member(view, *view.members[founder]);
-  if (other && !is_confirmed_by_majority(view, *view.members[*other])) {
+  if (other && !is_more_credible(view, *view.members[*other], *view.members[founder])) {
     return {.wait_reason = fmt::format(
                 "store:{} and store:{} hold different data, and no majority decides; stop the one "
                 "with the damaged disk and run `zomara store start-without` for it",
@@ -256,7 +274,9 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
 
 bool is_cold_start_pending(const ClusterView& view) {
   return !find_awaited_member(view) && count_members(view, is_stopped) > 0 &&
-         count_members(view, [](const MemberStatus& member) { return member.has_leader(); }) == 0;
+         count_members(view, [&](const MemberStatus& member) {
+           return member.has_leader() && !is_superseded(view, member);
+         }) == 0;
 }
 
 bool has_earlier_joiner(std::uint32_t self_index, const ClusterView& view) {

@@ -27,7 +27,7 @@ struct StartDecision {
     wait,
     join,   ///< Enter the cluster of `leader_index` as a learner, with a new identity and no data.
     found,  ///< Start a one-member cluster from its own log, in `term`.
-    report_damage,  ///< It would found, but a majority of the members holds other data.
+    report_damage,  ///< It would found, but a more credible copy holds other data.
   };
   Action action = Action::wait;
   std::uint32_t leader_index = 0;
@@ -38,17 +38,17 @@ struct StartDecision {
 };
 
 /// `previous` is the round before `current`. A member founds a cluster only if the two rounds show
-/// that all members were stopped at one instant, and its log was then the most complete. Its data
-/// must equal that of a majority, or of every member that has a digest for one of its log's
-/// entries.
+/// that all members were stopped at one instant, and its log was then the most complete. No copy
+/// that is as credible as its own may hold other data after the same entry.
 StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous,
                            const ClusterView& current);
 
 /// True if a stopped member waits for a cold start that needs only the voters to stop: every member
-/// answers, and none has a leader.
+/// answers, and none has a leader other than a superseded one.
 bool is_cold_start_pending(const ClusterView& view);
 
-/// Returns the member that claims to lead in the newest term.
+/// Returns the member that claims to lead in the newest term. Unless a majority serves, it must not
+/// precede any member's term: a founder that was cut off and omitted remains a leader.
 std::optional<std::uint32_t> find_leading_member(const ClusterView& view);
 
 /// True if a member with an index below `self_index` answers and does not vote yet.

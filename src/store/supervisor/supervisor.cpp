@@ -51,7 +51,7 @@ std::optional<RaftLogTail> read_usable_log(const MemberDisk& disk) {
 /// Returns `wait` only if a damaged member should offer its data again.
 StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
   auto retry_time = Clock::now() + damaged_retry_delay;
-  const auto warning_time = Clock::now() + wait_warning_delay;
+  const auto start_time = Clock::now();
   std::string logged_reason;
   ClusterView previous;
   while (true) {
@@ -60,7 +60,7 @@ StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
     if (decision.action != StartDecision::Action::wait) {
       return decision;
     }
-    if (Clock::now() > warning_time && decision.wait_reason != logged_reason) {
+    if (Clock::now() > start_time + wait_warning_delay && decision.wait_reason != logged_reason) {
       logged_reason = decision.wait_reason;
       spdlog::warn("waiting: {}", logged_reason);
     }
@@ -70,38 +70,54 @@ StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
       return decision;
     }
     previous = std::move(current);
-    member.sleep_while_running(stopped_poll_period);
+    member.sleep_while_running(get_poll_period(start_time, stopped_poll_period));
   }
 }
 
-/// Adds what a cold start must know about the data in `disk`. Returns false if it is damaged.
-bool add_digests(const MemberDisk& disk, MemberStatus& status) {
+/// Runs `read_disk`, and marks `status` as damaged if that fails.
+void try_read(MemberStatus& status, const std::function<void()>& read_disk) {
   try {
-    for (StateDigest& state : replay_replica(disk.get_replica_directory()).digests) {
-      *status.add_digests() = std::move(state);
-    }
-    return true;
-  } catch (const DamagedData& error) {
+    read_disk();
+  } catch (const std::runtime_error& error) {
     spdlog::error("{}; the disk counts as empty", error.what());
-    return false;
+    status.set_is_damaged(true);
   }
 }
 
-MemberStatus make_stopped_status(const MemberDisk& disk, const std::optional<RaftLogTail>& tail,
-                                 bool has_failed) {
+void add_digests(const ReplayedReplica& replica, MemberStatus& status) {
+  status.mutable_digests()->Add(replica.digests.begin(), replica.digests.end());
+  status.set_has_unchecked_values(!compare_checksums(replica.content).unchecked_keys.empty());
+}
+
+void add_committed_write(const RaftLog& log, MemberStatus& status) {
+  const wal::Entry write = find_last_committed_write(log);
+  status.set_committed_write_term(write.term());
+  status.set_committed_write_index(write.index());
+}
+
+/// Reads `disk`, and sets `tail` if that has a usable log.
+MemberStatus make_stopped_status(const MemberDisk& disk, bool has_failed,
+                                 std::optional<RaftLogTail>& tail) {
   std::random_device random_device;
   MemberStatus status;
   status.set_phase(MemberStatus::STOPPED);
   status.set_stop_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
-  status.set_restore_term(disk.get_state().restore_term);
-  const bool has_data = tail && disk.get_content() > DiskContent::bootstrap;
-  status.set_is_damaged(has_failed || (has_data && !add_digests(disk, status)));
-  if (!status.is_damaged() && (tail || disk.get_content() == DiskContent::bootstrap)) {
+  status.set_is_damaged(has_failed);
+  if (disk.get_content() == DiskContent::restored) {
+    status.set_restore_term(disk.get_state().restore_term);
+  }
+  const fs::path directory = disk.get_replica_directory();
+  try_read(status, [&] {
+    tail = read_usable_log(disk);
+    if (tail && !has_failed && disk.get_content() > DiskContent::bootstrap) {
+      add_digests(replay_replica(directory), status);
+    }
+  });
+  if (!status.is_damaged() &&
+      (!status.digests().empty() || disk.get_content() == DiskContent::bootstrap)) {
     status.set_disk_content(to_index(disk.get_content()));
   } else if (tail) {
-    const wal::Entry write = find_last_committed_write(read_raft_log(disk.get_replica_directory()));
-    status.set_committed_write_term(write.term());
-    status.set_committed_write_index(write.index());
+    try_read(status, [&] { add_committed_write(read_raft_log(directory), status); });
   }
   if (tail) {
     status.set_term(tail->term);
@@ -113,39 +129,35 @@ MemberStatus make_stopped_status(const MemberDisk& disk, const std::optional<Raf
 
 /// `failure_count` is the number of consecutive failures to found a cluster.
 void become_voter(LocalMember& member, int& failure_count) {
-  // Joining needs nothing from this member's disk, which takes time to read.
-  std::optional<std::uint32_t> leader_index = find_leading_member(member.query_supervisors());
-  if (!leader_index) {
-    const bool has_failed = failure_count >= max_founding_failure_count;
-    const auto tail = read_usable_log(member.disk);
-    const MemberStatus status = make_stopped_status(member.disk, tail, has_failed);
-    member.status_server.set_status(status);
-    const StartDecision decision = wait_for_start_decision(member, has_failed);
-    member.status_server.set_status({});
-    if (decision.action == StartDecision::Action::wait) {
-      --failure_count;
-      throw MemberRestart("no other member can found a cluster, so this one tries again");
-    }
-    if (decision.action == StartDecision::Action::report_damage) {
-      throw DamagedData("this member's data differs from that of a majority");
-    }
-    if (decision.action == StartDecision::Action::join) {
-      leader_index = decision.leader_index;
-    } else {
-      ++failure_count;
-      try {
-        found_cluster(member, tail, decision,
-                      status.digests().empty() ? 0 : status.digests().rbegin()->digest());
-      } catch (const MemberInterruption&) {
-        --failure_count;
-        throw;
-      }
-    }
+  // Joining a serving majority needs nothing from this member's disk, which takes time to read.
+  const ClusterView view = member.query_supervisors();
+  if (const auto index = find_leading_member(view); index && has_serving_majority(view)) {
+    return join_cluster(member, *index);
   }
-  if (leader_index) {
-    join_cluster(member, *leader_index);
+  const bool has_failed = failure_count >= max_founding_failure_count;
+  std::optional<RaftLogTail> tail;
+  const MemberStatus status = make_stopped_status(member.disk, has_failed, tail);
+  member.status_server.set_status(status);
+  const StartDecision decision = wait_for_start_decision(member, has_failed);
+  member.status_server.set_status({});
+  if (decision.action == StartDecision::Action::wait) {
+    --failure_count;
+    throw MemberRestart("no other member can found a cluster, so this one tries again");
   }
-  failure_count = 0;
+  if (decision.action == StartDecision::Action::report_damage) {
+    throw DamagedData("this member's data differs from a more credible copy");
+  }
+  if (decision.action == StartDecision::Action::join) {
+    return join_cluster(member, decision.leader_index);
+  }
+  ++failure_count;
+  try {
+    found_cluster(member, tail, decision,
+                  status.digests().empty() ? 0 : status.digests().rbegin()->digest());
+  } catch (const MemberInterruption&) {
+    --failure_count;
+    throw;
+  }
 }
 
 void stop_etcd(LocalMember& member) {
@@ -169,6 +181,7 @@ void supervise_store_member(NodeConfig config) {
     check_installed_etcd();  // The package may have been replaced since the last start.
     try {
       become_voter(member, founding_failure_count);
+      founding_failure_count = 0;
       restart_delay = {};
       monitor_voter(member);
     } catch (const DamagedData& error) {

@@ -78,18 +78,21 @@ class VoterMonitor {
       add_missing_checksums();
     }
 
-    const ClusterView view = is_serving ? ClusterView{} : member_.query_supervisors();
+    // A quorum that is no majority of all members can outlast the founding of another cluster.
+    const ClusterView view =
+        is_serving && has_majority_quorum_ ? ClusterView{} : member_.query_supervisors();
     if (cold_start_timer_.observe_condition(is_cold_start_pending(view))) {
       throw MemberRestart("the running members have no quorum, so all stop for a cold start");
     }
-    if (rejoin_timer_.observe_condition(has_serving_member(view))) {
+    if (rejoin_timer_.observe_condition(!is_serving && has_serving_member(view))) {
       throw MemberRestart("other members serve and this one does not");
     }
     if (is_serving) {
       has_served_ = true;
       return serving_poll_period;
     }
-    return has_served_ && has_voter_majority_ ? election_poll_period : starting_poll_period;
+    return has_served_ && has_voter_majority_ ? election_poll_period
+                                              : get_poll_period(start_time_, starting_poll_period);
   }
 
   /// Returns early if another member exits.
@@ -111,10 +114,10 @@ class VoterMonitor {
     if (Clock::now() >= next_database_check_time_ &&
         member_.status_server.take_verification_request()) {
       member_.verify_database(member_.disk.get_replica_directory());
-      member_.verify_content(read_content({&member_.local_etcd}));
+      member_.verify_content();
       next_database_check_time_ = Clock::now() + database_check_spacing;
     } else if (is_serving && has_new_damage_report()) {
-      member_.verify_content(read_content({&member_.local_etcd}));
+      member_.verify_content();
     }
   }
 
@@ -123,9 +126,8 @@ class VoterMonitor {
     if (!member_.has_unchecked_values || Clock::now() < next_checksum_time_) {
       return;
     }
-    std::vector<StoreContent> copies{read_content({&member_.local_etcd})};
+    std::vector<StoreContent> copies{member_.verify_content()};
     const ChecksumReport report = compare_checksums(copies.front());
-    member_.has_unchecked_values = !report.unchecked_keys.empty();
     if (member_.has_unchecked_values && report.is_writer_current) {
       const ClusterView view = member_.query_supervisors();
       for (std::size_t index = 0; index < view.members.size(); ++index) {
@@ -180,7 +182,9 @@ class VoterMonitor {
       const std::size_t voter_count =
           std::count_if(list->members().begin(), list->members().end(),
                         [](const etcd::Member& entry) { return !entry.is_learner(); });
-      has_voter_majority_ = voter_count >= get_majority(member_.supervisors.get_target_count());
+      const std::size_t majority = get_majority(member_.supervisors.get_target_count());
+      has_voter_majority_ = voter_count >= majority;
+      has_majority_quorum_ = get_majority(voter_count) >= majority;
       member_.network.set_client_port_open(has_voter_majority_);
     }
   }
@@ -242,6 +246,7 @@ class VoterMonitor {
   MonotonicTime start_time_ = Clock::now();
   ConditionTimer space_alarm_timer_{space_alarm_duration};
   bool has_voter_majority_ = false;
+  bool has_majority_quorum_ = false;
   bool has_served_ = false;
   std::int64_t verified_revision_ = 0;
   MonotonicTime next_database_check_time_;

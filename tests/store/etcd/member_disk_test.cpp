@@ -54,6 +54,14 @@ TEST_F(MemberDiskTest, RejectsUnknownFormatVersion) {
   EXPECT_INPUT_ERROR(open_disk(), "member.toml line 1: format_version is 2, expected 1");
 }
 
+TEST_F(MemberDiskTest, FlippedBitIsDamageAndNotANewerFormat) {
+  bootstrap_store_member(directory.get_path());
+  std::string text = read_file(directory / "member.toml");
+  text[text.find('1')] ^= 2;
+  write_file(directory / "member.toml", text);
+  EXPECT_EQ(open_disk().get_content(), DiskContent::empty);
+}
+
 TEST(DamagedMemberDisk, CountsAsEmptyAndKeepsItsReplicaUntilItIsReplaced) {
   const TemporaryDirectory directory;
   std::filesystem::create_directory(directory / "etcd-4");

@@ -52,8 +52,9 @@ const MemberStatus empty_disk = make_stopped(DiskContent::empty);
 const MemberStatus bootstrap_disk = make_stopped(DiskContent::bootstrap);
 
 TEST(MembershipRules, JoinsNewestLeaderWhateverItsOwnDiskHolds) {
-  const ClusterView view{
-      {make_replica(9, 900), make_voter(true, true, 2), make_voter(true, true, 3)}};
+  ClusterView view{{make_replica(9, 900), make_voter(true, true, 2), make_voter(true, true, 3)}};
+  view.members[1]->set_is_serving(true);
+  view.members[2]->set_is_serving(true);
   const StartDecision decision = decide_start(0, {}, view);
   EXPECT_EQ(decision.action, Action::join);
   EXPECT_EQ(decision.leader_index, 2);
@@ -82,6 +83,16 @@ TEST(MembershipRules, FounderThatDiffersFromAMajorityReportsDamage) {
               ElementsAre(0));
 }
 
+TEST(MembershipRules, CopyWithEveryChecksumOutranksOneThatDiffersAndLacksSome) {
+  ClusterView view{{make_digested_replica(500, 502, 1), make_digested_replica(498, 500, 7),
+                    make_digested_replica(200, 201, 3)}};
+  view.members[1]->set_has_unchecked_values(true);
+  EXPECT_THAT(find_founders(view), ElementsAre(0));
+  view.members[0]->set_has_unchecked_values(true);
+  view.members[1]->set_has_unchecked_values(false);
+  EXPECT_EQ(decide_start(0, view, view).action, Action::report_damage);
+}
+
 TEST(MembershipRules, NoMemberFoundsWhileCopiesDifferWithoutAMajority) {
   const MemberStatus intact = make_digested_replica(498, 500, 1);
   const MemberStatus damaged = make_digested_replica(500, 502, 7);
@@ -92,6 +103,16 @@ TEST(MembershipRules, NoMemberFoundsWhileCopiesDifferWithoutAMajority) {
     EXPECT_THAT(decide_start(0, view, view).wait_reason, HasSubstr("store:0 and store:1 hold"));
   }
   EXPECT_THAT(find_founders({{std::nullopt, intact, lagging}, {0}}), ElementsAre(1));
+}
+
+TEST(MembershipRules, NoMemberJoinsALeaderOfAMinorityThatALogSupersedes) {
+  ClusterView view{{make_voter(true, true, 4), make_replica(9, 900), empty_disk}};
+  EXPECT_EQ(decide_start(1, view, view).action, Action::wait);
+  EXPECT_EQ(decide_start(2, view, view).action, Action::wait);
+  EXPECT_TRUE(is_cold_start_pending(view));
+  view.members[0]->set_term(10);
+  EXPECT_EQ(decide_start(1, view, view).action, Action::join);
+  EXPECT_FALSE(is_cold_start_pending(view));
 }
 
 TEST(MembershipRules, LastTermOutranksLastIndex) {

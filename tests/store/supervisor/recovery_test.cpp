@@ -261,6 +261,23 @@ TEST_F(RecoveryRealTime, StartsWithoutLostMemberOnCommand) {
   expect_all_keys();
 }
 
+TEST_F(RecoveryRealTime, OmittedFounderThatStillLeadsReplacesNothing) {
+  start_cluster();
+  cluster.kill_all_members();
+  cluster.start_member(0);
+  start_store_without(cluster.get_config(0), {1, 2}, true);
+  cluster.set_isolation({Role::store, 0}, {true, true});
+  cluster.start_member(1);
+  cluster.start_member(2);
+  start_store_without(cluster.get_config(1), {0}, false);
+  write_keys(5);
+  cluster.kill_member(1);
+  cluster.kill_member(2);
+  cluster.set_isolation({Role::store, 0}, {});
+  cluster.start_all_members();
+  expect_all_keys();
+}
+
 TEST_F(RecoveryRealTime, SingleVoterConfirmsNothing) {
   start_cluster();
   write_keys(10);
@@ -453,6 +470,53 @@ TEST_F(RecoveryRealTime, FounderWithAnUnreadableDatabaseDoesNotBlockTheOthers) {
   write_file(get_database_path(0), read_file(get_database_path(0)).replace(0, 8192, 8192, '\0'));
   cluster.start_all_members();
   expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, UnreadableLogDoesNotBlockTheOthers) {
+  start_cluster();
+  write_keys(5);
+  cluster.kill_all_members();
+  std::filesystem::create_directory(
+      get_wal_directory(MemberDisk(cluster.get_config(0).data_directory).get_replica_directory()) /
+      "unreadable.wal");
+  cluster.start_all_members();
+  expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, VoterThatLosesAChecksumDoesNotKeepALearnerOut) {
+  start_cluster();
+  write_to_databases("crew");
+  cluster.kill_member(follower);
+  start_cluster();  // That member has now verified the note.
+  const std::uint32_t joiner = 3 - leader - follower;
+  damage_database(follower, "!sum/note/crew",
+                  [](std::string& bytes, std::size_t offset) { bytes[offset] ^= 0x10; });
+  cluster.kill_member(joiner);
+  cluster.start_all_members();
+  expect_note();
+}
+
+// A lagging peer's answer would give it its former, voting identity.
+TEST(FiveMembersRealTime, JoinerAsksOnlyTheLeaderForItsIdentity) {
+  StoreCluster cluster(5);
+  cluster.start_all_members();
+  cluster.kill_member(0);  // etcd asks the peers in the order of their indexes.
+  std::atomic<int> request_count = 0;
+  std::atomic<int> identity_request_count = 0;
+  const NodeConfig& config = cluster.get_config(0);
+  const HttpServer peer(config.self.get_endpoint(to_index(StorePort::peer)), config.tls,
+                        [&](const HttpRequest& request, const HttpResponder& respond) {
+                          ++request_count;
+                          identity_request_count += request.target == "/members" ? 1 : 0;
+                          respond({.status = 500});
+                        });
+  const std::uint32_t joiner = cluster.wait_for_leader() == 1 ? 2 : 1;
+  cluster.kill_member(joiner);
+  cluster.start_member(joiner);
+  wait_until("the join", [&] {
+    return cluster.get_client().count_serving_members() == 4 && request_count > 0;
+  });
+  EXPECT_EQ(identity_request_count, 0);
 }
 
 TEST_F(RecoveryRealTime, WritesWithoutChecksumsAreNoDamage) {
