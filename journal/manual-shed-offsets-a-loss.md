@@ -9,7 +9,8 @@ for over 20 s. The relay subtracted it, and waited until its deadline, when it h
 **Fix.** Only the surplus that arose in the 2 s before the loss offsets it. An older one counts only if the loss could be that load's
 return: it is no certain trip, and at most 2.5 times the surplus. Studies with no network went from 5 of 6 broken to 0. No cost was seen.
 
-**What remains.** With 46 cut off, 1 of 12 fresh studies still broke (10 before), and the one real rerun shed 114%. Both were trips of G06,
-and neither was traced.
+**A second cause.** With the 46 cheapest cut off, G06's trip still shed 114%. Those relays hold the whole amount, see no fleet,
+and used the 107% that allows for crashed relays. None had crashed, and one feeder is 5% of that loss. A loss that is not urgent
+now gets 100% at first, and top-ups add what failed relays leave. With no network and a tenth crashed, its relief can take 3.6 s.
 
 **Tests.** Scenarios `blackout-trip-after-manual-shed` and `cut-off-relays-trip-after-manual-shed`.

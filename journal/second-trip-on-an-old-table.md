@@ -30,4 +30,20 @@ load moved top-ups by a feeder, and broke `blackout` seed 4.
 **What remains.** A trip changes how its neighbours swing, which no scale factor describes. At night G04 after G03 sheds
 two thirds, and after G01 a quarter too much. Exact sizes need signatures for each pair of units.
 
-**Tests.** Scenarios `blackout-second-trip-after-incident` and `cut-off-relays-second-trip`; known failure `blackout-neighbour-trips-next`.
+**Tests.** Scenarios `blackout-second-trip-after-incident` and `cut-off-relays-second-trip`.
+
+## Completing the second shed from frequency
+
+Two losses 10 to 18 s apart with no network (`cut_off`, harness) still broke a promise in 42 of 153 runs, and now in 21.
+
+- Top-ups counted the imbalance that the first incident had left. They now subtract what was measured before the loss.
+- They trusted the first size whatever its error. That error now counts, and an outlier's weight rises smoothly.
+- A slow second loss gets 85% of its quartile at first, and a large top-up leaves a fifth to the next.
+- A relay that identified no loss made no top-up. It now adopts the measured imbalance.
+- A fit in the changed grid may have twice the error.
+- The emergency rule answered the swing after a shed. It now needs a new trough.
+
+Smaller first steps for a *first* loss gained nothing: 0.92 of the quartile traded over-sheds for under-sheds. A lower threshold
+for concluding that the network is down opened relays beyond a working fleet's amount.
+
+**Tests.** Scenarios `blackout-neighbour-trips-next`, which was a known failure, and `blackout-largest-trip-comes-second`.

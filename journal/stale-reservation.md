@@ -1,8 +1,12 @@
-# A concentrator repeated a reservation that had ended
+# Replaced relays opened on a round that one concentrator still repeated
 
-An independent model tester of the trip path found 122 to 130% shed, in 3 of 3 runs. Sixteen relays were paused over a
-trip and replaced. One concentrator was cut off over the replacing round, and refused it afterwards as expired. Its
-summaries went on carrying the first round with its reservation, on which the resumed relays opened.
+**Found by** an independent tester. Paused relays were replaced while one concentrator was isolated. It kept broadcasting the
+first round, which reserved their load. They resumed, opened on it, and 122 to 130% was shed.
 
-A concentrator now also stores a newer round that has expired. It opens nothing, and only replaces the older one in
-summaries. Test: the scenario `concentrator-misses-replacement-round`.
+**Cause.** A relay took the expired round of any one summary for the newest.
+
+**Fix.** Two concentrators must report the round, or one for 130 ms, with no later round from any.
+
+**Cost.** A reconnected relay opens up to 40 ms later.
+
+**Tests.** Scenario `concentrator-repeats-old-reservation`; `Protection.FollowsTheReservationOfOneConcentratorOnlyIfNoOtherReportsALaterRound`.

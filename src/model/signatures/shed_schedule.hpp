@@ -112,6 +112,14 @@ struct ShedSchedule {
     return std::min(standalone_loss_mw, load_mw / 10);
   }
 
+  /// A lasting imbalance above this is a loss that connected relays would have shed.
+  double get_unshed_mw(double load_mw) const { return get_standalone_mw(load_mw) / 4; }
+
+  /// The surplus that a shed may leave, for an `inertia` in MW for each Hz/s.
+  double get_safe_surplus_mw(double inertia) const {
+    return safe_surplus_share * urgent_hz_per_s * inertia;
+  }
+
   double standalone_loss_mw;
   int jump_count;          ///< The frequency samples that one phase jump disturbs.
   int confirmation_count;  ///< By then the fall of frequency tells a loss from a phase jump.

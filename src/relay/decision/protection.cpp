@@ -262,6 +262,18 @@ struct Protection::Implementation {
     }
   }
 
+  /// Whether no round can have followed `round`, which has expired. A concentrator that missed a
+  /// later one repeats it, so a second must agree, unless no other is heard.
+  bool confirm_newest_round(GridTime now, std::uint32_t concentrator,
+                            const wire::ShedRound& round) {
+    if (round.issued_ns() > missed_round.issued_ns) {
+      missed_round = {round.issued_ns(), concentrator, now};
+    }
+    return round.issued_ns() == missed_round.issued_ns &&
+           (concentrator != missed_round.concentrator ||
+            now - missed_round.time >= connection_timeout);
+  }
+
   /// While the newest round reserves the load of silent relays, none of them has been replaced. A
   /// relay that reconnects by its deadline therefore opens, although the round has expired.
   void follow_reservation(Now now, const wire::ShedRound& round, ProtectionOutput& output) {
@@ -307,6 +319,13 @@ struct Protection::Implementation {
 
   double round_amount_mw = 0;
   std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
+
+  /// The newest round that arrived only after its expiry, and its first summary.
+  struct {
+    std::int64_t issued_ns = 0;
+    std::uint32_t concentrator = 0;
+    GridTime time;
+  } missed_round;
 };
 
 Protection::Protection(const ProtectionSettings& settings)
@@ -390,7 +409,8 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
   }
   if (has_round && state.scheme == Scheme::adaptive) {
     state.follow_round(now, summary, output);
-  } else if (is_valid && is_timely && has_missed_round && state.scheme == Scheme::adaptive) {
+  } else if (is_valid && is_timely && has_missed_round && state.scheme == Scheme::adaptive &&
+             state.confirm_newest_round(now.grid, concentrator, round)) {
     state.follow_reservation(now, round, output);
   }
 }

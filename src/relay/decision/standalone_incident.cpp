@@ -21,7 +21,17 @@ constexpr double governor_sigma = 0.01;
 constexpr double typical_surplus_share = 0.02;
 constexpr double typical_surplus_sigma = 0.06;
 
-/// A remainder this far from the expected one is a further loss, or relays that missed the first.
+/// The other relays' amounts differ from this one's by about this share of its own error.
+constexpr double disagreement_share = 0.5;
+
+/// Load follows one bus's voltage with about this exponent. That change is no part of the deficit.
+constexpr double voltage_exponent = 0.4;
+
+/// The voltage term explains the rest of the surplus that was simulated for the source.
+constexpr double surplus_weight = 0.3;
+
+/// A remainder this far from the expected one is as likely to be a further loss, or relays that
+/// missed the first.
 constexpr double outlier_sigmas = 3;
 
 /// A smaller remainder is further from the edge of the tolerance than a top-up's own error.
@@ -29,6 +39,9 @@ constexpr double min_top_up_share = 0.04;
 
 /// Customers lose slightly less than the deficit on average.
 constexpr double margin_share = 0.01;
+
+/// The ranks of a top-up can hold a quarter more than expected, so the next one takes this share.
+constexpr double postponed_share = 0.2;
 
 /// A connected fleet leaves at most the tolerance of 10%, and one swing measures that to 3%.
 constexpr double max_connected_share = 0.13;
@@ -42,10 +55,12 @@ constexpr double max_recovery_share = 0.05;
 }  // namespace
 
 StandaloneIncident::StandaloneIncident(const IdentifiedLoss& loss, SwingModel model,
-                                       double dropped_mw, bool is_network_down)
+                                       double dropped_mw, double baseline_mw, bool is_network_down)
     : onset_index_(loss.onset_index),
       model_(std::move(model)),
       deficit_mw_(loss.posterior.compute_quantile_mw(0.5) - dropped_mw),
+      deficit_sigma_mw_(loss.posterior.merge_estimates(&LossComponent::get_size).sigma_mw),
+      baseline_mw_(baseline_mw),
       ordered_mw_((1 - min_top_up_share) * loss.posterior.compute_quantile_mw(order_risk) -
                   dropped_mw),
       tabled_probability_(loss.posterior.sum_probability(&LossComponent::is_tabled)),
@@ -57,6 +72,20 @@ StandaloneIncident::StandaloneIncident(const IdentifiedLoss& loss, SwingModel mo
   if (const std::optional<std::uint32_t> unit = loss.posterior.find_best_component().unit) {
     model_.set_trip(*unit, onset_index_);
   }
+}
+
+double StandaloneIncident::measure_remainder_mw(const RemainderInputs& inputs, SampleIndex first,
+                                                SampleIndex last) const {
+  const Trace& trace = inputs.trace;
+  const std::optional<double> voltage_pu = trace.find_median(&TracePoint::voltage_pu, first, last);
+  const SampleIndex before = onset_index_ - ShedSchedule::max_fault_count;
+  const std::optional<double> earlier_pu =
+      trace.find_median(&TracePoint::voltage_pu, before - swing_period_count, before);
+  double rise_pu = voltage_pu && earlier_pu ? *voltage_pu - *earlier_pu : 0;
+  // An undervoltage can be local, so it must not make a connected fleet's shed appear short.
+  rise_pu = is_network_down_ ? rise_pu : std::max(0.0, rise_pu);
+  return measure_imbalance_mw(trace, model_, first, last, inputs.schedule.jump_count) +
+         surplus_weight * surplus_.mean_mw - voltage_exponent * rise_pu * model_.get_load_mw();
 }
 
 double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
@@ -73,40 +102,53 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
   }
   last_check_index_ = now;
   const SampleIndex first = now - balance_count;
-  const auto measure_remainder_mw = [&](SampleIndex start, SampleIndex end) {
-    return measure_imbalance_mw(inputs.trace, model_, start, end, schedule.jump_count) +
-           surplus_.mean_mw;
-  };
-  const double measured_mw = measure_remainder_mw(first, now);
+  const double measured_mw = measure_remainder_mw(inputs, first, now) - baseline_mw_;
   if (!is_network_down_) {
+    // A loss that was too small to act on may be one that connected relays leave unshed.
+    const double max_connected_mw =
+        std::max(max_connected_share * deficit_mw_ + surplus_.sigma_mw,
+                 inputs.shed_mw > 0 ? 0 : schedule.get_unshed_mw(model_.get_load_mw()));
     // Connected relays may leave a further loss for one half of the window, but not for both.
     const auto is_short = [&](SampleIndex start, SampleIndex end) {
-      return measure_remainder_mw(start, end) - surplus_.sigma_mw >
-             max_connected_share * deficit_mw_;
+      return measure_remainder_mw(inputs, start, end) - std::max(0.0, baseline_mw_) >
+             max_connected_mw;
     };
     is_network_down_ =
         is_short(first, first + swing_period_count) && is_short(now - swing_period_count, now);
+    // A tenth of the relays cannot add half of a top-up, so the others have made it too.
+    is_network_down_ |= top_up_mw_ > 0 && measured_mw_ - measured_mw > top_up_mw_ / 2;
   }
+  measured_mw_ = measured_mw;
+  top_up_mw_ = 0;
   const double expected_mw = deficit_mw_ - (1 - failed_share) * inputs.shed_mw;
   const double expected_variance =
       failed_share * inputs.feeder_mw * inputs.shed_mw +
-      std::pow((table_sigma + (1 - tabled_probability_) * untabled_sigma) * deficit_mw_, 2);
+      std::pow((table_sigma + (1 - tabled_probability_) * untabled_sigma) * deficit_mw_, 2) +
+      std::pow(disagreement_share * deficit_sigma_mw_, 2);
   const double variance = expected_variance + std::pow(surplus_.sigma_mw, 2) +
                           std::pow(governor_sigma * deficit_mw_, 2);
-  const bool is_outlier =
-      std::abs(measured_mw - expected_mw) > outlier_sigmas * std::sqrt(variance);
+  const double error_mw = measured_mw - expected_mw;
+  const double outlier_probability =
+      1 / (1 + std::exp((outlier_sigmas * outlier_sigmas - error_mw * error_mw / variance) / 2));
   const double remainder_mw =
-      std::lerp(expected_mw, measured_mw, is_outlier ? 1 : expected_variance / variance) -
+      expected_mw + std::lerp(expected_variance / variance, 1, outlier_probability) * error_mw -
       inputs.credit_mw;
-  deficit_mw_ += is_network_down_ && is_outlier ? std::max(0.0, measured_mw - expected_mw) : 0;
-  if (remainder_mw < (is_network_down_ ? min_top_up_share : 2 * min_top_up_share) * deficit_mw_) {
+  deficit_mw_ += is_network_down_ ? outlier_probability * std::max(0.0, error_mw) : 0;
+  if (remainder_mw < (is_network_down_ ? min_top_up_share : 2 * min_top_up_share) * deficit_mw_ ||
+      (!is_network_down_ && inputs.shed_mw == 0)) {
     return 0;
   }
-  const double mw = (remainder_mw - margin_share * deficit_mw_) / (1 - failed_share);
-  // Within the fleet's least amount, an opening is in order whether or not the network works.
-  return is_network_down_
-             ? mw
-             : std::min({mw, measured_mw - surplus_.sigma_mw, ordered_mw_ - inputs.shed_mw});
+  const bool is_last = now + schedule.get_settling_count() + balance_count >
+                       onset_index_ + ShedSchedule::incident_count;
+  const double margin_mw =
+      std::max(margin_share * deficit_mw_, is_last ? 0 : postponed_share * remainder_mw);
+  const double mw = (remainder_mw - margin_mw) / (1 - failed_share);
+  // Within the fleet's least amount, an opening is in order whether or not the network works. With
+  // no network, a relay whose own steps were cautious catches up with the others.
+  const double ordered_step_mw = ordered_mw_ - inputs.shed_mw;
+  top_up_mw_ = is_network_down_ ? std::max(mw, ordered_step_mw - inputs.credit_mw)
+                                : std::min({mw, measured_mw - surplus_.sigma_mw, ordered_step_mw});
+  return top_up_mw_;
 }
 
 /// The governors' swing can leave the steady band again near the end of the incident.

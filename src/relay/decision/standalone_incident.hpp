@@ -15,32 +15,42 @@ struct RemainderInputs {
   double feeder_mw = 0;  ///< The mean load of a feeder.
 };
 
-/// A loss that a cut-off relay has acted on. With no network, it completes the shed.
+/// A loss that a cut-off relay has found. With no network, it completes the shed.
 class StandaloneIncident {
  public:
-  /// `dropped_mw` is the surplus before the loss.
+  /// `dropped_mw` is load that dropped just before the loss, and offsets it. `baseline_mw` is the
+  /// imbalance before both, which is no part of the deficit.
   StandaloneIncident(const IdentifiedLoss& loss, SwingModel model, double dropped_mw,
-                     bool is_network_down);
+                     double baseline_mw, bool is_network_down);
 
   /// Returns the MW of the table to add at the newest sample.
   double size_top_up(const RemainderInputs& inputs);
   double size_recovery(const RemainderInputs& inputs);
 
   SampleIndex get_onset_index() const { return onset_index_; }
+  double get_baseline_mw() const { return baseline_mw_; }
   const SwingModel& get_model() const { return model_; }
   bool is_network_down() const { return is_network_down_; }
   void record_fleet_opening() { is_network_down_ = false; }
 
  private:
+  /// The MW that is still unshed from `first` to `last`, with the baseline.
+  double measure_remainder_mw(const RemainderInputs& inputs, SampleIndex first,
+                              SampleIndex last) const;
+
   SampleIndex onset_index_;
   SwingModel model_;
   double deficit_mw_;
+  double deficit_sigma_mw_;
+  double baseline_mw_;
   double ordered_mw_;  ///< What a connected fleet has certainly shed.
   double tabled_probability_;
   PowerEstimate surplus_;
   bool is_network_down_;
 
   SampleIndex last_check_index_ = 0;
+  double measured_mw_ = 0;  ///< The remainder at that check, and the top-up that it caused.
+  double top_up_mw_ = 0;
   double recovery_mw_ = 0;
 };
 

@@ -10,6 +10,10 @@ namespace {
 /// A cut-off relay must open within this share of a loss.
 constexpr double promised_share = 0.6;
 
+/// The amount for a loss of known size. It also covers the promised share of a loss that is a fifth
+/// larger, as a neighbouring unit's can be, and stays within what the fleet reserves.
+constexpr double own_share = 0.72;
+
 // The positions that connected relays reach, as shares of the deficit: for a loss that they shed on
 // schedule, and for one that they have held.
 constexpr double fleet_share = 0.95;
@@ -20,6 +24,14 @@ constexpr double min_held_share = 0.8;
 /// rest of the tolerance for the last feeder, if no relay has failed.
 constexpr double blackout_ratio = 1.07;
 constexpr double blackout_quantile = 0.25;
+
+/// The ratio if frequency leaves time for top-ups. One feeder is a larger share of such a loss, and
+/// the cheapest relays may be the only ones that are cut off, with none failed.
+constexpr double slow_loss_ratio = 1;
+
+/// That ratio after an earlier incident with no network. The model then describes another grid, and
+/// its sizes can be a quarter too large.
+constexpr double changed_grid_ratio = 0.85;
 
 /// A conclusion about the fleet's openings needs this probability.
 constexpr double certainty = 0.98;
@@ -63,21 +75,38 @@ constexpr double emergency_share = 0.35;
 /// Averaging over this time removes most of a fast swing.
 constexpr int emergency_window_count = count_samples(300ms);
 
+/// A fall has an urgency once it has used `fall_share` of the way to the minimum frequency, and
+/// would reach that within `horizon_s`.
+struct UrgencyLimit {
+  double fall_share = 0;
+  double horizon_s = 0;
+};
+constexpr UrgencyLimit no_network_limit{0.25, 1.5};
+constexpr UrgencyLimit hold_limit{0.52, 1};
+constexpr UrgencyLimit critical_limit{0.625, 0.6};
+/// An opening in the substation may be the fleet's, which needs this long to stop the fall.
+constexpr UrgencyLimit critical_limit_after_opening{0.73, 0.6};
+
+// After a shed, one bus can swing this share of the way to the minimum frequency below its earlier
+// trough with no further loss. Beyond the second share, there is no time to tell.
+constexpr double trough_margin_share = 0.08;
+constexpr double max_trough_share = 0.8;
+
 double get_credit_mw(const wire::TableHeader& header) {
   return header.reserve_credit() * header.dependable_reserve_mw();
 }
 
 /// The table position at which staying closed and opening are equally likely to break a promise.
 /// No opening is required for a loss under `min_loss_mw`, or beyond what the fleet sheds.
+/// `is_answered` means that others have shed for the loss, whatever `dropped_mw` offsets.
 double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss_mw,
-                                 double dropped_mw, double opening_risk) {
+                                 double dropped_mw, bool is_answered, double opening_risk) {
   const bool is_certain = posterior.evidence > certain_evidence;
   double low_mw = 0;
   double high_mw = posterior.compute_quantile_mw(0.5);
   for (int bit_count = 0; bit_count < 10; ++bit_count) {
     const double mw = (low_mw + high_mw) / 2;
-    const double requiring_mw =
-        std::max(mw / ShedSchedule::cut_off_share, fleet_share * min_loss_mw);
+    const double requiring_mw = std::max(mw / own_share, fleet_share * min_loss_mw);
     double required = 0;
     double forbidden = 0;
     for (const LossComponent& loss : posterior.components) {
@@ -87,7 +116,7 @@ double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss
           (loss.is_overdue && (loss.is_tabled || is_certain) ? late_fleet_probability : 1) *
           loss.probability *
           (opening_risk + (share > 0 ? loss.compute_probability_below(mw / share) : 1));
-      if (share > promised_share) {
+      if (share > promised_share || (is_answered && loss.returned_mw == 0)) {
         required += loss.probability * (1 - loss.compute_probability_below(requiring_mw));
       }
     }
@@ -99,6 +128,12 @@ double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss
 bool may_be_returning_load(const LossPosterior& posterior, double dropped_mw) {
   return posterior.compute_quantile_mw(0.5) < max_return_ratio * dropped_mw &&
          posterior.sum_probability(&LossComponent::is_tabled) < certainty;
+}
+
+/// Whether a breaker of the substation, or a jump of frequency, shows a shed for `loss`.
+bool has_seen_shed(const IdentifiedLoss& loss, const SampleHistory& history) {
+  return history.opening_index >= loss.onset_index ||
+         loss.posterior.sum_probability(&LossComponent::is_shed) > certainty;
 }
 
 /// The highest of the newest samples, so that no phase jump can lower it.
@@ -140,6 +175,15 @@ bool is_fit_spoiled_by_openings(const IdentifiedLoss& loss, const Trace& trace,
          find_sustained_hz(trace, schedule.jump_count) < -schedule.low_fall_hz / 2 &&
          !find_voltage_dip(trace, loss.onset_index - signature_length, schedule.jump_count)
               .is_fault();
+}
+
+/// Whether a line fault that began with `loss` can explain its signature. The clearing of such a
+/// fault passes for a shed, while connected relays wait for the generation to return.
+bool may_hide_fault(const IdentifiedLoss& loss, const Trace& trace, int jump_count) {
+  const LossPosterior& posterior = loss.posterior;
+  return posterior.evidence < certain_evidence &&
+         posterior.sum_probability(&LossComponent::is_tabled) < 0.5 &&
+         find_voltage_dip(trace, loss.onset_index - jump_count, jump_count).is_fault();
 }
 
 }  // namespace
@@ -210,6 +254,7 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
   }
   const SampleIndex now = identifier.get_trace().get_newest_index();
   adopt_fleet_loss(identifier, inputs);
+  adopt_imbalance(identifier, inputs);
   std::optional<ShedStep> step = size_identified_loss(identifier, inputs);
   if (!step && !inputs.is_voltage_decaying) {
     step = size_fall(identifier, inputs);
@@ -254,7 +299,31 @@ void StandaloneScheme::adopt_fleet_loss(const LossIdentifier& identifier,
                            .unit = step.unit};
   SwingModel model = make_swing_model(identifier, inputs, step.onset_index);
   incident_.emplace(IdentifiedLoss{step.onset_index, {.components = {loss}}}, std::move(model), 0,
-                    false);
+                    0, false);
+}
+
+/// With no network, a relay that has identified no loss still takes part in its top-ups.
+void StandaloneScheme::adopt_imbalance(const LossIdentifier& identifier,
+                                       const StandaloneInputs& inputs) {
+  const Trace& trace = identifier.get_trace();
+  const SampleIndex now = trace.get_newest_index();
+  if (incident_ || !was_network_down_ || now % signature_length != 0 ||
+      find_sustained_hz(trace, schedule_.jump_count) > -schedule_.low_fall_hz) {
+    return;
+  }
+  const SampleIndex onset = now - swing_period_count / 2;
+  SwingModel model = make_swing_model(identifier, inputs, onset);
+  const auto measure_mw = [&](SampleIndex last) {
+    return measure_imbalance_mw(trace, model, last - swing_period_count, last,
+                                schedule_.jump_count);
+  };
+  const double baseline_mw = measure_mw(onset - swing_period_count);
+  const double mw = measure_mw(now) - std::max(0.0, baseline_mw);
+  if (mw > schedule_.get_unshed_mw(model.get_load_mw())) {
+    const LossComponent loss{.probability = 1, .mean_mw = mw, .sigma_mw = mw};
+    incident_.emplace(IdentifiedLoss{onset, {.components = {loss}}}, std::move(model), 0,
+                      baseline_mw, true);
+  }
 }
 
 /// `is_overdue` means that connected relays did not shed `loss` when they should have.
@@ -271,7 +340,8 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     return -measure_imbalance_mw(trace, model, last - swing_period_count / 2, last,
                                  schedule_.jump_count);
   };
-  double dropped_mw = measure_surplus_mw(first);
+  const double surplus_mw = measure_surplus_mw(first);
+  double dropped_mw = surplus_mw;
   // An older surplus, such as that of a manual shed, offsets only a loss that may be its end.
   if (!may_be_returning_load(posterior, dropped_mw)) {
     dropped_mw -= std::max(0.0, measure_surplus_mw(first - net_step_count));
@@ -281,30 +351,46 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     dropped_mw = 0;
   }
   // The loss may then be that load's return.
-  if (dropped_mw > 0 && inputs.history.opening_index < loss.onset_index &&
+  const bool is_answered = has_seen_shed(loss, inputs.history);
+  if (dropped_mw > 0 && !is_answered &&
       find_sustained_hz(trace, schedule_.jump_count) > -schedule_.low_fall_hz) {
     return std::nullopt;
   }
   const double min_loss_mw = std::max(schedule_.get_standalone_mw(header.load_mw()),
                                       ShedSchedule::min_loss_mw / ShedSchedule::cut_off_share);
-  const bool is_fleet_absent =
-      is_overdue && dropped_mw == 0 &&
-      posterior.compute_quantile_mw(0.5) > ShedSchedule::cut_off_share * min_loss_mw;
+  // Connected relays keep to no schedule for a smaller loss.
+  const bool is_fleet_absent = is_overdue && dropped_mw == 0 &&
+                               posterior.compute_quantile_mw(0.5) > held_share * min_loss_mw;
   const bool is_late = trace.get_newest_index() - loss.onset_index > swing_period_count;
-  double mw = compute_cut_off_amount_mw(posterior, min_loss_mw, dropped_mw,
+  const double inertia = model.get_inertia(first);
+  // The fleet offsets only the part of a drop that would raise frequency too far.
+  const double offset_mw =
+      std::max(0.0, dropped_mw - (is_answered ? schedule_.get_safe_surplus_mw(inertia) : 0));
+  double mw = compute_cut_off_amount_mw(posterior, min_loss_mw, offset_mw, is_answered,
                                         is_late ? late_opening_risk : early_opening_risk);
   const double earlier_mw = sum_shed_mw(first);
   const double tabled = posterior.sum_probability(&LossComponent::is_tabled);
-  // Only telemetry raises an earlier amount. The larger of two rough sizes would be too large.
-  if (is_fleet_absent && (earlier_mw == 0 || tabled > 1 - blackout_quantile)) {
-    mw = std::max(mw, blackout_ratio * posterior.compute_quantile_mw(blackout_quantile) -
-                          get_credit_mw(header));
+  // Only telemetry raises an earlier whole amount. The larger of two rough sizes is too large.
+  if (is_fleet_absent &&
+      (earlier_mw == 0 || !is_network_down() || tabled > 1 - blackout_quantile)) {
+    const double quartile_mw = posterior.compute_quantile_mw(blackout_quantile);
+    const double slow_ratio = was_network_down_ ? changed_grid_ratio : slow_loss_ratio;
+    const double ratio =
+        quartile_mw < schedule_.urgent_hz_per_s * inertia ? slow_ratio : blackout_ratio;
+    mw = std::max(mw, ratio * quartile_mw - get_credit_mw(header));
   }
-  if (!(mw > 0)) {
+  // A loss that needs no step yet is still an incident, because its remainder may show that it
+  // does.
+  if (mw > 0) {
+    identifier.record_trip(posterior.find_best_component().unit, loss.onset_index);
+  } else if (incident_) {
     return std::nullopt;
   }
-  identifier.record_trip(posterior.find_best_component().unit, loss.onset_index);
-  incident_.emplace(loss, std::move(model), dropped_mw, is_fleet_absent || was_network_down_);
+  // A further loss of an incident includes the remainder of the earlier one.
+  const double baseline_mw =
+      has_shed_in_incident() ? incident_->get_baseline_mw() : dropped_mw - surplus_mw;
+  incident_.emplace(loss, std::move(model), dropped_mw, baseline_mw,
+                    is_fleet_absent || was_network_down_);
   // A step restarts the measurement of the remainder, so a negligible one is left out.
   if (mw * certainty <= earlier_mw) {
     return std::nullopt;
@@ -351,26 +437,68 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
       is_critical || overdue + posterior.sum_probability(&LossComponent::is_scheduled) > 0.5;
   const bool is_close =
       is_close_fit(*loss, now) || is_fit_spoiled_by_openings(*loss, trace, schedule_);
+  const bool has_opening = inputs.history.opening_index > loss->onset_index;
+  const bool is_confirmed =
+      (loss->has_fallen || has_seen_shed(*loss, inputs.history)) &&
+      (has_opening || is_network_down() || !may_hide_fault(*loss, trace, schedule_.jump_count));
   // An opening in the substation outweighs any one doubt.
-  const bool is_trusted = has_shed || (int{is_close} + int{!follows_fault} + int{is_on_schedule} +
-                                           int{inputs.history.opening_index > loss->onset_index} >=
-                                       3);
+  const int support_count =
+      int{is_close} + int{!follows_fault} + int{is_on_schedule} + int{has_opening};
+  const bool is_trusted = is_confirmed && (has_shed || support_count >= 3);
   if (!has_shed) {
     falls_.add_signature(*loss, is_trusted);
   }
   if (!is_trusted) {
     return std::nullopt;
   }
+  // Connected relays are also late for a loss in the swing of an earlier event.
+  const bool is_overdue =
+      overdue > 1 - blackout_quantile &&
+      (is_network_down() ||
+       measure_swing_hz(trace, loss->onset_index - 1, schedule_.jump_count) < min_fall_hz);
   return start_incident(*loss, make_swing_model(identifier, inputs, loss->onset_index),
-                        has_shed || is_critical || overdue > 1 - blackout_quantile, identifier,
-                        inputs);
+                        has_shed || is_critical || is_overdue, identifier, inputs);
 }
 
-/// At the deadline, sizes a fall that no signature has, or corrects a size that was too small.
+FallUrgency StandaloneScheme::classify_fall(const Trace& trace,
+                                            const SampleHistory& history) const {
+  const SampleIndex now = trace.get_newest_index();
+  const double sustained_hz = find_sustained_hz(trace, schedule_.jump_count);
+  if (sustained_hz > -schedule_.low_fall_hz) {
+    return FallUrgency::none;
+  }
+  const double fall_hz_per_s =
+      trace.find_fall_hz_per_s(now - emergency_window_count, now).value_or(0);
+  const double fall_hz =
+      fall_hz_per_s * to_seconds(schedule_.jump_count * sample_period) - sustained_hz;
+  const double max_fall_hz = options_.nominal_hz - options_.minimum_hz;
+  const auto is_past = [&](const UrgencyLimit& limit) {
+    return fall_hz > limit.fall_share * max_fall_hz &&
+           fall_hz + fall_hz_per_s * limit.horizon_s > max_fall_hz;
+  };
+  if (is_past(now - history.opening_index < ShedSchedule::standalone_count
+                  ? critical_limit_after_opening
+                  : critical_limit)) {
+    return FallUrgency::critical;
+  }
+  return is_past(was_network_down_ ? no_network_limit : hold_limit) ? FallUrgency::past_hold
+                                                                    : FallUrgency::none;
+}
+
+/// Sizes a fall that no signature has, or corrects a size that was too small. It waits until the
+/// deadline, unless frequency leaves no time.
 std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
                                                     const StandaloneInputs& inputs) {
   const Trace& trace = identifier.get_trace();
-  if (!falls_.is_due(trace.get_newest_index()) || inputs.distance_mw <= 0) {
+  if (!falls_.has_fall() || inputs.distance_mw <= 0) {
+    return std::nullopt;
+  }
+  // A relay that has acted fits the fall early only to raise its share to the whole amount.
+  const FallUrgency urgency = classify_fall(trace, inputs.history);
+  const bool is_early =
+      falls_.raise_urgency(urgency) &&
+      (!has_shed_in_incident() || (urgency == FallUrgency::critical && !is_network_down()));
+  if (!is_early && !falls_.is_due(trace.get_newest_index())) {
     return std::nullopt;
   }
   // The fit describes only the first loss of an incident. The fleet has replaced a paused relay.
@@ -385,15 +513,18 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
   // The fit is costly, so a relay that no plausible loss reaches leaves it out.
   const double amount_mw = sum_shed_mw(first);
   if (amount_mw + inputs.distance_mw > max_reach_ratio * model.get_largest_rating_mw() ||
-      (incident_ && inputs.distance_mw > amount_mw)) {
+      (has_shed_in_incident() && inputs.distance_mw > amount_mw)) {
     return std::nullopt;
   }
-  const std::optional<IdentifiedLoss> loss = falls_.size_fall(identifier, model);
-  if (!loss || (incident_ && incident_->get_onset_index() > loss->onset_index + signature_length)) {
+  const std::optional<IdentifiedLoss> loss =
+      is_early ? falls_.size_fall_early(identifier, model) : falls_.size_fall(identifier, model);
+  if (!loss || (has_shed_in_incident() &&
+                incident_->get_onset_index() > loss->onset_index + signature_length)) {
     return std::nullopt;
   }
-  return start_incident(*loss, std::move(model), incident_ && incident_->is_network_down(),
-                        identifier, inputs);
+  const bool is_overdue = (incident_ && incident_->is_network_down()) ||
+                          (is_early && (urgency == FallUrgency::critical || was_network_down_));
+  return start_incident(*loss, std::move(model), is_overdue, identifier, inputs);
 }
 
 /// Needs no signature and no onset.
@@ -405,7 +536,7 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
   // The first swing of a loss that has been sized is no evidence of another.
   if (!is_emergency(trace, trace.get_point(now).deviation_hz, schedule_) ||
       first < get_last_shed_index() + schedule_.get_settling_count() ||
-      (incident_ && first < incident_->get_onset_index() + swing_period_count / 2)) {
+      (has_shed_in_incident() && first < incident_->get_onset_index() + swing_period_count / 2)) {
     return 0;
   }
   const double fall_hz_per_s = trace.find_fall_hz_per_s(first, now).value_or(0);
@@ -425,6 +556,13 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
       (has_shed || inputs.history.undervoltage_index > hold_index ||
        find_voltage_dip(trace, hold_index, schedule_.jump_count).depth_pu > max_switching_pu);
   if (may_fleet_act && deviation_hz > -get_late_fall_hz()) {
+    return 0;
+  }
+  const double max_fall_hz = options_.nominal_hz - options_.minimum_hz;
+  const double trough_hz =
+      measure_floor_hz(trace, first - emergency_window_count, schedule_.jump_count);
+  if (has_shed && deviation_hz > std::max(trough_hz - trough_margin_share * max_fall_hz,
+                                          -max_trough_share * max_fall_hz)) {
     return 0;
   }
   const double bound_mw = local_rocof_share * model.bound_imbalance_mw(trace, first);
@@ -452,7 +590,8 @@ double StandaloneScheme::size_recovery(const LossIdentifier& identifier,
   low_count_ = is_low ? low_count_ + 1 : 0;
   const SampleIndex first = now - swing_period_count;
   if (low_count_ < count_samples(3s) || low_count_ % count_samples(500ms) != 0 ||
-      first < get_last_shed_index() + schedule_.get_settling_count() || incident_) {
+      first < get_last_shed_index() + schedule_.get_settling_count() || has_shed_in_incident() ||
+      (incident_ && now - incident_->get_onset_index() <= ShedSchedule::incident_count / 2)) {
     return 0;
   }
   return local_rocof_share *

@@ -62,17 +62,22 @@ class StandaloneScheme {
  private:
   std::optional<ShedStep> size_identified_loss(LossIdentifier& identifier,
                                                const StandaloneInputs& inputs);
+  FallUrgency classify_fall(const Trace& trace, const SampleHistory& history) const;
   std::optional<ShedStep> size_fall(LossIdentifier& identifier, const StandaloneInputs& inputs);
   std::optional<ShedStep> start_incident(const IdentifiedLoss& loss, SwingModel model,
                                          bool is_overdue, LossIdentifier& identifier,
                                          const StandaloneInputs& inputs);
   void adopt_fleet_loss(const LossIdentifier& identifier, const StandaloneInputs& inputs);
+  void adopt_imbalance(const LossIdentifier& identifier, const StandaloneInputs& inputs);
   double size_emergency(const LossIdentifier& identifier, const StandaloneInputs& inputs) const;
   double size_recovery(const LossIdentifier& identifier, const StandaloneInputs& inputs);
   SwingModel make_swing_model(const LossIdentifier& identifier, const StandaloneInputs& inputs,
                               SampleIndex onset) const;
   bool is_network_down() const {
     return incident_ ? incident_->is_network_down() : was_network_down_;
+  }
+  bool has_shed_in_incident() const {
+    return incident_ && get_last_shed_index() >= incident_->get_onset_index();
   }
   /// The tabled load, less what was shed before sample `onset`.
   double compute_load_mw(const StandaloneInputs& inputs, SampleIndex onset) const;

@@ -16,6 +16,13 @@ constexpr int deadline_count = ShedSchedule::standalone_count - onset_error_coun
 /// A trace that is this many times farther from its best fit than expected is something else.
 constexpr double max_error_ratio = 1.5;
 
+/// The trip of a unit that the model includes multiplies the error of a later fit by up to this.
+constexpr double changed_grid_error_ratio = 2;
+
+/// The swing of an earlier event spoils a fit of the whole trace by more than this ratio. The
+/// short signature is then the better guide.
+constexpr double swing_error_ratio = 1.2;
+
 /// Whether the onset was a jump, with a nearly steady voltage, that no signature took for such a
 /// loss.
 bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const FallEvidence& evidence,
@@ -38,10 +45,13 @@ bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const Fall
 }
 
 /// A fit presumes a loss. Switching, faults and oscillations leave no lasting fall.
-bool is_confirmed(const IdentifiedLoss& loss, const Trace& trace, const FallEvidence& evidence,
-                  const ShedSchedule& schedule) {
+bool is_confirmed(const IdentifiedLoss& loss, const LossIdentifier& identifier,
+                  const FallEvidence& evidence, const ShedSchedule& schedule) {
+  const Trace& trace = identifier.get_trace();
   const int jump_count = schedule.jump_count;
-  const double error_ratio = loss.posterior.find_best_component().error_ratio;
+  const double error_ratio =
+      loss.posterior.find_best_component().error_ratio /
+      (identifier.has_trip_before(loss.onset_index) ? changed_grid_error_ratio : 1);
   if (evidence.opening_index > loss.onset_index) {
     return error_ratio < max_error_ratio * max_error_ratio;
   }
@@ -115,6 +125,7 @@ void FallTracker::add_signature(const IdentifiedLoss& loss, bool is_trusted) {
       loss.onset_index <= evidence.last_onset_index + schedule_.jump_count &&
       loss.posterior.evidence >= evidence.signature.evidence) {
     evidence.signature = loss.posterior;
+    evidence.signature_onset_index = loss.onset_index;
   }
 }
 
@@ -129,8 +140,12 @@ std::optional<IdentifiedLoss> FallTracker::size_fall(const LossIdentifier& ident
     }
   }
   const FallEvidence evidence = std::exchange(fall_, std::nullopt)->evidence;
-  return loss && is_confirmed(*loss, identifier.get_trace(), evidence, schedule_) ? loss
-                                                                                  : std::nullopt;
+  if (evidence.opening_index > evidence.signature_onset_index &&
+      evidence.signature.evidence > min_standalone_evidence &&
+      (!loss || loss->posterior.find_best_component().error_ratio > swing_error_ratio)) {
+    return IdentifiedLoss{evidence.signature_onset_index, evidence.signature};
+  }
+  return loss && is_confirmed(*loss, identifier, evidence, schedule_) ? loss : std::nullopt;
 }
 
 std::optional<IdentifiedLoss> FallTracker::size_fall_early(const LossIdentifier& identifier,
@@ -139,9 +154,7 @@ std::optional<IdentifiedLoss> FallTracker::size_fall_early(const LossIdentifier&
     return std::nullopt;
   }
   std::optional<IdentifiedLoss> loss = fit_steps(identifier, model, schedule_, fall_->evidence);
-  return loss && is_confirmed(*loss, identifier.get_trace(), fall_->evidence, schedule_)
-             ? loss
-             : std::nullopt;
+  return loss && is_confirmed(*loss, identifier, fall_->evidence, schedule_) ? loss : std::nullopt;
 }
 
 }  // namespace zomara

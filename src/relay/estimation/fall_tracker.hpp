@@ -4,6 +4,13 @@
 
 namespace zomara {
 
+/// How little time a fall leaves, in ascending order.
+enum class FallUrgency : std::uint8_t {
+  none,
+  past_hold,  ///< Connected relays no longer hold the loss.
+  critical    ///< Only the whole amount keeps frequency above its minimum.
+};
+
 /// Follows a fall of frequency until the deadline of a cut-off relay, and then sizes it.
 class FallTracker {
  public:
@@ -14,6 +21,13 @@ class FallTracker {
 
   /// A signature explains the fall. If `is_trusted`, its onset replaces any earlier one.
   void add_signature(const IdentifiedLoss& loss, bool is_trusted);
+
+  bool has_fall() const { return fall_.has_value(); }
+
+  /// Returns whether `urgency` exceeds every earlier one of this fall. There must be a fall.
+  bool raise_urgency(FallUrgency urgency) {
+    return std::exchange(fall_->urgency, std::max(fall_->urgency, urgency)) < urgency;
+  }
 
   /// Whether `size_fall` has work to do at sample `now`.
   bool is_due(SampleIndex now) const { return fall_ && now >= fall_->fit_index; }
@@ -31,6 +45,7 @@ class FallTracker {
     FallEvidence evidence;
     SampleIndex fit_index = 0;
     bool is_dated = false;
+    FallUrgency urgency = FallUrgency::none;
   };
 
   void set_onset(SampleIndex onset_index);

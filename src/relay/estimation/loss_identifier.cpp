@@ -27,6 +27,9 @@ constexpr double fall_sigmas = 3;
 /// A trace that is this many times farther from its signature than expected is something else.
 constexpr double max_error_ratio = 3;
 
+/// The same limit if no fall of frequency confirms the loss.
+constexpr double masked_error_ratio = 1.35;
+
 }  // namespace
 
 void LossIdentifier::set_model(std::shared_ptr<const ResponseModel> model) {
@@ -57,10 +60,14 @@ void LossIdentifier::record_trip(std::optional<std::uint32_t> unit, SampleIndex 
   }
 }
 
+bool LossIdentifier::has_trip_before(SampleIndex index) const {
+  return std::ranges::any_of(trips_, [&](const Trip& trip) { return trip.is_before(index); });
+}
+
 UnitStates LossIdentifier::get_units_before(SampleIndex index) const {
   UnitStates units = units_;
   for (const Trip& trip : trips_) {
-    if (trip.index + signature_length <= index && trip.unit < units.get_states().size()) {
+    if (trip.is_before(index) && trip.unit < units.get_states().size()) {
       units.record_trip(trip.unit);
     }
   }
@@ -193,10 +200,17 @@ bool LossIdentifier::write_vote(wire::LossVote& vote) {
   return has_vote;
 }
 
+/// Whether the signature of `entry` has just ended, and an earlier swing or rise can hide its fall.
+bool LossIdentifier::is_fall_masked(const ScoredOnset& entry) const {
+  return trace_.get_newest_index() - entry.onset.index == signature_length - 1 &&
+         measure_swing_hz(trace_, entry.onset.index - 1, schedule_.jump_count) > min_fall_hz;
+}
+
 std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
   const SampleIndex now = trace_.get_newest_index();
   if (get_grid_model() == nullptr || std::ranges::none_of(onsets_, [&](const ScoredOnset& entry) {
-        return now - entry.onset.index >= 2 * schedule_.jump_count && has_fallen(entry, now, 0);
+        return (now - entry.onset.index >= 2 * schedule_.jump_count && has_fallen(entry, now, 0)) ||
+               is_fall_masked(entry);
       })) {
     return std::nullopt;
   }
@@ -226,6 +240,10 @@ std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
   if (count > 2 * schedule_.jump_count && best.error_ratio < max_error_ratio &&
       has_fallen(*entry, now, fall_hz)) {
     return IdentifiedLoss{entry->onset.index, std::move(posterior)};
+  }
+  if (is_fall_masked(*entry) && best.error_ratio < masked_error_ratio &&
+      posterior.evidence > min_standalone_evidence) {
+    return IdentifiedLoss{entry->onset.index, std::move(posterior), false};
   }
   return std::nullopt;
 }

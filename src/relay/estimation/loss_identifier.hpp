@@ -25,7 +25,8 @@ class LossIdentifier {
   /// Returns false unless the trace since a recent jump resembles a loss.
   bool write_vote(wire::LossVote& vote);
 
-  /// Returns a recent loss that both a signature and a lasting fall of frequency show.
+  /// Returns a recent loss that both a signature and a lasting fall of frequency show. In a swing
+  /// that hides the fall, a whole signature that fits closely is enough.
   std::optional<IdentifiedLoss> find_loss();
 
   /// Whether frequency is below its level before a recent jump.
@@ -45,6 +46,8 @@ class LossIdentifier {
     return model_ && header_ ? &model_->grid : nullptr;
   }
   const std::vector<StepResponse>& get_step_responses() const { return model_->step_responses; }
+  /// Whether a unit that the telemetry lists as online tripped before sample `index`.
+  bool has_trip_before(SampleIndex index) const;
   /// The tabled states, without the units that tripped before sample `index`.
   UnitStates get_units_before(SampleIndex index) const;
 
@@ -58,12 +61,15 @@ class LossIdentifier {
   struct Trip {
     std::uint32_t unit = 0;
     SampleIndex index = 0;
+
+    bool is_before(SampleIndex onset) const { return index + signature_length <= onset; }
   };
 
   void remove_idle_onsets();
   void add_onset(const Onset& onset);
   const SignatureScorer& score_onset(ScoredOnset& entry);
   double measure_excursion_hz(const ScoredOnset& entry, SampleIndex first, SampleIndex last) const;
+  bool is_fall_masked(const ScoredOnset& entry) const;
   bool has_fallen(const ScoredOnset& entry, SampleIndex last, double fall_hz) const;
 
   SystemOptions options_;

@@ -33,8 +33,12 @@ struct LossComponent {
   double returned_mw = 0;  ///< The part of the loss that is generating again.
   PowerEstimate surplus;   ///< What would remain after an exact shed.
 
+  PowerEstimate get_size() const { return {mean_mw, sigma_mw}; }
   double compute_probability_below(double mw) const;
 };
+
+/// Line faults and the start of a forced oscillation rarely give a signature more evidence.
+inline constexpr double min_standalone_evidence = 0.9 * signature_length;
 
 /// The distribution of the deficit, given that there is a loss.
 struct LossPosterior {
@@ -79,6 +83,7 @@ struct LossPosterior {
 struct IdentifiedLoss {
   SampleIndex onset_index = 0;
   LossPosterior posterior;
+  bool has_fallen = true;  ///< False if an earlier swing hides the fall of frequency.
 };
 
 }  // namespace zomara

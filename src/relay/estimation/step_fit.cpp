@@ -78,9 +78,7 @@ std::vector<Cause> list_causes(const LossIdentifier& identifier, const FallEvide
     if (!sources[index].has_unit()) {
       causes.push_back(
           {index, signature_odds * probability * sources[index].probability() / region_probability,
-           unassigned.merge_estimates([](const LossComponent& loss) {
-             return PowerEstimate{loss.mean_mw, loss.sigma_mw};
-           })});
+           unassigned.merge_estimates(&LossComponent::get_size)});
     }
   }
   return causes;

@@ -11,6 +11,7 @@ struct FallEvidence {
   SampleIndex last_onset_index = 0;
   std::optional<SampleIndex> opening_index;  ///< Of the first breaker of the substation to open.
   LossPosterior signature;                   ///< Empty if no signature has explained the fall.
+  SampleIndex signature_onset_index = 0;
 };
 
 /// Explains the whole trace as the loss of one source, followed by a shed, by the source's return

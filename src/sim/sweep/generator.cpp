@@ -8,6 +8,7 @@
 #include "common/input/toml_table.hpp"
 #include "sim/plant/plant.hpp"
 #include "sim/sweep/corner_cases_profile.hpp"
+#include "sim/sweep/cut_off_profile.hpp"
 #include "sim/sweep/events_profile.hpp"
 #include "sim/sweep/fault_draws.hpp"
 #include "sim/sweep/measurement_draws.hpp"
@@ -298,6 +299,8 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_line_outage(draft);
     case Profile::fallback:
       return draw_fallback(draft);
+    case Profile::cut_off:
+      return draw_cut_off(draft);
     default:
       return draw_relief(draft, profile);
   }

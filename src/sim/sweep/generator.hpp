@@ -34,15 +34,16 @@ enum class Profile : std::uint8_t {
   corner_cases,
   line_outage,
   fallback,
+  cut_off,
 };
 
 /// Indexed by `Profile`.
-inline constexpr std::array<std::string_view, 21> profile_names = {
+inline constexpr std::array<std::string_view, 22> profile_names = {
     "protection",      "blackout",        "quiet",         "faults",       "relief",
     "relief_servers",  "relief_cheapest", "relief_second", "steady",       "stress",
     "scripted",        "relief_storm",    "relief_pause",  "relief_lossy", "relief_latency",
     "relief_blackout", "events",          "events_faults", "corner_cases", "line_outage",
-    "fallback"};
+    "fallback",        "cut_off"};
 
 /// Throws `InputError` for an unknown name.
 Profile parse_profile(std::string_view name);

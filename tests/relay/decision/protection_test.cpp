@@ -187,11 +187,34 @@ TEST_F(ProtectionTest, ReconnectedRelayFollowsAnExpiredRoundOnlyWhileItsLoadIsRe
   summary.set_sent_ns(to_nanoseconds(now.grid));
   summary.mutable_round()->set_reserved_mw(preceding_mw);
   EXPECT_FALSE(deliver_summary(summary));
+  EXPECT_FALSE(deliver_summary(summary, 1));
   summary.mutable_round()->set_reserved_mw(preceding_mw + 2);
   summary.mutable_round()->set_onset_ns(to_nanoseconds(now.grid - 2s));
-  EXPECT_FALSE(deliver_summary(summary));
+  EXPECT_FALSE(deliver_summary(summary, 1));
   summary.mutable_round()->set_onset_ns(to_nanoseconds(*onset));
-  EXPECT_TRUE(deliver_summary(summary));
+  EXPECT_TRUE(deliver_summary(summary, 1));
+}
+
+TEST(Protection, FollowsTheReservationOfOneConcentratorOnlyIfNoOtherReportsALaterRound) {
+  for (const bool has_later_round : {false, true}) {
+    TestRelay relay;
+    relay.start_loss();
+    wire::IncidentSummary reserving = relay.make_summary();
+    reserving.mutable_round()->set_reserved_mw(preceding_mw + 2);
+    relay.run_for(300ms);
+    wire::IncidentSummary replacing = relay.make_summary();
+    relay.run_for(200ms);
+    for (int period = 0; period < 5; ++period) {
+      reserving.set_sent_ns(to_nanoseconds(relay.now.grid));
+      replacing.set_sent_ns(to_nanoseconds(relay.now.grid));
+      relay.deliver_summary(reserving);
+      if (has_later_round) {
+        relay.deliver_summary(replacing, 1);
+      }
+      relay.run_for(40ms);
+    }
+    EXPECT_EQ(relay.trips.size(), has_later_round ? 0 : 1);
+  }
 }
 
 TEST_F(ProtectionTest, FollowsARoundWhileItsMeterIsFrozenAtNominalFrequency) {

@@ -24,7 +24,7 @@ struct CutOffCase {
 class CutOffRelay : public testing::Test, protected ModelledGrid {
  protected:
   static constexpr GridTime start_time{1000s};
-  static constexpr GridTime loss_time = start_time + 3007ms;
+  GridTime loss_time = start_time + 3007ms;
 
   /// The slowest breaker is open 2 s after the loss.
   static constexpr Duration deadline = 1900ms;
@@ -139,10 +139,13 @@ class CutOffRelay : public testing::Test, protected ModelledGrid {
 };
 
 TEST_F(CutOffRelay, OpensWithinSixtyPercentOfTheDeficitAndNotBeyondIt) {
-  for (const std::uint32_t unit : {0, 1, 2, 3, 4, 5}) {
-    CutOffCase trip = make_trip(unit);
-    trip.shed_delay = trip.shed_mw > 80 ? 60ms : 260ms;
-    expect_local_action_in_order(trip);
+  for (const Duration uptime : {2007ms, 3007ms}) {
+    loss_time = start_time + uptime;
+    for (const std::uint32_t unit : {0, 1, 2, 3, 4, 5}) {
+      CutOffCase trip = make_trip(unit);
+      trip.shed_delay = trip.shed_mw > 80 ? 60ms : 260ms;
+      expect_local_action_in_order(trip);
+    }
   }
 }
 
@@ -192,7 +195,7 @@ TEST_F(CutOffRelay, FleetWithNoNetworkShedsWithinTolerance) {
 }
 
 TEST_F(CutOffRelay, FleetWithNoNetworkCompletesAShedAfterALineFault) {
-  for (const std::uint32_t unit : {1, 2, 3, 4}) {
+  for (const std::uint32_t unit : {0, 1, 2, 3, 4, 5}) {
     const CutOffCase trip = make_trip_in_fault(unit);
     EXPECT_NEAR(sum_blackout_shed_mw(trip) / trip.shed_mw, 1, 0.1) << "unit " << unit;
   }
@@ -200,15 +203,6 @@ TEST_F(CutOffRelay, FleetWithNoNetworkCompletesAShedAfterALineFault) {
 
 // A fault that blocks the first samples can make a unit pass for its neighbour.
 using KnownIssueCutOffRelay = CutOffRelay;
-
-TEST_F(KnownIssueCutOffRelay, FleetWithNoNetworkMissesTheToleranceAfterALineFault) {
-  for (const std::uint32_t unit : {0, 5}) {
-    const CutOffCase trip = make_trip_in_fault(unit);
-    const double shed_ratio = sum_blackout_shed_mw(trip) / trip.shed_mw;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(shed_ratio, 1, 0.1), "");
-    EXPECT_NEAR(shed_ratio, 1, 0.25) << "unit " << unit;
-  }
-}
 
 TEST_F(KnownIssueCutOffRelay, SomeBusesMisjudgeATripInsideADeepLineFault) {
   std::size_t case_count = 0;

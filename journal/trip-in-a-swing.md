@@ -1,0 +1,16 @@
+# Cut-off relays missed a trip after a load drop
+
+**Found by** the `events_faults` sweep. Over half of the buses stayed closed.
+
+**Causes.** The signature named the unit, but the relay also required a fall of twice the earlier swing, which a prompt
+shed never allows. It then subtracted the whole drop, and did nothing if that left under 60% of the loss.
+
+**Fix.** In a swing, a whole signature that fits closely is enough, once a shed is visible. The relay offsets the drop as the
+fleet does. At its deadline it prefers that signature to a fit that the swing has spoiled. Its usual share is 72% of the
+loss, from 66%, so that a trip taken for a smaller neighbour's still opens it.
+
+With a random tenth cut off, a harness expects a missed opening in 11 of 46 such runs, from 24, and an inversion in 3, from 1.
+
+**Failed attempt.** Without the visible shed, the return of reclosed load opened relays in 8 of 49 runs.
+
+**What remains.** A trip within 0.3 s of the drop has no baseline, and so no signature.
