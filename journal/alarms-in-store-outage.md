@@ -13,3 +13,6 @@ them.
 **Tests.** `AlarmLifecycle.TripAlarmOutlastsItsIncidentInAStoreOutage`,
 `.AlarmsClearOnACoordinatorThatStartedWithoutTheStore`, `.NewLeaderRecordsAnAlarmThatClearedInAStoreOutage`,
 `RestartedCoordinator.ListsNoAlarmsUntilItHasReadTheStoreOrReportsThatItCannot`.
+
+The same tester once saw a trip stored without its unit. No incident was recorded before the store was loaded, and after 120 s the trip could no longer be told from a
+shutdown. Measurements are now followed from the start. Test: `AlarmLifecycle.TripBeforeAnyCoordinatorHasLoadedTheStoreIsRecorded`.

@@ -38,16 +38,36 @@ GridTime get_last_trigger(const stored::Incident& incident) {
 }  // namespace
 
 void IncidentRecorder::advance_time(GridTime now) {
-  // Telemetry can arrive before the store is loaded, which would hide a trip during an outage.
-  if (previous_units_.output_mw.empty() && !state_.tables.rows.empty()) {
-    previous_units_ = read_unit_state(state_.tables.rows.back());
-  }
   add_openings(now);
+  if (!state_.tables.rows.empty() && !std::exchange(has_read_table_, true)) {
+    add_losses_before_start(now);
+  }
+  follow_measurements(now);
+}
+
+/// The newest table has the last unit states from before an outage of every coordinator.
+void IncidentRecorder::add_losses_before_start(GridTime now) {
+  UnitState table_units = read_unit_state(state_.tables.rows.back());
+  if (previous_units_.output_mw.empty()) {
+    previous_units_ = std::move(table_units);
+  } else if (table_units.measured_time < first_units_.measured_time) {
+    UnitState newest_units = std::exchange(previous_units_, std::move(table_units));
+    std::deque<UnitState> scans = std::exchange(earlier_scans_, {});
+    add_unit_losses(now, first_units_);
+    previous_units_ = std::move(newest_units);
+    earlier_scans_ = std::move(scans);
+  }
+}
+
+void IncidentRecorder::follow_measurements(GridTime now) {
   if (const std::optional<GridTime> excursion = frequency_.get_last_excursion()) {
     add_trigger(now, *excursion);
   }
   if (units_.get_state().measured_time != previous_units_.measured_time) {
-    add_unit_losses(now);
+    if (first_units_.output_mw.empty()) {
+      first_units_ = units_.get_state();
+    }
+    add_unit_losses(now, units_.get_state());
     earlier_scans_.push_front(std::exchange(previous_units_, units_.get_state()));
     earlier_scans_.resize(std::min(earlier_scans_.size(), max_status_lag_count + 1));
   }
@@ -116,8 +136,7 @@ const UnitState& IncidentRecorder::find_scan_before_trip(std::size_t unit) const
   return *result;
 }
 
-void IncidentRecorder::add_unit_losses(GridTime now) {
-  const UnitState& units = units_.get_state();
+void IncidentRecorder::add_unit_losses(GridTime now, const UnitState& units) {
   if (units.measured_time - previous_units_.measured_time > trace_retention) {
     return;  // The unit may have been ramped down meanwhile.
   }

@@ -22,6 +22,10 @@ class IncidentRecorder {
   /// Call it only once the committed state has been loaded.
   void advance_time(GridTime now);
 
+  /// The part of `advance_time` that needs no store. Do not call it while tables are being loaded,
+  /// because their unit states are old.
+  void follow_measurements(GridTime now);
+
   /// For the leader: adds the oldest incident that the store lacks. One that is in progress is
   /// written repeatedly, so that it survives the loss of every coordinator.
   void prepare_write(GridTime now, WriteBatch& batch);
@@ -36,7 +40,8 @@ class IncidentRecorder {
   void add_trigger(GridTime now, GridTime time);
   void add_openings(GridTime now);
   const UnitState& find_scan_before_trip(std::size_t unit) const;
-  void add_unit_losses(GridTime now);
+  void add_unit_losses(GridTime now, const UnitState& units);
+  void add_losses_before_start(GridTime now);
   void finish_incident();
   void add_retained_samples(stored::Incident& incident) const;
   stored::Incident complete_record(stored::Incident incident) const;
@@ -49,6 +54,8 @@ class IncidentRecorder {
   std::optional<stored::Incident> current_;  ///< Its `onset_ns` is its first trigger.
   GridTime change_time_;                     ///< When a trigger last extended `current_`.
   std::deque<stored::Incident> finished_;
+  bool has_read_table_ = false;
+  UnitState first_units_;
   UnitState previous_units_;
   std::deque<UnitState> earlier_scans_;  ///< Those before `previous_units_`, newest first.
   std::size_t next_log_index_ = 0;

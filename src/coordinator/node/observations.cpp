@@ -249,6 +249,8 @@ void Observations::advance_time(Now now, CoordinatorOutput& output) {
   }
   if (replica.is_loaded()) {
     incidents.advance_time(now.grid);
+  } else if (get_state().tables.rows.empty()) {
+    incidents.follow_measurements(now.grid);
   }
 }
 

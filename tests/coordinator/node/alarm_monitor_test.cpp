@@ -218,6 +218,32 @@ TEST_F(AlarmLifecycle, AlarmsClearOnACoordinatorThatStartedWithoutTheStore) {
   EXPECT_THAT(nodes[0].coordinator->get_alarms(), Not(has_alarm));
 }
 
+TEST_F(AlarmLifecycle, TripBeforeAnyCoordinatorHasLoadedTheStoreIsRecorded) {
+  for (const auto& [unit, outage] : {std::pair(0, 18s), std::pair(1, 300s)}) {
+    restart_all_nodes();
+    set_store_links(StoreLink::loses_requests);
+    run_for(5s);
+    unit_output_mw[unit] = 0;
+    run_for(outage);
+    set_store_links(StoreLink::connected);
+    run_for(30s);
+    EXPECT_THAT(get_follower().get_alarms(),
+                Contains(testing::Field(&Alarm::id, "unit_" + std::to_string(unit) + "_tripped")));
+    EXPECT_EQ(get_follower().get_state().incidents.size(), unit + 1);
+  }
+}
+
+TEST_F(AlarmLifecycle, TripBeforeTheStartIsRecordedOnceTheStoreIsLoaded) {
+  unit_output_mw[0] = 0;
+  restart_all_nodes();
+  set_store_links(StoreLink::loses_requests);
+  run_for(20s);
+  set_store_links(StoreLink::connected);
+  run_for(30s);
+  EXPECT_TRUE(get_alarm("unit_0_tripped").is_active());
+  EXPECT_EQ(get_follower().get_state().incidents.at(0).losses_size(), 1);
+}
+
 TEST_F(AlarmLifecycle, NewLeaderRecordsAnAlarmThatClearedInAStoreOutage) {
   const std::size_t leader = get_leader_index();
   set_store_links(StoreLink::loses_requests);
