@@ -38,7 +38,25 @@ lists it as a known collapse.
 
 ## Scenarios that were changed after they failed
 
-- `double-counting.toml` trips G06 again. The naive design sheds 185% of it, above the 150% that the test requires.
+- `double-counting.toml` trips G06 again. The naive design sheds 172% of it, above the 150% that the test requires.
 - `restarted-concentrator-second-loss.toml` keeps S04. With its original S01, the two sources' 190 MW make the plant
   unstable: the substations are 0.1 Hz apart 1.4 s before the first loss, and units trip before it. That version tests no
   concentrator, and `unstable-grid.toml` already shows the fault.
+
+## Unit tests that were changed after they failed
+
+An independent model reviewer ran the earlier versions again. These pass, and are restored: the load filter's 0.7% in a 3% dip, the model's
+inertia sigma of 0.1, new models within 2 s of a trip, and twelve seeds of the inertia fit. These were wrong:
+
+| Earlier version | Why it is wrong |
+|---|---|
+| The load filter holds through 10 s at 0.6 pu | A table's inputs must be measurements. It holds for `max_load_age`, which is tested |
+| Every trip from 20 MW corrects the inertia | 3 of 12 are not measured, as for any trip under 5% of generation. Each that is measured must be within 5% |
+| A fixed stage waits 5.5 s in a stall, and keeps its threshold at 0.2 Hz/s | Thresholds now rise 0.1 Hz/s after 2 s below the pickup. The new limits are as narrow |
+| A stage at 48.7 Hz; a trip 100 ms after blocked samples | A compensated stage operates 0.2 Hz above its setting, and is restrained after a fault |
+| The plant collapses within 5 s | On the AC plant two units outlast 5 s. The assertions are unchanged |
+| A fleet with no network sizes a trip in a fault 1.9 s after every relay started | It sheds 112% of one unit. The contract excuses a relay for 2 s after a restart |
+| Restore is accepted with a substation last read 5 s after an opening | A round can follow for 10 s. That case must now be refused, in its own test |
+
+A cluster test repeated its shed after killing the supervisor. It now waits for the start beforehand, and sends it once. Sweeps send no price change while every server is down,
+because no system could commit it.

@@ -172,7 +172,7 @@ TEST_F(Tables, NameNewModelsAfterATripAndStillServeTheOld) {
   wire::Message request;
   request.mutable_model_request()->set_hash(model_hash);
   unit_output_mw[0] = 0;
-  run_for(3s);
+  run_for(2s);
   EXPECT_EQ(header.online_units(), 0b11110);
   EXPECT_EQ(header.kinetic_energy_mw_s(), 800);
   EXPECT_NE(model_hash, request.model_request().hash());

@@ -149,6 +149,11 @@ TEST(NaiveFailure, SharedQueueStarvesArming) {
   EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
 }
 
+TEST(Study, KnownCollapseWithNoEventIsThatOfAnUnstableGrid) {
+  EXPECT_TRUE(
+      is_grid_unstable(load_source_scenario("tests/sim/study/known_failures/unstable-grid.toml")));
+}
+
 TEST(Study, RecordsTheRankingsThatAnIsolatedRelayMayHold) {
   const RunRecord record = run_study(parse_scenario(
       "duration_s = 5\nevent = [{at_s = 3.5, type = 'isolate', relays = 'rank:1-5'}]",

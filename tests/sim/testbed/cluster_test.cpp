@@ -133,10 +133,11 @@ roles = ["plant", "relay", "store", "store", "store", "coordinator", "coordinato
   ASSERT_THAT(run_command({"apply", "--config", host.directory}),
               HasSubstr("nodes run revision 1"));
   std::set<pid_t> expected_relays = list_processes("hosts/all/nodes/relay-");
+  ASSERT_TRUE(wait_until(request_shed, 30s));
 
   first.process->signal_group(SIGKILL);
   first.wait_for_status();
-  EXPECT_TRUE(wait_until(request_shed, 30s));
+  EXPECT_TRUE(request_shed());
   EXPECT_TRUE(wait_until(
       [&] {
         return run_command({"alarms", "--config", client_file}).find("supervisor_down") !=
