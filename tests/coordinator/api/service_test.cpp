@@ -203,10 +203,8 @@ TEST_F(Service, PendingCommandsAreBounded) {
 TEST_F(Service, RepeatsOfAnUnansweredCommandShareOneResult) {
   is_store_available = false;
   const HttpRequest restore = make_command("/restore");
-  std::vector<std::uint64_t> ids;
-  for (int index = 0; index < 10; ++index) {
-    ids.push_back(start_request(restore, get_leader()));
-  }
+  std::vector<std::uint64_t> ids(10);
+  std::ranges::generate(ids, [&] { return start_request(restore, get_leader()); });
   const int status = wait_for_response(ids.front()).status;
   const GridTime result_time = now.grid;
   EXPECT_EQ(wait_for_response(ids.back()).status, status);
