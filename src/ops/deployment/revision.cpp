@@ -200,6 +200,16 @@ void check_online_change(const Deployment& previous, const Deployment& deploymen
                       fmt::format("the {} role of host \"{}\"", to_string(role), host.name));
     }
   }
+  // Updated servers do not know a retired feeder's relay, which acts until its own host is updated.
+  for (std::size_t index = 0; index < previous.grid->feeders.size(); ++index) {
+    if (previous.grid->feeders[index].is_sheddable && deployment.grid->feeders[index].is_retired) {
+      throw InputError(
+          "{}: feeder \"{}\" could still be shed while it is being retired; set its column "
+          "sheddable to false, apply that revision on every host, and retire it in the next",
+          (deployment.grid_directory / "feeders.csv").string(),
+          deployment.grid->feeders[index].name);
+    }
+  }
   // A moved server has a new key, so it counts as failed for a relay on the previous revision.
   for (const Role role : {Role::concentrator, Role::coordinator}) {
     if (const std::size_t count = count_moved_nodes(previous, deployment, role); count > 1) {

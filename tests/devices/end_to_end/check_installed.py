@@ -184,7 +184,8 @@ def check_change(deployment, name):
     if name == "fleet":
         deployment.run_shell("sed '1s/$/,retired/;2,$s/$/,false/;$s/false/true/' "
                              "island/feeders.csv >feeders.csv\n"
-                             "sed '$d' feeders.csv >island/feeders.csv\n"
+                             "sed '$d' feeders.csv | sed '$s/true,false$/false,false/' "
+                             ">island/feeders.csv\n"
                              "sed -i '$d' island/points.csv")
     deployment.run_command("init", "island/deployment.toml", "--output", "fleet")
     for host in deployment.list_hosts():

@@ -96,11 +96,18 @@ TEST_F(Revision, RotationReplacesKeysAndCertificatesAndRestartsNoRelay) {
             read_file(directory / "2/centre/nodes/store-0.key"));
 }
 
+TEST_F(Revision, RefusesToRetireAFeederThatCanStillBeShed) {
+  edit_file("grid/feeders.csv", "true,false", "false,true");
+  EXPECT_INPUT_ERROR(write_revision(), "feeder \"A\" could still be shed");
+}
+
 TEST_F(Revision, AddedAndRetiredFeedersLeaveOtherRelaysTheirPortsAndKeys) {
+  edit_file("grid/feeders.csv", "true,false", "false,false");
+  write_revision();
   write_feeders("D," + get_substation(0) + ",5,1,home,4,true,\n");
   edit_file("grid/feeders.csv", "true,false", "true,true");
   write_revision();
-  const auto nodes = load_nodes(2);
+  const auto nodes = load_nodes(3);
   EXPECT_FALSE(nodes.contains({Role::relay, 0}));
   EXPECT_THAT(nodes.at({Role::relay, 3}).substation_feeders,
               ElementsAre(FeederId{0}, FeederId{1}, FeederId{3}));

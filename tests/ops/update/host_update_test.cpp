@@ -30,11 +30,14 @@ class StoppedHostUpdate : public RevisionFixture {
 
 TEST_F(StoppedHostUpdate, RetiredRelayLosesItsKeyAndKeepsItsData) {
   write_file(host_directory / "data/relay-0/log", "opening");
-  edit_file("grid/feeders.csv", "true,false", "true,true");
+  edit_file("grid/feeders.csv", "true,false", "false,false");
   write_revision();
   EXPECT_TRUE(apply_revision("2/field"));
-  EXPECT_TRUE(apply_revision("2/field"));
-  EXPECT_EQ(load_host_config(host_directory).revision, 2);
+  edit_file("grid/feeders.csv", "false,false", "false,true");
+  write_revision();
+  EXPECT_TRUE(apply_revision("3/field"));
+  EXPECT_TRUE(apply_revision("3/field"));
+  EXPECT_EQ(load_host_config(host_directory).revision, 3);
   EXPECT_FALSE(fs::exists(host_directory / "nodes/relay-0.toml"));
   EXPECT_EQ(read_file(host_directory / "data/relay-0/log"), "opening");
   EXPECT_INPUT_ERROR(apply_revision("1/field"), "revision 1 is older");
