@@ -81,3 +81,14 @@ Real servers and the real plant ran with ten stand-in processes, each of which d
   stand-ins, which read a round only in their serial pass over a sample. This run cannot show that.
 
 A concentrator still builds its whole summary in one timer call, which took most of a sample period at that shard size.
+
+## Order on two cores: still open
+
+`zomara bench` ran on two cores of a machine whose other cores were overloaded. With 460 relays, seeds from 97000000, the first 12 runs held, and 3 of the
+next 6 broke. The nodes need 1.5 cores. Models that take 2 s to build took 12 to 29 s in the two runs that broke the order, and commits stopped for up to 4 s, so the
+cores supplied far less than that. With 900 relays, 4 of 8 broke and the ninth did not start. The one broken order, seed 97000105, was in top-ups 7 s after the loss,
+while three coordinators built models: rounds skipped 11 healthy ranks.
+
+A concentrator cannot tell reports that are 130 ms late from a crash. If it waited, 46 relays that crash at the trip would delay the whole shed, and a relay that
+gets no CPU cannot open in any case. Not tried: a longer timeout for rounds that are not urgent, which would cover that seed if only the reports were late.
+Test: `KnownIssueLateReports`.

@@ -1,6 +1,7 @@
 #include "concentrator/incident/fleet_load.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/core/random.hpp"
 #include "common/input/grid_files.hpp"
@@ -360,6 +361,17 @@ TEST_F(FleetLoadTest, CountsEveryRelayAndAwaitsItsOpeningIfAllReportsAreLate) {
   std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::opening});
   run_for(100ms);
   EXPECT_EQ(select_rank(request), 0);
+}
+
+using KnownIssueLateReports = FleetLoadTest;
+
+TEST_F(KnownIssueLateReports, RoundIncludesAHealthyRelayWhoseReportsAreDelayed) {
+  relays[18].is_reporting = false;
+  run_for(200ms);
+  const std::uint32_t rank = select_rank(request);
+  ASSERT_GT(rank, 19);
+  const std::set<std::uint32_t> excluded_feeders = issue_round(rank);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(excluded_feeders.contains(18)), "");
 }
 
 TEST(Membership, ExcludesOneEndOfAFailedLinkOrAnOldTable) {
