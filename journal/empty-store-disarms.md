@@ -7,7 +7,8 @@
 **Cause.** Arming is a stored setting, and real feeders start in shadow mode.
 
 **Fix.** The leader sends no table that has every feeder in shadow mode by default while a rollback is unacknowledged, or
-before any relay has reported. Relays keep their saved mode, and use fixed stages.
+before any relay has reported. Relays keep their saved mode, and use fixed stages. A tester then showed that an
+acknowledgement just after `arm` disarmed the fleet for 30 s, so tables also wait for a pending arming.
 
 **Rejected.** Arming from the relays' reports: protections and inhibits are lost too, so it could shed a protected feeder.
 

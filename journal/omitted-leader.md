@@ -9,11 +9,13 @@ restarted. When the link returned they joined the founder, and the tag was lost 
 
 **Fix.** Unless a majority of all members serves, no member joins a leader whose term is below any member's. That leader
 stops, and a cold start compares the logs. With five members, three voters make this check while they serve, since two of
-them are a quorum.
+them are a quorum. A learner compares its copy only with a voter of its leader's term: the tester saw it choose the omitted
+founder for ever.
 
 **Rejected.** Comparing terms always: an old disk with a higher term would stop a healthy store.
 
 **Cost.** A member reads its disk before it joins a cluster that does not serve yet.
 
 **Tests.** `RecoveryRealTime.OmittedFounderThatStillLeadsReplacesNothing`,
-`MembershipRules.NoMemberJoinsALeaderOfAMinorityThatALogSupersedes`.
+`MembershipRules.NoMemberJoinsALeaderOfAMinorityThatALogSupersedes`,
+`FiveMembersRealTime.LearnerComparesItsCopyWithNoOmittedFounder`.

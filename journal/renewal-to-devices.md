@@ -4,8 +4,10 @@
 
 **Cause.** `init --from` advised `--renew`, which keeps the store and with it the simulation's armed order.
 
-**Fix.** Both refuse to add or remove `points`.
+**Fix.** Both refuse to add or remove `points`. `--renew` without `--from` cannot, so the leader also sends no armed
+table that no command armed.
 
-**Cost and limits.** `--renew` without `--from` knows no previous deployment, so it cannot refuse.
+**Cost and limits.** After such a renewal, relays get no table for 30 s, and an `arm` command of the simulation still holds.
 
-**Tests.** `DeviceDeploymentTest.DoesNotContinueASimulatedDeployment`.
+**Tests.** `DeviceDeploymentTest.DoesNotContinueASimulatedDeployment`,
+`Capacity.StoreOfASimulationSendsNoArmedTableToRealDevices`.

@@ -139,6 +139,21 @@ class StoreHistory:
         self.crash_members(hosts)  # Damage that nothing has read must not add to the next round's.
         self.interrupt_recovery()
 
+    def block_disk(self) -> None:
+        host, *others = self.random.sample(self.members, len(self.members))
+        index = self.members.index(host)
+
+        def is_reported() -> bool:
+            lines = self.testbed.run_store_command(others[0], "status").stdout.splitlines()
+            return ", serving" not in lines[index]
+
+        with self.testbed.disks[host].block_writes():
+            wait_until("status reports the blocked disk", is_reported)
+            self.crash_members(others[:1])
+            self.testbed.start_hosts(others[:1])
+            self.testbed.run_store_command(others[0], "start-without", str(index))
+            self.writer.wait_for_writes()
+
     def start_without_members(self) -> None:
         self.let_members_lag()
         self.crash_members(self.members)
@@ -235,7 +250,7 @@ class StoreHistory:
         step = self.random.choice(
             [self.damage_stopped_disks] * 5
             + [self.damage_running_disks, self.start_without_members] * 2
-            + [self.back_up_store, self.restore_backup, self.archive_records]
+            + [self.block_disk, self.back_up_store, self.restore_backup, self.archive_records]
         )
         print_log_entry(type="round", step=step.__name__, time=time.ctime())
         step()

@@ -9,7 +9,7 @@ import signal
 import struct
 import subprocess
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 DISK_BYTES = 600 << 20
@@ -63,6 +63,14 @@ class StoreDisk:
         descriptor = os.open(self.directory, os.O_RDONLY)
         fcntl.ioctl(descriptor, SHUTDOWN_REQUEST, SHUTDOWN_FLAGS)
         os.close(descriptor)
+
+    @contextlib.contextmanager
+    def block_writes(self) -> Iterator[None]:
+        subprocess.run(["fsfreeze", "--freeze", self.directory], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self.directory], check=True)
 
     def save_files(self) -> None:
         path = self.image_path.with_suffix(f".{len(self.saved_directories)}")

@@ -179,14 +179,10 @@ void TableWriter::handle_commit(Now now, Outbox& outbox) {
   record.set_committed_ns(to_nanoseconds(last_commit_time_));
   // A table that outlasted the lease is never sent, and its successor is already due.
   static_assert(table_period < lease_duration);
-  // An emptied store must not disarm the fleet. Until a relay reports, the loss is unknown.
-  const bool may_disarm_fleet =
-      (state.is_rolled_back() || std::ranges::all_of(planned_reports_,
-                                                     [](const FeederStatus& feeder) {
-                                                       return feeder.boot_id == BootId{};
-                                                     })) &&
-      is_shadowed_by_default(state.settings, state.tables, now.grid);
-  if (node_.replica.has_lease(now) && !may_disarm_fleet) {
+  const bool has_reports = std::ranges::any_of(
+      planned_reports_, [](const FeederStatus& feeder) { return feeder.boot_id != BootId{}; });
+  if (node_.replica.has_lease(now) &&
+      !has_unrequested_mode(node_.config.options, state, has_reports, now.grid)) {
     send_table(node_.config, state, planned_reports_, node_.models.get_current_set(), outbox);
   }
 }

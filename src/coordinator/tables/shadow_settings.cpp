@@ -43,11 +43,20 @@ std::vector<FeederId> list_shadowed_feeders(const TableArchive& tables, GridTime
   return feeders;
 }
 
-bool is_shadowed_by_default(const stored::Settings& settings, const TableArchive& tables,
-                            GridTime time) {
-  const std::size_t shadowed_count = list_shadowed_feeders(tables, time).size();
-  return settings.shadowed_feeders().empty() && shadowed_count > 0 &&
-         std::cmp_greater_equal(shadowed_count, tables.rows.back().rows_size());
+bool has_unrequested_mode(const SystemOptions& options, const CommittedState& state,
+                          bool has_reports, GridTime time) {
+  if (!options.start_in_shadow || !state.settings.shadowed_feeders().empty()) {
+    return false;
+  }
+  const bool has_arming = !state.settings.armed_feeders().empty();
+  const std::size_t shadowed_count = list_shadowed_feeders(state.tables, time).size();
+  if (shadowed_count == 0) {
+    return !has_arming;  // The order is from a simulation that used this store.
+  }
+  // The store may have lost the fleet's arming, and a new one takes time to become active.
+  return std::cmp_greater_equal(shadowed_count, state.tables.rows.back().rows_size()) &&
+         (state.is_rolled_back() || !has_reports ||
+          (has_arming && state.rollback.acknowledged_version() != 0));
 }
 
 }  // namespace zomara

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "common/core/options.hpp"
-#include "coordinator/state/table_archive.hpp"
+#include "coordinator/state/committed_state.hpp"
 
 namespace zomara {
 
@@ -18,9 +18,10 @@ void add_shadowed_feeders(const SystemOptions& options, const stored::Settings& 
 /// Returns the feeders that are in shadow mode under the order active at `time`, ascending.
 std::vector<FeederId> list_shadowed_feeders(const TableArchive& tables, GridTime time);
 
-/// True if every feeder is in shadow mode at `time`, and no command has asked for that. A store
-/// that has lost the fleet's arming is in this state.
-bool is_shadowed_by_default(const stored::Settings& settings, const TableArchive& tables,
-                            GridTime time);
+/// True if the order that is active at `time` would change the relays' mode with no such command,
+/// so that its table must not be sent. `has_reports`: a relay has had the chance to reveal a
+/// rollback.
+bool has_unrequested_mode(const SystemOptions& options, const CommittedState& state,
+                          bool has_reports, GridTime time);
 
 }  // namespace zomara

@@ -23,6 +23,24 @@ bool is_descendant(const HostConfig& next, const HostConfig& installed) {
              : std::ranges::count(next.revision_ids, installed.revision_ids.back()) > 0;
 }
 
+/// `init` moves one server of a role in each revision, but a host could skip revisions.
+void check_moved_servers(const NodeConfig& installed, const NodeConfig& next,
+                         const std::string& source) {
+  for (const Role role : {Role::coordinator, Role::concentrator}) {
+    const auto has_moved = [&](const Peer& peer) {
+      const auto previous = std::ranges::find(installed.peers, peer.id, &Peer::id);
+      return peer.id.role == role && previous != installed.peers.end() &&
+             previous->host_index != peer.host_index;
+    };
+    if (std::ranges::count_if(next.peers, has_moved) > 1) {
+      throw InputError(
+          "{}: several {}s have moved since the host's revision; apply each revision in turn, on "
+          "every host",
+          source, to_string(role));
+    }
+  }
+}
+
 void check_revision(const HostConfig& installed, const HostConfig& next) {
   const std::string source = next.directory.string();
   if (next.name != installed.name) {
@@ -47,6 +65,13 @@ void check_revision(const HostConfig& installed, const HostConfig& next) {
   }
   load_grid(next.directory / "grid");
   const bool keeps_keys = !is_from_first_release(installed);
+  const auto server = std::ranges::find_if(installed.nodes, [](NodeId node) {
+    return node.role == Role::coordinator || node.role == Role::concentrator;
+  });
+  if (keeps_keys && server != installed.nodes.end()) {
+    check_moved_servers(load_node_config(installed.get_node_file(*server)),
+                        load_node_config(next.get_node_file(std::ranges::max(next.nodes))), source);
+  }
   for (const NodeId node : next.nodes) {
     const NodeConfig config = load_node_config(next.get_node_file(node));
     hash_startup_settings(config);  // It reads every file that the node needs.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/core/error.hpp"
 #include "common/runtime/daemon.hpp"
 #include "store/etcd/value_checksum.hpp"
 #include "store/supervisor/raft_log.hpp"
@@ -67,15 +68,22 @@ class Join {
     }
   }
 
-  /// The leader may be the copy's only source, so another voter is the better witness.
-  std::uint32_t choose_witness() {
+  /// The leader may be the copy's only source, so it is the witness only if no other voter can be.
+  void compare_with_any_witness(std::uint32_t& witness_index) {
+    const std::uint64_t term = require_leader().term();
     const ClusterView view = member_.query_supervisors();
-    for (std::uint32_t index = 0; index < view.members.size(); ++index) {
-      if (index != leader_index_ && view.members[index] && view.members[index]->has_leader()) {
-        return index;
+    for (witness_index = 0; witness_index < view.members.size(); ++witness_index) {
+      try {
+        if (witness_index != leader_index_ &&
+            has_leader_of_term(view.members[witness_index], term)) {
+          return compare_with_witness(witness_index);
+        }
+      } catch (const InputError& error) {
+        spdlog::warn("{}", error.what());
       }
     }
-    return leader_index_;
+    witness_index = leader_index_;
+    compare_with_witness(witness_index);
   }
 
   /// A value of an earlier release has no checksum that would show which of two copies is damaged.
@@ -89,7 +97,11 @@ class Join {
         keys.push_back(key);
       }
     }
-    copies.push_back(replay_replica(member_.disk.get_replica_directory()).content);
+    try {
+      copies.push_back(replay_replica(member_.disk.get_replica_directory()).content);
+    } catch (const std::runtime_error& error) {
+      return spdlog::warn("the former replica cannot decide: {}", error.what());
+    }
     store_agreed_checksums({&member_.remote_etcd, leader_index_}, keys, copies, copies.size());
   }
 
@@ -114,10 +126,10 @@ class Join {
 
   /// The former replica stays unless the copy is intact and equals an independent one.
   void verify_copy() {
-    const std::uint32_t witness_index = choose_witness();
+    std::uint32_t witness_index = leader_index_;
     try {
       member_.verify_database(directory_);
-      compare_with_witness(witness_index);
+      compare_with_any_witness(witness_index);
     } catch (const DamagedData& error) {
       MemberQuery query;
       query.set_requests_verification(true);

@@ -72,8 +72,9 @@ etcd::StatusResponse LocalMember::query_etcd_status() {
 }
 
 ClusterView LocalMember::query_supervisors() {
-  return {supervisors.call_all_targets(member_status_method, {}, member_status_timeout),
-          status_server.get_lost_members(), get_clock_term()};
+  return omit_starting_lost_members(
+      {supervisors.call_all_targets(member_status_method, {}, member_status_timeout),
+       status_server.get_lost_members(), get_clock_term()});
 }
 
 StoreContent LocalMember::verify_content(

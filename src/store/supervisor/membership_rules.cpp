@@ -58,10 +58,14 @@ std::optional<std::uint32_t> find_founder(const ClusterView& view) {
 
 /// A cluster that a majority serves is the current one, whatever an old disk holds.
 bool is_superseded(const ClusterView& view, const MemberStatus& voter) {
-  return !has_serving_majority(view) &&
-         count_members(view, [&](const MemberStatus& member) {
-           return std::max(member.term(), member.restore_term()) > voter.term();
-         }) > 0;
+  const auto serves_in_term = [&](const MemberStatus& member) {
+    return member.is_serving() && member.term() == voter.term();
+  };
+  const auto is_later = [&](const MemberStatus& member) {
+    return std::max(member.term(), member.restore_term()) > voter.term();
+  };
+  return count_members(view, serves_in_term) < get_majority(view.members.size()) &&
+         count_members(view, is_later) > 0;
 }
 
 std::optional<std::uint32_t> find_awaited_member(const ClusterView& view) {
@@ -230,6 +234,16 @@ std::uint64_t get_clock_term() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
 }
 
+ClusterView omit_starting_lost_members(ClusterView view) {
+  for (std::uint32_t index = 0; index < view.members.size(); ++index) {
+    std::optional<MemberStatus>& member = view.members[index];
+    if (view.lost_members.contains(index) && member && member->phase() == MemberStatus::STARTING) {
+      member.reset();
+    }
+  }
+  return view;
+}
+
 std::optional<std::uint32_t> find_leading_member(const ClusterView& view) {
   const auto index = find_best_member(view, [](const MemberStatus& member) {
     return std::pair(member.is_leader(), member.term());
@@ -289,6 +303,10 @@ bool has_serving_majority(const ClusterView& view) {
   return count_members(view, is_serving) >= get_majority(view.members.size());
 }
 
-bool has_serving_member(const ClusterView& view) { return count_members(view, is_serving) > 0; }
+bool has_serving_member(const ClusterView& view, std::uint64_t min_term) {
+  return count_members(view, [&](const MemberStatus& member) {
+           return member.is_serving() && member.term() >= min_term;
+         }) > 0;
+}
 
 }  // namespace zomara

@@ -21,6 +21,9 @@ struct ClusterView {
   std::uint64_t clock_term = 0;                      ///< `get_clock_term()` during the round.
 };
 
+/// Treats a lost member as absent while it starts, which lasts for ever on a blocked disk.
+ClusterView omit_starting_lost_members(ClusterView view);
+
 /// What a member whose etcd is stopped does next.
 struct StartDecision {
   enum class Action : std::uint8_t {
@@ -54,7 +57,12 @@ std::optional<std::uint32_t> find_leading_member(const ClusterView& view);
 /// True if a member with an index below `self_index` answers and does not vote yet.
 bool has_earlier_joiner(std::uint32_t self_index, const ClusterView& view);
 
-bool has_serving_member(const ClusterView& view);
+/// True if `member` votes in the cluster that has a leader in `term`, and not in an omitted one.
+inline bool has_leader_of_term(const std::optional<MemberStatus>& member, std::uint64_t term) {
+  return member && member->has_leader() && member->term() == term;
+}
+
+bool has_serving_member(const ClusterView& view, std::uint64_t min_term = 0);
 bool has_serving_majority(const ClusterView& view);
 
 }  // namespace zomara

@@ -139,7 +139,9 @@ void become_voter(LocalMember& member, int& failure_count) {
   const MemberStatus status = make_stopped_status(member.disk, has_failed, tail);
   member.status_server.set_status(status);
   const StartDecision decision = wait_for_start_decision(member, has_failed);
-  member.status_server.set_status({});
+  MemberStatus starting_status;
+  starting_status.set_term(decision.term);  // A founder's supersedes any leader that it omitted.
+  member.status_server.set_status(starting_status);
   if (decision.action == StartDecision::Action::wait) {
     --failure_count;
     throw MemberRestart("no other member can found a cluster, so this one tries again");

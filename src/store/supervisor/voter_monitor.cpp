@@ -25,6 +25,8 @@ constexpr Duration election_poll_period = 250ms;
 /// Longer than an election, which takes at most twice etcd's election timeout.
 constexpr Duration cold_start_delay = 1200ms;
 constexpr Duration rejoin_delay = 10s;
+/// Longer than any transaction's timeout.
+constexpr Duration stall_timeout = 5s;
 
 /// Longer than the restart delay of a member in a crash loop.
 constexpr Duration settling_time = 10s;
@@ -67,15 +69,19 @@ class VoterMonitor {
 
   /// Returns the time to sleep until the next poll.
   Duration poll_member() {
-    const etcd::StatusResponse status = member_.query_etcd_status();
-    update_client_port();
+    etcd::StatusResponse status = member_.query_etcd_status();
+    const bool is_stalled = probe_progress(has_leader(status));
+    if (is_stalled) {
+      status.clear_leader_id();
+    }
+    update_client_port(is_stalled);
     const bool is_serving = has_voter_majority_ && has_leader(status);
     publish_status(status, is_serving);
     defragment_if_needed(status);
     clear_space_alarm(status);
     verify_if_requested(is_serving);
     if (is_serving && is_leader(status)) {
-      add_missing_checksums();
+      add_missing_checksums(status.term());
     }
 
     // A quorum that is no majority of all members can outlast the founding of another cluster.
@@ -84,8 +90,9 @@ class VoterMonitor {
     if (cold_start_timer_.observe_condition(is_cold_start_pending(view))) {
       throw MemberRestart("the running members have no quorum, so all stop for a cold start");
     }
-    if (rejoin_timer_.observe_condition(!is_serving && has_serving_member(view))) {
-      throw MemberRestart("other members serve and this one does not");
+    if (rejoin_timer_.observe_condition(
+            has_serving_member(view, is_serving ? status.term() + 1 : 0))) {
+      throw MemberRestart("other members serve without this one");
     }
     if (is_serving) {
       has_served_ = true;
@@ -109,6 +116,27 @@ class VoterMonitor {
  private:
   static constexpr std::uint32_t no_member = -1;
 
+  /// On a blocked disk etcd still answers, and names its last leader, but completes no linearizable
+  /// read. Returns true if that has lasted for `stall_timeout`.
+  bool probe_progress(bool has_leader) {
+    const auto now = Clock::now();
+    if (!has_leader || has_progress_->exchange(false)) {
+      stall_timer_.observe_condition(false);
+    }
+    if (has_leader && now >= next_probe_time_) {
+      next_probe_time_ = now + serving_poll_period;
+      etcd::RequestOp::Range request;
+      request.set_key(verification_key);
+      member_.local_etcd.start_call(0, etcd::range_method, request, now + stall_timeout,
+                                    [has_progress = has_progress_](const auto& result) {
+                                      if (result.response) {
+                                        *has_progress = true;
+                                      }
+                                    });
+    }
+    return stall_timer_.observe_condition(has_leader);
+  }
+
   void verify_if_requested(bool is_serving) {
     // The pause can cause an election, and a learner with a bad disk repeats its request.
     if (Clock::now() >= next_database_check_time_ &&
@@ -122,7 +150,7 @@ class VoterMonitor {
   }
 
   /// Gives each value of an earlier release the checksum on which a majority of the copies agree.
-  void add_missing_checksums() {
+  void add_missing_checksums(std::uint64_t term) {
     if (!member_.has_unchecked_values || Clock::now() < next_checksum_time_) {
       return;
     }
@@ -132,8 +160,7 @@ class VoterMonitor {
       const ClusterView view = member_.query_supervisors();
       for (std::size_t index = 0; index < view.members.size(); ++index) {
         try {
-          if (index != member_.get_index() && view.members[index] &&
-              view.members[index]->is_serving()) {
+          if (index != member_.get_index() && has_leader_of_term(view.members[index], term)) {
             copies.push_back(read_content({&member_.remote_etcd, index}));
           }
         } catch (const InputError& error) {
@@ -173,7 +200,7 @@ class VoterMonitor {
   }
 
   /// A founder is at first the only voter, and must not confirm writes that are on one disk.
-  void update_client_port() {
+  void update_client_port(bool is_stalled) {
     const auto list =
         member_.local_etcd.call_target(0, etcd::member_list_method, {}, member_status_timeout)
             .response;
@@ -185,7 +212,7 @@ class VoterMonitor {
       const std::size_t majority = get_majority(member_.supervisors.get_target_count());
       has_voter_majority_ = voter_count >= majority;
       has_majority_quorum_ = get_majority(voter_count) >= majority;
-      member_.network.set_client_port_open(has_voter_majority_);
+      member_.network.set_client_port_open(has_voter_majority_ && !is_stalled);
     }
   }
 
@@ -248,6 +275,9 @@ class VoterMonitor {
   bool has_voter_majority_ = false;
   bool has_majority_quorum_ = false;
   bool has_served_ = false;
+  std::shared_ptr<std::atomic<bool>> has_progress_ = std::make_shared<std::atomic<bool>>(false);
+  ConditionTimer stall_timer_{stall_timeout};
+  MonotonicTime next_probe_time_;
   std::int64_t verified_revision_ = 0;
   MonotonicTime next_database_check_time_;
   Duration checksum_delay_ = first_checksum_delay;

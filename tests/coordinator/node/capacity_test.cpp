@@ -1,6 +1,7 @@
 #include "coordinator/node/capacity.hpp"
 
 #include "common/core/random.hpp"
+#include "common/protocol/table_orders.hpp"
 #include "coordinator/node/armed_cluster.hpp"
 
 namespace zomara {
@@ -147,13 +148,24 @@ TEST(StoreRollbackOfRealFleet, EmptyStoreSendsNoTableThatDisarmsIt) {
     EXPECT_TRUE(is_armed());
     if (arms_again) {
       cluster.execute_command(arm_command);
-    } else {
-      cluster.execute_command(AlarmAcknowledgement{"store_rolled_back"});
     }
-    cluster.run_for(36s);
+    cluster.execute_command(AlarmAcknowledgement{"store_rolled_back"});
+    const auto is_disarmed = [&] {
+      return get_active_order(cluster.header, cluster.now.grid).sheddable_mw() == 0;
+    };
+    EXPECT_EQ(cluster.run_until(is_disarmed, 36s), !arms_again);
     EXPECT_GT(cluster.header.version(), version + 1);
     EXPECT_EQ(is_armed(), arms_again);
   }
+}
+
+TEST_F(Capacity, StoreOfASimulationSendsNoArmedTableToRealDevices) {
+  options.start_in_shadow = true;
+  restart_all_nodes();
+  run_for(10ms);
+  const std::uint64_t version = header.version();
+  ASSERT_TRUE(run_until([&] { return header.version() > version; }, 40s));
+  EXPECT_EQ(get_active_order(header, now.grid).sheddable_mw(), 0);
 }
 
 TEST_F(StoreRollback, OneRelayWithAWrongVersionIsNoRollback) {

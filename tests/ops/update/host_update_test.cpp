@@ -154,6 +154,17 @@ TEST_F(StoppedHostUpdate, RevisionMovesAtMostOneCoordinator) {
   EXPECT_INPUT_ERROR(write_revision(), "2 coordinators change their host");
 }
 
+TEST_F(StoppedHostUpdate, ServerHostSkipsNoRevisionThatMovesAServer) {
+  for (int count = 0; count < 2; ++count) {
+    edit_file("island.toml", R"(, "coordinator"])", "]");
+    edit_file("island.toml", R"(["concentrator")", R"(["concentrator", "coordinator")");
+    write_revision();
+  }
+  EXPECT_INPUT_ERROR(apply_revision("3/field"), "several coordinators have moved");
+  EXPECT_TRUE(apply_revision("2/field"));
+  EXPECT_TRUE(apply_revision("3/field"));
+}
+
 TEST_F(StoppedHostUpdate, UpgradeFromTheFirstReleaseReplacesTheKeysOfItsNodes) {
   for (const char* path : {"1/spare", "1/centre", "1/field", "host"}) {
     edit_file(fs::path(path) / "host.toml", "revision = 1\n", "");

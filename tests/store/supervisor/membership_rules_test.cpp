@@ -53,8 +53,10 @@ const MemberStatus bootstrap_disk = make_stopped(DiskContent::bootstrap);
 
 TEST(MembershipRules, JoinsNewestLeaderWhateverItsOwnDiskHolds) {
   ClusterView view{{make_replica(9, 900), make_voter(true, true, 2), make_voter(true, true, 3)}};
-  view.members[1]->set_is_serving(true);
-  view.members[2]->set_is_serving(true);
+  view.members.insert(view.members.end(), 2, make_voter(true, false, 3));
+  for (std::size_t index = 1; index < view.members.size(); ++index) {
+    view.members[index]->set_is_serving(true);
+  }
   const StartDecision decision = decide_start(0, {}, view);
   EXPECT_EQ(decision.action, Action::join);
   EXPECT_EQ(decision.leader_index, 2);
@@ -113,6 +115,26 @@ TEST(MembershipRules, NoMemberJoinsALeaderOfAMinorityThatALogSupersedes) {
   view.members[0]->set_term(10);
   EXPECT_EQ(decide_start(1, view, view).action, Action::join);
   EXPECT_FALSE(is_cold_start_pending(view));
+}
+
+TEST(MembershipRules, LostMemberThatNeverFinishesStartingIsOmitted) {
+  ClusterView view{{MemberStatus(), make_replica(2, 900), make_replica(2, 900)}};
+  EXPECT_THAT(find_founders(omit_starting_lost_members(view)), IsEmpty());
+  view.lost_members = {0};
+  EXPECT_THAT(find_founders(omit_starting_lost_members(view)), ElementsAre(1));
+  view.members[0] = make_replica(2, 901);
+  EXPECT_THAT(find_founders(omit_starting_lost_members(view)), ElementsAre(0));
+}
+
+TEST(MembershipRules, ServingMembersOfTwoClustersAreNoMajority) {
+  ClusterView view{{make_voter(true, true, 4), make_voter(true, false, 4),
+                    make_voter(true, false, 9), make_replica(9, 900), make_replica(9, 900)}};
+  for (std::size_t index = 0; index < 3; ++index) {
+    view.members[index]->set_is_serving(true);
+  }
+  EXPECT_EQ(decide_start(3, view, view).action, Action::wait);
+  EXPECT_TRUE(has_serving_member(view, 5));
+  EXPECT_FALSE(has_serving_member(view, 10));
 }
 
 TEST(MembershipRules, LastTermOutranksLastIndex) {

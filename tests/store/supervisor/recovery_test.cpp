@@ -546,6 +546,31 @@ TEST(FiveMembersRealTime, TwoOfThreeVotersConfirmNothing) {
   EXPECT_EQ(cluster.commit_request(request).status, StoreStatus::succeeded);
 }
 
+TEST(FiveMembersRealTime, LearnerComparesItsCopyWithNoOmittedFounder) {
+  StoreCluster cluster(5);
+  cluster.start_all_members();
+  cluster.kill_all_members();
+  cluster.start_member(0);
+  start_store_without(cluster.get_config(0), {1, 2, 3, 4}, true);
+  // Its revisions cover those of the other cluster, with other content.
+  RpcClient founder(cluster.get_config(0), StorePort::membership);
+  for (int count = 0; count < 20; ++count) {
+    founder.call_target(0, etcd::txn_method, encode_transaction({.puts = {{"stale", "1"}}}), 30s);
+  }
+  cluster.set_isolation({Role::store, 0}, {true, true});
+  for (const std::uint32_t index : {2, 3, 4}) {
+    cluster.start_member(index);
+  }
+  start_store_without(cluster.get_config(2), {0, 1}, false);
+  cluster.commit_request({.puts = {{"key", "value"}}});
+  const std::uint32_t joiner = cluster.wait_for_leader() == 4 ? 3 : 4;
+  cluster.kill_member(joiner);
+  cluster.set_isolation({Role::store, 0}, {});
+  cluster.start_member(joiner);
+  EXPECT_EQ(cluster.commit_request({.comparisons = {{"key", "value"}}}).status,
+            StoreStatus::succeeded);
+}
+
 TEST_F(RecoveryRealTime, MembersKeepTheirDataUnderNewIndexes) {
   start_cluster();
   write_keys(5);
