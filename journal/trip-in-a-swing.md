@@ -14,3 +14,5 @@ With a random tenth cut off, a harness expects a missed opening in 11 of 46 such
 **Failed attempt.** Without the visible shed, the return of reclosed load opened relays in 8 of 49 runs.
 
 **What remains.** A trip within 0.3 s of the drop has no baseline, and so no signature.
+
+**Tests.** Scenario `cut-off-relays-see-trip-after-load-drop`; known failure `cut-off-relays-miss-trip-after-load-drop`.

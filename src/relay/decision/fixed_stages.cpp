@@ -48,6 +48,13 @@ constexpr double max_restraint_hz = 0.2;
 /// then open together, so the advance returns only as their breakers take effect.
 constexpr double advance_recovery_s = 0.5;
 
+// A collapse is a dip of this share of the voltage, while frequency is below the steady band. Its
+// delay outlasts the decay of a bus that has lost its supply, and grows with the stage's depth.
+constexpr double collapse_dip_share = 0.12;
+constexpr double collapse_delay_s = 0.1;
+constexpr double collapse_s_per_hz = 0.6;
+constexpr double max_collapse_depth_hz = 0.45;
+
 /// If frequency stays below the pickup for this long, thresholds rise until it recovers.
 constexpr Duration stall_timeout = 2s;
 constexpr double stall_hz_per_s = 0.1;
@@ -155,6 +162,7 @@ FixedStageElement::FixedStageElement(std::optional<FixedStage> stage, const Syst
     : stage_(stage),
       scale_(get_scale(options)),
       pickup_hz_(std::max(get_pickup_hz(options), stage.value_or(FixedStage()).threshold_hz)),
+      steady_minimum_hz_(options.steady_minimum_hz),
       // The delay may run before the pickup, so that a fast fall does not wait for it afterwards.
       reset_hz_(std::min(options.steady_minimum_hz,
                          pickup_hz_ + LocalTrend::max_rocof_hz_per_s * stage_delay_s)),
@@ -193,6 +201,19 @@ bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality qualit
   below_count_ = 0;
   reset_thresholds(frequency_hz);
   return false;
+}
+
+bool FixedStageElement::detect_voltage_collapse(const Sample& sample, SampleQuality quality) {
+  if (!stage_ || quality == SampleQuality::blocked) {
+    return false;
+  }
+  const double depth_hz =
+      std::max(0.0, (pickup_hz_ - stage_->threshold_hz) / scale_ - max_restraint_hz);
+  const bool is_collapsing =
+      trend_.get_voltage_dip() > collapse_dip_share && sample.frequency_hz < steady_minimum_hz_;
+  collapse_count_ = is_collapsing ? collapse_count_ + 1 : 0;
+  return depth_hz < max_collapse_depth_hz && to_seconds(collapse_count_ * sample_period) >
+                                                 collapse_delay_s + collapse_s_per_hz * depth_hz;
 }
 
 void FixedStageElement::record_trip() { hold_count_ = retry_count; }

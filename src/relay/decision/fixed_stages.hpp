@@ -39,6 +39,10 @@ class FixedStageElement {
   /// Takes every sample. Returns whether the element operates.
   bool handle_sample(const Sample& sample, SampleQuality quality);
 
+  /// Call it after `handle_sample`. Returns whether a loss is collapsing the voltage, which sheds
+  /// so much load that frequency reaches no stage before machines slip.
+  bool detect_voltage_collapse(const Sample& sample, SampleQuality quality);
+
   /// Call it after a trip command. If the breaker stays closed, later stages replace its load.
   void record_trip();
 
@@ -49,6 +53,7 @@ class FixedStageElement {
   std::optional<FixedStage> stage_;
   double scale_;  ///< `nominal_hz` over 50 Hz.
   double pickup_hz_;
+  double steady_minimum_hz_;
   double reset_hz_;  ///< Above it, the element is in its initial state.
   int max_blocked_count_;
   LocalTrend trend_;
@@ -59,6 +64,7 @@ class FixedStageElement {
   double plain_threshold_hz_ = 0;
   int below_count_ = 0;
   int blocked_count_ = 0;
+  int collapse_count_ = 0;
   int hold_count_ = 0;      ///< Samples for which the element only observes.
   Duration pickup_time_{};  ///< How long frequency has been below `pickup_hz_`.
 };

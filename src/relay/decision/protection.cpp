@@ -28,6 +28,17 @@ constexpr double typical_noise_hz = 0.001;
 /// A lower voltage is a failed input or a dead bus, and not a line fault.
 constexpr double dead_input_pu = 0.02;
 
+// One feeder's load wanders by less than the first share. A change beyond the second is its own
+// switching or a failed input, and says nothing of other feeders.
+constexpr double min_load_change = 0.06;
+constexpr double max_load_change = 0.4;
+
+/// How the load of the neighbouring ranks has changed since the table, to judge by the relay's own.
+double compute_load_ratio(double load_mw, double tabled_mw) {
+  const double change = std::abs(load_mw / tabled_mw - 1);
+  return change > min_load_change && change < max_load_change ? load_mw / tabled_mw : 1;
+}
+
 bool is_excluded(const wire::IncidentSummary& summary, FeederId feeder) {
   std::uint64_t index = 0;
   return std::ranges::any_of(summary.excluded_feeders(), [&](std::uint32_t difference) {
@@ -137,10 +148,16 @@ struct Protection::Implementation {
       return;
     }
     const auto position = table.find_active_position(now.monotonic, sample.time);
+    if (position && !has_incident()) {
+      load_ratio = compute_load_ratio(load_mw, position->load_mw);
+    }
     const StandaloneInputs inputs{
-        table.header.get(), history,
+        table.header.get(),
+        history,
         position ? position->get_threshold_mw() - tables.get_shed_amount_mw() : 0,
-        quality == SampleQuality::decaying, tables.get_shed_amount_mw()};
+        quality == SampleQuality::decaying,
+        tables.get_shed_amount_mw(),
+        load_ratio};
     if (const std::optional<ShedStep> step = standalone.evaluate_rules(identifier, inputs)) {
       apply_step(now, *step, output);
     }
@@ -317,6 +334,9 @@ struct Protection::Implementation {
   GridTime last_emergency_time = distant_past;
   bool is_round_overdue = false;
 
+  double load_mw = 0;
+  double load_ratio = 1;  ///< It stays constant during an incident.
+
   double round_amount_mw = 0;
   std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
 
@@ -346,6 +366,8 @@ void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
   implementation_->identifier.set_model(std::move(model));
 }
 
+void Protection::set_load_mw(double load_mw) { implementation_->load_mw = load_mw; }
+
 void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& output) {
   Implementation& state = *implementation_;
   state.control.handle_sample(sample);
@@ -369,7 +391,12 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   if (state.quality == SampleQuality::valid && state.scheme == Scheme::local_rocof) {
     state.apply_rocof_scheme(now, sample, output);
   }
-  if (state.fixed_stage.handle_sample(sample, state.quality) &&
+  const bool is_below_stage = state.fixed_stage.handle_sample(sample, state.quality);
+  // A fresh table sheds a loss before the voltage collapses, and in order.
+  const bool is_collapsing = state.fixed_stage.detect_voltage_collapse(sample, state.quality) &&
+                             state.scheme == Scheme::adaptive &&
+                             !state.tables.get_newest().is_fresh(now.monotonic);
+  if ((is_below_stage || is_collapsing) &&
       !(state.is_connected(now.grid) && state.stage_blocking.is_blocking(now.grid)) &&
       state.control.may_trip_on_stage()) {
     state.fixed_stage.record_trip();

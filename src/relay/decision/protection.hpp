@@ -28,6 +28,9 @@ class Protection {
                  MonotonicTime expiry);
   void set_model(std::shared_ptr<const ResponseModel> model);
 
+  /// The feeder's load as its reports give it, which a table may no longer show.
+  void set_load_mw(double load_mw);
+
   /// Call it for every sample, while the breaker is open too.
   void handle_sample(Now now, const Sample& sample, ProtectionOutput& output);
 

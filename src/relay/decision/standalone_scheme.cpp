@@ -266,11 +266,12 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
       const wire::TableHeader& header = *inputs.header;
       const RemainderInputs remainder{
           identifier.get_trace(), schedule_,
-          get_last_shed_index(),  sum_shed_mw(step->onset_index),
+          get_last_shed_index(),  sum_shed_mw(step->onset_index) * inputs.load_ratio,
           get_credit_mw(header),  header.load_mw() / std::max(header.feeder_count(), 1U)};
       step->mw = std::max(
           {step->mw, incident_->size_top_up(remainder), incident_->size_recovery(remainder)});
     }
+    step->mw /= inputs.load_ratio;
   }
   if (!step || !(step->mw > 0)) {
     return std::nullopt;
@@ -377,7 +378,7 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     const double slow_ratio = was_network_down_ ? changed_grid_ratio : slow_loss_ratio;
     const double ratio =
         quartile_mw < schedule_.urgent_hz_per_s * inertia ? slow_ratio : blackout_ratio;
-    mw = std::max(mw, ratio * quartile_mw - get_credit_mw(header));
+    mw = std::max(mw, (ratio * quartile_mw - get_credit_mw(header)) / inputs.load_ratio);
   }
   // A loss that needs no step yet is still an incident, because its remainder may show that it
   // does.

@@ -26,7 +26,8 @@ struct StandaloneInputs {
   SampleHistory history;
   double distance_mw = 0;  ///< From the amount so far to the relay's own position.
   bool is_voltage_decaying = false;
-  double shed_mw = 0;  ///< The amount since the table.
+  double shed_mw = 0;     ///< The amount since the table.
+  double load_ratio = 1;  ///< The feeder's load over its tabled load.
 };
 
 /// Sizes the shed from one relay's trace alone, while no concentrator is heard.

@@ -103,6 +103,7 @@ class Relay::Implementation {
     output.command = commands_.get_unexpired_trip(now.grid);
 
     ProtectionOutput decision;
+    protection_.set_load_mw(load_filter_.get_load_mw());
     protection_.handle_sample(now, sample, decision);
     apply_decision(now, decision, output);
 

@@ -1,0 +1,24 @@
+# What one bus still cannot tell
+
+These failures of a cut-off relay stay open. The figures are from a harness with one decision for each bus.
+
+**Returning generation.** A relay now distrusts a weak signature with a voltage dip and no unit. With a random tenth cut off, that
+moved the expected inversions in 48 momentary cessations only from 11.4 to 10.6. The rest open at the deadline, where the fit takes
+the return for a shed. Priors that favour a return gave 8.0, but raised missed openings in 32 lasting losses from 4.5 to 5.5.
+Rejecting every signature with an error above 1.1 shed 153% in `cut-off-relays-open-late`, because relays then opened after
+their replacements. Test: `cut-off-relays-shed-for-returning-generation`.
+
+**A drifting sensor.** With no network, 90 MW lost over 10 s took frequency to 49.66 Hz with no jump, no opening, and under 1% of
+voltage change at some buses, which local switching also causes. A drift gives such a bus the same samples. One must open and
+the other must not, and the ramp does more harm. Test: `KnownIssueProtection.CutOffRelayOpensOnADriftingSensor`.
+
+**A weak area's trip.** In `blackout-trip-is-undersized`, 52 MW trips and the mean voltage stays 2% low, with a load exponent of 1.8.
+Distant buses measure 25 MW at 5 s, with a steady voltage, and their best fit is a smaller unit. Such a relay now starts an
+incident and makes top-ups, but the hidden load never appears in frequency.
+
+**The error of a top-up.** The remainder that all buses measure is off by 3 to 4% of the loss, and 6% for a large loss with no unit.
+A term for the local voltage lowers the latter to 5%. Even the true mean voltage and exponent leave 3 to 4.5%. About 2% of
+losses with no network therefore miss the 10% tolerance, whatever the first step: ratios from 0.92 to 1.07 gave the same count.
+
+**A trip among neighbours.** One bus takes G03 for G04, or G05 for G06, with 99% confidence in a few percent of trips. A share of
+72% covers a fifth of error, and a larger one would pass what the fleet reserves. Test: `KnownIssueCutOffRelay`.
