@@ -28,15 +28,17 @@ inline constexpr std::uint32_t unsaved_counter_flag = 1U << 31;
 inline constexpr std::uint32_t unknown_breaker_flag = 1U << 30;
 /// See `Sample::unexplained_openings`.
 inline constexpr std::uint32_t unexplained_opening_flag = 1U << 29;
-/// See `Sample::untimed_openings`. It is the lowest flag.
+/// See `Sample::untimed_openings`.
 inline constexpr std::uint32_t untimed_opening_flag = 1U << 28;
+/// See `Sample::interrupted_breakers`. It is the lowest flag.
+inline constexpr std::uint32_t interrupted_breaker_flag = 1U << 27;
 
 constexpr std::uint32_t pack_breaker(BreakerState state) {
   return state.operation_count << 1 | static_cast<std::uint32_t>(state.is_open);
 }
 
 constexpr BreakerState unpack_breaker(std::uint32_t bits) {
-  return {(bits & (untimed_opening_flag - 1)) >> 1, (bits & 1) != 0};
+  return {(bits & (interrupted_breaker_flag - 1)) >> 1, (bits & 1) != 0};
 }
 
 struct FrameHeader {

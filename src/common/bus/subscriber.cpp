@@ -69,6 +69,7 @@ std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
     sample.unknown_breakers |= get_mask(unknown_breaker_flag);
     sample.unexplained_openings |= get_mask(unexplained_opening_flag);
     sample.untimed_openings |= get_mask(untimed_opening_flag);
+    sample.interrupted_breakers |= get_mask(interrupted_breaker_flag);
   }
   return sample;
 }

@@ -33,6 +33,9 @@ struct Sample {
   std::uint64_t unexplained_openings = 0;
   /// Bit i is set if that opening may be over 100 ms older than the first sample that shows it.
   std::uint64_t untimed_openings = 0;
+  /// Bit i is set if a trip has stopped the load of `breakers[i]`, which a slow device may still
+  /// show as closed. It is for the shed decision, and never for the log.
+  std::uint64_t interrupted_breakers = 0;
 };
 
 enum class BreakerOperation : std::uint8_t { open, close };

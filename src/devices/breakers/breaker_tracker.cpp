@@ -116,6 +116,12 @@ bool BreakerTracker::has_trip_interrupted_load() const {
   return pending_ && time && pending_->explains_opening(*time);
 }
 
+bool BreakerTracker::is_interrupted() const {
+  // It outlasts the poll that shows the opening, because delayed samples still show it closed.
+  const bool has_tripped = record_.movement_count % 2 == 1 && record_.is_opening_explained;
+  return has_trip_interrupted_load() || (has_tripped && current_.get_interruption_time());
+}
+
 void BreakerTracker::describe_opening(GridTime read_time) {
   const GridTime time = std::min(read_time, find_interruption_time().value_or(read_time));
   record_.is_opening_explained = pending_ && pending_->explains_opening(time);

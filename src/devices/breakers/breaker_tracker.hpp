@@ -94,6 +94,8 @@ class BreakerTracker {
   BreakerStatus get_status(GridTime sample_time, GridTime now) const;
   /// See `Sample::untimed_openings`.
   bool is_opening_timed() const { return is_opening_timed_; }
+  /// See `Sample::interrupted_breakers`.
+  bool is_interrupted() const;
 
   /// False if `command` has expired, names another count, would change nothing, or repeats a
   /// closing. An automatic trip that arrived in time waits for a device that keeps responding.

@@ -13,7 +13,8 @@ std::uint32_t pack_status(const BreakerTracker& tracker, const BreakerStatus& st
   return pack_breaker(status.state) | (status.is_saved ? 0 : unsaved_counter_flag) |
          (status.is_known ? 0 : unknown_breaker_flag) |
          (tracker.get_record().is_opening_explained ? 0 : unexplained_opening_flag) |
-         (tracker.is_opening_timed() ? 0 : untimed_opening_flag);
+         (tracker.is_opening_timed() ? 0 : untimed_opening_flag) |
+         (tracker.is_interrupted() ? interrupted_breaker_flag : 0);
 }
 
 }  // namespace

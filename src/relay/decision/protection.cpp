@@ -94,7 +94,7 @@ struct Protection::Implementation {
     if (sample.voltage_pu > dead_input_pu && sample.voltage_pu < settings.options.undervoltage_pu) {
       history.undervoltage_index = sample_index;
     }
-    std::uint64_t mask = 0;
+    std::uint64_t mask = sample.interrupted_breakers;
     for (std::size_t index = 0; index < sample.breakers.size(); ++index) {
       mask |= std::uint64_t{sample.breakers[index].is_open} << index;
     }

@@ -269,6 +269,22 @@ TEST_F(PendingCommandTest, ClosedContactIsUnknownAfterATripHasInterruptedTheLoad
   EXPECT_FALSE(tracker.is_opening_timed());
 }
 
+TEST_F(PendingCommandTest, IsInterruptedFromTheSampleThatShowsATripUntilItCloses) {
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  run_for(60ms);
+  EXPECT_FALSE(tracker.is_interrupted());
+  load_mw = 0;
+  run_for(sample_period);
+  EXPECT_TRUE(tracker.is_interrupted());
+  EXPECT_EQ(get_status().state, BreakerState{});
+  poll_for(sample_period, true, 1);
+  EXPECT_TRUE(tracker.is_interrupted());
+  poll_for(1s, false, 1);
+  EXPECT_FALSE(tracker.is_interrupted());
+}
+
 TEST_F(PendingCommandTest, SuccessorExplainsAnOpeningAndEndsThePulse) {
   start_tracker(false);
   const BreakerCommand command = write_command();

@@ -83,6 +83,22 @@ TEST_F(UnknownBreakerTest, RelayWithoutMeasurementsLogsNoLoadAndObeysARestore) {
   EXPECT_EQ(commands.back().operation, BreakerOperation::close);
 }
 
+TEST_F(UnknownBreakerTest, InterruptedBreakerIsOpenForTheShedAndNotForTheLog) {
+  RelayOutput output;
+  advance_clock(sample_period);
+  relay->handle_sample(now,
+                       {.time = now.grid,
+                        .frequency_hz = 50,
+                        .voltage_pu = 1,
+                        .breakers = breakers,
+                        .unknown_breakers = 4,
+                        .interrupted_breakers = 4},
+                       output);
+  EXPECT_EQ(output.report.value().report.protection.open_breakers, 4);
+  run_for(2s);
+  EXPECT_TRUE(list_sent_records().empty());
+}
+
 TEST_F(UnknownBreakerTest, StaysOpeningUntilItIsRead) {
   run_until_trip();
   unknown_breakers = 1 << own_index;
