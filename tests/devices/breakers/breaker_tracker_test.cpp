@@ -468,6 +468,12 @@ TEST_F(KnownIssueBreakerTracker, CountsAnOpeningThatIsReclosedBetweenPollsWithou
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
 }
 
+TEST_F(KnownIssueBreakerTracker, SendsATripAfterASlowFailover) {
+  tracker.confirm_state({});
+  const BreakerCommand command = tracker.inherit_command(now, {.expiry = now - 120ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tracker.accepts_command(now, command)), "");
+}
+
 TEST(ContactDebouncer, RejectsBounceAndAcceptsALastingReversal) {
   ContactDebouncer debouncer;
   GridTime now{1000s};
