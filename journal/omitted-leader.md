@@ -12,10 +12,15 @@ stops, and a cold start compares the logs. With five members, three voters make 
 them are a quorum. A learner compares its copy only with a voter of its leader's term: the tester saw it choose the omitted
 founder for ever.
 
+The tester then let an empty disk join the omitted founder before the intact one had started. So an empty disk waits for an
+unknown one, unless the founder serves or an operator has omitted that member.
+
 **Rejected.** Comparing terms always: an old disk with a higher term would stop a healthy store.
 
-**Cost.** A member reads its disk before it joins a cluster that does not serve yet.
+**Cost and limits.** A member reads its disk before it joins a cluster that does not serve yet. An omitted founder and a
+disk from before its omission are two old disks, a majority of three, and can still replace the third.
 
 **Tests.** `RecoveryRealTime.OmittedFounderThatStillLeadsReplacesNothing`,
 `MembershipRules.NoMemberJoinsALeaderOfAMinorityThatALogSupersedes`,
+`MembershipRules.EmptyDiskGivesAFounderNoMajorityWhileAnotherDiskIsUnknown`,
 `FiveMembersRealTime.LearnerComparesItsCopyWithNoOmittedFounder`.

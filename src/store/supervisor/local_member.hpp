@@ -70,6 +70,7 @@ struct LocalMember {
   RpcClient remote_etcd;
   RpcClient local_etcd;
   std::optional<ChildProcess> etcd_process;
+  bool has_omitted_members = false;  ///< As in `MemberStatus`.
   bool has_unchecked_values = false;
   /// The running etcd had a checksum for each value up to this revision.
   std::int64_t checked_revision = 0;

@@ -213,6 +213,29 @@ std::optional<std::string> find_disk_problem(const ClusterView& view) {
   return std::nullopt;
 }
 
+/// A founder that does not serve yet may have been omitted since. A later cluster's writes are on a
+/// majority, which could consist of the lost disks and of members whose term is unknown. Returns
+/// one of those members.
+std::optional<std::uint32_t> find_possible_successor(const ClusterView& view,
+                                                     const MemberStatus& leader) {
+  std::optional<std::uint32_t> successor;
+  std::size_t unknown_count = 0;
+  for (std::uint32_t index = 0; index < view.members.size(); ++index) {
+    const std::optional<MemberStatus>& member = view.members[index];
+    if (!member || (member->phase() == MemberStatus::STARTING && member->term() == 0)) {
+      ++unknown_count;
+      successor = view.lost_members.contains(index) ? successor : index;
+    } else if (is_stopped(*member) && member->disk_content() <= to_index(DiskContent::bootstrap)) {
+      ++unknown_count;
+    }
+  }
+  if (leader.is_serving() || leader.has_omitted_members() ||
+      unknown_count < get_majority(view.members.size())) {
+    return std::nullopt;
+  }
+  return successor;
+}
+
 StartDecision plan_founding(const ClusterView& view) {
   std::uint64_t term = 0;
   for (const std::optional<MemberStatus>& member : view.members) {
@@ -225,7 +248,8 @@ StartDecision plan_founding(const ClusterView& view) {
   }
   return {.action = StartDecision::Action::found,
           .term = term,
-          .accepts_data_loss = is_restore || has_lost_majority(view) || find_sole_holder(view)};
+          .accepts_data_loss = is_restore || has_lost_majority(view) || find_sole_holder(view),
+          .omits_members = !view.lost_members.empty()};
 }
 
 }  // namespace
@@ -256,6 +280,11 @@ std::optional<std::uint32_t> find_leading_member(const ClusterView& view) {
 StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous,
                            const ClusterView& current) {
   if (const auto leader_index = find_leading_member(current)) {
+    if (const auto index = find_possible_successor(current, *current.members[*leader_index])) {
+      return {.wait_reason = fmt::format("store:{0} may hold later writes than the leader; if it "
+                                         "is lost, run `zomara store start-without {0}`",
+                                         *index)};
+    }
     return {.action = StartDecision::Action::join, .leader_index = *leader_index};
   }
   if (const auto index = find_awaited_member(current)) {

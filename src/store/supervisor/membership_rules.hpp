@@ -36,6 +36,7 @@ struct StartDecision {
   std::uint32_t leader_index = 0;
   std::uint64_t term = 0;
   bool accepts_data_loss = false;  ///< The founder may lack confirmed writes.
+  bool omits_members = false;
   std::string wait_reason;
   bool has_disk_problem = false;  ///< All are stopped, and none may found a cluster.
 };

@@ -79,6 +79,13 @@ class StatusServer::Implementation : public grpc::CallbackGenericService {
     status_ = status;
   }
 
+  void set_starting(std::uint64_t min_term) {
+    const std::lock_guard lock(mutex_);
+    const std::uint64_t term = std::max(status_.term(), min_term);
+    status_.Clear();
+    status_.set_term(term);
+  }
+
   std::set<std::uint32_t> get_lost_members() {
     const std::lock_guard lock(mutex_);
     if (std::chrono::steady_clock::now() > lost_members_expiry_) {
@@ -116,6 +123,8 @@ StatusServer::StatusServer(const NodeConfig& config)
 StatusServer::~StatusServer() { implementation_->stop_server(); }
 
 void StatusServer::set_status(const MemberStatus& status) { implementation_->set_status(status); }
+
+void StatusServer::set_starting(std::uint64_t min_term) { implementation_->set_starting(min_term); }
 
 bool StatusServer::take_verification_request() {
   return implementation_->take_verification_request();

@@ -25,6 +25,9 @@ class StatusServer {
 
   void set_status(const MemberStatus& status);
 
+  /// Enters `STARTING`. The term stays, and is at least `min_term`.
+  void set_starting(std::uint64_t min_term = 0);
+
   /// Returns the members that an operator's command has declared lost in the last few seconds.
   std::set<std::uint32_t> get_lost_members() const;
 

@@ -129,6 +129,7 @@ MemberStatus make_stopped_status(const MemberDisk& disk, bool has_failed,
 
 /// `failure_count` is the number of consecutive failures to found a cluster.
 void become_voter(LocalMember& member, int& failure_count) {
+  member.has_omitted_members = false;
   // Joining a serving majority needs nothing from this member's disk, which takes time to read.
   const ClusterView view = member.query_supervisors();
   if (const auto index = find_leading_member(view); index && has_serving_majority(view)) {
@@ -139,9 +140,9 @@ void become_voter(LocalMember& member, int& failure_count) {
   const MemberStatus status = make_stopped_status(member.disk, has_failed, tail);
   member.status_server.set_status(status);
   const StartDecision decision = wait_for_start_decision(member, has_failed);
-  MemberStatus starting_status;
-  starting_status.set_term(decision.term);  // A founder's supersedes any leader that it omitted.
-  member.status_server.set_status(starting_status);
+  // A founder's term supersedes any leader that it omitted.
+  member.status_server.set_starting(std::max<std::uint64_t>(decision.term, 1));
+  member.has_omitted_members = decision.omits_members;
   if (decision.action == StartDecision::Action::wait) {
     --failure_count;
     throw MemberRestart("no other member can found a cluster, so this one tries again");
@@ -163,7 +164,7 @@ void become_voter(LocalMember& member, int& failure_count) {
 }
 
 void stop_etcd(LocalMember& member) {
-  member.status_server.set_status({});
+  member.status_server.set_starting();
   member.network.set_client_port_open(false);
   if (member.etcd_process && is_stop_requested()) {
     member.etcd_process->request_stop();

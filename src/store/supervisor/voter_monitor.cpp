@@ -225,6 +225,7 @@ class VoterMonitor {
     status.set_is_serving(is_serving);
     status.set_is_full(has_space_alarm(etcd_status));
     status.set_has_recently_joined(Clock::now() - start_time_ < settling_time);
+    status.set_has_omitted_members(member_.has_omitted_members);
     member_.status_server.set_status(status);
   }
 

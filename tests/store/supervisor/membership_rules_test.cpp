@@ -126,6 +126,20 @@ TEST(MembershipRules, LostMemberThatNeverFinishesStartingIsOmitted) {
   EXPECT_THAT(find_founders(omit_starting_lost_members(view)), ElementsAre(0));
 }
 
+TEST(MembershipRules, EmptyDiskGivesAFounderNoMajorityWhileAnotherDiskIsUnknown) {
+  const auto get_action = [](const ClusterView& view) {
+    return decide_start(1, view, view).action;
+  };
+  MemberStatus founder = make_voter(true, true, 4);
+  EXPECT_EQ(get_action({{founder, empty_disk, std::nullopt}}), Action::wait);
+  EXPECT_EQ(get_action({{founder, empty_disk, MemberStatus()}}), Action::wait);
+  EXPECT_EQ(get_action({{founder, empty_disk, std::nullopt}, {2}}), Action::join);
+  EXPECT_EQ(get_action({{founder, empty_disk, empty_disk}}), Action::join);
+  EXPECT_EQ(get_action({{founder, make_replica(3, 900), std::nullopt}}), Action::join);
+  founder.set_has_omitted_members(true);
+  EXPECT_EQ(get_action({{founder, empty_disk, std::nullopt}}), Action::join);
+}
+
 TEST(MembershipRules, ServingMembersOfTwoClustersAreNoMajority) {
   ClusterView view{{make_voter(true, true, 4), make_voter(true, false, 4),
                     make_voter(true, false, 9), make_replica(9, 900), make_replica(9, 900)}};
