@@ -15,3 +15,7 @@ table held the estimate and the new generation, so the step was contradicted aga
 
 **Cost.** A true step beyond `peak_mw` is estimated until telemetry follows it, plus 3 s. Three tests that doubled a load now raise
 generation with it. Tests: `LoadValidation`, `FirstTable.ExcludesALoadThatIsWrongFromTheStart`.
+
+An independent model tester then showed that true loads were rejected: 116 to 160% was shed after swings of 30%. The limit fell to 1.2 with the fleet's median, and
+load switching or line losses supplied the imbalance. The limit is now at least 1.5, and under 2.5 only a step at a single bus is compared.
+A drift therefore passes up to 2.5. Tests: `AcceptsARiseAtSeveralBusesWhileUnmeteredLoadFalls`, `AcceptsAnOrdinarySwingAgainstTheFleet`.

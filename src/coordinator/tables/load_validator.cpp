@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "common/core/median.hpp"
 #include "common/protocol/load_limits.hpp"
@@ -11,10 +12,12 @@
 namespace zomara {
 namespace {
 
-/// A reading is suspect above this ratio of its `peak_mw`, if it also exceeds the fleet's median
-/// ratio by `max_ratio_excess`.
-constexpr double min_suspect_ratio = 1.2;
-constexpr double max_ratio_excess = 0.5;
+// Ratios of `peak_mw`, or of the fleet's median load if that is higher.
+/// Ordinary swings of load stay below this.
+constexpr double min_suspect_ratio = 1.5;
+/// Below this a true change is so likely that only a step at a single bus is compared.
+constexpr double min_gross_ratio = 2.5;
+constexpr Duration max_step_duration = 2s;
 
 /// Of each unit's output. Telemetry cannot confirm or contradict a smaller change.
 constexpr double telemetry_resolution_share = 0.008;
@@ -45,6 +48,23 @@ double compute_load_ratio(const Grid& grid, const FleetState& fleet, GridTime no
   return ratios.empty() ? 1 : select_median<double>(ratios);
 }
 
+bool exceeds_peak(const Feeder& feeder, const FeederStatus& status, double load_ratio,
+                  double ratio) {
+  return std::abs(status.reported_load_mw) >
+         ratio * std::max(1.0, load_ratio) * std::abs(feeder.peak_mw);
+}
+
+std::set<BusId> list_gross_buses(const Grid& grid, const FleetState& fleet, double load_ratio,
+                                 const std::vector<FeederId>& suspects) {
+  std::set<BusId> buses;
+  for (const FeederId feeder : suspects) {
+    if (exceeds_peak(grid[feeder], fleet[feeder], load_ratio, min_gross_ratio)) {
+      buses.insert(grid[feeder].bus);
+    }
+  }
+  return buses;
+}
+
 double sum_outputs_mw(const UnitState& units) {
   return std::reduce(units.output_mw.begin(), units.output_mw.end());
 }
@@ -61,14 +81,13 @@ double compute_resolution_mw(const UnitState& units) {
 /// An open feeder still reports the load from before it opened.
 std::vector<FeederId> LoadValidator::list_suspect_feeders(GridTime now,
                                                           const FleetState& fleet) const {
-  const double max_ratio = std::max(min_suspect_ratio, load_ratio_ + max_ratio_excess);
   std::vector<FeederId> suspects;
   for (std::size_t index = 0; index < grid_->feeders.size(); ++index) {
     const auto feeder = to_id<FeederId>(index);
     const FeederStatus& status = fleet[feeder];
     const bool was_excluded = status.has_implausible_load();
     if ((was_excluded || is_measured(status, now)) &&
-        std::abs(status.reported_load_mw) > max_ratio * std::abs((*grid_)[feeder].peak_mw)) {
+        exceeds_peak((*grid_)[feeder], status, load_ratio_, min_suspect_ratio)) {
       suspects.push_back(feeder);
     }
   }
@@ -108,8 +127,11 @@ const stored::TableRows& LoadValidator::find_baseline(const TableArchive& tables
   if (tables.rows.empty()) {
     return stored::TableRows::default_instance();
   }
-  const GridTime oldest_time = std::max(
-      confirmed_time_, to_grid_time(tables.rows.back().header().planned_ns()) - max_baseline_age);
+  const Duration max_age = list_gross_buses(*grid_, fleet, load_ratio_, suspects).empty()
+                               ? max_step_duration
+                               : max_baseline_age;
+  const GridTime oldest_time =
+      std::max(confirmed_time_, to_grid_time(tables.rows.back().header().planned_ns()) - max_age);
   std::vector<double> changes_mw;
   for (auto table = tables.rows.rbegin(); table != tables.rows.rend(); ++table) {
     changes_mw.push_back(std::abs(sum_changes_mw(*table, suspects, fleet)));
@@ -191,6 +213,14 @@ void LoadValidator::validate_loads(GridTime now, const TableArchive& tables, con
                is_plausible_load(status.reported_load_mw, (*grid_)[feeder].peak_mw)) {
       suspects.push_back(feeder);
     }
+  }
+  // A failed channel or PMU affects one bus, and a true change usually several.
+  const std::set<BusId> gross_buses = list_gross_buses(*grid_, fleet, load_ratio_, suspects);
+  const auto get_bus = [this](FeederId feeder) { return (*grid_)[feeder].bus; };
+  if (!gross_buses.empty() ||
+      std::ranges::adjacent_find(suspects, std::not_equal_to(), get_bus) != suspects.end()) {
+    std::erase_if(suspects,
+                  [&](FeederId feeder) { return !gross_buses.contains(get_bus(feeder)); });
   }
   if (suspects.empty()) {
     comparison_.reset();
