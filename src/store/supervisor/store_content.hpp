@@ -13,7 +13,7 @@ struct ValueSummary {
   std::int64_t mod_revision = 0;
   std::string checksum;  ///< `compute_value_checksum` of the value as it was read.
 
-  auto operator<=>(const ValueSummary&) const = default;
+  auto operator<=>(const ValueSummary&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 /// One copy's keys, those that hold checksums included.
