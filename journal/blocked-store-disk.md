@@ -9,6 +9,7 @@ kept choosing that member to compare its copy with.
 
 **Fix.** A voter reads through Raft twice a second. After 5 s without an answer it reports no leader and closes its client
 port. A learner tries each voter in turn. `start-without` also omits a member that answers but never finishes starting.
+The random history then showed it return for a leader that had lost its quorum, so it now waits for a commit.
 
 **Cost.** Two small reads a second on each member.
 

@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration call_timeout = 2s;
+/// A declaration of lost members must be repeated within 3 s.
+constexpr Duration commit_timeout = 1s;
 constexpr Duration leader_timeout = 5s;
 constexpr Duration start_timeout = 30s;
 
@@ -148,10 +150,15 @@ void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>
         "without {} of {} members, confirmed writes may be lost; add --accept-data-loss to proceed",
         lost_members.size(), member_count);
   }
+  RpcClient members(config, StorePort::membership);
   ClusterView view;
   for (const auto deadline = Clock::now() + start_timeout; Clock::now() < deadline;) {
     view.members = supervisors.call_all_targets(member_status_method, query, member_status_timeout);
-    if (find_leading_member(view)) {
+    // A leader that has lost its quorum keeps its role briefly, or longer beside a blocked disk.
+    if (const auto index = find_leading_member(view);
+        index &&
+        members.call_target(*index, etcd::txn_method, encode_transaction({}), commit_timeout)
+            .response) {
       return;
     }
     std::this_thread::sleep_for(100ms);
