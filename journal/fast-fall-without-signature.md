@@ -13,8 +13,14 @@ open before the fleet must replace them.
 **Failed attempts.** The first fit at 49.45 Hz opened leading buses before the fleet. The second at 49.15 Hz left 17 under
 48.8 Hz, so it is that late only after an opening in the substation.
 
-**Cost.** A leading bus can open up to 0.1 s before a working fleet. With a random tenth cut off, the expected number of
-inversions in 92 trips in a fault rose from 3 to 9.
+**Cost.** A bus beside G01 leads the grid by 0.2 Hz, and opened up to 0.17 s before a working fleet. That broke the order in 4 of 30
+fresh studies with a tenth cut off. A relay that has named a unit now waits until that trip would have ended the fleet's hold,
+which cured 2 of the 4. Waiting also for a loss with no unit shed 121% in `emergency-replaces-cut-off-relays`. The order can still
+break there, which does less harm than the over-shed and the nadir that the rule prevents.
 
-**Tests.** Scenario `blackout-large-trip-in-fault`; `CutOffRelay.FleetWithNoNetworkCompletesAShedAfterALineFault`, which now
+**Fresh seeds.** In 148 `cut_off` studies before that wait, broken promises went from 23 to 15: with no network, from 9 to 2 of 28 in
+a fault, 5 to 4 of 22 after a loss, and 4 to 2 of 28 after a manual shed; with a tenth cut off, from 3 to 6 of 30 in a fault, and
+2 to 1 of 40 otherwise.
+
+**Tests.** Scenarios `blackout-large-trip-in-fault` and `cut-off-relays-lead-the-grid`; `CutOffRelay.FleetWithNoNetworkCompletesAShedAfterALineFault`, which now
 holds all six units to 10%.

@@ -87,6 +87,10 @@ constexpr UrgencyLimit critical_limit{0.625, 0.6};
 /// An opening in the substation may be the fleet's, which needs this long to stop the fall.
 constexpr UrgencyLimit critical_limit_after_opening{0.73, 0.6};
 
+/// The fleet's hold has ended when a loss, with no relief by voltage, would have used this share
+/// of the way to the minimum frequency.
+constexpr double hold_end_share = 0.66;
+
 // After a shed, one bus can swing this share of the way to the minimum frequency below its earlier
 // trough with no further loss. Beyond the second share, there is no time to tell.
 constexpr double trough_margin_share = 0.08;
@@ -134,6 +138,16 @@ bool may_be_returning_load(const LossPosterior& posterior, double dropped_mw) {
 bool has_seen_shed(const IdentifiedLoss& loss, const SampleHistory& history) {
   return history.opening_index >= loss.onset_index ||
          loss.posterior.sum_probability(&LossComponent::is_shed) > certainty;
+}
+
+/// The sample by which inertia alone lets `loss` lower the grid's frequency by `fall_hz`.
+SampleIndex predict_fall_index(const IdentifiedLoss& loss, SwingModel model, double fall_hz) {
+  if (const std::optional<std::uint32_t> unit = loss.posterior.find_best_component().unit) {
+    model.set_trip(*unit, loss.onset_index);
+  }
+  const double mw = std::max(loss.posterior.compute_quantile_mw(0.5), 1.0);
+  return loss.onset_index +
+         count_samples(from_seconds(fall_hz * model.get_inertia(loss.onset_index) / mw));
 }
 
 /// The highest of the newest samples, so that no phase jump can lower it.
@@ -497,7 +511,7 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
   // A relay that has acted fits the fall early only to raise its share to the whole amount.
   const FallUrgency urgency = classify_fall(trace, inputs.history);
   const bool is_early =
-      falls_.raise_urgency(urgency) &&
+      falls_.raise_urgency(urgency, trace.get_newest_index()) &&
       (!has_shed_in_incident() || (urgency == FallUrgency::critical && !is_network_down()));
   if (!is_early && !falls_.is_due(trace.get_newest_index())) {
     return std::nullopt;
@@ -522,6 +536,17 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
   if (!loss || (has_shed_in_incident() &&
                 incident_->get_onset_index() > loss->onset_index + signature_length)) {
     return std::nullopt;
+  }
+  // A bus beside the loss can lead the grid by 0.2 Hz, and must not open before the fleet. Only
+  // telemetry gives a size that is exact enough to wait by.
+  if (is_early && !is_network_down() &&
+      loss->posterior.sum_probability(&LossComponent::is_tabled) > 1 - blackout_quantile) {
+    const SampleIndex hold_end_index = predict_fall_index(
+        *loss, model, hold_end_share * (options_.nominal_hz - options_.minimum_hz));
+    if (trace.get_newest_index() < hold_end_index) {
+      falls_.postpone_urgency(hold_end_index);
+      return std::nullopt;
+    }
   }
   const bool is_overdue = (incident_ && incident_->is_network_down()) ||
                           (is_early && (urgency == FallUrgency::critical || was_network_down_));

@@ -25,8 +25,15 @@ class FallTracker {
   bool has_fall() const { return fall_.has_value(); }
 
   /// Returns whether `urgency` exceeds every earlier one of this fall. There must be a fall.
-  bool raise_urgency(FallUrgency urgency) {
-    return std::exchange(fall_->urgency, std::max(fall_->urgency, urgency)) < urgency;
+  bool raise_urgency(FallUrgency urgency, SampleIndex now) {
+    return now >= fall_->urgency_index &&
+           std::exchange(fall_->urgency, std::max(fall_->urgency, urgency)) < urgency;
+  }
+
+  /// The fall has no urgency before sample `index`. There must be a fall.
+  void postpone_urgency(SampleIndex index) {
+    fall_->urgency = FallUrgency::none;
+    fall_->urgency_index = index;
   }
 
   /// Whether `size_fall` has work to do at sample `now`.
@@ -46,6 +53,7 @@ class FallTracker {
     SampleIndex fit_index = 0;
     bool is_dated = false;
     FallUrgency urgency = FallUrgency::none;
+    SampleIndex urgency_index = 0;
   };
 
   void set_onset(SampleIndex onset_index);
