@@ -7,6 +7,8 @@
 - **Fix:** Presets are recognized, a baseline names its register, and a reversal within 50 ms waits. Flowing load refutes an open
   contact or a counter's jump, and interruptions confirm the openings of a reset counter. A closing is withheld for at most 500 ms.
   The gateway flags an opening as untimed, and the relay logs the load from before the interruption.
+- **A tester broke the first version:** any change of the counter supported an open contact, so a restarting device whose counters
+  also read 0 logged 12 openings. Only a step of 1 does now.
 - **Not fixable:** Without load measurements, a counter that goes from 57 to 1 is either a reset and an opening, or a
   replacement that was tested once. None is counted. Without a counter, load that stops and returns between two polls may be
   the customers' own doing. A breaker that is open at the first start gives the same inputs as one that opened while its host was

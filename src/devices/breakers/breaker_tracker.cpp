@@ -94,9 +94,10 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
+  const bool is_counted = reading_ && reading_->counter &&
+                          reading.counter == static_cast<std::uint16_t>(*reading_->counter + 1);
   const bool is_unsupported = !pending_ && reading.is_open && reading_ && !reading_->is_open &&
-                              reading_->counter == reading.counter && !is_counter_ahead() &&
-                              !find_interruption_time();
+                              !is_counted && !is_counter_ahead() && !find_interruption_time();
   const GridTime start_time = debounce_start_.value_or(now);
   // A device that restarts can report all its inputs as 0.
   const bool is_doubted =

@@ -350,6 +350,18 @@ TEST_F(BreakerTrackerTest, OpenContactIsNoOpeningWhileLoadFlows) {
   EXPECT_TRUE(tracker.is_opening_timed());
 }
 
+TEST_F(BreakerTrackerTest, RestartingDeviceWhoseCounterReadsZeroAddsNoOpening) {
+  for (const auto& [mw, duration] : {std::pair(2.0, 5000ms), std::pair(std::nan(""), 400ms)}) {
+    restart_tracker();
+    load_mw = mw;
+    tracker.confirm_state({});
+    poll_for(1s, false, 57);
+    poll_for(duration, true, 0);
+    poll_for(1s, false, 57);
+    EXPECT_EQ(get_status(), BreakerStatus{});
+  }
+}
+
 TEST_F(BreakerTrackerTest, TwoContactsOutweighTheLoad) {
   load_mw = 2;
   tracker.confirm_state({});
