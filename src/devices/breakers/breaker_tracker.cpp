@@ -68,8 +68,7 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   first_read_count_ = first_read_count_.value_or(record_.movement_count);
   if (reading.is_open && record_.movement_count != count) {
     describe_opening(first_read_time);
-  } else if (reading.is_open && !reading.counter && reading_ == reading &&
-             current_.has_pulsed_since(read_time_)) {
+  } else if (reading.is_open && !reading.counter && has_reclosed_unread()) {
     // The breaker closed and opened again between two polls.
     record_.movement_count += 2;
     record_.is_opening_explained = is_opening_timed_ = false;
@@ -91,6 +90,12 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   read_time_ = response_time_ = now;
   request_time_ = now - poll_duration;
   resolve_command(now, record_.movement_count != count);
+}
+
+bool BreakerTracker::has_reclosed_unread() const {
+  // After a failover, the first samples can precede an opening that the previous gateway read.
+  return reading_ ? current_.has_pulsed_since(read_time_, sample_period)
+                  : is_confirmed_ && current_.has_pulsed_since(read_time_, max_interruption_delay);
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {

@@ -110,6 +110,8 @@ class BreakerTracker {
   std::optional<GridTime> find_interruption_time() const;
   /// Whether the load stopped when the pending trip should have stopped it.
   bool has_trip_interrupted_load() const;
+  /// Whether load has flowed and stopped since the breaker was last read.
+  bool has_reclosed_unread() const;
   bool is_close_locked(GridTime now) const;
   /// Returns true while `reading` shows an opening that no command, counter or load supports.
   bool debounce_opening(GridTime now, const BreakerReading& reading);

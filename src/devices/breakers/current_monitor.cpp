@@ -38,8 +38,8 @@ bool CurrentMonitor::has_flowed_since(GridTime time, GridTime now) const {
   return is_flowing(now) && flow_start_ <= time;
 }
 
-bool CurrentMonitor::has_pulsed_since(GridTime time) const {
-  return interruption_time_ && flow_start_ > time && flow_end_ > flow_start_;
+bool CurrentMonitor::has_pulsed_since(GridTime time, Duration min_duration) const {
+  return interruption_time_ && flow_start_ > time && flow_end_ - flow_start_ >= min_duration;
 }
 
 }  // namespace zomara

@@ -22,8 +22,8 @@ class CurrentMonitor {
   bool has_flowed_since(GridTime time, GridTime now) const;
   /// Returns the first sample without load after the newest flow, unless the load has returned.
   std::optional<GridTime> get_interruption_time() const { return interruption_time_; }
-  /// Whether load appeared after `time`, lasted for more than one sample, and was interrupted.
-  bool has_pulsed_since(GridTime time) const;
+  /// Whether load appeared after `time`, lasted for `min_duration`, and was interrupted.
+  bool has_pulsed_since(GridTime time, Duration min_duration) const;
   /// It wraps.
   std::uint32_t get_interruption_count() const { return interruption_count_; }
 

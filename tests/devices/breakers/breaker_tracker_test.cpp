@@ -381,6 +381,22 @@ TEST_F(BreakerTrackerTest, LoadShowsAnUnreadReclosingAndOpeningWithoutACounter) 
   EXPECT_EQ(get_status().state, (BreakerState{2, true}));
 }
 
+TEST_F(BreakerTrackerTest, SuccessorCountsAnUnreadReopeningButNotItsFirstSamples) {
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  save_record();
+  for (const Duration flow_time : {100ms, 3000ms}) {
+    restart_tracker();
+    tracker.confirm_state({1, true});
+    load_mw = 2;
+    run_for(flow_time);
+    load_mw = 0;
+    run_for(1s);
+    poll_for(1s, true);
+    EXPECT_EQ(get_status().state.operation_count, flow_time == 100ms ? 1 : 2);
+  }
+}
+
 TEST_F(BreakerTrackerTest, OnlyTheSameRegisterAddsOpeningsAfterARestart) {
   for (const auto& [counter_id, counter] : {std::pair(7, 12), std::pair(8, 47), std::pair(8, 48)}) {
     restart_tracker();
@@ -478,6 +494,17 @@ TEST_F(KnownIssueBreakerTracker, CountsAnOpeningThatIsReclosedBetweenPollsWithou
   }
   poll_for(1s, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
+}
+
+TEST_F(KnownIssueBreakerTracker, RefusesToCloseAfterAnUnobservedIntervalWithoutACounter) {
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  save_record();
+  run_for(10s);  // A crew closes and opens the breaker, while its device and its PMU are down.
+  poll_for(1s, true);
+  const BreakerCommand close{
+      .operation = BreakerOperation::close, .operation_count = 1, .expiry = now};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tracker.accepts_command(now, close)), "");
 }
 
 TEST_F(KnownIssueBreakerTracker, SendsATripAfterASlowFailover) {
