@@ -14,5 +14,6 @@
   request needs adjacent addresses and a function that not every device has, and the request in flight alone can take 190 ms.
   So the gateway predicts the wait from its polls and raises the alarm, and the table does not arm those feeders. They stay `silent`:
   disarming a whole fleet of slow devices would leave only the fixed stages.
+  A tester found that one withdrawn breaker hid this fault for the device's other feeders; both are now reported.
 - **Tests:** TripQueueMonitor, SlowDeviceIsSilentAndUnreachableDeviceIsDisarmed, ClosedContactIsUnknownAfterATripHasInterruptedTheLoad,
   TripWaitsOnlyForADeviceThatKeepsResponding, StaysOpeningUntilItIsRead.

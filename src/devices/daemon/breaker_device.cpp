@@ -57,16 +57,18 @@ std::optional<DeviceFault> BreakerDevice::find_fault(GridTime now) const {
   }
   const std::scoped_lock lock(mutex_);
   std::string cause = fault_cause_.empty() ? "responses are too slow" : fault_cause_;
-  if (feeders.empty()) {
-    if (!queue_monitor_.is_too_slow(now)) {
-      return std::nullopt;
-    }
+  if (feeders.size() < rows_.size() && queue_monitor_.is_too_slow(now)) {
+    cause = (feeders.empty() ? "" : cause + "; ") +
+            fmt::format(
+                "requests take over {:.1f} ms, so the last of its {} trip coils can be written too "
+                "late "
+                "to keep the order",
+                1e3 * to_seconds(TripQueueMonitor::max_delay) / count_trip_coils(rows_),
+                count_trip_coils(rows_));
     feeders = list_feeders(rows_);
-    cause = fmt::format(
-        "requests take over {:.1f} ms, so the last of its {} trip coils can be written too late "
-        "to keep the order",
-        1e3 * to_seconds(TripQueueMonitor::max_delay) / count_trip_coils(rows_),
-        count_trip_coils(rows_));
+  }
+  if (feeders.empty()) {
+    return std::nullopt;
   }
   return DeviceFault{fmt::format("Device {}: {}", to_string(rows_.front().breaker_device), cause),
                      feeders};
