@@ -17,7 +17,7 @@ shows an opening that preceded the write. Repeats extend the relay's timeout, an
 by name. A crew's opening within about 0.5 s after a write is still taken for its effect; no input differs.
 
 **Open.** A tester closed and reopened a shed feeder locally during a device outage, with no counter, and `restore --all` closed it. After a
-failover the load's evidence was ignored, which is fixed. With the PMU down too, the inputs equal those of a breaker that stayed open. The safe
+failover the load's evidence was ignored, and on a slow device so was a brief closing whose samples followed the poll. Both are fixed. With the PMU down too, the inputs equal those of a breaker that stayed open. The safe
 answer is to restore such a feeder only by name; that needs a new field in the order and the report, and was not attempted.
 
 **Tests.** `PendingCommandTest.OpeningInAnOutage*` replaces the test of the 500 ms interval. Also `TripExplainsNoOpeningThatPrecededIt`,

@@ -87,15 +87,18 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
     change_time_ = read_time_;
     movement_time_ = now;
   }
+  earlier_read_time_ = read_time_ == GridTime() ? now : read_time_;
   read_time_ = response_time_ = now;
   request_time_ = now - poll_duration;
   resolve_command(now, record_.movement_count != count);
 }
 
 bool BreakerTracker::has_reclosed_unread() const {
+  // Samples are later than polls, so the load can have flowed before the previous poll too.
+  const GridTime time = std::max(earlier_read_time_, movement_time_);
   // After a failover, the first samples can precede an opening that the previous gateway read.
-  return reading_ ? current_.has_pulsed_since(read_time_, sample_period)
-                  : is_confirmed_ && current_.has_pulsed_since(read_time_, max_interruption_delay);
+  return reading_ ? current_.has_pulsed_since(time, sample_period)
+                  : is_confirmed_ && current_.has_pulsed_since(time, max_interruption_delay);
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {

@@ -110,7 +110,7 @@ class BreakerTracker {
   std::optional<GridTime> find_interruption_time() const;
   /// Whether the load stopped when the pending trip should have stopped it.
   bool has_trip_interrupted_load() const;
-  /// Whether load has flowed and stopped since the breaker was last read.
+  /// Whether load has flowed and stopped between the recent polls.
   bool has_reclosed_unread() const;
   bool is_close_locked(GridTime now) const;
   /// Returns true while `reading` shows an opening that no command, counter or load supports.
@@ -130,7 +130,8 @@ class BreakerTracker {
 
   std::optional<BreakerReading> reading_;
   GridTime read_time_;
-  GridTime request_time_;  ///< Of `reading_`.
+  GridTime earlier_read_time_;  ///< Of the poll before `reading_`.
+  GridTime request_time_;       ///< Of `reading_`.
   GridTime response_time_;
   GridTime stable_since_;
   GridTime movement_time_;

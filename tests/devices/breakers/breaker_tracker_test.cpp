@@ -397,6 +397,18 @@ TEST_F(BreakerTrackerTest, SuccessorCountsAnUnreadReopeningButNotItsFirstSamples
   }
 }
 
+TEST_F(BreakerTrackerTest, CountsOnceAReopeningWhoseSampleFollowsThePoll) {
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  load_mw = 2;
+  run_for(80ms);
+  poll_for(sample_period, true);
+  load_mw = 0;
+  run_for(140ms);
+  poll_for(1s, true);
+  EXPECT_EQ(get_status().state, (BreakerState{2, true}));
+}
+
 TEST_F(BreakerTrackerTest, OnlyTheSameRegisterAddsOpeningsAfterARestart) {
   for (const auto& [counter_id, counter] : {std::pair(7, 12), std::pair(8, 47), std::pair(8, 48)}) {
     restart_tracker();
@@ -505,6 +517,13 @@ TEST_F(KnownIssueBreakerTracker, RefusesToCloseAfterAnUnobservedIntervalWithoutA
   const BreakerCommand close{
       .operation = BreakerOperation::close, .operation_count = 1, .expiry = now};
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tracker.accepts_command(now, close)), "");
+}
+
+TEST_F(KnownIssueBreakerTracker, SuccessorDoubtsAnOpenContactUnderLoad) {
+  tracker.confirm_state({});
+  load_mw = 2;
+  poll_for(1s, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
 }
 
 TEST_F(KnownIssueBreakerTracker, SendsATripAfterASlowFailover) {
