@@ -5,11 +5,13 @@ shed 123% or 85%.
 
 **Cause.** A relay compared its amount with the table's MW.
 
-**Fix.** It divides a whole amount, and each top-up, by its own load over its tabled load. The same runs shed 98% and 107%.
+**Fix.** It divides a whole amount, and each top-up, by its own load over its tabled load. Both runs then hold.
 
-**Failed attempt.** Scaling the share that it opens beside a working fleet left relays closed that the table puts within 60%.
+**Failed attempts.** Raising the first step for a load that had fallen shed 145% when cheaper ranks had risen, as a tester showed.
+Only top-ups now allow for a fall. Scaling the share that it opens beside a working fleet left relays closed that the table puts within 60%.
 
-**What remains.** With only a tenth cut off, the promise makes those relays open by their table, and the concentrators count them at
+**What remains.** If cheaper ranks rise while the next ones fall, 122% is shed: `blackout-opposite-load-swings`.
+With only a tenth cut off, the promise makes those relays open by their table, and the concentrators count them at
 their old load. No rule of the relay can correct that: `load-rises-on-cut-off-relays`, `load-falls-on-cut-off-relays`.
 
 **Tests.** Scenarios `blackout-after-load-rises` and `blackout-after-load-falls`.

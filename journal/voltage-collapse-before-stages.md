@@ -12,7 +12,8 @@ band, and a bus that loses its supply is blocked sooner. The same runs then fail
 **Failed attempts.** More restraint in an overvoltage (0.4 Hz, at 6 Hz for each pu) failed 17 times, mostly under 48.0 Hz.
 Dips of 10 and 15% left 2 and 4 of the 14.
 
-**Cost.** A relay whose table has expired can add to a connected fleet's shed, if a dip that deep outlasts its delay.
+**Cost.** A relay whose table has expired can add to a connected fleet's shed, if a dip that deep outlasts its delay. With no tables, a tester's
+line fault of 0.45 s, 3 s after a trip of 22 MW, opened 52 MW above 49.6 Hz. The frequency limits held.
 
 **What remains.** `stuck-relays-crash` loses 60% of the generation with fresh tables, and passes 48.8 Hz before any stage may open.
 

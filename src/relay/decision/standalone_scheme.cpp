@@ -392,7 +392,9 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     const double slow_ratio = was_network_down_ ? changed_grid_ratio : slow_loss_ratio;
     const double ratio =
         quartile_mw < schedule_.urgent_hz_per_s * inertia ? slow_ratio : blackout_ratio;
-    mw = std::max(mw, (ratio * quartile_mw - get_credit_mw(header)) / inputs.load_ratio);
+    // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
+    const double load_ratio = std::max(1.0, inputs.load_ratio);
+    mw = std::max(mw, (ratio * quartile_mw - get_credit_mw(header)) / load_ratio);
   }
   // A loss that needs no step yet is still an incident, because its remainder may show that it
   // does.
