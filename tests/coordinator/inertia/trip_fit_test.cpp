@@ -1,5 +1,7 @@
 #include "coordinator/inertia/trip_fit.hpp"
 
+#include <numeric>
+
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -15,6 +17,7 @@ struct TrialResult {
   double relative_sigma = 0;
   bool is_measured = false;
   int missed_range_count = 0;
+  double loss_share = 0;  ///< Of the generation.
 };
 
 /// Returns how many of the measured ranges exclude the plant's true value.
@@ -55,7 +58,9 @@ class TripFitTest : public testing::Test {
     }
     const double expected = compute_true_factor(grid, settings, recording.plant.get_online_units());
     return {std::abs(estimate.value / expected - 1), estimate.relative_sigma, !measurements.empty(),
-            measurements.empty() ? 0 : count_missed_ranges(grid, settings, measurements[0])};
+            measurements.empty() ? 0 : count_missed_ranges(grid, settings, measurements[0]),
+            settings.output_mw[unit] /
+                std::reduce(settings.output_mw.begin(), settings.output_mw.end())};
   }
 
   void print_error_distribution(double min_mw, double max_mw) const {
@@ -94,7 +99,8 @@ TEST_F(TripFitTest, CorrectsNameplateErrorAfterOneTrip) {
     EXPECT_LT(measure_error(seed, 100, 200).relative_error, 0.05) << "seed " << seed;
     // A trip under 5% of generation is not measured.
     const TrialResult result = measure_error(seed, 20, 200);
-    EXPECT_TRUE(!result.is_measured || result.relative_error < 0.05) << "seed " << seed;
+    EXPECT_TRUE(result.is_measured ? result.relative_error < 0.05 : result.loss_share < 0.05)
+        << "seed " << seed;
   }
 }
 
