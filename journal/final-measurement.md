@@ -9,3 +9,6 @@ After a ramp, that measurement also limits the recovery shed. A postponed part o
 exact than the playback, because both depend on the load's voltage exponent, and the voltage stays up to 7% high after a shed.
 
 **Tests.** Scenarios `missed-step-is-measured-later` and `ramp-needs-recovery-shed`.
+
+After generation had returned, the playback's remainder of about 7 MW was shed. A held loss is now dropped if that measurement shows
+under half of it (scenario `returned-generation-leaves-no-remainder`). A ramp can still outlast its incident (known failure `swing-after-ramp`).

@@ -5,5 +5,6 @@ frequency both end above it, 97% of their mean now replaces it. Harness: 67 of 4
 Tests: scenario `loss-merged-with-trip`, and known failure `small-loss-among-openings`.
 
 That rule over-shed single trips after a fault or a reclosure, so it now needs one jump on a steady grid (`trip-in-swing-is-no-merged-loss`).
-The balance takes much of the hidden loss for errors of its coefficients, so the size is now 97% of the course of frequency alone.
-Harness: 22 of 200 broke, now 6. `small-loss-among-openings` is an ordinary scenario.
+**Failed.** Sizing it from the course of frequency alone broke 6 of 200 instead of 22. An independent tester then showed 124 to 145% for
+one trip with 5 MW of load switching, so that was undone (scenario `switching-after-trip-is-no-loss`).
+After a small trip, the size can still grow by such switching (known failure `switching-after-small-trip`).

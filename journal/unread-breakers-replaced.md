@@ -12,3 +12,4 @@ Every concentrator computes the reserve at its own first size. Silent relays sta
 **Cost.** Crashed relays within 75% of a loss are replaced after 1.9 s instead of 0.5 s, unless their load is over 0.3 Hz/s.
 
 **Test.** Scenario `cheapest-substations-cut-off`. In 10 variants the amount holds.
+For a loss with no unit, only a lower bound of the measured remainder is added (scenario `unread-breakers-leave-a-remainder`).

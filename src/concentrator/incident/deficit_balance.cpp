@@ -41,6 +41,9 @@ constexpr double governor_error_share = 0.1;
 constexpr double deficit_error_share = 0.04;
 constexpr double swing_error_s = 0.04;
 
+/// A loss and its shed change the line losses by at most this share of the loss.
+constexpr double max_line_loss_share = 0.25;
+
 /// Machines' swings fade with this time constant.
 constexpr double swing_decay_count = count_samples(700ms);
 
@@ -261,12 +264,15 @@ std::optional<PowerEstimate> DeficitTracker::measure_deficit(SampleIndex onset) 
   double response_mw_s = 0;
   double voltage_mw = 0;
   double governor_mw = 0;
+  double line_loss_mw = 0;
   double response_mw = 0;
   for (SampleIndex index = first; index <= now - onset_margin_count; ++index) {
     if (BalanceRow row = make_row(reference, index, get_load_mw()); row.is_valid) {
       float& term_mw = row.terms_mw[BalanceRow::voltage];
       term_mw = may_be_in_fault ? std::max(0.0F, term_mw) : term_mw;
       voltage_mw += term_mw / (now - first);
+      line_loss_mw +=
+          typical_resistance_ratio * row.terms_mw[BalanceRow::line_loss] / (now - first);
       governor_mw += row.terms_mw[BalanceRow::governor] / (now - first);
       response_mw = row.get_typical_mw() - row.inertial_mw - sum_automatic_mw(index + 1);
     }
@@ -288,12 +294,19 @@ std::optional<PowerEstimate> DeficitTracker::measure_deficit(SampleIndex onset) 
       })) {
     mw -= fall_hz_per_s * swing_model_->get_largest_unit_inertia(mw + sum_automatic_mw(onset));
   }
+  // A bus that lost its supply since `onset` has a wrong angle, and so do the line losses.
+  const double max_line_loss_mw =
+      max_line_loss_share * std::abs(mw + sum_automatic_mw(onset) + line_loss_mw) +
+      get_resolution_mw() / 2;
+  const bool has_wrong_angle = std::abs(line_loss_mw) > max_line_loss_mw;
+  mw += has_wrong_angle ? line_loss_mw : 0;
   const double total_mw = std::abs(mw + sum_automatic_mw(onset));
-  return PowerEstimate{mw + sum_automatic_mw(onset),
-                       std::hypot(std::hypot(voltage_exponent_sigma * voltage_mw,
-                                             governor_error_share * governor_mw),
-                                  deficit_error_share * total_mw,
-                                  swing_error_s * total_mw / (times_s.back() - times_s.front()))};
+  return PowerEstimate{
+      mw + sum_automatic_mw(onset),
+      std::hypot(
+          std::hypot(voltage_exponent_sigma * voltage_mw, governor_error_share * governor_mw),
+          (has_wrong_angle ? max_line_loss_share / 4 : deficit_error_share) * total_mw,
+          swing_error_s * total_mw / (times_s.back() - times_s.front()))};
 }
 
 Imbalance DeficitTracker::measure_imbalance(int sample_count) const {

@@ -178,6 +178,13 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
   }
   if (newest.is_final) {
     newest.measured = measure_deficit(newest.first_index);
+    if (newest.measured) {
+      // The present imbalance uses no earlier angle, which a gap may have falsified.
+      newest.measured->mean_mw =
+          std::min(newest.measured->mean_mw, sum_automatic_mw(newest.first_index) +
+                                                 measure_imbalance(baseline_count).total_mw +
+                                                 newest.measured->sigma_mw);
+    }
   }
   // After a fault or in the governors' swing, both measurements are too rough for that.
   if (newest.is_final && newest.swing_mw == 0 && newest.is_single_jump() &&
@@ -193,11 +200,11 @@ void DeficitTracker::add_merged_loss(Disturbance& trip) const {
   if (!measured || !trip.is_reported || !trip.is_tabled || trip.hidden_mw > 0) {
     return;
   }
-  const double mw = merged_loss_share * measured->mean_mw;
+  const double mw = merged_loss_share * std::midpoint(trip.present_mw, measured->mean_mw);
   const double output_mw = trip.size->mean_mw - trip.growth_mw;
-  // The balance takes much of such a loss for errors of its coefficients.
-  if (mw > output_mw && measured->mean_mw > output_mw + ShedSchedule::min_loss_mw &&
-      trip.present_mw > output_mw + ShedSchedule::min_loss_mw / 4) {
+  // Load switching after the trip must not count.
+  if (mw > output_mw + 0.8 * ShedSchedule::min_loss_mw &&
+      std::min(trip.present_mw, measured->mean_mw) > output_mw + 0.9 * ShedSchedule::min_loss_mw) {
     trip.size->mean_mw = mw;
     trip.growth_mw = 0;
   }
@@ -274,6 +281,13 @@ void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& esti
   }
   if (fall_mw) {
     size.mean_mw = std::min(size.mean_mw, limit_by_fall_mw(disturbance, confirmed_mw, *fall_mw));
+  }
+  // A balance that once exceeded a reported trip shows no load that dropped with it.
+  if (disturbance.is_reported && output && disturbance.unobserved_mw == 0 &&
+      estimate.initial.mean_mw > output->mean_mw && !disturbance.is_tabled &&
+      size.mean_mw < output->mean_mw) {
+    size = *output;
+    confirmed_mw = size.mean_mw;
   }
   // Inverters that have returned stay, although a long window fits them with a slower drift.
   if (disturbance.may_reverse && disturbance.drift_mw > 0 && disturbance.size &&

@@ -198,6 +198,19 @@ void reconcile_deficit(NetDeficit& incident) {
     if (incident.last->swing_mw > 0) {
       mw = std::min(mw, std::max(0.0, measured->mean_mw + bound_sigmas * measured->sigma_mw));
     }
+    // What the playback leaves of generation that has returned is its own error.
+    const PowerEstimate settled = incident.last->measured.value_or(*measured);
+    if (incident.last == incident.first && incident.last->may_reverse &&
+        !incident.last->round_index && !incident.last->is_certain_trip() &&
+        settled.mean_mw + settled.sigma_mw < mw / 2) {
+      mw = 0;
+    }
+    // After openings that nobody has read, the remainder is the difference of two rough sizes.
+    if (incident.first->unobserved_mw > 0 && incident.deficit_mw < incident.proven_mw) {
+      mw = std::clamp(measured->mean_mw - proof_sigmas * measured->sigma_mw -
+                          size_bias_share * incident.proven_mw,
+                      0.0, mw);
+    }
     // A tripped unit does not return, so only a measured surplus offsets it. That surplus needs no
     // proof if breakers that nobody reads may have opened.
     const double sigmas = incident.first->unobserved_mw > 0 ? -proof_sigmas : proof_sigmas;
@@ -223,8 +236,10 @@ void apply_final_measurement(const DeficitTracker& tracker, NetDeficit& incident
       tracker.sum_automatic_mw(incident.onset_index) - tracker.sum_automatic_mw(newest.first_index);
   const double sigma_mw = newest.measured->sigma_mw + size_bias_share * earlier_mw;
   const double error_mw = newest.measured->mean_mw + earlier_mw - incident.deficit_mw;
-  if (error_mw >
-      contradiction_sigmas * std::sqrt(incident.untabled_variance + sigma_mw * sigma_mw)) {
+  // Load switching is no missed loss.
+  if (error_mw > min_loss_mw + sigma_mw &&
+      error_mw >
+          contradiction_sigmas * std::sqrt(incident.untabled_variance + sigma_mw * sigma_mw)) {
     incident.added_mw = error_mw - proof_sigmas * sigma_mw;
     incident.deficit_mw += incident.added_mw;
   }

@@ -11,6 +11,7 @@
 #include "sim/sweep/cut_off_profile.hpp"
 #include "sim/sweep/events_profile.hpp"
 #include "sim/sweep/fault_draws.hpp"
+#include "sim/sweep/imitations_profile.hpp"
 #include "sim/sweep/measurement_draws.hpp"
 #include "sim/sweep/plant_draws.hpp"
 #include "sim/sweep/scripted_profile.hpp"
@@ -297,6 +298,8 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_corner_case(draft);
     case Profile::line_outage:
       return draw_line_outage(draft);
+    case Profile::imitations:
+      return draw_imitation(draft);
     case Profile::fallback:
       return draw_fallback(draft);
     case Profile::cut_off:

@@ -35,15 +35,16 @@ enum class Profile : std::uint8_t {
   line_outage,
   fallback,
   cut_off,
+  imitations,
 };
 
 /// Indexed by `Profile`.
-inline constexpr std::array<std::string_view, 22> profile_names = {
+inline constexpr std::array<std::string_view, 23> profile_names = {
     "protection",      "blackout",        "quiet",         "faults",       "relief",
     "relief_servers",  "relief_cheapest", "relief_second", "steady",       "stress",
     "scripted",        "relief_storm",    "relief_pause",  "relief_lossy", "relief_latency",
     "relief_blackout", "events",          "events_faults", "corner_cases", "line_outage",
-    "fallback",        "cut_off"};
+    "fallback",        "cut_off",         "imitations"};
 
 /// Throws `InputError` for an unknown name.
 Profile parse_profile(std::string_view name);
