@@ -14,4 +14,4 @@ Only top-ups now allow for a fall. Scaling the share that it opens beside a work
 With only a tenth cut off, the promise makes those relays open by their table, and the concentrators count them at
 their old load. No rule of the relay can correct that: `load-rises-on-cut-off-relays`, `load-falls-on-cut-off-relays`.
 
-**Tests.** Scenarios `blackout-after-load-rises` and `blackout-after-load-falls`.
+**Tests.** Scenarios `blackout-higher-ranks-load-falls`, `blackout-after-load-rises` and `blackout-after-load-falls`.

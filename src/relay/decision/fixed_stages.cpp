@@ -54,6 +54,8 @@ constexpr double collapse_dip_share = 0.12;
 constexpr double collapse_delay_s = 0.1;
 constexpr double collapse_s_per_hz = 0.6;
 constexpr double max_collapse_depth_hz = 0.45;
+/// A dip that deepens by more than this share in one sample is a line fault.
+constexpr double max_collapse_step_share = 0.04;
 
 /// If frequency stays below the pickup for this long, thresholds rise until it recovers.
 constexpr Duration stall_timeout = 2s;
@@ -209,8 +211,11 @@ bool FixedStageElement::detect_voltage_collapse(const Sample& sample, SampleQual
   }
   const double depth_hz =
       std::max(0.0, (pickup_hz_ - stage_->threshold_hz) / scale_ - max_restraint_hz);
+  const double dip = trend_.get_voltage_dip();
+  const bool is_step = dip - std::exchange(previous_dip_, dip) > max_collapse_step_share;
+  is_dip_abrupt_ = is_step || (is_dip_abrupt_ && dip > collapse_dip_share);
   const bool is_collapsing =
-      trend_.get_voltage_dip() > collapse_dip_share && sample.frequency_hz < steady_minimum_hz_;
+      dip > collapse_dip_share && !is_dip_abrupt_ && sample.frequency_hz < steady_minimum_hz_;
   collapse_count_ = is_collapsing ? collapse_count_ + 1 : 0;
   return depth_hz < max_collapse_depth_hz && to_seconds(collapse_count_ * sample_period) >
                                                  collapse_delay_s + collapse_s_per_hz * depth_hz;

@@ -65,6 +65,8 @@ class FixedStageElement {
   int below_count_ = 0;
   int blocked_count_ = 0;
   int collapse_count_ = 0;
+  double previous_dip_ = 0;
+  bool is_dip_abrupt_ = false;
   int hold_count_ = 0;      ///< Samples for which the element only observes.
   Duration pickup_time_{};  ///< How long frequency has been below `pickup_hz_`.
 };

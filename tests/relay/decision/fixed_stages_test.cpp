@@ -193,19 +193,21 @@ TEST(FixedStageElement, OperatesIfFrequencyStallsBelowThePickup) {
   EXPECT_FALSE(TestElement(first_threshold_hz, 48.81).run_until_trip(60s));
 }
 
-TEST(FixedStageElement, DetectsOnlyALastingVoltageDipBelowTheSteadyBand) {
-  const auto detect_collapse = [](double threshold_hz, double frequency_hz, Duration duration) {
+TEST(FixedStageElement, DetectsOnlyAGradualLastingVoltageDipBelowTheSteadyBand) {
+  const auto detect_collapse = [](double threshold_hz, double frequency_hz, Duration duration,
+                                  double step_pu = 0.025) {
     TestElement relay(threshold_hz, frequency_hz);
-    relay.sample.voltage_pu = 0.8;
     bool is_detected = false;
     for (; duration > 0s; duration -= sample_period) {
+      relay.sample.voltage_pu = std::max(0.8, relay.sample.voltage_pu - step_pu);
       EXPECT_FALSE(relay.run_until_trip(sample_period));
       is_detected |= relay.element.detect_voltage_collapse(relay.sample, SampleQuality::valid);
     }
     return is_detected;
   };
-  EXPECT_TRUE(detect_collapse(first_threshold_hz, 49.6, 140ms));
-  EXPECT_FALSE(detect_collapse(first_threshold_hz, 49.6, 80ms));
+  EXPECT_TRUE(detect_collapse(first_threshold_hz, 49.6, 220ms));
+  EXPECT_FALSE(detect_collapse(first_threshold_hz, 49.6, 1s, 0.1));
+  EXPECT_FALSE(detect_collapse(first_threshold_hz, 49.6, 160ms));
   EXPECT_FALSE(detect_collapse(first_threshold_hz, 49.9, 1s));
   EXPECT_FALSE(detect_collapse(middle_threshold_hz, 49.6, 1s));
 }
