@@ -66,7 +66,8 @@ struct Report {
   std::uint16_t steady_ms = 0;
   bool is_adaptive = false;  ///< The relay holds a fresh table and its response model.
   std::uint8_t alarms = 0;   ///< Bits of `wire::RelayAlarm`.
-  /// How long `load_mw` has been held through a disturbance, or the breaker has been open.
+  /// How long `load_mw` has been held through a disturbance, or the breaker has been open. It is
+  /// above `max_load_age` until a relay that started in a disturbance has seen a steady grid.
   std::uint16_t load_age_ms = 0;
 
   ProtectionStatus protection;

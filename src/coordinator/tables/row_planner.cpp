@@ -107,6 +107,9 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
     if (now >= previous.may_act_until && load_mw != 0) {
       load_mw = history.estimate_load_mw(feeder, now).value_or(load_mw);
     }
+    if (load_mw == 0 && fleet[feeder].is_reporting(now)) {
+      load_mw = fleet[feeder].load_mw;
+    }
     // The previous table and the history may hold readings of the same faulty channel.
     if (fleet[feeder].has_implausible_load()) {
       load_mw = grid[feeder].peak_mw * (measured_peak_mw > 0 ? measured_mw / measured_peak_mw : 1);

@@ -29,7 +29,13 @@ class LoadFilter {
   /// feeder had been open.
   Duration get_age() const { return age_; }
 
+  /// True from a start on a disturbed grid until voltage and frequency have been steady once. The
+  /// normal voltage is unknown meanwhile.
+  bool is_provisional() const { return is_provisional_; }
+
  private:
+  void calibrate_voltage(double voltage_pu, bool is_frequency_steady);
+
   /// Returns `voltage_pu` relative to the normal voltage.
   double track_voltage(double voltage_pu);
 
@@ -41,6 +47,11 @@ class LoadFilter {
   double uninterrupted_mw_ = 0;
   int interrupted_count_ = 0;  ///< Consecutive samples without load.
   std::optional<double> normal_voltage_pu_;
+  double steady_voltage_pu_ = 0;  ///< The mean of the last `steady_count_` samples.
+  int steady_count_ = 0;
+  int uncalibrated_count_ = 0;
+  bool is_calibrated_ = false;
+  bool is_provisional_ = false;
   std::optional<double> recent_frequency_hz_;
   int sample_count_ = 0;  ///< In the estimate, up to `averaged_sample_count`.
   GridTime undisturbed_time_;

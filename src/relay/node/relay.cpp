@@ -369,6 +369,12 @@ class Relay::Implementation {
     return (sample.unknown_breakers >> breaker_index_ & 1) != 0;
   }
 
+  /// Tables keep their own estimate instead of a provisional load.
+  Duration get_load_age() const {
+    const bool is_provisional = load_filter_.is_provisional() && !breaker_.is_open;
+    return load_filter_.get_age() + (is_provisional ? 2 * max_load_age : 0s);
+  }
+
   Report make_report(Now now, const Sample& sample) const {
     const double load_mw = load_filter_.get_load_mw();
     const GridTime steady_since =
@@ -393,7 +399,7 @@ class Relay::Implementation {
         .steady_ms = to_saturated_milliseconds<std::uint16_t>(sample.time - steady_since),
         .is_adaptive = has_fresh_table(now) && config_.options.scheme != Scheme::fixed_stages,
         .alarms = get_alarms(now),
-        .load_age_ms = to_saturated_milliseconds<std::uint16_t>(load_filter_.get_age()),
+        .load_age_ms = to_saturated_milliseconds<std::uint16_t>(get_load_age()),
         .protection = get_protection_status(now, sample),
     };
   }

@@ -87,6 +87,25 @@ TEST_F(LoadFilterTest, MeasuresThroughALastingVoltageStepAndAdoptsItAsNormal) {
   EXPECT_NEAR(filter.get_load_mw(), 2 * 0.95 * 0.95, 0.01);
 }
 
+TEST_F(LoadFilterTest, TakesNoVoltageOfAFaultOrAnIncidentAsNormalAfterItsStart) {
+  add_samples(25, 1, 0.7);
+  for (int index = 1; index <= 100; ++index) {
+    ASSERT_TRUE(filter.is_provisional());
+    add_samples(1, 1, 0.95, 50 - 0.005 * index);
+  }
+  add_samples(100, 1, 1.01);
+  EXPECT_FALSE(filter.is_provisional());
+  EXPECT_NEAR(filter.get_load_mw(), 1.01 * 1.01, 0.01);
+}
+
+TEST_F(LoadFilterTest, CalibratesDuringALastingOscillation) {
+  for (int index = 0; index < 500; ++index) {
+    add_samples(1, 1, 1, 50 + 0.15 * std::sin(index / 8.0));
+  }
+  EXPECT_FALSE(filter.is_provisional());
+  EXPECT_NEAR(filter.get_load_mw(), 1, 0.02);
+}
+
 TEST_F(LoadFilterTest, StatesTheTrueAgeWithADeadSupplyOrSensor) {
   for (const double voltage_pu : {0.0, std::nan("")}) {
     add_samples(50, 1);
