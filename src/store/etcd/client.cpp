@@ -237,10 +237,15 @@ std::optional<std::uint32_t> EtcdClient::find_leader_index() {
       [](const EtcdStatuses& statuses) { return find_confirmed_leader(statuses).has_value(); }));
 }
 
-std::size_t EtcdClient::count_serving_members() {
+std::set<std::uint32_t> EtcdClient::list_serving_members() {
   const auto statuses = implementation_->query_members([](const EtcdStatuses&) { return false; });
-  return std::count_if(statuses.begin(), statuses.end(),
-                       [](const auto& status) { return status && has_leader(*status); });
+  std::set<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index] && has_leader(*statuses[index])) {
+      indexes.insert(index);
+    }
+  }
+  return indexes;
 }
 
 EtcdStatuses EtcdClient::get_member_statuses() const {

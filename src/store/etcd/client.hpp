@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "common/config/node_config.hpp"
 #include "store/etcd/member_selection.hpp"
@@ -32,8 +33,9 @@ class EtcdClient {
   /// one round trip if the client is connected and a majority answers.
   std::optional<std::uint32_t> find_leader_index();
 
-  /// Returns how many members vote and know a leader. Blocks for at most `store_timeout`.
-  std::size_t count_serving_members();
+  /// Returns the members that vote and know a leader. Blocks for at most `store_timeout`.
+  std::set<std::uint32_t> list_serving_members();
+  std::size_t count_serving_members() { return list_serving_members().size(); }
 
   /// Returns each member's answer to its last probe, which is repeated every second. Never blocks.
   EtcdStatuses get_member_statuses() const;

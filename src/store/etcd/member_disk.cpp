@@ -88,7 +88,9 @@ MemberDisk::MemberDisk(const fs::path& directory) : directory_(fs::absolute(dire
     generation_ = table.get_integer("generation", {});
     state_ = {to_id<DiskContent>(table.get_choice("content", content_names)),
               static_cast<std::uint64_t>(table.get_integer("restore_term", {}, 0)),
-              table.get_boolean("has_unmarked_loss", false)};
+              table.get_boolean("has_unmarked_loss", false),
+              static_cast<std::uint32_t>(table.get_integer("member_count", {}, 0)),
+              static_cast<std::uint64_t>(table.get_integer("promised_term", {}, 0))};
   } catch (const InputError& error) {
     if (version != format_version) {
       throw;
@@ -103,9 +105,9 @@ fs::path MemberDisk::prepare_replacement() const {
   return get_directory(generation_ + 1);
 }
 
-void MemberDisk::commit_replacement(DiskContent content, std::uint64_t restore_term) {
+void MemberDisk::commit_replacement(const DiskState& state) {
   sync_tree(get_directory(generation_ + 1));
-  save_state(generation_ + 1, {content, restore_term});
+  save_state(generation_ + 1, state);
   remove_unused_directories();
 }
 
@@ -114,12 +116,13 @@ fs::path MemberDisk::get_directory(std::int64_t generation) const {
 }
 
 void MemberDisk::save_state(std::int64_t generation, const DiskState& state) {
-  write_durable_file(
-      directory_ / state_file_name,
-      append_checksum(fmt::format("format_version = {}\ngeneration = {}\ncontent = \"{}\"\n"
-                                  "restore_term = {}\nhas_unmarked_loss = {}\n",
-                                  format_version, generation, to_string(state.content),
-                                  state.restore_term, state.has_unmarked_loss)));
+  write_durable_file(directory_ / state_file_name,
+                     append_checksum(fmt::format(
+                         "format_version = {}\ngeneration = {}\ncontent = \"{}\"\n"
+                         "restore_term = {}\nhas_unmarked_loss = {}\n"
+                         "member_count = {}\npromised_term = {}\n",
+                         format_version, generation, to_string(state.content), state.restore_term,
+                         state.has_unmarked_loss, state.member_count, state.promised_term)));
   generation_ = generation;
   state_ = state;
 }

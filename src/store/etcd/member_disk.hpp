@@ -23,6 +23,10 @@ struct DiskState {
   std::uint64_t restore_term = 0;
   /// An operator accepted the loss of writes, and the replica may not hold `loss_mark_key` yet.
   bool has_unmarked_loss = false;
+  /// For `replica`: the number of members of the cluster that wrote it. 0 if unknown.
+  std::uint32_t member_count = 0;
+  /// Another member may have founded a cluster in this term, so no earlier leader may be joined.
+  std::uint64_t promised_term = 0;
 };
 
 /// A store member's data directory: the file member.toml and the etcd directory that it names.
@@ -41,7 +45,7 @@ class MemberDisk {
   std::filesystem::path prepare_replacement() const;
 
   /// Makes the replacement the replica, durably, and then removes the former replica.
-  void commit_replacement(DiskContent content, std::uint64_t restore_term = 0);
+  void commit_replacement(const DiskState& state);
 
   /// Durably changes the meaning of the present replica.
   void set_state(const DiskState& state) { save_state(generation_, state); }

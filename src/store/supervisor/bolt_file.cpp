@@ -83,7 +83,7 @@ class BoltReader {
     meta_ = !second || (first && first->transaction_id > second->transaction_id) ? *first : *second;
     is_page_visited_.resize(meta_.page_count);
     Position position;
-    visit_page(read_page(meta_.root.root_page_id), position, true);
+    visit_page(meta_.root.root_page_id, position, true);
   }
 
  private:
@@ -141,9 +141,14 @@ class BoltReader {
                              std::size_t{header.overflow_page_count} * meta_.page_size);
   }
 
+  void visit_page(std::uint64_t id, Position& position, bool is_root) {
+    visit_elements(read_page(id), id * meta_.page_size, position, is_root);
+  }
+
   /// bbolt packs the keys and values directly after the element array, so their offsets reveal a
   /// wrong count or size.
-  void visit_page(std::string_view page, Position& position, bool is_root) {
+  void visit_elements(std::string_view page, std::uint64_t page_offset, Position& position,
+                      bool is_root) {
     const auto header = parse_layout<PageHeader>(page);
     const bool is_leaf = header.flags == leaf_page_flag;
     require(is_leaf || header.flags == branch_page_flag, "a page has an unknown type");
@@ -159,31 +164,36 @@ class BoltReader {
       if (is_leaf) {
         const auto element = parse_layout<LeafElement>(page, offset);
         const std::string_view key = take_data(offset + element.key_offset, element.key_size);
-        visit_pair(element.flags, key, take_data(data_offset, element.value_size), position);
+        const std::uint64_t value_offset = page_offset + data_offset;
+        visit_pair(element.flags, key, take_data(data_offset, element.value_size), value_offset,
+                   position);
       } else {
         const auto element = parse_layout<BranchElement>(page, offset);
         const std::string key(take_data(offset + element.key_offset, element.key_size));
         require(key > position.previous_key, "a branch key is out of order");
         position.min_key = std::max(position.min_key, key);
-        visit_page(read_page(element.page_id), position, false);
+        visit_page(element.page_id, position, false);
       }
     }
   }
 
   void visit_pair(std::uint32_t flags, std::string_view key, std::string_view value,
-                  Position& position) {
+                  std::uint64_t value_offset, Position& position) {
     require(key > position.previous_key && key >= position.min_key, "a key is out of order");
     position.previous_key = key;
     // etcd nests no buckets.
     require(flags == (position.bucket.empty() ? bucket_element_flag : 0),
             "an element has a wrong type");
     if (!position.bucket.empty()) {
-      return visit_(position.bucket, key, value);
+      return visit_(position.bucket, key, value, value_offset);
     }
     Position inner{.bucket = std::string(key)};
     const std::uint64_t root_id = parse_layout<BucketHeader>(value).root_page_id;
-    visit_page(root_id == 0 ? std::string(value.substr(sizeof(BucketHeader))) : read_page(root_id),
-               inner, true);
+    if (root_id != 0) {
+      return visit_page(root_id, inner, true);
+    }
+    visit_elements(value.substr(sizeof(BucketHeader)), value_offset + sizeof(BucketHeader), inner,
+                   true);
   }
 
   std::filesystem::path path_;

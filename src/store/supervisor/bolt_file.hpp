@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <stdexcept>
@@ -13,8 +14,9 @@ class DamagedData : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-using BoltVisitor =
-    std::function<void(std::string_view bucket, std::string_view key, std::string_view value)>;
+/// `value_offset` is the position of `value` in the file.
+using BoltVisitor = std::function<void(std::string_view bucket, std::string_view key,
+                                       std::string_view value, std::uint64_t value_offset)>;
 
 /// Calls `visit` for each pair of a bbolt database, in key order within a bucket. No process may
 /// write the file meanwhile. Throws `DamagedData` if a page violates the format, which bbolt itself

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <array>
+#include <fstream>
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/core/error.hpp"
 #include "store/etcd/rpc.pb.h"
 #include "store/etcd/value_checksum.hpp"
 
@@ -24,11 +26,11 @@ class DatabaseReader {
   explicit DatabaseReader(std::filesystem::path path) : path_(std::move(path)) {}
 
   Database read_file() {
-    visit_bolt_file(path_, [&](auto bucket, auto key, auto value) {
+    visit_bolt_file(path_, [&](auto bucket, auto key, auto value, auto value_offset) {
       if (bucket == "key") {
         add_change(key, value);
       } else if (bucket == "meta") {
-        add_metadata(key, value);
+        add_metadata(key, value, value_offset);
       } else if (bucket == "alarm") {
         add_alarm(key);
       } else {
@@ -78,9 +80,10 @@ class DatabaseReader {
     database_.content[entry.key()] = {entry.mod_revision(), compute_value_checksum(entry.value())};
   }
 
-  void add_metadata(std::string_view key, std::string_view value) {
+  void add_metadata(std::string_view key, std::string_view value, std::uint64_t value_offset) {
     if (key == "consistent_index") {
       database_.applied_index = parse_integer(value);
+      database_.applied_index_offset = value_offset;
     } else if (key == "scheduledCompactRev") {
       scheduled_compaction_ = parse_integer(value);
     } else if (key == "finishedCompactRev") {
@@ -107,6 +110,17 @@ class DatabaseReader {
 
 Database read_database(const std::filesystem::path& path) {
   return DatabaseReader(path).read_file();
+}
+
+void write_applied_index(const std::filesystem::path& path, const Database& database) {
+  // bbolt has no checksum of data pages. No sync is needed: etcd's first commit syncs the file.
+  const std::uint64_t bytes = boost::endian::native_to_big(database.applied_index);
+  std::fstream file(path, std::ios::binary | std::ios::in | std::ios::out);
+  file.seekp(database.applied_index_offset);
+  if (!file.write(reinterpret_cast<const char*>(&bytes), sizeof(bytes)).flush()) {
+    throw InputError("{}: cannot write the applied index {}", path.string(),
+                     database.applied_index);
+  }
 }
 
 }  // namespace zomara

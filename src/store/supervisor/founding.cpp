@@ -65,6 +65,7 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
   // Once sealed, this log outranks the lost ones, even if the member crashes before the mark.
   member.disk.set_state(state);
   if (tail) {
+    correct_applied_index(member.disk.get_replica_directory());
     seal_raft_log(*tail, decision.term);
     start_single_voter(member, member.disk.get_replica_directory(), "--force-new-cluster");
   } else {
@@ -83,10 +84,10 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
   }
   update_peer_url(member);
   if (tail) {
-    member.disk.set_content(DiskContent::replica);
+    member.disk.set_state(member.make_replica_state());
     spdlog::info("cold start from term {}, index {}", tail->last_term, tail->last_index);
   } else {
-    member.disk.commit_replacement(DiskContent::replica);
+    member.disk.commit_replacement(member.make_replica_state());
     spdlog::info("created an empty store");
   }
 }

@@ -49,7 +49,7 @@ class Join {
     start_learner();
     wait_for_catch_up(target_index);
     verify_copy();
-    member_.disk.commit_replacement(DiskContent::replica);
+    member_.disk.commit_replacement(member_.make_replica_state());
     promote_learner(member_id);
     spdlog::info("joined through store:{}, caught up to index {}", leader_index_, target_index);
   }

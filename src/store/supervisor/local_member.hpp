@@ -39,6 +39,11 @@ struct LocalMember {
 
   std::uint32_t get_index() const { return config.self.id.index; }
 
+  /// Returns the state of a disk that holds the running cluster's data.
+  DiskState make_replica_state() const {
+    return {.content = DiskContent::replica, .member_count = config.server_counts.store_count};
+  }
+
   /// Kills a running etcd first.
   void start_etcd(const Arguments& identity_flags, const std::string& mode_flag);
 

@@ -131,7 +131,7 @@ void restore_store(const NodeConfig& config, const fs::path& backup_path) {
     throw InputError("{}: {}", backup_path.string(), error.what());
   }
   const RaftLogTail tail = read_raft_log_tail(disk.get_replica_directory()).value_or(RaftLogTail{});
-  disk.commit_replacement(DiskContent::restored, std::max(get_clock_term(), tail.term + 1));
+  disk.commit_replacement({DiskContent::restored, std::max(get_clock_term(), tail.term + 1)});
 }
 
 void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>& lost_members,

@@ -116,9 +116,19 @@ std::optional<std::uint32_t> find_sole_holder(const ClusterView& view) {
              : std::nullopt;
 }
 
-/// A confirmed write is on a majority of the disks, so it survives the loss of any minority.
+/// Returns how many members `zomara init --renew` has removed since the newest log was written.
+std::size_t count_removed_members(const ClusterView& view) {
+  const auto founder = find_founder(view);
+  const std::size_t previous_count = founder ? view.members[*founder]->member_count() : 0;
+  return previous_count - std::min(previous_count, view.members.size());
+}
+
+/// A confirmed write is on a majority of the disks, so it survives the loss of any minority. The
+/// disk of a removed member is lost too.
 bool has_lost_majority(const ClusterView& view) {
-  return list_lost_disks(view).size() >= get_majority(view.members.size());
+  const std::size_t removed_count = count_removed_members(view);
+  return list_lost_disks(view).size() + removed_count >=
+         get_majority(view.members.size() + removed_count);
 }
 
 /// Compares the data after the last entry for which both have a digest, if there is one.
@@ -200,6 +210,13 @@ std::optional<std::string> find_disk_problem(const ClusterView& view) {
     return "no member has data; run `zomara store restore`";
   }
   if (has_lost_majority(view) && !std::ranges::includes(view.lost_members, list_lost_disks(view))) {
+    if (const std::size_t count = count_removed_members(view); count > 0) {
+      return fmt::format(
+          "{} members were removed and another disk is empty, damaged or lost, so confirmed writes "
+          "may be missing; start the previous members again, or accept the loss with `zomara store "
+          "start-without`",
+          count);
+    }
     return "a majority of the disks is empty, damaged or lost, so confirmed writes may be missing; "
            "run "
            "`zomara store start-without` or `zomara store restore`";
@@ -285,6 +302,9 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
                                          "is lost, run `zomara store start-without {0}`",
                                          *index)};
     }
+    if (!current.members[self_index]) {
+      return {.wait_reason = "this member's own term, which may exceed the leader's, is unread"};
+    }
     return {.action = StartDecision::Action::join, .leader_index = *leader_index};
   }
   if (const auto index = find_awaited_member(current)) {
@@ -313,6 +333,20 @@ StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous
   }
   return other ? StartDecision{.action = StartDecision::Action::report_damage}
                : plan_founding(view);
+}
+
+std::uint64_t find_promised_term(const ClusterView& view) {
+  const auto index = find_best_member(view, std::mem_fn(&MemberStatus::promised_term));
+  return index ? view.members[*index]->promised_term() : 0;
+}
+
+bool has_required_promises(const ClusterView& view, std::uint64_t term) {
+  const std::size_t stopped_count = count_members(view, is_stopped);
+  const std::size_t promise_count = count_members(view, [&](const MemberStatus& member) {
+    return is_stopped(member) && (!member.has_promised_term() || member.promised_term() == term);
+  });
+  return stopped_count == view.members.size() ||
+         promise_count >= std::min<std::size_t>(stopped_count, get_majority(view.members.size()));
 }
 
 bool is_cold_start_pending(const ClusterView& view) {

@@ -47,6 +47,13 @@ struct StartDecision {
 StartDecision decide_start(std::uint32_t self_index, const ClusterView& previous,
                            const ClusterView& current);
 
+/// Returns the greatest `DiskState::promised_term` of the stopped members.
+std::uint64_t find_promised_term(const ClusterView& view);
+
+/// True if a founder may seal its log with `term`. That log outranks an absent member's, which may
+/// still lead, so a majority (or else every stopped member) must have promised not to join it.
+bool has_required_promises(const ClusterView& view, std::uint64_t term);
+
 /// True if a stopped member waits for a cold start that needs only the voters to stop: every member
 /// answers, and none has a leader other than a superseded one.
 bool is_cold_start_pending(const ClusterView& view);

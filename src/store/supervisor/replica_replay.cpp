@@ -126,18 +126,45 @@ Database read_newest_database(const fs::path& directory, std::uint64_t snapshot_
              : std::move(database);
 }
 
+/// etcd 3.4 saves the end of a NOSPACE alarm without its applied index, so after a crash it would
+/// apply puts that it had refused. Returns the index of the last such end that `database` includes,
+/// or its applied index. No entry between the two changed a key, since that saves the index.
+std::uint64_t find_applied_index(const Database& database, const RaftLog& log) {
+  std::uint64_t index = database.applied_index;
+  std::set<std::uint64_t> cleared_member_ids;  // At `database.applied_index`.
+  std::set<std::uint64_t> skipped_member_ids = database.full_member_ids;
+  for (const wal::Entry& entry : log.entries) {
+    const etcd::AlarmRequest alarm = parse_request(entry).alarm();
+    if (alarm.alarm() != etcd::NOSPACE || alarm.action() == etcd::AlarmRequest::GET) {
+      continue;
+    }
+    const bool is_end = alarm.action() == etcd::AlarmRequest::DEACTIVATE;
+    if (entry.index() > database.applied_index) {
+      if (skipped_member_ids.insert(alarm.member_id()).second && is_end &&
+          !cleared_member_ids.contains(alarm.member_id())) {
+        index = entry.index();
+      }
+    } else if (is_end) {
+      cleared_member_ids.insert(alarm.member_id());
+    } else {
+      cleared_member_ids.erase(alarm.member_id());
+    }
+  }
+  return index;
+}
+
 }  // namespace
 
 ReplayedReplica replay_replica(const fs::path& directory) {
   const RaftLog log = read_raft_log(directory);
   Database database = read_newest_database(directory, log.snapshot_index);
-  const std::uint64_t applied_index = database.applied_index;
-  if (log.entries.empty() || applied_index < log.snapshot_index ||
-      applied_index + 1 < log.entries.front().index() ||
-      applied_index > log.entries.back().index()) {
+  if (log.entries.empty() || database.applied_index < log.snapshot_index ||
+      database.applied_index + 1 < log.entries.front().index() ||
+      database.applied_index > log.entries.back().index()) {
     throw DamagedData(fmt::format("{}: the database's applied index, {}, is not in the log",
-                                  directory.string(), applied_index));
+                                  directory.string(), database.applied_index));
   }
+  const std::uint64_t applied_index = find_applied_index(database, log);
   StateMachine machine(std::move(database));
   // The entries after the last write met the present content, and must have left it unchanged.
   const std::size_t applied_count = applied_index + 1 - log.entries.front().index();
@@ -167,6 +194,22 @@ ReplayedReplica replay_replica(const fs::path& directory) {
   }
   replica.content = machine.take_content();
   return replica;
+}
+
+void correct_applied_index(const fs::path& directory) {
+  const fs::path path = get_database_path(directory);
+  const RaftLog log = read_raft_log(directory);
+  const auto is_alarm = [](const wal::Entry& entry) { return parse_request(entry).has_alarm(); };
+  if (!fs::exists(path) || std::ranges::none_of(log.entries, is_alarm)) {
+    return;
+  }
+  Database database = read_database(path);
+  // etcd replaces a database that precedes the snapshot.
+  if (const std::uint64_t index = find_applied_index(database, log);
+      database.applied_index >= log.snapshot_index && index != database.applied_index) {
+    database.applied_index = index;
+    write_applied_index(path, database);
+  }
 }
 
 }  // namespace zomara

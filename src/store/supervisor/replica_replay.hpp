@@ -23,4 +23,7 @@ inline std::uint64_t get_state_digest(std::uint64_t content_digest, std::int64_t
 /// `DamagedData` if the database is damaged, or is not the result of the entries that it claims.
 ReplayedReplica replay_replica(const std::filesystem::path& directory);
 
+/// Makes etcd resume after the last entry that its database includes, as `replay_replica` does.
+void correct_applied_index(const std::filesystem::path& directory);
+
 }  // namespace zomara

@@ -23,6 +23,7 @@ constexpr Duration wait_warning_delay = 3s;
 constexpr int max_founding_failure_count = 3;
 /// If no other member can found a cluster for this long, a damaged one tries again.
 constexpr Duration damaged_retry_delay = 10s;
+constexpr Duration promise_timeout = 10s;
 constexpr Duration min_restart_delay = 50ms;
 constexpr Duration max_restart_delay = 3s;
 /// A leader that gets SIGTERM hands over its leadership, which saves an election.
@@ -48,17 +49,54 @@ std::optional<RaftLogTail> read_usable_log(const MemberDisk& disk) {
   return tail && !tail->has_own_removal ? tail : std::nullopt;
 }
 
-/// Returns `wait` only if a damaged member should offer its data again.
-StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
+/// Saves `term` as `DiskState::promised_term`, and then publishes it in `status`.
+void promise_term(LocalMember& member, std::uint64_t term, MemberStatus& status) {
+  DiskState state = member.disk.get_state();
+  state.promised_term = term;
+  member.disk.prepare_replacement();  // A failed join may have filled the disk.
+  member.disk.set_state(state);
+  status.set_promised_term(term);
+  status.set_term(term);
+  member.status_server.set_status(status);
+}
+
+/// Promises the term of a `found` decision, and waits until other members have.
+void collect_promises(LocalMember& member, const ClusterView& decision_view, std::uint64_t term,
+                      MemberStatus& status) {
+  if (has_required_promises(decision_view, term)) {
+    return;
+  }
+  promise_term(member, term, status);
+  member.wait_until("collecting promises of the founding term", promise_timeout, [&] {
+    const ClusterView view = member.query_supervisors();
+    if (decide_start(member.get_index(), decision_view, view).action !=
+        StartDecision::Action::found) {
+      throw MemberInterruption("a member changed its state before the founding");
+    }
+    return has_required_promises(view, term);
+  });
+}
+
+/// Returns `wait` only if a damaged member should offer its data again. Sets `view` to the round on
+/// which the decision rests.
+StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged, MemberStatus& status,
+                                      ClusterView& view) {
   auto retry_time = Clock::now() + damaged_retry_delay;
   const auto start_time = Clock::now();
   std::string logged_reason;
-  ClusterView previous;
+  view = {};
   while (true) {
-    ClusterView current = member.query_supervisors();
-    StartDecision decision = decide_start(member.get_index(), previous, current);
+    const ClusterView previous = std::exchange(view, member.query_supervisors());
+    StartDecision decision = decide_start(member.get_index(), previous, view);
     if (decision.action != StartDecision::Action::wait) {
       return decision;
+    }
+    try {
+      if (const std::uint64_t term = find_promised_term(view); term > status.term()) {
+        promise_term(member, term, status);
+      }
+    } catch (const std::runtime_error& error) {
+      decision.wait_reason = fmt::format("cannot save the founder's term: {}", error.what());
     }
     if (Clock::now() > start_time + wait_warning_delay && decision.wait_reason != logged_reason) {
       logged_reason = decision.wait_reason;
@@ -69,7 +107,6 @@ StartDecision wait_for_start_decision(LocalMember& member, bool is_damaged) {
     } else if (is_damaged && Clock::now() > retry_time) {
       return decision;
     }
-    previous = std::move(current);
     member.sleep_while_running(get_poll_period(start_time, stopped_poll_period));
   }
 }
@@ -119,8 +156,10 @@ MemberStatus make_stopped_status(const MemberDisk& disk, bool has_failed,
   } else if (tail) {
     try_read(status, [&] { add_committed_write(read_raft_log(directory), status); });
   }
+  status.set_member_count(disk.get_state().member_count);
+  status.set_promised_term(disk.get_state().promised_term);
+  status.set_term(std::max(status.promised_term(), tail ? tail->term : 0));
   if (tail) {
-    status.set_term(tail->term);
     status.set_last_term(tail->last_term);
     status.set_last_index(tail->last_index);
   }
@@ -131,17 +170,15 @@ MemberStatus make_stopped_status(const MemberDisk& disk, bool has_failed,
 void become_voter(LocalMember& member, int& failure_count) {
   member.has_omitted_members = false;
   // Joining a serving majority needs nothing from this member's disk, which takes time to read.
-  const ClusterView view = member.query_supervisors();
+  ClusterView view = member.query_supervisors();
   if (const auto index = find_leading_member(view); index && has_serving_majority(view)) {
     return join_cluster(member, *index);
   }
   const bool has_failed = failure_count >= max_founding_failure_count;
   std::optional<RaftLogTail> tail;
-  const MemberStatus status = make_stopped_status(member.disk, has_failed, tail);
+  MemberStatus status = make_stopped_status(member.disk, has_failed, tail);
   member.status_server.set_status(status);
-  const StartDecision decision = wait_for_start_decision(member, has_failed);
-  // A founder's term supersedes any leader that it omitted.
-  member.status_server.set_starting(std::max<std::uint64_t>(decision.term, 1));
+  const StartDecision decision = wait_for_start_decision(member, has_failed, status, view);
   member.has_omitted_members = decision.omits_members;
   if (decision.action == StartDecision::Action::wait) {
     --failure_count;
@@ -151,10 +188,14 @@ void become_voter(LocalMember& member, int& failure_count) {
     throw DamagedData("this member's data differs from a more credible copy");
   }
   if (decision.action == StartDecision::Action::join) {
+    member.status_server.set_starting(1);
     return join_cluster(member, decision.leader_index);
   }
   ++failure_count;
   try {
+    collect_promises(member, view, decision.term, status);
+    // A founder's term supersedes any leader that it omitted.
+    member.status_server.set_starting(decision.term);
     found_cluster(member, tail, decision,
                   status.digests().empty() ? 0 : status.digests().rbegin()->digest());
   } catch (const MemberInterruption&) {

@@ -42,7 +42,7 @@ TEST_F(MemberDiskSyncTest, SyncsAReplacementBeforeTheStateFileNamesIt) {
         .push_back(path);
     return true;
   };
-  disk.commit_replacement(DiskContent::replica);
+  disk.commit_replacement({DiskContent::replica});
   for (const fs::path& path :
        {replacement / "wal/0.wal", replacement / "wal", replacement, directory}) {
     EXPECT_THAT(synced_before_rename, testing::Contains(path.string()));
@@ -58,7 +58,7 @@ TEST_F(MemberDiskSyncTest, KeepsTheFormerReplicaIfASyncFails) {
     sync_hook = [failing_name](const fs::path& path) {
       return !path.filename().string().starts_with(failing_name);
     };
-    EXPECT_THROW(disk.commit_replacement(DiskContent::replica), InputError) << failing_name;
+    EXPECT_THROW(disk.commit_replacement({DiskContent::replica}), InputError) << failing_name;
     EXPECT_EQ(MemberDisk(directory).get_replica_directory(), former_replica);
     EXPECT_TRUE(fs::exists(former_replica));
   }

@@ -33,18 +33,18 @@ TEST_F(MemberDiskTest, BootstrapIsExplicitAndEndsWithFirstReplica) {
   bootstrap_store_member(directory.get_path());
   EXPECT_EQ(open_disk().get_content(), DiskContent::bootstrap);
   build_replacement("first");
-  open_disk().commit_replacement(DiskContent::replica);
+  open_disk().commit_replacement({DiskContent::replica});
   EXPECT_INPUT_ERROR(bootstrap_store_member(directory.get_path()), "already holds store data");
   EXPECT_EQ(open_disk().get_content(), DiskContent::replica);
 }
 
 TEST_F(MemberDiskTest, ReplicaSurvivesUntilReplacementIsCommitted) {
   const fs::path first_path = build_replacement("first");
-  open_disk().commit_replacement(DiskContent::replica);
+  open_disk().commit_replacement({DiskContent::replica});
   build_replacement("abandoned");
   build_replacement("second");
   EXPECT_EQ(read_replica(), "first");
-  open_disk().commit_replacement(DiskContent::replica);
+  open_disk().commit_replacement({DiskContent::replica});
   EXPECT_EQ(read_replica(), "second");
   EXPECT_FALSE(fs::exists(first_path));
 }

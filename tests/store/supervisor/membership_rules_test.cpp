@@ -263,6 +263,21 @@ TEST(MembershipRules, LaterFoundingOutranksAnyNumberOfEarlierOnesByAnAbsentMembe
   EXPECT_FALSE(decide_start(0, others, others).accepts_data_loss);
 }
 
+TEST(MembershipRules, FounderThatOmitsAMemberNeedsThePromisesOfAMajority) {
+  MemberStatus pending = make_replica(2, 900);
+  pending.set_promised_term(6);
+  MemberStatus promised = pending;
+  promised.set_promised_term(7);
+  const MemberStatus earlier_release = make_replica(2, 900);
+  EXPECT_TRUE(has_required_promises({{pending, pending, pending}}, 7));
+  EXPECT_FALSE(has_required_promises({{promised, pending, std::nullopt}}, 7));
+  EXPECT_TRUE(has_required_promises({{promised, promised, std::nullopt}}, 7));
+  EXPECT_TRUE(has_required_promises({{promised, earlier_release, std::nullopt}}, 7));
+  EXPECT_TRUE(has_required_promises({{promised, std::nullopt, std::nullopt}}, 7));
+  EXPECT_FALSE(has_required_promises({{promised, promised, pending, pending, std::nullopt}}, 7));
+  EXPECT_TRUE(has_required_promises({{promised, promised, promised, pending, std::nullopt}}, 7));
+}
+
 TEST(MembershipRules, RestoreOutranksOnlyClustersFoundedBeforeIt) {
   MemberStatus restored = make_stopped(DiskContent::restored, 1, 1);
   restored.set_restore_term(500);

@@ -154,7 +154,7 @@ TEST(RaftLogRealTime, LearnerFoundsClusterWithWritePastItsCommitIndex) {
   log.add_change(2, add_learner_type, own_id);
   log.add_hard_state(1, 2);
   log.add_entry(1, 3, put_k_v);
-  disk.commit_replacement(DiskContent::replica);
+  disk.commit_replacement({DiskContent::replica});
 
   cluster.start_all_members();
   EXPECT_EQ(cluster.commit_request({.comparisons = {{"k", "v"}}}).status, StoreStatus::succeeded);

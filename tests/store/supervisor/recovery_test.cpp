@@ -13,6 +13,7 @@
 #include "store/supervisor/maintenance.hpp"
 #include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/replica_replay.hpp"
+#include "store/supervisor/status_server.hpp"
 #include "store/supervisor/store_cluster.hpp"
 #include "store/supervisor/verification.hpp"
 #include "support/input_error.hpp"
@@ -87,6 +88,10 @@ class RecoveryRealTime : public testing::Test {
   /// Writes `text`, and waits until it is in each database file and not only in the log.
   void write_to_databases(const std::string& text) {
     cluster.commit_request({.puts = {{"note/" + text, text + " value"}}});
+    commit_databases();
+  }
+
+  void commit_databases() {
     for (std::uint32_t index = 0; index < 3; ++index) {
       RpcClient client(cluster.get_config(index), StorePort::client);
       wait_until("a database commit", [&] {
@@ -98,8 +103,12 @@ class RecoveryRealTime : public testing::Test {
   /// Stops every member, and gives member 0 the log that founds the next cluster.
   void stop_with_first_member_ahead() {
     cluster.kill_all_members();
+    advance_log_term(0);
+  }
+
+  void advance_log_term(std::uint32_t index) const {
     const auto tail = read_raft_log_tail(
-        MemberDisk(cluster.get_config(0).data_directory).get_replica_directory());
+        MemberDisk(cluster.get_config(index).data_directory).get_replica_directory());
     seal_raft_log(*tail, tail->term + 10);
   }
 
@@ -126,9 +135,12 @@ class RecoveryRealTime : public testing::Test {
     });
   }
 
+  std::string read_note() {
+    return cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value;
+  }
+
   void expect_note() {
-    EXPECT_EQ(cluster.commit_request({.reads = {{"note/crew"}}}).reads.at(0).at(0).value,
-              "crew value");
+    EXPECT_EQ(read_note(), "crew value");
     EXPECT_FALSE(has_loss_mark());
   }
 
@@ -154,16 +166,81 @@ class RecoveryRealTime : public testing::Test {
   }
 
   /// A learner gets a snapshot only once the leader has dropped entries, after 6,000.
-  void extend_log() {
+  void extend_log(std::size_t entry_count = 7040) {
     RpcClient client(cluster.get_config(0), StorePort::client);
     std::vector<std::jthread> writers(32);
     std::ranges::generate(writers, [&] {
       return std::jthread([&] {
-        for (int count = 0; count < 220; ++count) {
+        for (std::size_t count = 0; count < entry_count / writers.size(); ++count) {
           client.call_target(leader, etcd::txn_method, encode_transaction({}), 30s);
         }
       });
     });
+  }
+
+  void set_space_alarm(etcd::AlarmRequest::Action action) {
+    etcd::AlarmRequest request;
+    request.set_action(action);
+    request.set_member_id(1);
+    request.set_alarm(etcd::NOSPACE);
+    RpcClient client(cluster.get_config(0), StorePort::client);
+    wait_until("an alarm change", [&] {
+      return client.call_target(leader, etcd::alarm_method, request, 30s).response.has_value();
+    });
+  }
+
+  /// Logs a put of "note/crew" that etcd refuses for NOSPACE, and then confirms another. The crash
+  /// leaves each database as it was between the end of the alarm and the second put.
+  void expect_recovery_after_space_alarm(bool is_refusal_before_applied_index) {
+    start_cluster();
+    write_keys(1);
+    set_space_alarm(etcd::AlarmRequest::ACTIVATE);
+    // etcd saves its applied index with each deletion, and with each snapshot.
+    cluster.commit_request({.deletes = {{"key/0"}}});
+    const auto make_put = [](const std::string& value) {
+      return StoreRequest{.comparisons = {{"note/crew"}}, .puts = {{"note/crew", value}}};
+    };
+    RpcClient(cluster.get_config(0), StorePort::client)
+        .call_target(leader, etcd::txn_method, encode_transaction(make_put("refused")), 30s);
+    if (is_refusal_before_applied_index) {
+      extend_log(1120);
+    }
+    set_space_alarm(etcd::AlarmRequest::DEACTIVATE);
+    commit_databases();
+    std::vector<std::string> databases(3);
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      databases[index] = read_file(get_database_path(index));
+    }
+    cluster.commit_request(make_put("confirmed"));
+    const std::string expected_note = read_note();
+    cluster.kill_all_members();
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      write_private_file(get_database_path(index), databases[index]);
+    }
+    cluster.start_all_members();
+    EXPECT_EQ(read_note(), expected_note);
+    EXPECT_FALSE(has_loss_mark());
+  }
+
+  /// While the result exists, the etcd of member `index` exits at each start, as on a full disk.
+  std::unique_ptr<HttpServer> occupy_peer_port(std::uint32_t index) const {
+    std::unique_ptr<HttpServer> server;
+    wait_until("the killed etcd's port", [&] {
+      try {
+        server = std::make_unique<HttpServer>(
+            get_local_peer_endpoint(cluster.get_config(index).self), std::nullopt,
+            [](const HttpRequest&, const HttpResponder&) {});
+      } catch (const InputError&) {
+        return false;
+      }
+      return true;
+    });
+    return server;
+  }
+
+  std::uint64_t read_last_term(std::uint32_t index) const {
+    const MemberDisk disk(cluster.get_config(index).data_directory);
+    return read_raft_log_tail(disk.get_replica_directory())->last_term;
   }
 
   void damage_running_leader() {
@@ -276,6 +353,84 @@ TEST_F(RecoveryRealTime, OmittedFounderThatStillLeadsReplacesNothing) {
   cluster.set_isolation({Role::store, 0}, {});
   cluster.start_all_members();
   expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, FailedFounderOutranksNoWriteThatFollowsAnOmittedFoundersReturn) {
+  start_cluster();
+  cluster.kill_all_members();
+  cluster.start_member(0);
+  start_store_without(cluster.get_config(0), {1, 2}, true);
+  cluster.set_isolation({Role::store, 0}, {true, true});
+  advance_log_term(1);
+  auto port_holder = occupy_peer_port(1);
+  cluster.start_member(1);
+  cluster.start_member(2);
+  RpcClient supervisors(cluster.get_config(1), StorePort::supervisor);
+  MemberQuery query;
+  query.add_lost_members(0);
+  wait_until("a sealed log", [&] {
+    supervisors.call_all_targets(member_status_method, query, member_status_timeout);
+    return read_last_term(1) > read_last_term(0);
+  });
+  cluster.kill_member(1);
+  cluster.kill_member(2);
+  port_holder.reset();
+  cluster.set_isolation({Role::store, 0}, {});
+  cluster.start_member(2);
+  wait_until("the status of member 2", [&] {
+    return supervisors.call_target(2, member_status_method, {}, member_status_timeout)
+               .response.value_or(MemberStatus())
+               .term() > 1;
+  });
+  start_store_without(cluster.get_config(2), {1}, false);
+  write_keys(5);
+  cluster.kill_all_members();
+  cluster.start_all_members();
+  expect_all_keys();
+}
+
+TEST_F(RecoveryRealTime, CrashAfterASpaceAlarmAppliesNoRefusedWrite) {
+  expect_recovery_after_space_alarm(false);
+}
+
+TEST_F(RecoveryRealTime, CrashAfterASpaceAlarmIsNoDamage) {
+  expect_recovery_after_space_alarm(true);
+}
+
+TEST_F(RecoveryRealTime, TwoDisksOfFiveMembersStartThreeMembersOnlyWithALossMark) {
+  StoreCluster previous(5);
+  previous.start_all_members();
+  previous.kill_member(0);
+  previous.kill_member(1);
+  previous.commit_request({.puts = {{"key/0", "value"}}});
+  key_count = 1;
+  previous.kill_all_members();
+  const auto copy_disks = [&] {
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      cluster.empty_disk(index);
+      std::filesystem::copy(previous.get_config(index).data_directory,
+                            cluster.get_config(index).data_directory,
+                            std::filesystem::copy_options::recursive);
+    }
+  };
+  copy_disks();
+  cluster.start_all_members();
+  expect_all_keys();
+  cluster.kill_all_members();
+  cluster.empty_disk(2);  // The other two are now disks of three members.
+  cluster.start_all_members();
+  expect_all_keys();
+  EXPECT_FALSE(has_loss_mark());
+
+  cluster.kill_all_members();
+  copy_disks();
+  cluster.empty_disk(2);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    cluster.start_member(index);
+  }
+  expect_unavailable();
+  start_store_without(cluster.get_config(0), {2}, true);
+  EXPECT_TRUE(has_loss_mark());
 }
 
 TEST_F(RecoveryRealTime, SingleVoterConfirmsNothing) {
@@ -589,17 +744,7 @@ TEST_F(RecoveryRealTime, MembersKeepTheirDataUnderNewIndexes) {
 TEST_F(RecoveryRealTime, MemberThatCannotJoinFreesTheLearnerSlot) {
   start_cluster();
   cluster.kill_member(follower);
-  // Its etcd now exits at each start, as on a full disk.
-  std::optional<HttpServer> port_holder;
-  wait_until("the killed etcd's port", [&] {
-    try {
-      port_holder.emplace(get_local_peer_endpoint(cluster.get_config(follower).self), std::nullopt,
-                          [](const HttpRequest&, const HttpResponder&) {});
-    } catch (const InputError&) {
-      return false;
-    }
-    return true;
-  });
+  const auto port_holder = occupy_peer_port(follower);
   cluster.start_member(follower);
   RpcClient client(cluster.get_config(0), StorePort::membership);
   bool has_seen_learner = false;
