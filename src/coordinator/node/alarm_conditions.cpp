@@ -104,7 +104,8 @@ void add_fault_budget_alarm(std::size_t relay_count, std::vector<Alarm>& alarms)
   }
 }
 
-void add_content_alarms(const CommittedState& state, std::vector<Alarm>& alarms) {
+void add_content_alarms(Now now, const Observations& node, std::vector<Alarm>& alarms) {
+  const CommittedState& state = node.get_state();
   if (const double share = get_used_capacity_share(state); share >= capacity_alarm_share) {
     alarms.push_back(
         {share >= 1 ? "records_full" : "records_nearly_full", share >= 1 ? critical : warning,
@@ -119,6 +120,9 @@ void add_content_alarms(const CommittedState& state, std::vector<Alarm>& alarms)
                           state.rollback.fleet_version());
     alarms.push_back({rollback_alarm_id, critical,
                       cause + " Enter lost tags and settings again, then acknowledge this alarm."});
+    if (node.replica.is_synchronized(now)) {
+      alarms.back().raised_time = now.grid;  // An alarm without a time is omitted during start-up.
+    }
   }
 }
 
@@ -385,7 +389,7 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
   node.devices.add_alarms(now.grid, alarms);
   add_server_alarms(now, node, alarms);
   add_redundancy_alarms(now.grid, node, alarms);
-  add_content_alarms(node.get_state(), alarms);
+  add_content_alarms(now, node, alarms);
   return alarms;
 }
 

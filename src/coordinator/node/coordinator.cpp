@@ -153,6 +153,7 @@ struct Coordinator::Implementation {
   MonotonicTime service_deadline;
   MonotonicTime next_service_check_time = MonotonicTime::min();
   bool may_resign = true;
+  bool was_rolled_back = false;    ///< At the previous store response.
   std::vector<bool> online_units;  ///< At the previous timer.
 };
 
@@ -193,6 +194,11 @@ void Coordinator::handle_store_response(Now now, const StoreResponse& response,
   Observations& node = implementation_->node;
   const ReplicaEvent event = node.replica.handle_response(now, response);
   node.follow_store(output.log_lines);
+  const bool is_rolled_back =
+      node.replica.is_synchronized(now) && node.get_state().is_rolled_back();
+  if (!std::exchange(implementation_->was_rolled_back, is_rolled_back) && is_rolled_back) {
+    implementation_->evaluate_alarms(now);
+  }
   implementation_->apply_event(now, event, output);
   if (!implementation_->leader) {
     node.log_queue.remove_committed(node.get_state().log);

@@ -188,6 +188,47 @@ TEST_F(StoreRollback, EachLossMarkBlocksRestoreUntilAcknowledged) {
   EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
 }
 
+TEST_F(StoreRollback, EveryNodeListsTheAlarmAsSoonAsItHasReadTheLossMark) {
+  deliver_records({open_breaker(0)});
+  relays_steady_since = now.grid;
+  for (const bool restarts_nodes : {true, false}) {
+    run_for(35s);
+    const std::string mark = restarts_nodes ? "first" : "second";
+    store.apply_request({.puts = {{loss_mark_key, mark}}});
+    for (std::size_t index = 0; restarts_nodes && index < nodes.size(); ++index) {
+      restart_node(index);
+    }
+    for (const GridTime end = now.grid + 5s; now.grid < end;) {
+      run_step();
+      for (const TestNode& node : nodes) {
+        if (node.coordinator->get_state().loss_mark == mark &&
+            node.coordinator->get_status(now).is_synchronized) {
+          ASSERT_EQ(
+              std::ranges::count(node.coordinator->get_alarms(), "store_rolled_back", &Alarm::id),
+              1);
+        }
+      }
+    }
+    execute_command(AlarmAcknowledgement{"store_rolled_back"});
+  }
+}
+
+TEST_F(StoreRollback, FirstLeaderAfterALossMarkOrdersNoClosing) {
+  deliver_records({open_breaker(0)});
+  relays_steady_since = now.grid;
+  run_for(35s);
+  feeders[0].obeys_close_orders = false;
+  submit_command(get_leader_index(), {.request_id = "running", .action = RestoreCommand{}});
+  ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+  store.apply_request({.puts = {{loss_mark_key, "mark"}}});
+  switch_orders.clear();
+  restart_all_nodes();
+  ASSERT_TRUE(run_until([&] { return find_leader_index().has_value(); }));
+  EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::refused);
+  run_for(20s);
+  EXPECT_TRUE(switch_orders.empty());
+}
+
 TEST_F(StoreRollback, RelaysThatReconnectLateAndSinglyRevealIt) {
   const MemoryStore image = store;
   run_for(5s);
