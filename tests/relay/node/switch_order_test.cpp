@@ -149,7 +149,11 @@ TEST_F(SwitchOrderTest, AllowsForTheConfiguredFrameLatency) {
 TEST_F(SwitchOrderTest, BlockFromADiskThatIsReadLateAppliesOnlyUntilTheFirstTable) {
   const DiskContents contents = {
       {"blocked_until_ns", std::to_string(to_nanoseconds(GridTime::max()))}};
+  restart_relay();
   relay->restore_settings(contents);
+  run_until_trip();
+  EXPECT_TRUE(commands.empty());
+  run_for(60s);
   deliver_message(make_order(false, 0));
   EXPECT_TRUE(commands.empty());
   deliver_message(sign_slice(make_slice(1)));
