@@ -7,7 +7,12 @@
 **Fix.** Both refuse to add or remove `points`. `--renew` without `--from` cannot, so the leader also sends no armed
 table that no command armed.
 
-**Cost and limits.** After such a renewal, relays get no table for 30 s, and an `arm` command of the simulation still holds.
+An `arm` command of the simulation still held: on real hosts, no feeder was in shadow mode after such a renewal. A flag in the
+stored settings would miss the relays' saved mode and the simulated openings. So `zomara up` marks a simulation's data with the
+file `data/simulated`, and refuses it with `points`. It also refuses a gateway's data without `points`.
 
-**Tests.** `DeviceDeploymentTest.DoesNotContinueASimulatedDeployment`,
+**Cost and limits.** Data that only 0.2.0 has run has no marker, so only the plant's host refuses it. The other hosts' relays
+then get no table for 30 s, and an `arm` command still holds. So does one in a simulation's backup that an operator restores.
+
+**Tests.** `DeviceDeploymentTest.DoesNotContinueASimulatedDeployment`, `StoppedHostUpdate.RealDevicesAndASimulationShareNoData`,
 `Capacity.StoreOfASimulationSendsNoArmedTableToRealDevices`.

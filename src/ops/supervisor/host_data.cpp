@@ -1,11 +1,13 @@
 #include "ops/supervisor/host_data.hpp"
 
+#include <algorithm>
 #include <regex>
 #include <set>
 
 #include <spdlog/spdlog.h>
 
 #include "common/core/error.hpp"
+#include "common/input/files.hpp"
 
 namespace zomara {
 namespace {
@@ -37,9 +39,37 @@ DataMismatch find_mismatch(const HostConfig& host, Role role) {
   return mismatch;
 }
 
+/// A simulation's arming must not reach real relays, nor its openings their log. Only a host with
+/// real devices has a gateway.
+void check_data_origin(const HostConfig& host) {
+  const fs::path marker_path = host.get_data_root() / "simulated";
+  const bool has_devices = std::ranges::count(host.nodes, Role::devices, &NodeId::role) > 0;
+  const std::vector<fs::path> foreign_paths =
+      has_devices ? std::vector{marker_path, host.get_data_directory({Role::plant, 0})}
+                  : std::vector{host.get_data_directory({Role::devices, 0})};
+  std::error_code ignored_error;  // A host may start without a disk.
+  for (const fs::path& path : foreign_paths) {
+    if (fs::exists(path, ignored_error)) {
+      throw InputError(
+          "{}: this data is from {}, and the key points cannot be added or removed; write a new "
+          "deployment without --renew, and run it from a new directory",
+          host.get_data_root().string(), has_devices ? "a simulated plant" : "real devices");
+    }
+  }
+  try {
+    if (!has_devices && !host.is_testbed && !fs::exists(marker_path)) {
+      fs::create_directories(host.get_data_root());
+      write_durable_file(marker_path, "");
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
 }  // namespace
 
 void match_data_to_nodes(const HostConfig& host) {
+  check_data_origin(host);
   // A later revision knew the previous hosts, so it moves only the relays that it was told to.
   if (const DataMismatch relays = find_mismatch(host, Role::relay);
       host.revision == 1 && relays.has_both()) {

@@ -70,6 +70,22 @@ void request_reloads(const std::vector<NodeObservation>& nodes) {
   }
 }
 
+void report_timeout(std::vector<NodeObservation> pending_nodes, bool is_store_degraded,
+                    std::uint32_t revision, double timeout_s) {
+  std::erase_if(pending_nodes,
+                [](const auto& node) { return node.is_in_service && !node.needs_reload; });
+  if (pending_nodes.empty() && is_store_degraded) {
+    return spdlog::error(
+        "another host's store member is out of service, so no server may restart for revision {}. "
+        "Repeat this command once `zomara store status` exits 0",
+        revision);
+  }
+  spdlog::error(
+      "not in service on revision {} after {} s:{}. See the host's log, `zomara alarms` and "
+      "`zomara store status`, then repeat this command",
+      revision, timeout_s, join_names(pending_nodes));
+}
+
 void check_running_nodes(const HostConfig& host) {
   if (lock_directory(host.directory).is_valid()) {
     if (!list_running_nodes(host).empty()) {
@@ -111,6 +127,7 @@ bool update_nodes(const HostConfig& host, const std::set<NodeId>& deferred_nodes
       std::ranges::for_each(restarts, std::bind_front(&NodeMonitor::restart_node, &monitor));
     }
     request_reloads(nodes);
+    const bool is_store_degraded = std::ranges::any_of(nodes, &NodeObservation::is_store_degraded);
     std::erase_if(nodes, std::mem_fn(&NodeObservation::is_updated));
     if (nodes.empty()) {
       spdlog::info("all {} nodes run revision {}", host.nodes.size(), host.revision);
@@ -124,12 +141,7 @@ bool update_nodes(const HostConfig& host, const std::set<NodeId>& deferred_nodes
       min_pending_count = nodes.size();
       progress_time = now;
     } else if (now - progress_time > from_seconds(options.timeout_s)) {
-      std::erase_if(nodes,
-                    [](const auto& node) { return node.is_in_service && !node.needs_reload; });
-      spdlog::error(
-          "not in service on revision {} after {} s:{}. See the host's log, `zomara alarms` and "
-          "`zomara store status`, then repeat this command",
-          host.revision, options.timeout_s, join_names(nodes));
+      report_timeout(std::move(nodes), is_store_degraded, host.revision, options.timeout_s);
       return false;
     }
   }

@@ -45,7 +45,10 @@ NodeMonitor::NodeMonitor(const HostConfig& host) : host_(host) {
 NodeMonitor::~NodeMonitor() = default;
 
 std::vector<NodeObservation> NodeMonitor::observe_nodes(MonotonicTime now) {
-  const bool is_store_complete = store_ && store_->count_serving_members() == store_count_;
+  const auto serving_members = store_ ? store_->list_serving_members() : std::set<std::uint32_t>();
+  if (serving_members.size() < store_count_) {
+    store_complete_time_ = now + settling_time;
+  }
   std::map<fs::path, RunningNode> processes = list_running_nodes(host_);
   std::vector<NodeObservation> observations;
   for (Node& node : nodes_) {
@@ -64,7 +67,11 @@ std::vector<NodeObservation> NodeMonitor::observe_nodes(MonotonicTime now) {
       }
     }
     const bool has_restarted = std::exchange(node.previous_pid, pid).value_or(pid) != pid;
-    if (has_restarted || !is_ready || (node.id.role == Role::store && !is_store_complete)) {
+    if (node.id.role == Role::store) {
+      is_ready &= serving_members.contains(node.id.index);
+      observation.is_store_degraded = now < store_complete_time_;
+    }
+    if (has_restarted || !is_ready) {
       node.in_service_time = now + settling_time;
     }
     observation.is_in_service = now >= node.in_service_time;

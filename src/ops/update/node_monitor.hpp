@@ -45,6 +45,7 @@ class NodeMonitor {
   std::vector<Node> nodes_;
   std::unique_ptr<EtcdClient> store_;
   std::size_t store_count_ = 0;
+  MonotonicTime store_complete_time_;
 };
 
 }  // namespace zomara

@@ -8,7 +8,7 @@ namespace {
 std::vector<NodeObservation> select_within_limit(const std::vector<NodeObservation>& nodes,
                                                  std::size_t max_count) {
   // The revision may be what repairs a node that is out of service, so that one goes first. A store
-  // member is out of service while any member is, and the store would not survive its restart.
+  // member may only be rejoining, which a restart would delay.
   std::vector<NodeObservation> selected;
   std::ranges::copy_if(nodes, std::back_inserter(selected), [](const NodeObservation& node) {
     return node.needs_restart && !node.is_in_service && node.id.role != Role::store;
@@ -47,9 +47,11 @@ std::vector<NodeObservation> select_restarts(std::span<const NodeObservation> no
   for (const NodeObservation& node : nodes) {
     (node.id.role == Role::relay ? relays : servers).push_back(node);
   }
-  return std::ranges::all_of(servers, &NodeObservation::is_updated)
-             ? select_within_limit(relays, max_relay_count)
-             : select_within_limit(servers, 1);
+  if (std::ranges::all_of(servers, &NodeObservation::is_updated)) {
+    return select_within_limit(relays, max_relay_count);
+  }
+  return select_within_limit(
+      servers, std::ranges::any_of(servers, &NodeObservation::is_store_degraded) ? 0 : 1);
 }
 
 }  // namespace zomara

@@ -16,6 +16,7 @@ struct NodeObservation {
   bool needs_restart = false;
   bool needs_reload = false;
   bool is_in_service = false;
+  bool is_store_degraded = false;  ///< For a store member: one of the members is out of service.
 
   bool is_updated() const { return is_in_service && !needs_restart && !needs_reload; }
 };
@@ -27,7 +28,8 @@ std::set<NodeId> list_deferred_nodes(const std::vector<NodeId>& previous_nodes,
 
 /// Returns the nodes to restart now, in the order of `nodes`: one server at a time, and then as
 /// many relays as keep at most `max_relay_count` out of service. So a revision that breaks the
-/// nodes that run it spreads no further.
+/// nodes that run it spreads no further. No server restarts while the store is degraded, because
+/// the failed host may also have run a coordinator and a concentrator.
 std::vector<NodeObservation> select_restarts(std::span<const NodeObservation> nodes,
                                              std::size_t max_relay_count);
 

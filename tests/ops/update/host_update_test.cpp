@@ -108,6 +108,24 @@ TEST_F(StoppedHostUpdate, RenumberedStoreMemberKeepsItsDataAndMovedRelaysAreRefu
   EXPECT_INPUT_ERROR(match_data_to_nodes(host), "--renew --from");
 }
 
+TEST_F(StoppedHostUpdate, RealDevicesAndASimulationShareNoData) {
+  const HostConfig simulated{.directory = host_directory, .nodes = {{Role::store, 0}}};
+  HostConfig real = simulated;
+  real.nodes.push_back({Role::devices, 0});
+  match_data_to_nodes(simulated);
+  EXPECT_INPUT_ERROR(match_data_to_nodes(real), "is from a simulated plant");
+  EXPECT_NO_THROW(match_data_to_nodes(simulated));
+
+  fs::remove_all(real.get_data_root());
+  fs::create_directories(real.get_data_directory({Role::devices, 0}));
+  EXPECT_INPUT_ERROR(match_data_to_nodes(simulated), "is from real devices");
+  EXPECT_NO_THROW(match_data_to_nodes(real));
+
+  // An earlier release wrote no marker.
+  fs::create_directories(real.get_data_directory({Role::plant, 0}));
+  EXPECT_INPUT_ERROR(match_data_to_nodes(real), "is from a simulated plant");
+}
+
 TEST_F(StoppedHostUpdate, RenewalFromThePreviousOutputKeepsRelaysOnTheirHost) {
   edit_file("island.toml", R"(["coordinator"])", R"(["coordinator", "relay"])");
   const Deployment renewed =

@@ -49,6 +49,15 @@ TEST_F(RestartPlan, NothingRestartsWhileTheStoreLacksAMember) {
   EXPECT_THAT(restart_selected(), IsEmpty());
 }
 
+TEST_F(RestartPlan, FailureOfAnotherStoreMemberDelaysOnlyServers) {
+  nodes[0].is_store_degraded = true;
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_THAT(restart_selected(), IsEmpty());
+    nodes[index].needs_restart = false;
+  }
+  EXPECT_THAT(restart_selected(), ElementsAre(2, 3));
+}
+
 TEST_F(RestartPlan, FailedRelayRestartsFirstAndCountsTowardTheLimit) {
   nodes[0].needs_restart = nodes[1].needs_restart = false;
   nodes[5].is_in_service = false;
