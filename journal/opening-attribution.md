@@ -16,9 +16,9 @@ shows an opening that preceded the write. Repeats extend the relay's timeout, an
 **Cost.** With neither a poll nor a load measurement in time, Zomara's own opening has the cause `unknown`, and must be restored
 by name. A crew's opening within about 0.5 s after a write is still taken for its effect; no input differs.
 
-**Open.** A tester closed and reopened a shed feeder locally during a device outage, with no counter, and `restore --all` closed it. After a
-failover the load's evidence was ignored, and on a slow device so was a brief closing whose samples followed the poll. Both are fixed. With the PMU down too, the inputs equal those of a breaker that stayed open. The safe
-answer is to restore such a feeder only by name; that needs a new field in the order and the report, and was not attempted.
+**Later.** A tester closed and reopened a shed feeder locally during a device outage, with no counter, and `restore --all` closed it. After a
+failover the load's evidence was ignored, and on a slow device so was a brief closing whose samples followed the poll. Both are fixed. With the PMU down too, the inputs equal those of a breaker that stayed open. Such a
+feeder is now restored only by name: see unobserved-breaker.md.
 
 **Tests.** `PendingCommandTest.OpeningInAnOutage*` replaces the test of the 500 ms interval. Also `TripExplainsNoOpeningThatPrecededIt`,
 `PausedRelayDoesNotClaimAnUnexplainedOpening`, and `check_random_history.py`.

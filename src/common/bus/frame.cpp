@@ -38,6 +38,7 @@ PackedCommand pack_command(const BreakerCommand& command, GridTime sample_time) 
   return {.feeder = to_index(command.feeder),
           .operation = to_index(command.operation),
           .mode = to_index(command.mode),
+          .may_close_unobserved = static_cast<std::uint16_t>(command.may_close_unobserved),
           .operation_count = command.operation_count,
           .table_version = to_index(command.table_version),
           .expiry_ns = to_nanoseconds(command.expiry),
@@ -54,7 +55,8 @@ std::optional<BreakerCommand> unpack_command(const PackedCommand& packed) {
                         .mode = to_id<TripMode>(packed.mode),
                         .table_version = to_id<TableVersion>(packed.table_version),
                         .operation_count = packed.operation_count,
-                        .expiry = to_grid_time(packed.expiry_ns)};
+                        .expiry = to_grid_time(packed.expiry_ns),
+                        .may_close_unobserved = packed.may_close_unobserved != 0};
 }
 
 std::vector<std::string> encode_command_batches(const std::vector<PackedCommand>& commands) {

@@ -30,15 +30,17 @@ inline constexpr std::uint32_t unknown_breaker_flag = 1U << 30;
 inline constexpr std::uint32_t unexplained_opening_flag = 1U << 29;
 /// See `Sample::untimed_openings`.
 inline constexpr std::uint32_t untimed_opening_flag = 1U << 28;
-/// See `Sample::interrupted_breakers`. It is the lowest flag.
+/// See `Sample::interrupted_breakers`.
 inline constexpr std::uint32_t interrupted_breaker_flag = 1U << 27;
+/// See `Sample::unobserved_breakers`. It is the lowest flag.
+inline constexpr std::uint32_t unobserved_breaker_flag = 1U << 26;
 
 constexpr std::uint32_t pack_breaker(BreakerState state) {
   return state.operation_count << 1 | static_cast<std::uint32_t>(state.is_open);
 }
 
 constexpr BreakerState unpack_breaker(std::uint32_t bits) {
-  return {(bits & (interrupted_breaker_flag - 1)) >> 1, (bits & 1) != 0};
+  return {(bits & (unobserved_breaker_flag - 1)) >> 1, (bits & 1) != 0};
 }
 
 struct FrameHeader {
@@ -68,7 +70,8 @@ struct PackedCommand {
   std::uint32_t feeder;
   std::uint16_t operation;
   std::uint16_t mode;
-  std::uint32_t is_sample_decision;
+  std::uint16_t is_sample_decision;
+  std::uint16_t may_close_unobserved;
   std::uint32_t operation_count;
   std::uint64_t table_version;
   std::int64_t expiry_ns;

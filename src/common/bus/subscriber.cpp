@@ -70,6 +70,7 @@ std::optional<Sample> BusSubscriber::read_sample_at(GridTime time) {
     sample.unexplained_openings |= get_mask(unexplained_opening_flag);
     sample.untimed_openings |= get_mask(untimed_opening_flag);
     sample.interrupted_breakers |= get_mask(interrupted_breaker_flag);
+    sample.unobserved_breakers |= get_mask(unobserved_breaker_flag);
   }
   return sample;
 }

@@ -36,6 +36,9 @@ struct Sample {
   /// Bit i is set if a trip has stopped the load of `breakers[i]`, which a slow device may still
   /// show as closed. It is for the shed decision, and never for the log.
   std::uint64_t interrupted_breakers = 0;
+  /// Bit i is set if `breakers[i]` is open, and may have closed and opened again uncounted, so that
+  /// the logged cause may be obsolete. It lasts until the breaker closes.
+  std::uint64_t unobserved_breakers = 0;
 };
 
 enum class BreakerOperation : std::uint8_t { open, close };
@@ -51,6 +54,7 @@ struct BreakerCommand {
   TableVersion table_version{};
   std::uint32_t operation_count = 0;  ///< The counter as the relay last read it.
   GridTime expiry;
+  bool may_close_unobserved = false;  ///< See `Sample::unobserved_breakers`.
 };
 
 constexpr std::string_view to_string(BreakerOperation operation) {

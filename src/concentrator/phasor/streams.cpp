@@ -6,6 +6,8 @@
 
 #include <fmt/core.h>
 
+#include "common/protocol/field.pb.h"
+
 namespace zomara {
 namespace {
 
@@ -113,7 +115,7 @@ std::optional<StationReading> PhasorStreams::read_station(const History& history
                      : std::midpoint(first->sampled_load_mw, last->sampled_load_mw),
       .is_breaker_open = first->breaker ? std::optional(first->breaker->is_open) : std::nullopt,
       .is_adaptive = first->is_adaptive,
-      .has_alarm = first->alarms != 0,
+      .has_alarm = (first->alarms & ~wire::RELAY_ALARM_BREAKER_UNOBSERVED) != 0,
       .is_interpolated = exact == nullptr,
   };
 }

@@ -147,7 +147,9 @@ HttpResponse get_restore(const ApiRequest& request) {
   Json page = encode_page(request, feeders.size(), [&](std::size_t index) -> Json {
     const FeederId feeder = feeders[index].feeder;
     Json item = encode_feeder_load(context, feeder);
-    item["cause"] = get_cause_name(context[feeder].cause);
+    item["cause"] = get_cause_name(feeders[index].exclusion == RestoreExclusion::unobserved
+                                       ? wire::CAUSE_UNKNOWN
+                                       : context[feeder].cause);
     item["exclusion"] = restore_exclusion_names[to_index(feeders[index].exclusion)];
     item["is_protected"] = context[feeder].is_blocked && !context[feeder].is_shadowed;
     return item;

@@ -84,6 +84,8 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
                                .read_time = status.read_time,
                                .load_mw = status.load_mw,
                                .is_stuck = (status.alarms & wire::RELAY_ALARM_BREAKER_STUCK) != 0});
+    context.feeders.back().is_unobserved =
+        (status.alarms & wire::RELAY_ALARM_BREAKER_UNOBSERVED) != 0;
     if (status.breaker.operation_count > 0) {
       add_last_opening(feeder, status, state, context);
     }

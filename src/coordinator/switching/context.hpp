@@ -30,6 +30,7 @@ struct SwitchingFeeder {
   bool is_opening_timed = false;
   bool is_presumed_shed = false;  ///< The cause is unknown, and `attribute_openings` explains it.
   bool is_stuck = false;          ///< The relay reports that the breaker ignored a command.
+  bool is_unobserved = false;     ///< The relay reports its bit of `Sample::unobserved_breakers`.
 };
 
 /// The inputs of every switching decision, at one instant.

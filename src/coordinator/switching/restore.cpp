@@ -22,17 +22,20 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
   if (!feeder.is_known || !feeder.is_relay_reachable) {
     return RestoreExclusion::relay_unreachable;
   }
-  return feeder.cause == wire::CAUSE_UNKNOWN ? RestoreExclusion::cause_unknown
-                                             : RestoreExclusion::none;
+  if (feeder.cause == wire::CAUSE_UNKNOWN) {
+    return RestoreExclusion::cause_unknown;
+  }
+  return feeder.is_unobserved ? RestoreExclusion::unobserved : RestoreExclusion::none;
 }
 
 bool may_order_closing(FeederId id, const wire::SwitchingProgram& program,
                        const SwitchingContext& context, const wire::SwitchingState& state) {
   // A reachable relay that has ignored such an order has no record of the opening.
   const bool may_have_record = context[id].is_presumed_shed && !has_failed(program, id);
+  const bool may_be_shed =
+      !context[id].is_unobserved && (context[id].cause != wire::CAUSE_UNKNOWN || may_have_record);
   return !is_closing_forbidden(find_exclusion(id, context, state)) &&
-         (context[id].cause != wire::CAUSE_UNKNOWN || program.has_named_feeders() ||
-          may_have_record);
+         (may_be_shed || program.has_named_feeders());
 }
 
 std::vector<OpenFeeder> list_open_feeders(const SwitchingContext& context,

@@ -22,11 +22,13 @@ enum class RestoreExclusion : std::uint8_t {
   relay_unreachable,
   cause_unknown,  ///< An operator can still restore the feeder by name.
   shadowed,       ///< Its relay is in shadow mode, and refuses every order.
+  unobserved,     ///< It may have been closed and opened locally. It can be restored by name.
 };
 
 /// Indexed by `RestoreExclusion`.
-inline constexpr std::array<std::string_view, 6> restore_exclusion_names = {
-    "none", "tagged", "opened_externally", "relay_unreachable", "cause_unknown", "shadowed"};
+inline constexpr std::array<std::string_view, 7> restore_exclusion_names = {
+    "none",          "tagged",   "opened_externally", "relay_unreachable",
+    "cause_unknown", "shadowed", "unobserved"};
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
                                 const wire::SwitchingState& state);

@@ -225,6 +225,7 @@ std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& sta
     for (wire::SwitchOrder& order : orders) {
       order.set_is_cause_unconfirmed(context.feeders[order.feeder()].cause == wire::CAUSE_UNKNOWN &&
                                      !state.restore().has_named_feeders());
+      order.set_named_ns(state.restore().has_named_feeders() ? state.restore().issued_ns() : 0);
     }
   }
   if (may_continue_shed_step(context, state)) {

@@ -39,6 +39,14 @@ BreakerState to_breaker_state(std::uint32_t movement_count) {
   return {(movement_count + 1) / 2, movement_count % 2 == 1};
 }
 
+/// Whether `counter` has counted exactly the openings from `baseline` until `state`.
+bool matches_baseline(const std::optional<CounterBaseline>& baseline, std::uint16_t counter,
+                      const BreakerState& state) {
+  return baseline &&
+         counter == static_cast<std::uint16_t>(baseline->counter + state.operation_count -
+                                               baseline->operation_count);
+}
+
 }  // namespace
 
 BreakerTracker::BreakerTracker(const CounterRecord& saved, double peak_mw)
@@ -73,6 +81,8 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
     record_.movement_count += 2;
     record_.is_opening_explained = is_opening_timed_ = false;
   }
+  record_.is_unobserved =
+      reading.is_open && (record_.is_unobserved || may_have_reopened(now, reading));
   if (std::exchange(reading_, reading) != reading) {
     stable_since_ = now;
   } else if (reading.counter && is_confirmed_ && now - stable_since_ >= counter_settling_time) {
@@ -88,7 +98,7 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
     movement_time_ = now;
   }
   earlier_read_time_ = read_time_ == GridTime() ? now : read_time_;
-  read_time_ = response_time_ = now;
+  read_time_ = response_time_ = observed_time_ = now;
   request_time_ = now - poll_duration;
   resolve_command(now, record_.movement_count != count);
 }
@@ -99,6 +109,26 @@ bool BreakerTracker::has_reclosed_unread() const {
   // After a failover, the first samples can precede an opening that the previous gateway read.
   return reading_ ? current_.has_pulsed_since(time, sample_period)
                   : is_confirmed_ && current_.has_pulsed_since(time, max_interruption_delay);
+}
+
+bool BreakerTracker::may_have_reopened(GridTime now, const BreakerReading& reading) const {
+  // A closing onto a fault can be shorter than any poll interval.
+  if (!reading.counter && !pending_ && record_.close_time != GridTime()) {
+    return true;
+  }
+  if (now - observed_time_ <= device_timeout) {
+    return false;
+  }
+  const bool has_stayed_idle = current_.has_stayed_idle_since(observed_time_, now);
+  if (!reading.counter) {
+    // A closing onto an isolated line draws no load, so the load covers only polls that wait for
+    // writes, and no outage.
+    return !has_stayed_idle || !is_reachable(now);
+  }
+  // A device that restarted from 0 and counted one opening also reads 1.
+  const bool may_be_reset = *reading.counter <= 1 && !has_stayed_idle && !is_reachable(now);
+  return may_be_reset || !matches_baseline(record_.baseline, *reading.counter,
+                                           to_breaker_state(record_.movement_count));
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
@@ -134,6 +164,7 @@ bool BreakerTracker::is_interrupted() const {
 void BreakerTracker::describe_opening(GridTime read_time) {
   const GridTime time = std::min(read_time, find_interruption_time().value_or(read_time));
   record_.is_opening_explained = pending_ && pending_->explains_opening(time);
+  observed_time_ = record_.is_opening_explained ? std::max(observed_time_, time) : observed_time_;
   is_opening_timed_ = read_time - std::min(request_time_, time) <= max_timing_error;
 }
 
@@ -227,6 +258,11 @@ BreakerCommand BreakerTracker::inherit_command(GridTime now, BreakerCommand comm
   return command;
 }
 
+void BreakerTracker::inherit_observation(GridTime time, bool is_known, bool is_unobserved) {
+  observed_time_ = is_known ? std::max(observed_time_, time) : observed_time_;
+  record_.is_unobserved |= is_unobserved;
+}
+
 bool BreakerTracker::is_close_locked(GridTime now) const {
   const bool has_counter = reading_ && reading_->counter;
   return now < close_lockout_end_ || (!has_counter && record_.close_time != GridTime() &&
@@ -253,11 +289,7 @@ void BreakerTracker::apply_counter(GridTime now, std::uint16_t counter) {
   CounterBaseline baseline{counter, state.operation_count};
   if (record_.baseline) {
     const std::uint16_t step = counter - record_.baseline->counter;
-    const auto& old = baseline_before_reset_;
-    const bool is_restored =
-        old && counter == static_cast<std::uint16_t>(old->counter + state.operation_count -
-                                                     old->operation_count);
-    if (step > 1 && is_restored) {
+    if (step > 1 && matches_baseline(baseline_before_reset_, counter, state)) {
       baseline_before_reset_.reset();
     } else if (step > max_counter_step) {
       baseline_before_reset_ = record_.baseline;
@@ -334,7 +366,8 @@ bool BreakerTracker::accepts_command(GridTime now, const BreakerCommand& command
                               now <= command.expiry + max_trip_delay && is_reachable(now);
   return (now <= command.expiry || is_queued_trip) &&
          status.state == BreakerState{command.operation_count, is_close} &&
-         (!is_close || (status.is_saved && status.is_known && !is_close_locked(now)));
+         (!is_close || (status.is_saved && status.is_known && !is_close_locked(now) &&
+                        (!record_.is_unobserved || command.may_close_unobserved)));
 }
 
 }  // namespace zomara

@@ -39,6 +39,7 @@ struct CounterRecord {
   GridTime close_time;
   /// By `BreakerOperation`: whether its coil may be on.
   std::array<bool, 2> is_coil_on{};
+  bool is_unobserved = false;  ///< See `Sample::unobserved_breakers`.
 
   bool operator==(const CounterRecord&) const = default;
 };
@@ -78,6 +79,8 @@ class BreakerTracker {
   /// Registers the newest `command` that the previous gateway was given, and may have written.
   /// Returns it with the expiry that applies to this gateway.
   BreakerCommand inherit_command(GridTime now, BreakerCommand command);
+  /// Takes the flags of the previous gateway's sample of `time`. Call it before the first reading.
+  void inherit_observation(GridTime time, bool is_known, bool is_unobserved);
   void set_coil_state(BreakerOperation operation, bool is_on) {
     record_.is_coil_on.at(to_index(operation)) = is_on;
   }
@@ -97,8 +100,9 @@ class BreakerTracker {
   /// See `Sample::interrupted_breakers`.
   bool is_interrupted() const;
 
-  /// False if `command` has expired, names another count, would change nothing, or repeats a
-  /// closing. An automatic trip that arrived in time waits for a device that keeps responding.
+  /// False if `command` has expired, names another count, would change nothing, repeats a closing,
+  /// or lacks the permission to close an unobserved breaker. An automatic trip that arrived in time
+  /// waits for a device that keeps responding.
   bool accepts_command(GridTime now, const BreakerCommand& command) const;
 
  private:
@@ -112,6 +116,9 @@ class BreakerTracker {
   bool has_trip_interrupted_load() const;
   /// Whether load has flowed and stopped between the recent polls.
   bool has_reclosed_unread() const;
+  /// Whether the breaker, which `reading` shows open, may have closed and opened again since
+  /// `observed_time_`.
+  bool may_have_reopened(GridTime now, const BreakerReading& reading) const;
   bool is_close_locked(GridTime now) const;
   /// Returns true while `reading` shows an opening that no command, counter or load supports.
   bool debounce_opening(GridTime now, const BreakerReading& reading);
@@ -133,6 +140,8 @@ class BreakerTracker {
   GridTime earlier_read_time_;  ///< Of the poll before `reading_`.
   GridTime request_time_;       ///< Of `reading_`.
   GridTime response_time_;
+  /// Of the newest evidence of the position: a poll by any gateway, or the effect of a trip.
+  GridTime observed_time_;
   GridTime stable_since_;
   GridTime movement_time_;
   std::optional<GridTime> debounce_start_;

@@ -17,7 +17,8 @@ std::vector<std::string_view> list_columns() {
 
 /// Files of release 0.2.0 lack these.
 std::vector<std::string_view> list_optional_columns() {
-  return {"counter_id", "is_opening_explained", "close_s", "is_trip_coil_on", "is_close_coil_on"};
+  return {"counter_id",      "is_opening_explained", "close_s",
+          "is_trip_coil_on", "is_close_coil_on",     "is_unobserved"};
 }
 
 }  // namespace
@@ -28,10 +29,11 @@ std::string format_counter_file(const CounterRecords& records) {
   for (const auto& [feeder, record] : records) {
     const auto& baseline = record.baseline;
     text += fmt::format(
-        "{},{},{},{},{},{},{:.3f},{}\n", format_version, to_index(feeder), record.movement_count,
+        "{},{},{},{},{},{},{:.3f},{},{}\n", format_version, to_index(feeder), record.movement_count,
         baseline ? fmt::format("{},{}", baseline->counter, baseline->operation_count) : ",",
         record.counter_id, record.is_opening_explained,
-        to_seconds(record.close_time.time_since_epoch()), fmt::join(record.is_coil_on, ","));
+        to_seconds(record.close_time.time_since_epoch()), fmt::join(record.is_coil_on, ","),
+        record.is_unobserved);
   }
   return text;
 }
@@ -54,6 +56,7 @@ CounterRecords parse_counter_file(std::string_view text, const std::string& file
       record.close_time = GridTime(from_seconds(row.get_number("close_s", {0, 9e9})));
       record.is_coil_on = {row.get_boolean("is_trip_coil_on"), row.get_boolean("is_close_coil_on")};
     }
+    record.is_unobserved = row.has_value("is_unobserved") && row.get_boolean("is_unobserved");
   }
   return records;
 }

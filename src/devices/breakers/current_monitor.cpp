@@ -20,6 +20,12 @@ void CurrentMonitor::add_sample(GridTime time, const Measurement& measurement) {
     return;
   }
   const double share = std::abs(measurement.load_mw) / peak_mw_;
+  if (share <= max_interrupted_share) {
+    idle_start_ = time - idle_end_ > max_sample_age ? time : idle_start_;
+    idle_end_ = time;
+  } else {
+    idle_end_ = {};
+  }
   if (share >= min_flowing_share) {
     flow_start_ = time - flow_end_ > sample_period ? time : flow_start_;
     flow_end_ = time;
@@ -36,6 +42,10 @@ bool CurrentMonitor::is_flowing(GridTime now) const {
 
 bool CurrentMonitor::has_flowed_since(GridTime time, GridTime now) const {
   return is_flowing(now) && flow_start_ <= time;
+}
+
+bool CurrentMonitor::has_stayed_idle_since(GridTime time, GridTime now) const {
+  return now - idle_end_ <= max_sample_age && idle_start_ - time <= max_sample_age;
 }
 
 bool CurrentMonitor::has_pulsed_since(GridTime time, Duration min_duration) const {

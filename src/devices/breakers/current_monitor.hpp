@@ -20,6 +20,8 @@ class CurrentMonitor {
   bool is_flowing(GridTime now) const;
   /// Whether every sample from `time` until `now` shows load, and none is missing.
   bool has_flowed_since(GridTime time, GridTime now) const;
+  /// Whether the samples from `time` until `now` show no load, and have no long gap.
+  bool has_stayed_idle_since(GridTime time, GridTime now) const;
   /// Returns the first sample without load after the newest flow, unless the load has returned.
   std::optional<GridTime> get_interruption_time() const { return interruption_time_; }
   /// Whether load appeared after `time`, lasted for `min_duration`, and was interrupted.
@@ -32,6 +34,9 @@ class CurrentMonitor {
   // The newest run of consecutive samples with load.
   GridTime flow_start_;
   GridTime flow_end_;
+  // The newest run of samples without load.
+  GridTime idle_start_;
+  GridTime idle_end_;
   std::optional<GridTime> interruption_time_;
   std::uint32_t interruption_count_ = 0;
 };

@@ -14,7 +14,8 @@ std::uint32_t pack_status(const BreakerTracker& tracker, const BreakerStatus& st
          (status.is_known ? 0 : unknown_breaker_flag) |
          (tracker.get_record().is_opening_explained ? 0 : unexplained_opening_flag) |
          (tracker.is_opening_timed() ? 0 : untimed_opening_flag) |
-         (tracker.is_interrupted() ? interrupted_breaker_flag : 0);
+         (tracker.is_interrupted() ? interrupted_breaker_flag : 0) |
+         (tracker.get_record().is_unobserved ? unobserved_breaker_flag : 0);
 }
 
 }  // namespace
@@ -83,11 +84,18 @@ void SamplePublisher::announce_samples() {
 void inherit_breaker_states(const BusLayout& layout, GridTime now, BreakerBank& bank) {
   for (const FeederId feeder : bank.list_unconfirmed_feeders()) {
     for (int age = 0; age < int{BusLayout::ring_size}; ++age) {
-      const auto reading = layout.read_reading(feeder, floor_to_sample(now) - age * sample_period);
-      if (reading && (reading->breaker & unsaved_counter_flag) == 0) {
-        bank.confirm_state(feeder, unpack_breaker(reading->breaker));
-        break;
+      const GridTime time = floor_to_sample(now) - age * sample_period;
+      const std::optional<Reading> reading = layout.read_reading(feeder, time);
+      if (!reading) {
+        continue;
       }
+      bank.update_tracker(feeder, [time, bits = reading->breaker](BreakerTracker& tracker) {
+        tracker.inherit_observation(time, (bits & unknown_breaker_flag) == 0,
+                                    (bits & unobserved_breaker_flag) != 0);
+        if (!tracker.is_confirmed() && (bits & unsaved_counter_flag) == 0) {
+          tracker.confirm_state(unpack_breaker(bits));
+        }
+      });
     }
   }
 }

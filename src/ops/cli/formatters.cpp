@@ -293,6 +293,12 @@ std::string format_restore(const Json& state) {
       '\n' + format_page(state, {"feeder", "substation", "tariff", "load_mw", "cause", "exclusion"},
                          "No feeder is open.");
   text += format_unconfirmed_feeders(state);
+  if (std::ranges::any_of(state.at("items"),
+                          [](const Json& item) { return item.at("exclusion") == "unobserved"; })) {
+    text +=
+        "\nAn unobserved breaker may have been closed and opened locally while it could not be "
+        "read.\nConfirm that it is safe to close, then name it with --feeders.\n";
+  }
   if (!state.at("items").empty()) {
     text += "\nThis command changed nothing. To restore, add --all, --mw or --feeders.\n";
   }

@@ -23,6 +23,8 @@ namespace zomara {
 namespace {
 
 constexpr std::int64_t samples_per_status = 15;
+/// A longer gap between samples can hide an outage of the breaker's device.
+constexpr Duration max_observation_gap = 500ms;
 
 std::uint32_t find_breaker_index(const RelayConfig& config) {
   const std::vector<FeederId>& feeders = config.substation_feeders;
@@ -91,6 +93,7 @@ class Relay::Implementation {
       ++counters_.discarded_samples;
       return;
     }
+    track_unobserved_interval(sample);
     sample_time_ = sample.time;
     breaker_ = sample.breakers[breaker_index_];
     is_breaker_known_ = !is_breaker_unknown(sample);
@@ -279,7 +282,8 @@ class Relay::Implementation {
         .is_sheddable = config_.is_sheddable && !block_.is_active(now.grid),
         .is_breaker_known = is_breaker_known_,
         .opening_cause = event_log_.get_own_cause(breaker_.operation_count),
-        .sample_delay = get_sample_delay(config_.options)};
+        .sample_delay = get_sample_delay(config_.options),
+        .unobserved_until = unobserved_until_};
     const auto command = make_switch_command(now.grid, order, conditions);
     if (command && !shadow_.is_active(now.grid)) {
       ProtectionOutput decision{.trip = TripDecision{.command = *command}};
@@ -352,6 +356,7 @@ class Relay::Implementation {
     return (is_sensor_healthy ? wire::RELAY_ALARM_NONE : wire::RELAY_ALARM_SENSOR) |
            (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK
                                                   : wire::RELAY_ALARM_NONE) |
+           (unobserved_until_ ? wire::RELAY_ALARM_BREAKER_UNOBSERVED : wire::RELAY_ALARM_NONE) |
            (commands_.is_breaker_stuck() ? wire::RELAY_ALARM_BREAKER_STUCK
                                          : wire::RELAY_ALARM_NONE);
   }
@@ -373,6 +378,16 @@ class Relay::Implementation {
   Duration get_load_age() const {
     const bool is_provisional = load_filter_.is_provisional() && !breaker_.is_open;
     return load_filter_.get_age() + (is_provisional ? 2 * max_load_age : 0s);
+  }
+
+  /// Call it while the members still describe the previous sample.
+  void track_unobserved_interval(const Sample& sample) {
+    if ((sample.unobserved_breakers >> breaker_index_ & 1) == 0) {
+      unobserved_until_.reset();
+    } else if (!unobserved_until_ || !is_breaker_known_ ||
+               sample_time_ < sample.time - max_observation_gap) {
+      unobserved_until_ = sample.time;
+    }
   }
 
   Report make_report(Now now, const Sample& sample) const {
@@ -415,6 +430,7 @@ class Relay::Implementation {
   BreakerState breaker_;
   bool is_breaker_known_ = false;
   bool is_frequency_measured_ = false;
+  std::optional<GridTime> unobserved_until_;  ///< See `SwitchConditions`.
 
   PauseDetector pause_detector_;
   Protection protection_;

@@ -18,6 +18,7 @@ std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::Swit
       now < expiry && conditions.sample_time >= now - max_sample_age - conditions.sample_delay &&
       conditions.is_breaker_known && order.operation_count() == conditions.breaker.operation_count;
   const bool is_cause_permitted =
+      conditions.unobserved_until < to_grid_time(order.named_ns()) &&
       conditions.opening_cause != wire::CAUSE_EXTERNAL &&
       (conditions.opening_cause != wire::CAUSE_UNKNOWN || !order.is_cause_unconfirmed());
   // A relay without measurements relies on the fleet's, as it does for a round.
@@ -34,6 +35,7 @@ std::optional<BreakerCommand> make_switch_command(GridTime now, const wire::Swit
       .mode = TripMode::operator_command,
       .operation_count = order.operation_count(),
       .expiry = std::min(expiry, now + command_lifetime),
+      .may_close_unobserved = order.is_close() && conditions.unobserved_until.has_value(),
   };
 }
 

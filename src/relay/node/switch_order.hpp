@@ -19,6 +19,8 @@ struct SwitchConditions {
   bool is_breaker_known = true;
   wire::OpeningCause opening_cause = wire::CAUSE_UNKNOWN;  ///< In the relay's own record.
   Duration sample_delay{};  ///< The configured age of a sample on arrival.
+  /// While the breaker is unobserved: the end of the newest gap in its readings.
+  std::optional<GridTime> unobserved_until;
 };
 
 /// Returns the command for a verified `order`, or nothing if the relay refuses it. The coordinator

@@ -89,7 +89,7 @@ TEST_F(SubscriberRealTime, CommandArrivesWholeWithTheReceiversTime) {
   ASSERT_THAT(commands, SizeIs(1));
   EXPECT_THAT(commands[0].command,
               testing::FieldsAre(FeederId{0}, BreakerOperation::close, TripMode::operator_command,
-                                 TableVersion{9}, 4, send_time + 1s));
+                                 TableVersion{9}, 4, send_time + 1s, false));
   EXPECT_GT(commands[0].arrival_time, send_time);
   EXPECT_LE(commands[0].arrival_time, publisher->get_now().grid);
 }

@@ -110,5 +110,25 @@ TEST_F(Attribution, OrderForAPresumedCauseNeedsTheRelaysOwnRecord) {
   EXPECT_FALSE(get_switch_orders(state, context).at(0).is_cause_unconfirmed());
 }
 
+TEST_F(Attribution, UnobservedFeederIsOrderedClosedOnlyByName) {
+  stuck_feeders = {5};
+  apply_command(RestoreCommand{});
+  advance_time(100ms);
+  ASSERT_EQ(get_switch_orders(state, context).at(0).feeder(), 5);
+  EXPECT_EQ(get_switch_orders(state, context).at(0).named_ns(), 0);
+  context.feeders[5].is_unobserved = true;
+  stuck_feeders.clear();
+  advance_time(20s);
+  EXPECT_EQ(state.restore().status(), wire::PROGRAM_COMPLETED);
+  ASSERT_EQ(list_open_feeders(context, state).size(), 1);
+  EXPECT_EQ(list_open_feeders(context, state)[0].exclusion, RestoreExclusion::unobserved);
+  EXPECT_EQ(apply_command(RestoreCommand{}).reason, "nothing_to_restore");
+  stuck_feeders = {5};
+  const GridTime named_time = context.now;
+  apply_command(RestoreCommand{.feeders = to_feeders({5})});
+  advance_time(100ms);
+  EXPECT_EQ(get_switch_orders(state, context).at(0).named_ns(), to_nanoseconds(named_time));
+}
+
 }  // namespace
 }  // namespace zomara

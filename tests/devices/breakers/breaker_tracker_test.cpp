@@ -37,6 +37,13 @@ struct BreakerTrackerTest : testing::Test {
 
   BreakerStatus get_status() const { return tracker.get_status(now, now); }
 
+  bool accepts_close(bool may_close_unobserved = false) const {
+    return tracker.accepts_command(now, {.operation = BreakerOperation::close,
+                                         .operation_count = 1,
+                                         .expiry = now,
+                                         .may_close_unobserved = may_close_unobserved});
+  }
+
   static constexpr double peak_mw = 3;
   GridTime now{1000s};
   double load_mw = std::nan("");  ///< NaN while the stream is down.
@@ -138,6 +145,7 @@ TEST_F(BreakerTrackerTest, DeviceCounterAddsOnlyOpeningsThatNoPollSaw) {
 struct PendingCommandTest : BreakerTrackerTest {
   void start_tracker(bool is_open) {
     tracker.confirm_state({});
+    tracker.inherit_observation(now, true, false);
     poll_for(1s, is_open, 0);
     save_record();
   }
@@ -305,6 +313,7 @@ TEST_F(PendingCommandTest, CloseLockoutOutlastsAFailoverAndARestart) {
     disk.clear();
     restart_tracker();
     tracker.confirm_state({});
+    poll_for(1s, false);
     poll_for(1s, true);
     save_record();
     const BreakerCommand command = write_command();
@@ -319,8 +328,10 @@ TEST_F(PendingCommandTest, CloseLockoutOutlastsAFailoverAndARestart) {
     }
     poll_for(5s, true);
     EXPECT_FALSE(tracker.accepts_command(now, add_command()));
+    EXPECT_FALSE(accepts_close(true));
     poll_for(600s, true);
-    EXPECT_TRUE(tracker.accepts_command(now, add_command()));
+    EXPECT_FALSE(accepts_close());
+    EXPECT_TRUE(accepts_close(true));
   }
 }
 
@@ -486,6 +497,96 @@ TEST_F(BreakerTrackerTest, BreakerThatIsOpenAtTheFirstStartHasOneOpeningWithoutT
   EXPECT_FALSE(tracker.get_record().is_opening_explained);
 }
 
+struct UnobservedBreakerTest : PendingCommandTest {
+  void start_open_breaker(std::optional<std::uint16_t> counter = {}) {
+    disk.clear();
+    restart_tracker();
+    tracker.confirm_state({});
+    poll_for(1s, false, counter ? std::optional<std::uint16_t>(*counter - 1) : std::nullopt);
+    poll_for(1s, true, counter);
+    save_record();
+    ASSERT_TRUE(accepts_close());
+  }
+};
+
+TEST_F(UnobservedBreakerTest, RefusesToCloseAfterAnUnobservedIntervalWithoutACounter) {
+  for (const double mw : {std::nan(""), 0.0}) {
+    load_mw = mw;
+    start_open_breaker();
+    run_for(10s);  // A crew closes and opens the breaker.
+    poll_for(1s, true);
+    EXPECT_FALSE(accepts_close());
+    EXPECT_TRUE(accepts_close(true));
+    poll_for(1s, false);
+    poll_for(1s, true);
+    EXPECT_FALSE(tracker.get_record().is_unobserved);
+  }
+}
+
+TEST_F(UnobservedBreakerTest, RestartIsAGapUnlessThePreviousGatewayHasJustReadTheBreaker) {
+  for (const bool is_known : {false, true}) {
+    for (const bool is_unobserved : {false, true}) {
+      start_open_breaker();
+      restart_tracker();
+      tracker.confirm_state({1, true});
+      tracker.inherit_observation(now, is_known, is_unobserved);
+      poll_for(1s, true);
+      EXPECT_EQ(accepts_close(), is_known && !is_unobserved);
+    }
+  }
+}
+
+TEST_F(UnobservedBreakerTest, OnlyAnUnchangedCounterCoversAnOutageAndTheResultIsSaved) {
+  for (const int counter : {57, 58, 0, 1, 900}) {
+    start_open_breaker(57);
+    run_for(10s);
+    poll_for(sample_period, true, counter);
+    EXPECT_EQ(accepts_close(), counter == 57);
+    poll_for(1s, true, counter);
+    save_record();
+    restart_tracker();
+    tracker.confirm_state({1, true});
+    poll_for(1s, true, counter);
+    EXPECT_EQ(accepts_close(), counter == 57);
+  }
+}
+
+TEST_F(UnobservedBreakerTest, CounterOfOneCoversAnOutageOnlyWithoutLoad) {
+  for (const double mw : {std::nan(""), 0.0}) {
+    load_mw = mw;
+    start_open_breaker(1);
+    run_for(10s);
+    poll_for(1s, true, 1);
+    EXPECT_EQ(accepts_close(), mw == 0);
+  }
+}
+
+TEST_F(UnobservedBreakerTest, LoadCoversPollsThatWaitForWrites) {
+  for (const double mw : {std::nan(""), 0.0}) {
+    load_mw = mw;
+    start_open_breaker();
+    for (int count = 0; count < 10; ++count) {
+      run_for(180ms);
+      tracker.add_response(now);
+    }
+    poll_for(1s, true);
+    EXPECT_EQ(accepts_close(), mw == 0);
+  }
+}
+
+TEST_F(UnobservedBreakerTest, OutageBetweenATripAndItsFirstReadingIsAGap) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  write_command();
+  load_mw = 0;
+  run_for(10s);
+  poll_for(1s, true);
+  save_record();
+  EXPECT_TRUE(tracker.get_record().is_opening_explained);
+  EXPECT_FALSE(accepts_close());
+}
+
 using KnownIssueBreakerTracker = BreakerTrackerTest;
 
 TEST_F(KnownIssueBreakerTracker, CountsAnOpeningAfterACounterResetWhileTheStreamIsDown) {
@@ -506,17 +607,6 @@ TEST_F(KnownIssueBreakerTracker, CountsAnOpeningThatIsReclosedBetweenPollsWithou
   }
   poll_for(1s, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
-}
-
-TEST_F(KnownIssueBreakerTracker, RefusesToCloseAfterAnUnobservedIntervalWithoutACounter) {
-  tracker.confirm_state({});
-  poll_for(1s, true);
-  save_record();
-  run_for(10s);  // A crew closes and opens the breaker, while its device and its PMU are down.
-  poll_for(1s, true);
-  const BreakerCommand close{
-      .operation = BreakerOperation::close, .operation_count = 1, .expiry = now};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tracker.accepts_command(now, close)), "");
 }
 
 TEST_F(KnownIssueBreakerTracker, SuccessorDoubtsAnOpenContactUnderLoad) {
@@ -586,6 +676,9 @@ TEST_F(PendingCommandTest, LaterRetryGetsNoPulseWithoutACounter) {
   tracker.set_write_result(now, WriteResult::acknowledged);
   poll_for(30s, true, std::nullopt);
   EXPECT_FALSE(tracker.accepts_command(now, add_command()));
+  EXPECT_FALSE(accepts_close(true));
+  poll_for(600s, true, std::nullopt);
+  EXPECT_FALSE(accepts_close());
 }
 
 }  // namespace

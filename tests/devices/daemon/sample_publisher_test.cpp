@@ -113,7 +113,8 @@ TEST_F(SamplePublisherTest, SuccessorWithAnEmptyDiskContinuesOnlyRecentCounts) {
   ASSERT_TRUE(wait_until([&] {
     advance_sample(feeders, true);
     return layout->read_reading(feeders[0], now).value().breaker ==
-           (pack_breaker({1, true}) | unexplained_opening_flag | untimed_opening_flag);
+           (pack_breaker({1, true}) | unexplained_opening_flag | untimed_opening_flag |
+            unobserved_breaker_flag);
   }));
   BreakerBank successor(directory / "empty", peak_loads_mw);
   inherit_breaker_states(*layout, now + 1s, successor);
@@ -123,6 +124,21 @@ TEST_F(SamplePublisherTest, SuccessorWithAnEmptyDiskContinuesOnlyRecentCounts) {
   successor.update_tracker(feeders[0],
                            [&](BreakerTracker& tracker) { tracker.add_reading(now, {true}); });
   EXPECT_EQ(successor.get_tracker(feeders[0]).get_status(now, now), (BreakerStatus{{1, true}}));
+  EXPECT_TRUE(successor.get_tracker(feeders[0]).get_record().is_unobserved);
+}
+
+TEST_F(SamplePublisherTest, OutageMakesAnOpenBreakerUnobservedAndAFailoverDoesNot) {
+  advance_sample(feeders);
+  advance_sample(feeders, true);
+  EXPECT_EQ(relays[0].read_sample(now).value().unobserved_breakers, 0);
+  BreakerBank successor(directory / "empty", peak_loads_mw);
+  inherit_breaker_states(*layout, now, successor);
+  BreakerTracker tracker = successor.get_tracker(feeders[0]);
+  tracker.add_reading(now + 100ms, {true});
+  EXPECT_FALSE(tracker.get_record().is_unobserved);
+  now += 1s;
+  advance_sample(feeders, true);
+  EXPECT_EQ(relays[0].read_sample(now).value().unobserved_breakers & 1, 1);
 }
 
 }  // namespace

@@ -46,10 +46,11 @@ void RelayFixture::advance_clock(Duration duration) {
 void RelayFixture::deliver_sample(GridTime time) {
   RelayOutput output;
   const double load_mw = breakers[own_index].is_open ? 0 : 2 * frequency_hz / 50;
-  relay->handle_sample(now,
-                       {time, frequency_hz, 1, load_mw, breakers, unsaved_counters,
-                        unknown_breakers, unexplained_openings, untimed_openings},
-                       output);
+  relay->handle_sample(
+      now,
+      {time, frequency_hz, 1, load_mw, breakers, unsaved_counters, unknown_breakers,
+       unexplained_openings, untimed_openings, 0, unobserved_breakers},
+      output);
   perform_output(output);
 }
 
@@ -98,11 +99,13 @@ wire::Message RelayFixture::sign_slice(const wire::TableSlice& slice) const {
   return sign_table_slice(slice, coordinator_keys);
 }
 
-wire::Message RelayFixture::make_order(bool is_close, std::uint32_t operation_count) const {
+wire::Message RelayFixture::make_order(bool is_close, std::uint32_t operation_count,
+                                       GridTime named_time) const {
   wire::SwitchOrder order;
   order.set_feeder(own_feeder);
   order.set_is_close(is_close);
   order.set_operation_count(operation_count);
+  order.set_named_ns(to_nanoseconds(named_time));
   order.set_expiry_ns(to_nanoseconds(now.grid + 5s));
   wire::Message message;
   wire::SignedSwitchOrder& body = *message.mutable_switch_order();

@@ -29,7 +29,8 @@ class RelayFixture : public testing::Test {
   /// A table that echoes the newest report.
   wire::TableSlice make_slice(std::uint64_t version) const;
   wire::Message sign_slice(const wire::TableSlice& slice) const;
-  wire::Message make_order(bool is_close, std::uint32_t operation_count) const;
+  wire::Message make_order(bool is_close, std::uint32_t operation_count,
+                           GridTime named_time = {}) const;
 
   /// Holds frequency below the fixed stage until the relay commands a trip, or for 2 s.
   void run_until_trip();
@@ -49,6 +50,7 @@ class RelayFixture : public testing::Test {
   std::uint64_t unknown_breakers = 0;
   std::uint64_t unexplained_openings = 0;
   std::uint64_t untimed_openings = 0;
+  std::uint64_t unobserved_breakers = 0;
   DiskContents disk;
   DiskMode disk_mode = DiskMode::working;
   std::optional<DiskWrite> write_in_flight;

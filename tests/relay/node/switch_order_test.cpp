@@ -126,6 +126,33 @@ TEST_F(SwitchOrderTest, UnconfirmedCauseNeedsTheRelaysOwnTrip) {
   EXPECT_TRUE(make_switch_command(now.grid, order, conditions));
 }
 
+TEST_F(SwitchOrderTest, UnobservedBreakerClosesOnlyIfItWasNamedAfterItsNewestGap) {
+  const auto obeys_order = [&](GridTime named_time) {
+    commands.clear();
+    deliver_message(make_order(true, 1, named_time));
+    return !commands.empty() && commands.back().may_close_unobserved;
+  };
+  open_breaker(own_index);
+  restart_relay();
+  run_for(2s);
+  GridTime named_time = now.grid;
+  unobserved_breakers = 1 << own_index;
+  const std::vector<std::function<void()>> gaps = {
+      [] {}, [&] { unknown_breakers = unobserved_breakers; }, [&] { advance_clock(2s); },
+      [&] { restart_relay(); }};
+  for (const auto& start_gap : gaps) {
+    start_gap();
+    run_for(1s);
+    unknown_breakers = 0;
+    run_for(2s);
+    EXPECT_NE(reports.back().report.alarms & wire::RELAY_ALARM_BREAKER_UNOBSERVED, 0);
+    EXPECT_FALSE(obeys_order({}));
+    EXPECT_FALSE(obeys_order(named_time));
+    named_time = now.grid;
+    EXPECT_TRUE(obeys_order(named_time));
+  }
+}
+
 TEST_F(SwitchOrderTest, RepeatedOrderExplainsALateOpening) {
   run_for(2s);
   for (int count = 0; count < 4; ++count) {
