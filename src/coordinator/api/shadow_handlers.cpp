@@ -7,22 +7,29 @@
 namespace zomara::api {
 
 HttpResponse get_shadow_mode(const ApiRequest& request) {
-  const TableArchive& tables = request.get_synchronized_state().tables;
-  const std::vector<FeederId> current = list_shadowed_feeders(tables, request.now.grid);
-  const std::vector<FeederId> scheduled = list_shadowed_feeders(tables, GridTime::max());
-  const auto subtract_feeders = [](const auto& left, const auto& right) {
-    std::vector<FeederId> feeders;
-    std::ranges::set_difference(left, right, std::back_inserter(feeders));
-    return feeders;
-  };
+  const CommittedState& state = request.get_synchronized_state();
+  const std::vector<FeederId> current = list_shadowed_feeders(state.tables, request.now.grid);
+  const std::vector<FeederId> scheduled = list_shadowed_feeders(state.tables, GridTime::max());
+  std::vector<FeederId> entering;
+  std::vector<FeederId> leaving;
+  for (std::uint32_t index = 0; index < request.grid.feeders.size(); ++index) {
+    const auto feeder = to_id<FeederId>(index);
+    const bool is_shadowed = std::ranges::binary_search(current, feeder);
+    // A committed command is in no order for up to `min_order_interval`.
+    if (is_shadowed != std::ranges::binary_search(scheduled, feeder) ||
+        is_shadowed != is_shadow_mode_requested(request.coordinator.get_config().options,
+                                                state.settings, index)) {
+      (is_shadowed ? leaving : entering).push_back(feeder);
+    }
+  }
   Json body;
   const auto add_list = [&](const std::string& prefix, const std::vector<FeederId>& feeders) {
     body[prefix + "feeders"] = encode_feeders(request.grid, limit_feeders(request, feeders));
     body[prefix + "feeder_count"] = feeders.size();
   };
   add_list("", current);
-  add_list("entering_", subtract_feeders(scheduled, current));
-  add_list("leaving_", subtract_feeders(current, scheduled));
+  add_list("entering_", entering);
+  add_list("leaving_", leaving);
   return make_json_response(body);
 }
 

@@ -14,6 +14,7 @@ struct Description {
   std::vector<FeederId> feeders;
   stored::CommandKind kind = stored::COMMAND_OTHER;
   bool has_system_setting = false;
+  decltype(LineCommand::lines) lines;
 };
 
 struct DescriptionVisitor {
@@ -55,7 +56,9 @@ struct DescriptionVisitor {
     return {fmt::format("Mark {} service: {}", command.is_out_of_service ? "out of" : "in",
                         fmt::join(get_line_names(grid, command.lines), ", ")),
             {},
-            stored::COMMAND_SETTINGS};
+            stored::COMMAND_SETTINGS,
+            false,
+            command.lines};
   }
 
   Description operator()(const TrimCommand& command) const {
@@ -119,6 +122,7 @@ stored::AuditEntry describe_command(const Grid& grid, const OperatorCommand& com
   entry.set_issued_ns(to_nanoseconds(std::min(command.issue_time.value_or(now), now)));
   entry.set_kind(description.kind);
   entry.set_has_system_setting(description.has_system_setting);
+  entry.mutable_lines()->Assign(description.lines.begin(), description.lines.end());
   entry.set_description(description.text);
   for (const FeederId feeder : description.feeders) {
     if (to_index(feeder) < grid.feeders.size()) {

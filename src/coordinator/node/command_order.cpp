@@ -9,16 +9,21 @@ namespace {
 /// Clients estimate the sample clock, so commands issued closer together apply in order of arrival.
 constexpr Duration issue_time_tolerance = 100ms;
 
-/// A change of settings that names no feeder concerns the fleet's settings.
+/// A change of settings that names no feeder or line concerns the fleet's settings.
 bool is_system_wide(const stored::AuditEntry& entry) {
-  return entry.has_system_setting() || entry.feeders().empty();
+  return entry.has_system_setting() || (entry.feeders().empty() && entry.lines().empty());
+}
+
+template <typename Indices>
+bool has_common_index(const Indices& first, const Indices& second) {
+  const std::set<std::uint32_t> indices(first.begin(), first.end());
+  return std::ranges::any_of(second, [&](std::uint32_t index) { return indices.contains(index); });
 }
 
 bool has_common_subject(const stored::AuditEntry& first, const stored::AuditEntry& second) {
-  const std::set<std::uint32_t> feeders(first.feeders().begin(), first.feeders().end());
   return (is_system_wide(first) && is_system_wide(second)) ||
-         std::ranges::any_of(second.feeders(),
-                             [&](std::uint32_t feeder) { return feeders.contains(feeder); });
+         has_common_index(first.feeders(), second.feeders()) ||
+         has_common_index(first.lines(), second.lines());
 }
 
 bool has_conflict(const stored::AuditEntry& earlier, const stored::AuditEntry& later) {

@@ -20,12 +20,17 @@ void set_shadow_mode(const std::vector<FeederId>& feeders, bool is_shadowed,
   settings.set_revision(settings.revision() + 1);
 }
 
+bool is_shadow_mode_requested(const SystemOptions& options, const stored::Settings& settings,
+                              std::uint32_t feeder) {
+  return options.start_in_shadow ? !std::ranges::binary_search(settings.armed_feeders(), feeder)
+                                 : std::ranges::binary_search(settings.shadowed_feeders(), feeder);
+}
+
 void add_shadowed_feeders(const SystemOptions& options, const stored::Settings& settings,
                           stored::Order& order) {
   const std::uint32_t feeder_count = order.feeders_size();
   for (std::uint32_t feeder = 0; feeder < feeder_count; ++feeder) {
-    if (options.start_in_shadow ? !std::ranges::binary_search(settings.armed_feeders(), feeder)
-                                : std::ranges::binary_search(settings.shadowed_feeders(), feeder)) {
+    if (is_shadow_mode_requested(options, settings, feeder)) {
       order.add_shadowed_feeders(feeder);
     }
   }

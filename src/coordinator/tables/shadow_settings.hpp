@@ -11,6 +11,9 @@ namespace zomara {
 void set_shadow_mode(const std::vector<FeederId>& feeders, bool is_shadowed,
                      stored::Settings& settings);
 
+bool is_shadow_mode_requested(const SystemOptions& options, const stored::Settings& settings,
+                              std::uint32_t feeder);
+
 /// Lists in `order` those of its feeders that `settings` leave in shadow mode.
 void add_shadowed_feeders(const SystemOptions& options, const stored::Settings& settings,
                           stored::Order& order);

@@ -50,6 +50,28 @@ TEST_F(Commissioning, ShadowedLoadCountsOnlyForShadowedRelays) {
   EXPECT_EQ(get_position(2).preceding_mw(), 0);
 }
 
+TEST_F(Commissioning, AcceptedChangeOfModeIsPendingAtOnce) {
+  int expected_count = 0;
+  for (const char* feeder : {"F009", "F010"}) {
+    send_command("/shadow", {{"feeders", {feeder}}, {"is_shadowed", true}});
+    EXPECT_EQ(read_json("/shadow")["entering_feeder_count"], ++expected_count);
+    advance_time(1s);
+  }
+}
+
+TEST_F(Commissioning, DelayedLineMarkIsSupersededOnlyByAMarkOfTheSameLine) {
+  const Json issued_s = read_json("/status")["time_s"];
+  const auto send_delayed_mark = [&](const char* line) {
+    return send_command("/lines",
+                        {{"lines", {line}}, {"is_out_of_service", true}, {"issued_s", issued_s}});
+  };
+  advance_time(1s);
+  send_command("/settings", {{"reserve_credit", 0.25}});
+  send_command("/lines", {{"lines", {"L05"}}, {"is_out_of_service", false}});
+  EXPECT_EQ(send_delayed_mark("L05")["reason"], "superseded");
+  EXPECT_EQ(send_delayed_mark("L02")["accepted"], true);
+}
+
 TEST_F(Commissioning, ShadowedFleetCoversNothingAndAcceptsSettings) {
   EXPECT_EQ(send_command("/shadow", {{"is_shadowed", true}})["reason"], "invalid_request");
   for (const bool is_shadowed : {true, false}) {
