@@ -21,8 +21,9 @@ loss with no event, which is a collapse, so they now add the event.
 ## The verdict's other excuses
 
 A sensor fault no longer excuses a false opening, an early fallback, a missing arming or a skipped rank. The oracle also
-tries 93 and 107% of the loss. It still sheds nothing later than 2.1 s after it, so its failure is no proof that no
-system could pass. These excuses stay:
+tries 93 and 107% of the loss, and a cut of 93 or 100% that is completed to 107% after 2, 4, 6 or 8 s. The search is
+finite, so its failure is no proof that no system could pass. `--checker` compared only the exit status, which hid a
+disagreement in a run that both judges failed; it now compares each promise. These excuses stay:
 
 | Excuse | Reason |
 |---|---|
@@ -35,6 +36,17 @@ system could pass. These excuses stay:
 
 `protection` seed 132 swings apart and opens feeders 32 s before its loss. The old rule excluded it; the sweep test now
 lists it as a known collapse.
+
+## Events that no profile drew
+
+`events_extreme` draws them. Its first 100 scenarios, from seed 150000000, broke 19:
+
+| Family | Broken | How |
+|---|---|---|
+| Generation returns after a fall that would pass 49.4 Hz | 10 of 21 | Over-frequency, and 3 collapses |
+| A load step of 25 to 70 MW within 2 s after a loss | 5 of 23 | Over-frequency after a drop, which only the oracle foresees |
+| 40 to 42 MW with no network | 4 of 18 | A cheap relay stays closed |
+| An interruption, or a network outage, during the shed | 0 of 38 | |
 
 ## Scenarios that were changed after they failed
 

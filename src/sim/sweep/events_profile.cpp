@@ -85,8 +85,9 @@ void add_autoreclose_then_trip(ScenarioDraft& draft, double start_s) {
 }
 
 /// Inverters stop in a line fault, and `returning_share` of their output returns within 1.5 s.
-/// With no shed and a full return, frequency falls by at most 1.1%.
-void add_cessation(ScenarioDraft& draft, double start_s, double returning_share) {
+/// With no shed and a full return, frequency falls by at most `max_deviation_pu`.
+void add_cessation(ScenarioDraft& draft, double start_s, double returning_share,
+                   double max_deviation_pu = 0.011) {
   ScenarioEvent& sag = add_line_fault(draft, start_s);
   sag.voltage_pu = draft.draw_value(0.2, 0.85);
   const BusId bus = sag.substation;
@@ -96,7 +97,7 @@ void add_cessation(ScenarioDraft& draft, double start_s, double returning_share)
   const int step_count = draft.draw_choice({1, 5, 10});
   const double mean_delay_s = (first_delay_s + last_delay_s) / 2;
   const double mw = std::min(draw_scaled_mw(draft, 15, 150),
-                             get_imbalance_mw(draft.scenario, 0.011, mean_delay_s));
+                             get_imbalance_mw(draft.scenario, max_deviation_pu, mean_delay_s));
   add_power_step(draft, EventType::generation_loss, loss_s, bus, mw);
   for (int step = 0; step < step_count && returning_share > 0; ++step) {
     const double delay_s = std::lerp(first_delay_s, last_delay_s, (step + 0.5) / step_count);
@@ -130,6 +131,37 @@ void add_dropout_during_loss(ScenarioDraft& draft, double start_s) {
   add_dropout(draft, start_s + draft.draw_value(-0.1, 0.3), 0.5);
 }
 
+void add_interruption_during_loss(ScenarioDraft& draft, double start_s) {
+  add_last_loss(draft, start_s);
+  add_supply_interruption(draft, start_s + draft.draw_value(-0.3, 1));
+}
+
+void add_trip_then_large_load_step(ScenarioDraft& draft, double start_s) {
+  add_last_loss(draft, start_s);
+  const double delay_s = draft.draw_value(0, 1.99);
+  double mw = draw_scaled_mw(draft, 25, 70);
+  mw *= draft.draw_choice({-1, 1});
+  add_power_step(draft, EventType::load_step, start_s + delay_s, draft.draw_bus(), mw);
+}
+
+void add_deep_cessation(ScenarioDraft& draft, double start_s) {
+  add_cessation(draft, start_s, 1, 0.025);
+}
+
+void add_outage_during_shed(ScenarioDraft& draft, double start_s) {
+  add_loss(draft, start_s, {get_blackout_loss_mw(draft.get_grid())});
+  draft.end_after_loss(start_s);
+  add_blackout(draft, start_s + draft.draw_value(0, 0.5));
+}
+
+/// The smallest loss for which the cut is promised with no network.
+void add_smallest_loss_in_blackout(ScenarioDraft& draft, double start_s) {
+  add_blackout(draft, start_s - draft.draw_value(0, 1));
+  const double mw = draw_scaled_mw(draft, 40, 42);
+  add_power_step(draft, EventType::generation_loss, start_s, draft.draw_bus(), mw);
+  draft.end_after_loss(start_s);
+}
+
 }  // namespace
 
 double add_autoreclose(ScenarioDraft& draft, double at_s) {
@@ -156,6 +188,16 @@ void draw_events(ScenarioDraft& draft) {
                       {"interruption", add_interruption_alone},
                       {"interruption_then_trip", add_interruption_then_trip},
                       {"dropout_during_loss", add_dropout_during_loss}});
+}
+
+void draw_extreme_events(ScenarioDraft& draft) {
+  draw_dispatch(draft, 0);
+  draw_plant_settings(draft);
+  draw_family(draft, {{"interruption_during_loss", add_interruption_during_loss},
+                      {"trip_then_large_load_step", add_trip_then_large_load_step},
+                      {"deep_cessation", add_deep_cessation},
+                      {"outage_during_shed", add_outage_during_shed},
+                      {"smallest_loss_in_blackout", add_smallest_loss_in_blackout}});
 }
 
 void draw_events_with_faults(ScenarioDraft& draft) {

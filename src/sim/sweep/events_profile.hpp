@@ -13,4 +13,7 @@ void draw_events(ScenarioDraft& draft);
 /// The same, with the fault budget spent around the largest step.
 void draw_events_with_faults(ScenarioDraft& draft);
 
+/// Draws a size or an overlap of events that the other profiles leave out.
+void draw_extreme_events(ScenarioDraft& draft);
+
 }  // namespace zomara

@@ -1,8 +1,11 @@
 #include "sim/sweep/external_checker.hpp"
 
+#include <algorithm>
+
 #include <fmt/core.h>
 #include <fmt/os.h>
 
+#include "common/input/files.hpp"
 #include "common/process/child_process.hpp"
 #include "sim/record/record_writer.hpp"
 
@@ -10,6 +13,20 @@ namespace zomara {
 namespace {
 
 constexpr Duration checker_timeout = 600s;
+
+/// Returns the first promise for which `output` has a line that contradicts `verdict`.
+std::optional<std::string_view> find_disputed_promise(const std::string& output,
+                                                      const Verdict& verdict) {
+  for (std::size_t index = 0; index < promise_names.size(); ++index) {
+    const bool is_broken =
+        std::ranges::count(verdict.violations, to_id<Promise>(index), &Violation::promise) > 0;
+    if (output.find(fmt::format("{}: {}", promise_names.at(index),
+                                is_broken ? "held" : "BROKEN")) != std::string::npos) {
+      return promise_names.at(index);
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -26,14 +43,18 @@ void compare_with_checker(const std::filesystem::path& program,
   checker.wait_for_exit(std::chrono::steady_clock::now() + checker_timeout);
   const std::optional<int> status = checker.poll_exit_status();
   const int expected_status = result.failures.empty() ? 0 : 1;
-  if (status == expected_status) {
+  const auto promise = find_disputed_promise(read_file(log_path), judge_run(scenario, record));
+  if (status == expected_status && !promise) {
     remove_all(directory);
     return;
   }
   result.is_excluded = false;
   result.failures["checker_disagreement"] =
-      fmt::format("expected exit status {} from the checker, got {}; see {}", expected_status,
-                  status ? std::to_string(*status) : "a timeout", log_path);
+      promise
+          ? fmt::format(R"(the checker judges promise "{}" differently; see {})", *promise,
+                        log_path)
+          : fmt::format("expected exit status {} from the checker, got {}; see {}", expected_status,
+                        status ? std::to_string(*status) : "a timeout", log_path);
 }
 
 }  // namespace zomara

@@ -298,6 +298,8 @@ void draw_profile(ScenarioDraft& draft, Profile profile) {
       return draw_corner_case(draft);
     case Profile::line_outage:
       return draw_line_outage(draft);
+    case Profile::events_extreme:
+      return draw_extreme_events(draft);
     case Profile::imitations:
       return draw_imitation(draft);
     case Profile::fallback:

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "sim/plant/plant.hpp"
 #include "sim/scenario/plant_schedule.hpp"
@@ -18,6 +19,9 @@ constexpr Duration command_delay = 170ms;
 constexpr double max_follow_up_s = 2.1;
 /// The last feeder may pass the deficit by this much, which is inside every tolerance.
 constexpr double max_excess_mw = 0.8 * get_shed_tolerance_mw(0);
+/// The shares of a loss that are within the tolerance, with whole feeders.
+constexpr double min_loss_share = 0.93;
+constexpr double max_loss_share = 1.07;
 /// Load wander alone separates the substations of a stable grid by a few mHz.
 constexpr double max_spread_hz = 0.1;
 
@@ -35,14 +39,16 @@ std::vector<bool> find_inoperable_feeders(const RunRecord& record, double time_s
 class Oracle {
  public:
   /// It sheds `loss_share` of the losses plus `switched_load_share` of the lasting load steps.
+  /// `recovery_delay_s` after an incident's last loss, it completes the cut to `max_loss_share`.
   Oracle(const Scenario& scenario, const RunRecord& record, double switched_load_share,
-         double loss_share = 1)
+         double loss_share = 1, std::optional<double> recovery_delay_s = {})
       : scenario_(scenario),
         record_{.faults = record.faults,
                 .tables = record.tables,
                 .initial_ranking = record.initial_ranking},
         switched_load_share_(switched_load_share),
         loss_share_(loss_share),
+        recovery_delay_s_(recovery_delay_s),
         plant_(*scenario.grid, scenario.plant, GridTime()) {
     const auto selections = select_relays(scenario, record.initial_ranking);
     for (SchedulePlantEvent& entry : make_plant_schedule(scenario, selections, GridTime())) {
@@ -58,6 +64,7 @@ class Oracle {
              losses[loss_count_].time + command_delay < plant_.get_time() + sample_period) {
         add_loss(losses[loss_count_++]);
       }
+      start_recovery();
       open_feeders(plant_.get_time());  // For load that was added, or a relay that has recovered.
     }
     append_plant_rows(plant_.get_record(), GridTime(), record_);
@@ -68,7 +75,9 @@ class Oracle {
   struct Incident {
     double start_s = 0;
     double last_loss_s = 0;
-    double remaining_mw = 0;  ///< The losses less the load that was commanded to open.
+    double remaining_mw = 0;    ///< The losses less the load that was commanded to open.
+    double recovery_mw = 0;     ///< What the recovery shed will add.
+    double last_command_s = 0;  ///< No feeder is commanded after this time.
   };
 
   void add_loss(const LossRecord& loss) {
@@ -78,12 +87,23 @@ class Oracle {
     }
     incident_->last_loss_s = time_s;
     incident_->remaining_mw += loss_share_ * loss.mw;
+    incident_->recovery_mw += (max_loss_share - loss_share_) * loss.mw;
+    incident_->last_command_s = time_s + max_follow_up_s;
     open_feeders(loss.time + command_delay);
+  }
+
+  void start_recovery() {
+    const double time_s = to_seconds(plant_.get_time().time_since_epoch());
+    if (incident_ && incident_->recovery_mw > 0 && recovery_delay_s_ &&
+        time_s >= incident_->last_loss_s + *recovery_delay_s_) {
+      incident_->remaining_mw += std::exchange(incident_->recovery_mw, 0);
+      incident_->last_command_s = std::max(incident_->last_command_s, time_s);
+    }
   }
 
   void open_feeders(GridTime time) {
     const double time_s = to_seconds(time.time_since_epoch());
-    if (!incident_ || time_s > incident_->last_loss_s + max_follow_up_s) {
+    if (!incident_ || time_s > incident_->last_command_s) {
       return;
     }
     // It foresees load that will drop, but sheds for added load only after the step.
@@ -113,6 +133,7 @@ class Oracle {
   RunRecord record_;
   double switched_load_share_;
   double loss_share_;
+  std::optional<double> recovery_delay_s_;
   Plant plant_;
   std::set<FeederId> opened_;
   std::size_t loss_count_ = 0;
@@ -136,10 +157,19 @@ Verdict run_oracle(const Scenario& scenario, const RunRecord& record) {
           std::ranges::min(best, Oracle(scenario, record, share).run_scenario(), {}, get_severity);
     }
   }
-  for (const double loss_share : {1.07, 0.93}) {  // Within the tolerance, with whole feeders.
+  for (const double loss_share : {max_loss_share, min_loss_share}) {
     if (!best.is_passed()) {
       best = std::ranges::min(best, Oracle(scenario, record, 1, loss_share).run_scenario(), {},
                               get_severity);
+    }
+  }
+  for (const double loss_share : {1.0, min_loss_share}) {
+    for (const double delay_s : {2, 4, 6, 8}) {
+      if (!best.is_passed() && !best.is_collapsed) {
+        best =
+            std::ranges::min(best, Oracle(scenario, record, 1, loss_share, delay_s).run_scenario(),
+                             {}, get_severity);
+      }
     }
   }
   return best;

@@ -147,6 +147,22 @@ TEST(Sweep, KeepsTheRecordOnlyIfTheCheckerDisagrees) {
   }
 }
 
+TEST(Sweep, ComparesEachPromiseWithTheChecker) {
+  const TemporaryDirectory directory;
+  write_file(directory / "checker", "#!/bin/sh\necho '4 log: held'; echo '3 order: BROKEN'\n");
+  permissions(directory / "checker", std::filesystem::perms::owner_all);
+  std::map<std::string, std::string> failures;
+  run_sweep(make_base_scenario({}),
+            {.profile = Profile::steady,
+             .count = 1,
+             .output_directory = directory.get_path(),
+             .checker_program = directory / "checker"},
+            [&](const Scenario& /*scenario*/, const ScenarioResult& result) {
+              failures = result.failures;
+            });
+  EXPECT_THAT(failures["checker_disagreement"], testing::HasSubstr("3 order"));
+}
+
 TEST(Oracle, CountsOnlyASwingThatPrecedesTheFirstLoss) {
   RunRecord record;
   record.frequency = {{.time_s = 1, .min_hz = 49.99, .max_hz = 50.01},
