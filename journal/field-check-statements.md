@@ -14,3 +14,6 @@ whose log is unconfirmed.
 
 **Tests.** `IncidentApi.FeederFoundClosedByAFieldCheckIsNotListedAsOpen`,
 `IncidentApi.OpeningFoundByAFieldCheckIsNeitherCommittedNorAFailure`.
+
+A check that wrongly finds a feeder open raises `load_shed`, and its correction clears that alarm. It then awaits an
+acknowledgement like every cleared alarm. That is kept: operators were alarmed, and the history must say so.

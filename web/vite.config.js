@@ -3,7 +3,10 @@ export default {
   build: {
     modulePreload: false,
     // src/coordinator/console embeds these files by name.
-    rollupOptions: { output: { entryFileNames: "console.js", assetFileNames: "console[extname]" } },
+    rollupOptions: {
+      input: { console: "index.html", service_worker: "src/service_worker.ts" },
+      output: { entryFileNames: "[name].js", assetFileNames: "console[extname]" },
+    },
   },
   test: {
     fileParallelism: false,

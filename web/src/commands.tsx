@@ -66,7 +66,7 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
     (command: Command) => {
       if (command.confirmation) return setUnconfirmed((displayed) => displayed ?? command);
       const noticeId = crypto.randomUUID();
-      const { body, requestId, issuedS } = findRepeatedCommand(account, command) ?? {
+      const { body, requestId, issuedS } = findRepeatedCommand(account, command, commands) ?? {
         body: command.body,
         requestId: noticeId,
         issuedS: client.getSampleTime(),
@@ -78,7 +78,7 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
       ]);
       savePendingCommand(account, sent);
     },
-    [client, account],
+    [client, account, commands],
   );
   const dismissCommand = useCallback(
     (command: SentCommand) => {

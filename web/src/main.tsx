@@ -6,6 +6,7 @@ import { render } from "preact";
 import { useCallback, useState } from "preact/hooks";
 import { CommandProvider } from "./commands";
 import { SignInPage } from "./pages/sign_in";
+import { registerServiceWorker } from "./service_worker_registration";
 import { clearToken, type Session, SessionContext } from "./session";
 import { Shell } from "./shell";
 
@@ -36,4 +37,5 @@ document.addEventListener(
   { capture: true },
 );
 
+registerServiceWorker();
 render(<App />, document.getElementById("app")!);

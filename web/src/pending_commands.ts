@@ -22,17 +22,23 @@ export function removePendingCommand(account: string, { requestId }: PendingComm
 /** The commands at these paths have a further effect each time that they are accepted. */
 const CUMULATIVE_PATHS = ["/shed", "/restore", "/settings"];
 
-/** Returns the pending command that `command` repeats, if a second acceptance would act again. */
+/**
+ * Returns the pending command that `command` repeats, if a second acceptance would act again.
+ * Only one of `displayed` counts: another tab's may have completed long ago, unseen by the operator.
+ */
 export function findRepeatedCommand(
   account: string,
   command: Pick<PendingCommand, "path" | "body">,
+  displayed: PendingCommand[],
 ) {
   // The feeders of a preview change once the first command has acted.
   const encodeCommand = ({ path, body }: typeof command) =>
     JSON.stringify([path, { ...body, previewed_feeders: undefined }]);
   if (!CUMULATIVE_PATHS.includes(command.path)) return undefined;
   return loadPendingCommands(account).find(
-    (pending) => encodeCommand(pending) === encodeCommand(command),
+    (pending) =>
+      displayed.some(({ requestId }) => requestId === pending.requestId) &&
+      encodeCommand(pending) === encodeCommand(command),
   );
 }
 

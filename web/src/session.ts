@@ -24,12 +24,14 @@ export function useRequiredContext<Value>(context: Context<Value | undefined>) {
 export const useSession = () => useRequiredContext(SessionContext);
 export const useStatus = () => useRequiredContext(StatusContext);
 
-/** Checks the token, and stores it until the browser tab closes. */
+/** Checks the token, and stores it and the coordinators' addresses until the browser tab closes. */
 export async function openSession(token: string): Promise<Session> {
-  const client = new ApiClient(location.origin, token);
+  const urls = JSON.parse(sessionStorage.getItem("coordinator_urls") ?? "[]") as string[];
+  const client = new ApiClient(location.origin, token, urls);
   const initialStatus = addViewTime(await client.readStatus());
   const grid = await client.readJson<Grid>("/grid", { feeder_limit: 0 });
   sessionStorage.setItem("token", token);
+  sessionStorage.setItem("coordinator_urls", JSON.stringify(initialStatus.status.coordinator_urls));
   return {
     client,
     account: initialStatus.status.account,

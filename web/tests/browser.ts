@@ -1,13 +1,13 @@
 import { execFileSync } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { fileURLToPath } from "node:url";
-import { chromium, type Locator, type Page } from "playwright-core";
+import { type BrowserContextOptions, chromium, type Locator, type Page } from "playwright-core";
 import { expect, onTestFinished } from "vitest";
 
 export const buildDirectory = fileURLToPath(new URL("../../build", import.meta.url));
 
 /** Starts Chromium for the current test. An uncaught error or a policy violation fails the test. */
-export async function openPage() {
+export async function openPage(options: BrowserContextOptions = {}) {
   const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], {
     encoding: "utf8",
   }).trim();
@@ -15,7 +15,7 @@ export async function openPage() {
     executablePath,
     args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
   });
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ...options });
   page.setDefaultTimeout(20_000);
   const errors: string[] = [];
   page.on("pageerror", (error) => errors.push(error.message));
@@ -87,4 +87,20 @@ export async function blockRequests(page: Page, pattern: RegExp) {
   const unblocked = new Promise<void>((resolve) => (unblockRequests = resolve));
   await page.route(pattern, (route) => unblocked.then(() => route.fallback()));
   return unblockRequests;
+}
+
+/** Submits a shed of 2 MW and then of 20 MW. The preview of 2 MW arrives last. */
+export async function submitReplacedShed(page: Page) {
+  const unblockPreview = await blockRequests(page, /preview\?mw=2&/);
+  await selectPage(page, "Manual shed");
+  // One task submits 2 and enters 20, so the first preview cannot time out in between.
+  await page.getByLabel("Amount in MW").evaluate((input: HTMLInputElement) => {
+    for (const value of ["2", "20"]) {
+      input.value = value;
+      input.form!.requestSubmit();
+    }
+  });
+  await expectText(page.getByRole("dialog"), "Shed 20 MW");
+  unblockPreview();
+  for (let index = 0; index < 2; ++index) await page.waitForResponse(/restore/);
 }

@@ -246,6 +246,8 @@ async function checkFailover(page: Page, standIn: StandIn, leader: number) {
   await expectText(getGroup(page, "Progress"), /Manual shed completed.* of 2\.5 MW/s);
   await expect.poll(() => page.getByText("STALE").count()).toBe(0);
   await saveScreenshot(page, "failover");
+  await page.reload();
+  await expectText(getGroup(page, "Connected to"), new RegExp(`Coordinator [^${leader}]`));
 }
 
 async function checkStaleView(page: Page, standIn: StandIn) {

@@ -77,6 +77,19 @@ test("sends a resubmitted shed with the request_id of the one whose outcome is u
   await expect.poll(countRequestIds).toBe(2);
 });
 
+test("does not reuse the request_id of another tab's command", async () => {
+  const { cluster, page } = await openMockedConsole();
+  await selectPage(page, "Restore");
+  const command = { path: "/restore", title: "Restore all shed feeders", requestId: "other-tab" };
+  await page.evaluate(
+    (text) => localStorage.setItem("command/Ana/other-tab", text),
+    JSON.stringify(command),
+  );
+  await confirmCommand(page, "Restore");
+  await expectNotice(page, "Accepted");
+  expect(cluster.commands[0]?.request_id).not.toBe(command.requestId);
+});
+
 test("previews a large manual shed, and requires a second confirmation", async () => {
   const { cluster, page } = await openMockedConsole();
   await selectPage(page, "Manual shed");

@@ -7,6 +7,7 @@ import {
   expectText,
   getPanel,
   selectPage,
+  submitReplacedShed,
 } from "./browser";
 import { type MockCluster, openMockedConsole, START_TIME_S } from "./mock_cluster";
 
@@ -36,18 +37,7 @@ test("sends the previewed feeders with a shed, and marks an old preview", async 
 
 test("discards the late preview of a replaced amount", async () => {
   const { cluster, page } = await openMockedConsole();
-  const unblockPreview = await blockRequests(page, /preview\?mw=2&/);
-  await selectPage(page, "Manual shed");
-  // One task submits 2 and enters 20, so the first preview cannot time out in between.
-  await page.getByLabel("Amount in MW").evaluate((input: HTMLInputElement) => {
-    for (const value of ["2", "20"]) {
-      input.value = value;
-      input.form!.requestSubmit();
-    }
-  });
-  await expectText(page.getByRole("dialog"), "Shed 20 MW");
-  unblockPreview();
-  for (let index = 0; index < 2; ++index) await page.waitForResponse(/restore/);
+  await submitReplacedShed(page);
   await clickButton(page, "Confirm");
   await expectNotice(page, "Accepted");
   expect(cluster.commands).toMatchObject([{ mw: 20 }]);

@@ -195,7 +195,8 @@ function makeTrace(sinceS: number) {
 /** The valid tokens are "operator" and "viewer". */
 export async function openMockedConsole({ token = "operator", feederCount = 400 } = {}) {
   const cluster = new MockCluster(feederCount);
-  const page = await openPage();
+  // Playwright cannot intercept the requests of a service worker.
+  const page = await openPage({ serviceWorkers: "block" });
   await page.route("**", (route) => cluster.handleRequest(route));
   await signIn(page, urls[0]!, token);
   return { cluster, page };

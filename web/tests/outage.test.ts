@@ -44,6 +44,7 @@ async function checkPartialIncident(page: Page, standIn: StandIn) {
   await expectText(getPanel(page, "Incidents"), /ended\s+Turbine.*at least \d/s, {
     timeout: 60_000,
   });
+  await expectText(getGroup(page, "Load shed"), /about \d/);
   await saveScreenshot(page, "partial-incident");
 }
 
@@ -107,11 +108,21 @@ async function checkBlackout(page: Page, standIn: StandIn) {
   await expectText(getPanel(page, "Alarms"), "Engines tripped");
   expect(readStatus(standIn).steady_duration_s).toBe(0);
   await expectText(getPanel(page, "Are we covered?"), "No unit is online.");
+  await expectText(getGroup(page, "Relays armed"), "\n0 of 48");
   await saveScreenshot(page, "blackout");
   await selectPage(page, "Table");
   await page.getByLabel("Search").fill("Mill3");
   await expectText(getPanel(page, "Ranked table"), /Mill3.*about \d/s);
   await saveScreenshot(page, "held-load");
+}
+
+async function checkBlackoutReport(page: Page, standIn: StandIn) {
+  await selectPage(page, "Incidents");
+  await expectText(getPanel(page, "Incidents"), /ended[^\n]*Boiler/, { timeout: 60_000 });
+  await clickButton(page, `Incident ${standIn.runCommand("incidents").total_count}`);
+  const report = await downloadFile(page, "Download report");
+  expect(report).toContain("the lowest sample was");
+  expect(report).not.toMatch(/until [\d.]+ s after the onset/);
 }
 
 test(
@@ -136,5 +147,6 @@ test(
     await expect.poll(() => JSON.stringify(standIn.runCommand("log"))).toContain("Baía");
     await checkRecords(page);
     await checkBlackout(page, standIn);
+    await checkBlackoutReport(page, standIn);
   },
 );

@@ -16,6 +16,7 @@ set(entry_files ${web_source}/index.html ${web_source}/tsconfig.json ${web_sourc
 file(GLOB_RECURSE web_files CONFIGURE_DEPENDS ${web_source}/src/*)
 set(bundle ${web_copy}/dist)
 add_custom_command(OUTPUT ${bundle}/index.html ${bundle}/console.js ${bundle}/console.css
+  ${bundle}/service_worker.js
   DEPENDS ${install_stamp} ${entry_files} ${web_files}
   COMMAND ${CMAKE_COMMAND} -E rm -rf src
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${web_source}/src src
@@ -27,3 +28,4 @@ zomara_add_library(console zomara::api)
 zomara_embed_file(zomara_console get_console_page ${bundle}/index.html)
 zomara_embed_file(zomara_console get_console_script ${bundle}/console.js)
 zomara_embed_file(zomara_console get_console_style_sheet ${bundle}/console.css)
+zomara_embed_file(zomara_console get_console_service_worker ${bundle}/service_worker.js)

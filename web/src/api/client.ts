@@ -42,7 +42,6 @@ function parseJson<Result>(response: Response) {
 
 /** Calls the operator API, and fails over to any coordinator that the last status listed. */
 export class ApiClient {
-  private urls: string[] = [];
   private currentUrl: string;
   private leaderUrl?: string;
   /** The sample clock minus `performance.now()`. It is low by the last response's delay. */
@@ -51,6 +50,7 @@ export class ApiClient {
   constructor(
     private readonly origin: string,
     private readonly token: string,
+    private urls: string[] = [],
   ) {
     this.currentUrl = origin;
   }

@@ -4,22 +4,37 @@ import { readSubmission, TextField } from "../components/form";
 import { formatError } from "../format";
 import { loadToken, openSession, type Session } from "../session";
 
+const RETRY_DELAY_MS = 1_000;
+
 export function SignInPage({ onSignIn }: { onSignIn: (session: Session) => void }) {
   const [storedToken] = useState(loadToken);
-  const [state, setState] = useState<{ isPending?: boolean; error?: string }>({});
+  const [state, setState] = useState<{
+    isPending?: boolean;
+    error?: string;
+    shouldRetry?: boolean;
+  }>({});
   const signIn = useCallback(
     (token = "") => {
       setState({ isPending: true });
       openSession(token).then(onSignIn, (error) => {
         const isUnauthorized = error instanceof RequestError && error.status === 401;
-        setState({ error: isUnauthorized ? "The token is not valid." : formatError(error) });
+        setState({
+          error: isUnauthorized ? "The token is not valid." : formatError(error),
+          shouldRetry: token === storedToken && !(error instanceof RequestError),
+        });
       });
     },
-    [onSignIn],
+    [onSignIn, storedToken],
   );
   useEffect(() => {
     if (storedToken) signIn(storedToken);
   }, [storedToken, signIn]);
+  // A page that is reloaded while every coordinator is down resumes when one returns.
+  useEffect(() => {
+    if (!state.shouldRetry) return;
+    const timer = setTimeout(() => signIn(storedToken), RETRY_DELAY_MS);
+    return () => clearTimeout(timer);
+  }, [state, storedToken, signIn]);
 
   return (
     <form class="sign-in" onSubmit={(event) => signIn(readSubmission(event).token)}>
