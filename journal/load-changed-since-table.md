@@ -11,7 +11,6 @@ shed 123% or 85%.
 Only top-ups now allow for a fall. Scaling the share that it opens beside a working fleet left relays closed that the table puts within 60%.
 
 **What remains.** If cheaper ranks rise while the next ones fall, 122% is shed: `blackout-opposite-load-swings`.
-With only a tenth cut off, the promise makes those relays open by their table, and the concentrators count them at
-their old load. No rule of the relay can correct that: `load-rises-on-cut-off-relays`, `load-falls-on-cut-off-relays`.
+With only a tenth cut off, the concentrators must count the change: see [silent-loads.md](silent-loads.md).
 
 **Tests.** Scenarios `blackout-higher-ranks-load-falls`, `blackout-after-load-rises` and `blackout-after-load-falls`.

@@ -26,6 +26,8 @@ void FleetLoad::add_shard(const wire::ShardLoad& load) {
   relay_count_ += load.relay_count();
   opening_mw_ += load.opening_mw();
   pending_mw_ += load.pending_mw();
+  silent_error_mw_ += load.silent_error_mw();
+  opened_error_mw_ += load.opened_error_mw();
   commanded_rank_ = std::max(commanded_rank_, load.commanded_rank());
 }
 
@@ -37,6 +39,8 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
   std::optional<Selection> selection;
   double expected_mw = opening_mw_;
   double possible_mw = opening_mw_ + pending_mw_;
+  const double error_share = silent_error_mw_ / std::max(sum_silent_mw(rank_count_), 1e-3);
+  double error_mw = opened_error_mw_;
   bool is_within_request = request.target_mw > 0;
   std::optional<std::uint32_t> reach_rank = request.reach_rank;
   for (std::uint32_t rank = 1;
@@ -50,13 +54,15 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
     const bool counts_silent = request.may_silent_relays_open && rank <= reach_rank.value_or(rank);
     const double uncertain_mw =
         unconfirmed_.get_load_mw(rank) + (counts_silent ? silent_.get_load_mw(rank) : 0);
-    possible_mw += available_mw + unconfirmed_.get_earliest_load_mw(rank) +
-                   (counts_silent ? silent_.get_earliest_load_mw(rank) : 0);
-    is_within_request = is_within_request && possible_mw <= request.limit_mw &&
+    const double silent_mw = counts_silent ? silent_.get_earliest_load_mw(rank) : 0;
+    possible_mw += available_mw + unconfirmed_.get_earliest_load_mw(rank) + silent_mw;
+    error_mw = std::min(error_mw + error_share * silent_mw, request.max_error_mw);
+    is_within_request = is_within_request && possible_mw + error_mw <= request.limit_mw &&
                         expected_mw + available_mw / 2 < request.target_mw;
     expected_mw += available_mw;
     const bool restores_order = rank == commanded_rank_ && rank > request.covered_rank &&
-                                expected_mw > opening_mw_ && expected_mw <= request.order_limit_mw;
+                                expected_mw > opening_mw_ &&
+                                expected_mw + error_mw <= request.order_limit_mw;
     if ((is_within_request && available_mw + (request.is_first_round ? uncertain_mw : 0) > 0) ||
         restores_order) {
       selection = {rank, expected_mw, reach_rank};
@@ -68,13 +74,13 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
 bool is_valid_load(const wire::ShardLoad& load, GridTime now) {
   // A sum is finite only if every term is.
   const float sum = load.relay_count() + load.opening_mw() + load.pending_mw() +
+                    load.silent_error_mw() + load.opened_error_mw() +
                     load.available().quantum_mw() + load.unconfirmed().quantum_mw() +
                     load.silent().quantum_mw() + load.unobserved().quantum_mw();
-  const float lowest_quantum_mw =
-      std::min({load.available().quantum_mw(), load.unconfirmed().quantum_mw(),
-                load.silent().quantum_mw(), load.unobserved().quantum_mw()});
-  return std::isfinite(sum) && lowest_quantum_mw >= 0 &&
-         load.table_ns() <= to_nanoseconds(now + 1s) &&
+  const float lowest_mw = std::min({load.available().quantum_mw(), load.unconfirmed().quantum_mw(),
+                                    load.silent().quantum_mw(), load.unobserved().quantum_mw(),
+                                    load.silent_error_mw(), load.opened_error_mw()});
+  return std::isfinite(sum) && lowest_mw >= 0 && load.table_ns() <= to_nanoseconds(now + 1s) &&
          load.movement_version() <= to_nanoseconds(now + 1s);
 }
 

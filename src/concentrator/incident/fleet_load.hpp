@@ -24,6 +24,8 @@ struct ShedRequest {
   double limit_mw = 0;   ///< What may open stays within this.
   /// Ranks below one that a cut-off relay has opened may be added up to this, to keep the order.
   double order_limit_mw = 0;
+  double max_error_mw =
+      0;  ///< Up to this, the error of estimated loads counts against both limits.
   std::uint32_t covered_rank = 0;  ///< An earlier round has opened every healthy relay through it.
   bool may_silent_relays_open = false;
   std::optional<std::uint32_t> reach_rank;  ///< As the first round found it.
@@ -68,6 +70,8 @@ class FleetLoad {
   double relay_count_ = 0;
   double opening_mw_ = 0;
   double pending_mw_ = 0;
+  double silent_error_mw_ = 0;
+  double opened_error_mw_ = 0;
   std::uint32_t commanded_rank_ = 0;
   OpeningHistory openings_;
 };

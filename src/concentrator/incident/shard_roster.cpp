@@ -33,6 +33,14 @@ constexpr Duration partner_gap_timeout = 3 * sample_period;
 /// With the rest of a summary, this fills a datagram.
 constexpr std::size_t max_excluded_count = 600;
 
+/// The error of a table's estimate, as a share of the load. It grows with the relay's `silence`,
+/// until generation shows the change.
+float compute_error_share(Duration silence) {
+  constexpr double share_per_s = 0.02;
+  constexpr double max_share = 0.08;
+  return std::clamp(share_per_s * to_seconds(silence - max_load_age), 0.0, max_share);
+}
+
 }  // namespace
 
 std::uint32_t ShardRoster::Relay::find_rank(std::uint64_t order_id) const {
@@ -314,6 +322,10 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
     }
     if (relay.is_open) {
       load.set_pending_mw(load.pending_mw() + (awaits_date(now, relay) ? mw : 0));
+      if (age < ShedSchedule::incident_count) {
+        load.set_opened_error_mw(load.opened_error_mw() +
+                                 mw * compute_error_share(silence - age * sample_period));
+      }
       continue;
     }
     if (is_unheard(now, stations_[relay.station])) {
@@ -329,6 +341,7 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       const bool is_stuck =
           relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
       silent.add_load(rank, is_stuck ? 0 : mw);
+      load.set_silent_error_mw(load.silent_error_mw() + mw * compute_error_share(silence));
     } else if (silence > overdue_time_ || now - relay.ready_time < 2 * admission_time) {
       unconfirmed.add_load(rank, mw);
     } else {

@@ -107,6 +107,7 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
                    header.reserve_credit() * header.dependable_reserve_mw() - shed_mw,
       .limit_mw = add_tolerance(bound_mw) - shed_mw,
       .order_limit_mw = add_tolerance(incident.deficit_mw) + incident.held_mw - shed_mw,
+      .max_error_mw = add_tolerance(bound_mw) - bound_mw,
       .may_silent_relays_open = may_silent_relays_open(tracker, *incident.last, now) ||
                                 may_silent_relays_open(tracker, *incident.first, now),
       .is_first_round = !incident.last->round_index};

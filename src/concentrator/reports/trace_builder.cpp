@@ -36,6 +36,22 @@ std::optional<GridTime> find_median_steady_since(GridTime now, const Shard& shar
   return times.empty() ? std::nullopt : std::optional(select_median<GridTime>(times));
 }
 
+float compute_load_relief_share(GridTime now, const Grid& grid, const Shard& shard) {
+  double relief_mw = 0;
+  double load_mw = 0;
+  for (const ServedFeeder& feeder : shard.get_feeders()) {
+    const Report& report = feeder.report;
+    const double peak_mw = grid[report.feeder].peak_mw;
+    if (feeder.has_reported_since(now - max_report_age) && !feeder.breaker.is_open &&
+        is_plausible_load(report.load_mw, peak_mw) &&
+        is_plausible_load(report.sampled_load_mw, peak_mw)) {
+      relief_mw += report.load_mw - report.sampled_load_mw;
+      load_mw += std::abs(report.load_mw);
+    }
+  }
+  return load_mw > 0 ? static_cast<float>(relief_mw / load_mw) : 0;
+}
+
 }  // namespace
 
 TraceBuilder::TraceBuilder(const Grid& grid) : grid_(grid), load_averages_(grid.feeders.size()) {}
@@ -86,6 +102,7 @@ void TraceBuilder::send_trace(GridTime now, const Shard& shard,
     return;
   }
   steady_since_ = find_median_steady_since(now, shard);
+  load_relief_share_ = compute_load_relief_share(now, grid_, shard);
   summarized_index_ = std::max(summarized_index_, newest_index_ - frame_count);
   while (summarized_index_ < newest_index_ - jitter_sample_count) {
     Frame& frame = frames_[++summarized_index_ % frame_count];
@@ -169,6 +186,7 @@ void TraceBuilder::flush_points(std::span<const NodeId> coordinators, Outbox& ou
       trace.add_measured_buses(point.measured_buses);
     }
   }
+  trace.set_load_relief_share(load_relief_share_);
   if (steady_since_) {
     trace.set_steady_since_ns(to_nanoseconds(*steady_since_));
   }

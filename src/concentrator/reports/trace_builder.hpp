@@ -77,6 +77,7 @@ class TraceBuilder {
   std::deque<Point> points_;  ///< The newest consecutive samples.
   bool has_unsent_points_ = false;
   std::optional<GridTime> steady_since_;
+  float load_relief_share_ = 0;
 };
 
 }  // namespace zomara

@@ -7,6 +7,7 @@
 
 #include <fmt/core.h>
 
+#include "common/core/median.hpp"
 #include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
@@ -18,6 +19,13 @@ constexpr double max_plausible_deviation_share = 0.08;
 constexpr Duration mismatch_delay = 2s;
 
 constexpr Duration rocof_window = 500ms;
+
+/// A step of half a percent of the load moves frequency by this share of the steady band within
+/// `step_window`. A change of load that dispatch follows moves it by half as much.
+constexpr double step_band_share = 0.15;
+constexpr Duration step_window = 2s;
+/// A line fault disturbs a minority of the samples in this time.
+constexpr Duration level_window = 500ms;
 
 bool is_valid_trace(const wire::FrequencyTrace& trace, GridTime now) {
   const int count = trace.mean_hz_size();
@@ -110,6 +118,25 @@ double FrequencyMonitor::get_rocof_hz_per_s() const {
     return 0;
   }
   return (get_newest_hz() - get_point(sample).mean_hz) / to_seconds(rocof_window);
+}
+
+double FrequencyMonitor::find_level_hz(GridTime end) const {
+  const wire::FrequencyTrace trace = get_trace(end - level_window, end);
+  std::vector<float> samples_hz(trace.mean_hz().begin(), trace.mean_hz().end());
+  std::erase_if(samples_hz, [](float sample_hz) { return std::isnan(sample_hz); });
+  return samples_hz.empty() ? std::nan("") : select_median<float>(samples_hz);
+}
+
+bool FrequencyMonitor::is_undisturbed(GridTime begin, GridTime end) const {
+  for (GridTime time = end; time > begin; time -= level_window) {
+    const double level_hz = find_level_hz(time);
+    if (!(std::abs(level_hz - nominal_hz_) < steady_fall_hz_ / 2) ||
+        std::abs(level_hz - find_level_hz(time - step_window)) >
+            step_band_share * steady_fall_hz_) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool FrequencyMonitor::is_deenergized(GridTime now) const {

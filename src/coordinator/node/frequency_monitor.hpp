@@ -17,6 +17,7 @@ class FrequencyMonitor {
  public:
   FrequencyMonitor(const SystemOptions& options, std::size_t concentrator_count)
       : nominal_hz_(options.nominal_hz),
+        steady_fall_hz_(options.nominal_hz - options.steady_minimum_hz),
         steady_monitors_(concentrator_count, SteadyMonitor(options)),
         points_(trace_retention / sample_period) {}
 
@@ -30,6 +31,8 @@ class FrequencyMonitor {
   double get_newest_hz() const { return get_point(newest_sample_).mean_hz; }
   /// Returns the slope of mean frequency over the last 500 ms, or 0 if samples are missing.
   double get_rocof_hz_per_s() const;
+  /// False if frequency in [begin, end] shows an imbalance or a step of power, or has a gap.
+  bool is_undisturbed(GridTime begin, GridTime end) const;
   /// True while relays report and none of them measures a supply voltage.
   bool is_deenergized(GridTime now) const;
   /// Returns a message if no grid with the configured nominal frequency runs at the measured one.
@@ -51,8 +54,11 @@ class FrequencyMonitor {
 
   const Point& get_point(std::int64_t sample) const { return points_[sample % points_.size()]; }
   void merge_point(const Point& point);
+  /// Returns the median of mean frequency just before `end`, or NaN without a sample.
+  double find_level_hz(GridTime end) const;
 
   double nominal_hz_;
+  double steady_fall_hz_;
   /// One for each concentrator, so that an excursion counts as soon as any of them reports it.
   std::vector<SteadyMonitor> steady_monitors_;
   std::vector<Point> points_;  ///< A ring, by sample.

@@ -127,6 +127,7 @@ bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::Freq
   if (!frequency.add_trace(now, concentrator.index, trace)) {
     return false;
   }
+  fleet.set_load_relief_share(concentrator.index, trace.load_relief_share());
   trips.add_trace(concentrator, trace);
   return true;
 }

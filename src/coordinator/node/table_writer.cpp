@@ -141,7 +141,12 @@ void TableWriter::prepare_write(Now now, WriteBatch& batch) {
   }
   node_.validate_loads(now.grid);
   const CommittedState& state = node_.get_state();
-  stored::TableRows table = row_planner_.plan_rows(node_.fleet, state, now.grid);
+  const GridTime previous_time = state.tables.rows.empty()
+                                     ? now.grid
+                                     : to_grid_time(state.tables.rows.back().header().planned_ns());
+  stored::TableRows table = row_planner_.plan_rows(
+      node_.fleet, state,
+      {node_.units.get_state(), node_.frequency.is_undisturbed(previous_time, now.grid)}, now.grid);
   if (node_.frequency.describe_nominal_mismatch()) {
     disarm_rows(table);
   }

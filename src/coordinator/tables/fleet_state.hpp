@@ -10,6 +10,7 @@
 #include "common/core/process_bus.hpp"
 #include "common/core/time.hpp"
 #include "common/protocol/field.pb.h"
+#include "common/protocol/report.hpp"
 
 namespace zomara {
 
@@ -56,6 +57,10 @@ struct FeederStatus {
   bool is_reporting(GridTime now) const {
     return report_time != GridTime() && now - report_time <= report_timeout;
   }
+  bool is_measured(GridTime now) const {
+    return is_reporting(now) && !breaker.is_open && load_age <= max_load_age &&
+           !has_implausible_load();
+  }
   bool is_known(GridTime now) const {
     return read_time != GridTime() && now - read_time <= reading_timeout;
   }
@@ -63,7 +68,8 @@ struct FeederStatus {
 
 struct ConcentratorStatus {
   GridTime summary_time;
-  GridTime slice_time;  ///< When its counters last showed that it had received a table.
+  GridTime slice_time;           ///< When its counters last showed that it had received a table.
+  double load_relief_share = 0;  ///< As in its newest `wire::FrequencyTrace`.
   std::map<std::string, std::uint64_t> counters;
 };
 
@@ -87,6 +93,9 @@ class FleetState {
   }
   /// Makes the load of `feeder` implausible, until its filter has had time to recover.
   void distrust_load(FeederId feeder);
+  void set_load_relief_share(std::uint32_t concentrator, double share) {
+    concentrators_.at(concentrator).load_relief_share = std::abs(share) < 1 ? share : 0;
+  }
   void set_counters(GridTime now, std::uint32_t concentrator, const wire::NodeCounters& counters);
 
   /// True once fresh summaries have arrived without a gap for long enough to cover every relay.

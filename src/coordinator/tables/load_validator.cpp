@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <set>
 
 #include "common/core/median.hpp"
 #include "common/protocol/load_limits.hpp"
-#include "common/protocol/report.hpp"
 
 namespace zomara {
 namespace {
@@ -19,9 +17,6 @@ constexpr double min_suspect_ratio = 1.5;
 constexpr double min_gross_ratio = 2.5;
 constexpr Duration max_step_duration = 2s;
 
-/// Of each unit's output. Telemetry cannot confirm or contradict a smaller change.
-constexpr double telemetry_resolution_share = 0.008;
-
 /// A baseline precedes at least this share of the largest change within `max_baseline_age`.
 constexpr double min_change_share = 0.8;
 constexpr Duration max_baseline_age = 2min;
@@ -32,16 +27,11 @@ constexpr double min_own_change_share = 0.2;
 /// Governors and telemetry have followed a true step by then, so the result is final.
 constexpr Duration settling_time = 10s;
 
-bool is_measured(const FeederStatus& status, GridTime now) {
-  return status.is_reporting(now) && !status.breaker.is_open && status.load_age <= max_load_age &&
-         !status.has_implausible_load();
-}
-
 double compute_load_ratio(const Grid& grid, const FleetState& fleet, GridTime now) {
   std::vector<double> ratios;
   for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
     const FeederStatus& status = fleet.get_feeders()[index];
-    if (is_measured(status, now) && grid.feeders[index].peak_mw > 0) {
+    if (status.is_measured(now) && grid.feeders[index].peak_mw > 0) {
       ratios.push_back(status.reported_load_mw / grid.feeders[index].peak_mw);
     }
   }
@@ -65,17 +55,6 @@ std::set<BusId> list_gross_buses(const Grid& grid, const FleetState& fleet, doub
   return buses;
 }
 
-double sum_outputs_mw(const UnitState& units) {
-  return std::reduce(units.output_mw.begin(), units.output_mw.end());
-}
-
-double compute_resolution_mw(const UnitState& units) {
-  const std::vector<double>& outputs_mw = units.output_mw;
-  return telemetry_resolution_share *
-         std::sqrt(
-             std::transform_reduce(outputs_mw.begin(), outputs_mw.end(), outputs_mw.begin(), 0.0));
-}
-
 }  // namespace
 
 /// An open feeder still reports the load from before it opened.
@@ -86,7 +65,7 @@ std::vector<FeederId> LoadValidator::list_suspect_feeders(GridTime now,
     const auto feeder = to_id<FeederId>(index);
     const FeederStatus& status = fleet[feeder];
     const bool was_excluded = status.has_implausible_load();
-    if ((was_excluded || is_measured(status, now)) &&
+    if ((was_excluded || status.is_measured(now)) &&
         exceeds_peak((*grid_)[feeder], status, load_ratio_, min_suspect_ratio)) {
       suspects.push_back(feeder);
     }
@@ -158,12 +137,12 @@ double LoadValidator::compute_imbalance_mw(GridTime now, const std::vector<Feede
     const std::optional<double> baseline_mw = get_baseline_mw(baseline, feeder);
     if (baseline_mw && fleet[feeder].breaker.is_open) {
       imbalance_mw -= *baseline_mw;
-    } else if (baseline_mw && is_measured(fleet[feeder], now) &&
+    } else if (baseline_mw && fleet[feeder].is_measured(now) &&
                !std::ranges::binary_search(suspects, feeder)) {
       imbalance_mw += fleet[feeder].reported_load_mw - *baseline_mw;
     }
   }
-  return imbalance_mw - (sum_outputs_mw(units) - sum_outputs_mw(read_unit_state(baseline)));
+  return imbalance_mw - (units.sum_outputs_mw() - read_unit_state(baseline).sum_outputs_mw());
 }
 
 void LoadValidator::compare_suspects(GridTime now, const TableArchive& tables,
@@ -174,7 +153,7 @@ void LoadValidator::compare_suspects(GridTime now, const TableArchive& tables,
     comparison_ = {find_baseline(tables, suspects, fleet), false, now};
   }
   const double change_mw = sum_changes_mw(comparison_->baseline, suspects, fleet);
-  if (std::abs(change_mw) <= compute_resolution_mw(units)) {
+  if (std::abs(change_mw) <= units.compute_resolution_mw()) {
     return comparison_.reset();
   }
   const bool is_contradicted = compute_imbalance_mw(now, suspects, units, fleet) / change_mw > 0.5;

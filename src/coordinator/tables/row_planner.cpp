@@ -119,6 +119,19 @@ std::vector<FeederRow> compute_loads(const Grid& grid, const FleetState& fleet,
   return rows;
 }
 
+/// The importing feeders whose relays are not heard, and may still act.
+std::vector<FeederId> list_silent_feeders(const std::vector<PreviousRow>& previous_rows,
+                                          const std::vector<FeederRow>& rows, GridTime now) {
+  std::vector<FeederId> feeders;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index].is_estimated && rows[index].load_mw > 0 &&
+        now < previous_rows[index].may_act_until) {
+      feeders.push_back(to_id<FeederId>(index));
+    }
+  }
+  return feeders;
+}
+
 /// True if some relay may act on a table that has been replaced: it is not heard, or it is heard
 /// and receives nothing.
 bool may_hold_old_table(const FleetState& fleet, const std::vector<PreviousRow>& previous_rows,
@@ -152,15 +165,17 @@ bool must_keep_acting(const PreviousRow& previous, bool has_old_table, GridTime 
 }  // namespace
 
 stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const CommittedState& state,
-                                        GridTime now) {
+                                        const BalanceInputs& balance_inputs, GridTime now) {
   const auto previous_rows = read_previous_rows(state.tables, grid_->feeders.size());
   std::vector<FeederRow> rows =
       compute_loads(*grid_, fleet, previous_rows, state.load_history, now);
+  stored::TableRows table;
+  *table.mutable_balance() = balance_loads(now, state.tables, fleet, balance_inputs,
+                                           list_silent_feeders(previous_rows, rows, now), rows);
   if (naive_lag_ > 0s) {
     delay_loads(now, rows);
   }
   const bool has_old_table = may_hold_old_table(fleet, previous_rows, now);
-  stored::TableRows table;
   GridTime measured_time = now;
   double total_mw = 0;
   for (std::size_t index = 0; index < rows.size(); ++index) {

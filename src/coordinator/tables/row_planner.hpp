@@ -7,6 +7,7 @@
 #include "common/protocol/table_limits.hpp"
 #include "coordinator/state/committed_state.hpp"
 #include "coordinator/tables/fleet_state.hpp"
+#include "coordinator/tables/load_balance.hpp"
 
 namespace zomara {
 
@@ -17,8 +18,9 @@ class RowPlanner {
   RowPlanner(const Grid& grid, const SystemOptions& options)
       : grid_(&grid), naive_lag_(from_seconds(options.naive_load_lag_s)) {}
 
-  /// Fills the rows, and the header's `planned_ns`, `measured_ns` and `load_mw`.
-  stored::TableRows plan_rows(const FleetState& fleet, const CommittedState& state, GridTime now);
+  /// Fills the rows, the balance, and the header's `planned_ns`, `measured_ns` and `load_mw`.
+  stored::TableRows plan_rows(const FleetState& fleet, const CommittedState& state,
+                              const BalanceInputs& balance_inputs, GridTime now);
 
  private:
   struct LoadSnapshot {

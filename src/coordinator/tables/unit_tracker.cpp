@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "coordinator/tables/fleet_state.hpp"
 
@@ -19,7 +20,17 @@ constexpr double confidence_sigmas = 1.5;
 /// misses the recovery limit (journal/shed-policy.md).
 constexpr double dependable_band_share = 0.375;
 
+/// Of each unit's output.
+constexpr double resolution_share = 0.008;
+
 }  // namespace
+
+double UnitState::sum_outputs_mw() const { return std::reduce(output_mw.begin(), output_mw.end()); }
+
+double UnitState::compute_resolution_mw() const {
+  return resolution_share * std::sqrt(std::transform_reduce(output_mw.begin(), output_mw.end(),
+                                                            output_mw.begin(), 0.0));
+}
 
 UnitState read_unit_state(const stored::TableRows& table) {
   const wire::TableHeader& header = table.header();

@@ -25,6 +25,9 @@ struct UnitState {
   bool is_online(std::size_t unit) const {
     return unit < online_units.size() && online_units[unit];
   }
+  double sum_outputs_mw() const;
+  /// Telemetry cannot confirm or contradict a smaller change of that sum.
+  double compute_resolution_mw() const;
 };
 
 UnitState read_unit_state(const stored::TableRows& table);

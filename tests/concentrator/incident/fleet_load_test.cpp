@@ -183,6 +183,23 @@ TEST_F(FleetLoadTest, ReplacesSilentRelaysOnlyOnceTheyCannotOpen) {
   EXPECT_THAT(issue_round(23), ElementsAre(1, 5, 6));
 }
 
+TEST_F(FleetLoadTest, AllowsForTheErrorOfUnreportedLoadsBeforeAndAfterTheyOpen) {
+  for (std::size_t feeder = 0; feeder < 36; ++feeder) {
+    relays[feeder].is_reporting = feeder % 3 == 0;
+  }
+  run_for(10s);
+  EXPECT_EQ(
+      select_rank(
+          {.target_mw = 100, .limit_mw = 101, .max_error_mw = 9, .may_silent_relays_open = true}),
+      48);
+  for (Relay& relay : relays) {
+    relay.is_open = !relay.is_reporting;
+  }
+  run_for(200ms);
+  EXPECT_EQ(select_rank({.target_mw = 52, .limit_mw = 53, .max_error_mw = 9}), 48);
+  EXPECT_EQ(select_rank({.target_mw = 52, .limit_mw = 53}), 50);
+}
+
 TEST_F(FleetLoadTest, CountsARoundUntilItsBreakersOpenAndThenReplacesAStuckOne) {
   issue_round(20);
   EXPECT_EQ(select_rank(request), 0);

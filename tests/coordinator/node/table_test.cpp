@@ -155,6 +155,52 @@ TEST_F(Tables, ScaleASilentFeederWithItsTariff) {
   EXPECT_NEAR(rows[0].load_mw(), 13, 1e-3);
 }
 
+/// Feeders 0 and 1 are not heard, and the loads of all others stay constant.
+struct SilentLoads : ArmedCluster {
+  SilentLoads() {
+    run_for(5s);
+    feeders[0].is_reporting = feeders[1].is_reporting = false;
+    run_for(1s);
+  }
+
+  void ramp_generation(double change_mw) {
+    for (int step_index = 0; step_index < 6; ++step_index) {
+      unit_output_mw[0] += change_mw / 6;
+      run_for(1s);
+    }
+    run_for(2s);
+  }
+};
+
+TEST_F(SilentLoads, FollowGenerationAcrossAChangeOfLeader) {
+  ramp_generation(6);
+  EXPECT_NEAR(rows[0].load_mw(), 13, 0.3);
+  restart_node(get_leader_index());
+  ramp_generation(-10);
+  EXPECT_NEAR(rows[0].load_mw(), 8, 0.3);
+  EXPECT_EQ(rows[2].load_mw(), 10);
+}
+
+TEST_F(SilentLoads, IgnoreTheGovernorsResponseToAStepOfPower) {
+  frequency_hz = 49.95;
+  ramp_generation(6);
+  EXPECT_EQ(rows[0].load_mw(), 10);
+}
+
+TEST_F(SilentLoads, IgnoreAJumpOfOneReading) {
+  unit_output_mw[0] += 6;
+  ramp_generation(0.1);
+  EXPECT_EQ(rows[0].load_mw(), 10);
+}
+
+TEST_F(SilentLoads, IgnoreFrozenTelemetry) {
+  for (int step_index = 0; step_index < 6; ++step_index) {
+    std::ranges::for_each(feeders, [](MockFeeder& feeder) { feeder.load_mw += 0.1; });
+    run_for(2s);
+  }
+  EXPECT_NEAR(rows[0].load_mw(), 10.6, 0.01);
+}
+
 TEST_F(Tables, AgeEveryRowFromTheOldestArmedReport) {
   feeders[0].is_reporting = false;
   run_until_table();
