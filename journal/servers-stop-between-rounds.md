@@ -17,6 +17,7 @@ with other seeds 2 of 5 failed. A relay that has an incident and hears no summar
 **Wrong guess.** Summaries of the restarted concentrators were blamed. Withholding them for 10 s changed no verdict in 18 studies.
 
 **What remains.** With a block of the cheapest relays failed as well, the relays' estimate of the remainder gives 85 to 115%. The
-contract combines an outage of every server only with random crashes.
+contract combines an outage of every server only with random crashes. Seed 70002099 reached 90.1% by chance once rounds allowed
+for the error of silent loads, so the known failure uses the next seed.
 
 **Tests.** Scenario `servers-stop-between-rounds`; known failure `servers-restart-between-rounds`.

@@ -13,7 +13,7 @@ namespace {
 /// A relay reports to each of its two concentrators at every second sample.
 constexpr Duration report_period = 2 * sample_period;
 
-/// One missing report makes a relay unconfirmed, and three exclude it from rounds.
+/// One missing report makes a relay unconfirmed, and three exclude it once it has missed a round.
 constexpr Duration min_overdue_time = report_period + 6ms;
 constexpr Duration min_exclusion_time = 3 * report_period + sample_period / 2;
 
@@ -24,7 +24,11 @@ constexpr Duration admission_time = report_period + sample_period;
 /// For this long after it misses a round, a relay counts only while it receives summaries.
 constexpr Duration missed_round_time = 5s;
 
-/// A relay whose reports are later than this counts as silent: no round would reach it unexpired.
+/// Tables arm a relay for this long after a report. To skip it would break the order, so it is
+/// unconfirmed until then, unless it misses a round.
+constexpr Duration late_relay_timeout = 1s;
+
+/// A later report shows that its relay runs and what has opened, but not its present state.
 constexpr Duration max_report_delay = 300ms;
 
 /// A partner repeats its gaps at each sample.
@@ -59,11 +63,18 @@ std::uint32_t ShardRoster::Relay::read_rank(std::uint64_t order_id) const {
   return position.is_blocked() || (position.is_shadowed() && has_armed_load) ? 0 : position.rank();
 }
 
+bool ShardRoster::Relay::may_be_late(GridTime now, Duration timeout) const {
+  return is_follower() && now - contact_time < timeout &&
+         contact_time - first_contact_time >= admission_time &&
+         (now <= first_round_expiry || now - round_expiry >= missed_round_time);
+}
+
 ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
                          std::uint32_t concentrator_index, std::uint32_t concentrator_count)
     : grid_(&grid),
       opening_timeout_(ShedSchedule(options).opening_timeout),
       sample_delay_(get_sample_delay(options)),
+      network_delay_(from_seconds(options.network_delay_s)),
       overdue_time_(min_overdue_time + get_sample_jitter(options)),
       exclusion_time_(min_exclusion_time + get_sample_jitter(options)),
       relay_indexes_(grid.feeders.size(), grid.feeders.size()) {
@@ -111,19 +122,27 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
 }
 
 void ShardRoster::add_report(GridTime now, const Report& report) {
-  if (now - report.sample_time > sample_delay_ + max_report_delay) {
+  const Duration delay = now - report.sample_time - sample_delay_;
+  if (delay >= late_relay_timeout) {
     return;
+  }
+  Relay& relay = relays_[relay_indexes_.at(to_index(report.feeder))];
+  if (now - std::exchange(relay.contact_time, now) >= late_relay_timeout || !relay.is_follower()) {
+    relay.first_contact_time = now;
+  }
+  if (delay > max_report_delay) {
+    return read_breakers(now, stations_[relay.station], report);
   }
   // If every relay was silent, this concentrator was, and its relays are not returning ones.
   if (now - std::exchange(arrival_time_, now) > overdue_time_) {
     first_arrival_time_ = now;
   }
-  Relay& relay = relays_[relay_indexes_.at(to_index(report.feeder))];
   const bool was_follower = now - first_arrival_time_ < exclusion_time_ ||
                             (relay.is_follower() && now - relay.arrival_time < exclusion_time_);
   const Readiness readiness = report.protection.readiness;
   if (readiness == Readiness::opening && relay.readiness != Readiness::opening) {
-    relay.command_time = report.sample_time + sample_delay_;
+    // If the sample reached the relay late, the command followed it by as much.
+    relay.command_time = now - std::min(delay, network_delay_);
   }
   // The breaker has not been read since its command, so it may open until the relay's next reports.
   if (readiness == Readiness::opening && !report.breaker) {
@@ -156,11 +175,13 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
   }
   const bool is_first_reading = station.read_time == distant_past;
   const bool ends_gap = is_unheard(now, station);
-  station.return_time = ends_gap ? now : station.return_time;
+  if (now - report.sample_time <= sample_delay_ + max_report_delay) {
+    station.return_time = ends_gap ? now : station.return_time;
+    station.arrival_time = now;
+  }
   const SampleIndex index = to_sample_index(report.sample_time);
   const SampleIndex previous_index =
       std::min(to_sample_index(std::exchange(station.read_time, report.sample_time)), index - 1);
-  station.arrival_time = now;
   const std::uint64_t mask = report.protection.open_breakers;
   if (std::exchange(station.open_breakers, mask) == mask) {
     return;
@@ -238,14 +259,19 @@ void ShardRoster::apply_round(const wire::ShardLoad& load, wire::IncidentSummary
     }
     relay.has_missed_round =
         time > relay.round_expiry && time - relay.round_expiry < missed_round_time;
-    const bool is_counted = relay.is_follower() && time - relay.arrival_time < exclusion_time_ &&
-                            time - relay.ready_time >= admission_time &&
-                            relay.arrival_time > relay.ready_time;
+    const bool is_counted =
+        relay.may_be_late(time, late_relay_timeout - admission_time) ||
+        (relay.is_follower() && time - relay.arrival_time < exclusion_time_ &&
+         time - relay.ready_time >= admission_time && relay.arrival_time > relay.ready_time);
     // Its other concentrator may have heard it more recently, and it follows either.
     const bool may_be_counted =
         is_counted || (is_shared(relay, load) && relay.is_follower() &&
-                       time - relay.arrival_time < exclusion_time_ + admission_time);
+                       (time - relay.arrival_time < exclusion_time_ + admission_time ||
+                        relay.may_be_late(time, late_relay_timeout)));
     if (may_be_counted || excluded.size() == max_excluded_count) {
+      if (time - relay.round_expiry >= missed_round_time) {
+        relay.first_round_expiry = to_grid_time(round.expiry_ns());
+      }
       relay.round_expiry = to_grid_time(round.expiry_ns());
     }
     if (!is_counted && excluded.size() < max_excluded_count) {
@@ -267,9 +293,13 @@ bool ShardRoster::may_still_open(GridTime now, const Relay& relay) const {
   const GridTime deadline =
       (has_commanded ? relay.command_time : relay.round_expiry - sample_period) + opening_timeout_;
   const Station& station = stations_[relay.station];
+  const bool was_late =
+      relay.first_round_expiry - relay.arrival_time > exclusion_time_ + opening_timeout_;
   // A slow link is still delivering the readings up to the deadline.
   return station.read_time < deadline &&
-         (now < deadline + exclusion_time_ || !is_unheard(now, station));
+         (now < deadline + exclusion_time_ || !is_unheard(now, station) ||
+          (was_late && now - relay.contact_time < late_relay_timeout &&
+           now - deadline < late_relay_timeout));
 }
 
 /// For a closed feeder whose other concentrator is present. A concentrator that stops hearing a
@@ -337,7 +367,8 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       } else {
         load.set_opening_mw(load.opening_mw() + signed_mw);
       }
-    } else if (!relay.is_follower() || silence > exclusion_time_ + sample_period) {
+    } else if (!relay.is_follower() || (silence > exclusion_time_ + sample_period &&
+                                        !relay.may_be_late(now, late_relay_timeout))) {
       const bool is_stuck =
           relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
       silent.add_load(rank, is_stuck ? 0 : mw);

@@ -62,6 +62,9 @@ class ShardRoster {
     GridTime ready_time = distant_past;    ///< The first report of an unbroken run as a follower.
     GridTime command_time = distant_past;  ///< The first report of its newest command.
     GridTime round_expiry = distant_past;  ///< Of the newest round that counted it.
+    GridTime first_round_expiry = distant_past;  ///< Of the first of the recent ones.
+    GridTime contact_time = distant_past;  ///< The arrival of its newest report, however late.
+    GridTime first_contact_time = distant_past;  ///< Of its reports as a follower with no long gap.
     bool has_missed_round = false;
     // Its last movement is after `previous_index`, and not after `opening_index`.
     SampleIndex previous_index = to_sample_index(distant_past);
@@ -74,6 +77,8 @@ class ShardRoster {
       return readiness == Readiness::connected ||
              (readiness == Readiness::ready && !has_missed_round);
     }
+    /// Whether its reports may only be delayed, by less than `timeout`. It has missed no round.
+    bool may_be_late(GridTime now, Duration timeout) const;
     /// Returns 0 if the order does not arm it.
     std::uint32_t find_rank(std::uint64_t order_id) const;
     std::uint32_t read_rank(std::uint64_t order_id) const;
@@ -99,6 +104,7 @@ class ShardRoster {
   const Grid* grid_;
   Duration opening_timeout_;
   Duration sample_delay_;
+  Duration network_delay_;
   Duration overdue_time_;
   Duration exclusion_time_;
   std::vector<Relay> relays_;  ///< By substation, in breaker order.

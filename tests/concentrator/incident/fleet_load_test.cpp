@@ -1,7 +1,6 @@
 #include "concentrator/incident/fleet_load.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/core/random.hpp"
 #include "common/input/grid_files.hpp"
@@ -310,6 +309,7 @@ TEST(ShardRoster, MessagesOfTheLargestFleetFitADatagram) {
     *update.mutable_round() = fleet.make_round(50'000);
     EXPECT_LE(message.ByteSizeLong(), max_message_size);
   }
+  fleet.run_for(1s);  // A round then excludes every silent relay.
   EXPECT_FALSE(fleet.issue_round(50'000).empty());
 }
 
@@ -380,15 +380,42 @@ TEST_F(FleetLoadTest, CountsEveryRelayAndAwaitsItsOpeningIfAllReportsAreLate) {
   EXPECT_EQ(select_rank(request), 0);
 }
 
-using KnownIssueLateReports = FleetLoadTest;
+TEST_F(FleetLoadTest, AwaitsTheOpeningOfARelayWhoseSamplesAreLate) {
+  report_delay = 160ms;
+  run_for(1s);
+  issue_round(20);
+  std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::opening});
+  run_for(report_delay + 60ms);
+  EXPECT_EQ(select_rank(request), 0);
+}
 
-TEST_F(KnownIssueLateReports, RoundIncludesAHealthyRelayWhoseReportsAreDelayed) {
+TEST_F(FleetLoadTest, CountsOpeningsFromReportsThatAreTooLateForAReading) {
+  report_delay = 500ms;
+  run_for(1s);
+  EXPECT_TRUE(issue_round(20).empty());
+  std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::unable, .is_open = true});
+  run_for(300ms);
+  EXPECT_DOUBLE_EQ(merge_loads().get_openings().begin()->second.automatic_mw, 40);
+}
+
+TEST_F(FleetLoadTest, RoundIncludesAHealthyRelayWhoseReportsAreDelayed) {
   relays[18].is_reporting = false;
   run_for(200ms);
   const std::uint32_t rank = select_rank(request);
   ASSERT_GT(rank, 19);
   const std::set<std::uint32_t> excluded_feeders = issue_round(rank);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(excluded_feeders.contains(18)), "");
+  EXPECT_FALSE(excluded_feeders.contains(18));
+}
+
+TEST_F(FleetLoadTest, ReplacesARelayWithDelayedReportsThatMissesItsRound) {
+  relays[18].is_reporting = false;
+  run_for(200ms);
+  issue_round(20);
+  std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::unable, .is_open = true});
+  relays[18] = {.is_reporting = false};
+  run_for(200ms);
+  EXPECT_EQ(select_rank({.target_mw = 2, .limit_mw = 3}), 21);
+  EXPECT_THAT(issue_round(21), ElementsAre(18));
 }
 
 TEST(Membership, ExcludesOneEndOfAFailedLinkOrAnOldTable) {

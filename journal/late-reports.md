@@ -1,0 +1,21 @@
+# A round skipped a healthy relay whose reports were late
+
+**Found by** the developers, on overloaded hosts: [host-saturation.md](host-saturation.md). Rounds skipped up to 11 healthy ranks.
+
+**Cause.** After 130 ms without a report, a concentrator took the relay as failed, and the round told it to stay closed. The table
+arms it for a whole second, so that broke the order.
+
+**Fix.** For 1 s a silent relay is unconfirmed: its load counts against the limit, and the first round that reaches its rank includes it.
+If it misses that round, it is excluded and replaced as before. No round waits for it.
+
+That alone would let a whole late substation open unseen, and be replaced too. So its load stays pending for that second, and reports that
+are 0.3 to 1 s late, which were dropped, now show its openings.
+
+**Rejected.** A longer timeout only for rounds that are not urgent. The limit already protects the amount, so urgency does not matter.
+
+**Cost.** Relays that crashed 0.15 to 1 s before a round take one more round to replace, and whole substations up to 1 s from the crash.
+
+**What remains.** A relay that gets no CPU for a round's whole lifetime cannot open in order by any rule. It is a paused relay.
+
+**Tests.** `FleetLoadTest`: `RoundIncludesAHealthyRelayWhoseReportsAreDelayed`, `ReplacesARelayWithDelayedReportsThatMissesItsRound` and
+`CountsOpeningsFromReportsThatAreTooLateForAReading`.
