@@ -7,6 +7,9 @@
 **Fix.** Line losses over a quarter of the loss are left out. The final measurement is limited by the present imbalance, which uses no
 earlier angle. A reported trip that the balance first overread keeps its telemetry. Test: scenario `trip-in-supply-interruption`.
 
-**What remains.** The playback has the same wrong angle, so a loss with no unit can end at 89% (known failure `loss-in-supply-interruption`).
-An interruption 0.3 to 2 s after such a loss is still sized as its growth, at up to 147% (`supply-interruption-after-loss`). The fix to try is to undo
-a bus's drift of angle when it is excluded.
+**Second fix.** The playback still had the wrong angle and voltage, so a loss with no unit ended at 89 to 147%. The plan was to undo the
+drift once the bus was excluded, but by then its machines' exciters have wound up too. `InterruptionFilter` instead drops a bus within
+two samples: its voltage has fallen by 3%, and no neighbour's by a tenth of that. A fault or a loss always moves a neighbour.
+
+In a harness with the plant, one tracker and ideal relays, 200 random losses within 2.5 s of an interruption broke 14 promises before and none after.
+Tests: scenarios `loss-in-supply-interruption` and `supply-interruption-after-loss`. The cost is that such a bus merges with its neighbours.

@@ -5,4 +5,4 @@ the balance and the fall. A loss that is no certain trip now stays held if, afte
 of what its size implies. Test: scenario `switching-in-oscillation-opens-nothing`.
 
 Afterwards nothing opened in 260 further `quiet` seeds, in a harness with one tracker. That does not exclude the earlier rate of 3 in 1,536.
-A true loss in an oscillation can still be over-shed (known failure `loss-in-forced-oscillation`).
+A steady oscillation [is now subtracted](loss-in-forced-oscillation.md).

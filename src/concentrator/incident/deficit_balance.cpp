@@ -17,6 +17,7 @@ constexpr double unknown_flow_share = 0.1;
 constexpr double step_noise_share = 0.01;
 constexpr double model_error_share = 0.015;
 constexpr double restart_error_share = 0.2;
+constexpr double gap_error_share = 0.3;
 
 constexpr double bus_frequency_noise_share = 0.25;
 constexpr double interpolation_error_share = 0.3;  ///< If no machine's bus had a reading.
@@ -173,6 +174,7 @@ void DeficitTracker::add_errors(const Disturbance& disturbance, double size_mw, 
   const SampleIndex next_step_index = next == disturbances_.end()
                                           ? get_newest_index() + 1
                                           : next->first_index - schedule_.confirmation_count;
+  double gap_share = 0;
   for (SampleIndex index = std::max(first, disturbance.first_index - onset_margin_count);
        index - first < std::ssize(rows); ++index) {
     BalanceRow& row = rows[index - first];
@@ -181,6 +183,9 @@ void DeficitTracker::add_errors(const Disturbance& disturbance, double size_mw, 
       row.is_valid = false;
       continue;
     }
+    // A missing frame may hold part of a phase jump, which the playback's rotors then lack.
+    gap_share = trace_.find_frame(index) == nullptr ? gap_error_share
+                                                    : gap_share * std::exp(-1 / swing_decay_count);
     if (restart_share > 0 && age < bus_frequency_count && index < next_step_index) {
       // Just after a loss, the machines' damper windings hide most of the fall.
       const Trace& means = trace_.get_means();
@@ -197,7 +202,7 @@ void DeficitTracker::add_errors(const Disturbance& disturbance, double size_mw, 
         std::hypot(row.noise_mw,
                    size_mw * std::max(step_noise_share, timing_error_share * std::exp(-1.5 * age)));
     row.model_error_mw +=
-        size_mw * (model_error_share * std::min(1.0, full_balance_count / (age + 1)) +
+        size_mw * (model_error_share * std::min(1.0, full_balance_count / (age + 1)) + gap_share +
                    (restart_share + missing_share) * std::exp(-age / swing_decay_count)) +
         unexplained_mw * std::exp(-age / swing_decay_count);
   }

@@ -102,6 +102,20 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
     }
   }
   std::optional<Location> location = locate_step(*grid_, trace_, playback_, inputs);
+  // A further trip inside the jump of the first has no jump of its own. Only the samples after it
+  // show that its bus has stopped swinging.
+  if (location && location->output && !location->is_distinct() && !disturbance.is_over &&
+      disturbance.is_single_jump()) {
+    const auto delay_count =
+        static_cast<int>(get_newest_index() - min_swing_count + 1 - inputs.settled_index);
+    inputs.settled_index += delay_count;
+    std::optional<Location> later =
+        delay_count > 0 ? locate_step(*grid_, trace_, playback_, inputs) : std::nullopt;
+    if (later && later->units.size() > location->units.size()) {
+      location = std::move(later);
+      disturbance.tail_count += delay_count;
+    }
+  }
   if (location && disturbance.is_trip_refuted && location->trip_margin < certain_trip_margin) {
     location->clear_trips();
   }
@@ -134,8 +148,9 @@ double DeficitTracker::measure_slip_mw_s(SampleIndex index) const {
 
 bool DeficitTracker::has_steady_baseline(const Disturbance& disturbance) const {
   const SampleIndex before = disturbance.get_before_index();
-  return measure_range_hz(trace_.get_means(), before - baseline_count, before) <
-         schedule_.surplus_hz / 4;
+  return !trace_.get_oscillation().is_active() &&
+         measure_range_hz(trace_.get_means(), before - baseline_count, before) <
+             schedule_.surplus_hz / 4;
 }
 
 double DeficitTracker::measure_voltage_decline_pu(const Disturbance& disturbance) const {
@@ -202,8 +217,12 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
   }
   if (!disturbance.is_single_jump()) {
     // The playback has restarted from the flows, so it cannot check them.
+    // The phase jump of a shallow fault that has not cleared fits a step nearly as well.
+    const bool has_cleared = now - disturbance.first_index > ShedSchedule::max_fault_count ||
+                             trace_.has_fault(disturbance.first_index, now, std::nullopt);
     return disturbance.is_certain_trip() ||
-           location.rival_mw < std::abs(location.flow_mw) / 4 + get_resolution_mw();
+           location.rival_mw <
+               std::abs(location.flow_mw) / (has_cleared ? 4 : 10) + get_resolution_mw();
   }
   if (location.flow_mw > 0 && is_voltage_declining(disturbance)) {
     return true;

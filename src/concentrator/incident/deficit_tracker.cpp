@@ -19,6 +19,10 @@ constexpr int fit_period_count = count_samples(100ms);
 /// Without a jump, the mean frequency rises by at most this in one sample.
 constexpr double max_swing_hz = 0.026;
 
+/// No swing bends one bus's voltage or frequency this much in a sample, and nor does a tap changer.
+constexpr double min_clearing_pu = 0.025;
+constexpr double min_bus_jump_hz = 0.06;
+
 /// Whether `later` is the clearing of a fault that passed for the step `earlier`.
 bool undoes_step(const Disturbance& earlier, const Disturbance& later) {
   return earlier.location && later.location && !earlier.round_index &&
@@ -38,9 +42,22 @@ bool was_fault_onset(const Disturbance& disturbance, SampleIndex index) {
 
 /// Whether a jump just after `disturbance` is no clearing of a fault. The playback then stays
 /// valid, and can name every unit that has tripped.
-bool may_be_further_trip(const Disturbance& disturbance) {
-  return disturbance.is_single_jump() && disturbance.is_evident_trip() &&
-         disturbance.location->absorbed_mvar < disturbance.location->flow_mw / 3;
+bool may_be_further_trip(const Disturbance& disturbance, const Trace& means,
+                         const ShedSchedule& schedule) {
+  const Location& location = disturbance.get_location();
+  if (!disturbance.is_single_jump() || !location.output) {
+    return false;
+  }
+  // Frequency returns after the phase jump of a fault, and rises when that fault clears.
+  const float limit_hz =
+      means.get_point(disturbance.get_before_index()).deviation_hz - schedule.surplus_hz / 2;
+  bool has_fallen = true;
+  for (SampleIndex index = disturbance.first_index + 1; index <= means.get_newest_index();
+       ++index) {
+    has_fallen = has_fallen && means.get_point(index).deviation_hz < limit_hz;
+  }
+  return (has_fallen || disturbance.is_evident_trip()) &&
+         location.absorbed_mvar < (location.flow_mw + (has_fallen ? location.rival_mw : 0)) / 3;
 }
 
 }  // namespace
@@ -204,7 +221,9 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
                    !(item.is_confirmed && item.is_single_jump() &&
                      (item.location->flow_mw < 0 ||
                       item.location->flow_mw > 2 * reading_mw + get_resolution_mw()))
-               ? std::abs(item.get_magnitude_mw() - reading_mw)
+               ? std::abs(std::max(item.size.value_or(PowerEstimate()).mean_mw,
+                                   item.get_location().flow_mw) -
+                          reading_mw)
                : no_match;
   };
   const auto match = std::ranges::min_element(disturbances_, {}, compute_mismatch_mw);
@@ -289,6 +308,29 @@ bool DeficitTracker::has_hidden_jump() const {
                                              (newest.is_single_jump() ? 0.1 : 0.2);
 }
 
+/// A fault's clearing can be lost in the jump of a loss, or among openings, but its rise of voltage
+/// cannot.
+bool DeficitTracker::has_fault_cleared() const {
+  if (disturbances_.empty() || disturbances_.back().is_over) {
+    return false;
+  }
+  const Disturbance& newest = disturbances_.back();
+  const SampleIndex now = get_newest_index();
+  return now - newest.last_index >= schedule_.jump_count - 1 &&
+         (!has_opening_near(now) ||
+          newest.get_location().absorbed_mvar > std::abs(newest.get_location().flow_mw) / 3) &&
+         trace_.measure_bus_jump().rise_pu > min_clearing_pu;
+}
+
+/// The jumps of a fault raise the threshold of the next, so a loss just after them shows only at
+/// its own bus.
+bool DeficitTracker::has_step_after_jumps() const {
+  return !disturbances_.empty() && !disturbances_.back().is_over &&
+         !disturbances_.back().is_single_jump() &&
+         get_newest_index() - disturbances_.back().last_index >= schedule_.jump_count + 2 &&
+         trace_.measure_bus_jump().curvature_hz > min_bus_jump_hz;
+}
+
 void DeficitTracker::add_frame(BusFrame frame) {
   const SampleIndex index = frame.index;
   const SampleIndex earliest_index = trace_.get_means().get_newest_index() + 1;
@@ -316,7 +358,8 @@ void DeficitTracker::add_frame(BusFrame frame) {
   const bool is_own_jump =
       is_shedding || (is_rising && index <= get_last_shed_index() + schedule_.jump_count);
   // The end of a gap is a jump too.
-  if (((means.get_point(index).is_jump && !is_own_jump) || has_hidden_jump()) &&
+  const bool is_jump = means.get_point(index).is_jump || has_step_after_jumps();
+  if (((is_jump && !is_own_jump) || has_hidden_jump() || has_fault_cleared()) &&
       index - cleared_index_ >= schedule_.confirmation_count) {
     add_jump(earliest_index);
   } else if (!disturbances_.empty() && !disturbances_.back().is_single_jump()) {
@@ -353,11 +396,15 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
     Disturbance& newest = disturbances_.back();
     if (index - newest.first_index > ShedSchedule::max_fault_count + schedule_.jump_count) {
       newest.is_over = true;
-    } else if (is_swing(newest) || trace_.is_undisturbed(newest.first_index - 1, index - 1)) {
+    } else if (is_swing(newest) ||
+               (trace_.is_undisturbed(newest.get_before_index(), index - 1) &&
+                !(newest.is_located() && newest.location->flow_mw > get_resolution_mw()))) {
       set_location(newest, std::nullopt);
       disturbances_.pop_back();
-    } else if (may_be_further_trip(newest)) {
-      newest.tail_count = static_cast<int>(index - newest.first_index);
+    } else if (!has_fault_cleared() && may_be_further_trip(newest, means, schedule_)) {
+      // If the flows show the further step already, this is the end of its jump.
+      newest.tail_count = static_cast<int>(index - newest.first_index) -
+                          (newest.is_located() ? 0 : schedule_.jump_count - 1);
       return;
     } else {
       set_location(newest, std::nullopt);
@@ -377,6 +424,7 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
   disturbances_.push_back({earliest_index, index});
   Disturbance& added = disturbances_.back();
   added.swing_mw = swing_mw;
+  added.is_in_oscillation = trace_.get_oscillation().is_uncertain();
   added.follows_surplus = means.get_point(earliest_index - 2).deviation_hz > schedule_.surplus_hz &&
                           sum_automatic_mw(index - ShedSchedule::overshoot_count) == 0;
   if (added.follows_surplus) {
@@ -499,7 +547,11 @@ void DeficitTracker::update_sizes() {
              .swing_mw = fault.swing_mw};
     return restart_playback(fault);
   }
-  const bool is_newly_confirmed = !newest.is_over && is_power_step(newest);
+  // The swings of restarted machines hide a small step at first.
+  const bool is_newly_confirmed =
+      (!newest.is_over || (!newest.is_confirmed && !newest.is_single_jump() &&
+                           get_last_shed_index() < newest.first_index - baseline_count)) &&
+      age < ShedSchedule::max_fault_count && is_power_step(newest);
   newest.is_confirmed |= is_newly_confirmed;
   if (!newest.is_over && now - newest.last_index + 1 >= schedule_.confirmation_count &&
       is_swing(newest)) {

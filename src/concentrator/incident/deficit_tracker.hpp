@@ -111,6 +111,8 @@ class DeficitTracker {
   bool has_opening_near(SampleIndex index) const;
   double measure_activity_mw(SampleIndex index) const;
   bool has_hidden_jump() const;
+  bool has_fault_cleared() const;
+  bool has_step_after_jumps() const;
   bool is_swing(const Disturbance& disturbance) const;
   void add_jump(SampleIndex earliest_index);
   void restart_after_jumps(Disturbance& disturbance);

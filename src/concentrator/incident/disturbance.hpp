@@ -66,11 +66,12 @@ struct Disturbance {
   bool is_confirmed = false;         ///< The flows show a step of power, and the playback agrees.
   /// The rise of the deficit, less any load that opened unseen. It is negative for a loss of load.
   std::optional<PowerEstimate> size;
-  bool is_reported = false;      ///< Telemetry has shown its trip.
-  bool is_trip_refuted = false;  ///< The balance contradicts the output of the unit at its bus.
-  bool is_tabled = false;        ///< `size` includes the units' telemetry.
-  bool may_reverse = false;      ///< It came with a fault.
-  bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
+  bool is_reported = false;        ///< Telemetry has shown its trip.
+  bool is_trip_refuted = false;    ///< The balance contradicts the output of the unit at its bus.
+  bool is_tabled = false;          ///< `size` includes the units' telemetry.
+  bool may_reverse = false;        ///< It came with a fault.
+  bool follows_surplus = false;    ///< Frequency was high, so it may be load that returns.
+  bool is_in_oscillation = false;  ///< One that could not be subtracted exactly.
   bool is_low = false;  ///< Frequency has fallen further than a forced oscillation takes it.
   bool is_final = false;
   /// The steps or openings just before it. Their swings can imitate a step of up to this size.

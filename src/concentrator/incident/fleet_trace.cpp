@@ -46,6 +46,8 @@ FleetTrace::FleetTrace(const Grid& grid, const SystemOptions& options)
       jump_count_(ShedSchedule(options).jump_count),
       has_relay_(grid.buses.size()),
       usual_voltages_pu_(grid.buses.size(), std::nanf("")),
+      interruptions_(grid.buses.size(), options),
+      oscillation_(grid.buses.size()),
       comparison_(grid.buses.size(), options),
       detector_(jump_count_, median_noise_scale) {
   for (const Feeder& feeder : grid.feeders) {
@@ -80,6 +82,8 @@ void FleetTrace::add_means(const FleetFrame& frame, bool is_jump) {
 }
 
 bool FleetTrace::add_frame(BusFrame readings) {
+  interruptions_.remove_interrupted_buses(readings, *graph_);
+  oscillation_.subtract_oscillation(readings);
   comparison_.remove_outliers(readings,
                               readings.index - jump_index_ < ShedSchedule::incident_count);
   FleetFrame frame{std::move(readings)};
@@ -113,6 +117,7 @@ bool FleetTrace::add_frame(BusFrame readings) {
 
   graph_->fill_missing_values(frame.deviations_hz);
   graph_->fill_missing_values(frame.voltages_pu);
+  oscillation_.add_frame(frame, is_jump, weights_->inertia);
   frame.angles_rad = frame.raw_hz;
   graph_->fill_missing_values(frame.angles_rad);
   const double mean_hz = std::inner_product(frame.angles_rad.begin(), frame.angles_rad.end(),
@@ -236,6 +241,24 @@ double FleetTrace::measure_oscillation_hz() const {
     }
   }
   return std::max(std::ranges::min(rises_hz), highest_hz / 2);
+}
+
+BusJump FleetTrace::measure_bus_jump() const {
+  BusJump jump;
+  for (std::size_t bus = 0; frames_.size() >= 3 && bus < has_relay_.size(); ++bus) {
+    const auto frames = frames_.end() - 3;
+    const float curvature_hz =
+        frames[0].raw_hz[bus] - 2 * frames[1].raw_hz[bus] + frames[2].raw_hz[bus];
+    // The voltage of a bus that falls under `undervoltage_pu_` is replaced by a higher one.
+    if (!std::isnan(curvature_hz) && frames[2].deviations_hz[bus] == frames[2].raw_hz[bus]) {
+      const float earlier_rise_pu =
+          std::max(0.0F, frames[1].voltages_pu[bus] - frames[0].voltages_pu[bus]);
+      jump.curvature_hz = std::max(jump.curvature_hz, std::abs(curvature_hz));
+      jump.rise_pu = std::max(
+          jump.rise_pu, frames[2].voltages_pu[bus] - frames[1].voltages_pu[bus] - earlier_rise_pu);
+    }
+  }
+  return jump;
 }
 
 bool FleetTrace::has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const {

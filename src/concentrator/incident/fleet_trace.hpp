@@ -3,6 +3,8 @@
 #include <deque>
 
 #include "concentrator/incident/bus_comparison.hpp"
+#include "concentrator/incident/interruption_filter.hpp"
+#include "concentrator/incident/oscillation_filter.hpp"
 #include "model/trace/bus_weights.hpp"
 #include "model/trace/jump_detector.hpp"
 #include "model/trace/swing_model.hpp"
@@ -29,6 +31,12 @@ struct BusExports {
   std::vector<float> mvar;
   std::vector<float> angles_rad;  ///< The changes that cause them.
   std::vector<float> voltages_pu;
+};
+
+/// The largest second differences at the newest frame, over the buses that have readings.
+struct BusJump {
+  float curvature_hz = 0;
+  float rise_pu = 0;  ///< The end of a fall does not count.
 };
 
 /// `items` ascend by their member `index`. Returns null if none has `index`.
@@ -68,6 +76,8 @@ class FleetTrace {
   /// How far an oscillation of the last 8 s may take the mean frequency.
   double measure_oscillation_hz() const;
 
+  const OscillationFilter& get_oscillation() const { return oscillation_; }
+
   /// Whether the readings of `bus` are ignored, because they contradict the other buses.
   bool is_excluded(std::size_t bus) const { return comparison_.is_excluded(bus); }
 
@@ -82,6 +92,8 @@ class FleetTrace {
 
   /// Whether the means have moved no more than load switching moves them, from `first` to `last`.
   bool is_undisturbed(SampleIndex first, SampleIndex last) const;
+
+  BusJump measure_bus_jump() const;
 
   /// Whether the voltage at `bus` fell as in a fault.
   bool has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const;
@@ -116,6 +128,8 @@ class FleetTrace {
   std::vector<float> usual_voltages_pu_;  ///< By bus, or NaN before its first reading.
   std::deque<FleetFrame> frames_;
   Trace means_;
+  InterruptionFilter interruptions_;
+  OscillationFilter oscillation_;
   BusComparison comparison_;
   JumpDetector detector_;
   double common_voltage_pu_ = 0;

@@ -26,6 +26,10 @@ constexpr double replacement_time_s = 0.3;
 /// The share of the allowed fall up to which an emergency waits for silent relays.
 constexpr double max_wait_share = 0.85;
 
+/// Units trip at about this many times the allowed fall. A fall is extrapolated for this long.
+constexpr double collapse_fall_ratio = 2;
+constexpr double collapse_horizon_s = 0.5;
+
 double compute_remainder_mw(const DeficitTracker& tracker) {
   return max_remainder_share * tracker.find_largest_step_mw();
 }
@@ -96,7 +100,15 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
                       tracker.get_cut_off_deadline(*incident.last)) &&
       forecast_hz > max_wait_share * (options_.minimum_hz - options_.nominal_hz);
   if (is_sized) {
-    return std::min(imbalance.inertial_mw, compute_spare_mw(tracker, incident));
+    // After most of the inertia has tripped, a surplus within the tolerance trips the rest on
+    // over-frequency. It is accepted only against a collapse by under-frequency.
+    const bool is_collapsing = tracker.get_trace().get_lowest_deviation_hz() -
+                                   collapse_horizon_s * imbalance.inertial_mw / inertia <
+                               collapse_fall_ratio * (options_.minimum_hz - options_.nominal_hz);
+    return std::min({imbalance.inertial_mw, compute_spare_mw(tracker, incident),
+                     is_collapsing ? imbalance.inertial_mw
+                                   : incident.deficit_mw + schedule_.get_safe_surplus_mw(inertia) -
+                                         incident.shed_mw});
   }
   // An unidentified loss may have removed the largest unit's inertia.
   const double lost_share =

@@ -242,14 +242,48 @@ PlaybackPoint GridPlayback::read_point(const FleetTrace& trace, const FleetFrame
   return point;
 }
 
+void GridPlayback::advance_governors(double deviation_hz) {
+  for (UnitModel& model : units_) {
+    model.setpoint_mw +=
+        (model.output_mw - model.setpoint_mw) * to_seconds(sample_period) / setpoint_time_s;
+    model.governor.update_derivatives(model.output_mw, deviation_hz, 0);
+    model.governor.advance_time(to_seconds(sample_period));
+  }
+}
+
+/// Interpolates the missing frames, because a restart would discard the power that the rotors give
+/// for a loss. Returns the last of them.
+FleetFrame GridPlayback::advance_through_gap(const FleetFrame& previous, const FleetFrame& frame) {
+  FleetFrame last = previous;
+  while (last.index + 1 < frame.index) {
+    FleetFrame next = last;
+    const float share = 1.0F / static_cast<float>(frame.index - next.index++);
+    for (std::size_t bus = 0; bus < motors_.size(); ++bus) {
+      next.deviations_hz[bus] = std::lerp(last.deviations_hz[bus], frame.deviations_hz[bus], share);
+      next.voltages_pu[bus] = std::lerp(last.voltages_pu[bus], frame.voltages_pu[bus], share);
+    }
+    advance_machines(last, next);
+    advance_motors(last, next);
+    advance_governors(std::midpoint(previous.median_hz, frame.median_hz));
+    last = std::move(next);
+  }
+  return last;
+}
+
 void GridPlayback::add_frame(const FleetTrace& trace) {
   const FleetFrame& frame = *trace.find_frame(trace.get_means().get_newest_index());
-  const FleetFrame* previous = trace.find_frame(frame.index - 1);
+  const FleetFrame* previous =
+      points_.empty() || frame.index - points_.back().index > ShedSchedule::max_fault_count + 1
+          ? nullptr
+          : trace.find_frame(points_.back().index);
+  FleetFrame interpolated;
+  if (previous != nullptr && previous->index + 1 < frame.index) {
+    interpolated = advance_through_gap(*previous, frame);
+    previous = &interpolated;
+  }
   if (previous != nullptr) {
     advance_machines(*previous, frame);
   }
-  // Governors see the rotors, which a phase jump does not move.
-  const double deviation_hz = trace.get_sustained_deviation_hz();
   for (UnitModel& model : units_) {
     const bool has_slipped = std::ranges::any_of(model.machines, [&](const auto& machine) {
       return !(machine.get_emf_pu().real() > 0 && std::abs(machine.get_speed_pu()) < max_slip_pu);
@@ -260,11 +294,9 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
       model.setpoint_mw = model.output_mw;
       start_machines(model, frame, 0);
     }
-    model.setpoint_mw +=
-        (model.output_mw - model.setpoint_mw) * to_seconds(sample_period) / setpoint_time_s;
-    model.governor.update_derivatives(model.output_mw, deviation_hz, 0);
-    model.governor.advance_time(to_seconds(sample_period));
   }
+  // Governors see the rotors, which a phase jump does not move.
+  advance_governors(trace.get_sustained_deviation_hz());
   advance_motors(previous == nullptr ? frame : *previous, frame);
   points_.push_back(read_point(trace, frame));
   if (points_.size() > FleetTrace::max_frame_count) {

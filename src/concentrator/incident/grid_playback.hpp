@@ -69,6 +69,8 @@ class GridPlayback {
 
   void start_machines(UnitModel& model, const FleetFrame& frame, double inertial_mw) const;
   void advance_machines(const FleetFrame& previous, const FleetFrame& frame);
+  FleetFrame advance_through_gap(const FleetFrame& previous, const FleetFrame& frame);
+  void advance_governors(double deviation_hz);
   void advance_motors(const FleetFrame& previous, const FleetFrame& frame);
   void start_motors(const FleetFrame& frame, std::size_t bus);
   std::vector<UnitResponse> read_units(const FleetFrame& frame) const;

@@ -35,9 +35,6 @@ constexpr double plausible_cost = 6;
 constexpr float max_switching_rad = 0.008F;
 constexpr float max_switching_pu = 0.015F;
 
-/// This many samples show whether a bus swings.
-constexpr int min_swing_count = 4;
-
 using Series = Eigen::ArrayXd;
 
 struct RunningUnit {
@@ -253,7 +250,9 @@ std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
     const bool may_be_trip = location.output && residuals.mw.rows() >= min_swing_count &&
                              largest_mw > std::max(location.flow_mw / 5, inputs.resolution_mw);
     const std::optional<Trip> trip = may_be_trip ? find_zone_trip(zone) : std::nullopt;
-    if (!trip || trip->margin < plausible_cost || !trip->unit.output) {
+    // Beside two trips, a third is likelier than the loss of another source.
+    if (!trip || !trip->unit.output ||
+        (trip->margin < plausible_cost && location.units.size() < 2)) {
       location.rival_mw =
           std::max(location.rival_mw, largest_mw - trace.estimate_export_noise_mw(zone));
       for (const RunningUnit& unit : residuals.units) {

@@ -5,6 +5,9 @@
 
 namespace zomara {
 
+/// This many samples show whether a bus swings.
+inline constexpr int min_swing_count = 4;
+
 struct LocatorInputs {
   /// The units that were online before the disturbance, with their telemetry if it is usable.
   std::vector<std::pair<std::uint32_t, std::optional<PowerEstimate>>> outputs;

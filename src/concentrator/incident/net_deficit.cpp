@@ -48,6 +48,12 @@ bool undoes_drop(const std::deque<Disturbance>& disturbances, const Disturbance&
          std::min(recent_mw, std::abs(net_mw)) < loss.location->flow_mw / 3;
 }
 
+/// A surplus that neither the flows nor the lasting balance show is the crest of an oscillation.
+bool may_be_load_drop(const Disturbance& step) {
+  return !step.location || step.drift_mw == 0 ||
+         std::min(step.location->flow_mw, step.present_mw) < step.size->mean_mw / 2;
+}
+
 /// Load that has dropped, and has neither returned nor offset a loss.
 class Surplus {
  public:
@@ -131,7 +137,8 @@ bool lacks_fall(const Disturbance& loss, const DeficitTracker& tracker) {
 /// was not seen, or is small enough for an oscillation to imitate.
 bool is_released(const Disturbance& disturbance, bool is_surplus_known,
                  const DeficitTracker& tracker, const ShedSchedule& schedule) {
-  const bool is_small = disturbance.size->mean_mw < 2.5 * tracker.get_resolution_mw();
+  const bool is_small = disturbance.size->mean_mw <
+                        (disturbance.is_in_oscillation ? 5 : 2.5) * tracker.get_resolution_mw();
   const bool must_wait =
       disturbance.is_certain_trip()
           ? is_small && !disturbance.is_tabled
@@ -189,10 +196,14 @@ void reconcile_deficit(NetDeficit& incident) {
     if (measured->mean_mw - proof_sigmas * measured->sigma_mw > incident.proven_mw &&
         mw < incident.deficit_mw) {
       mw = std::min(incident.deficit_mw, measured->mean_mw);
-      variance = incident.open_variance > 0
-                     ? std::max(mw < incident.deficit_mw ? 0 : incident.open_variance,
-                                std::pow(measured->sigma_mw, 2))
-                     : 0;
+      // The playback of a clean step keeps its own accuracy, once that measurement agrees.
+      const double sigma_mw = incident.is_clean_step() && mw == incident.deficit_mw
+                                  ? std::min(measured->sigma_mw, size_bias_share * mw)
+                                  : measured->sigma_mw;
+      variance =
+          incident.open_variance > 0
+              ? std::max(mw < incident.deficit_mw ? 0 : incident.open_variance, sigma_mw * sigma_mw)
+              : 0;
     }
     // Two steps can each claim the same loss.
     if (incident.last->swing_mw > 0) {
@@ -289,7 +300,10 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
     }
     double mw = disturbance.size->mean_mw;
     if (mw < 0) {
-      surplus.add_drop(disturbance, subtract_returned_generation(-mw, incident));
+      const double dropped_mw = subtract_returned_generation(-mw, incident);
+      if (may_be_load_drop(disturbance)) {
+        surplus.add_drop(disturbance, dropped_mw);
+      }
       mw = 0;
     } else {
       // The drop of load may have been hidden by a fault.
@@ -335,10 +349,15 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
   apply_final_measurement(tracker, incident);
   incident.shed_mw = tracker.sum_automatic_mw(incident.onset_index);
   if (incident.last->is_independent_step()) {
-    // Whatever opened beyond the earlier losses was for a deficit that no step explains.
-    incident.shed_mw =
-        std::min(incident.shed_mw, tracker.sum_automatic_mw(incident.last->first_index) +
-                                       add_tolerance(incident.deficit_mw - incident.last_mw));
+    // Whatever opened beyond the earlier losses was for a deficit that no step explains, unless
+    // the course of frequency shows none.
+    double unexplained_mw = incident.shed_mw -
+                            tracker.sum_automatic_mw(incident.last->first_index) -
+                            add_tolerance(incident.deficit_mw - incident.last_mw);
+    if (incident.measured) {
+      unexplained_mw = std::min(unexplained_mw, incident.measured->mean_mw - incident.deficit_mw);
+    }
+    incident.shed_mw -= std::max(0.0, unexplained_mw);
   }
   return incident;
 }

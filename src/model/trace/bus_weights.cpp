@@ -116,6 +116,14 @@ void BusGraph::remove_open_lines(std::span<const float> angles_rad,
   }
 }
 
+float BusGraph::find_lowest_neighbor(std::span<const float> values, std::size_t bus) const {
+  float lowest = std::nanf("");
+  for (const Neighbor& neighbor : neighbors_[bus]) {
+    lowest = std::fmin(lowest, values[neighbor.bus]);
+  }
+  return lowest;
+}
+
 double BusGraph::sum_susceptance(std::size_t bus) const {
   return std::transform_reduce(neighbors_[bus].begin(), neighbors_[bus].end(), 0.0, std::plus(),
                                [](const Neighbor& neighbor) { return neighbor.mw_per_rad; });

@@ -39,6 +39,9 @@ class BusGraph {
                          float min_rad, std::span<float> exports_mw,
                          std::span<float> exports_mvar) const;
 
+  /// The least of `values` among the neighbours of `bus`, or NaN if none has a value.
+  float find_lowest_neighbor(std::span<const float> values, std::size_t bus) const;
+
   /// The MW that `bus` exports for each radian of its own angle.
   double sum_susceptance(std::size_t bus) const;
 

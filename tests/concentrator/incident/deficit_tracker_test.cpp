@@ -138,6 +138,20 @@ TEST(KnownIssueDeficitTracker, SizesAddedLoadWithinTheTolerance) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(largest_mw, 110), "");
 }
 
+TEST(DeficitTracker, KeepsASmallLossThatAFaultFollows) {
+  for (const Duration delay : {66ms, 100ms}) {
+    std::vector<double> source_mw(40);
+    source_mw[35] = 14;
+    TrackedGrid run(source_mw);
+    run.plant.schedule_event(event_time, GenerationLoss{BusId(35), 14});
+    run.plant.schedule_event(event_time + delay, VoltageSag{BusId(13), 0.48, -1, 0.289});
+    run.run_until(event_time + 5s);
+    ASSERT_FALSE(run.tracker.get_disturbances().empty());
+    EXPECT_LE(run.tracker.get_disturbances().front().first_index, to_sample_index(event_time) + 2);
+    EXPECT_NEAR(run.sum_deficit().deficit_mw, 14, 3);
+  }
+}
+
 TEST(DeficitTracker, SumsSimultaneousTrips) {
   TrackedGrid run;
   run.plant.schedule_event(event_time, UnitTrip{UnitId(0)});
