@@ -7,7 +7,7 @@ An unreachable breaker's reading counts only if frequency has been watched since
 comparison with an empty optional was true. It is now false. An incident also took its completeness from the restore
 interlock, which knows nothing of a trip that shows only in telemetry. It now compares each unreachable breaker's last
 reading or field check with its own end. The interlock counts a unit's trip as an incident too: a shed by cut-off substations
-alone can keep frequency in the steady band. A loss of that kind that matches no unit leaves no trace at the coordinators.
+alone can keep frequency in the steady band. For a loss of that kind that matches no unit, see unseen-shed.md.
 
 Tests: `Commands.RestoreNeedsEveryBreakerReadAfterATripThatLeavesFrequencySteady`,
 `CommandRace.UnreachableSubstationLeavesTheLogIncompleteWithoutFrequency`,

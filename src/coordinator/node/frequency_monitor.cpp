@@ -8,6 +8,7 @@
 #include <fmt/core.h>
 
 #include "common/core/median.hpp"
+#include "coordinator/switching/context.hpp"
 #include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
@@ -65,6 +66,9 @@ bool FrequencyMonitor::add_trace(GridTime now, std::uint32_t concentrator,
     merge_point({time.time_since_epoch() / sample_period, std::uint64_t{1} << concentrator % 64,
                  trace.mean_hz(index), trace.min_hz(index), trace.max_hz(index),
                  trace.mean_voltage_pu(index), trace.min_voltage_pu(index)});
+    if (get_rocof_hz_per_s() < -min_fall_rate_per_s * nominal_hz_) {
+      last_fall_ = GridTime(newest_sample_ * sample_period);
+    }
   }
   if (trace.steady_since_ns() != 0) {
     monitor.add_witness(to_grid_time(trace.steady_since_ns()), time);

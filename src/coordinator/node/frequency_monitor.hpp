@@ -40,6 +40,8 @@ class FrequencyMonitor {
   /// Returns nothing without a current trace.
   std::optional<GridTime> get_steady_since(GridTime now) const;
   std::optional<GridTime> get_last_excursion() const;
+  /// Returns `SwitchingContext::last_fall`.
+  GridTime get_last_fall() const { return last_fall_; }
 
  private:
   struct Point {
@@ -64,6 +66,7 @@ class FrequencyMonitor {
   std::vector<Point> points_;  ///< A ring, by sample.
   std::int64_t first_sample_ = 0;
   std::int64_t newest_sample_ = 0;
+  GridTime last_fall_;
   GridTime deenergized_time_;        ///< Of the newest sample in which no bus had a frequency.
   Duration implausible_duration_{};  ///< Of the samples since one agreed with `nominal_hz_`.
 };

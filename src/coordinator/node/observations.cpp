@@ -285,6 +285,7 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.rocof_hz_per_s = frequency.get_rocof_hz_per_s();
   context.steady_since = frequency.get_steady_since(now);
   context.last_incident = frequency.get_last_excursion();
+  context.last_fall = frequency.get_last_fall();
   context.is_store_rolled_back = get_state().is_rolled_back();
   add_feeders(fleet, get_state(), context);
   for (const stored::Incident* incident : list_stored_incidents(get_state())) {

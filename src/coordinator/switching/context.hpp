@@ -12,6 +12,10 @@
 
 namespace zomara {
 
+/// In shares of the nominal frequency. A cut-off relay sheds nothing for a slower fall that stays
+/// in the steady band.
+inline constexpr double min_fall_rate_per_s = 0.0016;
+
 /// What the coordinator knows about one feeder.
 struct SwitchingFeeder {
   bool is_known = false;            ///< A reachable relay reads the breaker.
@@ -57,6 +61,8 @@ struct SwitchingContext {
   /// The newest opening of any cause, unit trip or excursion. Breakers must be read after it.
   std::optional<GridTime> last_incident;
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
+  /// When frequency last fell faster than `min_fall_rate_per_s`, or the epoch.
+  GridTime last_fall;
 
   const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }
 };

@@ -26,6 +26,12 @@ constexpr Duration max_log_delay = 3s;
 /// Rounds for a loss can follow its first opening for this long.
 constexpr Duration max_incident_time = 10s;
 
+/// Frequency falls for up to this long after a restore step.
+constexpr Duration max_pickup_fall_time = 3s;
+
+/// Relays shed nothing for a step of this size.
+constexpr double max_load_switching_mw = 5;
+
 /// Names the substations in which no relay reads one of `interlock.feeders`.
 void add_unreachable_substations(const SwitchingContext& context, Interlock& interlock) {
   std::set<SubstationId> substations;
@@ -40,6 +46,29 @@ void add_unreachable_substations(const SwitchingContext& context, Interlock& int
   if (!names.empty()) {
     interlock.message += " Substations that need a field check: " + join_items(names) + '.';
   }
+}
+
+/// Returns the time of a loss for which only unreachable substations may have shed, or the epoch.
+/// If it matches no unit, its only trace is a brief fall of frequency.
+GridTime find_unseen_shed(const SwitchingContext& context, const wire::SwitchingState& state) {
+  if (context.last_fall <=
+      to_grid_time(state.restore().last_switched_ns()) + max_pickup_fall_time) {
+    return {};
+  }
+  double unseen_mw = 0;  // It is ranked before every feeder that would have opened visibly.
+  for (const FeederId id : context.ranking) {
+    const SwitchingFeeder& feeder = context[id];
+    if (feeder.breaker.is_open || feeder.is_blocked || feeder.is_stuck || feeder.load_mw <= 0 ||
+        !(*context.grid)[id].is_sheddable) {
+      continue;
+    }
+    if (feeder.is_known && feeder.is_relay_reachable) {
+      break;
+    }
+    unseen_mw += feeder.is_known ? 0 : feeder.load_mw;
+  }
+  const double min_loss_mw = 2 * context.kinetic_energy_mw_s * min_fall_rate_per_s;
+  return unseen_mw > std::max(min_loss_mw, max_load_switching_mw) ? context.last_fall : GridTime();
 }
 
 }  // namespace
@@ -80,7 +109,8 @@ Interlock check_frequency_steady(const SwitchingContext& context) {
 
 Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state) {
   Interlock interlock{.name = "log_complete", .refusal_reason = "log_incomplete"};
-  const GridTime since = context.last_incident.value_or(GridTime());
+  const GridTime since =
+      std::max(context.last_incident.value_or(GridTime()), find_unseen_shed(context, state));
   const std::vector<GridTime> confirmation_times = list_confirmation_times(*context.grid, state);
   const std::vector<FeederId> closing = list_unseen_closings(context, state);
   std::size_t unread_count = 0;

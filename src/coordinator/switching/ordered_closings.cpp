@@ -51,6 +51,11 @@ bool record_ordered_closings(const SwitchingContext& context, wire::SwitchingSta
     const OrderResult result = get_result(order, context, state);
     if (result == OrderResult::obeyed) {
       program.set_last_ordered_ns(std::max(program.last_ordered_ns(), order.started_ns()));
+      for (wire::SwitchingProgram& replaced : *state.mutable_replaced_restores()) {
+        if (order.started_ns() < replaced.replaced_ns()) {
+          replaced.set_last_ordered_ns(std::max(replaced.last_ordered_ns(), order.started_ns()));
+        }
+      }
     } else if (result == OrderResult::unknown) {
       *state.add_ordered_closings() = std::move(order);
     }

@@ -18,6 +18,12 @@ namespace {
 /// From the expiry of an order until a reading shows whether the breaker obeyed it.
 constexpr Duration confirmation_timeout = 600ms;
 
+// These keep `replaced_restores` under 100 KB.
+constexpr int max_replaced_count = 32;
+constexpr int max_replaced_target_count = 128;
+/// A request is answered within this time of its restore's end, unless a closing is unread.
+constexpr Duration replaced_retention = 60s;
+
 /// Fixes the openings that `command` may undo. An unreachable relay's opening is among them, in
 /// case the relay returns while the restore runs. So is an ordered opening whose report may be in
 /// transit.
@@ -147,12 +153,50 @@ SwitchingResult join_restore(const wire::SwitchingProgram& program, const Switch
   return make_pending_result();
 }
 
+/// Returns `state` with `replaced` as its restore, and without the orders of later ones.
+wire::SwitchingState select_replaced_restore(wire::SwitchingState state,
+                                             const wire::SwitchingProgram& replaced) {
+  *state.mutable_restore() = replaced;
+  auto& orders = *state.mutable_ordered_closings();
+  orders.erase(std::remove_if(
+                   orders.begin(), orders.end(),
+                   [&](const auto& order) { return order.started_ns() >= replaced.replaced_ns(); }),
+               orders.end());
+  return state;
+}
+
+/// Appends the restore to `replaced_restores`, and removes those that no request can await.
+void record_replaced_restore(const SwitchingContext& context, wire::SwitchingState& state) {
+  auto& programs = *state.mutable_replaced_restores();
+  for (auto program = programs.begin(); program != programs.end();) {
+    const bool is_old = programs.size() >= max_replaced_count ||
+                        context.now - to_grid_time(program->replaced_ns()) > replaced_retention;
+    const bool has_order = std::ranges::any_of(state.ordered_closings(), [&](const auto& order) {
+      return program->started_ns() <= order.started_ns() &&
+             order.started_ns() < program->replaced_ns();
+    });
+    program = is_old && !has_order ? programs.erase(program) : std::next(program);
+  }
+  wire::SwitchingProgram& program = *programs.Add() = state.restore();
+  program.set_replaced_ns(to_nanoseconds(context.now));
+  program.clear_step();  // `ordered_closings` has its orders.
+  if (is_running(program)) {
+    end_program(program, wire::PROGRAM_COMPLETED);
+  }
+  auto& targets = *program.mutable_pending();
+  targets.erase(targets.begin() + std::min(targets.size(), max_replaced_target_count),
+                targets.end());
+}
+
 /// The previous restore's last step may still close breakers, so `program` waits for it.
 void replace_restore(wire::SwitchingProgram program, const SwitchingContext& context,
                      wire::SwitchingState& state) {
   if (state.restore().has_step()) {
     record_closings(context, state);
     *program.mutable_step() = state.restore().step();
+  }
+  if (state.restore().status() != wire::PROGRAM_NONE) {
+    record_replaced_restore(context, state);
   }
   program.set_last_switched_ns(state.restore().last_switched_ns());
   *state.mutable_restore() = std::move(program);
@@ -212,6 +256,34 @@ std::optional<SwitchingResult> describe_end(const SwitchingContext& context,
       feeders);
 }
 
+/// Returns the outcome of a request that started or joined `state.restore()`.
+std::optional<SwitchingResult> find_program_outcome(GridTime request_time,
+                                                    const SwitchingContext& context,
+                                                    const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  const auto is_closed = [&](const wire::SwitchTarget& target) {
+    return has_obeyed(target, BreakerOperation::close, context);
+  };
+  const bool has_joined = to_grid_time(program.started_ns()) < request_time;
+  if (has_closed_since(program, request_time) ||
+      (!has_joined && std::ranges::any_of(program.pending(), is_closed))) {
+    return describe_start(context, state);
+  }
+  const bool has_timed_out = to_grid_time(program.last_requested_ns()) < request_time;
+  if ((is_running(program) && !has_timed_out) || program.has_step() ||
+      !list_unseen_closings(context, state, request_time).empty() ||
+      context.now <
+          std::max(request_time, to_grid_time(program.last_step_ns())) + confirmation_timeout) {
+    return std::nullopt;
+  }
+  if (is_running(program)) {
+    return make_refusal("restore_in_progress",
+                        "An earlier restore of the same feeders continues. " +
+                            find_restore_wait(context, state).value_or(ProgramWait()).message);
+  }
+  return describe_end(context, state);
+}
+
 }  // namespace
 
 SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin& origin,
@@ -252,28 +324,12 @@ SwitchingResult start_restore(const RestoreCommand& command, const CommandOrigin
 std::optional<SwitchingResult> find_restore_outcome(GridTime request_time,
                                                     const SwitchingContext& context,
                                                     const wire::SwitchingState& state) {
-  const wire::SwitchingProgram& program = state.restore();
-  const auto is_closed = [&](const wire::SwitchTarget& target) {
-    return has_obeyed(target, BreakerOperation::close, context);
-  };
-  const bool has_joined = to_grid_time(program.started_ns()) < request_time;
-  if (has_closed_since(program, request_time) ||
-      (!has_joined && std::ranges::any_of(program.pending(), is_closed))) {
-    return describe_start(context, state);
+  for (const wire::SwitchingProgram& replaced : state.replaced_restores()) {
+    if (request_time < to_grid_time(replaced.replaced_ns())) {
+      return find_program_outcome(request_time, context, select_replaced_restore(state, replaced));
+    }
   }
-  const bool has_timed_out = to_grid_time(program.last_requested_ns()) < request_time;
-  if ((is_running(program) && !has_timed_out) || program.has_step() ||
-      !list_unseen_closings(context, state, request_time).empty() ||
-      context.now <
-          std::max(request_time, to_grid_time(program.last_step_ns())) + confirmation_timeout) {
-    return std::nullopt;
-  }
-  if (is_running(program)) {
-    return make_refusal("restore_in_progress",
-                        "An earlier restore of the same feeders continues. " +
-                            find_restore_wait(context, state).value_or(ProgramWait()).message);
-  }
-  return describe_end(context, state);
+  return find_program_outcome(request_time, context, state);
 }
 
 }  // namespace zomara

@@ -250,7 +250,11 @@ wire::SwitchingState parse_switching_state(std::string_view bytes, const Grid& g
     throw InputError("the stored switching state has format version {}; expected 1 to {}",
                      state.format_version(), format_version);
   }
-  for (const wire::SwitchingProgram* program : {&state.restore(), &state.manual_shed()}) {
+  std::vector programs = {&state.restore(), &state.manual_shed()};
+  for (const wire::SwitchingProgram& program : state.replaced_restores()) {
+    programs.push_back(&program);
+  }
+  for (const wire::SwitchingProgram* program : programs) {
     validate_feeder_fields(program->pending(), grid);
     validate_feeder_fields(program->step().targets(), grid);
     validate_feeders(program->failed_feeders(), grid);

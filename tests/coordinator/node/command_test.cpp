@@ -141,6 +141,15 @@ TEST_F(Commands, RestoreNeedsEveryBreakerReadAfterATripThatLeavesFrequencySteady
   EXPECT_EQ(request_restore(), "log_incomplete");
 }
 
+TEST_F(Commands, RestoreNeedsTheCheapestBreakersReadAfterAFallWithinTheSteadyBand) {
+  shed_feeder_and_wait(35s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  frequency_hz = 49.9;
+  run_for(20s);
+  EXPECT_EQ(request_restore(), "log_incomplete");
+}
+
 TEST_F(Commands, FieldCheckIsAuditedAndPermitsARestore) {
   feeders[7].is_read = false;
   shed_feeder_and_wait(35s);

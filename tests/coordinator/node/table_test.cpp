@@ -368,6 +368,19 @@ TEST_F(Tables, SlowDeviceIsSilentAndUnreachableDeviceIsDisarmed) {
   EXPECT_EQ(rows[1].state(), wire::FEEDER_ARMED);
 }
 
+TEST_F(Tables, SlowDeviceDoesNotDisarmACutOffRelayBeforeItsTableExpires) {
+  feeders[1].is_read = feeders[1].is_reporting = false;
+  wire::Message message;
+  message.mutable_device_fault()->set_kind(wire::DEVICE_BREAKER);
+  message.mutable_device_fault()->add_feeders(1);
+  for (int second = 0; second < 27; ++second) {
+    CoordinatorOutput output;
+    get_leader().handle_message(now, {Role::devices, 0}, message, output);
+    run_for(1s);
+    ASSERT_NE(rows[1].state(), wire::FEEDER_DISARMED) << second;
+  }
+}
+
 TEST(LargeFleet, StoresATableInThreeBytesAFeederAndLogsACutInOneWrite) {
   TestCluster cluster(load_grid({}, 10'000));
   cluster.run_until_table();

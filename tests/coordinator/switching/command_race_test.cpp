@@ -214,6 +214,33 @@ TEST_F(CommandRace, RestoreThatJoinsTheLastStepOfAnAmountIsRefusedAsInProgress) 
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4));
 }
 
+TEST_F(CommandRace, UnansweredRestoreKeepsItsOutcomeWhenAnotherReplacesIt) {
+  stuck_feeders = {5};
+  const GridTime first_time = context.now;
+  apply_command(RestoreCommand{.feeders = to_feeders({5})});
+  while (!apply_command(RestoreCommand{.feeders = to_feeders({4})}).is_accepted) {
+    advance_time(100ms);
+    ASSERT_FALSE(find_restore_outcome(first_time, context, state));
+  }
+  const GridTime second_time = context.now;
+  advance_time(5s);
+  EXPECT_EQ(find_restore_outcome(first_time, context, state).value().reason, "feeders_unavailable");
+  EXPECT_TRUE(find_restore_outcome(second_time, context, state).value().is_accepted);
+}
+
+TEST_F(CommandRace, FallOfFrequencyNeedsAReadingOfUnreachableFeedersThatRankFirst) {
+  for (const int index : {8, 9, 10, 11}) {
+    context.feeders[index].is_known = context.feeders[index].is_relay_reachable = false;
+    context.feeders[index].read_time = context.now - 40s;
+  }
+  context.last_fall = context.now - 35s;
+  EXPECT_TRUE(check_log_complete(context, state).is_satisfied);
+  context.ranking = to_feeders({0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 6, 7});
+  EXPECT_EQ(apply_command(RestoreCommand{}).reason, "log_incomplete");
+  state.mutable_restore()->set_last_switched_ns(to_nanoseconds(context.last_fall - 1s));
+  EXPECT_TRUE(check_log_complete(context, state).is_satisfied);
+}
+
 TEST(KnownIssueSwitching, RestoreFindsABreakerThatIsOperableOnlyBriefly) {
   SwitchingFixture fixture;
   fixture.stuck_feeders = {1, 2, 3, 4, 5};
