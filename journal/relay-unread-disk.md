@@ -7,7 +7,10 @@
   empty disk or a truncated write-ahead log was not detected at all.
 - **Fix:** The block and shadow mode have a second copy in the host's runtime directory, which wins at a start. A failed read is
   repeated. `SQLITE_ERROR` counts as damage, because a damaged schema gave it and the file was never replaced.
-- **Not fixable:** If the host restarts too, the disk is lost and no table arrives, the relay has the same inputs as a new relay of
+- **Second fix:** A power loss restarts the host and is also the likeliest cause of a damaged database. The block therefore has a
+  third copy, in a synced file outside the relay's directory. The later expiry wins. It has only a unit test,
+  `BlockOutlastsTheLossOrDamageOfTheDataDirectory`.
+- **Not fixable:** If the host restarts, its whole disk is lost and no table arrives, the relay has the same inputs as a new relay of
   an unprotected feeder, which must trip.
 - **Cost:** One page of shared memory for each relay.
 - **Tests:** SettingsCopy, `LockedFileIsReadOnceItIsFree`, `DamagedSchemaIsReplaced`, `BlockFromADiskThatIsReadLate*`.

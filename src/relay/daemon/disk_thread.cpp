@@ -1,19 +1,24 @@
 #include "relay/daemon/disk_thread.hpp"
 
+#include <fstream>
+
 #include <spdlog/spdlog.h>
 
+#include "common/input/files.hpp"
 #include "common/transport/scheduling.hpp"
 #include "relay/log/disk_writer.hpp"
+#include "relay/node/operator_block.hpp"
 
 namespace zomara {
 
 DiskThread::DiskThread(const std::filesystem::path& data_directory,
                        std::function<void()> notify_completion)
     : path_(data_directory / relay_database_name),
+      block_path_(path_.parent_path().string() + ".block"),
       notify_completion_(std::move(notify_completion)) {}
 
 void DiskThread::start_read() {
-  const auto promise = std::make_shared<std::promise<std::optional<DiskContents>>>();
+  const auto promise = std::make_shared<std::promise<ReadResult>>();
   contents_ = promise->get_future();
   worker_.post_task([this, promise] {
     std::error_code error;
@@ -22,7 +27,9 @@ void DiskThread::start_read() {
                                  confirmed_contents_ = database.read_contents();
                                })
                              : !error;
-    promise->set_value(is_read ? std::optional(confirmed_contents_) : std::nullopt);
+    ReadResult result{is_read ? confirmed_contents_ : DiskContents(), is_read};
+    merge_block_copy(result.contents);
+    promise->set_value(std::move(result));
     set_thread_priority(ThreadPriority::background);
     // Creating or rewriting the file takes several syncs, for which the start does not wait.
     access_database(&RelayDatabase::rewrite_inherited_log);
@@ -43,15 +50,39 @@ std::optional<DiskContents> DiskThread::poll_late_contents() {
   if (!contents_.valid() || contents_.wait_for(0s) != std::future_status::ready) {
     return std::nullopt;
   }
-  std::optional<DiskContents> contents = contents_.get();
-  if (!contents) {
+  ReadResult result = contents_.get();
+  if (!result.has_database) {
     start_read();
   }
-  return contents;
+  return result.has_database || !result.contents.empty() ? std::optional(std::move(result.contents))
+                                                         : std::nullopt;
+}
+
+void DiskThread::merge_block_copy(DiskContents& contents) const {
+  std::int64_t expiry_ns = 0;
+  std::ifstream(block_path_) >> expiry_ns;
+  if (expiry_ns > read_integer(contents, OperatorBlock::disk_key)) {
+    contents[OperatorBlock::disk_key] = std::to_string(expiry_ns);
+    contents.try_emplace(disk_format_key, std::to_string(disk_format_version));
+  }
+}
+
+void DiskThread::save_block_copy(const DiskWrite& write) {
+  DiskContents changes;
+  apply_write(write, changes);
+  try {
+    if (changes.contains(OperatorBlock::disk_key)) {
+      std::filesystem::create_directories(block_path_.parent_path());
+      write_durable_file(block_path_, changes.at(OperatorBlock::disk_key));
+    }
+  } catch (const std::runtime_error& error) {
+    log_failure(error.what());
+  }
 }
 
 void DiskThread::start_write(DiskWrite write) {
   worker_.post_task([this, write = std::move(write)] {
+    save_block_copy(write);
     const bool is_durable =
         access_database([&](RelayDatabase& database) { database.write_changes(write); });
     if (is_durable) {

@@ -28,7 +28,7 @@ class DiskThread {
   DiskContents load_contents(Duration timeout);
 
   /// If `load_contents` could not read the disk, returns its contents once a later attempt has. A
-  /// call that finds a failed attempt starts the next.
+  /// call that finds a failed attempt starts the next, and returns at most the copy of the block.
   std::optional<DiskContents> poll_late_contents();
 
   void start_write(DiskWrite write);
@@ -39,7 +39,16 @@ class DiskThread {
  private:
   enum class Completion : std::uint8_t { none, durable, failed };
 
+  struct ReadResult {
+    DiskContents contents;
+    bool has_database = false;
+  };
+
   void start_read();
+  /// Adds the block in `block_path_` to `contents`, unless they have a longer one.
+  void merge_block_copy(DiskContents& contents) const;
+  /// A failure is only logged, because `write` can hold openings, which need only the database.
+  void save_block_copy(const DiskWrite& write);
   /// Opens the database if needed and calls `operation`. Returns false after any failure.
   bool access_database(const std::function<void(RelayDatabase&)>& operation);
   void open_database();
@@ -47,9 +56,11 @@ class DiskThread {
   void log_failure(const std::string& cause);
 
   std::filesystem::path path_;
+  /// A copy of the operator's block outside the data directory, which outlasts its loss or damage.
+  std::filesystem::path block_path_;
   std::function<void()> notify_completion_;
   std::atomic<Completion> completion_ = Completion::none;
-  std::future<std::optional<DiskContents>> contents_;  ///< Valid until a read has succeeded.
+  std::future<ReadResult> contents_;  ///< Valid until a read has succeeded.
 
   // Only the worker uses these.
   std::optional<RelayDatabase> database_;

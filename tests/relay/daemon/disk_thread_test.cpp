@@ -141,6 +141,25 @@ TEST_F(DiskThreadTest, LockedFileIsReadOnceItIsFree) {
   EXPECT_FALSE(thread->poll_late_contents());
 }
 
+TEST_F(DiskThreadTest, BlockOutlastsTheLossOrDamageOfTheDataDirectory) {
+  const auto restart_thread = [&] {
+    thread.emplace(directory / "relay-3", [] {});
+    return thread->load_contents(60s);
+  };
+  for (const std::string expiry_ns : {"9", "8", "0"}) {
+    restart_thread();
+    thread->start_write({{"format", "1"}, {"blocked_until_ns", expiry_ns}});
+    ASSERT_TRUE(wait_until([&] { return thread->take_completion().value_or(false); }));
+    thread.reset();
+    std::filesystem::remove_all(directory / "relay-3");
+    if (expiry_ns == "8") {
+      std::filesystem::create_directory(directory / "relay-3");
+      write_file(directory / "relay-3" / relay_database_name, std::string(4096, 'x'));
+    }
+    EXPECT_EQ(restart_thread()["blocked_until_ns"], expiry_ns == "0" ? "" : expiry_ns);
+  }
+}
+
 TEST(SettingsCopy, ReplacesTheSettingsOfAnEmptyOrOldDisk) {
   const TemporaryDirectory directory;
   SettingsCopy copy(directory.get_path(), FeederId{3});
