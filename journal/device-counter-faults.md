@@ -10,7 +10,7 @@
 - **A tester broke the first version:** any change of the counter supported an open contact, so a restarting device whose counters
   also read 0 logged 12 openings. Only a step of 1 does now.
 - **Not fixable:** Without load measurements, a counter that goes from 57 to 1 is either a reset and an opening, or a
-  replacement that was tested once. None is counted. Without a counter, load that stops and returns between two polls may be
-  the customers' own doing. A breaker that is open at the first start gives the same inputs as one that opened while its host was
+  replacement that was tested once. None is counted.
+  A breaker that is open at the first start gives the same inputs as one that opened while its host was
   down and lost its disk, which must be logged; so it has one entry, with no time.
 - **Tests:** BreakerTrackerTest, ContactDebouncer, `LateExternalOpeningHasItsEarlierLoadAndNoTime`.

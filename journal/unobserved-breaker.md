@@ -24,6 +24,9 @@ would have closed onto the same fault again.
   The load covers only polls that wait behind writes, or every shed on a slow device would need names.
 - Rewriting the log's cause. The entry is true of the opening that it describes.
 
+**What remains.** A closing and an opening within one poll interval of under 0.5 s (1 s across a failover), with no
+counter and no measured load. Any polling has such an interval, and flagging all of them would end `restore --all`.
+
 **Cost.** Without a counter, each device outage over 0.5 s and each restart of a host makes its open feeders need
 `restore --feeders`. A gap after the request makes the operator repeat it. The process bus has one more flag, a command one more
 field, and the API one more exclusion.

@@ -14,6 +14,15 @@ namespace {
 constexpr Duration counter_settling_time = 500ms;
 /// A larger step, modulo 65,536, is a counter that was reset or replaced.
 constexpr std::uint16_t max_counter_step = 100;
+/// How late contacts can be, once the load and a trip or the counter show an opening.
+constexpr Duration max_contact_delay = 3s;
+/// A counter that has not followed the contacts within this time has missed the opening.
+constexpr Duration max_counter_delay = 3s;
+/// A stream connects within this time, unless it is down.
+constexpr Duration first_sample_timeout = 6s;
+constexpr Duration max_device_start_time = 10s;
+/// It outlasts the attempts of one step of a manual shed.
+constexpr Duration max_retry_time = 10s;
 /// Close commands with shorter intervals repeat one order, which gets one pulse.
 constexpr Duration close_lockout_time = 2s;
 /// Without a counter, a breaker that reads open after a pulse may have closed onto a fault. This
@@ -72,25 +81,21 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   }
   has_polling_gap_ |= now - read_time_ > device_timeout;
   const std::uint32_t count = record_.movement_count;
-  record_.movement_count = move_to_position(count, reading.is_open);
-  first_read_count_ = first_read_count_.value_or(record_.movement_count);
-  if (reading.is_open && record_.movement_count != count) {
-    describe_opening(first_read_time);
-  } else if (reading.is_open && !reading.counter && has_reclosed_unread()) {
-    // The breaker closed and opened again between two polls.
-    record_.movement_count += 2;
-    record_.is_opening_explained = is_opening_timed_ = false;
+  apply_position(now, first_read_time, reading);
+  if (reading_ && reading_->counter && reading.counter) {
+    const std::uint16_t step = *reading.counter - *reading_->counter;
+    has_counter_jumped_ |= step > 1 + (now - request_time_) / CurrentMonitor::min_reclosing_time;
   }
   record_.is_unobserved =
       reading.is_open && (record_.is_unobserved || may_have_reopened(now, reading));
   if (std::exchange(reading_, reading) != reading) {
     stable_since_ = now;
-  } else if (reading.counter && is_confirmed_ && now - stable_since_ >= counter_settling_time) {
+  } else if (reading.counter && is_confirmed_ && is_counter_settled(now)) {
     if (is_counter_ahead()) {
       unknown_until_sample_ = read_time_;
     }
-    has_polling_gap_ = false;
     apply_counter(now, *reading.counter);
+    has_polling_gap_ = has_counter_jumped_ = false;
   }
   if (record_.movement_count != count) {
     previous_count_ = count;
@@ -103,9 +108,51 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   resolve_command(now, record_.movement_count != count);
 }
 
-bool BreakerTracker::has_reclosed_unread() const {
-  // Samples are later than polls, so the load can have flowed before the previous poll too.
-  const GridTime time = std::max(earlier_read_time_, movement_time_);
+void BreakerTracker::add_measurement(GridTime time, const Measurement& measurement) {
+  const std::optional<GridTime> opening_time = current_.add_sample(time, measurement);
+  // The load of an opening that is already counted can stop just after that.
+  const GridTime counted_until = std::max(observed_time_, movement_time_) +
+                                 (record_.movement_count % 2 == 1 ? max_interruption_delay : 0s);
+  unread_reclosing_count_ += opening_time > counted_until ? 1 : 0;
+  // Counting during the outage saves the evidence, which a failover would lose.
+  if (is_confirmed_ && time - observed_time_ > device_timeout) {
+    const bool has_reopened = current_.is_interruption_abrupt() && has_reclosed_unread(true);
+    add_unread_openings(time, unread_reclosing_count_ + (has_reopened ? 1 : 0));
+  }
+}
+
+void BreakerTracker::add_unread_openings(GridTime time, std::uint32_t opening_count) {
+  unread_reclosing_count_ = 0;
+  if (opening_count > 0) {
+    record_.movement_count += 2 * opening_count;
+    record_.is_opening_explained = is_opening_timed_ = false;
+    movement_time_ = time;
+  }
+}
+
+void BreakerTracker::apply_position(GridTime now, GridTime first_read_time,
+                                    const BreakerReading& reading) {
+  const bool is_after_gap = now - read_time_ > device_timeout;
+  const bool has_opened = reading.is_open && record_.movement_count % 2 == 0;
+  // The load counts even with a counter, which misses the openings while its device has no power.
+  const bool has_reopened =
+      reading.is_open && (is_after_gap || !reading.counter) && has_reclosed_unread(is_after_gap);
+  record_.movement_count = move_to_position(record_.movement_count, reading.is_open);
+  first_read_count_ = first_read_count_.value_or(record_.movement_count);
+  if (has_opened) {
+    describe_opening(first_read_time);
+  }
+  add_unread_openings(
+      now, (is_after_gap && is_confirmed_ ? unread_reclosing_count_ : 0) + (has_reopened ? 1 : 0));
+}
+
+bool BreakerTracker::has_reclosed_unread(bool is_after_gap) const {
+  if (record_.movement_count % 2 == 0) {
+    return false;
+  }
+  // Samples are later than polls, so the load can have flowed before the previous polls too.
+  const GridTime time =
+      std::max(earlier_read_time_ - (is_after_gap ? max_interruption_delay : 0s), movement_time_);
   // After a failover, the first samples can precede an opening that the previous gateway read.
   return reading_ ? current_.has_pulsed_since(time, sample_period)
                   : is_confirmed_ && current_.has_pulsed_since(time, max_interruption_delay);
@@ -132,22 +179,40 @@ bool BreakerTracker::may_have_reopened(GridTime now, const BreakerReading& readi
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
-  const bool is_counted = reading_ && reading_->counter &&
-                          reading.counter == static_cast<std::uint16_t>(*reading_->counter + 1);
-  const bool is_unsupported = !pending_ && reading.is_open && reading_ && !reading_->is_open &&
-                              !is_counted && !is_counter_ahead() && !find_interruption_time();
   const GridTime start_time = debounce_start_.value_or(now);
+  const BreakerState state = to_breaker_state(record_.movement_count);
+  const bool is_counted =
+      reading.counter &&
+      (reading_
+           ? reading_->counter == static_cast<std::uint16_t>(*reading.counter - 1)
+           : matches_baseline(record_.baseline, *reading.counter, {state.operation_count + 1}));
+  const bool is_unsupported = !state.is_open && !pending_ && !is_counted && !is_counter_ahead() &&
+                              !find_interruption_time();
+  const bool has_load_returned =
+      state.is_open && current_.is_flowing(now) && !current_.has_flowed_since(movement_time_, now);
+  // A gateway's first poll precedes its first sample.
+  const bool may_carry_load =
+      current_.is_flowing(now) ||
+      (!reading_ && current_.awaits_first_sample() && now - start_time < first_sample_timeout);
   // A device that restarts can report all its inputs as 0.
+  const bool may_be_starting = !reading.has_two_contacts && reading.counter == 0 &&
+                               !current_.has_stayed_idle_since(now, now);
+  const bool may_be_refuted_by_counter =
+      reading.counter && (reading_ || record_.baseline) &&
+      now - start_time < (may_be_starting ? max_device_start_time : counter_settling_time);
   const bool is_doubted =
-      is_unsupported && ((!reading.has_two_contacts && current_.is_flowing(now)) ||
-                         (reading.counter && now - start_time < counter_settling_time));
+      reading.is_open &&
+      ((!reading.has_two_contacts && (has_load_returned || (is_unsupported && may_carry_load))) ||
+       (is_unsupported && may_be_refuted_by_counter));
   debounce_start_ = is_doubted ? std::optional(start_time) : std::nullopt;
   return is_doubted;
 }
 
 std::optional<GridTime> BreakerTracker::find_interruption_time() const {
   const std::optional<GridTime> time = current_.get_interruption_time();
-  return time > request_time_ - device_timeout ? time : std::nullopt;
+  const bool is_explained = time && pending_ && pending_->explains_opening(*time);
+  return time > request_time_ - (is_explained ? max_contact_delay : device_timeout) ? time
+                                                                                    : std::nullopt;
 }
 
 bool BreakerTracker::has_trip_interrupted_load() const {
@@ -163,7 +228,10 @@ bool BreakerTracker::is_interrupted() const {
 
 void BreakerTracker::describe_opening(GridTime read_time) {
   const GridTime time = std::min(read_time, find_interruption_time().value_or(read_time));
-  record_.is_opening_explained = pending_ && pending_->explains_opening(time);
+  // A manual shed repeats its pulse for seconds, during which a crew can open a stuck breaker.
+  record_.is_opening_explained = pending_ && pending_->explains_opening(time) &&
+                                 (pending_->command.mode != TripMode::operator_command ||
+                                  time <= first_trip_deadline_.value_or(time));
   observed_time_ = record_.is_opening_explained ? std::max(observed_time_, time) : observed_time_;
   is_opening_timed_ = read_time - std::min(request_time_, time) <= max_timing_error;
 }
@@ -172,13 +240,17 @@ void BreakerTracker::resolve_command(GridTime now, bool has_moved) {
   if (has_moved) {
     close_lockout_end_ = record_.close_time = {};
   }
+  if (has_moved || now - first_trip_deadline_.value_or(now) > max_retry_time) {
+    first_trip_deadline_.reset();
+  }
   if (!pending_) {
     return;
   }
   if (pending_->result == WriteResult::unanswered) {
     pending_->execution_time = pending_->execution_time.value_or(now);
   }
-  if (has_moved && pending_->invalidates_reading(change_time_, now)) {
+  if (has_moved &&
+      (pending_->invalidates_reading(change_time_, now) || has_trip_interrupted_load())) {
     unknown_until_sample_ = change_time_;
   }
   if (has_moved || (request_time_ > pending_->get_deadline() && !has_trip_interrupted_load())) {
@@ -214,6 +286,9 @@ void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
   pending_->result = result;
   pending_->execution_time =
       result == WriteResult::acknowledged ? std::optional(now) : std::nullopt;
+  if (pending_->command.operation == BreakerOperation::open && pending_->execution_time) {
+    first_trip_deadline_ = first_trip_deadline_.value_or(now + max_travel_time);
+  }
   if (pending_->command.operation == BreakerOperation::close) {
     const bool is_sent = result != WriteResult::unsent;
     record_.close_time = is_sent ? now : GridTime();
@@ -283,24 +358,44 @@ bool BreakerTracker::is_counter_ahead() const {
                                          to_breaker_state(record_.movement_count).operation_count;
 }
 
+bool BreakerTracker::is_counter_settled(GridTime now) const {
+  const bool may_lead_contacts = record_.movement_count % 2 == 0 && is_counter_ahead() &&
+                                 current_.has_stayed_idle_since(now, now);
+  return now - stable_since_ >= (may_lead_contacts ? max_contact_delay : counter_settling_time);
+}
+
+bool BreakerTracker::is_counter_restored(std::uint16_t counter, std::uint32_t opening_count) const {
+  const bool may_have_opened = has_polling_gap_ || record_.close_time != GridTime();
+  return (opening_count > 1 || !may_have_opened) &&
+         matches_baseline(record_.previous_baseline, counter,
+                          to_breaker_state(record_.movement_count));
+}
+
 /// Adds the openings that were reclosed between two polls.
 void BreakerTracker::apply_counter(GridTime now, std::uint16_t counter) {
   BreakerState state = to_breaker_state(record_.movement_count);
   CounterBaseline baseline{counter, state.operation_count};
   if (record_.baseline) {
     const std::uint16_t step = counter - record_.baseline->counter;
-    if (step > 1 && matches_baseline(baseline_before_reset_, counter, state)) {
-      baseline_before_reset_.reset();
-    } else if (step > max_counter_step) {
-      baseline_before_reset_ = record_.baseline;
+    const std::uint32_t device_count = record_.baseline->operation_count + step;
+    const bool is_ahead = device_count > state.operation_count;
+    if (is_ahead && is_counter_restored(counter, device_count - state.operation_count)) {
+      record_.previous_baseline.reset();
+      // A crew's closing onto a fault can be shorter than a poll interval, and also adds 1.
+      record_.is_unobserved |= state.is_open && step == 1;
+    } else if (step > max_counter_step || (step > 1 && has_counter_jumped_)) {
+      record_.previous_baseline = record_.baseline;
       // A replacement's counter need not start from 0, so only the load confirms its openings.
       const std::uint32_t interruption_count =
           current_.get_interruption_count() - baseline_interruption_count_;
       baseline.operation_count =
           std::max(state.operation_count, record_.baseline->operation_count +
                                               std::min<std::uint32_t>(counter, interruption_count));
-    } else if (step <= 1 || !current_.has_flowed_since(baseline_time_, now)) {
-      baseline.operation_count = record_.baseline->operation_count + step;
+    } else if (device_count < state.operation_count && now - stable_since_ >= max_counter_delay) {
+      record_.previous_baseline = record_.baseline;
+    } else if (!is_ahead || !current_.has_flowed_since(
+                                baseline_time_ - (step == 1 ? max_counter_delay : 0s), now)) {
+      baseline.operation_count = device_count;
     }
   }
   if (baseline.operation_count > state.operation_count) {

@@ -40,6 +40,9 @@ struct CounterRecord {
   /// By `BreakerOperation`: whether its coil may be on.
   std::array<bool, 2> is_coil_on{};
   bool is_unobserved = false;  ///< See `Sample::unobserved_breakers`.
+  /// The baseline before the newest reset, preset or uncounted opening. The counter can return to
+  /// it.
+  std::optional<CounterBaseline> previous_baseline;
 
   bool operator==(const CounterRecord&) const = default;
 };
@@ -63,9 +66,7 @@ class BreakerTracker {
   /// Discards a baseline that was read from another register than `counter_id`, which is not 0.
   void set_counter_id(std::uint32_t counter_id);
 
-  void add_measurement(GridTime time, const Measurement& measurement) {
-    current_.add_sample(time, measurement);
-  }
+  void add_measurement(GridTime time, const Measurement& measurement);
 
   /// `poll_duration` is the time since the poll's first request.
   void add_reading(GridTime now, const BreakerReading& reading, Duration poll_duration = {});
@@ -106,6 +107,12 @@ class BreakerTracker {
   bool accepts_command(GridTime now, const BreakerCommand& command) const;
 
  private:
+  /// Counts the movements that `reading` and the load show. `first_read_time` precedes debouncing.
+  void apply_position(GridTime now, GridTime first_read_time, const BreakerReading& reading);
+  void add_unread_openings(GridTime time, std::uint32_t opening_count);
+  bool is_counter_settled(GridTime now) const;
+  /// Whether `counter` has returned to `previous_baseline`. Otherwise it adds `opening_count`.
+  bool is_counter_restored(std::uint16_t counter, std::uint32_t opening_count) const;
   void apply_counter(GridTime now, std::uint16_t counter);
   /// Records the cause and timing of an opening that the poll of `read_time` was the first to show.
   void describe_opening(GridTime read_time);
@@ -115,12 +122,13 @@ class BreakerTracker {
   /// Whether the load stopped when the pending trip should have stopped it.
   bool has_trip_interrupted_load() const;
   /// Whether load has flowed and stopped between the recent polls.
-  bool has_reclosed_unread() const;
+  bool has_reclosed_unread(bool is_after_gap) const;
   /// Whether the breaker, which `reading` shows open, may have closed and opened again since
   /// `observed_time_`.
   bool may_have_reopened(GridTime now, const BreakerReading& reading) const;
   bool is_close_locked(GridTime now) const;
-  /// Returns true while `reading` shows an opening that no command, counter or load supports.
+  /// Returns true while `reading` shows an opening that no command, counter or load supports, or
+  /// still shows one after the load has returned.
   bool debounce_opening(GridTime now, const BreakerReading& reading);
   bool matches_state(const BreakerCommand& command) const;
   /// Whether the device's counter holds openings that `apply_counter` has yet to add.
@@ -145,14 +153,18 @@ class BreakerTracker {
   GridTime stable_since_;
   GridTime movement_time_;
   std::optional<GridTime> debounce_start_;
-  std::optional<CounterBaseline> baseline_before_reset_;
-  bool has_polling_gap_ = false;  ///< Since the counter was last applied.
-  GridTime baseline_time_;        ///< When the counter was last applied.
+  std::uint32_t unread_reclosing_count_ =
+      0;                             ///< Interruptions that began and ended since `reading_`.
+  bool has_counter_jumped_ = false;  ///< Faster than a breaker operates, since it was last applied.
+  bool has_polling_gap_ = false;     ///< Since the counter was last applied.
+  GridTime baseline_time_;           ///< When the counter was last applied.
   std::uint32_t baseline_interruption_count_ = 0;
   bool is_opening_timed_ = false;
   CurrentMonitor current_;
 
   std::optional<PendingCommand> pending_;
+  /// A breaker that opens later than this has ignored the first of the recent, acknowledged trips.
+  std::optional<GridTime> first_trip_deadline_;
   GridTime unknown_until_sample_;  ///< Delayed samples from before a movement that was read late.
   GridTime close_lockout_end_;
   bool may_repeat_close_ = false;  ///< An unchanged counter will show that the request was lost.

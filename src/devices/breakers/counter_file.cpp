@@ -17,8 +17,21 @@ std::vector<std::string_view> list_columns() {
 
 /// Files of release 0.2.0 lack these.
 std::vector<std::string_view> list_optional_columns() {
-  return {"counter_id",      "is_opening_explained", "close_s",
-          "is_trip_coil_on", "is_close_coil_on",     "is_unobserved"};
+  return {"counter_id",       "is_opening_explained", "close_s",          "is_trip_coil_on",
+          "is_close_coil_on", "is_unobserved",        "previous_counter", "previous_count"};
+}
+
+std::string format_baseline(const std::optional<CounterBaseline>& baseline) {
+  return baseline ? fmt::format("{},{}", baseline->counter, baseline->operation_count) : ",";
+}
+
+std::optional<CounterBaseline> read_baseline(const CsvRow& row, std::string_view counter_column,
+                                             std::string_view count_column) {
+  if (!row.has_value(counter_column)) {
+    return std::nullopt;
+  }
+  return CounterBaseline{static_cast<std::uint16_t>(row.get_integer(counter_column, {0, 65535})),
+                         static_cast<std::uint32_t>(row.get_integer(count_column, count_range))};
 }
 
 }  // namespace
@@ -27,13 +40,12 @@ std::string format_counter_file(const CounterRecords& records) {
   std::string text = fmt::format("{},{}\n", fmt::join(list_columns(), ","),
                                  fmt::join(list_optional_columns(), ","));
   for (const auto& [feeder, record] : records) {
-    const auto& baseline = record.baseline;
-    text += fmt::format(
-        "{},{},{},{},{},{},{:.3f},{},{}\n", format_version, to_index(feeder), record.movement_count,
-        baseline ? fmt::format("{},{}", baseline->counter, baseline->operation_count) : ",",
-        record.counter_id, record.is_opening_explained,
-        to_seconds(record.close_time.time_since_epoch()), fmt::join(record.is_coil_on, ","),
-        record.is_unobserved);
+    text +=
+        fmt::format("{},{},{},{},{},{},{:.3f},{},{},{}\n", format_version, to_index(feeder),
+                    record.movement_count, format_baseline(record.baseline), record.counter_id,
+                    record.is_opening_explained, to_seconds(record.close_time.time_since_epoch()),
+                    fmt::join(record.is_coil_on, ","), record.is_unobserved,
+                    format_baseline(record.previous_baseline));
   }
   return text;
 }
@@ -45,11 +57,8 @@ CounterRecords parse_counter_file(std::string_view text, const std::string& file
     CounterRecord& record =
         records[to_id<FeederId>(row.get_integer("feeder_index", {0, max_feeder_count}))];
     record.movement_count = row.get_integer("movement_count", count_range);
-    if (row.has_value("baseline_counter")) {
-      CounterBaseline& baseline = record.baseline.emplace();
-      baseline.counter = row.get_integer("baseline_counter", {0, 65535});
-      baseline.operation_count = row.get_integer("baseline_count", count_range);
-    }
+    record.baseline = read_baseline(row, "baseline_counter", "baseline_count");
+    record.previous_baseline = read_baseline(row, "previous_counter", "previous_count");
     if (row.has_value("close_s")) {
       record.counter_id = row.get_integer("counter_id", count_range);
       record.is_opening_explained = row.get_boolean("is_opening_explained");

@@ -167,7 +167,12 @@ class DeviceDaemon {
     if (const std::string error = bank_.get_disk_error(); !error.empty()) {
       add_host_fault(error);
     }
-    if (std::chrono::abs(clock_.get_error()) > max_clock_error) {
+    if (const Duration error = std::chrono::abs(clock_.get_error()); error > max_slewed_error) {
+      add_host_fault(
+          fmt::format("UTC is over {} s from the sample clock, which ignores it; correct UTC, or "
+                      "restart the host if UTC is right",
+                      max_slewed_error / 1s));
+    } else if (error > max_clock_error) {
       add_host_fault("UTC has stepped, and the sample clock follows it at up to 20 ms a second");
     }
     link_.send_report(now);

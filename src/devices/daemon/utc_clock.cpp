@@ -31,6 +31,9 @@ Duration measure_utc_offset() {
 }  // namespace
 
 Duration compute_clock_correction(Duration error, Duration utc, Duration elapsed) {
+  if (std::chrono::abs(error) > max_slewed_error) {
+    return {};
+  }
   const Duration time_of_day = (utc + max_leap_error) % std::chrono::days(1);
   const bool may_follow_leap = time_of_day < slow_slew_divisor * max_leap_error;
   const bool is_slow =

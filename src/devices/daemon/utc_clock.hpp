@@ -12,7 +12,7 @@ namespace zomara {
 Duration compute_clock_correction(Duration error, Duration utc, Duration elapsed);
 
 /// Derives the host's sample clock from its UTC, which PTP or NTP must keep close to the PMUs'. A
-/// step of UTC, such as a leap second, is absorbed gradually.
+/// step of UTC, such as a leap second, is absorbed gradually, up to `max_slewed_error`.
 class UtcClock {
  public:
   /// Sets the sample clock, unless an earlier process on this host has.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <map>
 #include <regex>
 
@@ -127,11 +126,18 @@ std::vector<std::string> list_exclusive_resources(const CsvRow& row, const Feede
       "feeder " + grid[points.feeder].name,
       to_lower_case(fmt::format(R"(channel "{}" of station "{}" of {})", measurement.load_channel,
                                 measurement.station, to_string(points.stream)))};
+  // Units 0 and 255 both address the TCP server itself.
+  DeviceAddress device = points.breaker_device;
+  device.id = device.id == 0 ? 255 : device.id;
   const auto add_point = [&](const ModbusPoint& point) {
-    names.push_back(
-        fmt::format("{}:{}{} of {}", table_names[to_index(point.table)], point.address,
-                    point.mask == 0xffff ? "" : fmt::format(":{}", std::countr_zero(point.mask)),
-                    to_string(points.breaker_device)));
+    const bool is_register = point.table >= ModbusTable::holding;
+    for (int bit = 0; bit < (is_register ? 16 : 1); ++bit) {
+      if ((point.mask >> bit & 1) != 0) {
+        names.push_back(fmt::format("{}:{}{} of {}", table_names[to_index(point.table)],
+                                    point.address, is_register ? fmt::format(":{}", bit) : "",
+                                    to_string(device)));
+      }
+    }
   };
   std::ranges::for_each(points.breaker.list_inputs(), add_point);
   // An unsheddable feeder's coils are never written, so no other row may name them either.

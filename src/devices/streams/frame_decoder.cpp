@@ -171,7 +171,7 @@ DecodedFrame FrameDecoder::decode_frame(const PhasorFrame& frame) const {
     }
     decoded.measurements.push_back(cause.empty() ? measurement : Measurement());
     decoded.invalid_cause = cause.empty() ? decoded.invalid_cause : cause;
-    decoded.has_configuration_flag |= (status & configuration_change_bit) != 0;
+    decoded.configuration_flag_count += (status & configuration_change_bit) != 0 ? 1 : 0;
   }
   return decoded;
 }

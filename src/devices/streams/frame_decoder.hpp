@@ -11,8 +11,10 @@ namespace zomara {
 struct DecodedFrame {
   Duration utc_time{};  ///< Since the Unix epoch.
   std::vector<Measurement> measurements;
-  std::string_view invalid_cause;       ///< Why a measurement is invalid; empty if none is.
-  bool has_configuration_flag = false;  ///< It is set for a minute around a configuration change.
+  std::string_view invalid_cause;  ///< Why a measurement is invalid; empty if none is.
+  /// The feeders whose station sets STAT bit 10, as it does for a minute around a configuration
+  /// change.
+  std::size_t configuration_flag_count = 0;
 };
 
 /// Extracts feeders' measurements from the data frames of one configuration.

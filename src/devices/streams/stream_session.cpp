@@ -10,8 +10,18 @@ namespace {
 constexpr Duration reconnection_timeout = 1s;
 /// A PMU may begin to send at a later full second.
 constexpr Duration first_frame_timeout = 5s;
+constexpr Duration min_restart_time = 2s;
 /// Allows for the error of the host's clock.
 constexpr Duration max_frame_lead = 10ms;
+
+/// After a large step of the host's UTC, the PMU agrees either with that or with the sample clock.
+Duration compute_frame_age(StreamTime now, Duration frame_time) {
+  const Duration utc_age = now.utc - frame_time;
+  const Duration grid_age = now.grid.time_since_epoch() - frame_time;
+  const bool is_utc_wrong = std::chrono::abs(utc_age - grid_age) > max_slewed_error &&
+                            std::chrono::abs(grid_age) < std::chrono::abs(utc_age);
+  return is_utc_wrong ? grid_age : utc_age;
+}
 
 }  // namespace
 
@@ -71,15 +81,21 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
 void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
                                       StreamOutput& output) {
   is_starting_ = false;
+  // A PMU that restarts with other channels or scales need not set the flag.
+  if (now.grid - std::exchange(data_time_, now.grid).value_or(now.grid) >= min_restart_time) {
+    reset_decoder(output);
+    fault_cause_ = "the PMU may have restarted, and no CFG-2 frame has followed";
+    return send_request(now, PhasorRequest::send_configuration_2, output);
+  }
   DecodedFrame decoded = decoder_->decode_frame(frame);
   // The flag falls at a change in the 2011 edition, and rises at it in the 2005 edition.
-  if (std::exchange(has_configuration_flag_, decoded.has_configuration_flag) !=
-      decoded.has_configuration_flag) {
+  if (std::exchange(configuration_flag_count_, decoded.configuration_flag_count) !=
+      decoded.configuration_flag_count) {
     reset_decoder(output);
     fault_cause_ = "the configuration changed, and no CFG-2 frame has followed";
     return send_request(now, PhasorRequest::send_configuration_2, output);
   }
-  const Duration age = now.utc - decoded.utc_time;
+  const Duration age = compute_frame_age(now, decoded.utc_time);
   if (age > max_frame_age || age < -max_frame_lead) {
     fault_cause_ = age > 0s ? fmt::format("frames arrive more than {} ms after their time stamps",
                                           max_frame_age / 1ms)
@@ -108,6 +124,7 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
 
 void StreamSession::reset_decoder(StreamOutput& output) {
   decoder_.reset();
+  data_time_.reset();
   if (address_.local_port != 0) {
     output.configuration_frame.emplace();
   }

@@ -11,6 +11,9 @@ namespace zomara {
 /// P-class PMU two frame periods, which is 80 ms at the lowest rate.
 inline constexpr Duration max_frame_age = 100ms;
 
+/// The sample clock ignores a UTC that is further from it, because slewing would take hours.
+inline constexpr Duration max_slewed_error = 60s;
+
 /// The sample clock and the host's UTC at one instant.
 struct StreamTime {
   GridTime grid;
@@ -62,7 +65,8 @@ class StreamSession {
 
   std::string buffer_;  ///< An incomplete frame.
   std::optional<FrameDecoder> decoder_;
-  bool has_configuration_flag_ = false;
+  std::size_t configuration_flag_count_ = 0;
+  std::optional<GridTime> data_time_;  ///< Of the newest data frame since the configuration.
   FreezeDetector freeze_detector_;
   Resampler resampler_{options_.nominal_hz};
   GridTime activity_time_;

@@ -25,6 +25,14 @@ struct BreakerTrackerTest : testing::Test {
     }
   }
 
+  /// Delivers each of `loads_mw` for `duration`, and no poll.
+  void run_loads(const std::vector<double>& loads_mw, Duration duration = 1s) {
+    for (const double mw : loads_mw) {
+      load_mw = mw;
+      run_for(duration);
+    }
+  }
+
   void save_record() {
     disk = format_counter_file({{FeederId{3}, tracker.get_record()}});
     tracker.mark_saved(tracker.get_record());
@@ -587,6 +595,165 @@ TEST_F(UnobservedBreakerTest, OutageBetweenATripAndItsFirstReadingIsAGap) {
   EXPECT_FALSE(accepts_close());
 }
 
+TEST_F(BreakerTrackerTest, CountsAnOpeningThatIsReclosedBetweenPollsWithoutACounter) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  run_loads({0, 2}, 400ms);
+  poll_for(1s, false);
+  EXPECT_EQ(tracker.get_record().movement_count, 2);
+  run_loads({0, 2, 0});
+  poll_for(1s, true);
+  EXPECT_EQ(get_status().state, (BreakerState{3, true}));
+  run_loads({2, 0, 2, 0});
+  poll_for(1s, true);
+  EXPECT_EQ(get_status().state, (BreakerState{5, true}));
+}
+
+TEST_F(BreakerTrackerTest, UnreadOpeningOutlastsAFailoverInTheOutage) {
+  for (const bool is_open : {false, true}) {
+    disk.clear();
+    restart_tracker();
+    load_mw = is_open ? 0 : 2;
+    tracker.confirm_state({});
+    poll_for(1s, is_open);
+    run_loads({2 - load_mw, load_mw});
+    save_record();
+    restart_tracker();
+    poll_for(1s, is_open);
+    EXPECT_EQ(tracker.get_record().movement_count, is_open ? 3 : 2);
+  }
+}
+
+TEST_F(BreakerTrackerTest, LoadThatFadesDipsOrStopsUnderAClosedReadingIsNoOpening) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  run_loads({0.2, 0, -0.2, -2});
+  run_loads({0, 2}, 100ms);
+  for (const double mw : {2, 0, 2}) {
+    load_mw = mw;
+    poll_for(1s, false);
+  }
+  EXPECT_EQ(get_status(), BreakerStatus{});
+}
+
+TEST_F(BreakerTrackerTest, LoadCountsAnUnreadOpeningOnceWhetherOrNotTheDeviceDid) {
+  load_mw = 0;
+  tracker.confirm_state({});
+  poll_for(1s, true, 7);
+  std::uint32_t expected_count = 1;
+  for (const int counter : {8, 8, 9}) {
+    run_loads({2, 0});
+    poll_for(4s, true, counter);
+    EXPECT_EQ(get_status().state.operation_count, ++expected_count);
+  }
+}
+
+TEST_F(BreakerTrackerTest, CounterThatMissedAnOpeningStillShowsTheNext) {
+  for (const Duration gap : {0s, 5s}) {
+    restart_tracker();
+    tracker.confirm_state({});
+    poll_for(1s, false, 7);
+    poll_for(5s, true, 7);
+    run_for(gap);  // Without a gap, the counter was only late.
+    poll_for(2s, true, 8);
+    EXPECT_EQ(get_status().state.operation_count, gap > 0s ? 2 : 1);
+  }
+}
+
+TEST_F(BreakerTrackerTest, CounterThatReturnsFromZeroAddsNoOpeningAcrossARestart) {
+  for (const int counter : {1, 37}) {
+    disk.clear();
+    restart_tracker();
+    tracker.confirm_state({});
+    poll_for(1s, true, counter);
+    poll_for(1s, true, 0);
+    save_record();
+    restart_tracker();
+    tracker.confirm_state({1, true});
+    poll_for(counter == 1 ? 1s : 0s, true, 0);
+    poll_for(1s, true, counter);
+    EXPECT_EQ(tracker.get_record().movement_count, 1);
+  }
+}
+
+TEST_F(BreakerTrackerTest, PresetBetweenTwoPollsAddsNoOpeningWithoutAStream) {
+  tracker.confirm_state({});
+  for (const int counter : {3, 5, 60, 160}) {
+    poll_for(1s, false, counter);
+  }
+  EXPECT_EQ(get_status(), BreakerStatus{});
+}
+
+TEST_F(BreakerTrackerTest, CounterStepAddsNoOpeningWhileLoadFlowsDespiteALostFrame) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  for (const int counter : {3, 4, 20}) {
+    run_loads({2, std::nan(""), 2}, sample_period);
+    run_for(10s);
+    poll_for(1s, false, counter);
+  }
+  EXPECT_EQ(get_status(), BreakerStatus{});
+}
+
+TEST_F(PendingCommandTest, ContactsThatLagTheCounterGiveOneExplainedOpening) {
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  load_mw = 0;
+  poll_for(1s, false, 1);
+  poll_for(sample_period, true, 1);
+  EXPECT_FALSE(tracker.get_status(now - sample_period, now).is_known);
+  poll_for(1s, true, 1);
+  EXPECT_TRUE(tracker.get_record().is_opening_explained);
+  EXPECT_EQ(get_status().state, (BreakerState{1, true}));
+}
+
+TEST_F(PendingCommandTest, RepeatedManualTripOfAStuckBreakerExplainsNoOpening) {
+  start_tracker(false);
+  for (int count = 0; count < 5; ++count) {
+    tracker.add_command(now, {.mode = TripMode::operator_command, .expiry = now + 100ms});
+    tracker.set_write_result(now, WriteResult::unanswered);
+    tracker.set_write_result(now, WriteResult::acknowledged);
+    poll_for(260ms, false, 0);
+  }
+  EXPECT_FALSE(read_opening());
+}
+
+TEST_F(BreakerTrackerTest, SuccessorDoubtsAnOpenContactUnderLoad) {
+  tracker.confirm_state({});
+  tracker.add_reading(now, {.is_open = true});  // The stream has yet to connect.
+  load_mw = 2;
+  poll_for(1s, true);
+  EXPECT_EQ(tracker.get_record().movement_count, 0);
+  EXPECT_FALSE(get_status().is_known);
+  restart_tracker();
+  tracker.add_reading(now, {.is_open = true});
+  tracker.add_reading(now + 6s, {.is_open = true});
+  EXPECT_EQ(tracker.get_record().movement_count, 1);
+}
+
+TEST_F(BreakerTrackerTest, ZeroInputsOfAStartingDeviceAreNoOpeningWithoutAStream) {
+  tracker.confirm_state({});
+  poll_for(1s, false, 7);
+  poll_for(5s, true, 0);
+  poll_for(1s, false, 7);
+  EXPECT_EQ(get_status(), BreakerStatus{});
+}
+
+TEST_F(BreakerTrackerTest, OpenContactIsUnknownOnceLoadReturns) {
+  load_mw = 0;
+  tracker.confirm_state({});
+  poll_for(1s, true);
+  load_mw = 2;
+  poll_for(1s, true);
+  EXPECT_FALSE(get_status().is_known);
+  load_mw = 0;
+  poll_for(1s, true);
+  EXPECT_EQ(get_status(), (BreakerStatus{{2, true}, false, true}));
+}
+
 using KnownIssueBreakerTracker = BreakerTrackerTest;
 
 TEST_F(KnownIssueBreakerTracker, CountsAnOpeningAfterACounterResetWhileTheStreamIsDown) {
@@ -597,23 +764,31 @@ TEST_F(KnownIssueBreakerTracker, CountsAnOpeningAfterACounterResetWhileTheStream
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
 }
 
-TEST_F(KnownIssueBreakerTracker, CountsAnOpeningThatIsReclosedBetweenPollsWithoutACounter) {
-  load_mw = 2;
+TEST_F(KnownIssueBreakerTracker, CountsAnUnreadOpeningWithNeitherACounterNorAStream) {
   tracker.confirm_state({});
   poll_for(1s, false);
-  for (const double mw : {0, 2}) {
-    load_mw = mw;
-    run_for(400ms);
-  }
+  run_for(5s);  // The breaker opens and recloses.
   poll_for(1s, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 2), "");
 }
 
-TEST_F(KnownIssueBreakerTracker, SuccessorDoubtsAnOpenContactUnderLoad) {
-  tracker.confirm_state({});
+TEST_F(KnownIssueBreakerTracker, IgnoresADownstreamInterruptionOfTheWholeLoadInAnOutage) {
   load_mw = 2;
-  poll_for(1s, true);
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  run_loads({0, 2}, 400ms);  // The breaker stays closed.
+  poll_for(1s, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
+}
+
+TEST_F(KnownIssueBreakerTracker, RefusesToCloseAfterAReopeningBetweenTwoTimelyPolls) {
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  poll_for(1s, true);
+  save_record();
+  run_for(400ms);  // The breaker closes and opens again.
+  poll_for(1s, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(accepts_close()), "");
 }
 
 TEST_F(KnownIssueBreakerTracker, SendsATripAfterASlowFailover) {

@@ -27,6 +27,13 @@ TEST(ClockCorrection, AbsorbsALeapSecondAtAMillisecondASecond) {
   EXPECT_EQ(follow_step(-1s, midnight - 1s, 1000s), 0s);
 }
 
+TEST(ClockCorrection, StaysWithTheFleetThroughAStepOfMinutes) {
+  for (const Duration error : {-2min, 2min}) {
+    EXPECT_EQ(follow_step(error, midnight + 5h, 10min), error);
+  }
+}
+
+// The host started with a wrong UTC, which is then corrected.
 TEST(KnownIssueClockCorrection, FollowsAStepOfAnHourWithinTenMinutes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow_step(-1h, midnight + 5h, 10min).count(), 0), "");
 }

@@ -45,6 +45,8 @@ TEST_F(PointMap, NamesTheLineAndCauseOfEachError) {
            {"12,13", "12,12", "line 3: coil:12"},
            {"discrete:1", "discrete:0", "line 4: discrete:0"},
            {"discrete:1,,", "discrete:1,10,11", "line 4: coil:10"},
+           {"discrete:1", "holding:4", "line 4: holding:4:3"},
+           {"discrete:1", "input:9:2", "line 4: input:9:2"},
            {"I3", "i1", "line 4: channel \"i1\""},
            {"10,11", ",11", "line 2: trip_coil is empty"},
            {"holding:4:3", "holding:4:16", "line 3: closed_point must be"},
@@ -57,6 +59,12 @@ TEST_F(PointMap, NamesTheLineAndCauseOfEachError) {
     text.replace(text.find(original), original.size(), replacement);
     EXPECT_THAT([&] { parse_text(); }, ThrowsMessage<InputError>(HasSubstr(expected)));
   }
+}
+
+TEST_F(PointMap, UnitsZeroAnd255AreOneDevice) {
+  text.replace(text.find("1,discrete:0"), 12, "0,discrete:0");
+  text.replace(text.find("1,discrete:1"), 12, "255,discrete:0");
+  EXPECT_THAT([&] { parse_text(); }, ThrowsMessage<InputError>(HasSubstr("line 4: discrete:0")));
 }
 
 TEST_F(PointMap, NeedsARowForEveryFeederInService) {

@@ -231,6 +231,42 @@ TEST_F(StreamSessionTest, ContinuesThroughALeapSecond) {
   EXPECT_EQ(output.samples.at(1).time, now);
 }
 
+TEST_F(StreamSessionTest, ContinuesThroughALargeStepOfUtcWithOrWithoutThePmu) {
+  start_session();
+  utc_step = 1h;
+  for (const Duration pmu_lag : {1h, 0h}) {
+    deliver_data(make_data(), pmu_lag);
+    ASSERT_FALSE(output.samples.empty());
+    EXPECT_EQ(output.samples.back().time, now);
+  }
+}
+
+TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterASilence) {
+  rows[0].stream.local_port = 4713;
+  start_session();
+  deliver_data(make_data());
+  now += 3s;
+  output = {};
+  deliver_data(make_data());
+  deliver_data(make_data());
+  EXPECT_TRUE(output.samples.empty());
+  EXPECT_EQ(output.configuration_frame, "");
+  deliver_frame(PhasorFrameType::configuration_2, make_configuration());
+  now += 3s;
+  deliver_data(make_data());
+  EXPECT_EQ(output.samples.size(), 1);
+}
+
+TEST_F(StreamSessionTest, OneStationsConfigurationFlagDoesNotHideAnothers) {
+  start_session();
+  deliver_data(make_data(50, 0x400));
+  deliver_frame(PhasorFrameType::configuration_2, make_configuration());
+  std::string body = make_data(50, 0x400);
+  body[body.size() / 2] = 4;  // The second station's STAT.
+  deliver_data(body);
+  EXPECT_TRUE(output.samples.empty());
+}
+
 TEST_F(StreamSessionTest, ReassemblesFramesAndRecoversFromACorruptOne) {
   start_session();
   const std::string frame = encode_phasor_frame(PhasorFrameType::data, 7, now, make_data());
