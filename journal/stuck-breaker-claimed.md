@@ -5,6 +5,11 @@
 - **Symptom:** The opening was logged as `operator`, and restore closed it.
 - **Cause:** A write explains an opening for 0.3 s, but a manual step repeats its pulse for 3 s, so the intervals joined.
 - **Fix:** Once a breaker has ignored an acknowledged trip, no manual trip explains its opening for 10 s. The cause is `unknown`.
-- **Cost:** A breaker that obeys only a later pulse is restored by name.
-- **Not fixable:** A crew's opening within 0.3 s of the first acknowledged pulse, or 0.5 s of an unanswered one, has the inputs of that pulse's effect.
-- **Test:** `RepeatedManualTripOfAStuckBreakerExplainsNoOpening`.
+- **That was not enough.** Seed 9102 of the random history then showed it again: a device took 190 ms to answer, its breaker was stuck,
+  and a crew opened it 0.16 s after the first write, with the coil on. Where the load gives a time, a manual trip now explains only what
+  the configured breaker could have done: 0.16 s from the write at the default settings, instead of up to 0.5 s. That case is at the limit.
+- **Cost:** A breaker that obeys only a later pulse, or whose device delays a write beyond the setting, is restored by name. Automatic trips
+  keep the wider interval, or a whole shed over slow links would need names.
+- **Not fixable:** A crew's opening within the interval has the inputs of the pulse's effect. The random history excuses that only
+  if the pulse acted, so it can still draw this case.
+- **Tests:** `RepeatedManualTripOfAStuckBreakerExplainsNoOpening`, `ManualTripExplainsOnlyAnOpeningWithinTheBreakersTime`.

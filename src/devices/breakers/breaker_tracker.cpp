@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/core/frame_timing.hpp"
 #include "common/protocol/report.hpp"
 #include "devices/points/device_fault.hpp"
 
@@ -23,6 +24,8 @@ constexpr Duration first_sample_timeout = 6s;
 constexpr Duration max_device_start_time = 10s;
 /// It outlasts the attempts of one step of a manual shed.
 constexpr Duration max_retry_time = 10s;
+/// A breaker that takes this many times its setting has not obeyed.
+constexpr double breaker_time_margin = 1.5;
 /// Close commands with shorter intervals repeat one order, which gets one pulse.
 constexpr Duration close_lockout_time = 2s;
 /// Without a counter, a breaker that reads open after a pulse may have closed onto a fault. This
@@ -70,6 +73,12 @@ void BreakerTracker::set_counter_id(std::uint32_t counter_id) {
     record_.baseline.reset();
   }
   record_.counter_id = counter_id;
+}
+
+void BreakerTracker::set_breaker_times(const SystemOptions& options) {
+  max_trip_time_ = from_seconds(breaker_time_margin * options.max_breaker_time_s +
+                                options.measurement_window_cycles / options.nominal_hz) +
+                   get_interpolation_delay(options.frames_per_s);
 }
 
 void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
@@ -226,12 +235,16 @@ bool BreakerTracker::is_interrupted() const {
   return has_trip_interrupted_load() || (has_tripped && current_.get_interruption_time());
 }
 
+bool BreakerTracker::is_opening_prompt(GridTime time) const {
+  return time <= first_trip_deadline_.value_or(time) &&
+         (!find_interruption_time() || time <= pending_->first_effect_time + max_trip_time_);
+}
+
 void BreakerTracker::describe_opening(GridTime read_time) {
   const GridTime time = std::min(read_time, find_interruption_time().value_or(read_time));
-  // A manual shed repeats its pulse for seconds, during which a crew can open a stuck breaker.
-  record_.is_opening_explained = pending_ && pending_->explains_opening(time) &&
-                                 (pending_->command.mode != TripMode::operator_command ||
-                                  time <= first_trip_deadline_.value_or(time));
+  record_.is_opening_explained =
+      pending_ && pending_->explains_opening(time) &&
+      (pending_->command.mode != TripMode::operator_command || is_opening_prompt(time));
   observed_time_ = record_.is_opening_explained ? std::max(observed_time_, time) : observed_time_;
   is_opening_timed_ = read_time - std::min(request_time_, time) <= max_timing_error;
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/core/options.hpp"
 #include "common/core/process_bus.hpp"
 #include "devices/breakers/current_monitor.hpp"
 #include "devices/breakers/pending_command.hpp"
@@ -65,6 +66,7 @@ class BreakerTracker {
 
   /// Discards a baseline that was read from another register than `counter_id`, which is not 0.
   void set_counter_id(std::uint32_t counter_id);
+  void set_breaker_times(const SystemOptions& options);
 
   void add_measurement(GridTime time, const Measurement& measurement);
 
@@ -114,6 +116,9 @@ class BreakerTracker {
   /// Whether `counter` has returned to `previous_baseline`. Otherwise it adds `opening_count`.
   bool is_counter_restored(std::uint16_t counter, std::uint32_t opening_count) const;
   void apply_counter(GridTime now, std::uint16_t counter);
+  /// Whether an opening at `time` follows the first write as a healthy breaker's does. A manual
+  /// shed repeats its pulse for seconds, during which a crew can open a stuck breaker.
+  bool is_opening_prompt(GridTime time) const;
   /// Records the cause and timing of an opening that the poll of `read_time` was the first to show.
   void describe_opening(GridTime read_time);
   void resolve_command(GridTime now, bool has_moved);
@@ -165,6 +170,7 @@ class BreakerTracker {
   std::optional<PendingCommand> pending_;
   /// A breaker that opens later than this has ignored the first of the recent, acknowledged trips.
   std::optional<GridTime> first_trip_deadline_;
+  Duration max_trip_time_ = max_travel_time;  ///< From a write until a sample without load.
   GridTime unknown_until_sample_;  ///< Delayed samples from before a movement that was read late.
   GridTime close_lockout_end_;
   bool may_repeat_close_ = false;  ///< An unchanged counter will show that the request was lost.

@@ -59,6 +59,10 @@ class DeviceDaemon {
         clock_(clock),
         link_(link),
         bank_(config.data_directory, list_peak_loads(grid, feeders_)) {
+    for (const FeederId feeder : feeders_) {
+      bank_.update_tracker(
+          feeder, [&](BreakerTracker& tracker) { tracker.set_breaker_times(config.options); });
+    }
     inherit_breaker_states(*layout_, clock_.get_now().grid, bank_);
     const std::vector<QueuedCommand> commands = inherit_commands();
     for (const auto& [address, group] : group_points(rows, &FeederPoints::breaker_device)) {

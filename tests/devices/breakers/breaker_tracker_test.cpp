@@ -177,6 +177,24 @@ struct PendingCommandTest : BreakerTrackerTest {
     return command;
   }
 
+  void write_manual_trip() {
+    tracker.add_command(now, {.mode = TripMode::operator_command, .expiry = now + 100ms});
+    tracker.set_write_result(now, WriteResult::unanswered);
+  }
+
+  /// Returns whether a manual trip explains an opening that stops the load after `delay`.
+  bool read_opening_after_manual_trip(Duration delay) {
+    disk.clear();
+    restart_tracker();
+    tracker.set_breaker_times({});
+    load_mw = 2;
+    start_tracker(false);
+    write_manual_trip();
+    run_for(delay);
+    run_loads({0}, 100ms);
+    return read_opening();
+  }
+
   /// Returns whether a command explains the opening that the next polls show.
   bool read_opening() {
     const std::uint32_t count = tracker.get_record().movement_count;
@@ -713,8 +731,7 @@ TEST_F(PendingCommandTest, ContactsThatLagTheCounterGiveOneExplainedOpening) {
 TEST_F(PendingCommandTest, RepeatedManualTripOfAStuckBreakerExplainsNoOpening) {
   start_tracker(false);
   for (int count = 0; count < 5; ++count) {
-    tracker.add_command(now, {.mode = TripMode::operator_command, .expiry = now + 100ms});
-    tracker.set_write_result(now, WriteResult::unanswered);
+    write_manual_trip();
     tracker.set_write_result(now, WriteResult::acknowledged);
     poll_for(260ms, false, 0);
   }
@@ -754,7 +771,16 @@ TEST_F(BreakerTrackerTest, OpenContactIsUnknownOnceLoadReturns) {
   EXPECT_EQ(get_status(), (BreakerStatus{{2, true}, false, true}));
 }
 
-using KnownIssueBreakerTracker = BreakerTrackerTest;
+TEST_F(PendingCommandTest, ManualTripExplainsOnlyAnOpeningWithinTheBreakersTime) {
+  EXPECT_TRUE(read_opening_after_manual_trip(120ms));
+  EXPECT_FALSE(read_opening_after_manual_trip(160ms));
+}
+
+using KnownIssueBreakerTracker = PendingCommandTest;
+
+TEST_F(KnownIssueBreakerTracker, DistinguishesALocalOpeningFromASimultaneousTrip) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_opening_after_manual_trip(60ms)), "");
+}
 
 TEST_F(KnownIssueBreakerTracker, CountsAnOpeningAfterACounterResetWhileTheStreamIsDown) {
   tracker.confirm_state({});
@@ -789,6 +815,13 @@ TEST_F(KnownIssueBreakerTracker, RefusesToCloseAfterAReopeningBetweenTwoTimelyPo
   run_for(400ms);  // The breaker closes and opens again.
   poll_for(1s, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(accepts_close()), "");
+}
+
+TEST_F(KnownIssueBreakerTracker, IgnoresAFailedContactWithNoOtherEvidence) {
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  poll_for(1s, true);  // The breaker stays closed.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
 }
 
 TEST_F(KnownIssueBreakerTracker, SendsATripAfterASlowFailover) {
