@@ -63,6 +63,13 @@ struct ActionVisitor {
   }
 
   void operator()(const AlarmAcknowledgement& command) const {
+    for (const Alarm& alarm : node.alarms.rank_alarms(node.get_state().alarms)) {
+      if (alarm.id == command.alarm_id && is_after_issue(effect.outcome, alarm.raised_time)) {
+        return set_outcome(
+            effect.outcome, "superseded",
+            "The alarm was raised again after this acknowledgement was issued: " + alarm.message);
+      }
+    }
     const std::optional<std::string> message = node.alarms.acknowledge_alarm(
         now, command.alarm_id, operator_name, node.get_state().alarms, effect.records);
     if (!message) {

@@ -32,6 +32,8 @@ bool has_conflict(const stored::AuditEntry& earlier, const stored::AuditEntry& l
       return later.kind() == stored::COMMAND_ABORT || later.kind() == stored::COMMAND_MANUAL_SHED;
     case stored::COMMAND_MANUAL_SHED:
       return later.kind() == stored::COMMAND_ABORT || later.kind() == stored::COMMAND_RESTORE;
+    case stored::COMMAND_ABORT:
+      return later.kind() == stored::COMMAND_RESTORE || later.kind() == stored::COMMAND_MANUAL_SHED;
     case stored::COMMAND_SETTINGS:
       return later.kind() == earlier.kind() && has_common_subject(earlier, later);
     case stored::COMMAND_TAG_REMOVAL_WITHOUT_ID:
@@ -49,14 +51,18 @@ const stored::AuditEntry* find_superseding_entry(const Entries& entries,
     if (other.trimmed_before_ns() > std::max<std::int64_t>(command.issued_ns(), 0)) {
       return true;
     }
-    return other.is_accepted() && other.issued_ns() <= command.time_ns() &&
-           Duration(other.issued_ns() - command.issued_ns()) > issue_time_tolerance &&
+    return other.is_accepted() && is_after_issue(command, to_grid_time(other.issued_ns())) &&
            has_conflict(command, other);
   });
   return match == entries.end() ? nullptr : &*match;
 }
 
 }  // namespace
+
+bool is_after_issue(const stored::AuditEntry& command, GridTime time) {
+  return time <= to_grid_time(command.time_ns()) &&
+         time - to_grid_time(command.issued_ns()) > issue_time_tolerance;
+}
 
 const stored::AuditEntry* find_superseding_command(const CommittedState& state,
                                                    const stored::AuditEntry& command) {

@@ -4,6 +4,9 @@
 
 namespace zomara {
 
+/// True if `time` lies between the first attempt of `command` and its execution.
+bool is_after_issue(const stored::AuditEntry& command, GridTime time);
+
 /// A failover can delay a command until after one that was issued later. Returns such a command if
 /// it has taken effect and `command` would undo it, or null.
 const stored::AuditEntry* find_superseding_command(const CommittedState& state,

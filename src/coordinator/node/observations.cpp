@@ -4,6 +4,7 @@
 
 #include "common/core/error.hpp"
 #include "common/protocol/table_limits.hpp"
+#include "coordinator/node/settings.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/attribution.hpp"
 #include "coordinator/switching/switching.hpp"
@@ -94,6 +95,8 @@ void add_feeders(const FleetState& fleet, const CommittedState& state, Switching
     context.ranking.push_back(entry.feeder);
     SwitchingFeeder& feeder = context.feeders[to_index(entry.feeder)];
     feeder.is_blocked = feeder.is_shadowed = entry.shadow_state.has_value();
+    feeder.is_blocked_at_relay =
+        is_blocked_by_active_order(state.tables, entry.feeder, context.now);
     feeder.may_hold_old_table = !feeder.is_relay_reachable &&
                                 entry.state != wire::FEEDER_DISARMED &&
                                 fleet[entry.feeder].table_age < table_max_age;

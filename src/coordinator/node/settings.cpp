@@ -141,6 +141,13 @@ bool has_relay_received_block(const TableArchive& tables, FeederId feeder,
 
 }  // namespace
 
+bool is_blocked_by_active_order(const TableArchive& tables, FeederId feeder, GridTime now) {
+  return !tables.rows.empty() &&
+         is_blocked_by(
+             tables.find_order(get_active_order(tables.rows.back().header(), now).order_id()),
+             feeder);
+}
+
 BlockState get_block_state(const CommittedState& state, FeederId feeder, const FeederStatus& relay,
                            GridTime now) {
   const stored::FeederSettings& overrides = get_overrides(state.settings, feeder);

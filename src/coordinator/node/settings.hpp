@@ -43,4 +43,6 @@ SettingsPreview preview_settings(const Grid& grid, const SystemOptions& options,
                                  const CommittedState& state, const SettingsChange& change,
                                  GridTime now);
 
+bool is_blocked_by_active_order(const TableArchive& tables, FeederId feeder, GridTime now);
+
 }  // namespace zomara

@@ -21,9 +21,11 @@ struct SwitchingFeeder {
   bool is_known = false;            ///< A reachable relay reads the breaker.
   bool is_relay_reachable = false;  ///< The feeder's own relay reports and receives tables.
   bool may_hold_old_table = false;  ///< Its relay gets no tables, and may still act on its last.
-  bool is_blocked = false;          ///< Protected, inhibited or in shadow mode.
-  bool is_shadowed = false;         ///< Its relay commands nothing.
-  BreakerState breaker;             ///< The newest reading.
+  /// The active order blocks it, so its relay refuses to open even after a protection is removed.
+  bool is_blocked_at_relay = false;
+  bool is_blocked = false;   ///< Protected, inhibited or in shadow mode.
+  bool is_shadowed = false;  ///< Its relay commands nothing.
+  BreakerState breaker;      ///< The newest reading.
   GridTime read_time;
   double load_mw = 0;  ///< For an open feeder, the load before it opened.
   /// Every opening up to `breaker.operation_count` is committed.

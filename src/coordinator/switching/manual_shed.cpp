@@ -43,8 +43,9 @@ bool is_trip_test(const SwitchingContext& context) {
 bool is_eligible(FeederId id, const wire::SwitchingProgram& program,
                  const SwitchingContext& context) {
   const SwitchingFeeder& feeder = context[id];
-  return (*context.grid)[id].is_sheddable && !feeder.is_blocked && !feeder.breaker.is_open &&
-         (feeder.load_mw > 0 || is_trip_test(context)) && !has_failed(program, id) &&
+  return (*context.grid)[id].is_sheddable && !feeder.is_blocked && !feeder.is_blocked_at_relay &&
+         !feeder.breaker.is_open && (feeder.load_mw > 0 || is_trip_test(context)) &&
+         !has_failed(program, id) &&
          std::ranges::count(program.pending(), to_index(id), &wire::SwitchTarget::feeder) == 0;
 }
 

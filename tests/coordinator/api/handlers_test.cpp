@@ -202,6 +202,20 @@ TEST_F(Handlers, ExtendedBlockIsActiveOnlyOnceItsRelayHasATableWithTheNewEnd) {
   EXPECT_EQ(get_state_after(1s), "active");
 }
 
+TEST_F(Handlers, ManualShedSkipsAFeederUntilItsProtectionHasEnded) {
+  const auto get_first_feeder = [&] {
+    return read_json("/shed/preview?mw=5")["items"][0]["feeder"];
+  };
+  const Json feeder = get_first_feeder();
+  send_command("/settings", {{"feeders", Json::array({feeder})}, {"is_protected", true}});
+  advance_time(37s);
+  send_command("/settings", {{"feeders", Json::array({feeder})}, {"is_protected", false}});
+  advance_time(20s);
+  EXPECT_NE(get_first_feeder(), feeder);
+  advance_time(17s);
+  EXPECT_EQ(get_first_feeder(), feeder);
+}
+
 TEST_F(Handlers, PriceOverrideIsShownWithTheActivePriceAndCanBeRemoved) {
   send_command("/settings", {{"feeders", {"F003"}}, {"continuity_price", 500}});
   const double file_price = grid.feeders[2].continuity_price;

@@ -47,6 +47,20 @@ TEST_F(DelayedCommand, ManualShedDoesNotStopALaterRestoreThatHasNoAnswerYet) {
   EXPECT_EQ(deliver_command(ManualShedCommand{10}), "superseded");
 }
 
+TEST_F(DelayedCommand, AbortDoesNotStopALaterManualShed) {
+  execute_command(ManualShedCommand{10});
+  EXPECT_EQ(deliver_command(AbortCommand{}), "superseded");
+  EXPECT_NE(get_leader().get_switching_state().manual_shed().status(), wire::PROGRAM_ABORTED);
+}
+
+TEST_F(DelayedCommand, AcknowledgementDoesNotCoverALaterRaising) {
+  EXPECT_EQ(deliver_command(AlarmAcknowledgement{"load_shed"}), "");
+  deliver_records({open_breaker(1)});
+  run_for(2s);
+  EXPECT_EQ(deliver_command(AlarmAcknowledgement{"load_shed"}), "superseded");
+  EXPECT_EQ(execute_command(AlarmAcknowledgement{"load_shed"}).status, CommandStatus::accepted);
+}
+
 TEST_F(DelayedCommand, IsNotSupersededByARefusedCommand) {
   ASSERT_EQ(execute_command(ManualShedCommand{1000}).status, CommandStatus::refused);
   EXPECT_EQ(deliver_command(RestoreCommand{}), "");
