@@ -13,8 +13,11 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
   if (find_tag(state, id) != nullptr) {
     return RestoreExclusion::tagged;
   }
-  if (feeder.cause == wire::CAUSE_EXTERNAL || !(*context.grid)[id].is_sheddable) {
+  if (feeder.cause == wire::CAUSE_EXTERNAL) {
     return RestoreExclusion::opened_externally;
+  }
+  if (!(*context.grid)[id].is_sheddable) {
+    return RestoreExclusion::unsheddable;
   }
   if (feeder.is_shadowed) {
     return RestoreExclusion::shadowed;

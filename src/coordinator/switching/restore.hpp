@@ -23,12 +23,13 @@ enum class RestoreExclusion : std::uint8_t {
   cause_unknown,  ///< An operator can still restore the feeder by name.
   shadowed,       ///< Its relay is in shadow mode, and refuses every order.
   unobserved,     ///< It may have been closed and opened locally. It can be restored by name.
+  unsheddable,    ///< It was shed before `sheddable` became false, which removes its close coil.
 };
 
 /// Indexed by `RestoreExclusion`.
-inline constexpr std::array<std::string_view, 7> restore_exclusion_names = {
+inline constexpr std::array<std::string_view, 8> restore_exclusion_names = {
     "none",          "tagged",   "opened_externally", "relay_unreachable",
-    "cause_unknown", "shadowed", "unobserved"};
+    "cause_unknown", "shadowed", "unobserved",        "unsheddable"};
 
 RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
                                 const wire::SwitchingState& state);
@@ -36,7 +37,7 @@ RestoreExclusion find_exclusion(FeederId id, const SwitchingContext& context,
 constexpr bool is_closing_forbidden(RestoreExclusion exclusion) {
   return exclusion == RestoreExclusion::tagged ||
          exclusion == RestoreExclusion::opened_externally ||
-         exclusion == RestoreExclusion::shadowed;
+         exclusion == RestoreExclusion::unsheddable || exclusion == RestoreExclusion::shadowed;
 }
 
 /// True if `program` may order the feeder closed now. For a cause that is only presumed, the order

@@ -60,7 +60,8 @@ std::optional<SwitchingResult> check_named_feeders(const std::vector<FeederId>& 
                                                    const SwitchingContext& context,
                                                    const wire::SwitchingState& state) {
   for (const RestoreExclusion exclusion :
-       {RestoreExclusion::tagged, RestoreExclusion::opened_externally, RestoreExclusion::shadowed,
+       {RestoreExclusion::tagged, RestoreExclusion::opened_externally,
+        RestoreExclusion::unsheddable, RestoreExclusion::shadowed,
         RestoreExclusion::relay_unreachable}) {
     std::vector<FeederId> excluded;
     std::copy_if(feeders.begin(), feeders.end(), std::back_inserter(excluded), [&](FeederId id) {
