@@ -153,6 +153,13 @@ TEST_F(Restore, ClosesAnOpeningOfUnknownCauseOnlyByName) {
   EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 1, 0, 2));
 }
 
+TEST_F(Restore, NamesTheExclusionOfAShedFeederThatBecameUnsheddable) {
+  grid.feeders[2].is_sheddable = false;
+  EXPECT_EQ(apply_command(RestoreCommand{.feeders = to_feeders({2})}).reason, "unsheddable");
+  run_restore();
+  EXPECT_THAT(switched_feeders, ElementsAre(5, 4, 3, 1, 0));
+}
+
 TEST_F(Restore, DoesNotUndoAnOpeningAfterTheCommand) {
   run_restore({}, 500ms);
   context.feeders[0].breaker.operation_count = 2;
