@@ -9,6 +9,17 @@
 **Fix.** Each cycle serves all queues of views and commands, and one read. After a slow read, reads pause for up to 0.2
 s.
 
+**Other scans.** With 199,000 entries and 100 incidents, in CPU time of one run each:
+
+| Entries | `/incidents`, before and after | `/trim`, before and after |
+|---|---|---|
+| Timed | 0.16, 0.27 s | 0.08, 0.09 s |
+| Untimed, within the incidents | 0.92, 0.39 s | 0.09, 0.11 s |
+| Untimed, after them | 1.65, 0.35 s | 1.56, 0.44 s |
+
+The last row exceeded the leader's lease of 1.2 s: each incident looked up each untimed entry's predecessor in a map. The scan now
+keeps each feeder's last entry, and a lost load's table is found by binary search. No test may time this.
+
 **Cost.** Simultaneous exports take longer. One export still blocks the thread for about 0.5 s.
 
 **Tests.** `RequestQueueTest.ViewsAlternateWithTheReadsOfAllAccounts`.

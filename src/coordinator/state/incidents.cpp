@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "common/protocol/table_limits.hpp"
 
@@ -78,13 +79,17 @@ std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
 std::vector<const LogEntry*> list_possible_openings(const CommittedState& state,
                                                     const stored::Incident& incident) {
   const GridTime end = to_grid_time(incident.end_ns());
+  // A lookup for each entry of a full log, and each incident, would outlast the leader's lease.
+  std::vector<const LogEntry*> last_entries(state.feeder_count);
   return select_openings(state.log, [&](const LogEntry& entry) {
     const wire::LogRecord& record = entry.record;
     if (record.has_opened_ns() || record.has_command_ns() || entry.committed_time <= end) {
       return false;
     }
-    const LogEntry* previous =
-        state.log.find_entry(FeederId{record.feeder()}, record.operation_count() - 1);
+    const LogEntry* previous = std::exchange(last_entries.at(record.feeder()), &entry);
+    if (previous == nullptr || previous->record.operation_count() + 1 != record.operation_count()) {
+      previous = state.log.find_entry(FeederId{record.feeder()}, record.operation_count() - 1);
+    }
     // Pinned tables outlast the recent rows, so using only them keeps the result constant.
     const auto shows_closed_breaker = [&](const stored::PinnedTable& table) {
       const GridTime time = to_grid_time(table.rows().header().measured_ns());
@@ -134,7 +139,10 @@ std::optional<OpeningLoad> find_opening_load(const TableArchive& tables, const L
        load_mw == 0 && table != tables.pinned_tables.rend(); ++table) {
     load_mw = get_tabled_load_mw(table->rows(), entry.record.feeder(), time);
   }
-  for (auto table = tables.rows.rbegin();
+  const auto is_later = [&](const stored::TableRows& table) {
+    return to_grid_time(table.header().planned_ns()) > time;
+  };
+  for (auto table = std::partition_point(tables.rows.rbegin(), tables.rows.rend(), is_later);
        load_mw == 0 && table != tables.rows.rend() &&
        to_grid_time(table->header().planned_ns()) >= time - table_max_age;
        ++table) {
