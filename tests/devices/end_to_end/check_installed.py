@@ -105,13 +105,9 @@ def follow_guide(deployment):
     check_shed(deployment, deployment.trip_largest_unit(), ranking, earlier_feeders={"Harbour1"})
 
 
-def trip_during_restart(deployment):
-    """Once armed, trips either just after a restart, or at about the time of the next."""
+def trip_during_restart(deployment, ranking):
+    """Trips either just after a restart, or at about the time of the next."""
     generator = random.Random(deployment.options.seed)
-    wait_until("the fleet is armed", lambda: re.search(r"\barmed\b", deployment.run_command(
-        "table", must_succeed=False) or ""), 40)
-    ranking = list_armed_feeders(deployment)
-    deployment.restarts.clear()
     deadline = time.monotonic() + 90
     while not any(node.startswith(deployment.options.trip_at) for _, node in deployment.restarts):
         assert time.monotonic() < deadline, f"{deployment.options.trip_at} did not restart"
@@ -193,8 +189,10 @@ def check_change(deployment, name):
     deployment.start_telemetry()
     wait_until("arm is accepted",
                lambda: deployment.run_command("arm", "--all", must_succeed=False), 20)
+    wait_until("the fleet is armed", lambda: re.search(r"\barmed\b", deployment.run_command(
+        "table", must_succeed=False) or ""), 40)
     with ThreadPoolExecutor() as pool:
-        trip = pool.submit(trip_during_restart, deployment)
+        trip = pool.submit(trip_during_restart, deployment, list_armed_feeders(deployment))
         CHANGES[name](deployment, deployment.options.hosts or deployment.list_hosts())
         trip.result()
     if name == "fleet":
