@@ -47,7 +47,12 @@ class Join {
   void replace_replica(std::uint64_t member_id) {
     const std::uint64_t target_index = require_leader().commit_index();
     start_learner();
-    wait_for_catch_up(target_index);
+    try {
+      wait_for_catch_up(target_index);
+    } catch (const MemberRestart&) {
+      verify_received_snapshot();
+      throw;
+    }
     verify_copy();
     member_.disk.commit_replacement(member_.make_replica_state());
     promote_learner(member_id);
@@ -131,14 +136,33 @@ class Join {
       member_.verify_database(directory_);
       compare_with_any_witness(witness_index);
     } catch (const DamagedData& error) {
-      MemberQuery query;
-      query.set_requests_verification(true);
-      for (const std::uint32_t index : std::set{leader_index_, witness_index}) {
-        member_.supervisors.call_target(index, member_status_method, query, member_status_timeout);
-      }
-      throw MemberRestart(
-          fmt::format("the copy from store:{} is refused: {}", leader_index_, error.what()));
+      refuse_copy(witness_index, error);
     }
+  }
+
+  /// etcd can exit or hang on a damaged snapshot, and the leader would send the same one again.
+  void verify_received_snapshot() {
+    if (is_stop_requested()) {
+      return;
+    }
+    member_.etcd_process.reset();
+    try {
+      if (const std::uint64_t index = read_raft_log(directory_).snapshot_index; index != 0) {
+        read_newest_database(directory_, index);
+      }
+    } catch (const DamagedData& error) {
+      refuse_copy(leader_index_, error);
+    }
+  }
+
+  [[noreturn]] void refuse_copy(std::uint32_t witness_index, const DamagedData& error) {
+    MemberQuery query;
+    query.set_requests_verification(true);
+    for (const std::uint32_t index : std::set{leader_index_, witness_index}) {
+      member_.supervisors.call_target(index, member_status_method, query, member_status_timeout);
+    }
+    throw MemberRestart(
+        fmt::format("the copy from store:{} is refused: {}", leader_index_, error.what()));
   }
 
   template <typename Request, typename Response>

@@ -115,17 +115,6 @@ class StateMachine {
   std::uint64_t digest_;
 };
 
-/// After a crash, a snapshot from the leader may not have replaced the database yet.
-Database read_newest_database(const fs::path& directory, std::uint64_t snapshot_index) {
-  const fs::path path = get_database_path(directory);
-  const fs::path received_path =
-      path.parent_path() / fmt::format("{:016x}.snap.db", snapshot_index);
-  Database database = fs::exists(path) ? read_database(path) : Database();
-  return database.applied_index < snapshot_index && fs::exists(received_path)
-             ? read_database(received_path)
-             : std::move(database);
-}
-
 /// etcd 3.4 saves the end of a NOSPACE alarm without its applied index, so after a crash it would
 /// apply puts that it had refused. Returns the index of the last such end that `database` includes,
 /// or its applied index. No entry between the two changed a key, since that saves the index.
@@ -154,6 +143,16 @@ std::uint64_t find_applied_index(const Database& database, const RaftLog& log) {
 }
 
 }  // namespace
+
+Database read_newest_database(const fs::path& directory, std::uint64_t snapshot_index) {
+  const fs::path path = get_database_path(directory);
+  const fs::path received_path =
+      path.parent_path() / fmt::format("{:016x}.snap.db", snapshot_index);
+  Database database = fs::exists(path) ? read_database(path) : Database();
+  return database.applied_index < snapshot_index && fs::exists(received_path)
+             ? read_database(received_path)
+             : std::move(database);
+}
 
 ReplayedReplica replay_replica(const fs::path& directory) {
   const RaftLog log = read_raft_log(directory);

@@ -19,6 +19,10 @@ inline std::uint64_t get_state_digest(std::uint64_t content_digest, std::int64_t
   return content_digest + revision;
 }
 
+/// As `read_database`. After a crash, the leader's snapshot at `snapshot_index` may not have
+/// replaced the database in the etcd data directory `directory` yet.
+Database read_newest_database(const std::filesystem::path& directory, std::uint64_t snapshot_index);
+
 /// Applies the log of the etcd data directory `directory` to its database, in memory. Throws
 /// `DamagedData` if the database is damaged, or is not the result of the entries that it claims.
 ReplayedReplica replay_replica(const std::filesystem::path& directory);

@@ -773,6 +773,19 @@ TEST_F(RecoveryRealTime, LeaderThatIsDamagedWhileItRunsReplacesNoCopy) {
             "crew value");
 }
 
+TEST_F(RecoveryRealTime, LeaderWhoseSnapshotCrashesALearnerIsReplaced) {
+  start_cluster();
+  write_to_databases("crew");
+  extend_log();
+  leader = cluster.wait_for_leader();
+  // The key's field gets an invalid wire type, on which etcd panics as it loads the database.
+  damage_database(leader, "\n\tnote/crew",
+                  [](std::string& bytes, std::size_t offset) { bytes[offset] ^= 4; });
+  cluster.kill_member((leader + 1) % 3);
+  cluster.start_all_members();
+  expect_note();
+}
+
 TEST_F(RecoveryRealTime, RunningMemberServesNoDamagedValue) {
   start_cluster();
   write_to_databases("crew");
