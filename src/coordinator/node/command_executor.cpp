@@ -79,7 +79,7 @@ struct ActionVisitor {
     set_outcome(effect.outcome, "", "Acknowledged: " + *message);
     if (command.alarm_id == rollback_alarm_id) {
       effect.records.push_back(
-          {Stream::rollback, node.get_state().make_rollback_acknowledgement()});
+          {Stream::rollback, node.get_state().make_rollback_acknowledgement(now)});
     }
   }
 
@@ -90,6 +90,10 @@ struct ActionVisitor {
                 command.is_shadowed
                     ? "Shadow mode begins within 35 s. Until then these feeders can still open."
                     : "These feeders are armed within 35 s.");
+    if (node.config.options.start_in_shadow && node.get_state().is_rolled_back()) {
+      *effect.outcome.mutable_message() +=
+          " With too little load armed, this also waits until store_rolled_back is acknowledged.";
+    }
     effect.records.push_back({Stream::settings, settings.SerializeAsString()});
   }
 

@@ -187,7 +187,8 @@ void TableWriter::handle_commit(Now now, Outbox& outbox) {
   const bool has_reports = std::ranges::any_of(
       planned_reports_, [](const FeederStatus& feeder) { return feeder.boot_id != BootId{}; });
   if (node_.replica.has_lease(now) &&
-      !has_unrequested_mode(node_.config.options, state, has_reports, now.grid)) {
+      !has_unrequested_mode(*node_.config.grid, node_.config.options, state, has_reports,
+                            now.grid)) {
     send_table(node_.config, state, planned_reports_, node_.models.get_current_set(), outbox);
   }
 }

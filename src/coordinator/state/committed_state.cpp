@@ -193,9 +193,10 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
   return false;
 }
 
-std::string CommittedState::make_rollback_acknowledgement() const {
+std::string CommittedState::make_rollback_acknowledgement(GridTime now) const {
   stored::Rollback record;
   record.set_acknowledged_mark(loss_mark);
+  record.set_acknowledged_ns(to_nanoseconds(now));
   record.set_acknowledged_version(tables.get_newest_version());
   return record.SerializeAsString();
 }

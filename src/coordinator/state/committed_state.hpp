@@ -29,7 +29,7 @@ struct CommittedState {
   }
 
   /// Returns the record of `Stream::rollback` that ends `is_rolled_back()`.
-  std::string make_rollback_acknowledgement() const;
+  std::string make_rollback_acknowledgement(GridTime now) const;
 
   std::size_t feeder_count;
   stored::Settings settings;

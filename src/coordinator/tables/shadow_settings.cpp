@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace zomara {
+namespace {
+
+/// An order's activation takes 35 s, plus any failover.
+constexpr Duration max_arming_delay = 60s;
+
+}  // namespace
 
 void set_shadow_mode(const std::vector<FeederId>& feeders, bool is_shadowed,
                      stored::Settings& settings) {
@@ -48,20 +54,28 @@ std::vector<FeederId> list_shadowed_feeders(const TableArchive& tables, GridTime
   return feeders;
 }
 
-bool has_unrequested_mode(const SystemOptions& options, const CommittedState& state,
-                          bool has_reports, GridTime time) {
-  if (!options.start_in_shadow || !state.settings.shadowed_feeders().empty()) {
+bool has_unrequested_mode(const Grid& grid, const SystemOptions& options,
+                          const CommittedState& state, bool has_reports, GridTime time) {
+  if (!options.start_in_shadow) {
     return false;
   }
-  const bool has_arming = !state.settings.armed_feeders().empty();
-  const std::size_t shadowed_count = list_shadowed_feeders(state.tables, time).size();
-  if (shadowed_count == 0) {
-    return !has_arming;  // The order is from a simulation that used this store.
+  const stored::Settings& settings = state.settings;
+  const std::vector<FeederId> shadowed_feeders = list_shadowed_feeders(state.tables, time);
+  if (shadowed_feeders.empty()) {
+    // With no such command, the order is from a simulation that used this store.
+    return settings.armed_feeders().empty() && settings.shadowed_feeders().empty();
+  }
+  const double armed_mw = get_active_order(state.tables.rows.back().header(), time).sheddable_mw();
+  if (std::ranges::all_of(grid.units, [&](const Unit& unit) { return unit.max_mw <= armed_mw; })) {
+    return false;
   }
   // The store may have lost the fleet's arming, and a new one takes time to become active.
-  return std::cmp_greater_equal(shadowed_count, state.tables.rows.back().rows_size()) &&
-         (state.is_rolled_back() || !has_reports ||
-          (has_arming && state.rollback.acknowledged_version() != 0));
+  const auto is_being_armed = [&](FeederId feeder) {
+    return std::ranges::binary_search(settings.armed_feeders(), to_index(feeder));
+  };
+  return state.is_rolled_back() || !has_reports ||
+         (time - to_grid_time(state.rollback.acknowledged_ns()) < max_arming_delay &&
+          std::ranges::any_of(shadowed_feeders, is_being_armed));
 }
 
 }  // namespace zomara

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/core/grid.hpp"
 #include "common/core/options.hpp"
 #include "coordinator/state/committed_state.hpp"
 
@@ -23,8 +24,8 @@ std::vector<FeederId> list_shadowed_feeders(const TableArchive& tables, GridTime
 
 /// True if the order that is active at `time` would change the relays' mode with no such command,
 /// so that its table must not be sent. `has_reports`: a relay has had the chance to reveal a
-/// rollback.
-bool has_unrequested_mode(const SystemOptions& options, const CommittedState& state,
-                          bool has_reports, GridTime time);
+/// rollback. After one, an order that arms enough load for every unit is better than fixed stages.
+bool has_unrequested_mode(const Grid& grid, const SystemOptions& options,
+                          const CommittedState& state, bool has_reports, GridTime time);
 
 }  // namespace zomara

@@ -159,6 +159,44 @@ TEST(StoreRollbackOfRealFleet, EmptyStoreSendsNoTableThatDisarmsIt) {
   }
 }
 
+TEST(StoreRollbackOfRealFleet, BackupFromCommissioningSendsNoTableThatDisarmsIt) {
+  for (const bool is_proof_feeder_shadowed : {true, false}) {
+    TestCluster cluster(make_small_grid(), {.start_in_shadow = true});
+    const auto set_mode = [&](std::uint32_t begin, std::uint32_t end, bool is_shadowed) {
+      ShadowCommand command{.is_shadowed = is_shadowed};
+      for (std::uint32_t index = begin; index < end; ++index) {
+        command.feeders.push_back(FeederId{index});
+      }
+      cluster.execute_command(command);
+    };
+    const auto is_disarmed = [&] {
+      return get_active_order(cluster.header, cluster.now.grid).sheddable_mw() < 40;
+    };
+    cluster.run_until_table();
+    set_mode(0, 1, is_proof_feeder_shadowed);
+    cluster.run_for(40s);
+    const MemoryStore backup = cluster.store;
+    set_mode(0, 12, false);
+    cluster.run_for(40s);
+    cluster.store = backup;
+    cluster.store.apply_request({.puts = {{loss_mark_key, "mark"}}});
+    EXPECT_FALSE(cluster.run_until(is_disarmed, 10s));
+    set_mode(0, 2, false);
+    EXPECT_FALSE(cluster.run_until(is_disarmed, 10s));
+    set_mode(2, 12, false);
+    set_mode(5, 6, true);
+    cluster.execute_command(AlarmAcknowledgement{"store_rolled_back"});
+    EXPECT_FALSE(cluster.run_until(is_disarmed, 40s));
+    EXPECT_TRUE(cluster.rows.at(5).positions(0).is_shadowed());
+
+    // A later arming withholds no table.
+    set_mode(0, 12, true);
+    cluster.run_for(40s);
+    set_mode(0, 1, false);
+    EXPECT_NO_THROW(cluster.run_until_table());
+  }
+}
+
 TEST_F(Capacity, StoreOfASimulationSendsNoArmedTableToRealDevices) {
   options.start_in_shadow = true;
   restart_all_nodes();
