@@ -11,7 +11,10 @@ If it misses that round, it is excluded and replaced as before. No round waits f
 That alone would let a whole late substation open unseen, and be replaced too. So its load stays pending for that second, and reports that
 are 0.3 to 1 s late, which were dropped, now show its openings.
 
-**Rejected.** A longer timeout only for rounds that are not urgent. The limit already protects the amount, so urgency does not matter.
+**Regression.** In the `protection` sweep (seed 141000089), the 46 cheapest crashed while a large loss was held. The extra round took frequency from
+48.88 to 48.79 Hz. So a silent relay is excluded as before once frequency has fallen 0.3 Hz: scenario `relays-crash-during-hold`.
+
+**Rejected.** A longer timeout only for rounds that are not urgent. An urgent loss has time for a second round too, unless it has been held.
 
 **Cost.** Relays that crashed 0.15 to 1 s before a round take one more round to replace, and whole substations up to 1 s from the crash.
 

@@ -131,7 +131,16 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
 }
 
 void DeficitTracker::rebuild_models() {
-  swing_model_.emplace(models_.front(), units_, options_, header_.load_mw());
+  const std::optional<SwingModel> previous =
+      std::exchange(swing_model_, SwingModel(models_.front(), units_, options_, header_.load_mw()));
+  // Telemetry can be down for longer than a trip's disturbance is retained.
+  const SampleIndex telemetry_index = to_sample_index(units_.get_telemetry_time());
+  for (std::size_t unit = 0; previous && unit < grid_->units.size(); ++unit) {
+    if (previous->is_online(unit, telemetry_index) &&
+        !previous->is_online(unit, get_newest_index())) {
+      swing_model_->set_trip(unit, telemetry_index + 1);
+    }
+  }
   model_index_ = to_sample_index(to_grid_time(header_.planned_ns()));
   for (const Disturbance& disturbance : disturbances_) {
     if (disturbance.location &&

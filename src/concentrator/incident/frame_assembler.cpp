@@ -16,6 +16,10 @@ constexpr std::uint8_t robust_count = 3;
 
 constexpr std::size_t max_buses_per_message = 120;
 
+/// This host's clock may be behind the relays'. With a larger offset, the other concentrators count
+/// this one as absent.
+constexpr Duration max_clock_lag = 60ms;
+
 /// The measured latency falls by this much with each frame, unless a reading confirms it.
 constexpr Duration latency_decay = 200us;
 
@@ -55,7 +59,8 @@ FrameAssembler::FrameAssembler(std::size_t bus_count) : voltages_pu_(bus_count, 
 
 FrameAssembler::Slot* FrameAssembler::find_slot(GridTime now, SampleIndex index) {
   const SampleIndex newest = to_sample_index(now) + 1;
-  if (index < 0 || index > newest || index <= newest - slot_count) {
+  if (index < 0 || index > to_sample_index(now + max_clock_lag) || index <= newest - slot_count ||
+      index < slots_[index % slot_count].index) {
     return nullptr;
   }
   Slot& slot = slots_[index % slot_count];

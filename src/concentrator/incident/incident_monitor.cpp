@@ -203,7 +203,13 @@ void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
       missing_frame_index_ = frame->index - 1;
     }
     tracker_.add_frame(std::move(*frame));
+    if (tracker_.get_trace().get_sustained_deviation_hz() <
+        -ShedSchedule(options_).hold_fall_hz / 2) {
+      roster_.record_deep_fall(now);
+    }
   }
+  // A concentrator that assembles no frames must not lead.
+  gap_time_ = to_sample_index(now) - frame_index_ > ShedSchedule::max_fault_count ? now : gap_time_;
 }
 
 void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {

@@ -164,6 +164,18 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   }
 }
 
+void ShardRoster::record_deep_fall(GridTime now) {
+  if (now - std::exchange(deep_fall_end_, now) > admission_time) {
+    deep_fall_start_ = now;
+  }
+}
+
+/// Whether either of its concentrators may include it as a late relay in a round issued at `now`.
+bool ShardRoster::may_count_late_relay(GridTime now, const Relay& relay) const {
+  return relay.may_be_late(now, late_relay_timeout) &&
+         (now - deep_fall_start_ < admission_time || now - deep_fall_end_ > admission_time);
+}
+
 /// An opening that a neighbour shows after a gap may belong to an earlier incident.
 bool ShardRoster::awaits_date(GridTime now, const Relay& relay) const {
   return relay.is_undated && now - relay.movement_arrival_time <= exclusion_time_;
@@ -260,14 +272,15 @@ void ShardRoster::apply_round(const wire::ShardLoad& load, wire::IncidentSummary
     relay.has_missed_round =
         time > relay.round_expiry && time - relay.round_expiry < missed_round_time;
     const bool is_counted =
-        relay.may_be_late(time, late_relay_timeout - admission_time) ||
+        (time - deep_fall_end_ > 2 * admission_time &&
+         relay.may_be_late(time, late_relay_timeout - admission_time)) ||
         (relay.is_follower() && time - relay.arrival_time < exclusion_time_ &&
          time - relay.ready_time >= admission_time && relay.arrival_time > relay.ready_time);
     // Its other concentrator may have heard it more recently, and it follows either.
     const bool may_be_counted =
         is_counted || (is_shared(relay, load) && relay.is_follower() &&
                        (time - relay.arrival_time < exclusion_time_ + admission_time ||
-                        relay.may_be_late(time, late_relay_timeout)));
+                        may_count_late_relay(time, relay)));
     if (may_be_counted || excluded.size() == max_excluded_count) {
       if (time - relay.round_expiry >= missed_round_time) {
         relay.first_round_expiry = to_grid_time(round.expiry_ns());
@@ -367,8 +380,8 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       } else {
         load.set_opening_mw(load.opening_mw() + signed_mw);
       }
-    } else if (!relay.is_follower() || (silence > exclusion_time_ + sample_period &&
-                                        !relay.may_be_late(now, late_relay_timeout))) {
+    } else if (!relay.is_follower() ||
+               (silence > exclusion_time_ + sample_period && !may_count_late_relay(now, relay))) {
       const bool is_stuck =
           relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
       silent.add_load(rank, is_stuck ? 0 : mw);

@@ -22,6 +22,9 @@ class ShardRoster {
   void add_rows(const std::shared_ptr<const wire::TableSlice>& slice);
   void add_report(GridTime now, const Report& report);
 
+  /// Frequency leaves no time for a further round, so none counts on a relay that may be late.
+  void record_deep_fall(GridTime now);
+
   /// Whether every relay has a row and some have just reported, so that the load is known.
   bool is_current(GridTime now) const;
 
@@ -99,6 +102,7 @@ class ShardRoster {
   bool is_unheard(GridTime now, const Station& station) const;
   float get_load_share(GridTime now, const Station& station) const;
   void read_breakers(GridTime now, Station& station, const Report& report);
+  bool may_count_late_relay(GridTime now, const Relay& relay) const;
   bool may_still_open(GridTime now, const Relay& relay) const;
 
   const Grid* grid_;
@@ -116,6 +120,8 @@ class ShardRoster {
   std::size_t untabled_relay_count_ = 0;  ///< Added feeders that the leader does not know yet.
   GridTime arrival_time_ = distant_past;
   GridTime first_arrival_time_ = distant_past;  ///< Of an unbroken stream of reports.
+  GridTime deep_fall_start_ = distant_past;
+  GridTime deep_fall_end_ = distant_past;
   SampleIndex last_opening_index_ = to_sample_index(distant_past);
 };
 

@@ -111,6 +111,17 @@ TEST(DeficitTracker, NamesAndSizesEachTrippedUnit) {
   }
 }
 
+TEST(DeficitTracker, KeepsATrippedUnitOfflineWhileTelemetryIsDown) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, UnitTrip{UnitId(8)});
+  run.run_until(event_time + 62s);
+  ASSERT_TRUE(run.tracker.get_disturbances().empty());
+  for (int table_index = 0; table_index < 2; ++table_index) {
+    run.tracker.set_header(wire::TableHeader(run.tracker.get_header()));
+    EXPECT_FALSE(run.tracker.get_swing_model().is_online(8, run.tracker.get_newest_index()));
+  }
+}
+
 TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
   for (std::size_t bus = 0; bus < 40; bus += 5) {
     std::vector<double> source_mw(40);

@@ -407,6 +407,16 @@ TEST_F(FleetLoadTest, RoundIncludesAHealthyRelayWhoseReportsAreDelayed) {
   EXPECT_FALSE(excluded_feeders.contains(18));
 }
 
+TEST_F(FleetLoadTest, DeepFallReplacesARelayWithDelayedReportsAtOnce) {
+  relays[18].is_reporting = false;
+  for (int sample_index = 0; sample_index < 10; ++sample_index) {
+    run_for(sample_period);
+    std::ranges::for_each(rosters, [this](ShardRoster& roster) { roster.record_deep_fall(now); });
+  }
+  EXPECT_EQ(select_rank({.target_mw = 40, .limit_mw = 41}), 21);
+  EXPECT_THAT(issue_round(21), ElementsAre(18));
+}
+
 TEST_F(FleetLoadTest, ReplacesARelayWithDelayedReportsThatMissesItsRound) {
   relays[18].is_reporting = false;
   run_for(200ms);

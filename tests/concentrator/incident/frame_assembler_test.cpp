@@ -45,6 +45,12 @@ TEST(FrameAssembler, ReleasesACompleteFrameAtOnceAndAnIncompleteOneWhenOverdue) 
   EXPECT_FALSE(frames.take_frame(start_time + 3 * sample_period));
 }
 
+TEST(FrameAssembler, AcceptsReadingsWhileItsClockIsBehindByAPeerTimeout) {
+  FrameAssembler frames(1);
+  frames.add_reading(start_time - 48ms, first_index, BusId{0}, 0, 1);
+  EXPECT_TRUE(frames.take_frame(start_time + sample_period));
+}
+
 TEST(FrameAssembler, IgnoresStaleAndFutureReadings) {
   FrameAssembler frames(1);
   for (const SampleIndex index : {INT64_MIN, first_index - 100, first_index + 100, INT64_MAX}) {
