@@ -90,13 +90,16 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
   }
   const UnitStates previous = units_;
   units_.apply_header(models_.front(), header);
-  const SampleIndex telemetry_index = to_sample_index(units_.get_telemetry_time());
+  const SampleIndex telemetry_index = to_sample_index(units_.get_earliest_time());
   playback_.set_outputs(units_);
   for (Disturbance& disturbance : disturbances_) {
     const auto is_running = [this](std::uint32_t unit) {
       return units_.get_states()[unit].is_online;
     };
-    if (!disturbance.is_final && disturbance.location && disturbance.last_index < telemetry_index &&
+    // An undated scan can be of any age.
+    const bool is_refutable = !(header.is_telemetry_undated() && disturbance.is_evident_trip());
+    if (!disturbance.is_final && is_refutable && disturbance.location &&
+        disturbance.last_index < telemetry_index &&
         std::ranges::any_of(disturbance.location->units, is_running)) {
       Location location = *disturbance.location;
       std::erase_if(location.units, is_running);
@@ -134,7 +137,7 @@ void DeficitTracker::rebuild_models() {
   const std::optional<SwingModel> previous =
       std::exchange(swing_model_, SwingModel(models_.front(), units_, options_, header_.load_mw()));
   // Telemetry can be down for longer than a trip's disturbance is retained.
-  const SampleIndex telemetry_index = to_sample_index(units_.get_telemetry_time());
+  const SampleIndex telemetry_index = to_sample_index(units_.get_earliest_time());
   for (std::size_t unit = 0; previous && unit < grid_->units.size(); ++unit) {
     if (previous->is_online(unit, telemetry_index) &&
         !previous->is_online(unit, get_newest_index())) {
@@ -144,7 +147,7 @@ void DeficitTracker::rebuild_models() {
   model_index_ = to_sample_index(to_grid_time(header_.planned_ns()));
   for (const Disturbance& disturbance : disturbances_) {
     if (disturbance.location &&
-        to_sample_time(disturbance.last_index) >= units_.get_telemetry_time()) {
+        to_sample_time(disturbance.last_index) >= units_.get_earliest_time()) {
       for (const std::uint32_t unit : disturbance.location->units) {
         swing_model_->set_trip(unit, disturbance.first_index);
       }
@@ -173,7 +176,7 @@ void DeficitTracker::set_trip(std::uint32_t unit, std::optional<SampleIndex> ind
 void DeficitTracker::add_started_unit(std::uint32_t unit) {
   set_trip(unit, std::nullopt);
   for (Disturbance& item : disturbances_) {
-    if (to_sample_time(item.first_index) > units_.get_telemetry_time() && item.is_located() &&
+    if (to_sample_time(item.first_index) > units_.get_earliest_time() && item.is_located() &&
         !item.is_unit_trip() && item.location->flow_mw > 0 &&
         item.location->bus == to_index(grid_->units[unit].bus)) {
       item.location->units = {unit};
@@ -208,7 +211,7 @@ void DeficitTracker::add_unseen_trip(std::uint32_t unit, const PowerEstimate& ou
 /// The unit tripped between two readings. The earlier one may be newer than what sized the trip.
 void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous) {
   const double reading_mw = previous.get_states()[unit].output_mw;
-  const SampleIndex first = to_sample_index(previous.get_telemetry_time()) - schedule_.jump_count;
+  const SampleIndex first = to_sample_index(previous.get_earliest_time()) - schedule_.jump_count;
   const SampleIndex last = to_sample_index(units_.get_telemetry_time()) + schedule_.jump_count;
   // A jump far smaller than the unit's output was not its trip.
   for (Disturbance& item : disturbances_) {

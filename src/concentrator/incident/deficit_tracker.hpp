@@ -135,7 +135,7 @@ class DeficitTracker {
                          std::span<const BalanceRow> rows) const;
 
   bool has_telemetry_after(const Disturbance& disturbance) const {
-    return to_sample_index(units_.get_telemetry_time()) > disturbance.last_index;
+    return to_sample_index(units_.get_earliest_time()) > disturbance.last_index;
   }
   void fit_sizes(std::size_t first_open);
   void add_merged_loss(Disturbance& trip) const;

@@ -12,14 +12,16 @@ namespace {
 /// Above any overload, and far below a value in kW.
 constexpr double max_output_per_rating = 2;
 
-GridTime take_measured_time(RequestBody& body, GridTime now) {
-  const GridTime time = body.take_time("measured_s").value_or(now);
+void take_measured_time(RequestBody& body, GridTime now, wire::UnitTelemetry& telemetry) {
+  const std::optional<GridTime> stated_time = body.take_time("measured_s");
+  const GridTime time = stated_time.value_or(now);
   if (time < now - max_telemetry_age || time > now + max_clock_skew) {
     throw InputError("measured_s must be within the {} s before {:.3f}, got {:.3f}",
                      max_telemetry_age / 1s, to_seconds(now.time_since_epoch()),
                      to_seconds(time.time_since_epoch()));
   }
-  return time;
+  telemetry.set_measured_ns(to_nanoseconds(time));
+  telemetry.set_is_undated(!stated_time);
 }
 
 /// Sets the fields of the unit that `entry` names, and returns its index.
@@ -65,7 +67,7 @@ wire::UnitTelemetry parse_telemetry(const ApiRequest& request) {
   const Grid& grid = request.grid;
   RequestBody body(request, true);
   wire::UnitTelemetry telemetry;
-  telemetry.set_measured_ns(to_nanoseconds(take_measured_time(body, request.now.grid)));
+  take_measured_time(body, request.now.grid, telemetry);
   telemetry.mutable_is_online()->Resize(static_cast<int>(grid.units.size()), false);
   telemetry.mutable_output_mw()->Resize(static_cast<int>(grid.units.size()), 0);
   std::vector<int> entry_counts(grid.units.size());

@@ -141,6 +141,9 @@ bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& teleme
       !units.add_telemetry(now, telemetry)) {
     return false;
   }
+  if (to_grid_time(telemetry.measured_ns()) > units.get_state().measured_time) {
+    return true;  // Its values are older than its date.
+  }
   if (const GridTime time = to_grid_time(telemetry.measured_ns()); time > open_lines_time) {
     open_lines.assign(telemetry.open_lines().begin(), telemetry.open_lines().end());
     open_lines_time = time;

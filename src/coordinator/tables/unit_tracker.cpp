@@ -16,6 +16,9 @@ constexpr Duration max_scan_timeout = 2min;
 constexpr double relative_noise = 0.005;
 constexpr double confidence_sigmas = 1.5;
 
+/// The longest period at which a second source may post.
+constexpr Duration max_source_period = 5s;
+
 /// The share of the steady band's lower half that governors may use in steady state. Twice this
 /// misses the recovery limit (journal/shed-policy.md).
 constexpr double dependable_band_share = 0.375;
@@ -37,7 +40,8 @@ UnitState read_unit_state(const stored::TableRows& table) {
   const wire::UnitTelemetry& units = table.units();
   UnitState state{to_grid_time(header.telemetry_ns()),
                   {units.is_online().begin(), units.is_online().end()},
-                  {units.output_mw().begin(), units.output_mw().end()}};
+                  {units.output_mw().begin(), units.output_mw().end()},
+                  header.is_telemetry_undated()};
   if (!table.has_units()) {
     std::uint64_t online_bits = header.online_units();
     for (const float output_mw : header.unit_output_mw()) {
@@ -87,6 +91,7 @@ void set_unit_fields(const Grid& grid, const SystemOptions& options, const UnitS
                                                        units.output_mw.end());
   }
   header.set_telemetry_ns(to_nanoseconds(units.measured_time));
+  header.set_is_telemetry_undated(units.is_undated);
   header.set_online_units(encode_online_units(grid, units));
   header.set_kinetic_energy_mw_s(static_cast<float>(energy_mw_s * inertia.factor()));
   header.set_inertia_factor(static_cast<float>(inertia.factor()));
@@ -102,9 +107,10 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
     return false;
   }
   const GridTime time = to_grid_time(telemetry.measured_ns());
-  if (time <= state_.measured_time) {
+  if (time <= state_.measured_time || precedes_outage(telemetry)) {
     return true;
   }
+  update_outages(telemetry);
   record_arrival(now);
   samples_.push_front(telemetry);
   while (samples_.size() > max_sample_count ||
@@ -113,7 +119,8 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
   }
   state_ = {time,
             {telemetry.is_online().begin(), telemetry.is_online().end()},
-            std::vector<double>(unit_count)};
+            std::vector<double>(unit_count),
+            telemetry.is_undated()};
   for (int unit = 0; unit < unit_count; ++unit) {
     if (telemetry.is_online(unit)) {
       state_.output_mw[unit] =
@@ -122,6 +129,26 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
     }
   }
   return true;
+}
+
+/// Undated scans of two sources arrive out of order. A unit that restarts begins at a low output.
+bool UnitTracker::precedes_outage(const wire::UnitTelemetry& telemetry) const {
+  return telemetry.is_undated() && std::ranges::any_of(outages_, [&](const auto& entry) {
+           const auto& [unit, outage] = entry;
+           return telemetry.is_online(unit) && telemetry.output_mw(unit) > outage.previous_mw / 2 &&
+                  to_grid_time(telemetry.measured_ns()) - outage.confirmed_time < max_source_period;
+         });
+}
+
+void UnitTracker::update_outages(const wire::UnitTelemetry& telemetry) {
+  for (int unit = 0; unit < telemetry.is_online_size(); ++unit) {
+    if (telemetry.is_online(unit)) {
+      outages_.erase(unit);
+    } else if (state_.is_online(unit) || outages_.contains(unit)) {
+      Outage& outage = outages_.try_emplace(unit, Outage{state_.output_mw[unit]}).first->second;
+      outage.confirmed_time = to_grid_time(telemetry.measured_ns());
+    }
+  }
 }
 
 /// Averages the samples if the confidence intervals of the means of the newest 1, 2, ... samples

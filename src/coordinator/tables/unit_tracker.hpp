@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "common/core/grid.hpp"
@@ -21,6 +22,7 @@ struct UnitState {
   GridTime measured_time;
   std::vector<bool> online_units;  ///< By unit. It is empty before the first telemetry.
   std::vector<double> output_mw;
+  bool is_undated = false;  ///< `measured_time` is the scan's arrival.
 
   bool is_online(std::size_t unit) const {
     return unit < online_units.size() && online_units[unit];
@@ -59,6 +61,13 @@ class UnitTracker {
   bool has_stopped(GridTime now) const { return now - state_.measured_time > get_scan_timeout(); }
 
  private:
+  struct Outage {
+    double previous_mw = 0;
+    GridTime confirmed_time;  ///< Of the newest scan that shows the unit offline.
+  };
+
+  bool precedes_outage(const wire::UnitTelemetry& telemetry) const;
+  void update_outages(const wire::UnitTelemetry& telemetry);
   void record_arrival(GridTime now);
   Duration get_scan_timeout() const;
   double filter_output_mw(int unit) const;
@@ -66,6 +75,7 @@ class UnitTracker {
   const Grid* grid_;
   std::deque<wire::UnitTelemetry> samples_;  ///< Newest first.
   UnitState state_;
+  std::map<int, Outage> outages_;  ///< By unit, for those that a scan has shown to stop.
   /// The age of each recent scan when the next arrived: the scan period plus the delay.
   std::deque<Duration> replacement_ages_;
 };

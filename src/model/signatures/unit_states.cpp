@@ -20,7 +20,15 @@ constexpr double drift_share_per_s = 0.002;
 constexpr Duration usual_age = 2500ms;
 constexpr double ramp_share_per_s = 0.015;
 
+/// A SCADA system's own scan, and the poll of the program that posts it.
+constexpr Duration max_undated_age = 3s;
+
 }  // namespace
+
+GridTime get_earliest_scan_time(const wire::TableHeader& header) {
+  return to_grid_time(header.telemetry_ns()) -
+         (header.is_telemetry_undated() ? max_undated_age : 0s);
+}
 
 void UnitStates::apply_header(const wire::GridModel& model, const wire::TableHeader& header) {
   const GridTime time = to_grid_time(header.telemetry_ns());
@@ -54,6 +62,7 @@ void UnitStates::apply_header(const wire::GridModel& model, const wire::TableHea
   }
   states_ = std::move(states);
   telemetry_time_ = time;
+  earliest_time_ = get_earliest_scan_time(header);
 }
 
 std::optional<PowerEstimate> UnitStates::predict_output(std::size_t unit, GridTime time) const {

@@ -16,6 +16,10 @@ struct PowerEstimate {
   double sigma_mw = 0;
 };
 
+/// The earliest time at which the units of `header` may have been measured. A unit that is online
+/// in it may have tripped since.
+GridTime get_earliest_scan_time(const wire::TableHeader& header);
+
 /// What a relay or a concentrator knows of the units: their state in the response model, updated by
 /// the telemetry in each table slice.
 class UnitStates {
@@ -35,6 +39,8 @@ class UnitStates {
   /// By unit. Empty before the first `apply_header`.
   const std::vector<State>& get_states() const { return states_; }
   GridTime get_telemetry_time() const { return telemetry_time_; }
+  /// As `get_earliest_scan_time`.
+  GridTime get_earliest_time() const { return earliest_time_; }
 
   /// Returns nothing for a unit that is offline, has just started or is not tabled.
   std::optional<PowerEstimate> predict_output(std::size_t unit, GridTime time) const;
@@ -42,6 +48,7 @@ class UnitStates {
  private:
   std::vector<State> states_;
   GridTime telemetry_time_;
+  GridTime earliest_time_;
   double overdue_s_ = 0;  ///< How much older than usual it was in the newest table.
 };
 

@@ -48,7 +48,7 @@ void LossIdentifier::set_header(std::shared_ptr<const wire::TableHeader> header)
     units_.apply_header(model_->grid, *header_);
   }
   std::erase_if(trips_, [this](const Trip& trip) {
-    return to_sample_time(trip.index + signature_length) < to_grid_time(header_->telemetry_ns());
+    return to_sample_time(trip.index + signature_length) < get_earliest_scan_time(*header_);
   });
 }
 

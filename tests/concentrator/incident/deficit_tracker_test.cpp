@@ -122,6 +122,19 @@ TEST(DeficitTracker, KeepsATrippedUnitOfflineWhileTelemetryIsDown) {
   }
 }
 
+TEST(DeficitTracker, UndatedScanThatArrivesAfterATripDoesNotRefuteIt) {
+  for (const bool is_undated : {false, true}) {
+    TrackedGrid run;
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(2)});
+    run.run_until(event_time + 500ms);
+    wire::TableHeader header = run.tracker.get_header();
+    header.set_telemetry_ns(to_nanoseconds(event_time + 400ms));
+    header.set_is_telemetry_undated(is_undated);
+    run.tracker.set_header(header);
+    EXPECT_EQ(run.tracker.get_disturbances().front().is_unit_trip(), is_undated);
+  }
+}
+
 TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
   for (std::size_t bus = 0; bus < 40; bus += 5) {
     std::vector<double> source_mw(40);

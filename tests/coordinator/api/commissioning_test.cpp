@@ -112,6 +112,22 @@ TEST_F(Commissioning, RefusesTelemetryThatMayHaveWaitedDuringAPause) {
   EXPECT_EQ(post_telemetry(make_telemetry()).status, 200);
 }
 
+TEST_F(Commissioning, IgnoresALaggingSourceAfterATripButNotARestartedUnit) {
+  has_plant = false;
+  Json telemetry = make_telemetry();
+  post_telemetry(telemetry);
+  const std::size_t unit_count = read_json("/coverage")["items"].size();
+  telemetry["units"][0] = {{"unit", "G01"}, {"is_online", false}, {"output_mw", 0}};
+  for (int scan_index = 0; scan_index < 4; ++scan_index) {
+    post_telemetry(telemetry);
+    EXPECT_EQ(post_telemetry(make_telemetry()).status, 200);
+    EXPECT_EQ(read_json("/coverage")["items"].size(), unit_count - 1);
+  }
+  telemetry["units"][0] = {{"unit", "G01"}, {"is_online", true}, {"output_mw", 10}};
+  post_telemetry(telemetry);
+  EXPECT_EQ(read_json("/coverage")["items"].size(), unit_count);
+}
+
 TEST_F(Commissioning, MergesMarkedAndOpenLines) {
   has_plant = false;
   Json telemetry = make_telemetry();
