@@ -9,7 +9,7 @@ down. `restore --all` closed it. So it did with a counter that restarted in the 
 that stayed open, so the second opening cannot be logged. But the gateway knows that it did not look.
 
 **Fix.** That knowledge is a flag beside the count, which lasts until the breaker closes. It is saved, and a successor
-inherits it from the process bus. A gateway with neither a recent sample of its predecessor nor a matching counter sets
+inherits it from the process bus. A gateway without a recent sample of its predecessor sets
 it, so a lost or failed disk is safe. The relay keeps no state: it reads the flag from each sample and reports it. The
 coordinator excludes the feeder as `unobserved`. An order carries the time at which an operator named the feeder, and the
 relay obeys only if that follows the newest gap; otherwise a named restore that was waiting through the outage would
@@ -22,12 +22,14 @@ would have closed onto the same fault again.
 
 - Accepting a PMU's zero load as proof during a device outage. A crew that closes onto an isolated line draws no load.
   The load covers only polls that wait behind writes, or every shed on a slow device would need names.
+- Trusting an unchanged counter above 1. That was the first version. A model tester cut the device's power, so that it counted
+  nothing, and the crew's opening was closed. A counter now covers only an outage of up to 10 s with no load.
 - Rewriting the log's cause. The entry is true of the opening that it describes.
 
 **What remains.** A closing and an opening within one poll interval of under 0.5 s (1 s across a failover), with no
 counter and no measured load. Any polling has such an interval, and flagging all of them would end `restore --all`.
 
-**Cost.** Without a counter, each device outage over 0.5 s and each restart of a host makes its open feeders need
+**Cost.** Each device outage over 0.5 s (10 s with a counter) and each restart of a host makes its open feeders need
 `restore --feeders`. A gap after the request makes the operator repeat it. The process bus has one more flag, a command one more
 field, and the API one more exclusion.
 

@@ -175,16 +175,19 @@ bool BreakerTracker::may_have_reopened(GridTime now, const BreakerReading& readi
   if (now - observed_time_ <= device_timeout) {
     return false;
   }
+  if (now - observed_time_ > max_device_start_time) {
+    return true;
+  }
   const bool has_stayed_idle = current_.has_stayed_idle_since(observed_time_, now);
   if (!reading.counter) {
     // A closing onto an isolated line draws no load, so the load covers only polls that wait for
     // writes, and no outage.
     return !has_stayed_idle || !is_reachable(now);
   }
-  // A device that restarted from 0 and counted one opening also reads 1.
-  const bool may_be_reset = *reading.counter <= 1 && !has_stayed_idle && !is_reachable(now);
-  return may_be_reset || !matches_baseline(record_.baseline, *reading.counter,
-                                           to_breaker_state(record_.movement_count));
+  // A device counts nothing while it has no power, and can restart from 0.
+  const bool is_counter_complete = is_reachable(now) || has_stayed_idle;
+  return !is_counter_complete || !matches_baseline(record_.baseline, *reading.counter,
+                                                   to_breaker_state(record_.movement_count));
 }
 
 bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
@@ -209,10 +212,14 @@ bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& readin
   const bool may_be_refuted_by_counter =
       reading.counter && (reading_ || record_.baseline) &&
       now - start_time < (may_be_starting ? max_device_start_time : counter_settling_time);
+  // Load has flowed while the contact read open, so the doubt outlasts a gap in the samples.
+  const bool has_contact_failed =
+      !is_counted && debounce_start_ &&
+      current_.has_uninterrupted_flow_after(start_time + max_interruption_delay);
   const bool is_doubted =
-      reading.is_open &&
-      ((!reading.has_two_contacts && (has_load_returned || (is_unsupported && may_carry_load))) ||
-       (is_unsupported && may_be_refuted_by_counter));
+      reading.is_open && ((!reading.has_two_contacts && (has_contact_failed || has_load_returned ||
+                                                         (is_unsupported && may_carry_load))) ||
+                          (is_unsupported && may_be_refuted_by_counter));
   debounce_start_ = is_doubted ? std::optional(start_time) : std::nullopt;
   return is_doubted;
 }
@@ -236,8 +243,12 @@ bool BreakerTracker::is_interrupted() const {
 }
 
 bool BreakerTracker::is_opening_prompt(GridTime time) const {
-  return time <= first_trip_deadline_.value_or(time) &&
-         (!find_interruption_time() || time <= pending_->first_effect_time + max_trip_time_);
+  // A device can execute a write at its arrival, or as late as its response.
+  if (trip_response_time_ && time >= *trip_response_time_) {
+    return time - *trip_response_time_ <=
+           max_trip_time_ + (find_interruption_time() ? 0s : device_timeout);
+  }
+  return !find_interruption_time() || time <= pending_->first_effect_time + max_trip_time_;
 }
 
 void BreakerTracker::describe_opening(GridTime read_time) {
@@ -253,8 +264,8 @@ void BreakerTracker::resolve_command(GridTime now, bool has_moved) {
   if (has_moved) {
     close_lockout_end_ = record_.close_time = {};
   }
-  if (has_moved || now - first_trip_deadline_.value_or(now) > max_retry_time) {
-    first_trip_deadline_.reset();
+  if (has_moved || now - trip_response_time_.value_or(now) > max_retry_time) {
+    trip_response_time_.reset();
   }
   if (!pending_) {
     return;
@@ -300,7 +311,7 @@ void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
   pending_->execution_time =
       result == WriteResult::acknowledged ? std::optional(now) : std::nullopt;
   if (pending_->command.operation == BreakerOperation::open && pending_->execution_time) {
-    first_trip_deadline_ = first_trip_deadline_.value_or(now + max_travel_time);
+    trip_response_time_ = trip_response_time_.value_or(now);
   }
   if (pending_->command.operation == BreakerOperation::close) {
     const bool is_sent = result != WriteResult::unsent;
@@ -421,7 +432,7 @@ void BreakerTracker::apply_counter(GridTime now, std::uint16_t counter) {
   baseline_interruption_count_ = current_.get_interruption_count();
 }
 
-void BreakerTracker::confirm_state(const BreakerState& fleet_state) {
+void BreakerTracker::confirm_state(const BreakerState& fleet_state, bool is_saved) {
   const std::uint32_t fleet_count = count_movements(fleet_state);
   if (std::exchange(is_confirmed_, true) || fleet_count <= initial_count_) {
     return;
@@ -435,7 +446,7 @@ void BreakerTracker::confirm_state(const BreakerState& fleet_state) {
                                      (record_.movement_count - *first_read_count_)
                                : fleet_count;
   previous_count_ = record_.movement_count;
-  saved_count_ = fleet_count;
+  saved_count_ = is_saved ? fleet_count : saved_count_;
 }
 
 void BreakerTracker::mark_saved(const CounterRecord& record) {

@@ -72,7 +72,8 @@ class BreakerTracker {
 
   /// `poll_duration` is the time since the poll's first request.
   void add_reading(GridTime now, const BreakerReading& reading, Duration poll_duration = {});
-  /// The device answered a write. It stays reachable while writes delay its polls.
+  /// The device answered a write, or a part of a poll. It stays reachable while those delay its
+  /// readings.
   void add_response(GridTime now);
 
   /// Registers a relay's `command` on its arrival. Ignores one that names another state.
@@ -90,7 +91,8 @@ class BreakerTracker {
 
   /// Takes the newest state that the coordinators know. If it is ahead of the record from which the
   /// tracker started, that record was old, and the count continues from `fleet_state`.
-  void confirm_state(const BreakerState& fleet_state);
+  /// `is_saved` is false for the state of a previous gateway that had not saved it.
+  void confirm_state(const BreakerState& fleet_state, bool is_saved = true);
   bool is_confirmed() const { return is_confirmed_; }
 
   const CounterRecord& get_record() const { return record_; }
@@ -168,8 +170,8 @@ class BreakerTracker {
   CurrentMonitor current_;
 
   std::optional<PendingCommand> pending_;
-  /// A breaker that opens later than this has ignored the first of the recent, acknowledged trips.
-  std::optional<GridTime> first_trip_deadline_;
+  /// When the device acknowledged the first of the recent trips since the breaker last moved.
+  std::optional<GridTime> trip_response_time_;
   Duration max_trip_time_ = max_travel_time;  ///< From a write until a sample without load.
   GridTime unknown_until_sample_;  ///< Delayed samples from before a movement that was read late.
   GridTime close_lockout_end_;

@@ -31,6 +31,10 @@ class CurrentMonitor {
   bool has_stayed_idle_since(GridTime time, GridTime now) const;
   /// Returns the first sample without load after the newest flow, unless the load has returned.
   std::optional<GridTime> get_interruption_time() const { return interruption_time_; }
+  /// Whether a sample after `time` shows load, and no later one shows that it has stopped.
+  bool has_uninterrupted_flow_after(GridTime time) const {
+    return !interruption_time_ && flow_end_ > time;
+  }
   /// Whether the load has stopped, and did not fade.
   bool is_interruption_abrupt() const;
   /// Whether load appeared after `time`, lasted for `min_duration`, and was interrupted.

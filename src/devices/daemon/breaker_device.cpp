@@ -133,12 +133,14 @@ void BreakerDevice::poll_breakers(ModbusConnection& connection) {
     const MonotonicTime start_time = clock_.get_now().monotonic;
     connection.read_block(block);
     record_response_time(clock_.get_now().monotonic - start_time);
+    record_response();
     send_commands(connection);
   }
   const GridTime now = clock_.get_now().grid;
   std::string error;
   for (const FeederPoints& row : rows_) {
     const std::optional<BreakerReading> reading = decode_breaker(blocks_, row.breaker, error);
+    has_invalid_reading_[row.feeder] = !reading;
     if (reading && debouncers_[row.feeder].accept_position(now, reading->is_open)) {
       bank_.update_tracker(row.feeder, [&](BreakerTracker& tracker) {
         tracker.add_reading(now, *reading, now - request_time);
@@ -196,11 +198,17 @@ void BreakerDevice::send_command(ModbusConnection& connection, const QueuedComma
 std::string BreakerDevice::write_coil(ModbusConnection& connection, std::uint16_t coil,
                                       bool value) {
   std::string exception = connection.write_coil(coil, value);
+  record_response();
+  return exception;
+}
+
+void BreakerDevice::record_response() {
   const GridTime now = clock_.get_now().grid;
   for (const FeederPoints& row : rows_) {
-    bank_.update_tracker(row.feeder, [&](BreakerTracker& tracker) { tracker.add_response(now); });
+    if (!has_invalid_reading_[row.feeder]) {
+      bank_.update_tracker(row.feeder, [&](BreakerTracker& tracker) { tracker.add_response(now); });
+    }
   }
-  return exception;
 }
 
 void BreakerDevice::end_pulses(ModbusConnection& connection, GridTime time) {

@@ -46,6 +46,8 @@ class BreakerDevice {
   std::string write_coil(ModbusConnection& connection, std::uint16_t coil, bool value);
   void end_pulses(ModbusConnection& connection, GridTime time);
   void set_fault_cause(std::string cause);
+  /// Keeps reachable the breakers whose newest reading was valid.
+  void record_response();
   void record_response_time(Duration response_time);
 
   std::vector<FeederPoints> rows_;
@@ -54,6 +56,7 @@ class BreakerDevice {
   BreakerBank& bank_;
   std::vector<PollBlock> blocks_;
   std::map<FeederId, ContactDebouncer> debouncers_;
+  std::map<FeederId, bool> has_invalid_reading_;
   std::map<std::uint16_t, Pulse> pulses_;  ///< By coil.
 
   mutable std::mutex mutex_;

@@ -90,10 +90,11 @@ void inherit_breaker_states(const BusLayout& layout, GridTime now, BreakerBank& 
         continue;
       }
       bank.update_tracker(feeder, [time, bits = reading->breaker](BreakerTracker& tracker) {
-        tracker.inherit_observation(time, (bits & unknown_breaker_flag) == 0,
-                                    (bits & unobserved_breaker_flag) != 0);
-        if (!tracker.is_confirmed() && (bits & unsaved_counter_flag) == 0) {
-          tracker.confirm_state(unpack_breaker(bits));
+        const bool is_known = (bits & unknown_breaker_flag) == 0;
+        const bool is_saved = (bits & unsaved_counter_flag) == 0;
+        tracker.inherit_observation(time, is_known, (bits & unobserved_breaker_flag) != 0);
+        if (!tracker.is_confirmed() && (is_saved || is_known)) {
+          tracker.confirm_state(unpack_breaker(bits), is_saved);
         }
       });
     }

@@ -14,6 +14,17 @@ constexpr Duration min_restart_time = 2s;
 /// Allows for the error of the host's clock.
 constexpr Duration max_frame_lead = 10ms;
 
+/// Whether the same channels can give `before` and, after a silence, `after`. A feeder may have
+/// opened meanwhile.
+bool is_plausible_change(const Measurement& before, const Measurement& after) {
+  constexpr double max_change_share = 0.3;
+  constexpr double noise_mw = 0.1;
+  return std::abs(after.voltage_pu - before.voltage_pu) <= max_change_share &&
+         (std::abs(after.load_mw) <= noise_mw ||
+          std::abs(after.load_mw - before.load_mw) <=
+              noise_mw + max_change_share * std::abs(before.load_mw));
+}
+
 /// After a large step of the host's UTC, the PMU agrees either with that or with the sample clock.
 Duration compute_frame_age(StreamTime now, Duration frame_time) {
   const Duration utc_age = now.utc - frame_time;
@@ -81,12 +92,6 @@ void StreamSession::handle_frame(StreamTime now, const PhasorFrame& frame, Strea
 void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
                                       StreamOutput& output) {
   is_starting_ = false;
-  // A PMU that restarts with other channels or scales need not set the flag.
-  if (now.grid - std::exchange(data_time_, now.grid).value_or(now.grid) >= min_restart_time) {
-    reset_decoder(output);
-    fault_cause_ = "the PMU may have restarted, and no CFG-2 frame has followed";
-    return send_request(now, PhasorRequest::send_configuration_2, output);
-  }
   DecodedFrame decoded = decoder_->decode_frame(frame);
   // The flag falls at a change in the 2011 edition, and rises at it in the 2005 edition.
   if (std::exchange(configuration_flag_count_, decoded.configuration_flag_count) !=
@@ -107,6 +112,10 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
   if (freeze_detector_.invalidate_repeats(now.grid - age, decoded.measurements)) {
     fault_cause_ = "frames repeat the same values";
   }
+  // Any other PMU sends its configuration at each reconnection.
+  if (address_.local_port != 0 && invalidate_jumps(now.grid, decoded.measurements)) {
+    fault_cause_ = "values jumped across a silence, and no CFG-2 frame has followed";
+  }
   // Such a frame is still used, but the shed schedule does not allow for its delay.
   const bool is_late = age > from_seconds(options_.frame_latency_s);
   if (is_late && fault_cause_.empty()) {
@@ -122,9 +131,28 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
                        decoder_->get_frame_period(), output.samples);
 }
 
+bool StreamSession::invalidate_jumps(GridTime now, std::vector<Measurement>& measurements) {
+  bool has_jump = false;
+  for (std::size_t index = 0; index < measurements.size(); ++index) {
+    Measurement& measurement = measurements[index];
+    if (!measurement.is_valid()) {
+      continue;
+    }
+    const auto& [time, previous] = last_measurements_[index];
+    if (previous.is_valid() && now - time >= min_restart_time &&
+        !is_plausible_change(previous, measurement)) {
+      measurement = {};
+      has_jump = true;
+    } else {
+      last_measurements_[index] = {now, measurement};
+    }
+  }
+  return has_jump;
+}
+
 void StreamSession::reset_decoder(StreamOutput& output) {
   decoder_.reset();
-  data_time_.reset();
+  last_measurements_.assign(feeders_.size(), {});
   if (address_.local_port != 0) {
     output.configuration_frame.emplace();
   }

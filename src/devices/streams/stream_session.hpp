@@ -54,6 +54,9 @@ class StreamSession {
  private:
   void handle_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
   void handle_data_frame(StreamTime now, const PhasorFrame& frame, StreamOutput& output);
+  /// Invalidates the `measurements` that have jumped across a silence, and returns true if any has.
+  /// A PMU that restarts with other channels or scales need not set the configuration flag.
+  bool invalidate_jumps(GridTime now, std::vector<Measurement>& measurements);
   void reset_decoder(StreamOutput& output);
   void send_request(StreamTime now, PhasorRequest request, StreamOutput& output) const;
 
@@ -66,7 +69,8 @@ class StreamSession {
   std::string buffer_;  ///< An incomplete frame.
   std::optional<FrameDecoder> decoder_;
   std::size_t configuration_flag_count_ = 0;
-  std::optional<GridTime> data_time_;  ///< Of the newest data frame since the configuration.
+  /// By feeder: the newest valid measurement since the configuration, and its arrival time.
+  std::vector<std::pair<GridTime, Measurement>> last_measurements_;
   FreezeDetector freeze_detector_;
   Resampler resampler_{options_.nominal_hz};
   GridTime activity_time_;

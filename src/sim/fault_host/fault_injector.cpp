@@ -121,6 +121,7 @@ void FaultInjector::replace_disk(NodeId node, RestartDisk disk) {
   try {
     if (disk != RestartDisk::keep) {
       fs::remove_all(config_.get_data_directory(node));
+      fs::remove(config_.get_data_directory(node).string() + ".block");  // See `DiskThread`.
     }
     if (disk == RestartDisk::old) {
       fs::copy(get_snapshot_directory(node), config_.get_data_directory(node),

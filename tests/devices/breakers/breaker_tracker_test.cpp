@@ -564,26 +564,30 @@ TEST_F(UnobservedBreakerTest, RestartIsAGapUnlessThePreviousGatewayHasJustReadTh
 
 TEST_F(UnobservedBreakerTest, OnlyAnUnchangedCounterCoversAnOutageAndTheResultIsSaved) {
   for (const int counter : {57, 58, 0, 1, 900}) {
+    load_mw = 0;
     start_open_breaker(57);
-    run_for(10s);
+    run_for(5s);
     poll_for(sample_period, true, counter);
     EXPECT_EQ(accepts_close(), counter == 57);
     poll_for(1s, true, counter);
     save_record();
     restart_tracker();
     tracker.confirm_state({1, true});
+    tracker.inherit_observation(now, true, false);
     poll_for(1s, true, counter);
     EXPECT_EQ(accepts_close(), counter == 57);
   }
 }
 
-TEST_F(UnobservedBreakerTest, CounterOfOneCoversAnOutageOnlyWithoutLoad) {
-  for (const double mw : {std::nan(""), 0.0}) {
-    load_mw = mw;
-    start_open_breaker(1);
-    run_for(10s);
-    poll_for(1s, true, 1);
-    EXPECT_EQ(accepts_close(), mw == 0);
+TEST_F(UnobservedBreakerTest, CounterCoversOnlyAShortOutageWithoutLoad) {
+  for (const double mw : {std::nan(""), 0.0, 0.15}) {
+    for (const Duration outage : {4s, 20s}) {
+      load_mw = 0;
+      start_open_breaker(37);
+      run_loads({mw, 0}, outage / 2);
+      poll_for(1s, true, 37);
+      EXPECT_EQ(accepts_close(), mw == 0 && outage == 4s);
+    }
   }
 }
 
@@ -751,6 +755,17 @@ TEST_F(BreakerTrackerTest, SuccessorDoubtsAnOpenContactUnderLoad) {
   EXPECT_EQ(tracker.get_record().movement_count, 1);
 }
 
+TEST_F(BreakerTrackerTest, FailedContactStaysDoubtedThroughAGapInTheSamples) {
+  load_mw = 2;
+  tracker.confirm_state({});
+  poll_for(1s, false, 7);
+  for (const double mw : {2.0, std::nan(""), 2.0, 0.0}) {
+    load_mw = mw;
+    poll_for(1s, true, 7);
+    EXPECT_EQ(tracker.get_record().movement_count, mw == 0 ? 1 : 0);
+  }
+}
+
 TEST_F(BreakerTrackerTest, ZeroInputsOfAStartingDeviceAreNoOpeningWithoutAStream) {
   tracker.confirm_state({});
   poll_for(1s, false, 7);
@@ -774,6 +789,24 @@ TEST_F(BreakerTrackerTest, OpenContactIsUnknownOnceLoadReturns) {
 TEST_F(PendingCommandTest, ManualTripExplainsOnlyAnOpeningWithinTheBreakersTime) {
   EXPECT_TRUE(read_opening_after_manual_trip(120ms));
   EXPECT_FALSE(read_opening_after_manual_trip(160ms));
+}
+
+TEST_F(PendingCommandTest, ManualTripAllowsForLateExecutionAndLateContacts) {
+  for (const auto& [mw, delay] : {std::pair(2.0, 80ms), std::pair(std::nan(""), 440ms)}) {
+    disk.clear();
+    restart_tracker();
+    tracker.set_breaker_times({});
+    load_mw = mw;
+    start_tracker(false);
+    write_manual_trip();
+    run_for(160ms);
+    tracker.set_write_result(now, WriteResult::acknowledged);
+    poll_for(delay / 2, false, 0);
+    write_manual_trip();
+    poll_for(delay / 2, false, 0);
+    load_mw *= 0;
+    EXPECT_TRUE(read_opening());
+  }
 }
 
 using KnownIssueBreakerTracker = PendingCommandTest;

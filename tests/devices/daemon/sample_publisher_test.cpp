@@ -127,6 +127,17 @@ TEST_F(SamplePublisherTest, SuccessorWithAnEmptyDiskContinuesOnlyRecentCounts) {
   EXPECT_TRUE(successor.get_tracker(feeders[0]).get_record().is_unobserved);
 }
 
+TEST_F(SamplePublisherTest, SuccessorKeepsCountsThatCannotBeSaved) {
+  write_file(directory / "data", "a file in place of the directory");
+  for (int index = 0; index < 50; ++index) {
+    advance_sample(feeders, index == 0);
+  }
+  BreakerBank successor(directory / "data", peak_loads_mw);
+  inherit_breaker_states(*layout, now, successor);
+  EXPECT_EQ(successor.get_tracker(feeders[0]).get_record().movement_count, 2);
+  EXPECT_FALSE(successor.get_tracker(feeders[0]).get_status(now, now).is_saved);
+}
+
 TEST_F(SamplePublisherTest, OutageMakesAnOpenBreakerUnobservedAndAFailoverDoesNot) {
   advance_sample(feeders);
   advance_sample(feeders, true);

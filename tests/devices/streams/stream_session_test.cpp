@@ -58,7 +58,7 @@ struct StreamSessionTest : testing::Test {
       append_phasor(body, std::polar(100.0, angle_rad - std::numbers::pi / 3), 0.01);
       append_value(body, 8, frequency_hz, 1000 * (frequency_hz - 50));
       append_value(body, 8, 0, 0);
-      append_value(body, 4, -1500, -1500);
+      append_value(body, 4, analog_kw, analog_kw);
       append_words(body, {0});
     }
     return body;
@@ -91,6 +91,7 @@ struct StreamSessionTest : testing::Test {
   int format = 15;
   int rate = 50;
   double angle_rad = -2;
+  double analog_kw = -1500;
   SystemOptions options;
   std::vector<FeederPoints> rows = {
       {FeederId{4}, {"tcp", "10.0.0.5", 4712, 7}, {"north", "v1", 33, "i1"}},
@@ -241,20 +242,26 @@ TEST_F(StreamSessionTest, ContinuesThroughALargeStepOfUtcWithOrWithoutThePmu) {
   }
 }
 
-TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterASilence) {
+TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpInASilence) {
   rows[0].stream.local_port = 4713;
   start_session();
   deliver_data(make_data());
   now += 3s;
+  deliver_data(make_data());
+  EXPECT_EQ(output.samples.back().time, now);
+  now += 3s;
   output = {};
+  analog_kw *= 2;
+  angle_rad += 0.001;
   deliver_data(make_data());
   deliver_data(make_data());
-  EXPECT_TRUE(output.samples.empty());
-  EXPECT_EQ(output.configuration_frame, "");
+  EXPECT_TRUE(output.samples.at(1).measurements[0].is_valid());
+  EXPECT_FALSE(output.samples.at(1).measurements[1].is_valid());
   deliver_frame(PhasorFrameType::configuration_2, make_configuration());
   now += 3s;
+  angle_rad += 0.001;
   deliver_data(make_data());
-  EXPECT_EQ(output.samples.size(), 1);
+  EXPECT_TRUE(output.samples.at(2).measurements[1].is_valid());
 }
 
 TEST_F(StreamSessionTest, OneStationsConfigurationFlagDoesNotHideAnothers) {
