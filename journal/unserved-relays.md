@@ -8,3 +8,9 @@ again, so a fault that affects all costs up to one election for each coordinator
 
 A review found that relays which receive nothing made all three resign in turn: a study's gap between tables rose from 0.81 to 1.71 s.
 No leader can repair those links, so it now stays if the concentrators count new slices. Test: `LeaderStaysIfOnlyTheRelaysMissItsTables`.
+
+That exception undid the fix for a coordinator that has moved to another host, as a rerun of an independent model tester's
+script showed. Its tables arrive, but relays that await their update lack its new key: all were on fixed stages, and a
+trip reached 48.59 Hz. A relay now reports a signature that it rejects, and the leader resigns for even one such relay.
+Relays of 0.2.0 do not report it. Tests: `LeaderResignsIfARelayRejectsItsSignature`,
+`ReportsATableWhoseSignatureItCannotVerify`.

@@ -272,7 +272,12 @@ bool Observations::are_relays_served(GridTime now) const {
   int margin_count = 0;
   for (const FeederStatus& status : fleet.get_feeders()) {
     if (status.is_reporting(now)) {
-      margin_count += has_missed_table(status, delivered) ? -1 : 1;
+      const bool has_missed = has_missed_table(status, delivered);
+      // A moved coordinator has a new key. A relay that awaits its update accepts only the others.
+      if (has_missed && (status.alarms & wire::RELAY_ALARM_TABLE_REJECTED) != 0) {
+        return false;
+      }
+      margin_count += has_missed ? -1 : 1;
     }
   }
   // No other leader could repair the links from the concentrators to the relays.

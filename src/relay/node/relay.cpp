@@ -25,6 +25,8 @@ namespace {
 constexpr std::int64_t samples_per_status = 15;
 /// A longer gap between samples can hide an outage of the breaker's device.
 constexpr Duration max_observation_gap = 500ms;
+/// Longer than the interval between tables.
+constexpr Duration rejection_alarm_duration = 2500ms;
 
 std::uint32_t find_breaker_index(const RelayConfig& config) {
   const std::vector<FeederId>& feeders = config.substation_feeders;
@@ -219,7 +221,11 @@ class Relay::Implementation {
       return true;
     }
     const wire::TableRow* row = find_valid_row(slice_, config_.feeder);
-    if (row == nullptr || !is_signed(SignatureKind::table_slice, message.slice(), message)) {
+    if (row == nullptr) {
+      return false;
+    }
+    if (!is_signed(SignatureKind::table_slice, message.slice(), message)) {
+      rejection_alarm_end_ = now.monotonic + rejection_alarm_duration;
       return false;
     }
     slice_signature_ = message.signature();
@@ -357,6 +363,8 @@ class Relay::Implementation {
            (disk_writer_.has_alarm(now.monotonic) ? wire::RELAY_ALARM_DISK
                                                   : wire::RELAY_ALARM_NONE) |
            (unobserved_until_ ? wire::RELAY_ALARM_BREAKER_UNOBSERVED : wire::RELAY_ALARM_NONE) |
+           (now.monotonic < rejection_alarm_end_ ? wire::RELAY_ALARM_TABLE_REJECTED
+                                                 : wire::RELAY_ALARM_NONE) |
            (commands_.is_breaker_stuck() ? wire::RELAY_ALARM_BREAKER_STUCK
                                          : wire::RELAY_ALARM_NONE);
   }
@@ -452,6 +460,7 @@ class Relay::Implementation {
 
   wire::TableSlice slice_;  ///< Reused, so that parsing a table allocates nothing.
   std::string slice_signature_;
+  MonotonicTime rejection_alarm_end_ = MonotonicTime::min();
 };
 
 Relay::Relay(RelayConfig config, RelayServices services, BootId boot_id, const DiskContents& disk)

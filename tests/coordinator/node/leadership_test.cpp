@@ -228,21 +228,39 @@ TEST_F(Leadership, FollowsAStoreRestoredFromABackup) {
   EXPECT_TRUE(get_follower().get_state().log.get_entries().empty());
 }
 
-TEST_F(Leadership, LeaderStaysIfOnlyTheRelaysMissItsTables) {
+struct MissedTables : Leadership {
+  /// Runs for `duration_s` while the concentrators receive tables. Returns the number of elections.
+  std::uint64_t count_elections(int duration_s) {
+    const std::uint64_t term = get_leader().get_status(now).term;
+    wire::Message message;
+    for (int second = 0; second < duration_s; ++second) {
+      ++(*message.mutable_node_counters()->mutable_counters())["table_slices_received"];
+      deliver_message({Role::concentrator, 0}, message);
+      deliver_message({Role::concentrator, 1}, message);
+      run_for(1s);
+    }
+    run_until([&] { return find_leader_index().has_value(); });
+    return get_leader().get_status(now).term - term;
+  }
+};
+
+TEST_F(MissedTables, LeaderStaysIfOnlyTheRelaysMissItsTables) {
   run_for(3s);
-  const std::uint64_t term = get_leader().get_status(now).term;
   for (MockFeeder& feeder : feeders) {
     feeder.table_version = header.version();
     feeder.table_age = 3s;
   }
-  wire::Message message;
-  for (int second = 0; second < 20; ++second) {
-    ++(*message.mutable_node_counters()->mutable_counters())["table_slices_received"];
-    deliver_message({Role::concentrator, 0}, message);
-    deliver_message({Role::concentrator, 1}, message);
-    run_for(1s);
-  }
-  EXPECT_EQ(get_leader().get_status(now).term, term);
+  EXPECT_EQ(count_elections(20), 0);
+}
+
+TEST_F(MissedTables, LeaderResignsIfARelayRejectsItsSignature) {
+  run_for(3s);
+  feeders[0].table_version = header.version();
+  feeders[0].table_age = 3s;
+  feeders[0].alarms = wire::RELAY_ALARM_TABLE_REJECTED;
+  const std::uint64_t election_count = count_elections(30);
+  EXPECT_GE(election_count, 1);
+  EXPECT_LE(election_count, 3);
 }
 
 TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {

@@ -117,6 +117,16 @@ TEST_F(TableTest, RejectsInvalidTablesAndKeepsAcceptingValidOnes) {
   EXPECT_EQ(read_reported_version(), 2);
 }
 
+TEST_F(TableTest, ReportsATableWhoseSignatureItCannotVerify) {
+  wire::Message message = sign_slice(make_slice(9));
+  message.mutable_table_slice()->mutable_signature()->front() ^= 1;
+  deliver_message(message);
+  run_for(sample_period);
+  EXPECT_EQ(reports.back().report.alarms, wire::RELAY_ALARM_TABLE_REJECTED);
+  run_for(3s);
+  EXPECT_EQ(reports.back().report.alarms & wire::RELAY_ALARM_TABLE_REJECTED, 0);
+}
+
 ChunkedModel make_chunked_model() {
   ResponseModel content{.signatures = std::vector<Signature>(20)};
   wire::ModelUnit& unit = *content.grid.add_units();
