@@ -7,7 +7,7 @@ losses in a steady oscillation of up to 0.1 Hz broke a promise.
 is also a jump. Its crest was recorded as dropped load, which then cancelled part of a loss up to 15 s later.
 
 **Fix.** `OscillationFilter` fits one sinusoid to every bus, extrapolates it through a disturbance and subtracts it. A surplus that neither
-the flows nor the lasting balance show is no dropped load. 4 of those 150 still break, each an under-shed by 1 to 10 MW.
+the flows nor the lasting balance show is no dropped load. About 5 of those 150 still break.
 Test: scenario `loss-in-forced-oscillation`.
 
 **Failed versions.**
@@ -19,5 +19,16 @@ Test: scenario `loss-in-forced-oscillation`.
 | Any period | It took the governors' swing of the small island, and opened feeders | At most 3.3 s |
 | A growing oscillation counts as known | A wrong period opened feeders in 2 of 150 runs with no loss | Until it is steady, a loss under 5% of the load is held |
 
-**What remains.** While an oscillation grows, its extrapolation is wrong: 33 of 150 losses at 3.5 to 4 s after its start break, against 53
-before, and a third of those held before (known failure `loss-as-oscillation-starts`). One that stops at the loss is subtracted for 5 s more.
+**Regressions,** which another independent model tester found within 25 minutes.
+
+- An oscillation that had ended was still subtracted, and 191% was shed on real processes. A fading one is now extrapolated to zero, and a
+  correction that doubles the variation is released at once. The course of frequency, which needs no baseline, completes the final size.
+  A ratio of 1.5 released it in the swing after a shed. Test: `loss-after-oscillation`.
+- A large oscillation alone opened 63 feeders. The wrong guess was the start of the subtraction. [The rule for a third trip](staggered-trips.md) had named
+  seven units with no flow, so it now needs flows that match the earlier ones. Test: `large-oscillation-opens-nothing`.
+
+A fit with a wrong period also opened feeders in 1 of 300 large oscillations. While the fit is new or changing, a loss within 1.5 times the
+oscillation's power now needs telemetry or a low frequency. That misses 2 small losses in 150.
+
+**What remains.** While an oscillation grows or fades, its extrapolation is wrong. Of 150 losses 4 s after its start 20 break, against 53 without the
+filter. Near its end 25 do, against 29, and a third of those hold without it. Known failure: `loss-as-oscillation-starts`.

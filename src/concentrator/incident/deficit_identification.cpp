@@ -25,6 +25,11 @@ constexpr double opening_jump_s = 0.15;
 /// Ten times what noise and load switching do to the mean voltage.
 constexpr double min_decline_pu = 0.02;
 
+/// Relief of load leaves at least this share of a loss to the rotors, once the voltage is steady.
+constexpr double min_trip_fall_share = 0.3;
+/// More is required of flows that match no unit.
+constexpr double min_fall_share = 0.45;
+
 double measure_range_hz(const Trace& trace, SampleIndex first, SampleIndex last) {
   float lowest_hz = std::nanf("");
   float highest_hz = lowest_hz;
@@ -119,6 +124,12 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
   if (location && disturbance.is_trip_refuted && location->trip_margin < certain_trip_margin) {
     location->clear_trips();
   }
+  if (location && location->is_distinct() && disturbance.is_single_jump() &&
+      location->absorbed_mvar < max_mvar_per_mw * location->flow_mw &&
+      std::ranges::min(trace_.find_frame(get_newest_index())->voltages_pu) > fault_voltage_ratio) {
+    disturbance.early_mw = location->flow_mw;
+    disturbance.early_bus = location->bus;
+  }
   // A step is constant, so a later flow that is far from a confirmed one is a sensor's error, and
   // one that absorbs far more Mvar is the start of a fault.
   if (!disturbance.is_confirmed ||
@@ -170,6 +181,23 @@ bool DeficitTracker::is_voltage_declining(const Disturbance& disturbance) const 
              min_decline_pu / 10;
 }
 
+/// On a compact grid a fault lowers every bus alike, so the lines carry no Mvar to it. A trip can
+/// cause the same dip, but with a fall of frequency that matches its flows.
+bool DeficitTracker::is_in_fault(const Disturbance& disturbance) const {
+  const auto get_fall_hz = [&means = trace_.get_means()](SampleIndex index) {
+    return means.get_point(index - 1).deviation_hz - means.get_point(index).deviation_hz;
+  };
+  const SampleIndex now = get_newest_index();
+  const double fall_mw = swing_model_->get_inertia(now) *
+                         std::min(get_fall_hz(now), get_fall_hz(now - 1)) /
+                         to_seconds(sample_period);
+  const Location& location = disturbance.get_location();
+  const double min_mw =
+      location.output ? min_trip_fall_share * std::max(location.flow_mw, location.output->mean_mw)
+                      : min_fall_share * std::abs(location.flow_mw);
+  return trace_.is_in_dip(disturbance.get_before_index()) && !(fall_mw > min_mw);
+}
+
 bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
   const SampleIndex now = get_newest_index();
   const auto sample_count = static_cast<int>(now - disturbance.last_index + 1);
@@ -181,6 +209,9 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
       sum_automatic_mw(disturbance.first_index - schedule_.get_settling_count());
   const double activity_mw = measure_activity_mw(disturbance.first_index);
   const SampleIndex before = disturbance.get_before_index();
+  if (is_in_fault(disturbance)) {
+    return false;
+  }
   // No fault imitates the outputs of several units, together with such a fall.
   const double fall_hz =
       trace_.get_means().get_point(before).deviation_hz - trace_.get_sustained_deviation_hz();
@@ -190,10 +221,16 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
        (location.units.size() > 1 && fall_hz > schedule_.low_fall_hz))) {
     return true;
   }
+  // Lines that a loss overloads absorb Mvar themselves.
+  const double mvar_per_mw = (is_voltage_declining(disturbance) && fall_hz > schedule_.surplus_hz &&
+                                      location.rival_mw < location.flow_mw / 7
+                                  ? 2
+                                  : 1) *
+                             max_mvar_per_mw;
   if (!disturbance.is_evident_trip() &&
       (trace_.find_frame(now)->undervoltage_count > trace_.find_frame(before)->undervoltage_count ||
        location.absorbed_mvar >
-           max_mvar_per_mw * (std::abs(location.flow_mw) + opened_mw + activity_mw / 2) +
+           mvar_per_mw * (std::abs(location.flow_mw) + opened_mw + activity_mw / 2) +
                get_resolution_mw())) {
     return false;
   }

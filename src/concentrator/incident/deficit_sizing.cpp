@@ -18,6 +18,9 @@ constexpr double flow_error_share = 0.25;
 constexpr std::array drift_shares{0.005, 0.04};
 constexpr double drift_log_odds = 4;
 
+/// A loss over about this share of an earlier one has a jump of its own.
+constexpr double hidden_loss_share = 0.25;
+
 // Falling voltage relieves load, so a loss can be this many times what frequency shows.
 constexpr double max_relief_ratio = 1.35;
 constexpr double max_unit_relief_ratio = 2.5;
@@ -93,6 +96,32 @@ double compute_confirmed_mw(const Disturbance& disturbance, double size_mw,
   return mw;
 }
 
+/// What is left of an oscillation falsifies the baseline of the balance. The course of frequency
+/// needs none, so it completes a loss that no telemetry gives.
+void apply_measured_size(Disturbance& loss) {
+  if (loss.measured && !loss.is_reported && loss.swing_mw == 0 &&
+      loss.size->mean_mw > ShedSchedule::min_loss_mw) {
+    const double mw = loss.measured->mean_mw - loss.measured->sigma_mw / 3;
+    if (mw > loss.size->mean_mw) {
+      loss.size = {std::min(mw, 2 * loss.size->mean_mw), loss.measured->sigma_mw};
+    }
+  }
+}
+
+/// Noise can make the flows of a small loss indistinct, and governors keep frequency in the band.
+/// It counts if the flows, the balance and the course of frequency all end with about its size.
+void confirm_lasting_loss(Disturbance& step) {
+  if (step.is_confirmed || step.is_reported || step.is_low || !step.measured) {
+    return;
+  }
+  const double mw = std::midpoint(step.present_mw, step.measured->mean_mw);
+  if (std::min(step.present_mw, step.measured->mean_mw) > ShedSchedule::min_loss_mw &&
+      std::abs(step.get_location().residual_mw - mw) < mw / 2) {
+    step.is_confirmed = true;
+    step.size->mean_mw = mw;
+  }
+}
+
 }  // namespace
 
 void DeficitTracker::fit_sizes(std::size_t first_open) {
@@ -149,6 +178,21 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
       newest.drift_mw = steps.back().drift_mw;
     }
   }
+  // A loss that hides among the openings changes the size once, which a long window fits better
+  // than a lasting drift.
+  if (newest.round_index && newest.is_single_jump() && newest.unobserved_mw == 0) {
+    BalanceStep& step = steps.back();
+    step.drift_mw = 0;
+    step.unseen_mw = hidden_loss_share * newest.get_magnitude_mw();
+    step.first_unseen_row = to_row(newest.get_settled_index(schedule_) + 1);
+    step.last_unseen_row = to_row(*newest.round_index + 2 * schedule_.get_settling_count());
+    if (BalanceFit other = filter_balance(rows, steps, ambient_mw);
+        other.log_likelihood > fit.log_likelihood + (newest.drift_mw > 0 ? 0 : drift_log_odds) &&
+        other.steps.back().present.mean_mw > other.steps.back().initial.mean_mw) {
+      fit = std::move(other);
+      newest.drift_mw = std::max(newest.drift_mw, drift_shares.front() * newest.get_magnitude_mw());
+    }
+  }
   if (refutes_trip(newest, fit.steps.back().initial)) {
     Location location = *newest.location;
     location.clear_trips();
@@ -186,10 +230,16 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
                                                  newest.measured->sigma_mw);
     }
   }
+  if (newest.is_final && (newest.oscillation_mw > 0 || trace_.get_oscillation().is_active())) {
+    apply_measured_size(newest);
+  }
   // After a fault or in the governors' swing, both measurements are too rough for that.
   if (newest.is_final && newest.swing_mw == 0 && newest.is_single_jump() &&
       has_steady_baseline(newest)) {
     add_merged_loss(newest);
+  }
+  if (newest.is_final && newest.swing_mw == 0 && has_steady_baseline(newest)) {
+    confirm_lasting_loss(newest);
   }
 }
 
@@ -197,11 +247,13 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
 /// the course of frequency then both end above the trip's telemetry.
 void DeficitTracker::add_merged_loss(Disturbance& trip) const {
   const std::optional<PowerEstimate>& measured = trip.measured;
-  if (!measured || !trip.is_reported || !trip.is_tabled || trip.hidden_mw > 0) {
+  if (!measured || !trip.is_reported || !trip.location->output || trip.hidden_mw > 0) {
     return;
   }
   const double mw = merged_loss_share * std::midpoint(trip.present_mw, measured->mean_mw);
-  const double output_mw = trip.size->mean_mw - trip.growth_mw;
+  const double output_mw = trip.is_tabled
+                               ? trip.size->mean_mw - trip.growth_mw
+                               : std::max(trip.size->mean_mw, trip.location->output->mean_mw);
   // Load switching after the trip must not count.
   if (mw > output_mw + 0.8 * ShedSchedule::min_loss_mw &&
       std::min(trip.present_mw, measured->mean_mw) > output_mw + 0.9 * ShedSchedule::min_loss_mw) {
@@ -241,7 +293,7 @@ double DeficitTracker::limit_by_fall_mw(const Disturbance& disturbance, double c
       disturbance.size.value_or(PowerEstimate()).mean_mw > confirmed_mw / 2 ||
       relief_ratio * fall_mw >
           confirmed_mw + get_resolution_mw() + measure_activity_mw(disturbance.first_index) / 2;
-  return has_fallen ? std::max(fall_mw, confirmed_mw) : 0;
+  return has_fallen ? std::max(max_relief_ratio * fall_mw, confirmed_mw) : 0;
 }
 
 /// Does nothing before the schedule allows a size. `fall_mw` is absent until frequency can show
@@ -281,6 +333,12 @@ void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& esti
   }
   if (fall_mw) {
     size.mean_mw = std::min(size.mean_mw, limit_by_fall_mw(disturbance, confirmed_mw, *fall_mw));
+  }
+  // Load switching is no part of a trip.
+  if (output && disturbance.is_certain_trip() &&
+      size.mean_mw - 2 * size.sigma_mw - output->mean_mw <
+          std::min(ShedSchedule::min_loss_mw, 2 * get_resolution_mw())) {
+    size.mean_mw = std::min(size.mean_mw, output->mean_mw + 2 * output->sigma_mw);
   }
   // A balance that once exceeded a reported trip shows no load that dropped with it.
   if (disturbance.is_reported && output && disturbance.unobserved_mw == 0 &&

@@ -297,6 +297,7 @@ double DeficitTracker::measure_activity_mw(SampleIndex index) const {
 /// the earlier step drifts by as much.
 bool DeficitTracker::is_swing(const Disturbance& disturbance) const {
   return disturbance.location && disturbance.is_single_jump() &&
+         disturbance.location->flow_mw < 4 * disturbance.location->rival_mw + get_resolution_mw() &&
          std::max(std::abs(disturbance.location->residual_mw),
                   disturbance.location->absorbed_mvar / 2) <
              measure_activity_mw(disturbance.first_index) / 4;
@@ -320,6 +321,11 @@ bool DeficitTracker::has_hidden_jump() const {
                                              (newest.is_single_jump() ? 0.1 : 0.2);
 }
 
+bool DeficitTracker::is_shedding() const {
+  return get_newest_index() <= round_index_ + schedule_.get_settling_count() ||
+         sum_automatic_mw(get_newest_index() - 2 * schedule_.jump_count) > 0;
+}
+
 /// A fault's clearing can be lost in the jump of a loss, or among openings, but its rise of voltage
 /// cannot.
 bool DeficitTracker::has_fault_cleared() const {
@@ -329,7 +335,7 @@ bool DeficitTracker::has_fault_cleared() const {
   const Disturbance& newest = disturbances_.back();
   const SampleIndex now = get_newest_index();
   return now - newest.last_index >= schedule_.jump_count - 1 &&
-         (!has_opening_near(now) ||
+         (!is_shedding() ||
           newest.get_location().absorbed_mvar > std::abs(newest.get_location().flow_mw) / 3) &&
          trace_.measure_bus_jump().rise_pu > min_clearing_pu;
 }
@@ -363,12 +369,10 @@ void DeficitTracker::add_frame(BusFrame frame) {
     disturbances_.back().is_low |= is_frequency_low();
   }
   const Trace& means = trace_.get_means();
-  const bool is_shedding = index <= round_index_ + schedule_.get_settling_count() ||
-                           sum_automatic_mw(index - 2 * schedule_.jump_count) > 0;
   const bool is_rising =
       means.get_point(index).deviation_hz > means.get_point(index - 1).deviation_hz;
   const bool is_own_jump =
-      is_shedding || (is_rising && index <= get_last_shed_index() + schedule_.jump_count);
+      is_shedding() || (is_rising && index <= get_last_shed_index() + schedule_.jump_count);
   // The end of a gap is a jump too.
   const bool is_jump = means.get_point(index).is_jump || has_step_after_jumps();
   if (((is_jump && !is_own_jump) || has_hidden_jump() || has_fault_cleared()) &&
@@ -436,7 +440,9 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
   disturbances_.push_back({earliest_index, index});
   Disturbance& added = disturbances_.back();
   added.swing_mw = swing_mw;
-  added.is_in_oscillation = trace_.get_oscillation().is_uncertain();
+  if (const OscillationFilter& oscillation = trace_.get_oscillation(); oscillation.is_uncertain()) {
+    added.oscillation_mw = oscillation.get_rocof_hz_per_s() * swing_model_->get_inertia(index);
+  }
   added.follows_surplus = means.get_point(earliest_index - 2).deviation_hz > schedule_.surplus_hz &&
                           sum_automatic_mw(index - ShedSchedule::overshoot_count) == 0;
   if (added.follows_surplus) {
@@ -573,7 +579,8 @@ void DeficitTracker::update_sizes() {
   newest.is_over |=
       newest.is_confirmed || (now - newest.last_index + 1 >= schedule_.confirmation_count &&
                               now - newest.first_index > ShedSchedule::max_fault_count);
-  if (newest.is_over && !newest.size && !(newest.is_confirmed && newest.is_single_jump())) {
+  if (newest.is_over && !newest.size &&
+      !(newest.is_confirmed && (newest.is_single_jump() || newest.precedes_fault()))) {
     newest.may_reverse |= trace_.has_fault(
         newest.first_index, newest.is_single_jump() ? now : newest.get_settled_index(schedule_),
         newest.is_confirmed ? std::optional(newest.location->bus) : std::nullopt);

@@ -111,6 +111,7 @@ class DeficitTracker {
   bool has_opening_near(SampleIndex index) const;
   double measure_activity_mw(SampleIndex index) const;
   bool has_hidden_jump() const;
+  bool is_shedding() const;
   bool has_fault_cleared() const;
   bool has_step_after_jumps() const;
   bool is_swing(const Disturbance& disturbance) const;
@@ -123,6 +124,7 @@ class DeficitTracker {
   double measure_slip_mw_s(SampleIndex index) const;
   bool has_steady_baseline(const Disturbance& disturbance) const;
   bool is_voltage_declining(const Disturbance& disturbance) const;
+  bool is_in_fault(const Disturbance& disturbance) const;
   bool is_power_step(const Disturbance& disturbance) const;
 
   BalanceRow make_row(SampleIndex first, SampleIndex index, double load_mw) const;

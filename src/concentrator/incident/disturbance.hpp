@@ -66,16 +66,19 @@ struct Disturbance {
   bool is_confirmed = false;         ///< The flows show a step of power, and the playback agrees.
   /// The rise of the deficit, less any load that opened unseen. It is negative for a loss of load.
   std::optional<PowerEstimate> size;
-  bool is_reported = false;        ///< Telemetry has shown its trip.
-  bool is_trip_refuted = false;    ///< The balance contradicts the output of the unit at its bus.
-  bool is_tabled = false;          ///< `size` includes the units' telemetry.
-  bool may_reverse = false;        ///< It came with a fault.
-  bool follows_surplus = false;    ///< Frequency was high, so it may be load that returns.
-  bool is_in_oscillation = false;  ///< One that could not be subtracted exactly.
+  bool is_reported = false;      ///< Telemetry has shown its trip.
+  bool is_trip_refuted = false;  ///< The balance contradicts the output of the unit at its bus.
+  bool is_tabled = false;        ///< `size` includes the units' telemetry.
+  bool may_reverse = false;      ///< It came with a fault.
+  bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
   bool is_low = false;  ///< Frequency has fallen further than a forced oscillation takes it.
   bool is_final = false;
   /// The steps or openings just before it. Their swings can imitate a step of up to this size.
   double swing_mw = 0;
+  /// The power that an oscillation imitates, if it could not be subtracted exactly.
+  double oscillation_mw = 0;
+  double early_mw = 0;  ///< The loss that the flows showed before any fault.
+  std::size_t early_bus = 0;
   double surplus_mw = 0;  ///< What the balance showed before it, if `follows_surplus`.
   double growth_mw = 0;   ///< The part of `size` that no step of the flows confirms.
   double present_mw = 0;  ///< What the balance alone now shows, if the size may drift.
@@ -122,6 +125,11 @@ struct Disturbance {
     const bool fits_closely = location->rival_mw < flow_mw / 8 && size->mean_mw > flow_mw / 2;
     return swing_mw == 0 || std::min(size->mean_mw, flow_mw) > swing_mw ||
            (is_single_jump() && (fits_closely || is_certain_trip()));
+  }
+  /// Such a loss is not of inverters that a fault has stopped.
+  bool precedes_fault() const {
+    return is_located() && early_bus == location->bus &&
+           early_mw > 0.6 * std::abs(location->flow_mw);
   }
   bool is_unit_trip() const { return location && !location->units.empty(); }
 };

@@ -30,13 +30,15 @@ constexpr double curvature_hz_per_pu = 2;
 constexpr double switching_hz = 0.02;
 constexpr double switching_pu = 0.003;
 
-/// Inverters stop below 0.9 pu, perhaps at a bus that has no relay.
-constexpr double fault_voltage_ratio = 0.92;
-
 constexpr double max_tail_share = 0.6;
 
 /// Few trips take this much of the voltage at their own bus.
 constexpr double dip_voltage_ratio = 0.88;
+
+/// A loss that lowers the mean voltage this much within its jump goes on lowering it, by more than
+/// this share in the next sample.
+constexpr double min_dip_pu = 0.07;
+constexpr double max_dip_decline_share = 0.08;
 
 }  // namespace
 
@@ -106,9 +108,18 @@ bool FleetTrace::add_frame(BusFrame readings) {
       frame.voltages_pu[bus] /= usual_pu;
     }
   }
-  if (3 * std::ssize(valid_hz) < std::ranges::count(has_relay_, true)) {
+  if (std::exchange(readings_index_, frame.index) == frame.index - 1) {
+    frame.advances_hz = skipped_hz_;
+    std::ranges::transform(frame.advances_hz, frame.raw_hz, frame.advances_hz.begin(), std::plus());
+  }
+  // On a small grid, a fault takes every bus under `undervoltage_pu_`.
+  if (const auto bus_count = std::ranges::count(has_relay_, true);
+      3 * std::ssize(valid_hz) < bus_count) {
+    const bool has_angles = 3 * (std::ssize(valid_hz) + frame.undervoltage_count) >= bus_count;
+    skipped_hz_ = has_angles ? frame.advances_hz : std::vector<float>();
     return false;
   }
+  skipped_hz_.assign(has_relay_.size(), 0);
   const auto lowest = valid_hz.begin() + (valid_hz.size() > 1 ? 1 : 0);
   std::ranges::nth_element(valid_hz, lowest);
   frame.lowest_hz = *lowest;
@@ -118,7 +129,7 @@ bool FleetTrace::add_frame(BusFrame readings) {
   graph_->fill_missing_values(frame.deviations_hz);
   graph_->fill_missing_values(frame.voltages_pu);
   oscillation_.add_frame(frame, is_jump, weights_->inertia);
-  frame.angles_rad = frame.raw_hz;
+  frame.angles_rad = frame.advances_hz.empty() ? frame.raw_hz : frame.advances_hz;
   graph_->fill_missing_values(frame.angles_rad);
   const double mean_hz = std::inner_product(frame.angles_rad.begin(), frame.angles_rad.end(),
                                             weights_->load.begin(), 0.0);
@@ -272,6 +283,24 @@ bool FleetTrace::has_dip(std::size_t bus, SampleIndex before, SampleIndex last) 
   return false;
 }
 
+bool FleetTrace::is_in_dip(SampleIndex before) const {
+  const auto get_pu = [this](SampleIndex index) {
+    const TracePoint& point = means_.get_point(index);
+    return point.is_valid() ? point.voltage_pu : std::nanf("");
+  };
+  const SampleIndex now = means_.get_newest_index();
+  for (SampleIndex index = std::max(before + jump_count_, now - ShedSchedule::max_fault_count);
+       index < now; ++index) {
+    const float step_pu = get_pu(index - jump_count_) - get_pu(index);
+    if (step_pu > min_dip_pu &&
+        get_pu(index) - get_pu(index + 1) < max_dip_decline_share * step_pu &&
+        get_pu(now) < get_pu(index) + step_pu / 2) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool FleetTrace::has_fault(SampleIndex first, SampleIndex last,
                            std::optional<std::size_t> only_bus) const {
   const FleetFrame* end = find_frame(last);
@@ -290,34 +319,39 @@ bool FleetTrace::has_fault(SampleIndex first, SampleIndex last,
   return false;
 }
 
-/// Returns the bus angles at each sample from `first`, against their earlier values.
-std::vector<std::vector<float>> FleetTrace::integrate_angles(SampleIndex first) const {
+/// Returns the bus angles at each sample from `first`, against those at `before`.
+std::vector<std::vector<float>> FleetTrace::integrate_angles(SampleIndex before,
+                                                             SampleIndex first) const {
   const SampleIndex count = means_.get_newest_index() - first + 1;
   if (count <= 0 || count > std::ssize(frames_) || frames_.end()[-count].index != first) {
     return {};
   }
+  const auto begin = std::ranges::upper_bound(frames_, before, {}, &FleetFrame::index);
   // A gap loses a bus's angle for the whole window.
   std::vector<float> angles_rad(has_relay_.size());
-  for (auto frame = frames_.end() - count; frame != frames_.end(); ++frame) {
+  for (auto frame = begin; frame != frames_.end(); ++frame) {
+    if (frame->advances_hz.empty()) {
+      return {};
+    }
     for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
-      angles_rad[bus] += 0 * frame->raw_hz[bus];
+      angles_rad[bus] += 0 * frame->advances_hz[bus];
     }
   }
   std::vector<std::vector<float>> history;
-  for (auto frame = frames_.end() - count; frame != frames_.end(); ++frame) {
+  for (auto frame = begin; frame != frames_.end(); ++frame) {
     for (std::size_t bus = 0; bus < angles_rad.size(); ++bus) {
-      angles_rad[bus] += rad_per_hz * frame->raw_hz[bus];
+      angles_rad[bus] += rad_per_hz * frame->advances_hz[bus];
     }
-    graph_->fill_missing_values(history.emplace_back(angles_rad));
+    if (frame->index >= first) {
+      graph_->fill_missing_values(history.emplace_back(angles_rad));
+    }
   }
   return history;
 }
 
 std::vector<BusExports> FleetTrace::compute_export_changes(SampleIndex before,
                                                            SampleIndex first) const {
-  std::vector<std::vector<float>> history = integrate_angles(before + 1);
-  history.erase(history.begin(), history.begin() + std::clamp<SampleIndex>(first - before - 1, 0,
-                                                                           std::ssize(history)));
+  const std::vector<std::vector<float>> history = integrate_angles(before, first);
   const FleetFrame* start = find_frame(before);
   if (start == nullptr) {
     return {};
@@ -347,7 +381,8 @@ std::vector<std::size_t> FleetTrace::list_zones(SampleIndex first) const {
   std::vector<bool> is_missing(has_relay_.size());
   for (auto frame = frames_.rbegin(); frame != frames_.rend() && frame->index >= first; ++frame) {
     for (std::size_t bus = 0; bus < is_missing.size(); ++bus) {
-      is_missing[bus] = is_missing[bus] || std::isnan(frame->raw_hz[bus]);
+      is_missing[bus] =
+          is_missing[bus] || frame->advances_hz.empty() || std::isnan(frame->advances_hz[bus]);
     }
   }
   return graph_->list_zones(is_missing);

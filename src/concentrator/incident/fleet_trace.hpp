@@ -15,12 +15,17 @@ namespace zomara {
 struct FleetFrame : BusFrame {
   /// By bus, or NaN. It includes readings at low voltage, which keep the angle.
   std::vector<float> raw_hz;
+  /// The sum of `raw_hz` since the previous frame, or empty if readings in between are missing.
+  std::vector<float> advances_hz;
   std::vector<float> angles_rad;  ///< By bus, against the load's mean and from an arbitrary start.
   float lowest_hz = 0;
   float median_hz = 0;
   float missing_share = 0;     ///< Of the inertia, at buses with no reading.
   int undervoltage_count = 0;  ///< Of buses.
 };
+
+/// Inverters stop below 0.9 pu, perhaps at a bus that has no relay.
+inline constexpr double fault_voltage_ratio = 0.92;
 
 /// R/X of a subtransmission line.
 inline constexpr float typical_resistance_ratio = 0.15F;
@@ -57,7 +62,7 @@ class FleetTrace {
   /// Call it before the first frame, and whenever either argument changes.
   void set_weights(const wire::GridModel& model, const std::vector<bool>& is_online);
 
-  /// Returns false, and ignores the frame, if too few buses have a reading.
+  /// Returns false, and keeps only the angles of the frame, if too few buses have a valid reading.
   bool add_frame(BusFrame frame);
 
   /// The frequency of the centre of inertia, and the voltage of the load. A jump is one that most
@@ -98,6 +103,9 @@ class FleetTrace {
   /// Whether the voltage at `bus` fell as in a fault.
   bool has_dip(std::size_t bus, SampleIndex before, SampleIndex last) const;
 
+  /// Whether the mean voltage has stepped down since `before` as in a fault, and has not recovered.
+  bool is_in_dip(SampleIndex before) const;
+
   /// Whether some bus's voltage has recovered, from `first` to `last`, from a dip that makes
   /// inverters stop.
   bool has_fault(SampleIndex first, SampleIndex last, std::optional<std::size_t> only_bus) const;
@@ -114,7 +122,7 @@ class FleetTrace {
   std::vector<std::size_t> list_zones(SampleIndex first) const;
 
  private:
-  std::vector<std::vector<float>> integrate_angles(SampleIndex first) const;
+  std::vector<std::vector<float>> integrate_angles(SampleIndex before, SampleIndex first) const;
   bool detect_jump(const BusFrame& frame);
 
   void add_means(const FleetFrame& frame, bool is_jump);
@@ -127,6 +135,8 @@ class FleetTrace {
   std::optional<BusWeights> weights_;
   std::vector<float> usual_voltages_pu_;  ///< By bus, or NaN before its first reading.
   std::deque<FleetFrame> frames_;
+  SampleIndex readings_index_ = 0;  ///< Of the newest frame, even if it was ignored.
+  std::vector<float> skipped_hz_;   ///< As `advances_hz`, for the ignored frames.
   Trace means_;
   InterruptionFilter interruptions_;
   OscillationFilter oscillation_;

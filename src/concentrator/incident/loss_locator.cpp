@@ -247,7 +247,8 @@ std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
   while (true) {
     std::size_t zone = 0;
     const double largest_mw = (sign * residuals.mw.colwise().mean()).maxCoeff(&zone);
-    const bool may_be_trip = location.output && residuals.mw.rows() >= min_swing_count &&
+    const bool may_be_trip = location.output && location.flow_mw > location.output->mean_mw / 3 &&
+                             residuals.mw.rows() >= min_swing_count &&
                              largest_mw > std::max(location.flow_mw / 5, inputs.resolution_mw);
     const std::optional<Trip> trip = may_be_trip ? find_zone_trip(zone) : std::nullopt;
     // Beside two trips, a third is likelier than the loss of another source.

@@ -38,10 +38,14 @@ bool undoes_drop(const std::deque<Disturbance>& disturbances, const Disturbance&
   double recent_mw = 0;
   for (const Disturbance& item : disturbances) {
     const SampleIndex age = loss.first_index - item.first_index;
-    if (age >= 0 && age <= max_exact_return_count && item.is_single_jump() && item.location &&
-        item.location->overlaps(*loss.location)) {
-      net_mw += item.location->flow_mw;
-      recent_mw += age <= max_return_count ? item.location->flow_mw : 0;
+    const bool is_drop_in_fault =
+        item.is_confirmed && item.size && item.size->mean_mw < 0 && is_significant(*item.size);
+    if (age >= 0 && age <= max_exact_return_count && (item.is_single_jump() || is_drop_in_fault) &&
+        item.location && item.location->overlaps(*loss.location)) {
+      // A slow recovery of voltage falsifies the flows after a fault.
+      const double mw = item.is_single_jump() ? item.location->flow_mw : item.size->mean_mw;
+      net_mw += mw;
+      recent_mw += age <= max_return_count ? mw : 0;
     }
   }
   return loss.is_single_jump() &&
@@ -138,7 +142,7 @@ bool lacks_fall(const Disturbance& loss, const DeficitTracker& tracker) {
 bool is_released(const Disturbance& disturbance, bool is_surplus_known,
                  const DeficitTracker& tracker, const ShedSchedule& schedule) {
   const bool is_small = disturbance.size->mean_mw <
-                        (disturbance.is_in_oscillation ? 5 : 2.5) * tracker.get_resolution_mw();
+                        (disturbance.oscillation_mw > 0 ? 5 : 2.5) * tracker.get_resolution_mw();
   const bool must_wait =
       disturbance.is_certain_trip()
           ? is_small && !disturbance.is_tabled
@@ -154,8 +158,11 @@ bool is_released(const Disturbance& disturbance, bool is_surplus_known,
   const bool is_doubtful = !disturbance.is_certain_trip() && !disturbance.follows_surplus &&
                            lacks_fall(disturbance, tracker) &&
                            !is_voltage_collapsing(tracker, disturbance);
-  return ((!must_wait || has_lasted) && !is_doubtful) || disturbance.round_index ||
-         is_past_hold(tracker.get_trace(), schedule);
+  const bool may_be_oscillation =
+      disturbance.size->mean_mw < 1.5 * disturbance.oscillation_mw && !disturbance.is_reported &&
+      !(disturbance.is_certain_trip() && disturbance.is_tabled) && !disturbance.is_low;
+  return ((!must_wait || has_lasted) && !is_doubtful && !may_be_oscillation) ||
+         disturbance.round_index || is_past_hold(tracker.get_trace(), schedule);
 }
 
 /// A step that is not significant counts once frequency is low, unless it may be load switching.

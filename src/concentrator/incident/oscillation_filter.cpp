@@ -43,6 +43,9 @@ constexpr double max_early_offset_hz = 0.04;
 /// After a jump, the grid's own swings hide for this long whether the oscillation continues.
 constexpr int hold_count = count_samples(5s);
 
+/// Those swings rarely cancel so much of it that the correction adds this much variation.
+constexpr double max_held_residual_ratio = 2;
+
 /// The changes of the last `sample_count` of `values_hz` over `lag_count`, less their mean.
 Eigen::ArrayXd compute_changes_hz(const std::deque<double>& values_hz, int sample_count) {
   Eigen::ArrayXd changes_hz(sample_count - lag_count);
@@ -93,7 +96,10 @@ class SinusoidFit {
     const Eigen::VectorXd terms = factors_.solve(basis_.transpose() * values);
     const Phasor newest(terms[0], terms[1]);
     const Phasor slope(terms[2], terms[3]);
-    return {newest, slope / (newest - slope / 2.0), compute_rms(values - basis_ * terms)};
+    // A long window would hide a recent change.
+    const Eigen::ArrayXd residuals = values - basis_ * terms;
+    return {newest, slope / (newest - slope / 2.0),
+            std::max(compute_rms(residuals), compute_rms(residuals.tail(residuals.size() / 6)))};
   }
 
  private:
@@ -109,8 +115,9 @@ void OscillationFilter::subtract_oscillation(BusFrame& frame) {
   const auto elapsed_count = static_cast<double>(frame.index - std::exchange(index_, frame.index));
   phase_rad_ = std::fmod(phase_rad_ + step_rad_ * elapsed_count, 2 * std::numbers::pi);
   const Phasor rotation = std::polar(1.0, phase_rad_);
+  gain_ = std::max(0.0, gain_ - decay_share_ * elapsed_count);
   for (auto& [phasors, correction] : channels_) {
-    phasors[1] += ((is_locked_ ? phasors[0] : 0) - phasors[1]) / smoothing_count;
+    phasors[1] += ((is_locked_ ? gain_ : 0) * phasors[0] - phasors[1]) / smoothing_count;
     phasors[2] += (phasors[1] - phasors[2]) / smoothing_count;
     if (!is_locked_ && std::norm(phasors[2]) < 1e-18) {
       phasors = {};  // Subnormal numbers are slow.
@@ -151,24 +158,36 @@ void OscillationFilter::add_frame(const BusFrame& frame, bool is_jump,
   if (frame.index % fit_period_count != 0) {
     return;
   }
-  // The start of an oscillation is a jump too, but moves no power.
+  // The start or end of an oscillation is a jump too, but moves no power.
   const double offset_hz = std::accumulate(means_hz_.begin(), means_hz_.end(), 0.0) /
                            static_cast<double>(means_hz_.size());
-  if (std::ssize(history_) < hold_count &&
-      ((is_locked_ && is_steady_) || std::abs(offset_hz) > max_early_offset_hz)) {
-    return;
+  const bool is_after_jump = std::ssize(history_) < hold_count;
+  const bool is_held =
+      is_after_jump && ((is_locked_ && is_steady_) || std::abs(offset_hz) > max_early_offset_hz);
+  if (!is_held && std::ranges::any_of(window_counts, [&](int count) {
+        return fit_window(count, inertia_shares);
+      })) {
+    uncertain_index_ = std::exchange(is_locked_, true) ? uncertain_index_ : frame.index;
+  } else if (is_locked_) {
+    const double ratio = measure_residual_ratio();
+    if (!is_after_jump || ratio > 1) {
+      is_steady_ = false;
+      uncertain_index_ = frame.index;
+    }
+    is_locked_ = ratio < (is_after_jump ? max_held_residual_ratio : 1);
   }
-  if (std::ranges::any_of(window_counts,
-                          [&](int count) { return fit_window(count, inertia_shares); })) {
-    is_locked_ = true;
-  } else if (is_locked_ && std::ssize(history_) >= hold_count) {
-    const int count = std::clamp(static_cast<int>(2 * std::numbers::pi / step_rad_),
-                                 window_counts.back() / 2, hold_count);
-    is_steady_ = false;
-    uncertain_index_ = frame.index;
-    is_locked_ = compute_rms(compute_changes_hz(corrected_means_hz_, count)) <
-                 compute_rms(compute_changes_hz(means_hz_, count));
-  }
+}
+
+/// How much the corrected mean frequency has varied in the last period, over the uncorrected one.
+/// It is 0 if too little of that period is after the newest jump.
+double OscillationFilter::measure_residual_ratio() const {
+  const int period_length =
+      std::max(static_cast<int>(2 * std::numbers::pi / step_rad_), window_counts.back() / 2);
+  const int count = std::min(period_length, static_cast<int>(history_.size()));
+  return 4 * count < 3 * period_length
+             ? 0
+             : compute_rms(compute_changes_hz(corrected_means_hz_, count)) /
+                   (compute_rms(compute_changes_hz(means_hz_, count)) + 1e-9);
 }
 
 /// Returns whether the last `sample_count` frames hold an oscillation, and adopts it if so.
@@ -216,6 +235,13 @@ bool OscillationFilter::fit_window(int sample_count, const std::vector<double>& 
     return false;
   }
   step_rad_ = step_rad;
+  rocof_hz_per_s_ = std::max(is_uncertain() ? rocof_hz_per_s_ : 0,
+                             amplitude_hz * step_rad / to_seconds(sample_period));
+  gain_ = 1;
+  // One that fades is assumed to go on fading.
+  decay_share_ = change.real() < -max_residual_share
+                     ? -change.real() / std::max(0.01, 1 + change.real() / 2) / sample_count
+                     : 0;
   is_steady_ = period_count > 2 && std::abs(change) < max_residual_share;
   for (std::size_t channel = 0; channel < channels_.size(); ++channel) {
     channels_[channel].phasors[0] = phasors[channel];

@@ -97,7 +97,10 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
       tracker.get_trace().get_sustained_deviation_hz() + options_.nominal_hz - options_.minimum_hz;
   const double tolerable_mw =
       tracker.get_swing_model().get_inertia(now) * margin_hz / correction_time_s;
-  const bool is_at_risk = is_synchronism_at_risk(tracker, last);
+  const bool is_at_risk = is_synchronism_at_risk(tracker, last) ||
+                          (&last == &tracker.get_disturbances().back() &&
+                           now - last.last_index < ShedSchedule::lasting_loss_count &&
+                           is_voltage_collapsing(tracker, last));
   const double sigmas =
       std::clamp(is_at_risk ? 0 : tolerable_mw / (sigma_mw + 1e-9) - 1, 1.0,
                  last.size->mean_mw > urgent_mw ? emergency_sigmas : bound_sigmas);

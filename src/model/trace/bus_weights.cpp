@@ -105,10 +105,18 @@ void BusGraph::remove_open_lines(std::span<const float> angles_rad,
     for (const auto& [other, mw_per_rad] : neighbors_[bus]) {
       const float flow_mw = mw_per_rad * (angles_rad[bus] - angles_rad[other]);
       const float mw = std::min({exports_mw[bus], -exports_mw[other], flow_mw / min_share});
-      if (flow_mw > min_rad * mw_per_rad && mw > min_share * flow_mw) {
-        const float mvar = mw_per_rad * (voltages_pu[bus] - voltages_pu[other]);
+      const float mvar = mw_per_rad * (voltages_pu[bus] - voltages_pu[other]);
+      const bool has_false_mw = flow_mw > min_rad * mw_per_rad && mw > min_share * flow_mw;
+      // A fault draws Mvar through every line of its bus, and from beyond their other ends.
+      const bool has_false_mvar =
+          mvar > 2 * min_rad * mw_per_rad &&
+          std::max(std::abs(exports_mvar[bus] - mvar), std::abs(exports_mvar[other] + mvar)) <
+              (1 - min_share) * mvar;
+      if (has_false_mw) {
         exports_mw[bus] -= mw;
         exports_mw[other] += mw;
+      }
+      if (has_false_mw || has_false_mvar) {
         exports_mvar[bus] -= mvar;
         exports_mvar[other] += mvar;
       }

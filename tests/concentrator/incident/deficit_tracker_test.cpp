@@ -176,6 +176,15 @@ TEST(DeficitTracker, KeepsASmallLossThatAFaultFollows) {
   }
 }
 
+TEST(DeficitTracker, CountsALastingLossWhoseFlowsAreIndistinct) {
+  TrackedGrid run;
+  run.plant.schedule_event(event_time, GenerationLoss{BusId(10), 7});
+  run.plant.schedule_event(event_time, GenerationLoss{BusId(32), 6});
+  run.run_until(event_time + 5s);
+  EXPECT_FALSE(run.was_frequency_low);
+  EXPECT_NEAR(run.sum_deficit().deficit_mw, 13, 3);
+}
+
 TEST(DeficitTracker, SumsSimultaneousTrips) {
   TrackedGrid run;
   run.plant.schedule_event(event_time, UnitTrip{UnitId(0)});

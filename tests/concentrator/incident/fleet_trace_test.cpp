@@ -1,5 +1,7 @@
 #include "concentrator/incident/fleet_trace.hpp"
 
+#include <numbers>
+
 #include <gtest/gtest.h>
 
 #include "common/input/grid_files.hpp"
@@ -34,6 +36,23 @@ TEST(FleetTrace, IgnoresTheFrequencyOfBusesBelowTheUndervoltageSetting) {
     EXPECT_EQ(get_lowest_hz(setting_pu - 0.01), 0);
     EXPECT_EQ(get_lowest_hz(setting_pu + 0.01), deviation_hz);
   }
+}
+
+TEST(FleetTrace, KeepsTheAnglesWhileEveryBusIsBelowTheUndervoltageSetting) {
+  const Grid grid = load_grid();
+  FleetTrace trace = record_low_readings(grid, 1, 0, 10);
+  const SampleIndex before = trace.get_means().get_newest_index();
+  for (int age = 1; age <= 10; ++age) {
+    const bool is_in_fault = age <= 5;
+    BusFrame frame{before + age, std::vector<float>(grid.buses.size(), 0),
+                   std::vector<float>(grid.buses.size(), is_in_fault ? 0.5 : 1)};
+    frame.deviations_hz[4] = is_in_fault ? -0.02 : 0;
+    EXPECT_EQ(trace.add_frame(frame), !is_in_fault);
+  }
+  const std::vector<BusExports> exports = trace.compute_export_changes(before, before + 9);
+  ASSERT_EQ(exports.size(), 2);
+  const double angle_rad = 2 * std::numbers::pi * -0.02 * to_seconds(5 * sample_period);
+  EXPECT_NEAR(exports[0].mw[4], angle_rad * trace.get_graph().sum_susceptance(4), 0.01);
 }
 
 TEST(FleetTrace, IgnoresBusesThatContradictASteadyGridAtAnyVoltage) {

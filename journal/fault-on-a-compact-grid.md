@@ -1,0 +1,13 @@
+# A line fault with a loss collapsed the small island
+
+**Found by** a harness with the plant, one tracker and ideal relays: 38 of 300 losses in or near a fault on `examples/small-island` broke a promise, 3 by a collapse.
+
+| Cause | Fix | Broken | Test |
+|---|---|---|---|
+| Frames with every bus under 0.7 pu were dropped with their angles, so the loss had no location | The angles are kept | 24 | `small-island-loss-in-fault` |
+| A fault lowers all four buses alike and absorbs no Mvar, so its phase jump was shed as a step of 50 MW | After a step of the mean voltage by 7%, frequency must fall to match the flows | 19 | `small-island-fault-after-loss`, `small-island-fault-with-trip` |
+| A loss that began before the fault was held as if it could return | It is not held | 15, no collapse | `small-island-loss-before-fault` |
+
+**Failed.** Taking every such step of voltage for a fault delayed second trips, which cause the same step: 3 more of 200 `protection` scenarios broke.
+
+**What remains.** A trip inside a fault whose unit is uncertain is held to 59.3 Hz, and recovers late (known failure `small-island-trip-in-fault`).
