@@ -11,3 +11,6 @@
 **Cost.** A shed whose substation stays unreachable may end short by that step, with `timeout`.
 
 **Tests.** `UnreadOrder.CountsTowardAManualShed`, `UnreadOrder.IsReplacedOnceItsBreakerIsReadClosed`.
+
+A breaker whose slow device showed it open only after the step had ended stayed listed as failed. Counting its opening now
+removes it from that list (`BreakerThatIsReadOpenLateHasNotFailed`).

@@ -208,6 +208,8 @@ bool record_openings(const SwitchingContext& context, wire::SwitchingState& stat
       }
     } else if (cause != wire::CAUSE_ADAPTIVE && cause != wire::CAUSE_FALLBACK) {
       count_operation(target, program);  // Otherwise its load belongs to the automatic cut.
+      auto& failed = *program.mutable_failed_feeders();
+      failed.erase(std::remove(failed.begin(), failed.end(), target.feeder()), failed.end());
     }
   }
   return program.pending_size() != targets.size();

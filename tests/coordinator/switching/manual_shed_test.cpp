@@ -31,6 +31,19 @@ TEST_F(ManualShed, SkipsUnsheddableBlockedExportingAndUnreachableFeeders) {
   EXPECT_THAT(switched_feeders, ElementsAre(10, 11));
 }
 
+TEST_F(ManualShed, BreakerThatIsReadOpenLateHasNotFailed) {
+  stuck_feeders = {6};
+  apply_command(ManualShedCommand{1.5});
+  advance_time(200ms);
+  context.feeders[6].is_known = false;
+  advance_time(2s);
+  context.feeders[6].is_known = true;
+  log_opening(6, context.now - 2s, wire::CAUSE_OPERATOR);
+  advance_time(2s);
+  EXPECT_EQ(state.manual_shed().switched_count(), 1);
+  EXPECT_THAT(state.manual_shed().failed_feeders(), ElementsAre());
+}
+
 TEST_F(ManualShed, ReplacesAStuckBreakerWithTheNextRank) {
   stuck_feeders = {7};
   run_shed(4.5);
