@@ -8,3 +8,5 @@ that step orders, the operable one can be another. Ordering all of them at once 
 the order whenever they are healthy, which is the usual case. Four search policies are compared in restore.md.
 
 The refusal is true, `feeders_unavailable`, and the restore can be repeated. `KnownIssueSwitching` shows the case.
+
+Remembering which breakers were stuck does not help: the first restore has no such history.

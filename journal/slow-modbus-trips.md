@@ -17,3 +17,5 @@
   A tester found that one withdrawn breaker hid this fault for the device's other feeders; both are now reported.
 - **Tests:** TripQueueMonitor, SlowDeviceIsSilentAndUnreachableDeviceIsDisarmed, ClosedContactIsUnknownAfterATripHasInterruptedTheLoad,
   TripWaitsOnlyForADeviceThatKeepsResponding, StaysOpeningUntilItIsRead.
+- **Two suspicions did not hold.** A recovered device's feeders were armed again within 3 s, after outages of 2 and 36 s and after 8 s of slow
+  responses. A slow device's cut-off relay stays `silent` until its table expires (`SlowDeviceDoesNotDisarmACutOffRelayBeforeItsTableExpires`).

@@ -25,8 +25,11 @@ TripControl::TripControl(const ProtectionSettings& settings)
 void TripControl::handle_sample(const Sample& sample) {
   is_result_unread_ = is_opening() && (sample.unknown_breakers >> breaker_index_ & 1) != 0 &&
                       sample.time - command_time_ < adaptive_retry_period;
+  const bool ends_gap =
+      sample_time_ <= command_time_ && sample.time > command_time_ + command_lifetime;
   sample_time_ = sample.time;
   breaker_ = sample.breakers[breaker_index_];
+  may_be_undelivered_ = (may_be_undelivered_ || ends_gap) && !breaker_.is_open;
   if (switch_time_ && !breaker_.is_open &&
       sample_time_ - *switch_time_ >= command_lifetime + opening_timeout_) {
     switch_time_.reset();
@@ -42,7 +45,8 @@ void TripControl::record_operator_opening(GridTime now) {
 
 bool TripControl::may_trip_adaptively() const {
   return is_sheddable_ && !breaker_.is_open &&
-         sample_time_ - command_time_ >= adaptive_retry_period;
+         (sample_time_ - command_time_ >= adaptive_retry_period ||
+          (may_be_undelivered_ && !is_opening()));
 }
 
 bool TripControl::may_trip_on_stage() const {
@@ -52,6 +56,7 @@ bool TripControl::may_trip_on_stage() const {
 
 TripDecision TripControl::command_trip(GridTime now, TripMode mode, TableVersion version) {
   command_time_ = now;
+  may_be_undelivered_ = false;
   return {.command = {.feeder = feeder_,
                       .operation = BreakerOperation::open,
                       .mode = mode,

@@ -59,6 +59,9 @@ class TripControl {
   GridTime sample_time_;
   GridTime command_time_;
   bool is_result_unread_ = false;  ///< The breaker became unknown while it was opening.
+  /// No sample arrived in the command's lifetime, as in a gateway's failover, so a breaker that has
+  /// stayed closed is not known to be stuck.
+  bool may_be_undelivered_ = false;
   std::optional<GridTime> switch_time_;
 };
 

@@ -1,3 +1,4 @@
+#include "relay/decision/trip_control.hpp"
 #include "relay/node/relay_fixture.hpp"
 
 namespace zomara {
@@ -135,6 +136,29 @@ TEST_F(UnknownBreakerTest, LogsTheLoadFromBeforeItsCommand) {
   open_breaker(own_index);
   run_for(100ms);
   EXPECT_EQ(list_sent_records().at(0).load_mw(), expected_mw);
+}
+
+TEST(TripControl, RetriesOnceATripThatWasCommandedInAGapOfSamples) {
+  TripControl control({});
+  const std::array<BreakerState, 1> breakers{};
+  Sample sample{.time = GridTime(1000s), .breakers = breakers};
+  const auto deliver_samples = [&](Duration duration) {
+    for (const GridTime end = sample.time + duration; sample.time < end;) {
+      sample.time += sample_period;
+      control.handle_sample(sample);
+    }
+  };
+  deliver_samples(1s);
+  for (const Duration gap : {200ms, 0ms}) {
+    control.command_trip(sample.time + 10ms, TripMode::adaptive, {});
+    sample.time += gap;
+    sample.unknown_breakers = 1;
+    deliver_samples(300ms);
+    EXPECT_FALSE(control.may_trip_adaptively());
+    sample.unknown_breakers = 0;
+    deliver_samples(sample_period);
+    EXPECT_EQ(control.may_trip_adaptively(), gap > 0s);
+  }
 }
 
 }  // namespace
