@@ -7,7 +7,7 @@ namespace zomara {
 namespace {
 
 /// At its deadline, a cut-off relay opens within this share of the loss.
-constexpr double late_reach_share = 0.75;
+constexpr double late_reach_share = 0.8;
 
 /// This share of the silent load must have opened. It exceeds the rounding of the histograms.
 constexpr double min_opened_share = 0.1;
@@ -42,9 +42,17 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
   // A larger imbalance would be an emergency before the deadline.
   const double max_mw = schedule_.urgent_hz_per_s / 2 * tracker.get_swing_model().get_inertia(now);
   const bool is_standalone_loss =
-      loss->size->mean_mw > 0.8 * schedule_.get_standalone_mw(tracker.get_header().load_mw());
+      loss->size->mean_mw > 0.8 * ShedSchedule::undersized_share *
+                                schedule_.get_standalone_mw(tracker.get_header().load_mw());
+  // A fault just before the loss hides its signature from cut-off relays, although the fleet can
+  // tell the two apart. They open in time if frequency falls fast.
+  const bool follows_fault =
+      std::ranges::any_of(tracker.get_disturbances(), [&](const Disturbance& item) {
+        return item.first_index < loss->first_index &&
+               loss->first_index - item.last_index < ShedSchedule::max_fault_count;
+      });
   is_active_ =
-      silent_mw < max_mw &&
+      (silent_mw < max_mw || follows_fault) &&
       (is_standalone_loss || silent_mw < (1 - min_opened_share) * max_silent_mw_) &&
       now <= loss->first_index + ShedSchedule::standalone_count + schedule_.max_breaker_count;
   if (is_active_ && !request.may_silent_relays_open) {

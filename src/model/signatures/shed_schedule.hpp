@@ -56,6 +56,10 @@ struct ShedSchedule {
   /// A cut-off relay opens within 60% of the deficit, and this allows for the same error.
   static constexpr double cut_off_share = 0.66;
 
+  /// One bus can size a loss at this share of its MW, so a cut-off relay acts from that share of
+  /// `standalone_loss_mw`.
+  static constexpr double undersized_share = 0.68;
+
   /// A surplus that raises frequency at this share of the urgent RoCoF stays well under the
   /// maximum.
   static constexpr double safe_surplus_share = 0.4;

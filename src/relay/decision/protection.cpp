@@ -128,7 +128,12 @@ struct Protection::Implementation {
     step.mw = tables.get_shed_amount_mw();
     const auto position =
         tables.get_latched().find_active_position(now.monotonic, to_sample_time(step.onset_index));
-    if (position && position->get_threshold_mw() <= step.mw) {
+    // A table that was planned after the first openings omits them, and a loss's size does not.
+    const bool is_table_too_new =
+        step.rule == wire::RULE_OWN_BOUND &&
+        to_grid_time(tables.get_latched().header->planned_ns()) >
+            to_sample_time(step.onset_index + schedule.get_settling_count());
+    if (position && !is_table_too_new && position->get_threshold_mw() <= step.mw) {
       command_trip(now, *position, step, output);
     }
   }

@@ -25,7 +25,10 @@ constexpr double typical_surplus_sigma = 0.06;
 constexpr double disagreement_share = 0.5;
 
 /// Load follows one bus's voltage with about this exponent. That change is no part of the deficit.
-constexpr double voltage_exponent = 0.4;
+constexpr double voltage_exponent = 0.45;
+
+/// The share of a small change of that voltage that is local switching, and moves no load.
+constexpr double switching_share = 0.7;
 
 /// The voltage term explains the rest of the surplus that was simulated for the source.
 constexpr double surplus_weight = 0.3;
@@ -37,6 +40,10 @@ constexpr double outlier_sigmas = 3;
 /// A smaller remainder is further from the edge of the tolerance than a top-up's own error.
 constexpr double min_top_up_share = 0.04;
 
+/// A smaller top-up opens one whole feeder, which is as likely to pass the tolerance.
+constexpr double min_top_up_feeder_count = 1.5;
+constexpr double max_skipped_share = 0.06;  ///< Of the deficit, however large the feeders are.
+
 /// Customers lose slightly less than the deficit on average.
 constexpr double margin_share = 0.01;
 
@@ -45,6 +52,12 @@ constexpr double postponed_share = 0.2;
 
 /// A connected fleet leaves at most the tolerance of 10%, and one swing measures that to 3%.
 constexpr double max_connected_share = 0.13;
+
+/// A fleet that sheds late keeps up to this share of the loss to damp the governors' swing.
+constexpr double late_cut_share = 0.17;
+
+/// A connected fleet seldom sheds a unit's trip late, so this share then shows that there is none.
+constexpr double late_trip_share = 0.05;
 
 /// A connected fleet reaches this quantile of the deficit.
 constexpr double order_risk = 0.05;
@@ -61,6 +74,7 @@ StandaloneIncident::StandaloneIncident(const IdentifiedLoss& loss, SwingModel mo
       deficit_mw_(loss.posterior.compute_quantile_mw(0.5) - dropped_mw),
       deficit_sigma_mw_(loss.posterior.merge_estimates(&LossComponent::get_size).sigma_mw),
       baseline_mw_(baseline_mw),
+      is_late_(loss.posterior.sum_probability(&LossComponent::is_late) > 0.5),
       ordered_mw_((1 - min_top_up_share) * loss.posterior.compute_quantile_mw(order_risk) -
                   dropped_mw),
       tabled_probability_(loss.posterior.sum_probability(&LossComponent::is_tabled)),
@@ -83,9 +97,24 @@ double StandaloneIncident::measure_remainder_mw(const RemainderInputs& inputs, S
       trace.find_median(&TracePoint::voltage_pu, before - swing_period_count, before);
   double rise_pu = voltage_pu && earlier_pu ? *voltage_pu - *earlier_pu : 0;
   // An undervoltage can be local, so it must not make a connected fleet's shed appear short.
-  rise_pu = is_network_down_ ? rise_pu : std::max(0.0, rise_pu);
+  rise_pu = is_network_down_ ? rise_pu - switching_share * std::clamp(rise_pu, -max_switching_pu,
+                                                                      max_switching_pu)
+                             : std::max(0.0, rise_pu);
   return measure_imbalance_mw(trace, model_, first, last, inputs.schedule.jump_count) +
          surplus_weight * surplus_.mean_mw - voltage_exponent * rise_pu * model_.get_load_mw();
+}
+
+double StandaloneIncident::bound_connected_remainder_mw(const RemainderInputs& inputs) const {
+  double share = max_connected_share;
+  if (is_late_ && is_tabled()) {
+    share = late_trip_share;
+  } else if (is_late_ && last_check_index_ == 0) {
+    share = late_cut_share;
+  }
+  // A loss that was too small to act on may be one that connected relays leave unshed.
+  return std::max(
+      share * deficit_mw_ + std::min(surplus_.sigma_mw, typical_surplus_sigma * deficit_mw_),
+      inputs.shed_mw > 0 ? 0 : inputs.schedule.get_unshed_mw(model_.get_load_mw()));
 }
 
 double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
@@ -97,17 +126,14 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
                                     schedule.get_settling_count();
   // A connected fleet needs until the deadline, and a swing more, to complete its shed.
   if (now < settled_index + balance_count ||
+      now + schedule.get_settling_count() > onset_index_ + ShedSchedule::incident_count ||
       (!is_network_down_ && now - onset_index_ < ShedSchedule::incident_count / 2)) {
     return 0;
   }
-  last_check_index_ = now;
   const SampleIndex first = now - balance_count;
   const double measured_mw = measure_remainder_mw(inputs, first, now) - baseline_mw_;
   if (!is_network_down_) {
-    // A loss that was too small to act on may be one that connected relays leave unshed.
-    const double max_connected_mw =
-        std::max(max_connected_share * deficit_mw_ + surplus_.sigma_mw,
-                 inputs.shed_mw > 0 ? 0 : schedule.get_unshed_mw(model_.get_load_mw()));
+    const double max_connected_mw = bound_connected_remainder_mw(inputs);
     // Connected relays may leave a further loss for one half of the window, but not for both.
     const auto is_short = [&](SampleIndex start, SampleIndex end) {
       return measure_remainder_mw(inputs, start, end) - std::max(0.0, baseline_mw_) >
@@ -118,6 +144,7 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
     // A tenth of the relays cannot add half of a top-up, so the others have made it too.
     is_network_down_ |= top_up_mw_ > 0 && measured_mw_ - measured_mw > top_up_mw_ / 2;
   }
+  last_check_index_ = now;
   measured_mw_ = measured_mw;
   top_up_mw_ = 0;
   const double expected_mw = deficit_mw_ - (1 - failed_share) * inputs.shed_mw;
@@ -134,7 +161,9 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
       expected_mw + std::lerp(expected_variance / variance, 1, outlier_probability) * error_mw -
       inputs.credit_mw;
   deficit_mw_ += is_network_down_ ? outlier_probability * std::max(0.0, error_mw) : 0;
-  if (remainder_mw < (is_network_down_ ? min_top_up_share : 2 * min_top_up_share) * deficit_mw_ ||
+  if (remainder_mw <
+          std::min(min_top_up_feeder_count * inputs.feeder_mw, max_skipped_share * deficit_mw_) ||
+      remainder_mw < (is_network_down_ ? min_top_up_share : 2 * min_top_up_share) * deficit_mw_ ||
       (!is_network_down_ && inputs.shed_mw == 0)) {
     return 0;
   }
@@ -145,7 +174,8 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
   const double mw = (remainder_mw - margin_mw) / (1 - failed_share);
   // Within the fleet's least amount, an opening is in order whether or not the network works. With
   // no network, a relay whose own steps were cautious catches up with the others.
-  const double ordered_step_mw = ordered_mw_ - inputs.shed_mw;
+  const double ordered_step_mw =
+      (is_late_ && !is_network_down_ ? 1 - late_cut_share : 1) * ordered_mw_ - inputs.shed_mw;
   top_up_mw_ = is_network_down_ ? std::max(mw, ordered_step_mw - inputs.credit_mw)
                                 : std::min({mw, measured_mw - surplus_.sigma_mw, ordered_step_mw});
   return top_up_mw_;

@@ -31,6 +31,7 @@ class StandaloneIncident {
   double get_baseline_mw() const { return baseline_mw_; }
   const SwingModel& get_model() const { return model_; }
   bool is_network_down() const { return is_network_down_; }
+  bool is_tabled() const { return tabled_probability_ > 0.5; }
   void record_fleet_opening() { is_network_down_ = false; }
 
  private:
@@ -38,11 +39,15 @@ class StandaloneIncident {
   double measure_remainder_mw(const RemainderInputs& inputs, SampleIndex first,
                               SampleIndex last) const;
 
+  /// The most that a connected fleet would have left unshed at the present check.
+  double bound_connected_remainder_mw(const RemainderInputs& inputs) const;
+
   SampleIndex onset_index_;
   SwingModel model_;
   double deficit_mw_;
   double deficit_sigma_mw_;
   double baseline_mw_;
+  bool is_late_;       ///< A connected fleet would have postponed a part of its shed.
   double ordered_mw_;  ///< What a connected fleet has certainly shed.
   double tabled_probability_;
   PowerEstimate surplus_;

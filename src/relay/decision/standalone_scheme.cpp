@@ -10,15 +10,25 @@ namespace {
 /// A cut-off relay must open within this share of a loss.
 constexpr double promised_share = 0.6;
 
-/// The amount for a loss of known size. It also covers the promised share of a loss that is a fifth
-/// larger, as a neighbouring unit's can be, and stays within what the fleet reserves.
-constexpr double own_share = 0.72;
+/// The amount for a loss of known size. It also covers the promised share of a loss that is a
+/// quarter larger, as a neighbouring unit's can be, and stays within what the fleet reserves.
+constexpr double own_share = 0.76;
+
+// The same for a late shed, of which the fleet postpones a part: of a unit's trip, and of another
+// loss.
+constexpr double late_trip_share = 0.72;
+constexpr double late_loss_share = ShedSchedule::cut_off_share;
+
+/// A fit can size a complete return of generation at this share of the loss.
+constexpr double complete_return_share = 0.65;
 
 // The positions that connected relays reach, as shares of the deficit: for a loss that they shed on
 // schedule, and for one that they have held.
 constexpr double fleet_share = 0.95;
-constexpr double held_share = 0.88;
-constexpr double min_held_share = 0.8;
+constexpr double held_share = 0.8;
+
+/// A loss of this share of the smallest that needs a step may be that large.
+constexpr double scheduled_loss_share = 0.88;
 
 /// With no network, the amount is this ratio of the lower quartile of the deficit. It leaves the
 /// rest of the tolerance for the last feeder, if no relay has failed.
@@ -32,9 +42,6 @@ constexpr double slow_loss_ratio = 1;
 /// That ratio after an earlier incident with no network. The model then describes another grid, and
 /// its sizes can be a quarter too large.
 constexpr double changed_grid_ratio = 0.85;
-
-/// A conclusion about the fleet's openings needs this probability.
-constexpr double certainty = 0.98;
 
 /// The probability that order is still promised, although the fleet has missed its schedule.
 constexpr double late_fleet_probability = 0.1;
@@ -100,6 +107,13 @@ double get_credit_mw(const wire::TableHeader& header) {
   return header.reserve_credit() * header.dependable_reserve_mw();
 }
 
+double select_own_share(const LossComponent& loss) {
+  if (!loss.is_late) {
+    return own_share;
+  }
+  return loss.is_tabled ? late_trip_share : late_loss_share;
+}
+
 /// The table position at which staying closed and opening are equally likely to break a promise.
 /// No opening is required for a loss under `min_loss_mw`, or beyond what the fleet sheds.
 /// `is_answered` means that others have shed for the loss, whatever `dropped_mw` offsets.
@@ -110,17 +124,19 @@ double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss
   double high_mw = posterior.compute_quantile_mw(0.5);
   for (int bit_count = 0; bit_count < 10; ++bit_count) {
     const double mw = (low_mw + high_mw) / 2;
-    const double requiring_mw = std::max(mw / own_share, fleet_share * min_loss_mw);
     double required = 0;
     double forbidden = 0;
     for (const LossComponent& loss : posterior.components) {
-      const double share = (loss.is_held ? held_share : fleet_share) *
-                           (1 - (dropped_mw + loss.returned_mw) / loss.mean_mw);
+      const double requiring_mw = std::max(mw / select_own_share(loss), min_loss_mw);
+      const double share = loss.returned_mw > complete_return_share * loss.mean_mw
+                               ? 0
+                               : (loss.is_late ? held_share : fleet_share) *
+                                     (1 - (dropped_mw + loss.returned_mw) / loss.mean_mw);
       forbidden +=
           (loss.is_overdue && (loss.is_tabled || is_certain) ? late_fleet_probability : 1) *
           loss.probability *
           (opening_risk + (share > 0 ? loss.compute_probability_below(mw / share) : 1));
-      if (share > promised_share || (is_answered && loss.returned_mw == 0)) {
+      if (share > promised_share || (loss.returned_mw == 0 ? is_answered : share > 0)) {
         required += loss.probability * (1 - loss.compute_probability_below(requiring_mw));
       }
     }
@@ -185,7 +201,11 @@ bool may_follow_fault(const Trace& trace, SampleIndex onset, int jump_count) {
 /// dip.
 bool is_fit_spoiled_by_openings(const IdentifiedLoss& loss, const Trace& trace,
                                 const ShedSchedule& schedule) {
+  const double dip_pu = trace.get_point(loss.onset_index - schedule.jump_count).voltage_pu -
+                        trace.get_point(loss.onset_index + schedule.jump_count).voltage_pu;
   return loss.posterior.evidence > spoiled_fit_evidence &&
+         (dip_pu < max_switching_pu ||
+          loss.posterior.sum_probability(&LossComponent::is_tabled) > 0.5) &&
          find_sustained_hz(trace, schedule.jump_count) < -schedule.low_fall_hz / 2 &&
          !find_voltage_dip(trace, loss.onset_index - signature_length, schedule.jump_count)
               .is_fault();
@@ -374,24 +394,38 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   const double min_loss_mw = std::max(schedule_.get_standalone_mw(header.load_mw()),
                                       ShedSchedule::min_loss_mw / ShedSchedule::cut_off_share);
   // Connected relays keep to no schedule for a smaller loss.
-  const bool is_fleet_absent = is_overdue && dropped_mw == 0 &&
-                               posterior.compute_quantile_mw(0.5) > held_share * min_loss_mw;
+  const bool is_fleet_absent =
+      is_overdue && dropped_mw == 0 &&
+      posterior.compute_quantile_mw(0.5) > scheduled_loss_share * min_loss_mw;
   const bool is_late = trace.get_newest_index() - loss.onset_index > swing_period_count;
   const double inertia = model.get_inertia(first);
   // The fleet offsets only the part of a drop that would raise frequency too far.
   const double offset_mw =
       std::max(0.0, dropped_mw - (is_answered ? schedule_.get_safe_surplus_mw(inertia) : 0));
-  double mw = compute_cut_off_amount_mw(posterior, min_loss_mw, offset_mw, is_answered,
+  // A local oscillation can imitate a small loss, but neither its shed nor a lasting low frequency.
+  const bool may_be_undersized =
+      !was_network_down_ &&
+      (!incident_ ||
+       std::abs(incident_->get_onset_index() - loss.onset_index) <= signature_length) &&
+      (is_answered || measure_trough_hz(trace, loss.onset_index, schedule_.jump_count) <
+                          -schedule_.low_fall_hz / 2);
+  const double min_size_mw =
+      (may_be_undersized ? ShedSchedule::undersized_share : fleet_share) * min_loss_mw;
+  double mw = compute_cut_off_amount_mw(posterior, min_size_mw, offset_mw, is_answered,
                                         is_late ? late_opening_risk : early_opening_risk);
   const double earlier_mw = sum_shed_mw(first);
   const double tabled = posterior.sum_probability(&LossComponent::is_tabled);
   // Only telemetry raises an earlier whole amount. The larger of two rough sizes is too large.
   if (is_fleet_absent &&
-      (earlier_mw == 0 || !is_network_down() || tabled > 1 - blackout_quantile)) {
+      (earlier_mw == 0 || !is_network_down() ||
+       (tabled > 1 - blackout_quantile && !(incident_ && incident_->is_tabled())))) {
     const double quartile_mw = posterior.compute_quantile_mw(blackout_quantile);
     const double slow_ratio = was_network_down_ ? changed_grid_ratio : slow_loss_ratio;
-    const double ratio =
-        quartile_mw < schedule_.urgent_hz_per_s * inertia ? slow_ratio : blackout_ratio;
+    // Once a share has been shed, possibly by a late fleet, the rest leaves time too.
+    const bool is_partly_shed = earlier_mw > 0 && !is_network_down();
+    const double ratio = is_partly_shed || quartile_mw < schedule_.urgent_hz_per_s * inertia
+                             ? slow_ratio
+                             : blackout_ratio;
     // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
     const double load_ratio = std::max(1.0, inputs.load_ratio);
     mw = std::max(mw, (ratio * quartile_mw - get_credit_mw(header)) / load_ratio);
@@ -406,8 +440,10 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   // A further loss of an incident includes the remainder of the earlier one.
   const double baseline_mw =
       has_shed_in_incident() ? incident_->get_baseline_mw() : dropped_mw - surplus_mw;
+  // If only the cheapest relays are cut off, the fleet replaces them in a small loss.
+  const bool is_small = posterior.compute_quantile_mw(0.5) < held_share * min_loss_mw;
   incident_.emplace(loss, std::move(model), dropped_mw, baseline_mw,
-                    is_fleet_absent || was_network_down_);
+                    is_fleet_absent || (was_network_down_ && !is_small));
   // A step restarts the measurement of the remainder, so a negligible one is left out.
   if (mw * certainty <= earlier_mw) {
     return std::nullopt;
@@ -443,6 +479,14 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   if (!is_critical && overdue < certainty &&
       posterior.sum_probability(&LossComponent::is_shed) < certainty &&
       now - loss->onset_index < signature_length) {
+    return std::nullopt;
+  }
+  // The voltage step of a fault's clearing is complete only after a whole phasor window.
+  if (!is_critical && !is_network_down() && inputs.history.opening_index <= loss->onset_index &&
+      posterior.sum_probability(&LossComponent::is_tabled) < 0.5 &&
+      posterior.sum_probability(&LossComponent::is_shed) > 0.5 &&
+      now - loss->onset_index <
+          posterior.find_best_component().shed_sample + schedule_.jump_count - 1) {
     return std::nullopt;
   }
   identifier.clear_onsets();
@@ -535,23 +579,36 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
   }
   const std::optional<IdentifiedLoss> loss =
       is_early ? falls_.size_fall_early(identifier, model) : falls_.size_fall(identifier, model);
-  if (!loss || (has_shed_in_incident() &&
-                incident_->get_onset_index() > loss->onset_index + signature_length)) {
+  if (!loss) {
+    return std::nullopt;
+  }
+  // Late openings start another fall, whose fit is the rest of the same loss. Its size is vague.
+  const PowerEstimate size = loss->posterior.merge_estimates(&LossComponent::get_size);
+  if (incident_ && std::abs(incident_->get_onset_index() - loss->onset_index) > signature_length &&
+      (has_shed_in_incident() || size.sigma_mw > round_relative_sigma * size.mean_mw ||
+       size.mean_mw < schedule_.get_standalone_mw(inputs.header->load_mw()))) {
     return std::nullopt;
   }
   // A bus beside the loss can lead the grid by 0.2 Hz, and must not open before the fleet. Only
   // telemetry gives a size that is exact enough to wait by.
+  bool is_too_fast = false;
   if (is_early && !is_network_down() &&
       loss->posterior.sum_probability(&LossComponent::is_tabled) > 1 - blackout_quantile) {
-    const SampleIndex hold_end_index = predict_fall_index(
-        *loss, model, hold_end_share * (options_.nominal_hz - options_.minimum_hz));
+    const double max_fall_hz = options_.nominal_hz - options_.minimum_hz;
+    const SampleIndex hold_end_index =
+        predict_fall_index(*loss, model, hold_end_share * max_fall_hz);
+    // The effect of a share of the loss would then show too late for a second step.
+    is_too_fast = loss->posterior.sum_probability(&LossComponent::is_held) > 0.5 &&
+                  predict_fall_index(*loss, model, max_fall_hz) - hold_end_index <=
+                      schedule_.get_settling_count() + schedule_.jump_count;
     if (trace.get_newest_index() < hold_end_index) {
       falls_.postpone_urgency(hold_end_index);
       return std::nullopt;
     }
   }
-  const bool is_overdue = (incident_ && incident_->is_network_down()) ||
-                          (is_early && (urgency == FallUrgency::critical || was_network_down_));
+  const bool is_overdue =
+      (incident_ && incident_->is_network_down()) ||
+      (is_early && (urgency == FallUrgency::critical || was_network_down_ || is_too_fast));
   return start_incident(*loss, std::move(model), is_overdue, identifier, inputs);
 }
 
@@ -603,9 +660,8 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
   if (!loss) {
     return bound_mw;
   }
-  return std::max(bound_mw,
-                  min_held_share * loss->posterior.compute_quantile_mw(blackout_quantile) -
-                      sum_shed_mw(hold_index));
+  return std::max(bound_mw, held_share * loss->posterior.compute_quantile_mw(blackout_quantile) -
+                                sum_shed_mw(hold_index));
 }
 
 /// Connected relays act within a second of leaving the steady band, so this waits for three.

@@ -79,6 +79,17 @@ double measure_imbalance_mw(const Trace& trace, const SwingModel& model, SampleI
   return total_weight > 0 ? sum_mw / total_weight : 0;
 }
 
+double measure_pulse_hz(const Trace& trace, SampleIndex index, int jump_count) {
+  const auto get_change_hz = [&](int offset) {
+    return trace.get_point(index).deviation_hz - trace.get_point(index + offset).deviation_hz;
+  };
+  const double before_hz = get_change_hz(1 - jump_count);
+  const double after_hz = get_change_hz(jump_count - 1);
+  return before_hz * after_hz > 0
+             ? std::copysign(std::min(std::abs(before_hz), std::abs(after_hz)), before_hz)
+             : 0;
+}
+
 VoltageDip find_voltage_dip(const Trace& trace, SampleIndex first, int jump_count) {
   std::vector<SampleIndex> indexes;
   for (SampleIndex index = first; index <= trace.get_newest_index(); ++index) {
@@ -100,7 +111,9 @@ VoltageDip find_voltage_dip(const Trace& trace, SampleIndex first, int jump_coun
       const double rise_pu = get_step_pu(up);
       if (fall_pu * rise_pu > best_product) {
         best_product = fall_pu * rise_pu;
-        dip = {indexes[down], indexes[up], std::min(fall_pu, rise_pu)};
+        // A fault that blocked the samples began before them.
+        dip = {std::min(indexes[down], indexes[down - jump_count] + 2 * jump_count - 1),
+               indexes[up], std::min(fall_pu, rise_pu)};
       }
     }
   }

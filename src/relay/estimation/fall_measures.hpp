@@ -39,6 +39,13 @@ double measure_trough_hz(const Trace& trace, SampleIndex first, int jump_count);
 double measure_imbalance_mw(const Trace& trace, const SwingModel& model, SampleIndex first,
                             SampleIndex last, int jump_count);
 
+/// Local switching shifts the phase by up to 0.3 degrees, which is a smaller pulse of frequency.
+inline constexpr double max_switching_pulse_hz = 0.04;
+
+/// How far frequency at `index` lies above or below both samples that are `jump_count - 1` away.
+/// Only a jump of phase causes that: a loss gives a negative pulse, and a shed a positive one.
+double measure_pulse_hz(const Trace& trace, SampleIndex index, int jump_count);
+
 /// A step down of voltage, and a step up within the duration of a line fault.
 struct VoltageDip {
   SampleIndex first = 0;  ///< The first sample that has completed each step.

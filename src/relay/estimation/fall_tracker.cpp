@@ -16,6 +16,12 @@ constexpr int deadline_count = ShedSchedule::standalone_count - onset_error_coun
 /// A trace that is this many times farther from its best fit than expected is something else.
 constexpr double max_error_ratio = 1.5;
 
+/// The same limit for a shallow fall that began with no jump, as an oscillation does.
+constexpr double smooth_error_ratio = 0.8;
+
+/// The share of an emergency's fall that no switching, fault or oscillation sustains.
+constexpr double deep_fall_share = 0.8;
+
 /// The trip of a unit that the model includes multiplies the error of a later fit by up to this.
 constexpr double changed_grid_error_ratio = 2;
 
@@ -23,20 +29,26 @@ constexpr double changed_grid_error_ratio = 2;
 /// short signature is then the better guide.
 constexpr double swing_error_ratio = 1.2;
 
+bool has_jump(const IdentifiedLoss& loss, const Trace& trace) {
+  for (int offset = -onset_error_count; offset <= 2 * onset_error_count; ++offset) {
+    if (trace.get_point(loss.onset_index + offset).is_jump) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Whether the onset was a jump, with a nearly steady voltage, that no signature took for such a
 /// loss.
 bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const FallEvidence& evidence,
                       int jump_count) {
-  bool has_jump = false;
-  for (int offset = -onset_error_count; offset <= 2 * onset_error_count; ++offset) {
-    has_jump |= trace.get_point(loss.onset_index + offset).is_jump;
-  }
   const SampleIndex first = loss.onset_index - ShedSchedule::max_fault_count;
   const auto find_pu = [&](SampleIndex start) {
     return trace.find_median(&TracePoint::voltage_pu, start, start + signature_length / 2)
         .value_or(0);
   };
-  return has_jump && std::abs(find_pu(first) - find_pu(loss.onset_index)) < max_switching_pu &&
+  return has_jump(loss, trace) &&
+         std::abs(find_pu(first) - find_pu(loss.onset_index)) < max_switching_pu &&
          !find_voltage_dip(trace, first, jump_count).is_fault() &&
          (evidence.signature.compute_quantile_mw(0.5) <=
               loss.posterior.compute_quantile_mw(0.5) / 2 ||
@@ -52,6 +64,12 @@ bool is_confirmed(const IdentifiedLoss& loss, const LossIdentifier& identifier,
   const double error_ratio =
       loss.posterior.find_best_component().error_ratio /
       (identifier.has_trip_before(loss.onset_index) ? changed_grid_error_ratio : 1);
+  // Nothing but a loss keeps frequency this low, however poorly the model describes it.
+  if (measure_trough_hz(trace, loss.onset_index, jump_count) <
+          -deep_fall_share * schedule.emergency_fall_hz &&
+      error_ratio < 2 * max_error_ratio) {
+    return true;
+  }
   if (evidence.opening_index > loss.onset_index) {
     return error_ratio < max_error_ratio * max_error_ratio;
   }
@@ -60,7 +78,10 @@ bool is_confirmed(const IdentifiedLoss& loss, const LossIdentifier& identifier,
   const double floor_hz = measure_floor_hz(trace, before, jump_count);
   const double trough_hz = std::fmin(level_hz < -schedule.low_fall_hz ? level_hz : std::nan(""),
                                      measure_trough_hz(trace, before, jump_count));
-  if (!(trough_hz < -schedule.low_fall_hz) && is_rejected_jump(loss, trace, evidence, jump_count)) {
+  if (!(trough_hz < -schedule.low_fall_hz) &&
+      (is_rejected_jump(loss, trace, evidence, jump_count) ||
+       (error_ratio > smooth_error_ratio && !has_jump(loss, trace) &&
+        trace.get_point(loss.onset_index).is_valid()))) {
     return false;
   }
   // An oscillation that is still growing has a deep trough, but spends as long above its floor.
@@ -101,7 +122,7 @@ void FallTracker::read_sample(const Trace& trace, SampleIndex last_opening_index
       (has_opening || fall_hz > (fall_ ? 2 : 1) * min_swing_ratio *
                                     measure_swing_hz(trace, fall_ ? last - signature_length : first,
                                                      jump_count))) {
-    fall_ = Fall{{first, last}, first + deadline_count};
+    fall_ = Fall{{first, now}, first + deadline_count};
   }
 }
 
@@ -136,7 +157,16 @@ std::optional<IdentifiedLoss> FallTracker::size_fall(const LossIdentifier& ident
     fall_->fit_index = loss->onset_index + deadline_count;
     fall_->is_dated = true;
     if (!is_due(identifier.get_trace().get_newest_index())) {
-      return std::nullopt;
+      // Once others have shed a trip, waiting only lets frequency fall until they replace this
+      // relay.
+      const double shed_probability =
+          loss->posterior.sum_probability([&](const LossComponent& item) {
+            return !item.is_late && item.is_tabled && item.error_ratio < smooth_error_ratio;
+          });
+      return shed_probability > certainty &&
+                     is_confirmed(*loss, identifier, fall_->evidence, schedule_)
+                 ? loss
+                 : std::nullopt;
     }
   }
   const FallEvidence evidence = std::exchange(fall_, std::nullopt)->evidence;

@@ -30,6 +30,7 @@ struct LossComponent {
 
   // From a step response.
   bool is_held = false;    ///< Nothing has been shed.
+  bool is_late = false;    ///< It is held, or governors had responded before its shed.
   double returned_mw = 0;  ///< The part of the loss that is generating again.
   PowerEstimate surplus;   ///< What would remain after an exact shed.
 
@@ -39,6 +40,9 @@ struct LossComponent {
 
 /// Line faults and the start of a forced oscillation rarely give a signature more evidence.
 inline constexpr double min_standalone_evidence = 0.9 * signature_length;
+
+/// A conclusion about the fleet's openings needs this probability.
+inline constexpr double certainty = 0.98;
 
 /// The distribution of the deficit, given that there is a loss.
 struct LossPosterior {

@@ -12,18 +12,28 @@ constexpr int shed_factor_count = 5;
 /// The loss and the shed step the voltage too, so local switching is one of this many steps.
 constexpr int voltage_step_count = 4;
 
+/// Parts of a shed come about this many samples after its first openings, from later rounds and
+/// from relays that decide alone.
+constexpr std::array later_round_counts{count_samples(350ms), count_samples(1s)};
+constexpr double later_round_share = 0.1;
+constexpr double later_round_sigma = 0.2;
+
+/// Generation that stops in a fault has returned by then, however gradually.
+constexpr int max_return_count = count_samples(1500ms);
+
 /// The unknowns of a fit. Each column is scaled so that its unknown is standard normal.
 enum Column : std::uint8_t {
   frequency_column,
   frequency_slope_column,
   voltage_column,
-  fault_column,
   spread_column,
-  voltage_step_column,
+  later_round_column,
+  voltage_step_column = later_round_column + later_round_counts.size(),
   loss_factor_column = voltage_step_column + voltage_step_count,
   shed_factor_column = loss_factor_column + loss_factor_count,
   second_step_column = shed_factor_column + shed_factor_count,
   size_column,
+  fault_column,
   value_column,  ///< The measurement less its prior mean.
   column_count
 };
@@ -39,6 +49,10 @@ constexpr int baseline_count = ShedSchedule::max_fault_count - stride;
 /// Errors last for about two measurements, so each carries this share of its information.
 constexpr double information_share = 0.5;
 
+/// The simulated responses vary more than a fit's error does. Their whole variance would count
+/// against large losses, and favour a small unit that fits worse.
+constexpr double determinant_share = 0.6;
+
 /// The degrees of freedom of Student's distribution: the real grid may be outside the simulated
 /// ones.
 constexpr double tail_freedom = 8;
@@ -53,7 +67,7 @@ constexpr double swing_sigma_share = 0.35;
 /// The baselines may be wrong by this many times the noise, and by as much again each second.
 constexpr double baseline_sigmas = 8;
 
-constexpr double switching_sigma_pu = 0.004;
+constexpr double switching_sigma_pu = 0.003;
 
 /// The error of `approximate_sequence`, as a share of the size.
 constexpr double approximation_sigma = 0.4;
@@ -200,34 +214,47 @@ StepLikelihood::Approximation StepLikelihood::approximate_sequence(
     const StepSequence& sequence) const {
   const float size_factor =
       sequence.size ? compute_size_factor(*sequence.curves, sequence.size->mean_mw) : 0;
-  // The products of the whole response, the second step and the measurements.
-  Eigen::Matrix4f products = Eigen::Matrix4f::Identity() * 1e-15F;
+  // Sums of products of the whole response, the second step and the measured value.
+  double whole_whole = 1e-15;
+  double whole_second = 0;
+  double whole_value = 0;
+  double second_second = 1e-15;
+  double second_value = 0;
+  double value_value = 0;
   for (const Measurement& item : std::span(measurements_).first(frequency_count_)) {
-    const float second = predict_second_step(sequence, item.index, item.channel, size_factor);
-    const float first =
-        sequence.curves->loss.get_point(item.index - sequence.onset_index, item.channel)
-            .predict_value(size_factor);
-    const Eigen::Vector4f terms(first + second, second, item.row[value_column], 0);
-    products.noalias() += terms * terms.transpose();
+    const double second = predict_second_step(sequence, item.index, item.channel, size_factor);
+    const double whole =
+        second + sequence.curves->loss.get_point(item.index - sequence.onset_index, item.channel)
+                     .predict_value(size_factor);
+    const double value = item.row[value_column];
+    whole_whole += whole * whole;
+    whole_second += whole * second;
+    whole_value += whole * value;
+    second_second += second * second;
+    second_value += second * value;
+    value_value += value * value;
   }
   // A ridge regression removes most of the effect of the second step's unknown share.
-  const Eigen::Vector4f second_products = products.col(1);
-  products -= second_products * second_products.transpose() /
-              static_cast<float>((1 + shed_share_sigma) * products(1, 1));
-  const double size_mw = sequence.size ? sequence.size->mean_mw
-                                       : std::clamp<double>(products(0, 2) / products(0, 0),
-                                                            max_loss_mw_ / 100, max_loss_mw_);
-  return {products(2, 2) - size_mw * (2 * products(0, 2) - size_mw * products(0, 0)), size_mw};
+  const double weight = 1 / ((1 + shed_share_sigma) * second_second);
+  whole_whole -= weight * whole_second * whole_second;
+  whole_value -= weight * whole_second * second_value;
+  value_value -= weight * second_value * second_value;
+  const double size_mw =
+      sequence.size ? sequence.size->mean_mw
+                    : std::clamp(whole_value / whole_whole, max_loss_mw_ / 100, max_loss_mw_);
+  return {value_value - size_mw * (2 * whole_value - size_mw * whole_whole), size_mw};
 }
 
-LossComponent StepLikelihood::fit_sequence(const StepSequence& sequence) const {
+StepLikelihood::Fit StepLikelihood::fit_sequence(const StepSequence& sequence) const {
   // Model error is proportional to the size, so the fit is linearized at an approximate one.
   const double size_mw = approximate_sequence(sequence).size_mw;
   const float size_factor = compute_size_factor(*sequence.curves, size_mw);
   const double size_sigma = sequence.size ? sequence.size->sigma_mw / size_mw : approximation_sigma;
   const bool is_shed = sequence.outcome == LossOutcome::shed;
   const double share_sigma = is_shed ? shed_share_sigma : return_share_sigma;
-  const int spread_count = sequence.delay_count / 3;
+  const int spread_count =
+      is_shed ? sequence.delay_count / 3
+              : std::clamp(max_return_count - sequence.delay_count, 0, sequence.delay_count / 2);
   Eigen::Matrix<float, column_count, Eigen::Dynamic> rows(+column_count, measurements_.size());
   double determinant = 1;
   for (Eigen::Index index = 0; index < rows.cols(); ++index) {
@@ -238,14 +265,20 @@ LossComponent StepLikelihood::fit_sequence(const StepSequence& sequence) const {
     const auto predict_second = [&](int offset) {
       return predict_second_step(sequence, item.index + offset, item.channel, size_factor);
     };
-    const float second_mean = predict_second(0);
+    const float prompt_mean = predict_second(0);
+    float second_mean = prompt_mean;
     Row row = Row::Zero();
+    for (std::size_t round = 0; is_shed && round < later_round_counts.size(); ++round) {
+      const float change = predict_second(-later_round_counts[round]) - prompt_mean;
+      second_mean += later_round_share * change;
+      row[later_round_column + round] = later_round_sigma * change;
+    }
     row[value_column] = -first.predict_value(size_factor) - second_mean;
     row[size_column] = -size_sigma * row[value_column];
     row[second_step_column] = share_sigma * second_mean;
     row[spread_column] =
         (is_shed ? shed_spread_sigma : return_spread_sigma) *
-        (predict_second(-spread_count) - 2 * second_mean + predict_second(spread_count));
+        (predict_second(-spread_count) - 2 * prompt_mean + predict_second(spread_count));
     row.segment<loss_factor_count>(loss_factor_column) = Loadings(first.loadings.data());
     const Loadings second_loadings(second.loadings.data());
     if (is_shed) {
@@ -266,26 +299,38 @@ LossComponent StepLikelihood::fit_sequence(const StepSequence& sequence) const {
   // The last row of the factor holds the whitened measurements and the norm of the residual, so
   // back substitution begins with the unknowns that matter.
   const Matrix factor = information.llt().matrixL();
-  const double size = factor(value_column, size_column) / factor(size_column, size_column);
-  const double share =
-      (factor(value_column, second_step_column) - factor(size_column, second_step_column) * size) /
-      factor(second_step_column, second_step_column);
-  const double log_determinant =
-      std::log(determinant * factor.diagonal().head<value_column>().cast<double>().prod());
-  const double squared_error = std::pow(factor(value_column, value_column), 2) - 1;
-  const double freedom = tail_freedom + rows.cols();
-  const double error_ratio = std::sqrt((tail_freedom + squared_error) / freedom);
-  const double mean_mw = size_mw * std::max(1 + size_sigma * size, size_sigma);
-  const double widening =
-      sequence.size ? 1 : std::max(1.0, error_ratio) / std::sqrt(information_share);
-  return {.probability = -information_share * (log_determinant + freedom * std::log(error_ratio)),
-          .mean_mw = mean_mw,
-          .sigma_mw = widening * size_mw * size_sigma / factor(size_column, size_column),
-          .error_ratio = error_ratio,
-          .is_held = !is_shed,
-          .returned_mw = sequence.outcome == LossOutcome::returned
-                             ? std::max(0.0, mean_mw + size_mw * share_sigma * share)
-                             : 0};
+  const auto solve_unknowns = [&](bool has_fault) -> LossComponent {
+    const double fault_sigma = has_fault ? 1 / factor(fault_column, fault_column) : 0;
+    const double fault = factor(value_column, fault_column) * fault_sigma;
+    const auto get_residual = [&](Column column) {
+      return factor(value_column, column) - factor(fault_column, column) * fault;
+    };
+    const double size = get_residual(size_column) / factor(size_column, size_column);
+    const double share =
+        (get_residual(second_step_column) - factor(size_column, second_step_column) * size) /
+        factor(second_step_column, second_step_column);
+    const int unknown_count = has_fault ? value_column : fault_column;
+    const double log_determinant =
+        std::log(determinant * factor.diagonal().head(unknown_count).cast<double>().prod());
+    const double squared_error =
+        factor.row(value_column).tail(column_count - unknown_count).squaredNorm() - 1;
+    const double freedom = tail_freedom + rows.cols();
+    const double error_ratio = std::sqrt((tail_freedom + squared_error) / freedom);
+    const double mean_mw = size_mw * std::max(1 + size_sigma * size, size_sigma);
+    const double widening =
+        sequence.size ? 1 : std::max(1.0, error_ratio) / std::sqrt(information_share);
+    return {.probability = -information_share *
+                           (determinant_share * log_determinant + freedom * std::log(error_ratio)),
+            .mean_mw = mean_mw,
+            .sigma_mw = widening * size_mw * size_sigma / factor(size_column, size_column) *
+                        std::hypot(1, factor(fault_column, size_column) * fault_sigma),
+            .error_ratio = error_ratio,
+            .is_held = !is_shed,
+            .returned_mw = sequence.outcome == LossOutcome::returned
+                               ? std::max(0.0, mean_mw + size_mw * share_sigma * share)
+                               : 0};
+  };
+  return {solve_unknowns(false), solve_unknowns(true)};
 }
 
 }  // namespace zomara

@@ -44,8 +44,14 @@ class StepLikelihood {
   /// Least squares on mean frequency alone, which is a hundred times faster than `fit_sequence`.
   Approximation approximate_sequence(const StepSequence& sequence) const;
 
-  /// The probability of the result is its log-likelihood.
-  LossComponent fit_sequence(const StepSequence& sequence) const;
+  /// Each probability is a log-likelihood. A loss and its shed also step the voltage down and up,
+  /// so the dip need not be a line fault.
+  struct Fit {
+    LossComponent without_fault;
+    LossComponent with_fault;
+  };
+
+  Fit fit_sequence(const StepSequence& sequence) const;
 
   const VoltageDip& get_dip() const { return dip_; }
 

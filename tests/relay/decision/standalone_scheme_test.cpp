@@ -217,8 +217,7 @@ TEST_F(KnownIssueCutOffRelay, SomeBusesMisjudgeATripInsideADeepLineFault) {
     }
   }
   EXPECT_EQ(trip_counts[0.3], case_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trip_counts[0.58], case_count), "");
-  EXPECT_GT(trip_counts[0.58], 0.7 * case_count);
+  EXPECT_EQ(trip_counts[0.58], case_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trip_counts[1.02], 0), "");
   EXPECT_LT(trip_counts[1.02], 0.05 * case_count);
 }
