@@ -60,6 +60,19 @@ bool may_be_further_trip(const Disturbance& disturbance, const Trace& means,
          location.absorbed_mvar < (location.flow_mw + (has_fallen ? location.rival_mw : 0)) / 3;
 }
 
+/// A trip from sample `first` on that only telemetry has shown.
+Disturbance make_reported_trip(std::uint32_t unit, const PowerEstimate& output, SampleIndex first,
+                               SampleIndex last) {
+  return {.first_index = first,
+          .last_index = last,
+          .location = Location{.units = {unit}, .output = output},
+          .is_over = true,
+          .size = output,
+          .is_reported = true,
+          .is_tabled = true,
+          .is_final = true};
+}
+
 }  // namespace
 
 DeficitTracker::DeficitTracker(const Grid& grid, const SystemOptions& options)
@@ -197,14 +210,30 @@ void DeficitTracker::add_unseen_trip(std::uint32_t unit, const PowerEstimate& ou
       std::ranges::all_of(disturbances_, [first](const Disturbance& item) {
         return item.is_final && item.first_index < first;
       })) {
-    disturbances_.push_back({.first_index = first,
-                             .last_index = first,
-                             .location = Location{.units = {unit}, .output = output},
-                             .is_over = true,
-                             .size = output,
-                             .is_reported = true,
-                             .is_tabled = true,
-                             .is_final = true});
+    disturbances_.push_back(make_reported_trip(unit, output, first, first));
+  }
+}
+
+/// The trip may have been shed by openings that the gap hid. So it counts only if the known
+/// openings and the present imbalance add up to its output.
+void DeficitTracker::add_trip_in_gap(std::uint32_t unit, const PowerEstimate& output,
+                                     SampleIndex first) {
+  if (std::ranges::any_of(disturbances_, [](const Disturbance& item) {
+        return item.is_certain_trip() || item.is_independent_step();
+      })) {
+    return;
+  }
+  // The steps since the gap were sized without the trip, and may be parts of it or of its shed.
+  std::deque<Disturbance> steps =
+      std::exchange(disturbances_, {make_reported_trip(unit, output, first, cleared_index_)});
+  const std::optional<PowerEstimate> measured = measure_deficit(first);
+  if (!measured ||
+      ShedSchedule::max_shed_ratio * (measured->mean_mw + measured->sigma_mw) < output.mean_mw) {
+    disturbances_ = std::move(steps);
+    return;
+  }
+  for (Disturbance& step : steps) {
+    set_location(step, std::nullopt);
   }
 }
 
@@ -249,9 +278,13 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
     return;
   }
   set_trip(unit, (first + last) / 2);
+  const std::optional<PowerEstimate> output =
+      previous.predict_output(unit, previous.get_telemetry_time());
   if (first <= cleared_index_) {
-    // It may have been shed during the gap, so only the frequency rules can act on it.
     cleared_step_ = {last, std::max(reading_mw, find_largest_step_mw())};
+    if (output) {
+      add_trip_in_gap(unit, *output, first);
+    }
     return;
   }
   // Its jump was lost in the swings of an earlier step.
@@ -259,8 +292,6 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
       std::find_if(disturbances_.rbegin(), disturbances_.rend(), [&](const Disturbance& item) {
         return item.first_index <= last && item.size && item.get_magnitude_mw() > reading_mw / 2;
       });
-  const std::optional<PowerEstimate> output =
-      previous.predict_output(unit, previous.get_telemetry_time());
   if (host != disturbances_.rend() && output && first - host->last_index < max_balance_count) {
     // The size of that step may include some or all of it.
     const double missing_mw = std::max(0.0, output->mean_mw - host->growth_mw);

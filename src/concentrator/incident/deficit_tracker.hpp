@@ -107,6 +107,7 @@ class DeficitTracker {
   void set_trip(std::uint32_t unit, std::optional<SampleIndex> index);
   void add_started_unit(std::uint32_t unit);
   void add_unseen_trip(std::uint32_t unit, const PowerEstimate& output, SampleIndex first);
+  void add_trip_in_gap(std::uint32_t unit, const PowerEstimate& output, SampleIndex first);
   void confirm_trip(std::uint32_t unit, const UnitStates& previous);
   bool has_opening_near(SampleIndex index) const;
   double measure_activity_mw(SampleIndex index) const;

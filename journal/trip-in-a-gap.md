@@ -1,0 +1,14 @@
+# A trip at the end of a gap in the samples was under-shed
+
+**Found by** an independent tester of the trip path, who dropped the whole process bus for 0.7 s. A trip within that time, or up to 0.13 s
+after it, shed 63 to 87%. In studies it was as little as 31%.
+
+**Cause.** The jump is lost in the gap. The tracker also discarded the trip's telemetry, because the gap might have hidden its shed, so only the frequency rules acted.
+
+**Fix.** The trip counts once telemetry shows it, if the known openings and the measured imbalance add up to its output. They do not if
+openings were missed. Of 24 studies with gaps of 0.06 to 1.5 s, 10 had a wrong amount before, and 1 after (111%, after a gap of 60 ms).
+
+**What remains.** Until telemetry arrives, relays shed a large trip alone and out of order. A loss with no unit gets only the frequency rules.
+An outage of every relay's samples exceeds the fault budget.
+
+**Tests.** Scenario `trip-after-process-bus-outage`; known failure `large-trip-in-process-bus-outage`.
