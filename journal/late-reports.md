@@ -16,9 +16,13 @@ are 0.3 to 1 s late, which were dropped, now show its openings.
 
 **Rejected.** A longer timeout only for rounds that are not urgent. An urgent loss has time for a second round too, unless it has been held.
 
+In 9 studies with every relay up to 100, 200 or 400 ms late, the order broke in 4 before and 1 after. Real processes, with 1,200 relays on 2 cores, kept
+the order in 4 runs before and 3 after, so they show no difference. In one of the 3, a table lacked 13 relays of high rank that had not been heard for 1 s.
+
 **Cost.** Relays that crashed 0.15 to 1 s before a round take one more round to replace, and whole substations up to 1 s from the crash.
 
 **What remains.** A relay that gets no CPU for a round's whole lifetime cannot open in order by any rule. It is a paused relay.
+The known failure `overloaded-relay-hosts` is the study that still breaks.
 
 **Tests.** `FleetLoadTest`: `RoundIncludesAHealthyRelayWhoseReportsAreDelayed`, `ReplacesARelayWithDelayedReportsThatMissesItsRound` and
 `CountsOpeningsFromReportsThatAreTooLateForAReading`.

@@ -19,6 +19,9 @@ work. In 10 of the 11, the cut-off relays themselves opened too much or stayed c
 70 mHz off. Two steps of 5 MW then passed as feeder load (112% shed), and so did the governors' swing after a step of 15 MW, with the wrong sign.
 Now a change of 30 mHz within 2 s suspends the comparison for 8 s, and it restarts from a new baseline.
 
+**Regression.** An independent tester lowered the load of 23 crashed relays while 23 others were cut off. The fall was spread over both, and 111%
+was shed. Against its limit, a round now counts such a load as at least the measured one, also once a new table has disarmed it: scenario `load-falls-on-crashed-relays`.
+
 **Rejected.** Sending each relay's sampled load to the coordinators. It needs more datagrams, which also changed the random latencies of
 every study, and with them the verdict of four marginal ones. Completing the cut from the measured balance: its error is 5%, and it cannot undo an over-shed.
 

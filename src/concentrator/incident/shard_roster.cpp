@@ -37,15 +37,19 @@ constexpr Duration partner_gap_timeout = 3 * sample_period;
 /// With the rest of a summary, this fills a datagram.
 constexpr std::size_t max_excluded_count = 600;
 
-/// The error of a table's estimate, as a share of the load. It grows with the relay's `silence`,
-/// until generation shows the change.
-float compute_error_share(Duration silence) {
+}  // namespace
+
+/// The error grows until generation shows the change. Generation does not show which of the unheard
+/// loads has fallen, so each may still be as it was measured.
+float ShardRoster::Relay::compute_error_share(Duration silence) const {
   constexpr double share_per_s = 0.02;
   constexpr double max_share = 0.08;
-  return std::clamp(share_per_s * to_seconds(silence - max_load_age), 0.0, max_share);
+  if (silence <= max_load_age || load_mw <= 0) {
+    return 0;
+  }
+  return std::max<float>(std::min(share_per_s * to_seconds(silence - max_load_age), max_share),
+                         measured_mw / load_mw - 1);
 }
-
-}  // namespace
 
 std::uint32_t ShardRoster::Relay::find_rank(std::uint64_t order_id) const {
   return order_id == first_order_id ? first_rank : read_rank(order_id);
@@ -117,6 +121,7 @@ void ShardRoster::add_rows(const std::shared_ptr<const wire::TableSlice>& slice)
       relay.first_order_id = row.positions().empty() ? 0 : slice->header().orders(0).order_id();
       relay.first_rank = relay.read_rank(relay.first_order_id);
       relay.load_mw = relay.is_open || row.load_mw() == 0 ? relay.load_mw : row.load_mw();
+      relay.measured_mw = row.state() == wire::FEEDER_ARMED ? relay.load_mw : relay.measured_mw;
     }
   }
 }
@@ -353,11 +358,15 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
     const float mw = std::max(signed_mw, 0.0F);
     load.set_relay_count(load.relay_count() + (is_shared(relay, load) ? 0.5F : 1));
     const SampleIndex age = to_sample_index(now) + 1 - relay.opening_index;
+    const Duration silence = now - relay.arrival_time;
+    if (relay.is_open && age < ShedSchedule::incident_count) {
+      load.set_opened_error_mw(load.opened_error_mw() +
+                               mw * relay.compute_error_share(silence - age * sample_period));
+    }
     const std::uint32_t rank = relay.find_rank(load.order_id());
     if (rank == 0 || relay.readiness == Readiness::switched) {
       continue;
     }
-    const Duration silence = now - relay.arrival_time;
     if (now - relay.round_expiry > 1s &&
         (relay.is_open ? age < listed_opening_count / 4 && silence > exclusion_time_
                        : relay.readiness == Readiness::opening && silence < exclusion_time_)) {
@@ -365,10 +374,6 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
     }
     if (relay.is_open) {
       load.set_pending_mw(load.pending_mw() + (awaits_date(now, relay) ? mw : 0));
-      if (age < ShedSchedule::incident_count) {
-        load.set_opened_error_mw(load.opened_error_mw() +
-                                 mw * compute_error_share(silence - age * sample_period));
-      }
       continue;
     }
     if (is_unheard(now, stations_[relay.station])) {
@@ -385,7 +390,7 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       const bool is_stuck =
           relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
       silent.add_load(rank, is_stuck ? 0 : mw);
-      load.set_silent_error_mw(load.silent_error_mw() + mw * compute_error_share(silence));
+      load.set_silent_error_mw(load.silent_error_mw() + mw * relay.compute_error_share(silence));
     } else if (silence > overdue_time_ || now - relay.ready_time < 2 * admission_time) {
       unconfirmed.add_load(rank, mw);
     } else {

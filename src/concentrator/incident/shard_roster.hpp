@@ -58,7 +58,8 @@ class ShardRoster {
     GridTime planned_time;             ///< Of `row`.
     std::uint64_t first_order_id = 0;  ///< With its rank, so that most passes read no slice.
     std::uint32_t first_rank = 0;
-    float load_mw = 0;  ///< The last tabled value while it was closed.
+    float load_mw = 0;      ///< The last tabled value while it was closed.
+    float measured_mw = 0;  ///< The last one that was no estimate.
     Readiness readiness = Readiness::unable;
     GridTime report_time = distant_past;
     GridTime arrival_time = distant_past;
@@ -82,6 +83,8 @@ class ShardRoster {
     }
     /// Whether its reports may only be delayed, by less than `timeout`. It has missed no round.
     bool may_be_late(GridTime now, Duration timeout) const;
+    /// How much more than `load_mw` it may carry after `silence`, as a share of that.
+    float compute_error_share(Duration silence) const;
     /// Returns 0 if the order does not arm it.
     std::uint32_t find_rank(std::uint64_t order_id) const;
     std::uint32_t read_rank(std::uint64_t order_id) const;
