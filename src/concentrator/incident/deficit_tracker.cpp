@@ -404,10 +404,13 @@ void DeficitTracker::add_frame(BusFrame frame) {
       means.get_point(index).deviation_hz > means.get_point(index - 1).deviation_hz;
   const bool is_own_jump =
       is_shedding() || (is_rising && index <= get_last_shed_index() + schedule_.jump_count);
+  // Relays that open alone after a gap act on a loss in it. A later onset would omit their load.
+  const int ignored_count = is_shedding() && disturbances_.empty() ? ShedSchedule::standalone_count
+                                                                   : schedule_.confirmation_count;
   // The end of a gap is a jump too.
   const bool is_jump = means.get_point(index).is_jump || has_step_after_jumps();
   if (((is_jump && !is_own_jump) || has_hidden_jump() || has_fault_cleared()) &&
-      index - cleared_index_ >= schedule_.confirmation_count) {
+      index - cleared_index_ >= ignored_count) {
     add_jump(earliest_index);
   } else if (!disturbances_.empty() && !disturbances_.back().is_single_jump()) {
     restart_after_jumps(disturbances_.back());
