@@ -16,6 +16,9 @@ with other seeds 2 of 5 failed. A relay that has an incident and hears no summar
 
 **Wrong guess.** Summaries of the restarted concentrators were blamed. Withholding them for 10 s changed no verdict in 18 studies.
 
+**Failed attempt.** Restarted concentrators used their cached table also at a low frequency, after 1.5 s, and counted the feeders that it armed and that were
+now open. They issued no round, and the relays' last top-up was lost: 8 of 8 seeds were under 90%, against 3 of 8.
+
 **What remains.** With a block of the cheapest relays failed as well, the relays' estimate of the remainder gives 85 to 115%. The
 contract combines an outage of every server only with random crashes. Seed 70002099 reached 90.1% by chance once rounds allowed
 for the error of silent loads, so the known failure uses the next seed.

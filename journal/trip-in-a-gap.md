@@ -7,6 +7,7 @@ after it, shed 63 to 87%. In studies it was as little as 31%.
 
 **Fix.** The trip counts once telemetry shows it, if the known openings and the measured imbalance add up to its output. They do not if
 openings were missed. Of 24 studies with gaps of 0.06 to 1.5 s, 10 had a wrong amount before, and 1 after (111%, after a gap of 60 ms).
+The tester's case then shed 99%.
 
 **What remains.** Until telemetry arrives, relays shed a large trip alone and out of order. A loss with no unit gets only the frequency rules.
 An outage of every relay's samples exceeds the fault budget.
