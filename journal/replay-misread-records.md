@@ -9,6 +9,9 @@ Six records of one fall printed `opened=false`, and a gap of 24 hours vanished.
 - `S01` matched the word `s` of Hz/s, and `F012` the word `f`. Only the unit excludes now, and a bare letter ranks last.
 - Minutes and day numbers were read as seconds. A named unit is converted, and an impossible rate is refused.
 - `Time (cycles)` was read as seconds too. A unit that counts cycles, samples or ticks is now refused.
+- A second tester found that `FNOM (Hz)` was taken for the measurement. A constant channel now yields to one that varies.
+- The relay took values rounded to 0.1 Hz for a stuck sensor. Such a record is now refused. A limit on the smallest step
+  was tried first: it refused clean ramps at 10 samples a second, and missed a slow fall in steps of 0.02 Hz.
 - Dates were ignored. A new date must now be the next day, and adds one.
 
 The cost is that a record with any segment under 10 samples a second is refused.

@@ -108,6 +108,12 @@ ChannelSelection select_channels(const std::vector<Channel>& channels, const Cha
     }
     phase_names.resize(phase_names.size() >= 2 ? 2 : 0);
   }
+  for (std::size_t index = 0; names.frequency.empty() && index < channels.size(); ++index) {
+    if (index != selection.frequency_index && channels[index].is_frequency() &&
+        !channels[index].name.empty()) {
+      selection.other_frequency_names.push_back(channels[index].name);
+    }
+  }
   return selection;
 }
 

@@ -31,6 +31,7 @@ struct ChannelSelection {
   /// The two voltage channels after the first, which may be its other phases. Empty if there are
   /// fewer, or if the user named the voltage.
   std::vector<std::string> other_phase_names;
+  std::vector<std::string> other_frequency_names;  ///< Empty if the user named one.
 };
 
 /// Compares names without regard to letter case, and treats spaces as underscores.

@@ -196,6 +196,7 @@ class RecordBuilder {
       : configuration_(read_configuration(section)),
         selection_(select_channels(configuration_.channels, names, section.file_name)) {
     record_.other_phase_names = selection_.other_phase_names;
+    record_.other_frequency_names = selection_.other_frequency_names;
     if (selection_.frequency_index) {
       record_.frequency_channel = configuration_.channels[*selection_.frequency_index];
     }

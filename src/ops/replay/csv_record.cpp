@@ -175,7 +175,8 @@ SourceRecord read_csv_record(const std::filesystem::path& path, const ChannelNam
   }
   const Channel& time_column = *find_time_column(channels);
   SourceRecord record{.frequency_channel = channels[*selection.frequency_index],
-                      .other_phase_names = selection.other_phase_names};
+                      .other_phase_names = selection.other_phase_names,
+                      .other_frequency_names = selection.other_frequency_names};
   std::vector<std::string_view> columns = {time_column.name,
                                            channels[*selection.frequency_index].name};
   if (selection.voltage_index) {

@@ -43,6 +43,33 @@ SourceRecord read_record(const std::filesystem::path& path, const ChannelNames& 
   return record;
 }
 
+bool has_varying_frequency(const SourceRecord& record) {
+  std::optional<double> first_hz;
+  for (const SourceSample& sample : record.samples) {
+    if (is_measurement({sample.time_s, sample.frequency_hz, 1})) {
+      if (first_hz && sample.frequency_hz != *first_hz) {
+        return true;
+      }
+      first_hz = sample.frequency_hz;
+    }
+  }
+  return false;
+}
+
+/// Prefers a frequency channel that varies, because a rating or a setpoint can have any name.
+SourceRecord read_measured_record(const std::filesystem::path& path, const ChannelNames& names) {
+  SourceRecord record = read_record(path, names);
+  if (!has_varying_frequency(record)) {
+    for (const std::string& name : record.other_frequency_names) {
+      SourceRecord other = read_record(path, {name, names.voltage});
+      if (has_varying_frequency(other)) {
+        return other;
+      }
+    }
+  }
+  return record;
+}
+
 /// A waveform changes sign twice a cycle. A magnitude does only at a marker such as -9999.
 bool is_waveform(const std::vector<SourceSample>& samples, double nominal_hz) {
   std::size_t crossing_count = 0;
@@ -189,7 +216,7 @@ void check_nominal_frequency(const Recording& recording, const std::string& file
 }  // namespace
 
 Recording load_recording(const std::filesystem::path& path, const RecordingOptions& options) {
-  SourceRecord record = read_record(path, options.channels);
+  SourceRecord record = read_measured_record(path, options.channels);
   const std::vector<SourceSample> samples = convert_sample_rate(record, path, options);
   const double base_voltage =
       record.voltage_channel ? find_base_voltage(*record.voltage_channel, samples, options) : 1;

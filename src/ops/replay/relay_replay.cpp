@@ -1,6 +1,7 @@
 #include "ops/replay/relay_replay.hpp"
 
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "common/core/error.hpp"
@@ -11,6 +12,7 @@
 #include "ops/replay/steady_table.hpp"
 #include "relay/decision/fixed_stages.hpp"
 #include "relay/node/relay.hpp"
+#include "relay/supervision/sample_supervisor.hpp"
 
 namespace zomara {
 namespace {
@@ -156,6 +158,34 @@ class ReplayDriver {
   bool has_command_ = false;
 };
 
+/// The relay takes a value that repeats for a stuck sensor. If it does so at one value after
+/// another, the record is coarsely rounded, and "stayed closed" would be a wrong answer.
+void check_resolution(const Recording& recording, const SystemOptions& options) {
+  SampleSupervisor supervisor(options);
+  std::set<double> repeated_values_hz;
+  double previous_hz = 0;
+  int blocked_margin_count = 0;
+  for (const RecordedSample& sample : recording) {
+    const bool is_blocked =
+        supervisor.classify_sample({{}, sample.frequency_hz, sample.voltage_pu}) ==
+        SampleQuality::blocked;
+    const bool is_repeat = std::exchange(previous_hz, sample.frequency_hz) == sample.frequency_hz;
+    if (sample.voltage_pu >= options.undervoltage_pu &&
+        sample.frequency_hz < options.steady_minimum_hz) {
+      blocked_margin_count += is_blocked ? 1 : -1;
+      if (is_blocked && is_repeat) {
+        repeated_values_hz.insert(sample.frequency_hz);
+      }
+    }
+  }
+  if (blocked_margin_count > 0 && repeated_values_hz.size() > 2) {
+    throw InputError(
+        "the record's frequency resolution is too coarse: it repeats each of {} values under {} "
+        "Hz, which the relay ignores as a stuck sensor",
+        repeated_values_hz.size(), options.steady_minimum_hz);
+  }
+}
+
 }  // namespace
 
 RelayReplay::RelayReplay(Grid grid, const ReplaySettings& settings)
@@ -188,6 +218,7 @@ std::optional<double> RelayReplay::find_opening_time_s(const Recording& recordin
       return sample.time_s;
     }
   }
+  check_resolution(recording, options_);
   return std::nullopt;
 }
 

@@ -18,7 +18,8 @@ struct SourceRecord {
   std::optional<Channel> frequency_channel;
   std::optional<Channel> voltage_channel;
   std::vector<SourceSample> samples;
-  std::vector<std::string> other_phase_names;  ///< As in `ChannelSelection`.
+  std::vector<std::string> other_phase_names;      ///< As in `ChannelSelection`.
+  std::vector<std::string> other_frequency_names;  ///< Empty if the user named one.
 };
 
 // Both functions throw `InputError`.

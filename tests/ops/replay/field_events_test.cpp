@@ -12,6 +12,8 @@
 #include "ops/replay/relay_replay.hpp"
 #include "support/temporary_directory.hpp"
 
+#include "support/input_error.hpp"
+
 namespace zomara {
 namespace {
 
@@ -191,6 +193,15 @@ TEST_P(FieldEvents, OpenInTimeOnALossThatMatchesNoSignature) {
 
 INSTANTIATE_TEST_SUITE_P(Replay, FieldEvents, testing::Values(50, 60),
                          testing::PrintToStringParamName());
+
+TEST(RelayReplayResolution, RefusesAFallThatRoundingHidesFromTheRelay) {
+  Recording recording;
+  for (int index = 0; index < 100; ++index) {
+    recording.push_back({0.02 * index, std::round(500 - 0.18 * index) / 10, 1});
+  }
+  EXPECT_INPUT_ERROR(RelayReplay(load_grid()).find_opening_time_s(recording),
+                     "resolution is too coarse");
+}
 
 }  // namespace
 }  // namespace zomara

@@ -64,6 +64,11 @@ std::string encode_samples() {
          encode_sample<Value>(3, 9900, -250);
 }
 
+TEST_F(RecordingFile, SkipsAConstantFrequencyChannel) {
+  const Recording recording = load_csv("time_s,FNOM (Hz),Freq (Hz)\n0,50,50\n0.02,50,49.9\n");
+  EXPECT_NEAR(recording.back().frequency_hz, 49.9, 1e-9);
+}
+
 TEST_F(RecordingFile, ReadsSpreadsheetNotation) {
   const Recording recording = load_csv(
       "Time and frequency\nTime_s;Frequency_Hz;Voltage_pu\n1,00;50,01;1\n1,02;49,99;0,98\n");
