@@ -45,6 +45,9 @@ constexpr double swing_error_s = 0.04;
 /// A loss and its shed change the line losses by at most this share of the loss.
 constexpr double max_line_loss_share = 0.25;
 
+/// Lines lose less than this share of the load.
+constexpr double max_network_loss_share = 0.05;
+
 /// Machines' swings fade with this time constant.
 constexpr double swing_decay_count = count_samples(700ms);
 
@@ -57,6 +60,16 @@ double fit_slope(const std::vector<double>& times_s, const std::vector<double>& 
 }
 
 }  // namespace
+
+bool DeficitTracker::do_units_supply_load() const {
+  double output_mw = 0;
+  for (const UnitStates::State& unit : units_.get_states()) {
+    output_mw += unit.is_online ? unit.output_mw : 0;
+  }
+  // After a step, telemetry and the loads are of different times.
+  return find_largest_step_mw() < ShedSchedule::min_loss_mw && output_mw > header_.load_mw() &&
+         output_mw < (1 + max_network_loss_share) * header_.load_mw();
+}
 
 /// Line losses are quadratic in the angles, so their change is exactly the sum, over the sources,
 /// of the change of angle times the sum of the earlier and the present output.
@@ -89,8 +102,13 @@ BalanceRow DeficitTracker::make_row(SampleIndex first, SampleIndex index, double
   for (const Disturbance& item : disturbances_) {
     if (item.first_index > first && item.location && !item.is_unit_trip() &&
         item.location->is_distinct()) {
-      terms_mw[BalanceRow::line_loss] += (index < item.first_index ? 2 : 1) *
-                                         item.location->flow_mw * get_angle_rad(item.location->bus);
+      // A source that large would have shown in the earlier balance, so the step is added load.
+      const bool is_added_load =
+          item.is_load_supplied &&
+          item.location->flow_mw > 2 * max_network_loss_share * swing_model_->get_load_mw();
+      terms_mw[BalanceRow::line_loss] +=
+          ((is_added_load ? 0 : 2) - (index < item.first_index ? 0 : 1)) * item.location->flow_mw *
+          get_angle_rad(item.location->bus);
     }
   }
   double mean_square_rad = 0;

@@ -474,6 +474,7 @@ void DeficitTracker::add_jump(SampleIndex earliest_index) {
   disturbances_.push_back({earliest_index, index});
   Disturbance& added = disturbances_.back();
   added.swing_mw = swing_mw;
+  added.is_load_supplied = do_units_supply_load();
   if (const OscillationFilter& oscillation = trace_.get_oscillation(); oscillation.is_uncertain()) {
     added.oscillation_mw = oscillation.get_rocof_hz_per_s() * swing_model_->get_inertia(index);
   }

@@ -128,6 +128,7 @@ class DeficitTracker {
   bool is_in_fault(const Disturbance& disturbance) const;
   bool is_power_step(const Disturbance& disturbance) const;
 
+  bool do_units_supply_load() const;
   BalanceRow make_row(SampleIndex first, SampleIndex index, double load_mw) const;
   std::vector<BalanceRow> make_rows(SampleIndex first) const;
   void use_bus_frequency(SampleIndex index, double size_mw, BalanceRow& row) const;

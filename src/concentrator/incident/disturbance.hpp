@@ -77,6 +77,8 @@ struct Disturbance {
   double swing_mw = 0;
   /// The power that an oscillation imitates, if it could not be subtracted exactly.
   double oscillation_mw = 0;
+  /// The units supplied all of the load before it, so it is no loss of another source.
+  bool is_load_supplied = false;
   double early_mw = 0;  ///< The loss that the flows showed before any fault.
   std::size_t early_bus = 0;
   double surplus_mw = 0;  ///< What the balance showed before it, if `follows_surplus`.

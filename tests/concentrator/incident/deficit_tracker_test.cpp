@@ -5,7 +5,6 @@
 #include <functional>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/input/grid_files.hpp"
 #include "concentrator/incident/net_deficit.hpp"
@@ -151,15 +150,17 @@ TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
   }
 }
 
-TEST(KnownIssueDeficitTracker, SizesAddedLoadWithinTheTolerance) {
+TEST(DeficitTracker, SizesAddedLoadWithinTheTolerance) {
   double largest_mw = 0;
   for (std::size_t bus = 0; bus < 40; bus += 5) {
     TrackedGrid run;
     run.plant.schedule_event(event_time, GenerationLoss{BusId(bus), 100});
     run.run_until(event_time + 400ms);
-    largest_mw = std::max(largest_mw, run.tracker.get_disturbances().at(0).size.value().mean_mw);
+    const double size_mw = run.tracker.get_disturbances().at(0).size.value().mean_mw;
+    EXPECT_GT(size_mw, 90) << "bus " << bus;
+    largest_mw = std::max(largest_mw, size_mw);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(largest_mw, 110), "");
+  EXPECT_LT(largest_mw, 110);
 }
 
 TEST(DeficitTracker, KeepsASmallLossThatAFaultFollows) {
