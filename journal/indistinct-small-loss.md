@@ -1,5 +1,8 @@
-# A loss of 12 MW was not shed
+# A loss of 12 MW is not shed (open)
 
-**Found by** a harness with the plant, one tracker and ideal relays, once in 300 plain losses. Noise made its flows indistinct, and frequency stayed at 49.81 Hz,
-so nothing confirmed it. A final step now counts if the flows, the balance and the course of frequency agree on over 7.5 MW.
-Test: `DeficitTracker.CountsALastingLossWhoseFlowsAreIndistinct`.
+**Found by** a harness with the plant, one tracker and ideal relays, once in 800 plain losses. Noise made its flows indistinct, and frequency stayed at 49.81 Hz,
+so nothing confirmed it. Test: `KnownIssueDeficitTracker`.
+
+**Tried and undone.** A final step counted if the flows, the balance and the course of frequency agreed on over 7.5 MW. An independent model tester then
+opened feeders with two load switchings of 5 MW, in 8 of 12 studies (scenario `two-switchings-open-nothing`). Requiring one distinct bus
+missed the loss again.

@@ -7,7 +7,7 @@ losses in a steady oscillation of up to 0.1 Hz broke a promise.
 is also a jump. Its crest was recorded as dropped load, which then cancelled part of a loss up to 15 s later.
 
 **Fix.** `OscillationFilter` fits one sinusoid to every bus, extrapolates it through a disturbance and subtracts it. A surplus that neither
-the flows nor the lasting balance show is no dropped load. About 5 of those 150 still break.
+the flows nor the lasting balance show is no dropped load. 3 of those 150 still break.
 Test: scenario `loss-in-forced-oscillation`.
 
 **Failed versions.**
@@ -28,7 +28,8 @@ Test: scenario `loss-in-forced-oscillation`.
   seven units with no flow, so it now needs flows that match the earlier ones. Test: `large-oscillation-opens-nothing`.
 
 A fit with a wrong period also opened feeders in 1 of 300 large oscillations. While the fit is new or changing, a loss within 1.5 times the
-oscillation's power now needs telemetry or a low frequency. That misses 2 small losses in 150.
+oscillation's power now needs telemetry, a low frequency or a fall that lasts 3.5 s. Without the last, that tester saw nothing shed for 12 and 18 MW
+(scenario `small-loss-as-oscillation-ends`).
 
 **What remains.** While an oscillation grows or fades, its extrapolation is wrong. Of 150 losses 4 s after its start 20 break, against 53 without the
-filter. Near its end 25 do, against 29, and a third of those hold without it. Known failure: `loss-as-oscillation-starts`.
+filter. Near its end 23 do, against 29, and a third of those hold without it. Known failure: `loss-as-oscillation-starts`.

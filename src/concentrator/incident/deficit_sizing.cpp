@@ -108,20 +108,6 @@ void apply_measured_size(Disturbance& loss) {
   }
 }
 
-/// Noise can make the flows of a small loss indistinct, and governors keep frequency in the band.
-/// It counts if the flows, the balance and the course of frequency all end with about its size.
-void confirm_lasting_loss(Disturbance& step) {
-  if (step.is_confirmed || step.is_reported || step.is_low || !step.measured) {
-    return;
-  }
-  const double mw = std::midpoint(step.present_mw, step.measured->mean_mw);
-  if (std::min(step.present_mw, step.measured->mean_mw) > ShedSchedule::min_loss_mw &&
-      std::abs(step.get_location().residual_mw - mw) < mw / 2) {
-    step.is_confirmed = true;
-    step.size->mean_mw = mw;
-  }
-}
-
 }  // namespace
 
 void DeficitTracker::fit_sizes(std::size_t first_open) {
@@ -237,9 +223,6 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
   if (newest.is_final && newest.swing_mw == 0 && newest.is_single_jump() &&
       has_steady_baseline(newest)) {
     add_merged_loss(newest);
-  }
-  if (newest.is_final && newest.swing_mw == 0 && has_steady_baseline(newest)) {
-    confirm_lasting_loss(newest);
   }
 }
 

@@ -121,20 +121,32 @@ double subtract_returned_generation(double mw, NetDeficit& incident) {
   return mw - held_mw - returned_mw;
 }
 
-/// Whether frequency contradicts a loss that has been unshed for a second. Medians remove most of
-/// an oscillation.
-bool lacks_fall(const Disturbance& loss, const DeficitTracker& tracker) {
-  constexpr int window_count = count_samples(1s);
+/// The fall of the median frequency since before `loss`, over what its size causes in a second.
+/// Medians of `window_count` samples remove most of an oscillation.
+double measure_fall_ratio(const Disturbance& loss, const DeficitTracker& tracker,
+                          int window_count) {
   const Trace& means = tracker.get_trace().get_means();
   const SampleIndex now = tracker.get_newest_index();
   const auto find_level_hz = [&](SampleIndex last) {
     return means.find_median(&TracePoint::deviation_hz, last - window_count, last)
         .value_or(std::nan(""));
   };
-  const double expected_hz = loss.size->mean_mw / tracker.get_swing_model().get_inertia(now) *
-                             to_seconds(window_count * sample_period);
-  return now - loss.last_index > window_count + window_count / 2 && !loss.is_low &&
-         find_level_hz(loss.get_before_index()) - find_level_hz(now) < expected_hz / 3;
+  return (find_level_hz(loss.get_before_index()) - find_level_hz(now)) *
+         tracker.get_swing_model().get_inertia(now) / loss.size->mean_mw;
+}
+
+/// Whether frequency contradicts a loss that has been unshed for a second.
+bool lacks_fall(const Disturbance& loss, const DeficitTracker& tracker) {
+  constexpr int window_count = count_samples(1s);
+  return tracker.get_newest_index() - loss.last_index > window_count + window_count / 2 &&
+         !loss.is_low && measure_fall_ratio(loss, tracker, window_count) < 1.0 / 3;
+}
+
+/// Whether frequency has been low for longer than the period of any subtracted oscillation.
+bool has_lasting_fall(const Disturbance& loss, const DeficitTracker& tracker) {
+  constexpr int window_count = count_samples(3500ms);
+  return tracker.get_newest_index() - loss.last_index > window_count &&
+         measure_fall_ratio(loss, tracker, window_count) > 2.0 / 3;
 }
 
 /// A loss waits, while frequency leaves time, if it may return, may be returning load whose drop
@@ -158,9 +170,10 @@ bool is_released(const Disturbance& disturbance, bool is_surplus_known,
   const bool is_doubtful = !disturbance.is_certain_trip() && !disturbance.follows_surplus &&
                            lacks_fall(disturbance, tracker) &&
                            !is_voltage_collapsing(tracker, disturbance);
-  const bool may_be_oscillation =
-      disturbance.size->mean_mw < 1.5 * disturbance.oscillation_mw && !disturbance.is_reported &&
-      !(disturbance.is_certain_trip() && disturbance.is_tabled) && !disturbance.is_low;
+  const bool may_be_oscillation = disturbance.size->mean_mw < 1.5 * disturbance.oscillation_mw &&
+                                  !disturbance.is_reported &&
+                                  !(disturbance.is_certain_trip() && disturbance.is_tabled) &&
+                                  !disturbance.is_low && !has_lasting_fall(disturbance, tracker);
   return ((!must_wait || has_lasted) && !is_doubtful && !may_be_oscillation) ||
          disturbance.round_index || is_past_hold(tracker.get_trace(), schedule);
 }
