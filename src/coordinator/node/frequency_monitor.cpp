@@ -21,6 +21,9 @@ constexpr Duration mismatch_delay = 2s;
 
 constexpr Duration rocof_window = 500ms;
 
+/// A slower oscillation within the steady band does not reach `min_fall_rate_per_s`.
+constexpr Duration max_swing_period = 16s;
+
 /// A step of half a percent of the load moves frequency by this share of the steady band within
 /// `step_window`. A change of load that dispatch follows moves it by half as much.
 constexpr double step_band_share = 0.15;
@@ -67,7 +70,9 @@ bool FrequencyMonitor::add_trace(GridTime now, std::uint32_t concentrator,
                  trace.mean_hz(index), trace.min_hz(index), trace.max_hz(index),
                  trace.mean_voltage_pu(index), trace.min_voltage_pu(index)});
     if (get_rocof_hz_per_s() < -min_fall_rate_per_s * nominal_hz_) {
-      last_fall_ = GridTime(newest_sample_ * sample_period);
+      const GridTime fall_time(newest_sample_ * sample_period);
+      last_fall_ = fall_time - falling_time_ > max_swing_period ? fall_time : last_fall_;
+      falling_time_ = fall_time;
     }
   }
   if (trace.steady_since_ns() != 0) {

@@ -67,6 +67,7 @@ class FrequencyMonitor {
   std::int64_t first_sample_ = 0;
   std::int64_t newest_sample_ = 0;
   GridTime last_fall_;
+  GridTime falling_time_;            ///< Of the newest sample of any fall, also a recurring one.
   GridTime deenergized_time_;        ///< Of the newest sample in which no bus had a frequency.
   Duration implausible_duration_{};  ///< Of the samples since one agreed with `nominal_hz_`.
 };

@@ -63,7 +63,8 @@ struct SwitchingContext {
   /// The newest opening of any cause, unit trip or excursion. Breakers must be read after it.
   std::optional<GridTime> last_incident;
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
-  /// When frequency last fell faster than `min_fall_rate_per_s`, or the epoch.
+  /// When frequency last began to fall faster than `min_fall_rate_per_s`, or the epoch. Only the
+  /// first swing of an oscillation counts.
   GridTime last_fall;
 
   const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }

@@ -84,7 +84,11 @@ void BreakerTracker::set_breaker_times(const SystemOptions& options) {
 void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
                                  Duration poll_duration) {
   const GridTime first_read_time = debounce_start_.value_or(now);
-  if (debounce_opening(now, reading)) {
+  // Late contacts repeat the movements that the load has already counted.
+  const GridTime oldest_contact_time = now - poll_duration - device_timeout;
+  const bool is_outdated = oldest_contact_time < load_movement_time_ &&
+                           reading.is_open != (record_.movement_count % 2 == 1);
+  if (is_outdated || debounce_opening(now, oldest_contact_time, reading)) {
     response_time_ = now;
     return;
   }
@@ -119,9 +123,13 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
 
 void BreakerTracker::add_measurement(GridTime time, const Measurement& measurement) {
   const std::optional<GridTime> opening_time = current_.add_sample(time, measurement);
-  // The load of an opening that is already counted can stop just after that.
-  const GridTime counted_until = std::max(observed_time_, movement_time_) +
-                                 (record_.movement_count % 2 == 1 ? max_interruption_delay : 0s);
+  reclosing_time_ = opening_time ? time : reclosing_time_;
+  // The load of an opening that is already counted can stop just after that, and late contacts can
+  // read closed after it has stopped.
+  const GridTime counted_until =
+      record_.movement_count % 2 == 1
+          ? std::max(observed_time_, movement_time_) + max_interruption_delay
+          : std::max(observed_time_ - device_timeout, movement_time_);
   unread_reclosing_count_ += opening_time > counted_until ? 1 : 0;
   // Counting during the outage saves the evidence, which a failover would lose.
   if (is_confirmed_ && time - observed_time_ > device_timeout) {
@@ -135,7 +143,7 @@ void BreakerTracker::add_unread_openings(GridTime time, std::uint32_t opening_co
   if (opening_count > 0) {
     record_.movement_count += 2 * opening_count;
     record_.is_opening_explained = is_opening_timed_ = false;
-    movement_time_ = time;
+    movement_time_ = load_movement_time_ = time;
   }
 }
 
@@ -190,7 +198,8 @@ bool BreakerTracker::may_have_reopened(GridTime now, const BreakerReading& readi
                                                    to_breaker_state(record_.movement_count));
 }
 
-bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& reading) {
+bool BreakerTracker::debounce_opening(GridTime now, GridTime oldest_contact_time,
+                                      const BreakerReading& reading) {
   const GridTime start_time = debounce_start_.value_or(now);
   const BreakerState state = to_breaker_state(record_.movement_count);
   const bool is_counted =
@@ -199,7 +208,7 @@ bool BreakerTracker::debounce_opening(GridTime now, const BreakerReading& readin
            ? reading_->counter == static_cast<std::uint16_t>(*reading.counter - 1)
            : matches_baseline(record_.baseline, *reading.counter, {state.operation_count + 1}));
   const bool is_unsupported = !state.is_open && !pending_ && !is_counted && !is_counter_ahead() &&
-                              !find_interruption_time();
+                              !find_interruption_time() && reclosing_time_ <= oldest_contact_time;
   const bool has_load_returned =
       state.is_open && current_.is_flowing(now) && !current_.has_flowed_since(movement_time_, now);
   // A gateway's first poll precedes its first sample.

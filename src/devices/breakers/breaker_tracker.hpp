@@ -136,7 +136,8 @@ class BreakerTracker {
   bool is_close_locked(GridTime now) const;
   /// Returns true while `reading` shows an opening that no command, counter or load supports, or
   /// still shows one after the load has returned.
-  bool debounce_opening(GridTime now, const BreakerReading& reading);
+  /// `reading` can show any position since `oldest_contact_time`.
+  bool debounce_opening(GridTime now, GridTime oldest_contact_time, const BreakerReading& reading);
   bool matches_state(const BreakerCommand& command) const;
   /// Whether the device's counter holds openings that `apply_counter` has yet to add.
   bool is_counter_ahead() const;
@@ -159,6 +160,8 @@ class BreakerTracker {
   GridTime observed_time_;
   GridTime stable_since_;
   GridTime movement_time_;
+  GridTime load_movement_time_;  ///< When the load last added movements that no poll had shown.
+  GridTime reclosing_time_;      ///< When the load last returned, as it does at a reclosing.
   std::optional<GridTime> debounce_start_;
   std::uint32_t unread_reclosing_count_ =
       0;                             ///< Interruptions that began and ended since `reading_`.

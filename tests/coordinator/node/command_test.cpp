@@ -150,6 +150,24 @@ TEST_F(Commands, RestoreNeedsTheCheapestBreakersReadAfterAFallWithinTheSteadyBan
   EXPECT_EQ(request_restore(), "log_incomplete");
 }
 
+TEST_F(Commands, OscillationWithinTheSteadyBandNeedsOnlyOneFieldCheck) {
+  const auto run_swings = [&] {
+    for (const double hz : {49.95, 50.05, 49.95, 50.05}) {
+      frequency_hz = hz;
+      run_for(1s);
+    }
+  };
+  shed_feeder_and_wait(35s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  run_swings();
+  ASSERT_EQ(request_restore(), "log_incomplete");
+  execute_command(FieldCheckCommand{SubstationId{1}});
+  execute_command(FieldCheckCommand{SubstationId{2}});
+  run_swings();
+  EXPECT_EQ(request_restore(), "");
+}
+
 TEST_F(Commands, FieldCheckIsAuditedAndPermitsARestore) {
   feeders[7].is_read = false;
   shed_feeder_and_wait(35s);

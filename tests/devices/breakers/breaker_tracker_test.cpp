@@ -647,6 +647,30 @@ TEST_F(BreakerTrackerTest, UnreadOpeningOutlastsAFailoverInTheOutage) {
   }
 }
 
+TEST_F(BreakerTrackerTest, LateContactsAndTheLoadCountOneCycleOnce) {
+  for (const bool was_open : {false, true}) {
+    for (const bool has_two_contacts : {false, true}) {
+      for (const Duration outage_end : {0ms, 1400ms, 2500ms}) {
+        restart_tracker();
+        load_mw = was_open ? 0 : 2;
+        tracker.confirm_state({});
+        poll_for(1s, was_open);
+        const auto is_open_at = [&](Duration time) {
+          return was_open != (time >= 1s && time < 1340ms);
+        };
+        for (Duration time = 0s; time < 4s; time += sample_period) {
+          run_loads({is_open_at(time) ? 0.0 : 2.0}, sample_period);
+          if (time >= outage_end || time < outage_end - 1400ms) {
+            tracker.add_reading(now, {is_open_at(time - 440ms), {}, has_two_contacts});
+          }
+        }
+        EXPECT_EQ(tracker.get_record().movement_count, was_open ? 3 : 2)
+            << was_open << has_two_contacts << ' ' << outage_end / 1ms;
+      }
+    }
+  }
+}
+
 TEST_F(BreakerTrackerTest, LoadThatFadesDipsOrStopsUnderAClosedReadingIsNoOpening) {
   load_mw = 2;
   tracker.confirm_state({});
