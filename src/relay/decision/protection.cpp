@@ -22,6 +22,9 @@ constexpr double max_failed_share = 0.2;
 /// The mean load of consecutive ranks is rarely above this ratio of the mean of all feeders.
 constexpr double max_mean_load_ratio = 1.25;
 
+/// From one table to the next. It follows a fall of the load by 30% in a minute.
+constexpr double peak_decay_ratio = 0.995;
+
 /// The frequency noise of a protection-class measurement.
 constexpr double typical_noise_hz = 0.001;
 
@@ -227,6 +230,17 @@ struct Protection::Implementation {
     return position->preceding_mw - feeder_mw * (position->rank - round.rank() - 1);
   }
 
+  /// The part of the round's reservation that the latched table still has. A relay that was paused
+  /// at the onset has latched a later table, which omits the opened feeders.
+  double get_reserved_mw(const wire::ShedRound& round) const {
+    const auto& header = tables.get_latched().header;
+    const bool is_later_table =
+        header && header->planned_ns() > round.onset_ns() &&
+        to_sample_time(history.resumption_index) > to_grid_time(round.onset_ns());
+    return round.reserved_mw() -
+           (is_later_table ? std::max(0.0, recent_peak_mw - header->load_mw()) : 0);
+  }
+
   void follow_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output) {
     const wire::ShedRound& round = summary.round();
     round_amount_mw = has_incident() ? round_amount_mw : 0;
@@ -256,7 +270,7 @@ struct Protection::Implementation {
       // A table that was planned during the shed omits the opened feeders, which the reserve
       // counts.
       const auto latched = tables.get_latched().find_position(now.monotonic, round.order_id());
-      is_included = latched.value_or(*position).get_threshold_mw() <= round.reserved_mw();
+      is_included = latched.value_or(*position).get_threshold_mw() <= get_reserved_mw(round);
     }
     if (is_included) {
       command_trip(now, *position, step, output);
@@ -302,7 +316,7 @@ struct Protection::Implementation {
     const ShedStep step = make_step(round);
     const auto position = tables.get_latched().find_position(now.monotonic, round.order_id());
     if (position && position->rank <= round.rank() && round.reserved_mw() > 0 &&
-        position->get_threshold_mw() <= round.reserved_mw() &&
+        position->get_threshold_mw() <= get_reserved_mw(round) &&
         to_sample_index(now.grid) - step.onset_index < ShedSchedule::standalone_count &&
         to_grid_time(tables.get_latched().header->planned_ns()) < to_grid_time(round.issued_ns()) &&
         may_follow_round(round, *position)) {
@@ -342,6 +356,7 @@ struct Protection::Implementation {
   double load_mw = 0;
   double load_ratio = 1;  ///< It stays constant during an incident.
 
+  double recent_peak_mw = 0;  ///< Of the tables' total load.
   double round_amount_mw = 0;
   std::int64_t live_round_ns = 0;  ///< `issued_ns` of the newest round that arrived unexpired.
 
@@ -362,6 +377,8 @@ Protection::~Protection() = default;
 
 void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& header,
                            const wire::TableRow& row, MonotonicTime expiry) {
+  implementation_->recent_peak_mw =
+      std::max<double>(header->load_mw(), peak_decay_ratio * implementation_->recent_peak_mw);
   implementation_->identifier.set_header(header);
   implementation_->standalone.record_connection();
   implementation_->tables.set_table({header, row, expiry});
