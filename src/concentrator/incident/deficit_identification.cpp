@@ -257,9 +257,10 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
     // The phase jump of a shallow fault that has not cleared fits a step nearly as well.
     const bool has_cleared = now - disturbance.first_index > ShedSchedule::max_fault_count ||
                              trace_.has_fault(disturbance.first_index, now, std::nullopt);
+    // A late confirmation has had many samples in which to pass by chance.
+    const double noise_mw = get_resolution_mw() / (disturbance.is_over ? 8 : 1);
     return disturbance.is_certain_trip() ||
-           location.rival_mw <
-               std::abs(location.flow_mw) / (has_cleared ? 4 : 10) + get_resolution_mw();
+           location.rival_mw < std::abs(location.flow_mw) / (has_cleared ? 4 : 10) + noise_mw;
   }
   if (location.flow_mw > 0 && is_voltage_declining(disturbance)) {
     return true;
