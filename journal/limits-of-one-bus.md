@@ -21,4 +21,18 @@ A term for the local voltage lowers the latter to 5%. Even the true mean voltage
 losses with no network therefore miss the 10% tolerance, whatever the first step: ratios from 0.92 to 1.07 gave the same count.
 
 **A trip among neighbours.** One bus takes G03 for G04, or G05 for G06, with 99% confidence in a few percent of trips. A share of
-72% covers a fifth of error, and a larger one would pass what the fleet reserves. Test: `KnownIssueCutOffRelay`.
+76% covers a quarter of error. In a deep fault, 4 of 120 buses still name a far larger unit. Test: `KnownIssueCutOffRelay`.
+
+**A fault that one bus does not see.** If it begins within a sample of the trip, a distant bus fits the plain signature with the expected
+error. The fleet waits for the clearing, and that bus sees what it would see with no network. It must then open at 0.2 s, and so passes the fleet.
+
+## Further attempts
+
+| Attempt | Result |
+|---|---|
+| A return as flexible as a shed | Buses that open in a momentary cessation fell from 18 to 13%. Those that stay closed rose from 19 to 28% after a partial return, and from 10 to 15% with none |
+| Five times the odds of a return | 20 to 16%, against 20 to 24% and 10 to 11% |
+| 50 times less weight for a unit that contradicts its telemetry, for weak areas | 8 of 507 trips with no network broke, as before |
+| No voltage term beyond an exponent of 0.12 | A regression favoured it, but weak areas' trips under-shed. Only small changes are now discounted |
+| An emergency bound up to the whole largest unit, for `KnownIssueSwingModel` | Second losses with no network broke in 31 of 196, from 26, mostly by over-shedding |
+| Another early fit in a critical second loss | 30 against 31 |

@@ -13,6 +13,10 @@ With a random tenth cut off, a harness expects a missed opening in 11 of 46 such
 
 **Failed attempt.** Without the visible shed, the return of reclosed load opened relays in 8 of 49 runs.
 
+**A second fix.** A signature that names a unit in a swing now dates the fall, and replaces the fit once a breaker or the phase shows a shed.
+A fall that the drop's own swing began yields to a later jump. Buses that stay closed went from 12 to 9% after a drop, and from 6.5 to 3.8% after
+a reclosure. Accepting a smaller jump of phase let local switching confirm a reclosure, which one bus had taken for G03.
+
 **What remains.** A trip within 0.3 s of the drop has no baseline, and so no signature.
 
 **Tests.** Scenario `cut-off-relays-see-trip-after-load-drop`; known failure `cut-off-relays-miss-trip-after-load-drop`.

@@ -25,6 +25,10 @@ the return, and a slower shed for losses with no unit gained nothing. Starting t
 a fault, so that applies only in a swing. A third top-up at 9.7 s added to the fleet's last round. Allowing a late fleet a remainder
 of 21% left a shed with no network at 83%.
 
+**Regressions of the first version,** found by an independent model tester and the `protection` sweep. Buses took trips of 16 to 20 MW for 27 MW,
+and opened after they had been replaced. The lower limit now needs a median of 27 MW, or 32 MW after a prompt shed, and no signature under 20 MW.
+Test: `cut-off-relays-oversize-a-small-trip`.
+
 **Cost.** Crashed relays are replaced after 1.9 s from 22 MW, in place of 32 MW. More buses pass a late fleet's first round:
 7.4% for a trip in a fault, from 7.0%, and 27% after a partial return, from 22%.
 

@@ -31,6 +31,8 @@ class StandaloneIncident {
   double get_baseline_mw() const { return baseline_mw_; }
   const SwingModel& get_model() const { return model_; }
   bool is_network_down() const { return is_network_down_; }
+  double get_deficit_mw() const { return deficit_mw_; }
+  bool is_late() const { return is_late_; }
   bool is_tabled() const { return tabled_probability_ > 0.5; }
   void record_fleet_opening() { is_network_down_ = false; }
 

@@ -60,6 +60,9 @@ constexpr double late_opening_risk = 0.1;
 /// With top-ups for failed relays, a shed reaches this ratio of the loss in the table.
 constexpr double max_reach_ratio = 1.25;
 
+/// Top-ups correct a whole amount that is within this ratio of a later size.
+constexpr double min_correction_ratio = 1.15;
+
 /// An imbalance within this share of the load is switching or the wander of demand.
 constexpr double min_surplus_share = 0.01;
 
@@ -68,6 +71,9 @@ constexpr int net_step_count = count_samples(2s);
 
 /// One bus can size returning load at this ratio of the surplus that it measured.
 constexpr double max_return_ratio = 2.5;
+
+/// A size with a larger error comes from a swing, and not from a step.
+constexpr double max_relative_sigma = 0.3;
 
 /// The error of a deficit that is known only from a round.
 constexpr double round_relative_sigma = 0.2;
@@ -105,6 +111,11 @@ constexpr double max_trough_share = 0.8;
 
 double get_credit_mw(const wire::TableHeader& header) {
   return header.reserve_credit() * header.dependable_reserve_mw();
+}
+
+bool is_vague(const LossPosterior& posterior) {
+  const PowerEstimate size = posterior.merge_estimates(&LossComponent::get_size);
+  return size.sigma_mw > max_relative_sigma * size.mean_mw;
 }
 
 double select_own_share(const LossComponent& loss) {
@@ -402,17 +413,26 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   // The fleet offsets only the part of a drop that would raise frequency too far.
   const double offset_mw =
       std::max(0.0, dropped_mw - (is_answered ? schedule_.get_safe_surplus_mw(inertia) : 0));
+  // A prompt shed may be that of a smaller loss, in which the fleet replaces silent relays at once.
+  const double min_median_share = posterior.sum_probability(&LossComponent::is_overdue) > 0.5
+                                      ? ShedSchedule::undersized_share
+                                      : held_share;
   // A local oscillation can imitate a small loss, but neither its shed nor a lasting low frequency.
   const bool may_be_undersized =
-      !was_network_down_ &&
-      (!incident_ ||
-       std::abs(incident_->get_onset_index() - loss.onset_index) <= signature_length) &&
+      posterior.compute_quantile_mw(0.5) > min_median_share * min_loss_mw && !is_vague(posterior) &&
+      !was_network_down_ && (!incident_ || incident_->get_deficit_mw() > min_loss_mw / 2) &&
       (is_answered || measure_trough_hz(trace, loss.onset_index, schedule_.jump_count) <
                           -schedule_.low_fall_hz / 2);
   const double min_size_mw =
       (may_be_undersized ? ShedSchedule::undersized_share : fleet_share) * min_loss_mw;
   double mw = compute_cut_off_amount_mw(posterior, min_size_mw, offset_mw, is_answered,
                                         is_late ? late_opening_risk : early_opening_risk);
+  // The table understates load that has risen, but it alone defines the promised share.
+  const double load_ratio = std::max(1.0, inputs.load_ratio);
+  if (is_fleet_absent) {
+    mw = std::max(mw / load_ratio,
+                  std::min(mw, ShedSchedule::cut_off_share * posterior.compute_quantile_mw(0.5)));
+  }
   const double earlier_mw = sum_shed_mw(first);
   const double tabled = posterior.sum_probability(&LossComponent::is_tabled);
   // Only telemetry raises an earlier whole amount. The larger of two rough sizes is too large.
@@ -427,7 +447,6 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
                              ? slow_ratio
                              : blackout_ratio;
     // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
-    const double load_ratio = std::max(1.0, inputs.load_ratio);
     mw = std::max(mw, (ratio * quartile_mw - get_credit_mw(header)) / load_ratio);
   }
   // A loss that needs no step yet is still an incident, because its remainder may show that it
@@ -437,15 +456,20 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   } else if (incident_) {
     return std::nullopt;
   }
+  const double min_mw = earlier_mw * (is_network_down() ? min_correction_ratio : 1 / certainty);
+  // A fleet that has begun on schedule completes the shed, even if the fall became critical.
+  // Only telemetry bounds the top-ups of a relay that assumes otherwise.
+  const bool has_fleet_begun = has_shed_in_incident() && !is_network_down() &&
+                               !incident_->is_late() && !incident_->is_tabled();
   // A further loss of an incident includes the remainder of the earlier one.
   const double baseline_mw =
       has_shed_in_incident() ? incident_->get_baseline_mw() : dropped_mw - surplus_mw;
   // If only the cheapest relays are cut off, the fleet replaces them in a small loss.
   const bool is_small = posterior.compute_quantile_mw(0.5) < held_share * min_loss_mw;
   incident_.emplace(loss, std::move(model), dropped_mw, baseline_mw,
-                    is_fleet_absent || (was_network_down_ && !is_small));
+                    (is_fleet_absent && !has_fleet_begun) || (was_network_down_ && !is_small));
   // A step restarts the measurement of the remainder, so a negligible one is left out.
-  if (mw * certainty <= earlier_mw) {
+  if (mw <= min_mw) {
     return std::nullopt;
   }
   return ShedStep{mw - earlier_mw, wire::RULE_OWN_BOUND, loss.onset_index,
@@ -507,7 +531,7 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
       int{is_close} + int{!follows_fault} + int{is_on_schedule} + int{has_opening};
   const bool is_trusted = is_confirmed && (has_shed || support_count >= 3);
   if (!has_shed) {
-    falls_.add_signature(*loss, is_trusted);
+    falls_.add_signature(*loss, is_trusted, trace);
   }
   if (!is_trusted) {
     return std::nullopt;
@@ -585,8 +609,14 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
   // Late openings start another fall, whose fit is the rest of the same loss. Its size is vague.
   const PowerEstimate size = loss->posterior.merge_estimates(&LossComponent::get_size);
   if (incident_ && std::abs(incident_->get_onset_index() - loss->onset_index) > signature_length &&
-      (has_shed_in_incident() || size.sigma_mw > round_relative_sigma * size.mean_mw ||
+      (has_shed_in_incident() || is_vague(loss->posterior) ||
        size.mean_mw < schedule_.get_standalone_mw(inputs.header->load_mw()))) {
+    return std::nullopt;
+  }
+  // No shed came on schedule, so a far larger loss with a prompt shed cannot explain the trace.
+  if (has_shed_in_incident() && is_network_down() && incident_->is_tabled() &&
+      own_share * size.mean_mw > max_reach_ratio * amount_mw &&
+      loss->posterior.sum_probability(&LossComponent::is_overdue) < 0.5) {
     return std::nullopt;
   }
   // A bus beside the loss can lead the grid by 0.2 Hz, and must not open before the fleet. Only

@@ -55,6 +55,9 @@ struct VoltageDip {
   /// The depth of a distant fault, at about five times the noise of a step.
   static constexpr double min_fault_pu = 0.007;
 
+  /// A loss and its shed rarely cause a deeper dip.
+  static constexpr double max_loss_pu = 0.03;
+
   bool is_fault() const { return depth_pu > min_fault_pu; }
 };
 

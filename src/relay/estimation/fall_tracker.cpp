@@ -19,6 +19,8 @@ constexpr double max_error_ratio = 1.5;
 /// The same limit for a shallow fall that began with no jump, as an oscillation does.
 constexpr double smooth_error_ratio = 0.8;
 
+constexpr double named_unit_probability = 0.9;
+
 /// The share of an emergency's fall that no switching, fault or oscillation sustains.
 constexpr double deep_fall_share = 0.8;
 
@@ -54,6 +56,30 @@ bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const Fall
               loss.posterior.compute_quantile_mw(0.5) / 2 ||
           !is_close_fit({loss.onset_index, evidence.signature},
                         loss.onset_index + signature_length - 1));
+}
+
+/// Whether `signature` has named a unit in the swing of an earlier event, which spoils a longer
+/// fit.
+bool is_trip_in_swing(const LossPosterior& signature, SampleIndex onset, const Trace& trace,
+                      const ShedSchedule& schedule) {
+  const int jump_count = schedule.jump_count;
+  return signature.evidence > min_standalone_evidence &&
+         signature.compute_quantile_mw(0.5) >
+             ShedSchedule::undersized_share * schedule.standalone_loss_mw &&
+         signature.sum_probability(&LossComponent::is_tabled) > named_unit_probability &&
+         measure_swing_hz(trace, onset - 1, jump_count) > min_fall_hz &&
+         find_voltage_dip(trace, onset - ShedSchedule::max_fault_count, jump_count).depth_pu <
+             VoltageDip::max_loss_pu;
+}
+
+/// Load that returns can pass for a trip, but no shed then advances the phase.
+bool has_shed_pulse(const Trace& trace, SampleIndex onset, int jump_count) {
+  for (int age = 2 * jump_count; age < swing_period_count / 2; ++age) {
+    if (measure_pulse_hz(trace, onset + age, jump_count) > max_switching_pulse_hz) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// A fit presumes a loss. Switching, faults and oscillations leave no lasting fall.
@@ -108,6 +134,14 @@ void FallTracker::read_sample(const Trace& trace, SampleIndex last_opening_index
   }
   const SampleIndex last = now - jump_count;
   const SampleIndex first = last - jump_count - max_lag_count;
+  // The swing after a load drop can start a fall, which must not claim the jump of a later loss.
+  if (fall_ && !fall_->is_dated && last > fall_->evidence.last_onset_index &&
+      measure_pulse_hz(trace, last, jump_count) < -max_switching_pulse_hz &&
+      measure_level_hz(trace, last - jump_count, jump_count) >
+          measure_level_hz(trace, fall_->evidence.first_onset_index, jump_count) + min_fall_hz) {
+    fall_.emplace(Fall{});
+    set_onset(last - 1);
+  }
   // An opening in the substation shows that others have found a loss.
   const bool has_opening = !fall_ && last_opening_index > first;
   const double threshold_hz = has_opening ? min_fall_hz / 2 : min_fall_hz;
@@ -133,8 +167,9 @@ void FallTracker::set_onset(SampleIndex onset_index) {
   fall_->is_dated = true;
 }
 
-void FallTracker::add_signature(const IdentifiedLoss& loss, bool is_trusted) {
-  if (is_trusted) {
+void FallTracker::add_signature(const IdentifiedLoss& loss, bool is_trusted, const Trace& trace) {
+  if (is_trusted ||
+      (!loss.has_fallen && is_trip_in_swing(loss.posterior, loss.onset_index, trace, schedule_))) {
     fall_.emplace(Fall{});
     set_onset(loss.onset_index);
   } else if (!fall_) {
@@ -170,10 +205,21 @@ std::optional<IdentifiedLoss> FallTracker::size_fall(const LossIdentifier& ident
     }
   }
   const FallEvidence evidence = std::exchange(fall_, std::nullopt)->evidence;
-  if (evidence.opening_index > evidence.signature_onset_index &&
-      evidence.signature.evidence > min_standalone_evidence &&
-      (!loss || loss->posterior.find_best_component().error_ratio > swing_error_ratio)) {
-    return IdentifiedLoss{evidence.signature_onset_index, evidence.signature};
+  const Trace& trace = identifier.get_trace();
+  const SampleIndex onset = evidence.signature_onset_index;
+  const bool has_opening = evidence.opening_index > onset;
+  const bool is_fit_spoiled =
+      !loss || loss->posterior.find_best_component().error_ratio > swing_error_ratio;
+  if (is_trip_in_swing(evidence.signature, onset, trace, schedule_)
+          ? has_opening || has_shed_pulse(trace, onset, schedule_.jump_count)
+          : has_opening && is_fit_spoiled &&
+                evidence.signature.evidence > min_standalone_evidence) {
+    IdentifiedLoss shed_loss{onset, evidence.signature};
+    for (LossComponent& component : shed_loss.posterior.components) {
+      component.is_shed = true;
+      component.is_overdue = false;
+    }
+    return shed_loss;
   }
   return loss && is_confirmed(*loss, identifier, evidence, schedule_) ? loss : std::nullopt;
 }

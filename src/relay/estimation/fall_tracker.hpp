@@ -19,8 +19,9 @@ class FallTracker {
   /// Call it for each valid sample. It is cheap unless frequency is falling.
   void read_sample(const Trace& trace, SampleIndex last_opening_index);
 
-  /// A signature explains the fall. If `is_trusted`, its onset replaces any earlier one.
-  void add_signature(const IdentifiedLoss& loss, bool is_trusted);
+  /// A signature explains the fall. If `is_trusted`, or if it names a unit in a swing, its onset
+  /// replaces any earlier one.
+  void add_signature(const IdentifiedLoss& loss, bool is_trusted, const Trace& trace);
 
   bool has_fall() const { return fall_.has_value(); }
 

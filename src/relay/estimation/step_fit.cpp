@@ -20,9 +20,6 @@ constexpr double return_odds = 6;
 constexpr double late_stop_return_odds = 0.1;
 constexpr double unseen_fault_return_odds = 0.005;
 
-/// A loss and its shed rarely cause a deeper dip.
-constexpr double max_loss_dip_pu = 0.03;
-
 // A shed causes a pulse of frequency of at least the loss's RoCoF times this, at nearly every bus.
 constexpr double min_pulse_s = 0.02;
 constexpr double unseen_pulse_probability = 0.05;
@@ -79,7 +76,10 @@ std::vector<Cause> list_causes(const LossIdentifier& identifier, const FallEvide
     const std::optional<PowerEstimate> output =
         units.predict_output(source.unit(), to_sample_time(evidence.first_onset_index));
     const auto is_same_unit = [&](const LossComponent& loss) {
-      return loss.is_tabled && loss.unit == source.unit();
+      // Old telemetry fixes no size, but can still agree with one.
+      return loss.unit == source.unit() &&
+             (loss.is_tabled || (!loss.is_rescaled &&
+                                 std::abs(loss.mean_mw - output->mean_mw) < 3 * output->sigma_mw));
     };
     if (!source.has_unit()) {
       causes.push_back({index, source.probability()});
@@ -301,7 +301,8 @@ class SequenceSearch {
     loss.probability +=
         std::log(cause.probability * (cause.size ? 1 : loss.mean_mw / largest_mw_) *
                  (has_fault
-                      ? fault_odds + std::pow(likelihood_.get_dip().depth_pu / max_loss_dip_pu, 4)
+                      ? fault_odds +
+                            std::pow(likelihood_.get_dip().depth_pu / VoltageDip::max_loss_pu, 4)
                       : 1) *
                  weigh_pulse(sequence, loss) * weigh_outcome(sequence, loss, is_in_fault) *
                  weigh_opening(sequence)) -
@@ -332,8 +333,9 @@ class SequenceSearch {
         schedule_.hold_fall_hz;
     double density = 1.0 / ShedSchedule::lasting_loss_count;
     if (sequence.outcome == LossOutcome::returned) {
+      // A second step at the end of the dip explains that end too, as a shed does.
       double weight = unseen_fault_return_odds;
-      if (is_in_fault && delay >= clearing_count) {
+      if (is_in_fault && delay > clearing_count + schedule_.jump_count) {
         weight =
             sequence.onset_index <= dip.first + onset_step ? return_odds : late_stop_return_odds;
       }

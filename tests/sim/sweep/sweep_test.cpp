@@ -40,7 +40,7 @@ void expect_only_known_failures(Profile profile, std::size_t count,
 }
 
 TEST(Sweep, ProtectionHasOnlyKnownFailures) {
-  expect_only_known_failures(Profile::protection, 20, {85, 132}, {132});
+  expect_only_known_failures(Profile::protection, 20, {132}, {132});
 }
 
 TEST(Sweep, BlackoutHasOnlyKnownFailures) { expect_only_known_failures(Profile::blackout, 5, {}); }
