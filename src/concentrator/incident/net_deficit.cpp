@@ -247,6 +247,13 @@ void reconcile_deficit(NetDeficit& incident) {
     const double sigmas = incident.first->unobserved_mw > 0 ? -proof_sigmas : proof_sigmas;
     mw = std::max(mw,
                   std::min(incident.tripped_mw, measured->mean_mw + sigmas * measured->sigma_mw));
+    // If nothing shows a reported trip at this step, it was earlier, and has been shed.
+    if (incident.first == incident.last && !incident.last->round_index &&
+        std::max({incident.last->get_location().flow_mw, incident.last->present_mw,
+                  measured->mean_mw + bound_sigmas * measured->sigma_mw}) <
+            incident.tripped_mw / 3) {
+      mw = 0;
+    }
   }
   incident.last_mw = std::max(0.0, incident.last_mw + mw - incident.deficit_mw);
   incident.deficit_mw = mw;
