@@ -13,6 +13,9 @@ With two sources the unit also went offline twice, and the second time counted a
 
 All 40 studies then held. The case was not run on real processes.
 
+**Regression.** An independent tester posted one scan with every unit offline, as a restarting SCADA can. The correct ones were ignored for 5 s, and
+a trip then shed 115%, late. A scan that removes two thirds of the generation now starts no such wait: `ReplacesAScanWithEveryUnitOfflineAtOnce`.
+
 **Rejected.** Dating such a scan 3 s earlier. A trip that it shows could then lie after it, and match no jump.
 
 **Cost.** Without `measured_s`, a size is final up to 2 s later. One false `is_online` costs 5 s of telemetry.

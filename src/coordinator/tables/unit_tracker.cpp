@@ -141,10 +141,14 @@ bool UnitTracker::precedes_outage(const wire::UnitTelemetry& telemetry) const {
 }
 
 void UnitTracker::update_outages(const wire::UnitTelemetry& telemetry) {
+  // No grid survives such a loss, so the scan is wrong, and the next one must replace it at once.
+  const bool is_credible = std::reduce(telemetry.output_mw().begin(), telemetry.output_mw().end()) >
+                               state_.sum_outputs_mw() / 3 &&
+                           std::ranges::count(telemetry.is_online(), true) > 0;
   for (int unit = 0; unit < telemetry.is_online_size(); ++unit) {
     if (telemetry.is_online(unit)) {
       outages_.erase(unit);
-    } else if (state_.is_online(unit) || outages_.contains(unit)) {
+    } else if ((is_credible && state_.is_online(unit)) || outages_.contains(unit)) {
       Outage& outage = outages_.try_emplace(unit, Outage{state_.output_mw[unit]}).first->second;
       outage.confirmed_time = to_grid_time(telemetry.measured_ns());
     }

@@ -128,6 +128,19 @@ TEST_F(Commissioning, IgnoresALaggingSourceAfterATripButNotARestartedUnit) {
   EXPECT_EQ(read_json("/coverage")["items"].size(), unit_count);
 }
 
+TEST_F(Commissioning, ReplacesAScanWithEveryUnitOfflineAtOnce) {
+  has_plant = false;
+  output_mw[0] = 123;
+  Json telemetry = make_telemetry();
+  for (Json& unit : telemetry["units"]) {
+    unit["is_online"] = false;
+    unit["output_mw"] = 0;
+  }
+  post_telemetry(telemetry);
+  post_telemetry(make_telemetry());
+  EXPECT_EQ(read_json("/coverage")["items"].at(0)["output_mw"], 123);
+}
+
 TEST_F(Commissioning, MergesMarkedAndOpenLines) {
   has_plant = false;
   Json telemetry = make_telemetry();
