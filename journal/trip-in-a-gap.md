@@ -9,6 +9,9 @@ after it, shed 63 to 87%. In studies it was as little as 31%.
 openings were missed. Of 24 studies with gaps of 0.06 to 1.5 s, 10 had a wrong amount before, and 1 after (111%, after a gap of 60 ms).
 The tester's case then shed 99%.
 
+**Regression.** An independent tester added a loss just before that telemetry. Its jump was discarded as a part of the first trip, and frequency fell to 48.64 Hz.
+While a jump is unsized, the trip in the gap is now left to the frequency rules: scenario `second-trip-after-process-bus-outage`.
+
 **What remains.** Until telemetry arrives, relays shed a large trip alone and out of order. A loss with no unit gets only the frequency rules.
 An outage of every relay's samples exceeds the fault budget.
 

@@ -219,7 +219,7 @@ void DeficitTracker::add_unseen_trip(std::uint32_t unit, const PowerEstimate& ou
 void DeficitTracker::add_trip_in_gap(std::uint32_t unit, const PowerEstimate& output,
                                      SampleIndex first) {
   if (std::ranges::any_of(disturbances_, [](const Disturbance& item) {
-        return item.is_certain_trip() || item.is_independent_step();
+        return !item.size || item.is_certain_trip() || item.is_independent_step();
       })) {
     return;
   }
