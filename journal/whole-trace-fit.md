@@ -34,3 +34,8 @@ Test: `cut-off-relays-oversize-a-small-trip`.
 
 **Tests.** Scenarios `cut-off-relays-undersize-a-small-loss`, `cut-off-relays-see-a-partial-return`, `cut-off-relays-small-second-trip`,
 `blackout-shed-resembles-a-return`, `blackout-openings-are-no-further-loss` and `blackout-smallest-promised-loss`.
+
+**Fresh seeds show no gain in whole studies.** From 160010000, 6 of 150 `blackout` scenarios broke before and after. From 160000000,
+22 and 21 of 150 `cut_off` ones did. Fewer relays stay closed, but wrong amounts and low nadirs remain. Three of those are losses with no
+unit after a manual shed, of which a half to two thirds is shed: `blackout-loss-after-manual-shed`. By reading, the relay takes them for
+returning load. No fix was tried.
