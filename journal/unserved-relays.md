@@ -14,3 +14,7 @@ script showed. Its tables arrive, but relays that await their update lack its ne
 trip reached 48.59 Hz. A relay now reports a signature that it rejects, and the leader resigns for even one such relay.
 Relays of 0.2.0 do not report it. Tests: `LeaderResignsIfARelayRejectsItsSignature`,
 `ReportsATableWhoseSignatureItCannotVerify`.
+
+A tester then paused both other coordinators. The moved one was elected again, and stayed after they returned. It now
+resigns every 5 s until another has led (`RejectedLeaderResignsAgainWhenOtherCoordinatorsReturn`). While it is
+alone, there is then no leader for 4 of every 9 s.

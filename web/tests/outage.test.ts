@@ -80,6 +80,8 @@ async function checkRestoreAfterFieldCheck(page: Page, standIn: StandIn) {
 
   standIn.runCommand("heal");
   await expect.poll(() => readStatus(standIn).fleet.unknown_count).toBe(0);
+  // Until the next poll, the interlock still reads as met by the field check.
+  await expectText(page.getByLabel("Event log complete"), "every opening is committed");
   await expect.poll(() => page.getByText("✓ Met").count()).toBe(5);
   await confirmCommand(page, "Restore");
   await expectText(progress, /Restore running.*Waiting (1 s between steps|for )/s);

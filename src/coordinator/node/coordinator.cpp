@@ -41,9 +41,16 @@ struct Coordinator::Implementation {
       return;
     }
     next_service_check_time = now.monotonic + service_check_period;
+    const std::uint64_t term = node.replica.get_mirror().get_head().term();
+    // If no other coordinator led after the last resignation, their keys are still untried.
+    const bool should_retry = term == resigned_term + 1 &&
+                              now.monotonic >= abstention_end + resignation_retry_interval &&
+                              node.is_leader_key_rejected(now.grid);
     if (node.are_relays_served(now.grid)) {
       may_resign = true;
-    } else if (now.monotonic >= service_deadline && std::exchange(may_resign, false)) {
+    } else if (now.monotonic >= service_deadline &&
+               (std::exchange(may_resign, false) || should_retry)) {
+      resigned_term = term;
       abstention_end = now.monotonic + abstention_duration;
     }
   }
@@ -145,6 +152,7 @@ struct Coordinator::Implementation {
   /// A new leader has this long to deliver a table.
   static constexpr Duration service_timeout = 2s;
   static constexpr Duration service_check_period = 200ms;
+  static constexpr Duration resignation_retry_interval = 5s;
 
   Observations node;
   std::optional<Leader> leader;
@@ -153,6 +161,7 @@ struct Coordinator::Implementation {
   MonotonicTime service_deadline;
   MonotonicTime next_service_check_time = MonotonicTime::min();
   bool may_resign = true;
+  std::uint64_t resigned_term = 0;
   bool was_rolled_back = false;    ///< At the previous store response.
   std::vector<bool> online_units;  ///< At the previous timer.
 };

@@ -272,17 +272,20 @@ bool Observations::are_relays_served(GridTime now) const {
   int margin_count = 0;
   for (const FeederStatus& status : fleet.get_feeders()) {
     if (status.is_reporting(now)) {
-      const bool has_missed = has_missed_table(status, delivered);
-      // A moved coordinator has a new key. A relay that awaits its update accepts only the others.
-      if (has_missed && (status.alarms & wire::RELAY_ALARM_TABLE_REJECTED) != 0) {
-        return false;
-      }
-      margin_count += has_missed ? -1 : 1;
+      margin_count += has_missed_table(status, delivered) ? -1 : 1;
     }
   }
   // No other leader could repair the links from the concentrators to the relays.
   return (margin_count >= 0 || fleet.do_concentrators_receive_tables(now)) &&
-         fleet.has_concentrator_majority(now);
+         fleet.has_concentrator_majority(now) && !is_leader_key_rejected(now);
+}
+
+bool Observations::is_leader_key_rejected(GridTime now) const {
+  const stored::TableRecord* delivered = get_state().tables.find_record(now - max_delivery_time);
+  return std::ranges::any_of(fleet.get_feeders(), [&](const FeederStatus& status) {
+    return status.is_reporting(now) && has_missed_table(status, delivered) &&
+           (status.alarms & wire::RELAY_ALARM_TABLE_REJECTED) != 0;
+  });
 }
 
 const std::string& Observations::get_storage_error() const {

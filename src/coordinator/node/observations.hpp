@@ -52,6 +52,9 @@ struct Observations {
   /// False if this node hears a minority of the concentrators, or if most relays miss tables
   /// that the concentrators miss too.
   bool are_relays_served(GridTime now) const;
+
+  /// A moved coordinator has a new key. A relay that awaits its update accepts only the others.
+  bool is_leader_key_rejected(GridTime now) const;
   const CommittedState& get_state() const { return replica.get_state(); }
   const std::string& get_storage_error() const;
   SwitchingContext make_switching_context(GridTime now) const;

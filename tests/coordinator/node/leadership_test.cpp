@@ -263,6 +263,24 @@ TEST_F(MissedTables, LeaderResignsIfARelayRejectsItsSignature) {
   EXPECT_LE(election_count, 3);
 }
 
+TEST_F(MissedTables, RejectedLeaderResignsAgainWhenOtherCoordinatorsReturn) {
+  run_for(3s);
+  const std::size_t first_index = get_leader_index();
+  feeders[0].table_version = header.version();
+  feeders[0].table_age = 3s;
+  feeders[0].alarms = wire::RELAY_ALARM_TABLE_REJECTED;
+  const auto set_followers_paused = [&](bool is_paused) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index].is_paused = is_paused && index != first_index;
+    }
+  };
+  set_followers_paused(true);
+  EXPECT_GE(count_elections(12), 1);
+  set_followers_paused(false);
+  EXPECT_TRUE(
+      run_until([&] { return find_leader_index().value_or(first_index) != first_index; }, 15s));
+}
+
 TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {
   run_for(3s);
   const std::size_t first_index = get_leader_index();
