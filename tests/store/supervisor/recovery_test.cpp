@@ -95,7 +95,9 @@ class RecoveryRealTime : public testing::Test {
     for (std::uint32_t index = 0; index < 3; ++index) {
       RpcClient client(cluster.get_config(index), StorePort::client);
       wait_until("a database commit", [&] {
-        return client.call_target(index, etcd::defragment_method, {}, 30s).response.has_value();
+        // The transaction returns once this member has applied every earlier entry.
+        return client.call_target(index, etcd::txn_method, encode_transaction({}), 30s).response &&
+               client.call_target(index, etcd::defragment_method, {}, 30s).response;
       });
     }
   }
