@@ -301,6 +301,7 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.last_incident = frequency.get_last_excursion();
   context.last_fall = frequency.get_last_fall();
   context.is_store_rolled_back = get_state().is_rolled_back();
+  context.loss_mark = get_state().loss_mark;
   add_feeders(fleet, get_state(), context);
   for (const stored::Incident* incident : list_stored_incidents(get_state())) {
     add_unit_trips(*incident, context);

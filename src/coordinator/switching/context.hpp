@@ -63,6 +63,7 @@ struct SwitchingContext {
   /// The newest opening of any cause, unit trip or excursion. Breakers must be read after it.
   std::optional<GridTime> last_incident;
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
+  std::string loss_mark;              ///< Changes with each accepted loss of stored writes.
   /// When frequency last began to fall faster than `min_fall_rate_per_s`, or the epoch. Only the
   /// first swing of an oscillation counts.
   GridTime last_fall;

@@ -186,12 +186,27 @@ bool advance_manual_shed(const SwitchingContext& context, wire::SwitchingState& 
   return has_changed;
 }
 
+/// The lost writes may have included the end of a program. Returns true if `state` changed.
+bool stop_rolled_back_programs(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (state.loss_mark() == context.loss_mark) {
+    return false;
+  }
+  state.set_loss_mark(context.loss_mark);
+  for (wire::SwitchingProgram* program : {state.mutable_restore(), state.mutable_manual_shed()}) {
+    if (is_running(*program)) {
+      end_program(*program, wire::PROGRAM_STOPPED, "store_rolled_back");
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 SwitchingResult apply_switching_command(const SwitchingCommand& command,
                                         const CommandOrigin& origin,
                                         const SwitchingContext& context,
                                         wire::SwitchingState& state) {
+  stop_rolled_back_programs(context, state);
   try {
     return std::visit(CommandVisitor{origin, context, state}, command);
   } catch (const InputError& error) {
@@ -206,6 +221,9 @@ bool is_switching_active(const wire::SwitchingState& state) {
 }
 
 bool advance_switching(const SwitchingContext& context, wire::SwitchingState& state) {
+  if (stop_rolled_back_programs(context, state)) {
+    return true;
+  }
   if (is_running(state.restore()) && context.steady_since &&
       !has_stayed_steady(state.restore(), context)) {
     end_program(*state.mutable_restore(), wire::PROGRAM_STOPPED,
@@ -219,6 +237,9 @@ bool advance_switching(const SwitchingContext& context, wire::SwitchingState& st
 std::vector<wire::SwitchOrder> get_switch_orders(const wire::SwitchingState& state,
                                                  const SwitchingContext& context) {
   std::vector<wire::SwitchOrder> orders;
+  if (state.loss_mark() != context.loss_mark) {
+    return orders;
+  }
   // Close orders cease with the first excursion, without waiting for the stop to be committed.
   if (has_stayed_steady(state.restore(), context) && may_continue_restore_step(context, state)) {
     append_step_orders(state.restore(), BreakerOperation::close, context, orders);

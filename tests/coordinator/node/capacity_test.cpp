@@ -267,6 +267,33 @@ TEST_F(StoreRollback, FirstLeaderAfterALossMarkOrdersNoClosing) {
   EXPECT_TRUE(switch_orders.empty());
 }
 
+TEST_F(StoreRollback, AbortedProgramDoesNotResumeFromABackup) {
+  deliver_records({open_breaker(0)});
+  relays_steady_since = now.grid;
+  feeders[0].obeys_close_orders = false;
+  for (const SwitchingCommand& command :
+       std::vector<SwitchingCommand>{RestoreCommand{}, ManualShedCommand{20}}) {
+    run_for(35s);
+    const std::string name = fmt::format("program-{}", command.index());
+    switch_orders.clear();
+    submit_command(get_leader_index(), {.request_id = name, .action = command});
+    ASSERT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+    const MemoryStore backup = store;
+    execute_command(AbortCommand{});
+    run_for(2s);
+    store = backup;
+    store.apply_request({.puts = {{loss_mark_key, name}}});
+    switch_orders.clear();
+    restart_all_nodes();
+    ASSERT_TRUE(run_until([&] { return find_leader_index().has_value(); }));
+    execute_command(AlarmAcknowledgement{"store_rolled_back"});
+    run_for(20s);
+    EXPECT_TRUE(switch_orders.empty()) << name;
+  }
+  execute_command(ManualShedCommand{20});
+  EXPECT_TRUE(run_until([&] { return !switch_orders.empty(); }));
+}
+
 TEST_F(StoreRollback, RelaysThatReconnectLateAndSinglyRevealIt) {
   const MemoryStore image = store;
   run_for(5s);
