@@ -15,6 +15,9 @@ and with an added feeder. The next trip blacked out the grid. The guard had requ
 It now applies whenever shadow mode leaves less armed than the largest unit's `max_mw`. Withholding for any shadowed feeder would
 put a whole fleet on fixed stages for one. The wait for a pending arming ends 60 s after the acknowledgement.
 
+Another tester shadowed four armed feeders while tables were withheld. `/shadow` listed them, and a trip opened them. It now lists
+feeders as entering until tables are sent (`ShadowModeView`).
+
 **Rejected.** Arming from the relays' reports: protections and inhibits are lost too, so it could shed a protected feeder.
 
 **Cost and limits.** The fleet is on fixed stages until an operator acts. A backup that arms enough load is

@@ -11,6 +11,9 @@ plain reduction loses writes was wrong: any three of five disks hold each confir
 **Fix.** member.toml records how many members the cluster had. A cold start counts removed members as lost disks, and waits for
 an operator if those are a majority. With the previous files put back, the tag was there.
 
+An independent model tester then found that `start-without` accepted this loss without `--accept-data-loss`. It now counts the
+removed members too.
+
 **Rejected.** A check in `init`: it sees no disks, and no previous deployment without `--from`.
 
 **Cost and limits.** A disk of 0.2.0 has no count until its member has run this release. A kept disk that was also rolled back

@@ -8,7 +8,9 @@ namespace zomara::api {
 
 HttpResponse get_shadow_mode(const ApiRequest& request) {
   const CommittedState& state = request.get_synchronized_state();
-  const std::vector<FeederId> current = list_shadowed_feeders(state.tables, request.now.grid);
+  const SystemOptions& options = request.coordinator.get_config().options;
+  const std::vector<FeederId> current =
+      list_effective_shadowed_feeders(request.grid, options, state, request.now.grid);
   const std::vector<FeederId> scheduled = list_shadowed_feeders(state.tables, GridTime::max());
   std::vector<FeederId> entering;
   std::vector<FeederId> leaving;
@@ -17,8 +19,7 @@ HttpResponse get_shadow_mode(const ApiRequest& request) {
     const bool is_shadowed = std::ranges::binary_search(current, feeder);
     // A committed command is in no order for up to `min_order_interval`.
     if (is_shadowed != std::ranges::binary_search(scheduled, feeder) ||
-        is_shadowed != is_shadow_mode_requested(request.coordinator.get_config().options,
-                                                state.settings, index)) {
+        is_shadowed != is_shadow_mode_requested(options, state.settings, index)) {
       (is_shadowed ? leaving : entering).push_back(feeder);
     }
   }

@@ -267,8 +267,10 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
   }
 }
 
-void add_shadow_alarm(GridTime now, const TableArchive& tables, std::vector<Alarm>& alarms) {
-  if (const std::vector<FeederId> feeders = list_shadowed_feeders(tables, now); !feeders.empty()) {
+void add_shadow_alarm(GridTime now, const Observations& node, std::vector<Alarm>& alarms) {
+  const std::vector<FeederId> feeders = list_effective_shadowed_feeders(
+      *node.config.grid, node.config.options, node.get_state(), now);
+  if (!feeders.empty()) {
     alarms.push_back(
         {"shadow_mode", advisory,
          fmt::format("Feeders in shadow mode, which cannot be shed: {}.", feeders.size()),
@@ -385,7 +387,7 @@ std::vector<Alarm> evaluate_alarm_conditions(Now now, const Observations& node) 
     add_fault_budget_alarm(
         std::ranges::count(node.config.grid->feeders, false, &Feeder::is_retired), alarms);
   }
-  add_shadow_alarm(now.grid, node.get_state().tables, alarms);
+  add_shadow_alarm(now.grid, node, alarms);
   node.devices.add_alarms(now.grid, alarms);
   add_server_alarms(now, node, alarms);
   add_redundancy_alarms(now.grid, node, alarms);

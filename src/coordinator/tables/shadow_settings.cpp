@@ -78,4 +78,12 @@ bool has_unrequested_mode(const Grid& grid, const SystemOptions& options,
           std::ranges::any_of(shadowed_feeders, is_being_armed));
 }
 
+std::vector<FeederId> list_effective_shadowed_feeders(const Grid& grid,
+                                                      const SystemOptions& options,
+                                                      const CommittedState& state, GridTime time) {
+  return has_unrequested_mode(grid, options, state, true, time)
+             ? std::vector<FeederId>()
+             : list_shadowed_feeders(state.tables, time);
+}
+
 }  // namespace zomara

@@ -28,4 +28,9 @@ std::vector<FeederId> list_shadowed_feeders(const TableArchive& tables, GridTime
 bool has_unrequested_mode(const Grid& grid, const SystemOptions& options,
                           const CommittedState& state, bool has_reports, GridTime time);
 
+/// As `list_shadowed_feeders`, but empty while tables are withheld: any relay may then be armed.
+std::vector<FeederId> list_effective_shadowed_feeders(const Grid& grid,
+                                                      const SystemOptions& options,
+                                                      const CommittedState& state, GridTime time);
+
 }  // namespace zomara

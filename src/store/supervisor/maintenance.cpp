@@ -145,14 +145,18 @@ void start_store_without(const NodeConfig& config, const std::set<std::uint32_t>
     }
     query.add_lost_members(index);
   }
-  if (lost_members.size() >= get_majority(member_count) && !accepts_data_loss) {
-    throw InputError(
-        "without {} of {} members, confirmed writes may be lost; add --accept-data-loss to proceed",
-        lost_members.size(), member_count);
-  }
   RpcClient members(config, StorePort::membership);
   ClusterView view;
   for (const auto deadline = Clock::now() + start_timeout; Clock::now() < deadline;) {
+    // Members act on a query that names lost members, so the first one names none.
+    view.members =
+        supervisors.call_all_targets(member_status_method, MemberQuery(), member_status_timeout);
+    if (!accepts_data_loss && is_majority_of_disks(lost_members.size(), view)) {
+      throw InputError(
+          "without {} of {} members and any that a renewal removed, confirmed writes may be lost; "
+          "add --accept-data-loss to proceed",
+          lost_members.size(), member_count);
+    }
     view.members = supervisors.call_all_targets(member_status_method, query, member_status_timeout);
     // A leader that has lost its quorum keeps its role briefly, or longer beside a blocked disk.
     if (const auto index = find_leading_member(view);

@@ -123,12 +123,8 @@ std::size_t count_removed_members(const ClusterView& view) {
   return previous_count - std::min(previous_count, view.members.size());
 }
 
-/// A confirmed write is on a majority of the disks, so it survives the loss of any minority. The
-/// disk of a removed member is lost too.
 bool has_lost_majority(const ClusterView& view) {
-  const std::size_t removed_count = count_removed_members(view);
-  return list_lost_disks(view).size() + removed_count >=
-         get_majority(view.members.size() + removed_count);
+  return is_majority_of_disks(list_lost_disks(view).size(), view);
 }
 
 /// Compares the data after the last entry for which both have a digest, if there is one.
@@ -270,6 +266,11 @@ StartDecision plan_founding(const ClusterView& view) {
 }
 
 }  // namespace
+
+bool is_majority_of_disks(std::size_t lost_count, const ClusterView& view) {
+  const std::size_t removed_count = count_removed_members(view);
+  return lost_count + removed_count >= get_majority(view.members.size() + removed_count);
+}
 
 std::uint64_t get_clock_term() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);

@@ -73,4 +73,8 @@ inline bool has_leader_of_term(const std::optional<MemberStatus>& member, std::u
 bool has_serving_member(const ClusterView& view, std::uint64_t min_term = 0);
 bool has_serving_majority(const ClusterView& view);
 
+/// A confirmed write is on a majority of the disks, so it survives the loss of any minority. The
+/// disks of members that a renewal removed are added to `lost_count`.
+bool is_majority_of_disks(std::size_t lost_count, const ClusterView& view);
+
 }  // namespace zomara

@@ -22,7 +22,8 @@ class ApiCluster {
   static constexpr const char* viewer_token = "viewer-token";
   static constexpr const char* scada_token = "scada-token";
 
-  explicit ApiCluster(Grid initial_grid = load_grid(), MemoryStore store = {})
+  explicit ApiCluster(Grid initial_grid = load_grid(), MemoryStore store = {},
+                      const SystemOptions& options = {})
       : grid(std::move(initial_grid)),
         breakers(grid.feeders.size()),
         output_mw(grid.dispatches.front().output_mw),
@@ -32,6 +33,7 @@ class ApiCluster {
           .index = index,
           .boot_id = BootId{index + 1},
           .grid = &grid,
+          .options = options,
           .sign = [](SignatureKind, std::string_view) { return std::string("signature"); }});
     }
     advance_time(4s);

@@ -72,6 +72,17 @@ TEST_F(Commissioning, DelayedLineMarkIsSupersededOnlyByAMarkOfTheSameLine) {
   EXPECT_EQ(send_delayed_mark("L02")["accepted"], true);
 }
 
+TEST(ShadowModeView, ListsNoFeederAsShadowedWhileTablesAreWithheld) {
+  MemoryStore store;
+  store.apply_request({.puts = {{loss_mark_key, "restore"}}});
+  ApiCluster cluster(load_grid(), store, {.start_in_shadow = true});
+  EXPECT_EQ(cluster.read_json("/shadow")["feeder_count"], 0);
+  EXPECT_EQ(cluster.read_json("/shadow")["entering_feeder_count"], 460);
+  cluster.send_command("/alarms/store_rolled_back/acknowledgement", Json::object());
+  cluster.advance_time(2s);
+  EXPECT_EQ(cluster.read_json("/shadow")["feeder_count"], 460);
+}
+
 TEST_F(Commissioning, ShadowedFleetCoversNothingAndAcceptsSettings) {
   EXPECT_EQ(send_command("/shadow", {{"is_shadowed", true}})["reason"], "invalid_request");
   for (const bool is_shadowed : {true, false}) {

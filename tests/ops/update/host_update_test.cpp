@@ -10,6 +10,8 @@
 #include "ops/supervisor/host_directories.hpp"
 #include "support/input_error.hpp"
 
+#include <gtest/gtest-spi.h>
+
 namespace zomara {
 namespace {
 
@@ -124,6 +126,15 @@ TEST_F(StoppedHostUpdate, RealDevicesAndASimulationShareNoData) {
   // An earlier release wrote no marker.
   fs::create_directories(real.get_data_directory({Role::plant, 0}));
   EXPECT_INPUT_ERROR(match_data_to_nodes(real), "is from a simulated plant");
+}
+
+using KnownIssueSimulatedData = StoppedHostUpdate;
+
+TEST_F(KnownIssueSimulatedData, IsRefusedWithoutAMarkerOrThePlantsDirectory) {
+  const HostConfig real{.directory = host_directory,
+                        .nodes = {{Role::store, 0}, {Role::devices, 0}}};
+  fs::create_directories(real.get_data_directory({Role::store, 0}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(match_data_to_nodes(real), InputError), "throws nothing");
 }
 
 TEST_F(StoppedHostUpdate, RenewalFromThePreviousOutputKeepsRelaysOnTheirHost) {

@@ -431,6 +431,7 @@ TEST_F(RecoveryRealTime, TwoDisksOfFiveMembersStartThreeMembersOnlyWithALossMark
     cluster.start_member(index);
   }
   expect_unavailable();
+  EXPECT_INPUT_ERROR(start_store_without(cluster.get_config(0), {2}, false), "--accept-data-loss");
   start_store_without(cluster.get_config(0), {2}, true);
   EXPECT_TRUE(has_loss_mark());
 }
