@@ -23,8 +23,10 @@ void plan_table(benchmark::State& state) {
   cluster.run_until_table();
   const Coordinator& leader = cluster.get_leader();
   RowPlanner planner(cluster.grid, cluster.options);
+  const UnitState units = read_unit_state(leader.get_state().tables.rows.back());
   for ([[maybe_unused]] const auto iteration : state) {
-    const auto table = planner.plan_rows(leader.get_fleet(), leader.get_state(), cluster.now.grid);
+    const auto table =
+        planner.plan_rows(leader.get_fleet(), leader.get_state(), {units, true}, cluster.now.grid);
     state.counters["stored_bytes"] = table.SerializeAsString().size();
   }
 }

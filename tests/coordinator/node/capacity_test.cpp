@@ -1,5 +1,7 @@
 #include "coordinator/node/capacity.hpp"
 
+#include <fmt/core.h>
+
 #include "common/core/random.hpp"
 #include "common/protocol/table_orders.hpp"
 #include "coordinator/node/armed_cluster.hpp"
