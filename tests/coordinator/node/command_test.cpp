@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/node/capacity.hpp"
 #include "coordinator/state/replica.hpp"
@@ -166,6 +168,22 @@ TEST_F(Commands, OscillationWithinTheSteadyBandNeedsOnlyOneFieldCheck) {
   execute_command(FieldCheckCommand{SubstationId{2}});
   run_swings();
   EXPECT_EQ(request_restore(), "");
+}
+
+using KnownIssueRestoreInterlock = Commands;
+
+TEST_F(KnownIssueRestoreInterlock, NeedsTheCheapestBreakersReadAfterAFallDuringAnOscillation) {
+  shed_feeder_and_wait(35s);
+  for (const double hz : {49.95, 50.05, 49.95, 50.0}) {
+    frequency_hz = hz;
+    run_for(1s);
+  }
+  run_for(5s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  frequency_hz = 49.9;
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(request_restore(), "log_incomplete"), R"(Which is: "")");
 }
 
 TEST_F(Commands, FieldCheckIsAuditedAndPermitsARestore) {

@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace zomara {
 namespace {
@@ -262,6 +263,22 @@ TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpI
   angle_rad += 0.001;
   deliver_data(make_data());
   EXPECT_TRUE(output.samples.at(2).measurements[1].is_valid());
+}
+
+using KnownIssueStreamSession = StreamSessionTest;
+
+TEST_F(KnownIssueStreamSession, RejectsASmallChangeOfScaleInASpontaneousStream) {
+  rows[0].stream.local_port = 4713;
+  start_session();
+  deliver_data(make_data());
+  now += 3s;
+  output = {};
+  analog_kw = analog_kw * 6 / 5;
+  angle_rad += 0.001;
+  deliver_data(make_data());
+  deliver_data(make_data());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(output.samples.at(1).measurements[1].is_valid()),
+                          "Actual: true");
 }
 
 TEST_F(StreamSessionTest, OneStationsConfigurationFlagDoesNotHideAnothers) {
