@@ -135,6 +135,23 @@ TEST(DeficitTracker, UndatedScanThatArrivesAfterATripDoesNotRefuteIt) {
   }
 }
 
+TEST(KnownIssueDeficitTracker, UndatedScanThatIsOverFourSecondsOldDoesNotRefuteATrip) {
+  int refuted_count = 0;
+  for (const int unit : {2, 6, 10, 11}) {
+    TrackedGrid run;
+    run.plant.schedule_event(event_time, UnitTrip{UnitId(unit)});
+    run.run_until(event_time + 500ms);
+    wire::TableHeader header = run.tracker.get_header();
+    run.run_until(event_time + 4500ms);
+    ASSERT_TRUE(run.tracker.get_disturbances().at(0).is_unit_trip());
+    header.set_telemetry_ns(to_nanoseconds(event_time + 4400ms));
+    header.set_is_telemetry_undated(true);
+    run.tracker.set_header(header);
+    refuted_count += run.tracker.get_disturbances().at(0).is_unit_trip() ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refuted_count, 0), "refuted_count");
+}
+
 TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
   for (std::size_t bus = 0; bus < 40; bus += 5) {
     std::vector<double> source_mw(40);
