@@ -645,7 +645,8 @@ TEST_F(RecoveryRealTime, VoterThatLosesAChecksumDoesNotKeepALearnerOut) {
   start_cluster();
   write_to_databases("crew");
   cluster.kill_member(follower);
-  start_cluster();  // That member has now verified the note.
+  start_cluster();     // That member has now verified the note.
+  commit_databases();  // Its new copy may hold the note only in the log.
   const std::uint32_t joiner = 3 - leader - follower;
   damage_database(follower, "!sum/note/crew",
                   [](std::string& bytes, std::size_t offset) { bytes[offset] ^= 0x10; });
