@@ -16,7 +16,8 @@ learner checks its copy's pages and compares each value with another voter's. Th
 which a majority agrees.
 
 Flipping each header bit and a sample of the others showed what a member's own checks miss: a checksum's key that turns
-into a new key. So between two differing copies, one with every checksum wins. member.toml has a checksum too, because a
+into a new key. So between two differing copies, one with every checksum wins (undetected-bit-flip.md
+has the later checks). member.toml has a checksum too, because a
 flipped `format_version` stopped the member. A second tester found that a disk whose reads fail never reported its state,
 which blocked every cold start; it now counts as empty.
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <set>
+#include <vector>
 
 #include "store/supervisor/bolt_file.hpp"
 #include "store/supervisor/store_content.hpp"
@@ -15,6 +16,9 @@ struct Database {
   std::uint64_t applied_index = 0;          ///< etcd applies only the log's entries after this one.
   std::uint64_t applied_index_offset = 0;   ///< The position of `applied_index` in the file.
   std::set<std::uint64_t> full_member_ids;  ///< Those with a NOSPACE alarm.
+  std::vector<std::string> last_deleted_keys;  ///< Those that `revision` deleted.
+  /// The number of stored revisions that made the same changes as `revision`, itself included.
+  std::size_t last_write_count = 0;
 };
 
 inline std::filesystem::path get_database_path(const std::filesystem::path& directory) {

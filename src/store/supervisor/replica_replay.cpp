@@ -21,11 +21,27 @@ bool has_put(const Operations& operations) {
   return std::ranges::any_of(operations, &etcd::RequestOp::has_put);
 }
 
+/// An empty `end` selects `begin` alone, and a zero byte every key from `begin` on.
+bool is_in_range(const std::string& key, const std::string& begin, const std::string& end) {
+  return end.empty() ? key == begin : key >= begin && (key < end || end == std::string(1, 0));
+}
+
+bool deletes_key(const Operations& operations, const std::string& key) {
+  return std::ranges::any_of(operations, [&](const etcd::RequestOp& operation) {
+    return operation.has_delete_range() &&
+           is_in_range(key, operation.delete_range().key(), operation.delete_range().range_end());
+  });
+}
+
 /// The part of etcd's state machine (etcdserver/apply.go) that this project's requests use.
 class StateMachine {
  public:
   explicit StateMachine(Database database)
-      : database_(std::move(database)), digest_(compute_content_digest(database_.content)) {}
+      : database_(std::move(database)),
+        digest_(compute_content_digest(database_.content)),
+        has_last_put_(std::ranges::any_of(database_.content, [&](const auto& entry) {
+          return entry.second.mod_revision == database_.revision;
+        })) {}
 
   std::uint64_t get_digest() const { return get_state_digest(digest_, database_.revision); }
   StoreContent take_content() { return std::move(database_.content); }
@@ -48,11 +64,51 @@ class StateMachine {
     return has_changed;
   }
 
-  /// True if `transaction` can be the one that wrote the newest revision.
+  /// Returns the index of the first entry up to which `log` has the database's newest write as
+  /// often as the database has. Returns 0 if there is none, because the log starts later.
+  std::uint64_t find_min_applied_index(const RaftLog& log) const {
+    std::size_t write_count = 0;
+    for (const wal::Entry& entry : log.entries) {
+      if (is_last_write(parse_request(entry).txn()) &&
+          ++write_count == database_.last_write_count) {
+        return entry.index();
+      }
+    }
+    return 0;
+  }
+
+  /// True if the database's NOSPACE alarms are those that `log` left at the applied index, or after
+  /// a later entry, which etcd 3.4 saves without the index.
+  bool has_logged_alarms(const RaftLog& log) const {
+    std::set<std::uint64_t> unlogged_member_ids = database_.full_member_ids;
+    std::set<std::uint64_t> differing_member_ids;
+    for (const wal::Entry& entry : log.entries) {
+      const etcd::AlarmRequest alarm = parse_request(entry).alarm();
+      if (alarm.alarm() != etcd::NOSPACE || alarm.action() == etcd::AlarmRequest::GET) {
+        continue;
+      }
+      unlogged_member_ids.erase(alarm.member_id());
+      if ((alarm.action() == etcd::AlarmRequest::ACTIVATE) ==
+          database_.full_member_ids.contains(alarm.member_id())) {
+        differing_member_ids.erase(alarm.member_id());
+      } else if (entry.index() <= database_.applied_index) {
+        differing_member_ids.insert(alarm.member_id());
+      }
+    }
+    // An alarm that precedes the log has refused every put in it.
+    return differing_member_ids.empty() &&
+           (unlogged_member_ids.empty() || !has_last_put_ || find_min_applied_index(log) == 0);
+  }
+
+  /// True if `transaction` can be the one that wrote the database's newest revision.
   bool is_last_write(const etcd::TxnRequest& transaction) const {
     const Operations& operations = transaction.success();
     if (!has_put(operations)) {
-      return std::ranges::any_of(operations, &etcd::RequestOp::has_delete_range);
+      return !has_last_put_ &&
+             std::ranges::any_of(operations, &etcd::RequestOp::has_delete_range) &&
+             std::ranges::all_of(database_.last_deleted_keys, [&](const std::string& key) {
+               return deletes_key(operations, key);
+             });
     }
     return std::ranges::all_of(operations, [&](const etcd::RequestOp& operation) {
       return !operation.has_put() ||
@@ -98,13 +154,10 @@ class StateMachine {
     return true;
   }
 
-  /// An empty `end` selects `begin` alone, and a zero byte every key from `begin` on.
   bool delete_range(const std::string& begin, const std::string& end) {
     const std::size_t key_count = database_.content.size();
     auto entry = database_.content.lower_bound(begin);
-    while (
-        entry != database_.content.end() &&
-        (entry->first < end || (end.empty() ? entry->first == begin : end == std::string(1, 0)))) {
+    while (entry != database_.content.end() && is_in_range(entry->first, begin, end)) {
       digest_ -= compute_entry_digest(entry->first, entry->second);
       entry = database_.content.erase(entry);
     }
@@ -113,6 +166,7 @@ class StateMachine {
 
   Database database_;
   std::uint64_t digest_;
+  bool has_last_put_;  ///< The database's newest revision put a key.
 };
 
 /// etcd 3.4 saves the end of a NOSPACE alarm without its applied index, so after a crash it would
@@ -165,6 +219,11 @@ ReplayedReplica replay_replica(const fs::path& directory) {
   }
   const std::uint64_t applied_index = find_applied_index(database, log);
   StateMachine machine(std::move(database));
+  if (!machine.has_logged_alarms(log)) {
+    throw DamagedData(
+        fmt::format("{}: the database's alarms contradict the log", directory.string()));
+  }
+  const std::uint64_t min_applied_index = machine.find_min_applied_index(log);
   // The entries after the last write met the present content, and must have left it unchanged.
   const std::size_t applied_count = applied_index + 1 - log.entries.front().index();
   std::size_t position = applied_count;
@@ -181,8 +240,11 @@ ReplayedReplica replay_replica(const fs::path& directory) {
   ReplayedReplica replica;
   for (; position < log.entries.size(); ++position) {
     const wal::Entry& entry = log.entries[position];
-    if (position >= applied_count) {
-      machine.apply_request(parse_request(entry));
+    if (position >= applied_count && machine.apply_request(parse_request(entry)) &&
+        entry.index() <= min_applied_index) {
+      throw DamagedData(
+          fmt::format("{}: the database holds the write at index {}, after its applied index, {}",
+                      directory.string(), min_applied_index, applied_index));
     }
     if (position + max_digest_count >= log.entries.size()) {
       StateDigest& state = replica.digests.emplace_back();

@@ -599,7 +599,6 @@ TEST_F(RecoveryRealTime, ReplayNoticesEveryFlippedBitThatChangesTheData) {
   std::fstream database(get_database_path(0));
   const StoreContent data(intact.content.lower_bound(first_data_key), intact.content.end());
   std::size_t detected_count = 0;
-  std::size_t undetected_count = 0;
   for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
     // Every bit of a page's header and first element, and a sample of the others.
     const bool is_header = offset % getpagesize() < 32;
@@ -608,7 +607,7 @@ TEST_F(RecoveryRealTime, ReplayNoticesEveryFlippedBitThatChangesTheData) {
       try {
         // A damaged checksum's key can become a new key, which only another copy contradicts.
         const ReplayedReplica replica = replay_replica(directory);
-        undetected_count += std::ranges::includes(replica.content, data) ? 0 : 1;
+        EXPECT_TRUE(std::ranges::includes(replica.content, data)) << offset << ", bit " << bit;
         EXPECT_TRUE(replica.digests.back().digest() != intact.digests.back().digest() ||
                     StoreContent(replica.content.lower_bound(first_data_key),
                                  replica.content.end()) == data)
@@ -620,10 +619,6 @@ TEST_F(RecoveryRealTime, ReplayNoticesEveryFlippedBitThatChangesTheData) {
     database.seekp(offset).put(bytes[offset]).flush();
   }
   EXPECT_GT(detected_count, 1000);
-  if (undetected_count > 0) {  // An open bug that shows only in some runs.
-    GTEST_SKIP() << "expected failure: " << undetected_count
-                 << " flipped bits changed the data, and only another member's digest reveals them";
-  }
 }
 
 TEST_F(RecoveryRealTime, FounderWithAnUnreadableDatabaseDoesNotBlockTheOthers) {
