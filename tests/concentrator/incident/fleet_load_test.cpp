@@ -306,11 +306,20 @@ TEST(ShardRoster, MessagesOfTheLargestFleetFitADatagram) {
     update.mutable_load()->set_movement_version(1);
     update.mutable_load()->set_opening_mw(1);
     update.mutable_load()->set_pending_mw(1);
+    update.mutable_load()->set_commanded_rank(50'000);
+    update.mutable_load()->set_table_ns(1);
+    update.mutable_load()->set_silent_error_mw(1);
+    update.mutable_load()->set_opened_error_mw(1);
+    *update.mutable_load()->mutable_excluded_concentrators() = update.load().absent_concentrators();
     *update.mutable_round() = fleet.make_round(50'000);
     EXPECT_LE(message.ByteSizeLong(), max_message_size);
   }
-  fleet.run_for(1s);  // A round then excludes every silent relay.
-  EXPECT_FALSE(fleet.issue_round(50'000).empty());
+  // `issue_round` checks each summary's size. At first the silent relays may only be late.
+  fleet.issue_round(50'000);
+  for (int step = 0; step < 10; ++step) {
+    fleet.run_for(100ms);
+    EXPECT_FALSE(fleet.issue_round(50'000).empty());
+  }
 }
 
 TEST(FeederAddition, RosterNeedsNoRowForAFeederThatTheLeaderLacks) {

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "relay/daemon/settings_copy.hpp"
 #include "relay/node/relay_fixture.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace zomara {
 namespace {
@@ -180,11 +182,29 @@ TEST_F(SwitchOrderTest, BlockFromADiskThatIsReadLateAppliesOnlyUntilTheFirstTabl
   relay->restore_settings(contents);
   run_until_trip();
   EXPECT_TRUE(commands.empty());
+  frequency_hz = 50;
   run_for(60s);
   deliver_message(make_order(false, 0));
   EXPECT_TRUE(commands.empty());
   deliver_message(sign_slice(make_slice(1)));
   relay->restore_settings(contents);
+  deliver_message(make_order(false, 0));
+  EXPECT_FALSE(commands.empty());
+}
+
+TEST_F(SwitchOrderTest, UnreadDiskBlocksAProtectedFeederUntilTheFirstTable) {
+  const TemporaryDirectory directory;
+  SettingsCopy(directory.get_path(), FeederId{0})
+      .apply_changes({{"blocked_until_ns", std::to_string(to_nanoseconds(GridTime::max()))}});
+  disk = SettingsCopy(directory.get_path(), FeederId{0}).merge_contents({});
+  restart_relay();
+  run_until_trip();
+  EXPECT_TRUE(commands.empty());
+  frequency_hz = 50;
+  run_for(60s);
+  deliver_message(make_order(false, 0));
+  EXPECT_TRUE(commands.empty());
+  deliver_message(sign_slice(make_slice(1)));
   deliver_message(make_order(false, 0));
   EXPECT_FALSE(commands.empty());
 }

@@ -51,15 +51,38 @@ std::vector<std::uint32_t> find_founders(const ClusterView& view) {
 const MemberStatus empty_disk = make_stopped(DiskContent::empty);
 const MemberStatus bootstrap_disk = make_stopped(DiskContent::bootstrap);
 
-TEST(MembershipRules, JoinsNewestLeaderWhateverItsOwnDiskHolds) {
-  ClusterView view{{make_replica(9, 900), make_voter(true, true, 2), make_voter(true, true, 3)}};
-  view.members.insert(view.members.end(), 2, make_voter(true, false, 3));
-  for (std::size_t index = 1; index < view.members.size(); ++index) {
-    view.members[index]->set_is_serving(true);
-  }
+void expect_join_through_member_2(const ClusterView& view) {
   const StartDecision decision = decide_start(0, {}, view);
   EXPECT_EQ(decision.action, Action::join);
   EXPECT_EQ(decision.leader_index, 2);
+}
+
+TEST(MembershipRules, JoinsNewestLeaderWhateverItsOwnDiskHolds) {
+  for (const MemberStatus& own_disk : {empty_disk, bootstrap_disk, make_replica(1, 900),
+                                       make_replica(3, 900), make_replica(9, 900)}) {
+    for (ClusterView view :
+         {ClusterView{{own_disk, make_voter(true, false, 3), make_voter(true, true, 3)}},
+          ClusterView{{own_disk, make_voter(true, true, 2), make_voter(true, true, 3),
+                       make_voter(true, false, 3), make_voter(true, false, 3)}}}) {
+      for (std::size_t index = 1; index < view.members.size(); ++index) {
+        view.members[index]->set_is_serving(true);
+      }
+      expect_join_through_member_2(view);
+    }
+  }
+}
+
+TEST(MembershipRules, JoinsNewestLeaderThatDoesNotServeUnlessItsOwnLogIsLater) {
+  ClusterView view{{std::nullopt, make_voter(true, true, 2), make_voter(true, true, 3)}};
+  for (const MemberStatus& own_disk :
+       {empty_disk, bootstrap_disk, make_replica(1, 900), make_replica(3, 900)}) {
+    view.members[0] = own_disk;
+    expect_join_through_member_2(view);
+  }
+  // Joining would discard writes that were confirmed in term 9.
+  view.members[0] = make_replica(9, 900);
+  EXPECT_EQ(decide_start(0, {}, view).action, Action::wait);
+  EXPECT_TRUE(is_cold_start_pending(view));
 }
 
 /// A replica of term 2 whose data has `digest` after each entry from `first_index` on.
