@@ -6,7 +6,6 @@
 #include <fstream>
 #include <map>
 #include <optional>
-#include <ranges>
 #include <unordered_map>
 
 #include <boost/endian/conversion.hpp>
@@ -46,8 +45,9 @@ class DatabaseReader {
       database_.revision = finished_compaction_;
       database_.last_deleted_keys.clear();
     } else if (!change_hashes_.empty()) {
-      database_.last_write_count =
-          std::ranges::count(change_hashes_ | std::views::values, change_hashes_.rbegin()->second);
+      database_.last_write_count = std::ranges::count_if(change_hashes_, [&](const auto& entry) {
+        return entry.second == change_hashes_.rbegin()->second;
+      });
     }
     require(database_.applied_index != 0 || change_hashes_.empty(), "the applied index");
     require(last_gap_revision_ <= scheduled_compaction_, "the history of revisions");
