@@ -11,8 +11,12 @@ An `arm` command of the simulation still held: on real hosts, no feeder was in s
 stored settings would miss the relays' saved mode and the simulated openings. So `zomara up` marks a simulation's data with the
 file `data/simulated`, and refuses it with `points`. It also refuses a gateway's data without `points`.
 
-**Cost and limits.** Data that only 0.2.0 has run has no marker, so only the plant's host refuses it. The other hosts' relays
-then get no table for 30 s, and an `arm` command still holds. So does one in a simulation's backup that an operator restores.
+Data that only 0.2.0 has run has no marker. But each host with real devices has a gateway, whose directory that release created. So a
+replica or a relay's data without `data/devices` is refused too. The marker `data/real` lets a host start that loses this directory later.
 
-**Tests.** `DeviceDeploymentTest.DoesNotContinueASimulatedDeployment`, `StoppedHostUpdate.RealDevicesAndASimulationShareNoData`,
+**Cost and limits.** An operator who copies a real replica to a new host of a renewal must create `data/devices`, as the error says. An `arm`
+command still holds in a simulation's backup that an operator restores.
+
+**Tests.** `StoppedHostUpdate.SimulatedDataIsRefused*`, `StoppedHostUpdate.RealHostStartsWith*`,
+`DeviceDeploymentTest.DoesNotContinueASimulatedDeployment`, `StoppedHostUpdate.RealDevicesAndASimulationShareNoData`,
 `Capacity.StoreOfASimulationSendsNoArmedTableToRealDevices`.

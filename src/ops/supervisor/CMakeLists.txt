@@ -1,2 +1,2 @@
 zomara_add_library(supervisor PUBLIC zomara::config zomara::process zomara::runtime
-                   PRIVATE zomara::bus)
+                   PRIVATE zomara::bus zomara::etcd)

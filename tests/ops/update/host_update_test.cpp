@@ -8,9 +8,8 @@
 #include "ops/deployment/deployment_fixture.hpp"
 #include "ops/supervisor/host_data.hpp"
 #include "ops/supervisor/host_directories.hpp"
+#include "store/etcd/member_disk.hpp"
 #include "support/input_error.hpp"
-
-#include <gtest/gtest-spi.h>
 
 namespace zomara {
 namespace {
@@ -128,13 +127,29 @@ TEST_F(StoppedHostUpdate, RealDevicesAndASimulationShareNoData) {
   EXPECT_INPUT_ERROR(match_data_to_nodes(real), "is from a simulated plant");
 }
 
-using KnownIssueSimulatedData = StoppedHostUpdate;
-
-TEST_F(KnownIssueSimulatedData, IsRefusedWithoutAMarkerOrThePlantsDirectory) {
+TEST_F(StoppedHostUpdate, SimulatedDataIsRefusedWithoutAMarkerOrThePlantsDirectory) {
   const HostConfig real{.directory = host_directory,
                         .nodes = {{Role::store, 0}, {Role::devices, 0}}};
-  fs::create_directories(real.get_data_directory({Role::store, 0}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(match_data_to_nodes(real), InputError), "throws nothing");
+  MemberDisk(real.get_data_directory({Role::store, 0})).set_content(DiskContent::replica);
+  EXPECT_INPUT_ERROR(match_data_to_nodes(real), "is from a simulated plant");
+
+  fs::remove_all(real.get_data_root());
+  fs::create_directories(real.get_data_directory({Role::relay, 0}));
+  write_file(real.get_data_directory({Role::relay, 0}) / "relay.db", "armed");
+  EXPECT_INPUT_ERROR(match_data_to_nodes(real), "is from a simulated plant");
+  fs::create_directories(real.get_data_directory({Role::devices, 0}));
+  EXPECT_NO_THROW(match_data_to_nodes(real));
+}
+
+TEST_F(StoppedHostUpdate, RealHostStartsWithARestoredBackupAndAfterLosingItsGatewayData) {
+  const HostConfig real{.directory = host_directory,
+                        .nodes = {{Role::store, 0}, {Role::devices, 0}}};
+  fs::create_directories(real.get_data_directory({Role::relay, 0}));
+  MemberDisk disk(real.get_data_directory({Role::store, 0}));
+  disk.set_content(DiskContent::restored);
+  EXPECT_NO_THROW(match_data_to_nodes(real));
+  disk.set_content(DiskContent::replica);
+  EXPECT_NO_THROW(match_data_to_nodes(real));
 }
 
 TEST_F(StoppedHostUpdate, RenewalFromThePreviousOutputKeepsRelaysOnTheirHost) {
