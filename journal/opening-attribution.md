@@ -14,7 +14,7 @@ acknowledgement, a gap and an open contact. The time at which the feeder's load 
 shows an opening that preceded the write. Repeats extend the relay's timeout, and details follow a corrected count.
 
 **Cost.** With neither a poll nor a load measurement in time, Zomara's own opening has the cause `unknown`, and must be restored
-by name. A crew's opening within about 0.5 s after a write is still taken for its effect; no input differs.
+by name. For a crew's opening just after a write, see local-opening-after-trip.md.
 
 **Later.** A tester closed and reopened a shed feeder locally during a device outage, with no counter, and `restore --all` closed it. After a
 failover the load's evidence was ignored, and on a slow device so was a brief closing whose samples followed the poll. Both are fixed. With the PMU down too, the inputs equal those of a breaker that stayed open. Such a

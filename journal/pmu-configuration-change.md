@@ -10,5 +10,9 @@
   A change in the number of flags discards the decoder.
 - **Cost:** A true change of that size costs that feeder its samples for the minute, with `stream_fault`; its relay still follows rounds. A smaller
   error lasts until the next CFG-2 frame.
+- **Second fix:** The limit is 10%, a shed's tolerance, and grows to 30% over a silence of 2 minutes, as loads can
+  (`RejectsASmallChangeOfScaleInASpontaneousStream`).
+- **Not fixable:** After 2 minutes, a scale that is 20% higher and a load that is 20% higher give the same bytes. The second
+  must be used: that is the failed attempt above.
 - **Rejected:** Keeping a CFG-2 frame that directly precedes a change of the flag. Both recur each minute, so it can be the old one.
 - **Tests:** `SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpInASilence`, `OneStationsConfigurationFlagDoesNotHideAnothers`.

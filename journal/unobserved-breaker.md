@@ -21,17 +21,15 @@ would have closed onto the same fault again.
 **Rejected.**
 
 - Accepting a PMU's zero load as proof during a device outage. A crew that closes onto an isolated line draws no load.
-  The load covers only polls that wait behind writes, or every shed on a slow device would need names.
 - Trusting an unchanged counter above 1. That was the first version. A model tester cut the device's power, so that it counted
   nothing, and the crew's opening was closed. A counter now covers only an outage of up to 10 s with no load.
 - Rewriting the log's cause. The entry is true of the opening that it describes.
 
-**What remains.** A closing and an opening within one poll interval of under 0.5 s (1 s across a failover), with no
-counter and no measured load. Any polling has such an interval, and flagging all of them would end `restore --all`.
+Without a counter, the limit is now much shorter: see cycle-between-polls.md.
 
 **Cost.** Each device outage over 0.5 s (10 s with a counter) and each restart of a host makes its open feeders need
 `restore --feeders`. A gap after the request makes the operator repeat it. The process bus has one more flag, a command one more
 field, and the API one more exclusion.
 
 **Tests.** `UnobservedBreakerTest`, `UnobservedBreakerClosesOnlyIfItWasNamedAfterItsNewestGap`,
-`UnobservedFeederIsOrderedClosedOnlyByName`, `OutageMakesAnOpenBreakerUnobservedAndAFailoverDoesNot`.
+`UnobservedFeederIsOrderedClosedOnlyByName`, `OutageMakesAnOpenBreakerUnobservedAndAFailoverOnlyWithoutACounter`.

@@ -11,7 +11,7 @@
 - **A model tester broke that:** late contacts repeated a cycle that the load had counted, so 19 of 288 random episodes were logged twice. A contrary
   contact is now ignored for 0.5 s and one poll after such a count. A late contact that reads open just after the load returned is trusted,
   and one that reads closed just after it stopped is not (`LateContactsAndTheLoadCountOneCycleOnce`).
-- **What remains:** Without a counter, a cycle that falls between two polls under 0.5 s apart, or follows a closing by less than the contacts' delay, can be lost.
+- **Later:** [fast-reclosing.md](fast-reclosing.md) covers cycles between polls under 0.5 s apart.
 - **Cost:** A downstream recloser that interrupts over 97% of `peak_mw` during a device outage gives the same inputs, and is now logged as an
   opening without a time. That is rarer than the breaker's own reclosing, and a lost opening is worse.
 - **Not fixable:** With neither a counter's step nor a measured load, the inputs equal those of a breaker that did not move.

@@ -26,6 +26,8 @@ constexpr Duration max_device_start_time = 10s;
 constexpr Duration max_retry_time = 10s;
 /// A breaker that takes this many times its setting has not obeyed.
 constexpr double breaker_time_margin = 1.5;
+/// The contacts stay closed for this long even if the breaker closes onto a fault.
+constexpr Duration min_closed_time = 60ms;
 /// Close commands with shorter intervals repeat one order, which gets one pulse.
 constexpr Duration close_lockout_time = 2s;
 /// Without a counter, a breaker that reads open after a pulse may have closed onto a fault. This
@@ -76,6 +78,7 @@ void BreakerTracker::set_counter_id(std::uint32_t counter_id) {
 }
 
 void BreakerTracker::set_breaker_times(const SystemOptions& options) {
+  min_trip_time_ = from_seconds(options.min_breaker_time_s / breaker_time_margin);
   max_trip_time_ = from_seconds(breaker_time_margin * options.max_breaker_time_s +
                                 options.measurement_window_cycles / options.nominal_hz) +
                    get_interpolation_delay(options.frames_per_s);
@@ -84,6 +87,10 @@ void BreakerTracker::set_breaker_times(const SystemOptions& options) {
 void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
                                  Duration poll_duration) {
   const GridTime first_read_time = debounce_start_.value_or(now);
+  // Samples are later than polls, so `add_measurement` may not have seen this gap yet.
+  if (is_confirmed_ && now - read_time_ > device_timeout) {
+    add_unread_openings(now, unread_reclosing_count_);
+  }
   // Late contacts repeat the movements that the load has already counted.
   const GridTime oldest_contact_time = now - poll_duration - device_timeout;
   const bool is_outdated = oldest_contact_time < load_movement_time_ &&
@@ -95,6 +102,12 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   has_polling_gap_ |= now - read_time_ > device_timeout;
   const std::uint32_t count = record_.movement_count;
   apply_position(now, first_read_time, reading);
+  if (!reading.counter && reading_ && is_confirmed_) {
+    const bool has_moved = record_.movement_count != count || movement_time_ >= oldest_contact_time;
+    if (cycles_.add_poll(now, now - read_time_, oldest_contact_time, has_moved)) {
+      add_unread_openings(now, cycles_.take_missed_openings(count));
+    }
+  }
   if (reading_ && reading_->counter && reading.counter) {
     const std::uint16_t step = *reading.counter - *reading_->counter;
     has_counter_jumped_ |= step > 1 + (now - request_time_) / CurrentMonitor::min_reclosing_time;
@@ -123,6 +136,7 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
 
 void BreakerTracker::add_measurement(GridTime time, const Measurement& measurement) {
   const std::optional<GridTime> opening_time = current_.add_sample(time, measurement);
+  cycles_.add_sample(time, current_, opening_time);
   reclosing_time_ = opening_time ? time : reclosing_time_;
   // The load of an opening that is already counted can stop just after that, and late contacts can
   // read closed after it has stopped.
@@ -159,8 +173,7 @@ void BreakerTracker::apply_position(GridTime now, GridTime first_read_time,
   if (has_opened) {
     describe_opening(first_read_time);
   }
-  add_unread_openings(
-      now, (is_after_gap && is_confirmed_ ? unread_reclosing_count_ : 0) + (has_reopened ? 1 : 0));
+  add_unread_openings(now, has_reopened ? 1 : 0);
 }
 
 bool BreakerTracker::has_reclosed_unread(bool is_after_gap) const {
@@ -176,9 +189,13 @@ bool BreakerTracker::has_reclosed_unread(bool is_after_gap) const {
 }
 
 bool BreakerTracker::may_have_reopened(GridTime now, const BreakerReading& reading) const {
-  // A closing onto a fault can be shorter than any poll interval.
-  if (!reading.counter && !pending_ && record_.close_time != GridTime()) {
-    return true;
+  if (!reading.counter) {
+    // The load is no evidence, because a closing onto an isolated line draws none. Neither is a
+    // previous gateway's sample, which does not show the time of its poll.
+    const bool was_closed = reading_ && !reading_->is_open;
+    const Duration dead_time = was_closed ? CurrentMonitor::min_reclosing_time : 0s;
+    return now - request_time_ > dead_time + min_closed_time ||
+           (!pending_ && record_.close_time != GridTime());
   }
   if (now - observed_time_ <= device_timeout) {
     return false;
@@ -186,14 +203,9 @@ bool BreakerTracker::may_have_reopened(GridTime now, const BreakerReading& readi
   if (now - observed_time_ > max_device_start_time) {
     return true;
   }
-  const bool has_stayed_idle = current_.has_stayed_idle_since(observed_time_, now);
-  if (!reading.counter) {
-    // A closing onto an isolated line draws no load, so the load covers only polls that wait for
-    // writes, and no outage.
-    return !has_stayed_idle || !is_reachable(now);
-  }
   // A device counts nothing while it has no power, and can restart from 0.
-  const bool is_counter_complete = is_reachable(now) || has_stayed_idle;
+  const bool is_counter_complete =
+      is_reachable(now) || current_.has_stayed_idle_since(observed_time_, now);
   return !is_counter_complete || !matches_baseline(record_.baseline, *reading.counter,
                                                    to_breaker_state(record_.movement_count));
 }
@@ -251,20 +263,22 @@ bool BreakerTracker::is_interrupted() const {
   return has_trip_interrupted_load() || (has_tripped && current_.get_interruption_time());
 }
 
-bool BreakerTracker::is_opening_prompt(GridTime time) const {
+bool BreakerTracker::is_opening_prompt(GridTime time, Duration contact_delay) const {
   // A device can execute a write at its arrival, or as late as its response.
-  if (trip_response_time_ && time >= *trip_response_time_) {
-    return time - *trip_response_time_ <=
-           max_trip_time_ + (find_interruption_time() ? 0s : device_timeout);
-  }
-  return !find_interruption_time() || time <= pending_->first_effect_time + max_trip_time_;
+  const GridTime write_time = trip_response_time_ && time >= trip_request_time_
+                                  ? *trip_response_time_
+                                  : pending_->first_effect_time;
+  return time >= pending_->first_effect_time + min_trip_time_ &&
+         time <= write_time + max_trip_time_ + contact_delay;
 }
 
 void BreakerTracker::describe_opening(GridTime read_time) {
   const GridTime time = std::min(read_time, find_interruption_time().value_or(read_time));
   record_.is_opening_explained =
       pending_ && pending_->explains_opening(time) &&
-      (pending_->command.mode != TripMode::operator_command || is_opening_prompt(time));
+      is_opening_prompt(time, find_interruption_time() ? 0s : device_timeout);
+  // Without the load, late contacts cannot be told from a later local opening.
+  record_.is_unobserved |= record_.is_opening_explained && !is_opening_prompt(time, 0s);
   observed_time_ = record_.is_opening_explained ? std::max(observed_time_, time) : observed_time_;
   is_opening_timed_ = read_time - std::min(request_time_, time) <= max_timing_error;
 }
@@ -307,6 +321,10 @@ void BreakerTracker::add_command(GridTime now, const BreakerCommand& command) {
     }
   } else if (!pending_) {
     pending_ = {command, now};
+    // An automatic trip is retried only after seconds, so each attempt is timed on its own.
+    if (command.mode != TripMode::operator_command) {
+      trip_response_time_.reset();
+    }
   } else if (pending_->result == WriteResult::unsent) {
     pending_->command = command;
   }
@@ -319,8 +337,9 @@ void BreakerTracker::set_write_result(GridTime now, WriteResult result) {
   pending_->result = result;
   pending_->execution_time =
       result == WriteResult::acknowledged ? std::optional(now) : std::nullopt;
-  if (pending_->command.operation == BreakerOperation::open && pending_->execution_time) {
-    trip_response_time_ = trip_response_time_.value_or(now);
+  if (pending_->command.operation == BreakerOperation::open && !trip_response_time_) {
+    trip_request_time_ = result == WriteResult::unanswered ? now : trip_request_time_;
+    trip_response_time_ = pending_->execution_time;
   }
   if (pending_->command.operation == BreakerOperation::close) {
     const bool is_sent = result != WriteResult::unsent;

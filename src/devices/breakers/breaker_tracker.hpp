@@ -7,6 +7,7 @@
 #include "common/core/options.hpp"
 #include "common/core/process_bus.hpp"
 #include "devices/breakers/current_monitor.hpp"
+#include "devices/breakers/cycle_reconciler.hpp"
 #include "devices/breakers/pending_command.hpp"
 
 namespace zomara {
@@ -120,7 +121,7 @@ class BreakerTracker {
   void apply_counter(GridTime now, std::uint16_t counter);
   /// Whether an opening at `time` follows the first write as a healthy breaker's does. A manual
   /// shed repeats its pulse for seconds, during which a crew can open a stuck breaker.
-  bool is_opening_prompt(GridTime time) const;
+  bool is_opening_prompt(GridTime time, Duration contact_delay) const;
   /// Records the cause and timing of an opening that the poll of `read_time` was the first to show.
   void describe_opening(GridTime read_time);
   void resolve_command(GridTime now, bool has_moved);
@@ -130,8 +131,8 @@ class BreakerTracker {
   bool has_trip_interrupted_load() const;
   /// Whether load has flowed and stopped between the recent polls.
   bool has_reclosed_unread(bool is_after_gap) const;
-  /// Whether the breaker, which `reading` shows open, may have closed and opened again since
-  /// `observed_time_`.
+  /// Whether the breaker, which `reading` shows open, may have closed and opened again since it
+  /// was last observed.
   bool may_have_reopened(GridTime now, const BreakerReading& reading) const;
   bool is_close_locked(GridTime now) const;
   /// Returns true while `reading` shows an opening that no command, counter or load supports, or
@@ -171,11 +172,15 @@ class BreakerTracker {
   std::uint32_t baseline_interruption_count_ = 0;
   bool is_opening_timed_ = false;
   CurrentMonitor current_;
+  CycleReconciler cycles_;
 
   std::optional<PendingCommand> pending_;
   /// When the device acknowledged the first of the recent trips since the breaker last moved.
   std::optional<GridTime> trip_response_time_;
-  Duration max_trip_time_ = max_travel_time;  ///< From a write until a sample without load.
+  GridTime trip_request_time_;  ///< Of that write.
+  // From a write until a sample without load.
+  Duration min_trip_time_{};
+  Duration max_trip_time_ = max_travel_time;
   GridTime unknown_until_sample_;  ///< Delayed samples from before a movement that was read late.
   GridTime close_lockout_end_;
   bool may_repeat_close_ = false;  ///< An unchanged counter will show that the request was lost.

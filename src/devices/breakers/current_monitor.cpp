@@ -10,9 +10,6 @@ constexpr double max_interrupted_share = 0.03;
 /// In a line fault or on a dead bus, a closed feeder draws no load either.
 constexpr double min_voltage_pu = 0.7;
 
-/// A frame's longest latency, and its interpolation.
-constexpr Duration max_sample_age = 160ms;
-
 }  // namespace
 
 std::optional<GridTime> CurrentMonitor::add_sample(GridTime time, const Measurement& measurement) {

@@ -13,6 +13,8 @@ class CurrentMonitor {
  public:
   /// From an opening until the fastest automatic reclosing, less the measurement's window.
   static constexpr Duration min_reclosing_time = 240ms;
+  /// A frame's longest latency, and its interpolation.
+  static constexpr Duration max_sample_age = 160ms;
 
   /// With a `peak_mw` of 0, it reports no flow and no interruption.
   explicit CurrentMonitor(double peak_mw = 0) : peak_mw_(std::abs(peak_mw)) {}

@@ -1,5 +1,7 @@
 #include "devices/streams/stream_session.hpp"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "common/core/error.hpp"
@@ -11,13 +13,16 @@ constexpr Duration reconnection_timeout = 1s;
 /// A PMU may begin to send at a later full second.
 constexpr Duration first_frame_timeout = 5s;
 constexpr Duration min_restart_time = 2s;
+constexpr Duration min_load_swing_time = std::chrono::minutes(2);
 /// Allows for the error of the host's clock.
 constexpr Duration max_frame_lead = 10ms;
 
-/// Whether the same channels can give `before` and, after a silence, `after`. A feeder may have
+/// Whether the same channels can give `before` and, after `silence`, `after`. A feeder may have
 /// opened meanwhile.
-bool is_plausible_change(const Measurement& before, const Measurement& after) {
-  constexpr double max_change_share = 0.3;
+bool is_plausible_change(const Measurement& before, const Measurement& after, Duration silence) {
+  // From the tolerance of a shed, to the 30% by which loads swing within minutes.
+  const double max_change_share =
+      std::lerp(0.1, 0.3, std::min(to_seconds(silence) / to_seconds(min_load_swing_time), 1.0));
   constexpr double noise_mw = 0.1;
   return std::abs(after.voltage_pu - before.voltage_pu) <= max_change_share &&
          (std::abs(after.load_mw) <= noise_mw ||
@@ -140,7 +145,7 @@ bool StreamSession::invalidate_jumps(GridTime now, std::vector<Measurement>& mea
     }
     const auto& [time, previous] = last_measurements_[index];
     if (previous.is_valid() && now - time >= min_restart_time &&
-        !is_plausible_change(previous, measurement)) {
+        !is_plausible_change(previous, measurement, now - time)) {
       measurement = {};
       has_jump = true;
     } else {

@@ -1,5 +1,6 @@
 #include <random>
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -549,15 +550,53 @@ TEST_F(UnobservedBreakerTest, RefusesToCloseAfterAnUnobservedIntervalWithoutACou
   }
 }
 
-TEST_F(UnobservedBreakerTest, RestartIsAGapUnlessThePreviousGatewayHasJustReadTheBreaker) {
-  for (const bool is_known : {false, true}) {
-    for (const bool is_unobserved : {false, true}) {
-      start_open_breaker();
-      restart_tracker();
-      tracker.confirm_state({1, true});
-      tracker.inherit_observation(now, is_known, is_unobserved);
-      poll_for(1s, true);
-      EXPECT_EQ(accepts_close(), is_known && !is_unobserved);
+TEST_F(UnobservedBreakerTest, RefusesToCloseAfterAReopeningBetweenTwoTimelyPolls) {
+  tracker.confirm_state({});
+  poll_for(1s, false);
+  poll_for(1s, true);
+  save_record();
+  run_for(400ms);  // The breaker closes and opens again.
+  poll_for(1s, true);
+  EXPECT_FALSE(accepts_close());
+}
+
+TEST_F(UnobservedBreakerTest, OnlyACounterCoversAPollIntervalThatCanHideAClosing) {
+  for (const auto counter : {std::optional<std::uint16_t>(), std::optional<std::uint16_t>(57)}) {
+    for (const Duration poll_duration : {20ms, 40ms, 180ms}) {
+      load_mw = 0;
+      start_open_breaker(counter);
+      for (int count = 0; count < 5; ++count) {
+        run_for(poll_duration);
+        tracker.add_reading(now, {true, counter}, poll_duration);
+      }
+      EXPECT_EQ(accepts_close(), counter || poll_duration == 20ms);
+      EXPECT_TRUE(accepts_close(true));
+    }
+  }
+}
+
+TEST_F(UnobservedBreakerTest, FirstOpenReadingMayBeLateByTheFastestReclosing) {
+  for (const Duration delay : {200ms, 400ms}) {
+    restart_tracker();
+    tracker.confirm_state({});
+    poll_for(1s, false);
+    run_for(delay);
+    poll_for(1s, true);
+    EXPECT_EQ(tracker.get_record().is_unobserved, delay == 400ms);
+  }
+}
+
+TEST_F(UnobservedBreakerTest, RestartIsAGapUnlessThePreviousGatewayHasJustReadTheCounter) {
+  for (const auto counter : {std::optional<std::uint16_t>(), std::optional<std::uint16_t>(57)}) {
+    for (const bool is_known : {false, true}) {
+      for (const bool is_unobserved : {false, true}) {
+        start_open_breaker(counter);
+        restart_tracker();
+        tracker.confirm_state({1, true});
+        tracker.inherit_observation(now, is_known, is_unobserved);
+        poll_for(1s, true, counter);
+        EXPECT_EQ(accepts_close(), counter && is_known && !is_unobserved);
+      }
     }
   }
 }
@@ -591,16 +630,18 @@ TEST_F(UnobservedBreakerTest, CounterCoversOnlyAShortOutageWithoutLoad) {
   }
 }
 
-TEST_F(UnobservedBreakerTest, LoadCoversPollsThatWaitForWrites) {
-  for (const double mw : {std::nan(""), 0.0}) {
-    load_mw = mw;
-    start_open_breaker();
-    for (int count = 0; count < 10; ++count) {
-      run_for(180ms);
-      tracker.add_response(now);
+TEST_F(UnobservedBreakerTest, OnlyACounterCoversPollsThatWaitForWrites) {
+  for (const auto counter : {std::optional<std::uint16_t>(), std::optional<std::uint16_t>(57)}) {
+    for (const double mw : {std::nan(""), 0.0}) {
+      load_mw = mw;
+      start_open_breaker(counter);
+      for (int count = 0; count < 10; ++count) {
+        run_for(180ms);
+        tracker.add_response(now);
+      }
+      poll_for(1s, true, counter);
+      EXPECT_EQ(accepts_close(), counter.has_value());
     }
-    poll_for(1s, true);
-    EXPECT_EQ(accepts_close(), mw == 0);
   }
 }
 
@@ -668,6 +709,101 @@ TEST_F(BreakerTrackerTest, LateContactsAndTheLoadCountOneCycleOnce) {
             << was_open << has_two_contacts << ' ' << outage_end / 1ms;
       }
     }
+  }
+}
+
+struct FastReclosingTest : BreakerTrackerTest {
+  struct Device {
+    Duration poll_period;
+    Duration contact_delay;
+    bool has_two_contacts = false;
+    bool has_counter = false;
+    Duration sample_delay = 40ms;
+    Duration outage_start{};
+    Duration outage_duration{};
+  };
+
+  /// Starts closed, moves at each of `movement_times`, and returns the tracker's movement count.
+  std::uint32_t run_movements(const Device& device, const std::vector<Duration>& movement_times) {
+    const auto count_movements_until = [&](Duration time) {
+      return std::ranges::upper_bound(movement_times, time) - movement_times.begin();
+    };
+    restart_tracker();
+    tracker.confirm_state({});
+    const Duration outage_end = device.outage_start + device.outage_duration;
+    for (Duration time = 0s; time < std::max(movement_times.back(), outage_end) + 6s;
+         time += sample_period) {
+      now += sample_period;
+      const bool has_load = count_movements_until(time - device.sample_delay) % 2 == 0;
+      tracker.add_measurement(now - device.sample_delay, {50, 1, has_load ? 2.0 : 0.0});
+      if (time % device.poll_period == 0s && (time < device.outage_start || time >= outage_end)) {
+        const auto count = count_movements_until(time - device.contact_delay);
+        const std::optional<std::uint16_t> counter = 7 + (count + 1) / 2;
+        tracker.add_reading(
+            now,
+            {count % 2 == 1, device.has_counter ? counter : std::nullopt, device.has_two_contacts},
+            device.poll_period);
+      }
+    }
+    return tracker.get_record().movement_count;
+  }
+
+  /// Returns the cases that are miscounted, for every device and phase of its polls. `intervals`
+  /// are between successive movements.
+  std::vector<std::string> list_errors(const std::vector<Duration>& intervals) {
+    std::vector<std::string> errors;
+    for (const Duration poll_period : {20ms, 100ms, 200ms, 380ms, 480ms, 580ms}) {
+      for (const Duration contact_delay : {0ms, 100ms, 300ms, 460ms}) {
+        for (Duration phase = 0s; phase < 2 * poll_period; phase += sample_period) {
+          std::vector<Duration> times = {2s + phase % poll_period};
+          for (const Duration interval : intervals) {
+            times.push_back(times.back() + interval);
+          }
+          const Device device{poll_period, contact_delay, phase >= poll_period};
+          if (const std::uint32_t count = run_movements(device, times); count != times.size()) {
+            errors.push_back(fmt::format("period {} ms, delay {} ms, phase {} ms: {} movements",
+                                         poll_period / 1ms, contact_delay / 1ms, phase / 1ms,
+                                         count));
+          }
+        }
+      }
+    }
+    return errors;
+  }
+};
+
+TEST_F(FastReclosingTest, CountsEveryOpeningOfASequenceOnce) {
+  for (const std::vector<Duration>& intervals :
+       std::vector<std::vector<Duration>>{{300ms},
+                                          {440ms},
+                                          {3s, 100ms},
+                                          {300ms, 100ms},
+                                          {300ms, 300ms},
+                                          {3s, 200ms, 300ms},
+                                          {300ms, 100ms, 300ms},
+                                          {300ms, 900ms, 300ms}}) {
+    EXPECT_THAT(list_errors(intervals), testing::IsEmpty()) << testing::PrintToString(intervals);
+  }
+}
+
+TEST_F(FastReclosingTest, CountsEveryOpeningOfRandomSequencesAndOutagesOnce) {
+  std::mt19937 random(1);
+  const auto draw_duration = [&](Duration min, Duration max) {
+    return min + static_cast<int>(random() % ((max - min) / sample_period + 1)) * sample_period;
+  };
+  for (int run = 0; run < 40'000; ++run) {
+    std::vector<Duration> times = {3s};
+    for (auto count = random() % 6; count > 0; --count) {
+      times.push_back(times.back() + draw_duration(times.size() % 2 == 1 ? 300ms : 80ms, 1500ms));
+    }
+    const Device device{.poll_period = random() % 2 == 0 ? 20ms : draw_duration(20ms, 400ms),
+                        .contact_delay = draw_duration(0ms, 460ms),
+                        .has_two_contacts = random() % 2 == 0,
+                        .has_counter = random() % 2 == 0,
+                        .sample_delay = draw_duration(20ms, 100ms),
+                        .outage_start = draw_duration(2s, 6s),
+                        .outage_duration = draw_duration(0s, 3s)};
+    ASSERT_EQ(run_movements(device, times), times.size()) << "run " << run;
   }
 }
 
@@ -833,6 +969,60 @@ TEST_F(PendingCommandTest, ManualTripAllowsForLateExecutionAndLateContacts) {
   }
 }
 
+TEST_F(PendingCommandTest, AutomaticTripExplainsOnlyAnOpeningWithinTheBreakersTimes) {
+  for (const Duration delay : {0ms, 40ms, 120ms, 160ms, 260ms}) {
+    disk.clear();
+    restart_tracker();
+    tracker.set_breaker_times({});
+    load_mw = 2;
+    start_tracker(false);
+    write_command();
+    run_for(delay);
+    run_loads({0}, 100ms);
+    EXPECT_EQ(read_opening(), delay == 40ms || delay == 120ms) << delay / 1ms;
+  }
+}
+
+TEST_F(PendingCommandTest, TripExplainsAnOpeningThatPrecedesItsSlowResponse) {
+  tracker.set_breaker_times({});
+  load_mw = 2;
+  start_tracker(false);
+  write_command(WriteResult::unanswered);
+  run_for(160ms);
+  run_loads({0}, 40ms);
+  tracker.set_write_result(now, WriteResult::acknowledged);
+  EXPECT_TRUE(read_opening());
+}
+
+TEST_F(PendingCommandTest, AutomaticRetryExplainsItsPromptOpening) {
+  tracker.set_breaker_times({});
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  poll_for(4s, false, 0);
+  write_command();
+  poll_for(60ms, false, 0);
+  load_mw = 0;
+  EXPECT_TRUE(read_opening());
+  save_record();
+  EXPECT_TRUE(accepts_close());
+}
+
+TEST_F(PendingCommandTest, LateOpeningWithNoMeasuredLoadClosesOnlyByName) {
+  for (const Duration delay : {100ms, 260ms}) {
+    disk.clear();
+    restart_tracker();
+    tracker.set_breaker_times({});
+    start_tracker(false);
+    write_command();
+    poll_for(delay, false, 0);
+    read_opening();
+    save_record();
+    EXPECT_EQ(accepts_close(), delay == 100ms);
+    EXPECT_TRUE(accepts_close(true));
+  }
+}
+
 using KnownIssueBreakerTracker = PendingCommandTest;
 
 TEST_F(KnownIssueBreakerTracker, DistinguishesALocalOpeningFromASimultaneousTrip) {
@@ -862,16 +1052,6 @@ TEST_F(KnownIssueBreakerTracker, IgnoresADownstreamInterruptionOfTheWholeLoadInA
   run_loads({0, 2}, 400ms);  // The breaker stays closed.
   poll_for(1s, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
-}
-
-TEST_F(KnownIssueBreakerTracker, RefusesToCloseAfterAReopeningBetweenTwoTimelyPolls) {
-  tracker.confirm_state({});
-  poll_for(1s, false);
-  poll_for(1s, true);
-  save_record();
-  run_for(400ms);  // The breaker closes and opens again.
-  poll_for(1s, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(accepts_close()), "");
 }
 
 TEST_F(KnownIssueBreakerTracker, IgnoresAFailedContactWithNoOtherEvidence) {

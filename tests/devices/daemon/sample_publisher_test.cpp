@@ -138,15 +138,17 @@ TEST_F(SamplePublisherTest, SuccessorKeepsCountsThatCannotBeSaved) {
   EXPECT_FALSE(successor.get_tracker(feeders[0]).get_status(now, now).is_saved);
 }
 
-TEST_F(SamplePublisherTest, OutageMakesAnOpenBreakerUnobservedAndAFailoverDoesNot) {
+TEST_F(SamplePublisherTest, OutageMakesAnOpenBreakerUnobservedAndAFailoverOnlyWithoutACounter) {
   advance_sample(feeders);
   advance_sample(feeders, true);
   EXPECT_EQ(relays[0].read_sample(now).value().unobserved_breakers, 0);
   BreakerBank successor(directory / "empty", peak_loads_mw);
   inherit_breaker_states(*layout, now, successor);
-  BreakerTracker tracker = successor.get_tracker(feeders[0]);
-  tracker.add_reading(now + 100ms, {true});
-  EXPECT_FALSE(tracker.get_record().is_unobserved);
+  for (const auto counter : {std::optional<std::uint16_t>(), std::optional<std::uint16_t>(1)}) {
+    BreakerTracker tracker = successor.get_tracker(feeders[0]);
+    tracker.add_reading(now + 100ms, {true, counter});
+    EXPECT_EQ(tracker.get_record().is_unobserved, !counter);
+  }
   now += 1s;
   advance_sample(feeders, true);
   EXPECT_EQ(relays[0].read_sample(now).value().unobserved_breakers & 1, 1);

@@ -265,13 +265,26 @@ TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpI
   EXPECT_TRUE(output.samples.at(2).measurements[1].is_valid());
 }
 
-using KnownIssueStreamSession = StreamSessionTest;
-
-TEST_F(KnownIssueStreamSession, RejectsASmallChangeOfScaleInASpontaneousStream) {
+TEST_F(StreamSessionTest, RejectsASmallChangeOfScaleInASpontaneousStream) {
   rows[0].stream.local_port = 4713;
   start_session();
   deliver_data(make_data());
   now += 3s;
+  output = {};
+  analog_kw = analog_kw * 6 / 5;
+  angle_rad += 0.001;
+  deliver_data(make_data());
+  deliver_data(make_data());
+  EXPECT_FALSE(output.samples.at(1).measurements[1].is_valid());
+}
+
+using KnownIssueStreamSession = StreamSessionTest;
+
+TEST_F(KnownIssueStreamSession, RejectsAChangeOfScaleThatTheLoadCouldHaveMadeInALongSilence) {
+  rows[0].stream.local_port = 4713;
+  start_session();
+  deliver_data(make_data());
+  now += 2min;
   output = {};
   analog_kw = analog_kw * 6 / 5;
   angle_rad += 0.001;

@@ -1,0 +1,53 @@
+#include "devices/breakers/cycle_reconciler.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace zomara {
+namespace {
+
+/// The measurement's window blurs the duration of a flow or an interruption by this much.
+constexpr Duration max_duration_error = 2 * sample_period;
+
+}  // namespace
+
+void CycleReconciler::add_sample(GridTime time, const CurrentMonitor& current,
+                                 std::optional<GridTime> opening_time) {
+  if (interruption_time_ == current.get_interruption_time()) {
+    return;
+  }
+  interruption_time_ = current.get_interruption_time();
+  settled_since_.reset();
+  min_state_duration_ = std::min(min_state_duration_, time - std::exchange(change_time_, time));
+  reclosing_count_ += has_new_interruption_ && opening_time ? 1 : 0;
+  has_new_interruption_ =
+      current.is_interruption_abrupt() && current.has_pulsed_since(GridTime(), sample_period);
+}
+
+bool CycleReconciler::add_poll(GridTime now, Duration interval, GridTime oldest_contact_time,
+                               bool has_moved) {
+  max_poll_interval_ = std::max(max_poll_interval_, interval);
+  const bool is_settled = !has_moved && change_time_ < oldest_contact_time;
+  settled_since_ = is_settled ? std::optional(settled_since_.value_or(now)) : std::nullopt;
+  return now - settled_since_.value_or(now) >= CurrentMonitor::max_sample_age;
+}
+
+std::uint32_t CycleReconciler::take_missed_openings(std::uint32_t movement_count) {
+  const std::uint32_t polled_count = (movement_count + 1) / 2;
+  const bool has_stayed_open = has_new_interruption_ && movement_count % 2 == 1;
+  // If a poll fell within every state, an interruption that none showed was downstream.
+  const bool may_have_missed_state = min_state_duration_ < max_poll_interval_ + max_duration_error;
+  const std::uint32_t operation_count =
+      initial_operation_count_ && may_have_missed_state
+          ? std::max(polled_count,
+                     *initial_operation_count_ + reclosing_count_ + (has_stayed_open ? 1 : 0))
+          : polled_count;
+  initial_operation_count_ = operation_count;
+  has_new_interruption_ = false;
+  reclosing_count_ = 0;
+  min_state_duration_ = Duration::max();
+  max_poll_interval_ = {};
+  return operation_count - polled_count;
+}
+
+}  // namespace zomara
