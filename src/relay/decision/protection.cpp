@@ -252,13 +252,14 @@ struct Protection::Implementation {
     if (!position || !may_follow_round(round, *position)) {
       return;
     }
-    tables.add_shed_amount(now.grid,
-                           std::max({0.0, step.mw - round_amount_mw,
-                                     bound_reach_mw(now, round) - tables.get_shed_amount_mw()}));
+    const double added_mw = std::max(0.0, step.mw - round_amount_mw);
+    const double absent_mw =
+        std::max(0.0, bound_reach_mw(now, round) - tables.get_shed_amount_mw() - added_mw);
+    tables.add_shed_amount(now.grid, added_mw + absent_mw);
     standalone.record_fleet_loss(
         {std::max(step.mw, round.reserved_mw() / ShedSchedule::cut_off_share), step.rule,
          step.onset_index, step.unit});
-    standalone.record_shed(sample_index, step.mw - round_amount_mw);
+    standalone.record_shed(sample_index, added_mw, absent_mw);
     round_amount_mw = std::max(round_amount_mw, step.mw);
     if (step.unit) {
       identifier.record_trip(step.unit, step.onset_index);

@@ -238,16 +238,16 @@ double StandaloneScheme::get_late_fall_hz() const {
                    emergency_share);
 }
 
-void StandaloneScheme::record_shed(SampleIndex index, double mw) {
-  if (mw > 0) {
-    sheds_mw_.emplace_back(index, mw);
+void StandaloneScheme::record_shed(SampleIndex index, double mw, double absent_mw) {
+  if (mw > 0 || absent_mw > 0) {
+    sheds_mw_.push_back({index, mw, absent_mw});
   }
 }
 
-double StandaloneScheme::sum_shed_mw(SampleIndex first) const {
+double StandaloneScheme::sum_shed_mw(SampleIndex first, double Shed::*part) const {
   double sum_mw = 0;
-  for (const auto& [index, mw] : sheds_mw_) {
-    sum_mw += index >= first ? mw : 0;
+  for (const Shed& shed : sheds_mw_) {
+    sum_mw += shed.index >= first ? shed.*part : 0;
   }
   return sum_mw;
 }
@@ -259,7 +259,7 @@ double StandaloneScheme::compute_load_mw(const StandaloneInputs& inputs, SampleI
 }
 
 SampleIndex StandaloneScheme::get_last_shed_index() const {
-  return sheds_mw_.empty() ? to_sample_index(distant_past) : sheds_mw_.back().first;
+  return sheds_mw_.empty() ? to_sample_index(distant_past) : sheds_mw_.back().index;
 }
 
 SwingModel StandaloneScheme::make_swing_model(const LossIdentifier& identifier,
@@ -274,7 +274,7 @@ void StandaloneScheme::read_sample(const Trace& trace, const SampleHistory& hist
   const SampleIndex now = trace.get_newest_index();
   falls_.read_sample(trace, history.opening_index);
   std::erase_if(sheds_mw_,
-                [&](const auto& shed) { return now - shed.first > ShedSchedule::overshoot_count; });
+                [&](const auto& shed) { return now - shed.index > ShedSchedule::overshoot_count; });
   if (!incident_) {
     return;
   }
@@ -393,7 +393,7 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     dropped_mw -= std::max(0.0, measure_surplus_mw(first - net_step_count));
   }
   if (dropped_mw < min_surplus_share * header.load_mw() ||
-      (!sheds_mw_.empty() && sheds_mw_.front().first < first)) {
+      (!sheds_mw_.empty() && sheds_mw_.front().index < first)) {
     dropped_mw = 0;
   }
   // The loss may then be that load's return.
@@ -433,7 +433,8 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     mw = std::max(mw / load_ratio,
                   std::min(mw, ShedSchedule::cut_off_share * posterior.compute_quantile_mw(0.5)));
   }
-  const double earlier_mw = sum_shed_mw(first);
+  // `mw` is a position in the table, and rounds have passed the absent relays' positions too.
+  const double earlier_mw = sum_shed_mw(first) + sum_shed_mw(first, &Shed::absent_mw);
   const double tabled = posterior.sum_probability(&LossComponent::is_tabled);
   // Only telemetry raises an earlier whole amount. The larger of two rough sizes is too large.
   if (is_fleet_absent &&

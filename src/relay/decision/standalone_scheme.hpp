@@ -47,8 +47,9 @@ class StandaloneScheme {
   std::optional<ShedStep> evaluate_rules(LossIdentifier& identifier,
                                          const StandaloneInputs& inputs);
 
-  /// A round of the fleet has added `mw`. The scheme records its own steps.
-  void record_shed(SampleIndex index, double mw);
+  /// A round of the fleet has added `mw`, and has reached `absent_mw` further in the table. That is
+  /// the load of relays that it does not count, which may open. The scheme records its own steps.
+  void record_shed(SampleIndex index, double mw, double absent_mw = 0);
 
   /// The fleet has begun to shed `loss`, whose `mw` is a rough size. Its servers may stop before
   /// they finish.
@@ -61,6 +62,12 @@ class StandaloneScheme {
   double get_late_fall_hz() const;
 
  private:
+  struct Shed {
+    SampleIndex index = 0;
+    double mw = 0;
+    double absent_mw = 0;
+  };
+
   std::optional<ShedStep> size_identified_loss(LossIdentifier& identifier,
                                                const StandaloneInputs& inputs);
   FallUrgency classify_fall(const Trace& trace, const SampleHistory& history) const;
@@ -82,14 +89,14 @@ class StandaloneScheme {
   }
   /// The tabled load, less what was shed before sample `onset`.
   double compute_load_mw(const StandaloneInputs& inputs, SampleIndex onset) const;
-  double sum_shed_mw(SampleIndex first) const;
+  double sum_shed_mw(SampleIndex first, double Shed::*part = &Shed::mw) const;
   SampleIndex get_last_shed_index() const;
 
   SystemOptions options_;
   ShedSchedule schedule_;
   FallTracker falls_;
   std::optional<StandaloneIncident> incident_;
-  std::vector<std::pair<SampleIndex, double>> sheds_mw_;  ///< The recent ones, oldest first.
+  std::vector<Shed> sheds_mw_;  ///< The recent ones, oldest first.
   std::optional<ShedStep> fleet_loss_;
   int low_count_ = 0;
   bool was_network_down_ = false;  ///< In an earlier incident, with no concentrator heard since.
