@@ -1,7 +1,9 @@
 #include <numbers>
+#include <optional>
 
 #include "command.hpp"
 #include "common/input/grid_files.hpp"
+#include "common/input/system_options.hpp"
 #include "sim/simulator/comparison.hpp"
 #include "simulator_option.hpp"
 
@@ -11,11 +13,13 @@ namespace {
 struct CompareArguments {
   std::filesystem::path simulator;
   std::string grid_directory;
-  double nominal_hz = 50;
+  std::optional<double> nominal_hz;
 };
 
 void print_comparisons(const CompareArguments& arguments) {
   const Grid grid = load_grid(arguments.grid_directory);
+  const double nominal_hz =
+      arguments.nominal_hz ? *arguments.nominal_hz : read_grid_nominal_hz(arguments.grid_directory);
   fmt::print(
       "                                  Nadir, Hz       Largest difference\n"
       "dispatch   unit        loss MW  built-in simulator  COI mHz  bus mHz  voltage pu  "
@@ -23,8 +27,8 @@ void print_comparisons(const CompareArguments& arguments) {
   for (const Dispatch& dispatch : grid.dispatches) {
     for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
       if (dispatch.output_mw[unit] > 0) {
-        const auto [built_in_nadir_hz, external_nadir_hz, difference] = compare_trip(
-            arguments.simulator, grid, dispatch, arguments.nominal_hz, to_id<UnitId>(unit));
+        const auto [built_in_nadir_hz, external_nadir_hz, difference] =
+            compare_trip(arguments.simulator, grid, dispatch, nominal_hz, to_id<UnitId>(unit));
         fmt::print("{:<10} {:<10} {:8.1f} {:9.3f} {:9.3f} {:8.2f} {:8.2f} {:11.5f} {:8.2f}\n",
                    dispatch.name, grid.units[unit].name, dispatch.output_mw[unit],
                    built_in_nadir_hz, external_nadir_hz, 1000 * difference.coi_hz,
@@ -42,9 +46,10 @@ void install_compare_command(CLI::App& app, int& /*exit_code*/) {
   add_simulator_option(*command, arguments->simulator)->required();
   command->add_option("--grid", arguments->grid_directory,
                       "Directory of grid files; default: the built-in grid");
-  command->add_option("--nominal-hz", arguments->nominal_hz, "Nominal frequency")
-      ->check(CLI::Range(40.0, 70.0))
-      ->capture_default_str();
+  command
+      ->add_option("--nominal-hz", arguments->nominal_hz,
+                   "Nominal frequency; default: that of the grid's deployment.toml, or 50")
+      ->check(CLI::Range(40.0, 70.0));
   command->callback([arguments] { print_comparisons(*arguments); });
 }
 

@@ -72,9 +72,10 @@ void check_steady_states(const Grid& grid, double nominal_hz) {
 
 int validate_grid(const ValidateArguments& arguments) {
   const Grid grid = load_grid(arguments.grid_directory);
-  const SystemOptions options = arguments.settings_path.empty()
-                                    ? SystemOptions()
-                                    : read_system_options(TomlTable::load(arguments.settings_path));
+  const SystemOptions options =
+      arguments.settings_path.empty()
+          ? make_default_options(read_grid_nominal_hz(arguments.grid_directory))
+          : read_system_options(TomlTable::load(arguments.settings_path));
   check_steady_states(grid, options.nominal_hz);
   GridReport report = summarize_grid(grid);
   report.text +=

@@ -71,6 +71,10 @@ void check_frequency_order(const SystemOptions& options, const TomlTable& table)
   }
 }
 
+double read_nominal_hz(const TomlTable& table) {
+  return table.get_number("nominal_hz", {40, 70}, SystemOptions().nominal_hz);
+}
+
 }  // namespace
 
 SystemOptions make_default_options(double nominal_hz) {
@@ -83,10 +87,17 @@ SystemOptions make_default_options(double nominal_hz) {
   return options;
 }
 
+double read_grid_nominal_hz(const std::filesystem::path& grid_directory) {
+  const std::filesystem::path path = grid_directory / "deployment.toml";
+  std::error_code ignored_error;  // Loading the grid reports an unreadable directory.
+  return grid_directory.empty() || !std::filesystem::exists(path, ignored_error)
+             ? SystemOptions().nominal_hz
+             : read_nominal_hz(TomlTable::load(path).get_table("system"));
+}
+
 SystemOptions read_system_options(const TomlTable& root) {
   const TomlTable table = root.get_table("system");
-  SystemOptions options =
-      make_default_options(table.get_number("nominal_hz", {40, 70}, SystemOptions().nominal_hz));
+  SystemOptions options = make_default_options(read_nominal_hz(table));
   options.scheme = to_id<Scheme>(root.get_choice("scheme", scheme_names, 0));
   visit_options(options, [&]<typename Value>(std::string_view key, Value& value) {
     if constexpr (std::is_same_v<Value, bool>) {

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "common/core/error.hpp"
+#include "common/input/system_options.hpp"
 #include "common/input/toml_table.hpp"
 #include "sim/plant/plant.hpp"
 #include "sim/sweep/corner_cases_profile.hpp"
@@ -329,6 +330,9 @@ Scenario make_base_scenario(const SystemUnderTest& system) {
       throw InputError("--set must be KEY=VALUE, got \"{}\"", assignment);
     }
     text += fmt::format("{}{}\n", assignment.find('.') < separator ? "" : "system.", assignment);
+  }
+  if (text.find("nominal_hz") == std::string::npos) {
+    text += fmt::format("system.nominal_hz = {}\n", read_grid_nominal_hz(system.grid_directory));
   }
   text += fmt::format("duration_s = 1\nscheme = {}\n", quote_toml_string(system.scheme));
   if (!system.grid_directory.empty()) {

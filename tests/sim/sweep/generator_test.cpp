@@ -84,6 +84,16 @@ TEST(Generator, EveryProfileDrawsValidScenariosForASmallGrid) {
   }
 }
 
+TEST(Generator, TakesTheNominalFrequencyFromTheGridsDeploymentUnlessItIsSet) {
+  SystemUnderTest system{.grid_directory = ZOMARA_SOURCE_DIRECTORY "/examples/small-island"};
+  const Scenario scenario = generate_scenario(Profile::protection, make_base_scenario(system), 1);
+  EXPECT_EQ(scenario.options.nominal_hz, 60);
+  EXPECT_EQ(scenario.plant.nominal_hz, 60);
+  system.assignments = {"nominal_hz=50"};
+  EXPECT_EQ(make_base_scenario(system).options.nominal_hz, 50);
+  EXPECT_EQ(make_base_scenario({}).options.nominal_hz, 50);
+}
+
 TEST(Generator, DrawsDependOnTheSeedAndNotOnTheOptions) {
   const Scenario base = make_base_scenario({});
   const Scenario other_base =
