@@ -11,7 +11,7 @@ No option here was chosen by measurement.
 | The leader commits one record for each alarm, and each coordinator merges its own conditions in | Show only committed alarms | A store outage must raise alarms too. They are committed after it ends |
 | A history of occurrences, merged within 10 s while unacknowledged | A log of raise and clear events | A shed spreads over several evaluations, and one intermittent relay would fill the history |
 | A bitmap of active feeders, and 100 names | The list of feeders | Four alarms over 50,000 feeders are 25 kB instead of 530 kB in each write |
-| Conditions of the first 15 s are shown but not committed, unless a measurement dates them | Commit everything | Every start would leave alarms for nodes that were not up yet |
+| Conditions of the first 15 s are shown, and committed when they clear or start-up ends, unless a measurement dates them | Commit everything | Every start would leave alarms for nodes that were not up yet |
 | `shed_mw` includes last known load, and new keys say how much | A separate total only | Existing clients and metrics would keep showing the wrong zero |
 | After a restart, the committed `load_shed` alarm supplies unread positions | The event log | The log has no closings |
 | The CSV's byte-order mark is requested, as the console does | Always send it | It changes the first column's name for existing scripts |

@@ -22,6 +22,7 @@ constexpr Duration merge_interval = 10s;
 /// A leader commits a change of a condition within this time.
 constexpr Duration max_commit_delay = 2s;
 constexpr std::size_t max_stored_feeder_count = 100;
+constexpr const char* startup_acknowledger = "(start-up)";
 
 std::string encode_bitmap(const std::vector<FeederId>& feeders) {
   std::vector<unsigned char> bytes(feeders.empty() ? 0 : to_index(feeders.back()) / CHAR_BIT + 1);
@@ -140,7 +141,8 @@ void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool 
     } else if (!has_own_time) {
       alarm.raised_time = now;
     }
-    conditions.push_back({std::move(alarm), has_own_time || !is_starting_});
+    conditions.push_back({std::move(alarm), has_own_time || !is_starting_,
+                          now - start_time_ >= min_startup_duration});
   }
   for (Condition& previous : conditions_) {
     if (std::ranges::count(conditions, previous.id, &Alarm::id) == 0) {
@@ -172,10 +174,14 @@ AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& com
                                                     Predicate may_raise) const {
   Update update{committed};
   for (const Condition& condition : conditions_) {
-    if (!may_raise(condition)) {
+    stored::AlarmRecord* record = find_record(update.alarms, condition.id);
+    // It enters the history without an operator's acknowledgement, so it replaces no listed alarm.
+    const bool has_cleared_in_startup = !condition.is_recordable && condition.was_listed &&
+                                        !condition.is_active() &&
+                                        (record == nullptr || !is_listed(*record));
+    if (!may_raise(condition) && !has_cleared_in_startup) {
       continue;
     }
-    stored::AlarmRecord* record = find_record(update.alarms, condition.id);
     const bool is_new = record != nullptr && is_raised_again(condition, *record);
     if (is_new && (record->acknowledged_ns() != 0 ||
                    condition.raised_time - to_grid_time(record->raised_ns()) > merge_interval)) {
@@ -188,6 +194,10 @@ AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& com
     record = record != nullptr ? record : update.alarms.add_entries();
     if (is_new || record->raised_ns() == 0) {
       record_raising(condition, *record);
+      if (has_cleared_in_startup) {
+        record->set_acknowledged_by(startup_acknowledger);
+        record->set_acknowledged_ns(to_nanoseconds(condition.cleared_time));
+      }
     }
     if (condition.is_active()) {
       record->clear_cleared_ns();
@@ -225,8 +235,7 @@ void AlarmMonitor::Update::append_to(const stored::AlarmList& committed, WriteBa
 
 std::vector<Alarm> AlarmMonitor::rank_alarms(const stored::AlarmList& committed) const {
   const Update update = merge_conditions(committed, [&](const Condition& condition) {
-    return condition.is_recordable ||
-           (condition.is_active() && evaluation_time_ - start_time_ >= min_startup_duration);
+    return condition.is_recordable || (condition.is_active() && condition.was_listed);
   });
   std::vector<Alarm> alarms;
   for (const stored::AlarmRecord& record : update.alarms.entries()) {

@@ -52,6 +52,7 @@ class AlarmMonitor {
   struct Condition : Alarm {
     /// False if it has held only during start-up, when other nodes are not running yet.
     bool is_recordable = false;
+    bool was_listed = false;  ///< `rank_alarms` has listed it, even if it is not recordable.
     /// Of the first write that was seen after it cleared. After an outage that is only an election.
     GridTime next_commit_time;
   };

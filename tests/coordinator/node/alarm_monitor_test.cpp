@@ -186,6 +186,32 @@ TEST_F(AlarmLifecycle, CommittedAlarmDoesNotProlongStartUp) {
   EXPECT_FALSE(get_alarm("relay_sensor").is_active());
 }
 
+TEST_F(AlarmLifecycle, AlarmThatClearsDuringStartUpIsRecordedAndNeedsNoAcknowledgement) {
+  feeders[1].is_reporting = false;
+  restart_all_nodes();
+  run_for(5s);
+  feeders[2].alarms = wire::RELAY_ALARM_SENSOR;
+  run_for(2s);
+  feeders[2].alarms = 0;
+  run_for(2s);
+  feeders[1].is_reporting = true;
+  run_for(20s);
+  EXPECT_THAT(get_follower().get_latched_alarms(), IsEmpty());
+  const CommittedState& state = get_follower().get_state();
+  for (const auto& [id, feeder] :
+       {std::pair("relay_unreachable", 1), std::pair("relay_sensor", 2)}) {
+    const auto record =
+        std::ranges::find(state.alarms.entries(), id, &stored::AlarmRecord::alarm_id);
+    ASSERT_NE(record, state.alarms.entries().end()) << id;
+    EXPECT_THAT(record->feeders(), testing::ElementsAre(feeder));
+    EXPECT_GT(record->cleared_ns(), record->raised_ns());
+    EXPECT_EQ(record->acknowledged_by(), "(start-up)");
+  }
+  simulate_relay_fault(wire::RELAY_ALARM_SENSOR, 1s);
+  EXPECT_FALSE(get_alarm("relay_sensor").is_acknowledged);
+  EXPECT_EQ(get_follower().get_state().alarm_history.size(), 1);
+}
+
 TEST_F(AlarmLifecycle, StuckBreakerIsRecordedDuringStartUp) {
   restart_all_nodes();
   simulate_relay_fault(wire::RELAY_ALARM_BREAKER_STUCK, 5s);
