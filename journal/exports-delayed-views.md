@@ -18,8 +18,8 @@ s.
 | Untimed, after them | 1.65, 0.35 s | 1.56, 0.44 s |
 
 The last row exceeded the leader's lease of 1.2 s: each incident looked up each untimed entry's predecessor in a map. The scan now
-keeps each feeder's last entry, and a lost load's table is found by binary search. No test may time this.
+keeps each feeder's last entry, and a lost load's table is found by binary search. A test counts the lookups; the binary search has none.
 
 **Cost.** Simultaneous exports take longer. One export still blocks the thread for about 0.5 s.
 
-**Tests.** `RequestQueueTest.ViewsAlternateWithTheReadsOfAllAccounts`.
+**Tests.** `RequestQueueTest.ViewsAlternateWithTheReadsOfAllAccounts`, `IncidentScan.*`.
