@@ -25,6 +25,10 @@ std::optional<double> select_value(bool has_value, double value) {
   return has_value ? std::optional(value) : std::nullopt;
 }
 
+std::string format_utc(GridTime time) {
+  return fmt::format("{:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(time.time_since_epoch() / 1s));
+}
+
 ReportedOpening describe_opening(const ApiRequest& request, const LogEntry& entry, GridTime onset) {
   const wire::LogRecord& record = entry.record;
   const auto load = find_opening_load(request.coordinator.get_state().tables, entry);
@@ -73,11 +77,21 @@ std::optional<ReportedReason> describe_reason(const Grid& grid, const wire::LogR
                         reason.unavailable_mw()};
 }
 
+std::optional<GridTime> find_undated_onset(const stored::Incident& stored,
+                                           const IncidentReport& incident) {
+  const auto opening = std::ranges::find_if(incident.openings, [](const ReportedOpening& entry) {
+    return entry.is_timed || entry.command_time_s;
+  });
+  return find_onset_lower_bound(
+      stored, opening == incident.openings.end()
+                  ? GridTime::max()
+                  : to_grid_time(stored.onset_ns()) +
+                        from_seconds(opening->command_time_s.value_or(opening->time_s)));
+}
+
 IncidentReport summarize_incident(const ApiRequest& request, const stored::Incident& stored) {
   const GridTime onset = to_grid_time(stored.onset_ns());
-  IncidentReport incident{
-      fmt::format("Onset at {:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(onset.time_since_epoch() / 1s)),
-      summarize_trace(stored).nadir_hz};
+  IncidentReport incident{"Onset at " + format_utc(onset), summarize_trace(stored).nadir_hz};
   for (const stored::UnitLoss& loss : stored.losses()) {
     // Telemetry dates a loss only to one scan.
     const Duration delay(loss.reported_ns() - stored.losses(0).reported_ns());
@@ -87,6 +101,10 @@ IncidentReport summarize_incident(const ApiRequest& request, const stored::Incid
   for (const LogEntry* entry :
        list_incident_openings(request.coordinator.get_state().log, stored)) {
     incident.openings.push_back(describe_opening(request, *entry, onset));
+  }
+  if (const auto earliest_onset = find_undated_onset(stored, incident)) {
+    incident.title =
+        fmt::format("Onset between {} and {}", format_utc(*earliest_onset), format_utc(onset));
   }
   return incident;
 }

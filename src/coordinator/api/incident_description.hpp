@@ -12,6 +12,10 @@ std::optional<ReportedReason> describe_reason(const Grid& grid, const wire::LogR
 /// Returns the nadir, the losses and the openings, without the trace and the ranking.
 IncidentReport summarize_incident(const ApiRequest& request, const stored::Incident& stored);
 
+/// As `find_onset_lower_bound`, with the openings of `incident`, the summary of `stored`.
+std::optional<GridTime> find_undated_onset(const stored::Incident& stored,
+                                           const IncidentReport& incident);
+
 IncidentReport describe_incident(const ApiRequest& request, const stored::Incident& stored);
 
 /// Returns, by feeder, the time up to which every opening is known to be committed.

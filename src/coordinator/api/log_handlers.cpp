@@ -46,23 +46,25 @@ Json encode_incident(const ApiRequest& request, const stored::Incident& incident
     return {{"unit", grid.units.at(loss.unit()).name},
             {"output_mw", round_value(loss.output_mw())}};
   };
-  return {{"id", incident.id()},
-          {"onset_s", encode_time(incident.onset_ns())},
-          {"end_s", encode_time(incident.end_ns())},
-          {"table_version", incident.table_version()},
-          {"nadir_hz", round_value(trace.nadir_hz.value_or(NAN))},
-          {"peak_hz", round_value(trace.peak_hz.value_or(NAN))},
-          {"is_ongoing", &incident == &request.coordinator.get_state().open_incident},
-          {"is_trace_complete", trace.is_complete},
-          {"is_log_complete",
-           list_unconfirmed_feeders(request.coordinator.get_state(), incident, confirmation_times)
-               .empty()},
-          {"losses", encode_array(incident.losses(), encode_loss)},
-          {"opening_count", report.openings.size()},
-          {"shed_mw", round_value(shed.mw)},
-          {"estimated_count", shed.estimated_count},
-          {"unknown_count", shed.unknown_count},
-          {"customer_count", customer_count}};
+  return {
+      {"id", incident.id()},
+      {"onset_s", encode_time(incident.onset_ns())},
+      {"earliest_onset_s", encode_time(find_undated_onset(incident, report).value_or(GridTime()))},
+      {"end_s", encode_time(incident.end_ns())},
+      {"table_version", incident.table_version()},
+      {"nadir_hz", round_value(trace.nadir_hz.value_or(NAN))},
+      {"peak_hz", round_value(trace.peak_hz.value_or(NAN))},
+      {"is_ongoing", &incident == &request.coordinator.get_state().open_incident},
+      {"is_trace_complete", trace.is_complete},
+      {"is_log_complete",
+       list_unconfirmed_feeders(request.coordinator.get_state(), incident, confirmation_times)
+           .empty()},
+      {"losses", encode_array(incident.losses(), encode_loss)},
+      {"opening_count", report.openings.size()},
+      {"shed_mw", round_value(shed.mw)},
+      {"estimated_count", shed.estimated_count},
+      {"unknown_count", shed.unknown_count},
+      {"customer_count", customer_count}};
 }
 
 }  // namespace

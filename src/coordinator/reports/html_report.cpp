@@ -187,15 +187,17 @@ std::string format_incident(const IncidentReport& incident, const Grid& grid,
     losses += fmt::format("{} lost {:.1f} MW. ", loss.source, loss.mw);
   }
   return fmt::format(
-      "<h2>{}</h2>\n<p>{}{} feeders opened and shed {} MW. The nadir was {}.</p>\n"
+      "<h2>{}</h2>\n<p>{}{} feeders opened and shed {} MW.{} The nadir was {}.</p>\n"
       "<h3>Frequency</h3>{}\n<h3>Estimates and shed load</h3>{}\n<h3>Shed by tariff</h3>{}\n"
       "<h3>Relays that failed to act</h3>{}\n<h3>Sequence of openings</h3>{}\n"
       "<h3>Why each feeder opened</h3>{}\n<h3>Why the next rank stayed closed</h3><p>{}</p>\n",
       escape_html(incident.title), escape_html(losses), incident.openings.size(),
-      format_total_mw(incident.sum_shed_load()), format_nadir(incident),
-      format_frequency_chart(incident, options), format_estimate_chart(incident),
-      format_tariffs(incident, grid), format_skipped_relays(incident, grid),
-      format_openings(incident, grid), format_reasons(incident, grid),
+      format_total_mw(incident.sum_shed_load()),
+      incident.unconfirmed_feeders.empty() ? "" : " The log may lack others.",
+      format_nadir(incident), format_frequency_chart(incident, options),
+      format_estimate_chart(incident), format_tariffs(incident, grid),
+      format_skipped_relays(incident, grid), format_openings(incident, grid),
+      format_reasons(incident, grid),
       escape_html(incident.explain_next_rank(grid).value_or("No opening has a recorded bound.")));
 }
 

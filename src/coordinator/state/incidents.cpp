@@ -64,6 +64,26 @@ GridTime get_earliest_onset(const stored::Incident& incident) {
                                : incident.onset_ns());
 }
 
+std::optional<GridTime> find_onset_lower_bound(const stored::Incident& incident,
+                                               GridTime first_opening_time) {
+  const GridTime onset = to_grid_time(incident.onset_ns());
+  const GridTime earliest_onset = get_earliest_onset(incident);
+  if (earliest_onset == onset || first_opening_time <= onset + onset_tolerance) {
+    return std::nullopt;
+  }
+  const wire::FrequencyTrace& trace = incident.trace();
+  GridTime covered_until = earliest_onset;
+  for (int index = 0; index < trace.min_hz_size(); ++index) {
+    const GridTime time = to_grid_time(trace.first_sample_ns()) + index * sample_period;
+    if (std::isfinite(trace.min_hz(index)) && time - covered_until <= max_sample_gap) {
+      covered_until = std::max(covered_until, time);
+    }
+  }
+  return covered_until < onset || incident.onset_ns() == incident.losses(0).reported_ns()
+             ? std::optional(earliest_onset)
+             : std::nullopt;
+}
+
 std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
                                                     const stored::Incident& incident) {
   const GridTime begin = to_grid_time(incident.onset_ns()) - onset_tolerance;

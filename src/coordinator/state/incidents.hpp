@@ -18,6 +18,11 @@ std::vector<const stored::Incident*> list_stored_incidents(const CommittedState&
 /// Returns the onset or, if earlier, the last telemetry before the first unit loss.
 GridTime get_earliest_onset(const stored::Incident& incident);
 
+/// Returns `get_earliest_onset` if neither samples nor a timed opening date the first unit loss.
+/// The stored onset is then only the latest possible time.
+std::optional<GridTime> find_onset_lower_bound(const stored::Incident& incident,
+                                               GridTime first_opening_time);
+
 /// Returns the openings that `incident` caused, in time order.
 std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
                                                     const stored::Incident& incident);

@@ -86,6 +86,7 @@ Json list_reservations(const Json& incident) {
   Json notes = Json::array();
   for (const auto& [applies, pattern] :
        {std::pair<bool, const char*>{incident.at("is_ongoing"), "in progress"},
+        {!incident.value("earliest_onset_s", Json()).is_null(), "onset may be earlier"},
         {!incident.at("is_ongoing") && !incident.at("is_trace_complete"), "samples missing"},
         {!incident.at("is_log_complete"), "log incomplete"},
         {incident.at("estimated_count") != 0, "{estimated_count} loads estimated"},
@@ -208,7 +209,9 @@ std::string format_incident(const Json& detail) {
          format_table(flatten_reasons(detail.at("openings")),
                       {"opened_s", "feeder", "load_mw", "rule", "unit", "bound_mw", "rank",
                        "preceding_mw", "unavailable_mw", "table_version"},
-                      "No feeder opened.") +
+                      detail.at("incident").at("is_log_complete") == true
+                          ? "No feeder opened."
+                          : "No opening is known, and the log may lack some.") +
          format_fields(detail.at("next_rank").is_null() ? "" : "\n{next_rank}\n", detail);
 }
 

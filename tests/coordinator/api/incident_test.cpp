@@ -44,6 +44,31 @@ TEST_F(IncidentApi, WithoutSamplesOfTheTripHasNoNadirAndNoVerdict) {
   EXPECT_THAT(read_report(), HasSubstr("The nadir was not recorded"));
 }
 
+TEST_F(IncidentApi, OnsetIsAnIntervalIfNoSampleOrOpeningDatesTheTrip) {
+  is_fleet_connected = false;
+  has_plant = false;
+  advance_time(5s);
+  const double trip_s = to_seconds(now.grid.time_since_epoch());
+  output_mw.back() = 0;
+  advance_time(25s);
+  is_fleet_connected = true;
+  has_plant = true;
+  advance_time(15s);
+  EXPECT_THAT(read_report(), HasSubstr("Onset between"));
+  const Json incident = read_incident();
+  EXPECT_LT(incident.at("earliest_onset_s").get<double>(), trip_s);
+  EXPECT_GT(incident.at("onset_s").get<double>(), trip_s);
+}
+
+TEST_F(IncidentApi, OnsetIsExactIfSamplesDateTheTrip) {
+  frequency_hz = 49.7F;
+  advance_time(1s);  // The fixture dates its telemetry 1 s back.
+  output_mw.back() = 0;
+  advance_time(3s);
+  EXPECT_THAT(read_report(), HasSubstr("Onset at"));
+  EXPECT_TRUE(read_incident().at("earliest_onset_s").is_null());
+}
+
 TEST_F(IncidentApi, RecoveryIsTimedFromTheOnsetAndNotFromTheTelemetry) {
   has_plant = false;
   output_mw.back() = 0;

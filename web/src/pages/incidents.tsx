@@ -36,6 +36,11 @@ function formatExtreme(
   return (incident.is_trace_complete ? "" : `${bound} `) + formatNumber(frequencyHz, 3);
 }
 
+/** If only telemetry dates the loss, `onset_s` is its latest possible time. */
+function formatOnset(incident: Schemas["Incident"]) {
+  return (incident.earliest_onset_s ? "≤ " : "") + formatTime(incident.onset_s, "ms");
+}
+
 function makeColumns(selectIncident: (id: number) => void): Column<Schemas["Incident"]>[] {
   return [
     {
@@ -46,7 +51,7 @@ function makeColumns(selectIncident: (id: number) => void): Column<Schemas["Inci
         </button>
       ),
     },
-    { title: "Onset (UTC)", width: "15em", renderCell: (row) => formatTime(row.onset_s, "ms") },
+    { title: "Onset (UTC)", width: "15em", renderCell: formatOnset },
     {
       title: "State",
       renderCell: (row) => (row.is_ongoing ? <Badge severity="advisory">ongoing</Badge> : "ended"),
