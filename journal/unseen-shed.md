@@ -9,7 +9,7 @@
   reachable one. The fall after a restore's own step is exempt. All 6 are now refused.
 - **Rejected:** Counting every fall. Line faults and load switching would demand field checks of substations that cannot have shed.
 - **A model tester broke the first version:** each swing of an oscillation voided the field checks, so no restore was possible. A fall within
-  16 s of another no longer counts (`OscillationWithinTheSteadyBandNeedsOnlyOneFieldCheck`), so such a shed is still missed during an oscillation.
-- **Cost:** A line fault can demand a new field check of such substations. A leader that restarted within a minute of the fall has not seen it.
+  16 s of another no longer counts (`OscillationWithinTheSteadyBandNeedsOnlyOneFieldCheck`). [masked-fall.md](masked-fall.md) refines that.
+- **Cost:** A line fault can demand a new field check of such substations.
 - **Tests:** `FallOfFrequencyNeedsAReadingOfUnreachableFeedersThatRankFirst`,
   `RestoreNeedsTheCheapestBreakersReadAfterAFallWithinTheSteadyBand`.

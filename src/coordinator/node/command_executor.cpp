@@ -156,12 +156,19 @@ bool is_audit_full(const Observations& node, const OperatorCommand& command) {
 CommandEffect apply_new_command(const Observations& node, const OperatorCommand& command,
                                 GridTime now, CommandEffect effect) {
   const CommittedState& state = node.get_state();
-  if (const stored::AuditEntry* later = find_superseding_command(state, effect.outcome)) {
+  const ActionVisitor visitor{node, command.operator_name, now, effect};
+  const stored::AuditEntry* later = find_superseding_command(state, effect.outcome);
+  if (later == nullptr) {
+    std::visit(visitor, command.action);
+  } else if (effect.outcome.kind() == stored::COMMAND_ABORT &&
+             is_running(node.switching.manual_shed()) &&
+             find_superseding_audit_entry(state, effect.outcome) == nullptr) {
+    // The later restore only suspends the shed, which would resume if that is refused.
+    visitor(SwitchingCommand(AbortCommand{.keeps_restore = true}));
+  } else {
     set_outcome(effect.outcome, "superseded",
                 fmt::format("This command was delayed, and would undo a later one by {}: {}.",
                             later->operator_name(), later->description()));
-  } else {
-    std::visit(ActionVisitor{node, command.operator_name, now, effect}, command.action);
   }
   const bool is_trim = std::holds_alternative<TrimCommand>(command.action);
   if (!(is_trim && effect.outcome.is_accepted()) && is_audit_full(node, command)) {

@@ -67,7 +67,12 @@ bool is_after_issue(const stored::AuditEntry& command, GridTime time) {
 const stored::AuditEntry* find_superseding_command(const CommittedState& state,
                                                    const stored::AuditEntry& command) {
   const auto* pending = find_superseding_entry(state.pending_requests.entries(), command);
-  return pending != nullptr ? pending : find_superseding_entry(state.audit, command);
+  return pending != nullptr ? pending : find_superseding_audit_entry(state, command);
+}
+
+const stored::AuditEntry* find_superseding_audit_entry(const CommittedState& state,
+                                                       const stored::AuditEntry& command) {
+  return find_superseding_entry(state.audit, command);
 }
 
 }  // namespace zomara

@@ -12,4 +12,8 @@ bool is_after_issue(const stored::AuditEntry& command, GridTime time);
 const stored::AuditEntry* find_superseding_command(const CommittedState& state,
                                                    const stored::AuditEntry& command);
 
+/// As `find_superseding_command`, but ignores restores that have no answer yet.
+const stored::AuditEntry* find_superseding_audit_entry(const CommittedState& state,
+                                                       const stored::AuditEntry& command);
+
 }  // namespace zomara

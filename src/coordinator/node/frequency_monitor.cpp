@@ -8,7 +8,6 @@
 #include <fmt/core.h>
 
 #include "common/core/median.hpp"
-#include "coordinator/switching/context.hpp"
 #include "coordinator/tables/fleet_state.hpp"
 
 namespace zomara {
@@ -20,9 +19,6 @@ constexpr double max_plausible_deviation_share = 0.08;
 constexpr Duration mismatch_delay = 2s;
 
 constexpr Duration rocof_window = 500ms;
-
-/// A slower oscillation within the steady band does not reach `min_fall_rate_per_s`.
-constexpr Duration max_swing_period = 16s;
 
 /// A step of half a percent of the load moves frequency by this share of the steady band within
 /// `step_window`. A change of load that dispatch follows moves it by half as much.
@@ -69,11 +65,6 @@ bool FrequencyMonitor::add_trace(GridTime now, std::uint32_t concentrator,
     merge_point({time.time_since_epoch() / sample_period, std::uint64_t{1} << concentrator % 64,
                  trace.mean_hz(index), trace.min_hz(index), trace.max_hz(index),
                  trace.mean_voltage_pu(index), trace.min_voltage_pu(index)});
-    if (get_rocof_hz_per_s() < -min_fall_rate_per_s * nominal_hz_) {
-      const GridTime fall_time(newest_sample_ * sample_period);
-      last_fall_ = fall_time - falling_time_ > max_swing_period ? fall_time : last_fall_;
-      falling_time_ = fall_time;
-    }
   }
   if (trace.steady_since_ns() != 0) {
     monitor.add_witness(to_grid_time(trace.steady_since_ns()), time);
@@ -83,7 +74,10 @@ bool FrequencyMonitor::add_trace(GridTime now, std::uint32_t concentrator,
 
 void FrequencyMonitor::merge_point(const Point& point) {
   first_sample_ = first_sample_ == 0 ? point.sample : first_sample_;
-  newest_sample_ = std::max(newest_sample_, point.sample);
+  if (point.sample > newest_sample_) {
+    newest_sample_ = point.sample;
+    fall_detector_.add_sample(GridTime(point.sample * sample_period), point.mean_hz);
+  }
   Point& merged = points_[point.sample % points_.size()];
   if (point.sample > merged.sample) {
     merged = point;

@@ -7,6 +7,7 @@
 
 #include "common/core/steady_monitor.hpp"
 #include "common/protocol/field.pb.h"
+#include "coordinator/node/fall_detector.hpp"
 
 namespace zomara {
 
@@ -40,8 +41,7 @@ class FrequencyMonitor {
   /// Returns nothing without a current trace.
   std::optional<GridTime> get_steady_since(GridTime now) const;
   std::optional<GridTime> get_last_excursion() const;
-  /// Returns `SwitchingContext::last_fall`.
-  GridTime get_last_fall() const { return last_fall_; }
+  const FallDetector& get_fall_detector() const { return fall_detector_; }
 
  private:
   struct Point {
@@ -66,8 +66,7 @@ class FrequencyMonitor {
   std::vector<Point> points_;  ///< A ring, by sample.
   std::int64_t first_sample_ = 0;
   std::int64_t newest_sample_ = 0;
-  GridTime last_fall_;
-  GridTime falling_time_;            ///< Of the newest sample of any fall, also a recurring one.
+  FallDetector fall_detector_{nominal_hz_};
   GridTime deenergized_time_;        ///< Of the newest sample in which no bus had a frequency.
   Duration implausible_duration_{};  ///< Of the samples since one agreed with `nominal_hz_`.
 };

@@ -299,7 +299,7 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.rocof_hz_per_s = frequency.get_rocof_hz_per_s();
   context.steady_since = frequency.get_steady_since(now);
   context.last_incident = frequency.get_last_excursion();
-  context.last_fall = frequency.get_last_fall();
+  frequency.get_fall_detector().describe_falls(context);
   context.is_store_rolled_back = get_state().is_rolled_back();
   context.loss_mark = get_state().loss_mark;
   add_feeders(fleet, get_state(), context);

@@ -26,7 +26,9 @@ struct RestoreCommand {
 };
 
 /// Ends the running restore or manual shed.
-struct AbortCommand {};
+struct AbortCommand {
+  bool keeps_restore = false;  ///< The leader sets it if the restore was issued later.
+};
 
 struct ManualShedCommand {
   double mw = 0;

@@ -16,6 +16,12 @@ namespace zomara {
 /// in the steady band.
 inline constexpr double min_fall_rate_per_s = 0.0016;
 
+/// One sample of a fall of frequency.
+struct FrequencyFall {
+  GridTime time;
+  double rate_per_s = 0;  ///< In shares of the nominal frequency. It is infinite after a gap.
+};
+
 /// What the coordinator knows about one feeder.
 struct SwitchingFeeder {
   bool is_known = false;            ///< A reachable relay reads the breaker.
@@ -64,9 +70,11 @@ struct SwitchingContext {
   std::optional<GridTime> last_incident;
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
   std::string loss_mark;              ///< Changes with each accepted loss of stored writes.
-  /// When frequency last began to fall faster than `min_fall_rate_per_s`, or the epoch. Only the
-  /// first swing of an oscillation counts.
+  /// When frequency last fell faster than `min_fall_rate_per_s`, or was unobserved. In an
+  /// oscillation, only a departure from the earlier swings counts.
   GridTime last_fall;
+  std::vector<FrequencyFall> recent_falls;  ///< Such samples, from 4 s before `last_fall`.
+  GridTime last_swing;                      ///< The newest fall, also of a recurring swing.
 
   const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }
 };

@@ -48,27 +48,69 @@ void add_unreachable_substations(const SwitchingContext& context, Interlock& int
   }
 }
 
-/// Returns the time of a loss for which only unreachable substations may have shed, or the epoch.
-/// If it matches no unit, its only trace is a brief fall of frequency.
-GridTime find_unseen_shed(const SwitchingContext& context, const wire::SwitchingState& state) {
-  if (context.last_fall <=
-      to_grid_time(state.restore().last_switched_ns()) + max_pickup_fall_time) {
-    return {};
-  }
+/// True if unreachable feeders could shed a loss alone. If that matches no unit, its only trace is
+/// a brief fall of frequency.
+bool may_shed_unseen(const SwitchingContext& context) {
   double unseen_mw = 0;  // It is ranked before every feeder that would have opened visibly.
   for (const FeederId id : context.ranking) {
     const SwitchingFeeder& feeder = context[id];
-    if (feeder.breaker.is_open || feeder.is_blocked || feeder.is_stuck || feeder.load_mw <= 0 ||
+    // A restarted coordinator has no load for a feeder that it has not heard.
+    const double load_mw =
+        feeder.load_mw == 0 && !feeder.is_known ? (*context.grid)[id].peak_mw : feeder.load_mw;
+    if (feeder.breaker.is_open || feeder.is_blocked || feeder.is_stuck || load_mw <= 0 ||
         !(*context.grid)[id].is_sheddable) {
       continue;
     }
     if (feeder.is_known && feeder.is_relay_reachable) {
       break;
     }
-    unseen_mw += feeder.is_known ? 0 : feeder.load_mw;
+    unseen_mw += feeder.is_known ? 0 : load_mw;
   }
   const double min_loss_mw = 2 * context.kinetic_energy_mw_s * min_fall_rate_per_s;
-  return unseen_mw > std::max(min_loss_mw, max_load_switching_mw) ? context.last_fall : GridTime();
+  return unseen_mw > std::max(min_loss_mw, max_load_switching_mw);
+}
+
+/// True if `fall` is steeper than the restore's recent steps explain. Governors arrest the fall of
+/// a step, so its rate declines over the last two thirds of `max_pickup_fall_time`.
+bool exceeds_pickups(const FrequencyFall& fall, const SwitchingContext& context,
+                     const wire::SwitchingState& state) {
+  double deficit_mw = 0;
+  for (const wire::RecentPickup& pickup : state.recent_pickups()) {
+    const double elapsed_share =
+        to_seconds(fall.time - to_grid_time(pickup.time_ns())) / to_seconds(max_pickup_fall_time);
+    deficit_mw += pickup.pickup_mw() * std::clamp(1.5 * (1 - elapsed_share), 0.0, 1.0);
+  }
+  return 2 * context.kinetic_energy_mw_s * (fall.rate_per_s - min_fall_rate_per_s) > deficit_mw;
+}
+
+/// The times of the newest falls for which only unreachable substations may have shed.
+struct UnseenSheds {
+  GridTime fall_time;
+  /// A recurring swing voids a reading but no field check, which every swing would otherwise void.
+  GridTime swing_time;
+};
+
+UnseenSheds find_unseen_sheds(const SwitchingContext& context, const wire::SwitchingState& state) {
+  if (!may_shed_unseen(context)) {
+    return {};
+  }
+  const GridTime pickup_end =
+      to_grid_time(state.restore().last_switched_ns()) + max_pickup_fall_time;
+  UnseenSheds sheds{
+      .fall_time = context.last_fall > pickup_end ? context.last_fall : GridTime(),
+      .swing_time = context.last_swing > pickup_end ? context.last_swing : GridTime()};
+  for (const FrequencyFall& fall : context.recent_falls) {
+    if (exceeds_pickups(fall, context, state)) {
+      sheds.fall_time = std::max(sheds.fall_time, fall.time);
+    }
+  }
+  return sheds;
+}
+
+GridTime find_field_check_time(const wire::SwitchingState& state, SubstationId substation) {
+  const auto check =
+      std::ranges::find(state.field_checks(), to_index(substation), &wire::FieldCheck::substation);
+  return check == state.field_checks().end() ? GridTime() : to_grid_time(check->checked_ns());
 }
 
 }  // namespace
@@ -109,8 +151,8 @@ Interlock check_frequency_steady(const SwitchingContext& context) {
 
 Interlock check_log_complete(const SwitchingContext& context, const wire::SwitchingState& state) {
   Interlock interlock{.name = "log_complete", .refusal_reason = "log_incomplete"};
-  const GridTime since =
-      std::max(context.last_incident.value_or(GridTime()), find_unseen_shed(context, state));
+  const UnseenSheds unseen = find_unseen_sheds(context, state);
+  const GridTime since = std::max(context.last_incident.value_or(GridTime()), unseen.fall_time);
   const std::vector<GridTime> confirmation_times = list_confirmation_times(*context.grid, state);
   const std::vector<FeederId> closing = list_unseen_closings(context, state);
   std::size_t unread_count = 0;
@@ -120,14 +162,16 @@ Interlock check_log_complete(const SwitchingContext& context, const wire::Switch
     // An unreachable relay can follow a late round, of which its own opening may be the only trace.
     const bool is_reading_final =
         feeder.is_known || !(context.last_automatic_opening > feeder.read_time - max_incident_time);
-    const GridTime read_time =
-        std::max(is_reading_final ? feeder.read_time : GridTime(),
-                 confirmation_times[to_index(context.grid->feeders[index].substation)]);
+    const SubstationId substation = context.grid->feeders[index].substation;
+    const GridTime read_time = std::max(is_reading_final ? feeder.read_time : GridTime(),
+                                        confirmation_times[to_index(substation)]);
     // A breaker can obey an order just after its substation has become unreachable, and an incident
     // can precede this coordinator's frequency measurements.
     const bool is_read =
         read_time > since &&
         (feeder.is_known || (read_time > context.steady_since.value_or(GridTime::max()) &&
+                             (read_time > unseen.swing_time ||
+                              find_field_check_time(state, substation) == read_time) &&
                              read_time > find_order_deadline(state, to_id<FeederId>(index)) &&
                              std::ranges::count(closing, to_id<FeederId>(index)) == 0));
     unread_count += is_read ? 0 : 1;

@@ -68,13 +68,15 @@ struct CommandVisitor {
     return start_restore(command, origin, context, state);
   }
 
-  SwitchingResult operator()(const AbortCommand& /*command*/) const {
+  SwitchingResult operator()(const AbortCommand& command) const {
     std::string message = "No restore or manual shed is running.";
     if (is_running(state.manual_shed())) {
       end_program(*state.mutable_manual_shed(), wire::PROGRAM_ABORTED);
       message = "Manual shed aborted.";
     }
-    if (is_running(state.restore())) {
+    if (is_running(state.restore()) && command.keeps_restore) {
+      message += " A restore that was issued after this abort continues.";
+    } else if (is_running(state.restore())) {
       end_program(*state.mutable_restore(), wire::PROGRAM_ABORTED);
       message = "Restore aborted.";
     }

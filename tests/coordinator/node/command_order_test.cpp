@@ -53,6 +53,25 @@ TEST_F(DelayedCommand, AbortDoesNotStopALaterManualShed) {
   EXPECT_NE(get_leader().get_switching_state().manual_shed().status(), wire::PROGRAM_ABORTED);
 }
 
+TEST_F(DelayedCommand, AbortStopsAnEarlierManualShedWhateverBecomesOfALaterRestore) {
+  for (const bool is_restore_accepted : {false, true}) {
+    feeders[0].obeys_close_orders = false;
+    ASSERT_EQ(execute_command(ManualShedCommand{40}).status, CommandStatus::accepted);
+    issue_time = now.grid;
+    run_for(200ms);
+    submit_command(get_leader_index(), {is_restore_accepted ? "accepted" : "refused", "operator",
+                                        RestoreCommand{.feeders = {FeederId{0}}}});
+    run_for(500ms);
+    ASSERT_EQ(get_leader().get_state().pending_requests.entries_size(), 1);
+    EXPECT_EQ(deliver_command(AbortCommand{}), "");
+    feeders[0].obeys_close_orders = is_restore_accepted;
+    run_for(20s);
+    EXPECT_EQ(get_leader().get_switching_state().manual_shed().status(), wire::PROGRAM_ABORTED);
+    EXPECT_EQ(get_leader().get_state().audit.back().is_accepted(), is_restore_accepted);
+    EXPECT_EQ(feeders[0].breaker.is_open, !is_restore_accepted);
+  }
+}
+
 TEST_F(DelayedCommand, AcknowledgementDoesNotCoverALaterRaising) {
   EXPECT_EQ(deliver_command(AlarmAcknowledgement{"load_shed"}), "");
   deliver_records({open_breaker(1)});

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/node/capacity.hpp"
 #include "coordinator/state/replica.hpp"
@@ -170,9 +168,7 @@ TEST_F(Commands, OscillationWithinTheSteadyBandNeedsOnlyOneFieldCheck) {
   EXPECT_EQ(request_restore(), "");
 }
 
-using KnownIssueRestoreInterlock = Commands;
-
-TEST_F(KnownIssueRestoreInterlock, NeedsTheCheapestBreakersReadAfterAFallDuringAnOscillation) {
+TEST_F(Commands, RestoreNeedsTheCheapestBreakersReadAfterAFallDuringAnOscillation) {
   shed_feeder_and_wait(35s);
   for (const double hz : {49.95, 50.05, 49.95, 50.0}) {
     frequency_hz = hz;
@@ -183,7 +179,54 @@ TEST_F(KnownIssueRestoreInterlock, NeedsTheCheapestBreakersReadAfterAFallDuringA
   run_for(3s);
   frequency_hz = 49.9;
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(request_restore(), "log_incomplete"), R"(Which is: "")");
+  EXPECT_EQ(request_restore(), "log_incomplete");
+}
+
+TEST_F(Commands, LossDuringAnOscillationVoidsAFieldCheck) {
+  const auto run_swings = [&](double offset_hz) {
+    for (const double hz : {49.95, 50.05, 49.95, 50.05}) {
+      frequency_hz = hz + offset_hz;
+      run_for(1s);
+    }
+  };
+  shed_feeder_and_wait(35s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  run_swings(0);
+  execute_command(FieldCheckCommand{SubstationId{1}});
+  execute_command(FieldCheckCommand{SubstationId{2}});
+  run_swings(-0.05);
+  EXPECT_EQ(request_restore(), "log_incomplete");
+}
+
+TEST_F(Commands, RestoreNeedsTheCheapestBreakersReadAfterAFallThatPrecededARestart) {
+  relays_steady_since = now.grid;
+  shed_feeder_and_wait(35s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  execute_command(FieldCheckCommand{SubstationId{1}});
+  execute_command(FieldCheckCommand{SubstationId{2}});
+  frequency_hz = 49.9;
+  run_for(5s);
+  restart_all_nodes();
+  run_until_table();
+  run_for(5s);
+  ASSERT_EQ(request_restore(), "log_incomplete");
+  execute_command(FieldCheckCommand{SubstationId{1}});
+  execute_command(FieldCheckCommand{SubstationId{2}});
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, RestoreStepExplainsOnlyAFallOfItsOwnSize) {
+  deliver_records({open_breaker(0), open_breaker(1)});
+  run_for(35s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  ASSERT_TRUE(execute_command(RestoreCommand{.feeders = {FeederId{1}}}).outcome.is_accepted());
+  run_for(2s);
+  frequency_hz = 49.85;
+  run_for(20s);
+  EXPECT_EQ(request_restore(), "log_incomplete");
 }
 
 TEST_F(Commands, FieldCheckIsAuditedAndPermitsARestore) {
