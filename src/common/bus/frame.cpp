@@ -1,5 +1,7 @@
 #include "common/bus/frame.hpp"
 
+#include <cmath>
+
 #include "common/core/grid.hpp"
 #include "common/protocol/packing.hpp"
 
@@ -9,10 +11,37 @@ static_assert(sizeof(FrameHeader) == 16 && sizeof(FrameEntry) == 20);
 static_assert(sizeof(PackedCommand) == 40 && sizeof(ClockExchange) == 24);
 static_assert(max_frame_entry_count >= max_feeders_per_substation);
 
+namespace {
+
+bool is_open_without_load(const Reading& reading) {
+  return unpack_breaker(reading.breaker).is_open && reading.load_mw == 0;
+}
+
+/// The plant sets no other extended flag. A frame carries it as the sign of an open feeder's load.
+Reading encode_reading(Reading reading) {
+  if (is_open_without_load(reading)) {
+    reading.load_mw = (reading.breaker & unexplained_opening_flag) != 0 ? -0.0F : 0.0F;
+  }
+  reading.breaker &= ~extended_breaker_flags;
+  return reading;
+}
+
+Reading decode_reading(Reading reading) {
+  if (is_open_without_load(reading) && std::signbit(reading.load_mw)) {
+    reading.load_mw = 0;
+    reading.breaker |= unexplained_opening_flag;
+  }
+  return reading;
+}
+
+}  // namespace
+
 std::string encode_frame_part(const FramePart& part) {
   std::string payload(view_bytes(part.header));
-  payload.append(reinterpret_cast<const char*>(part.entries.data()),
-                 part.entries.size() * sizeof(FrameEntry));
+  payload.reserve(payload.size() + part.entries.size() * sizeof(FrameEntry));
+  for (const FrameEntry& entry : part.entries) {
+    payload += view_bytes(FrameEntry{entry.feeder, encode_reading(entry.reading)});
+  }
   return payload;
 }
 
@@ -26,10 +55,11 @@ std::optional<FramePart> parse_frame_part(std::string_view payload) {
   part.entries.reserve(payload.size() / sizeof(FrameEntry));
   while (!payload.empty()) {
     const auto entry = consume_struct<FrameEntry>(payload);
-    if (!entry || to_index(entry->feeder) >= max_feeder_count) {
+    if (!entry || to_index(entry->feeder) >= max_feeder_count ||
+        (entry->reading.breaker & extended_breaker_flags) != 0) {
       return std::nullopt;
     }
-    part.entries.push_back(*entry);
+    part.entries.push_back({entry->feeder, decode_reading(entry->reading)});
   }
   return part;
 }

@@ -41,15 +41,25 @@ std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane)
 
 void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading,
                               std::size_t lane) {
-  lanes.at(lane)
-      .readings.at(get_reading_index(feeder, time))
-      .write_value(to_nanoseconds(time), reading);
+  const std::size_t index = get_reading_index(feeder, time);
+  // The flags are written first, so they are present for every reading that has any.
+  SharedSlot<std::uint64_t>& flags_slot = extended_flags.at(lane).at(index);
+  const std::uint32_t flags = reading.breaker & extended_breaker_flags;
+  if (flags != 0 || flags_slot.get_stamp() == to_nanoseconds(time)) {
+    flags_slot.write_value(to_nanoseconds(time), flags);
+  }
+  Reading stored = reading;
+  stored.breaker &= ~extended_breaker_flags;
+  lanes[lane].readings[index].write_value(to_nanoseconds(time), stored);
 }
 
 std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) const {
   const std::size_t index = get_reading_index(feeder, time);
-  for (const Lane& lane : lanes) {
-    if (const auto reading = lane.readings.at(index).read_value(to_nanoseconds(time))) {
+  const std::int64_t time_ns = to_nanoseconds(time);
+  for (std::size_t lane = 0; lane < lane_count; ++lane) {
+    if (auto reading = lanes[lane].readings.at(index).read_value(time_ns)) {
+      reading->breaker |=
+          static_cast<std::uint32_t>(extended_flags[lane][index].read_value(time_ns).value_or(0));
       return reading;
     }
   }

@@ -92,6 +92,11 @@ struct BusLayout {
     std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
   };
   std::array<Lane, lane_count> lanes;
+
+  /// By lane, the `extended_breaker_flags` of `Lane::readings`. Release 0.2.0 shares the file
+  /// during an upgrade, and maps only the members above.
+  std::array<std::array<SharedSlot<std::uint64_t>, ring_size * max_feeder_count>, lane_count>
+      extended_flags;
 };
 
 /// Samples take turns over the low half of the futex mask, and concentrators share the high half,
