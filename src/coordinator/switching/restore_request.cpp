@@ -257,6 +257,25 @@ std::optional<SwitchingResult> describe_end(const SwitchingContext& context,
       feeders);
 }
 
+/// Returns a refusal if the request has timed out, and only a later one keeps the restore running.
+std::optional<SwitchingResult> find_overtaken_refusal(GridTime request_time,
+                                                      const SwitchingContext& context,
+                                                      const wire::SwitchingState& state) {
+  const wire::SwitchingProgram& program = state.restore();
+  const GridTime deadline = request_time + restore_start_timeout;
+  if (!is_running(program) || to_grid_time(program.last_requested_ns()) <= request_time ||
+      context.now < deadline + confirmation_timeout ||
+      list_unseen_closings(context, state, request_time) !=
+          list_unseen_closings(context, state, deadline)) {
+    return std::nullopt;
+  }
+  return make_refusal(find_start_failure(context, state),
+                      fmt::format("The restore closed no breaker within {} s. It continues for a "
+                                  "later request of the same feeders.",
+                                  restore_start_timeout / 1s),
+                      list_outstanding_feeders(program, context, state).all);
+}
+
 /// Returns the outcome of a request that started or joined `state.restore()`.
 std::optional<SwitchingResult> find_program_outcome(GridTime request_time,
                                                     const SwitchingContext& context,
@@ -269,6 +288,9 @@ std::optional<SwitchingResult> find_program_outcome(GridTime request_time,
   if (has_closed_since(program, request_time) ||
       (!has_joined && std::ranges::any_of(program.pending(), is_closed))) {
     return describe_start(context, state);
+  }
+  if (auto refusal = find_overtaken_refusal(request_time, context, state)) {
+    return refusal;
   }
   const bool has_timed_out = to_grid_time(program.last_requested_ns()) < request_time;
   if ((is_running(program) && !has_timed_out) || program.has_step() ||

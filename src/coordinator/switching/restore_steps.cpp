@@ -189,20 +189,28 @@ std::string_view find_stop_reason(const SwitchingContext& context,
   if (context.now - to_grid_time(program.last_requested_ns()) < restore_start_timeout) {
     return {};
   }
-  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   if (has_closed_since(program, to_grid_time(program.last_requested_ns()))) {
+    const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
     const bool has_retried =
         context.now - to_grid_time(program.last_switched_ns()) >= retry_duration;
     return has_retried && feeders.available.empty() ? "feeders_unavailable" : "";
   }
-  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
-    return failed->refusal_reason;
-  }
-  const bool were_unavailable = program.retry_count() > 0 || !program.failed_feeders().empty();
-  return feeders.available.empty() || were_unavailable ? "feeders_unavailable" : "timeout";
+  return find_start_failure(context, state);
 }
 
 }  // namespace
+
+std::string_view find_start_failure(const SwitchingContext& context,
+                                    const wire::SwitchingState& state) {
+  if (const std::optional<Interlock> failed = find_failed_interlock(context, state, {})) {
+    return failed->refusal_reason;
+  }
+  const wire::SwitchingProgram& program = state.restore();
+  const bool were_unavailable = program.retry_count() > 0 || !program.failed_feeders().empty();
+  return were_unavailable || list_outstanding_feeders(program, context, state).available.empty()
+             ? "feeders_unavailable"
+             : "timeout";
+}
 
 bool record_closings(const SwitchingContext& context, wire::SwitchingState& state) {
   wire::SwitchingProgram& program = *state.mutable_restore();

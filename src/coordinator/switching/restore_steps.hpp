@@ -22,4 +22,8 @@ std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
 /// Starts the running restore's next step, or ends the restore. Returns true if `state` changed.
 bool plan_restore_step(const SwitchingContext& context, wire::SwitchingState& state);
 
+/// Returns the refusal reason of a restore that has closed no breaker since its request.
+std::string_view find_start_failure(const SwitchingContext& context,
+                                    const wire::SwitchingState& state);
+
 }  // namespace zomara

@@ -169,11 +169,15 @@ bool apply_restore_outcome(const SwitchingContext& context, wire::SwitchingState
   }
   const auto outcome =
       find_restore_outcome(to_grid_time(state.restore().started_ns()), context, state);
-  shed.set_awaits_restore(!outcome);
-  if (outcome && outcome->is_accepted) {
+  // A restore whose first request was refused can still run for a later one.
+  if (!outcome || (!outcome->is_accepted && is_running(state.restore()))) {
+    return false;
+  }
+  shed.set_awaits_restore(false);
+  if (outcome->is_accepted) {
     end_program(shed, wire::PROGRAM_STOPPED, "restore");
   }
-  return outcome.has_value();
+  return true;
 }
 
 bool advance_manual_shed(const SwitchingContext& context, wire::SwitchingState& state) {

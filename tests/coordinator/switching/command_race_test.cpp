@@ -228,6 +228,24 @@ TEST_F(CommandRace, UnansweredRestoreKeepsItsOutcomeWhenAnotherReplacesIt) {
   EXPECT_TRUE(find_restore_outcome(second_time, context, state).value().is_accepted);
 }
 
+TEST_F(CommandRace, JoiningRequestDoesNotExtendTheFirstRequestsTimeout) {
+  stuck_feeders = {0, 1, 2, 3, 4, 5};
+  apply_command(ManualShedCommand{8});
+  const GridTime first_time = context.now;
+  apply_command(RestoreCommand{});
+  advance_time(12s);
+  const GridTime second_time = context.now;
+  ASSERT_TRUE(apply_command(RestoreCommand{}).is_pending);
+  advance_time(4s);
+  EXPECT_EQ(find_restore_outcome(first_time, context, state).value_or(SwitchingResult()).reason,
+            "feeders_unavailable");
+  EXPECT_FALSE(find_restore_outcome(second_time, context, state));
+  EXPECT_TRUE(state.manual_shed().awaits_restore());
+  stuck_feeders.clear();
+  advance_time(4s);
+  EXPECT_TRUE(find_restore_outcome(second_time, context, state).value().is_accepted);
+}
+
 TEST_F(CommandRace, FallOfFrequencyNeedsAReadingOfUnreachableFeedersThatRankFirst) {
   for (const int index : {8, 9, 10, 11}) {
     context.feeders[index].is_known = context.feeders[index].is_relay_reachable = false;
