@@ -17,7 +17,8 @@ bool is_open_without_load(const Reading& reading) {
   return unpack_breaker(reading.breaker).is_open && reading.load_mw == 0;
 }
 
-/// The plant sets no other extended flag. A frame carries it as the sign of an open feeder's load.
+}  // namespace
+
 Reading encode_reading(Reading reading) {
   if (is_open_without_load(reading)) {
     reading.load_mw = (reading.breaker & unexplained_opening_flag) != 0 ? -0.0F : 0.0F;
@@ -33,8 +34,6 @@ Reading decode_reading(Reading reading) {
   }
   return reading;
 }
-
-}  // namespace
 
 std::string encode_frame_part(const FramePart& part) {
   std::string payload(view_bytes(part.header));

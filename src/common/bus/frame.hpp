@@ -47,6 +47,11 @@ constexpr BreakerState unpack_breaker(std::uint32_t bits) {
   return {(bits & (unobserved_breaker_flag - 1)) >> 1, (bits & 1) != 0};
 }
 
+/// Removes `extended_breaker_flags`. The plant sets only `unexplained_opening_flag`, which is kept
+/// as the sign of an open feeder's zero load.
+Reading encode_reading(Reading reading);
+Reading decode_reading(Reading reading);
+
 struct FrameHeader {
   std::int64_t sample_ns;
   std::uint32_t part_index;

@@ -19,6 +19,9 @@ std::size_t get_reading_index(FeederId feeder, GridTime time) {
          to_index(feeder) % block_size;
 }
 
+/// It is no sample instant, so release 0.2.0, which shares the file during an upgrade, ignores it.
+std::int64_t get_extended_stamp(GridTime time) { return to_nanoseconds(time) + 1; }
+
 std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane) {
   auto& posted_bits = layout.lanes.at(lane).posted_command_bits;
   std::vector<PackedCommand> commands;
@@ -41,26 +44,27 @@ std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane)
 
 void BusLayout::write_reading(FeederId feeder, GridTime time, const Reading& reading,
                               std::size_t lane) {
-  const std::size_t index = get_reading_index(feeder, time);
-  // The flags are written first, so they are present for every reading that has any.
-  SharedSlot<std::uint64_t>& flags_slot = extended_flags.at(lane).at(index);
-  const std::uint32_t flags = reading.breaker & extended_breaker_flags;
-  if (flags != 0 || flags_slot.get_stamp() == to_nanoseconds(time)) {
-    flags_slot.write_value(to_nanoseconds(time), flags);
-  }
-  Reading stored = reading;
-  stored.breaker &= ~extended_breaker_flags;
-  lanes[lane].readings[index].write_value(to_nanoseconds(time), stored);
+  lanes.at(lane)
+      .readings.at(get_reading_index(feeder, time))
+      .write_value(to_nanoseconds(time), encode_reading(reading));
+}
+
+void BusLayout::write_extended_reading(FeederId feeder, GridTime time, const Reading& reading) {
+  // The copy is written first, so a reader that finds the reading finds its copy too.
+  lanes.back()
+      .readings.at(get_reading_index(feeder, time))
+      .write_value(get_extended_stamp(time), reading);
+  write_reading(feeder, time, reading);
 }
 
 std::optional<Reading> BusLayout::read_reading(FeederId feeder, GridTime time) const {
   const std::size_t index = get_reading_index(feeder, time);
-  const std::int64_t time_ns = to_nanoseconds(time);
-  for (std::size_t lane = 0; lane < lane_count; ++lane) {
-    if (auto reading = lanes[lane].readings.at(index).read_value(time_ns)) {
-      reading->breaker |=
-          static_cast<std::uint32_t>(extended_flags[lane][index].read_value(time_ns).value_or(0));
-      return reading;
+  for (const Lane& lane : lanes) {
+    if (const auto reading = lane.readings.at(index).read_value(to_nanoseconds(time))) {
+      return lanes.back()
+          .readings[index]
+          .read_value(get_extended_stamp(time))
+          .value_or(decode_reading(*reading));
     }
   }
   return std::nullopt;

@@ -34,6 +34,10 @@ struct BusLayout {
 
   void write_reading(FeederId feeder, GridTime time, const Reading& reading, std::size_t lane = 0);
 
+  /// Unlike `write_reading`, keeps every flag. It needs both lanes, so only a host's sole source
+  /// may call it.
+  void write_extended_reading(FeederId feeder, GridTime time, const Reading& reading);
+
   /// Returns the reading from any lane that has it.
   std::optional<Reading> read_reading(FeederId feeder, GridTime time) const;
 
@@ -92,11 +96,6 @@ struct BusLayout {
     std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
   };
   std::array<Lane, lane_count> lanes;
-
-  /// By lane, the `extended_breaker_flags` of `Lane::readings`. Release 0.2.0 shares the file
-  /// during an upgrade, and maps only the members above.
-  std::array<std::array<SharedSlot<std::uint64_t>, ring_size * max_feeder_count>, lane_count>
-      extended_flags;
 };
 
 /// Samples take turns over the low half of the futex mask, and concentrators share the high half,

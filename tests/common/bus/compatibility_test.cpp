@@ -18,8 +18,10 @@ TEST(BusCompatibility, FlagsInSharedMemoryDoNotChangeThePreviousReleasesCount) {
   const auto layout = std::make_unique<BusLayout>();
   const GridTime time{BusLayout::ring_size * 1000 * sample_period};  // It uses the first slot.
   for (const std::uint32_t flags : {~(unobserved_breaker_flag - 1), untimed_opening_flag, 0U}) {
-    layout->write_reading(FeederId{0}, time, {.breaker = pack_breaker(open_state) | flags});
+    layout->write_extended_reading(FeederId{0}, time,
+                                   {.breaker = pack_breaker(open_state) | flags});
     const Reading stored = layout->lanes[0].readings[0].read_value(to_nanoseconds(time)).value();
+    EXPECT_FALSE(layout->lanes[1].readings[0].read_value(to_nanoseconds(time)));
     EXPECT_EQ(unpack_as_previous_release(stored.breaker), open_state);
     EXPECT_EQ(layout->read_reading(FeederId{0}, time).value().breaker,
               pack_breaker(open_state) | flags);
@@ -27,9 +29,11 @@ TEST(BusCompatibility, FlagsInSharedMemoryDoNotChangeThePreviousReleasesCount) {
 }
 
 TEST(BusCompatibility, UnexplainedOpeningInAFrameDoesNotChangeThePreviousReleasesCount) {
+  const auto layout = std::make_unique<BusLayout>();
+  const GridTime time{1s};
   for (const std::uint32_t flags : {unexplained_opening_flag, 0U}) {
     const std::string payload =
-        encode_frame_part({{to_nanoseconds(GridTime(1s)), 0, 1},
+        encode_frame_part({{to_nanoseconds(time), 0, 1},
                            {{FeederId{0}, {.breaker = pack_breaker(open_state) | flags}}}});
     const Reading sent =
         parse_struct<FrameEntry>(std::string_view(payload).substr(sizeof(FrameHeader)))
@@ -37,7 +41,9 @@ TEST(BusCompatibility, UnexplainedOpeningInAFrameDoesNotChangeThePreviousRelease
             .reading;
     EXPECT_EQ(unpack_as_previous_release(sent.breaker), open_state);
     EXPECT_EQ(sent.load_mw, 0);
-    EXPECT_EQ(parse_frame_part(payload).value().entries.at(0).reading.breaker,
+    layout->write_reading(FeederId{0}, time,
+                          parse_frame_part(payload).value().entries.at(0).reading);
+    EXPECT_EQ(layout->read_reading(FeederId{0}, time).value().breaker,
               pack_breaker(open_state) | flags);
   }
 }
