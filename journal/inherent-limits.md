@@ -21,6 +21,20 @@ Two are choices, and lose no opening. A relay keeps the details of 256 unacknowl
 ones without them. Reaching that takes 256 closings with no commit, and Zomara closes nothing while the log is
 incomplete. A finite store needs some capacity; see [full-audit-refusals.md](full-audit-refusals.md).
 
+## Device histories that give the same inputs
+
+Each row is a `KnownIssue` test. The gateway or relay gives the first history's answer, and any other answer would be wrong for it.
+
+| Inputs | First history | Second history |
+|---|---|---|
+| A trip is acknowledged, and the load stops 60 ms later | The trip opened it: restore it | The trip failed, and a protection opened it: never close it |
+| Closed before and after an outage, with no counter and no samples | It did not move: log nothing | It opened and reclosed: log one opening |
+| The same, and a counter goes from 57 to 1 | A replacement device has its own test operation: log nothing | The counter was reset, and counted an opening: log one |
+| Closed before and after an outage in which the whole load stops for 0.4 s | It opened and reclosed: log one | A downstream recloser operated: log nothing |
+| 52a drops, with no 52b, counter or load | It opened: log one | The contact failed: log nothing |
+| A successor finds a trip that expired 120 ms ago | Higher ranks have replaced it: do not write it | They have not: write it |
+| A relay starts with an empty disk and no network, and frequency falls | It is new: open on its fixed stage | It was protected: stay closed |
+
 ## A datagram that is accepted twice
 
 The second copy reaches a process that has restarted, so only effects that outlive a process matter. By reading, each is
