@@ -97,14 +97,17 @@ struct Coordinator::Implementation {
     return is_valid;
   }
 
-  bool answer_breaker_states(Now now, NodeId sender, const wire::Message& request,
-                             Outbox& outbox) const {
+  bool answer_breaker_states(Now now, NodeId sender, const wire::Message& request, Outbox& outbox) {
+    if (!request.breaker_states().counters().empty()) {
+      return node.devices.add_counters(request.breaker_states(), node.fleet.get_feeders().size());
+    }
     auto response = std::make_shared<wire::Message>(request);
     if (!request.has_breaker_states() ||
         !fill_breaker_states(node.get_state().log, node.fleet, node.get_state().alarms.entries(),
                              *response->mutable_breaker_states())) {
       return false;
     }
+    node.devices.fill_counters(*response->mutable_breaker_states());
     if (node.replica.has_lease(now)) {
       outbox.push_back({sender, std::move(response)});
     }

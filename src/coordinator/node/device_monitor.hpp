@@ -12,7 +12,7 @@
 
 namespace zomara {
 
-/// The device faults that hosts have lately reported.
+/// The device faults and the breaker counters that hosts have lately reported.
 class DeviceMonitor {
  public:
   /// Marks the feeders of a breaker device's fault in `fleet`. Returns false if `fault` is invalid.
@@ -20,6 +20,13 @@ class DeviceMonitor {
 
   /// Adds one alarm for each kind of device that has a fault.
   void add_alarms(GridTime now, std::vector<Alarm>& alarms) const;
+
+  /// Keeps the counters of `report`. Returns false if one names a feeder from `feeder_count` on.
+  bool add_counters(const wire::BreakerStates& report, std::size_t feeder_count);
+
+  /// Advances each breaker of `response` to its reported state, and adds its counter. A relay that
+  /// is moving to another host is cut off, so only its gateway reports its last openings.
+  void fill_counters(wire::BreakerStates& response) const;
 
  private:
   /// The values are expiry times.
@@ -29,6 +36,7 @@ class DeviceMonitor {
   };
 
   std::array<Faults, wire::DeviceKind_ARRAYSIZE> faults_;
+  std::map<std::uint32_t, wire::BreakerCounter> counters_;  ///< By feeder.
 };
 
 using AlarmRecords = google::protobuf::RepeatedPtrField<stored::AlarmRecord>;

@@ -477,6 +477,12 @@ void BreakerTracker::confirm_state(const BreakerState& fleet_state, bool is_save
   saved_count_ = is_saved ? fleet_count : saved_count_;
 }
 
+void BreakerTracker::inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline) {
+  if (!is_confirmed_ && !record_.baseline && counter_id != 0 && counter_id == record_.counter_id) {
+    record_.baseline = baseline;
+  }
+}
+
 void BreakerTracker::mark_saved(const CounterRecord& record) {
   saved_count_ = std::max(saved_count_, record.movement_count);
 }

@@ -94,6 +94,9 @@ class BreakerTracker {
   /// tracker started, that record was old, and the count continues from `fleet_state`.
   /// `is_saved` is false for the state of a previous gateway that had not saved it.
   void confirm_state(const BreakerState& fleet_state, bool is_saved = true);
+  /// Takes another gateway's `baseline` of the register `counter_id`, if this one has none. Call it
+  /// before `confirm_state`.
+  void inherit_baseline(std::uint32_t counter_id, const CounterBaseline& baseline);
   bool is_confirmed() const { return is_confirmed_; }
 
   const CounterRecord& get_record() const { return record_; }

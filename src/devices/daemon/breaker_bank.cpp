@@ -1,5 +1,6 @@
 #include "devices/daemon/breaker_bank.hpp"
 
+#include <algorithm>
 #include <functional>
 
 #include <spdlog/spdlog.h>
@@ -61,6 +62,41 @@ void BreakerBank::confirm_state(FeederId feeder, const BreakerState& fleet_state
     entry->second.confirm_state(fleet_state);
     change_condition_.notify_one();
   }
+}
+
+void BreakerBank::confirm_states(const wire::BreakerStates& response) {
+  for (const wire::BreakerSummary& breaker : response.breakers()) {
+    const FeederId feeder{breaker.feeder()};
+    const auto counter =
+        std::ranges::find(response.counters(), breaker.feeder(), &wire::BreakerCounter::feeder);
+    if (counter != response.counters().end() && trackers_.contains(feeder)) {
+      update_tracker(feeder, [&](BreakerTracker& tracker) {
+        tracker.inherit_baseline(
+            counter->counter_id(),
+            {static_cast<std::uint16_t>(counter->baseline_counter()), counter->baseline_count()});
+      });
+    }
+    confirm_state(feeder, {breaker.operation_count(), breaker.is_open()});
+  }
+}
+
+std::vector<wire::BreakerCounter> BreakerBank::list_counters(GridTime now) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<wire::BreakerCounter> counters;
+  for (const auto& [feeder, tracker] : trackers_) {
+    if (const BreakerStatus status = tracker.get_status(now, now); status.is_saved) {
+      wire::BreakerCounter& counter = counters.emplace_back();
+      counter.set_feeder(to_index(feeder));
+      counter.set_operation_count(status.state.operation_count);
+      counter.set_is_open(status.state.is_open);
+      if (const CounterRecord& record = tracker.get_record(); record.baseline) {
+        counter.set_counter_id(record.counter_id);
+        counter.set_baseline_counter(record.baseline->counter);
+        counter.set_baseline_count(record.baseline->operation_count);
+      }
+    }
+  }
+  return counters;
 }
 
 BreakerTracker BreakerBank::get_tracker(FeederId feeder) const {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/protocol/devices.pb.h"
 #include "devices/breakers/counter_file.hpp"
 #include "devices/points/device_fault.hpp"
 
@@ -23,7 +24,11 @@ class BreakerBank {
   void update_tracker(FeederId feeder, const std::function<void(BreakerTracker&)>& update);
   /// Ignores a feeder of another host.
   void confirm_state(FeederId feeder, const BreakerState& fleet_state);
+  /// Applies the leader's `response`: each breaker's baseline, and then its state.
+  void confirm_states(const wire::BreakerStates& response);
 
+  /// Returns the records of the breakers whose counts are confirmed and saved.
+  std::vector<wire::BreakerCounter> list_counters(GridTime now) const;
   /// Returns a copy.
   BreakerTracker get_tracker(FeederId feeder) const;
   std::vector<FeederId> list_unconfirmed_feeders() const;

@@ -11,15 +11,21 @@ namespace {
 
 // Together these keep a message, and the leader's response, within one datagram.
 constexpr std::size_t max_feeders_per_message = 64;
+constexpr std::size_t max_breakers_per_message = 24;
 constexpr std::size_t max_description_size = 400;
 
-/// Returns messages that together cover `feeders`. `add_feeder` adds one index to a message.
+/// In each report. A host with more breakers reports them in turn.
+constexpr std::size_t max_reported_counter_count = 8 * max_breakers_per_message;
+
+/// Returns messages that together cover `feeders`, with up to `max_count` each. `add_feeder` adds
+/// one index to a message.
 template <typename Function>
 std::vector<std::shared_ptr<wire::Message>> make_messages(const std::vector<FeederId>& feeders,
+                                                          std::size_t max_count,
                                                           Function add_feeder) {
   std::vector<std::shared_ptr<wire::Message>> messages = {std::make_shared<wire::Message>()};
   for (std::size_t index = 0; index < feeders.size(); ++index) {
-    if (index > 0 && index % max_feeders_per_message == 0) {
+    if (index > 0 && index % max_count == 0) {
       messages.push_back(std::make_shared<wire::Message>());
     }
     add_feeder(*messages.back(), to_index(feeders[index]));
@@ -43,7 +49,7 @@ void CoordinatorLink::add_fault(wire::DeviceKind kind, DeviceFault fault) {
   const auto add_feeder = [](wire::Message& message, std::uint32_t feeder) {
     message.mutable_device_fault()->add_feeders(feeder);
   };
-  for (const auto& message : make_messages(fault.feeders, add_feeder)) {
+  for (const auto& message : make_messages(fault.feeders, max_feeders_per_message, add_feeder)) {
     message->mutable_device_fault()->set_kind(kind);
     message->mutable_device_fault()->set_description(description);
     send_to_each(coordinators_, message, outbox_);
@@ -63,12 +69,25 @@ void CoordinatorLink::send_report(Now now) {
   control_.send_messages(now, outbox_);
 }
 
+void CoordinatorLink::add_counters(const std::vector<wire::BreakerCounter>& counters) {
+  for (std::size_t remaining_count = std::min(counters.size(), max_reported_counter_count);
+       remaining_count > 0;) {
+    const auto message = std::make_shared<wire::Message>();
+    for (std::size_t count = 0; count < max_breakers_per_message && remaining_count > 0;
+         ++count, --remaining_count) {
+      counter_index_ = (counter_index_ + 1) % counters.size();
+      *message->mutable_breaker_states()->add_counters() = counters[counter_index_];
+    }
+    send_to_each(coordinators_, message, outbox_);
+  }
+}
+
 void CoordinatorLink::request_confirmations(Now now, const BreakerBank& bank) {
   if (const std::vector<FeederId> feeders = bank.list_unconfirmed_feeders(); !feeders.empty()) {
     const auto add_feeder = [](wire::Message& message, std::uint32_t feeder) {
       message.mutable_breaker_states()->add_breakers()->set_feeder(feeder);
     };
-    for (const auto& message : make_messages(feeders, add_feeder)) {
+    for (const auto& message : make_messages(feeders, max_breakers_per_message, add_feeder)) {
       send_to_each(coordinators_, message, outbox_);
     }
   }
@@ -77,12 +96,8 @@ void CoordinatorLink::request_confirmations(Now now, const BreakerBank& bank) {
 
 void CoordinatorLink::receive_confirmations(Now now, BreakerBank& bank) {
   control_.receive_messages(now, [&bank](NodeId sender, const wire::Message& message) {
-    if (sender.role != Role::coordinator) {
-      return;
-    }
-    for (const wire::BreakerSummary& breaker : message.breaker_states().breakers()) {
-      bank.confirm_state(FeederId{breaker.feeder()},
-                         {breaker.operation_count(), breaker.is_open()});
+    if (sender.role == Role::coordinator) {
+      bank.confirm_states(message.breaker_states());
     }
   });
 }

@@ -16,7 +16,9 @@ class CoordinatorLink {
 
   /// Adds `fault` to the next report.
   void add_fault(wire::DeviceKind kind, DeviceFault fault);
-  /// Sends a heartbeat and the added faults. Logs each fault's start and end.
+  /// Adds `counters` to the next report, for a gateway that takes over their breakers.
+  void add_counters(const std::vector<wire::BreakerCounter>& counters);
+  /// Sends a heartbeat, and the added faults and counters. Logs each fault's start and end.
   void send_report(Now now);
   void request_confirmations(Now now, const BreakerBank& bank);
   void receive_confirmations(Now now, BreakerBank& bank);
@@ -26,6 +28,7 @@ class CoordinatorLink {
   ControlChannel control_;
   std::vector<NodeId> coordinators_;
   Outbox outbox_;
+  std::size_t counter_index_ = 0;  ///< Of the last one that was reported.
   std::set<std::string> descriptions_;
   std::set<std::string> previous_descriptions_;
 };

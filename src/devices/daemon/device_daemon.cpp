@@ -98,6 +98,7 @@ class DeviceDaemon {
       link_.receive_confirmations(now, bank_);
       if (now.monotonic >= report_time) {
         report_time = now.monotonic + CoordinatorLink::report_period;
+        link_.add_counters(bank_.list_counters(now.grid));
         report_faults(now);
         link_.request_confirmations(now, bank_);
       }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/protocol/outbox.hpp"
+
 namespace zomara {
 namespace {
 
@@ -22,6 +24,38 @@ TEST(FillBreakerStates, UnreadBreakerIsClosedIfTheShedAlarmClearedAfterItsOpenin
     ASSERT_TRUE(fill_breaker_states(log, fleet, alarms, states));
     EXPECT_EQ(states.breakers(0).operation_count(), 1);
     EXPECT_EQ(states.breakers(0).is_open(), cleared_ns < record.opened_ns());
+  }
+}
+
+TEST(DeviceMonitor, AnswersWithTheCountersThatAnotherGatewayReported) {
+  constexpr std::uint32_t large_value = 999'999'999;
+  DeviceMonitor monitor;
+  wire::BreakerStates report;
+  for (std::uint32_t feeder = 99'000; feeder < 99'064; ++feeder) {
+    wire::BreakerCounter& counter = *report.add_counters();
+    counter.set_feeder(feeder);
+    counter.set_operation_count(large_value);
+    counter.set_is_open(true);
+    counter.set_counter_id(large_value);
+    counter.set_baseline_counter(65'535);
+    counter.set_baseline_count(large_value);
+  }
+  EXPECT_FALSE(monitor.add_counters(report, 99'000));
+  ASSERT_TRUE(monitor.add_counters(report, 100'000));
+  // A gateway asks for 24 breakers, and one of release 0.2.0 for 64.
+  for (const int breaker_count : {24, 64}) {
+    wire::Message message;
+    wire::BreakerStates& response = *message.mutable_breaker_states();
+    for (int index = 0; index < breaker_count; ++index) {
+      response.add_breakers()->set_feeder(99'000 + index);
+    }
+    response.mutable_breakers(0)->set_operation_count(large_value + 1);
+    monitor.fill_counters(response);
+    EXPECT_EQ(response.breakers(0).operation_count(), large_value + 1);
+    EXPECT_EQ(response.breakers(1).operation_count(), large_value);
+    EXPECT_TRUE(response.breakers(1).is_open());
+    EXPECT_EQ(response.counters_size() == breaker_count, breaker_count == 24);
+    EXPECT_LE(message.ByteSizeLong(), max_message_size);
   }
 }
 
