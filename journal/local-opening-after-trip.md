@@ -6,6 +6,8 @@
 - **Cause:** Only a manual trip was compared with the breaker's time, and only with its upper limit.
 - **Fix:** Every trip explains only a loss of load between both limits: 33 to 160 ms with the default settings. If no load shows the time, and
   the contacts are later than that, the feeder keeps the trip's details and becomes `unobserved`.
+- **Corrected:** The first version applied the lower limit to contacts, which part before the current stops, and did not wait for a sample
+  that follows the poll (`ContactsMayPartLongBeforeTheCurrentStops`, `SampleThatFollowsALateContactDecidesWhetherItNeedsAName`).
 - **Cost:** A breaker that is 1.5 times slower or faster than its settings has the cause `unknown`. An unloaded feeder with late contacts is
   restored by name.
 - **Not fixable:** In one history the coil opens a healthy breaker after 60 ms. In another the trip circuit is broken, and a protection

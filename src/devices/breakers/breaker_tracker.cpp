@@ -112,8 +112,10 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
     const std::uint16_t step = *reading.counter - *reading_->counter;
     has_counter_jumped_ |= step > 1 + (now - request_time_) / CurrentMonitor::min_reclosing_time;
   }
-  record_.is_unobserved =
-      reading.is_open && (record_.is_unobserved || may_have_reopened(now, reading));
+  if (!reading.is_open || may_have_reopened(now, reading)) {
+    record_.is_unobserved = reading.is_open;
+    interruption_deadline_.reset();
+  }
   if (std::exchange(reading_, reading) != reading) {
     stable_since_ = now;
   } else if (reading.counter && is_confirmed_ && is_counter_settled(now)) {
@@ -136,6 +138,9 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
 
 void BreakerTracker::add_measurement(GridTime time, const Measurement& measurement) {
   const std::optional<GridTime> opening_time = current_.add_sample(time, measurement);
+  if (interruption_deadline_ && current_.get_interruption_time() == time) {
+    record_.is_unobserved = time > std::exchange(interruption_deadline_, std::nullopt);
+  }
   cycles_.add_sample(time, current_, opening_time);
   reclosing_time_ = opening_time ? time : reclosing_time_;
   // The load of an opening that is already counted can stop just after that, and late contacts can
@@ -263,22 +268,31 @@ bool BreakerTracker::is_interrupted() const {
   return has_trip_interrupted_load() || (has_tripped && current_.get_interruption_time());
 }
 
-bool BreakerTracker::is_opening_prompt(GridTime time, Duration contact_delay) const {
+GridTime BreakerTracker::find_trip_deadline(GridTime time) const {
   // A device can execute a write at its arrival, or as late as its response.
   const GridTime write_time = trip_response_time_ && time >= trip_request_time_
                                   ? *trip_response_time_
                                   : pending_->first_effect_time;
-  return time >= pending_->first_effect_time + min_trip_time_ &&
-         time <= write_time + max_trip_time_ + contact_delay;
+  return write_time + max_trip_time_;
+}
+
+bool BreakerTracker::is_opening_prompt(GridTime time) const {
+  // Contacts can part long before the current stops, and be reported long after it.
+  const std::optional<GridTime> interruption_time = find_interruption_time();
+  return interruption_time ? *interruption_time >= pending_->first_effect_time + min_trip_time_ &&
+                                 time <= find_trip_deadline(time)
+                           : time <= find_trip_deadline(time) + device_timeout;
 }
 
 void BreakerTracker::describe_opening(GridTime read_time) {
   const GridTime time = std::min(read_time, find_interruption_time().value_or(read_time));
   record_.is_opening_explained =
-      pending_ && pending_->explains_opening(time) &&
-      is_opening_prompt(time, find_interruption_time() ? 0s : device_timeout);
+      pending_ && pending_->explains_opening(time) && is_opening_prompt(time);
   // Without the load, late contacts cannot be told from a later local opening.
-  record_.is_unobserved |= record_.is_opening_explained && !is_opening_prompt(time, 0s);
+  if (record_.is_opening_explained && time > find_trip_deadline(time)) {
+    record_.is_unobserved = true;
+    interruption_deadline_ = find_trip_deadline(time);
+  }
   observed_time_ = record_.is_opening_explained ? std::max(observed_time_, time) : observed_time_;
   is_opening_timed_ = read_time - std::min(request_time_, time) <= max_timing_error;
 }

@@ -124,7 +124,9 @@ class BreakerTracker {
   void apply_counter(GridTime now, std::uint16_t counter);
   /// Whether an opening at `time` follows the first write as a healthy breaker's does. A manual
   /// shed repeats its pulse for seconds, during which a crew can open a stuck breaker.
-  bool is_opening_prompt(GridTime time, Duration contact_delay) const;
+  bool is_opening_prompt(GridTime time) const;
+  /// Returns when the trip that preceded `time` must have stopped the load.
+  GridTime find_trip_deadline(GridTime time) const;
   /// Records the cause and timing of an opening that the poll of `read_time` was the first to show.
   void describe_opening(GridTime read_time);
   void resolve_command(GridTime now, bool has_moved);
@@ -181,6 +183,8 @@ class BreakerTracker {
   /// When the device acknowledged the first of the recent trips since the breaker last moved.
   std::optional<GridTime> trip_response_time_;
   GridTime trip_request_time_;  ///< Of that write.
+  /// Set while the breaker is unobserved only because no sample has shown its load stop by then.
+  std::optional<GridTime> interruption_deadline_;
   // From a write until a sample without load.
   Duration min_trip_time_{};
   Duration max_trip_time_ = max_travel_time;

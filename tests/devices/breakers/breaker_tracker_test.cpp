@@ -1023,6 +1023,37 @@ TEST_F(PendingCommandTest, LateOpeningWithNoMeasuredLoadClosesOnlyByName) {
   }
 }
 
+TEST_F(PendingCommandTest, SampleThatFollowsALateContactDecidesWhetherItNeedsAName) {
+  for (const Duration interruption_delay : {120ms, 180ms}) {
+    disk.clear();
+    restart_tracker();
+    tracker.set_breaker_times({});
+    load_mw = 2;
+    start_tracker(false);
+    write_command();
+    const GridTime interruption_time = now + interruption_delay;
+    for (int count = 1; count < 50; ++count) {
+      const GridTime sample_time = (now += sample_period) - 100ms;
+      tracker.add_measurement(sample_time, {50, 1, sample_time < interruption_time ? 2.0 : 0.0});
+      const bool is_open = count * sample_period >= 200ms;
+      tracker.add_reading(now, {is_open, is_open ? 1 : 0});
+    }
+    save_record();
+    EXPECT_EQ(accepts_close(), interruption_delay == 120ms);
+  }
+}
+
+TEST_F(PendingCommandTest, ContactsMayPartLongBeforeTheCurrentStops) {
+  tracker.set_breaker_times({});
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  poll_for(40ms, true, 1);
+  load_mw = 0;
+  poll_for(1s, true, 1);
+  EXPECT_TRUE(tracker.get_record().is_opening_explained);
+}
+
 using KnownIssueBreakerTracker = PendingCommandTest;
 
 TEST_F(KnownIssueBreakerTracker, DistinguishesALocalOpeningFromASimultaneousTrip) {
