@@ -132,6 +132,7 @@ struct RunRecord {
   std::vector<LogRow> log;
   std::vector<ViewRow> views;
   std::vector<CommandRow> commands;
+  double plant_start_s = 0;  ///< Before time 0. Only a study sets it, and no file holds it.
 };
 
 }  // namespace zomara

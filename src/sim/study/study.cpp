@@ -48,7 +48,10 @@ class Study {
     while (!is_finished_) {
       environment_.scheduler.run_next_task();
     }
-    return executor_.get_record();
+    RunRecord record = executor_.get_record();
+    record.plant_start_s =
+        to_seconds(environment_.start_time - executor_.get_progress().time_zero.value());
+    return record;
   }
 
  private:

@@ -49,7 +49,7 @@ class Oracle {
         switched_load_share_(switched_load_share),
         loss_share_(loss_share),
         recovery_delay_s_(recovery_delay_s),
-        plant_(*scenario.grid, scenario.plant, GridTime()) {
+        plant_(*scenario.grid, scenario.plant, GridTime(from_seconds(record.plant_start_s))) {
     const auto selections = select_relays(scenario, record.initial_ranking);
     for (SchedulePlantEvent& entry : make_plant_schedule(scenario, selections, GridTime())) {
       plant_.schedule_event(entry.time, std::move(entry.event));

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/input/files.hpp"
+#include "sim/study/study.hpp"
 #include "sim/sweep/oracle.hpp"
 #include "sim/sweep/statistics.hpp"
 #include "support/input_error.hpp"
@@ -182,6 +183,15 @@ TEST(Oracle, DetectsAGridThatIsUnstableWithNoEvent) {
       output_mw = {G03 = 0, G04 = 77, G06 = 60, G08 = 16}
       plant = {open_lines = ["L02"], load_voltage_exponent = 1.5})",
       "case.toml")));
+}
+
+TEST(Oracle, StartsItsPlantWhenTheStudyDid) {
+  // This grid swings apart while the fleet is arming.
+  const Scenario scenario = generate_scenario(Profile::relief, make_base_scenario({}), 160030167);
+  const RunRecord record = run_study(scenario);
+  const Verdict oracle = run_oracle(scenario, record);
+  ASSERT_TRUE(oracle.is_collapsed);
+  EXPECT_NEAR(oracle.incidents.at(0).losses.at(0).time_s, record.losses.at(0).time_s, 0.1);
 }
 
 TEST(Oracle, ExcusesOnlyTheSameKindInTheSameIncident) {
