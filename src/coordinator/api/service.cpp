@@ -143,11 +143,10 @@ void ApiService::advance_commands(Now now, CoordinatorOutput& coordinator_output
   detect_pause(now.monotonic);
   serve_deferred_reads(now, output);
   if (const auto pending = std::exchange(pending_telemetry_, {})) {
-    const bool is_valid = coordinator_.handle_telemetry(now, pending->second, coordinator_output);
+    const auto error = coordinator_.handle_telemetry(now, pending->second, coordinator_output);
     send_response(pending->first,
-                  is_valid ? api::make_json_response({{"accepted", true}})
-                           : api::make_error_response(400, "invalid_request",
-                                                      "The telemetry has an invalid value."),
+                  error ? api::make_error_response(400, "invalid_request", *error)
+                        : api::make_json_response({{"accepted", true}}),
                   output);
   }
   for (PendingCommand& pending : pending_commands_) {

@@ -191,14 +191,18 @@ void Coordinator::handle_message(Now now, NodeId sender, const wire::Message& me
   }
 }
 
-bool Coordinator::handle_telemetry(Now now, const wire::UnitTelemetry& telemetry,
-                                   CoordinatorOutput& output) {
+std::optional<std::string> Coordinator::handle_telemetry(Now now,
+                                                         const wire::UnitTelemetry& telemetry,
+                                                         CoordinatorOutput& output) {
+  if (implementation_->node.contradicts_load(now.grid, telemetry)) {
+    return "The total output_mw is at most half of the load that the relays measure.";
+  }
   if (!implementation_->node.add_telemetry(now.grid, telemetry)) {
-    return false;
+    return "The telemetry has an invalid value.";
   }
   send_telemetry_parts(telemetry, {Role::coordinator, get_config().index},
                        get_config().server_counts.coordinator_count, output.messages);
-  return true;
+  return std::nullopt;
 }
 
 void Coordinator::handle_store_response(Now now, const StoreResponse& response,

@@ -48,9 +48,10 @@ class Coordinator {
   void handle_timer(Now now, CoordinatorOutput& output);
   void handle_message(Now now, NodeId sender, const wire::Message& message,
                       CoordinatorOutput& output);
-  /// Takes telemetry from SCADA and forwards it to the other coordinators. Returns false if
-  /// invalid.
-  bool handle_telemetry(Now now, const wire::UnitTelemetry& telemetry, CoordinatorOutput& output);
+  /// Takes telemetry from SCADA and forwards it to the other coordinators. Returns the reason if it
+  /// refuses it.
+  std::optional<std::string> handle_telemetry(Now now, const wire::UnitTelemetry& telemetry,
+                                              CoordinatorOutput& output);
   void handle_store_response(Now now, const StoreResponse& response, CoordinatorOutput& output);
   void handle_models(Now now, std::shared_ptr<const ModelSet> models, CoordinatorOutput& output);
   void handle_trip_measurement(TripMeasurement measurement, CoordinatorOutput& output);

@@ -136,6 +136,9 @@ bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::Freq
 }
 
 bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {
+  if (contradicts_load(now, telemetry)) {
+    return true;
+  }
   const auto is_line = [&](std::uint32_t index) { return index < config.grid->lines.size(); };
   if (!std::ranges::all_of(telemetry.open_lines(), is_line) ||
       !units.add_telemetry(now, telemetry)) {

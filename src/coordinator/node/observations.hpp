@@ -41,6 +41,11 @@ struct Observations {
   bool add_log_record(GridTime now, const wire::LogRecord& record);
   bool add_shadow_trip(GridTime now, const wire::LogRecord& record);
 
+  /// `add_telemetry` ignores such a scan.
+  bool contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry) const {
+    return units.contradicts_load(now, telemetry, fleet.sum_measured_load_mw(now));
+  }
+
   /// Call after each store response.
   void follow_store(std::vector<std::string>& log_lines);
   void advance_time(Now now, CoordinatorOutput& output);

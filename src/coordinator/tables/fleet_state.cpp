@@ -183,6 +183,14 @@ bool FleetState::do_concentrators_receive_tables(GridTime now) const {
          }) <= 1;
 }
 
+double FleetState::sum_measured_load_mw(GridTime now) const {
+  double load_mw = 0;
+  for (const FeederStatus& status : feeders_) {
+    load_mw += status.is_measured(now) ? status.load_mw : 0;
+  }
+  return load_mw;
+}
+
 std::optional<BreakerView> FleetState::get_view(GridTime now) const {
   if (!is_current(now)) {
     return std::nullopt;

@@ -113,6 +113,9 @@ class FleetState {
   /// It has the lowest rank, so a view would show a restoration that is already being undone.
   bool is_reopening_breaker(GridTime now) const;
 
+  /// The net load of the closed feeders whose relays measure it.
+  double sum_measured_load_mw(GridTime now) const;
+
   /// Returns nothing unless `is_current(now)`.
   std::optional<BreakerView> get_view(GridTime now) const;
 

@@ -23,6 +23,9 @@ constexpr Duration max_source_period = 5s;
 /// misses the recovery limit (journal/shed-policy.md).
 constexpr double dependable_band_share = 0.375;
 
+/// No grid carries its load with less than this share of the generation that it had.
+constexpr double min_supply_share = 0.5;
+
 /// Of each unit's output.
 constexpr double resolution_share = 0.008;
 
@@ -129,6 +132,19 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
     }
   }
   return true;
+}
+
+bool UnitTracker::contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry,
+                                   double load_mw) const {
+  double output_mw = 0;
+  for (int unit = 0; unit < std::min(telemetry.is_online_size(), telemetry.output_mw_size());
+       ++unit) {
+    output_mw += telemetry.is_online(unit) ? std::max(telemetry.output_mw(unit), 0.0F) : 0;
+  }
+  // Unmetered sources supply the rest of the load. In a long gap they can replace most units.
+  const double previous_mw =
+      now - state_.measured_time <= max_scan_timeout ? std::max(state_.sum_outputs_mw(), 0.0) : 0;
+  return load_mw > 0 && output_mw <= min_supply_share * std::min(previous_mw, load_mw);
 }
 
 /// Undated scans of two sources arrive out of order. A unit that restarts begins at a low output.

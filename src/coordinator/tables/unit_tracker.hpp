@@ -50,6 +50,10 @@ class UnitTracker {
   /// Returns false if `telemetry` is invalid. One that is not the newest is ignored.
   bool add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry);
 
+  /// Whether `telemetry` shows too little generation for the `load_mw` that relays measure at
+  /// `now`, as the default values of a restarting source do. After a true loss, the load falls too.
+  bool contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry, double load_mw) const;
+
   /// Takes the units of `table` if they are newer, so a restarted node needs no telemetry to lead.
   void adopt_table(const stored::TableRows& table);
 

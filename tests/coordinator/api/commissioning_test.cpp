@@ -152,6 +152,36 @@ TEST_F(Commissioning, ReplacesAScanWithEveryUnitOfflineAtOnce) {
   EXPECT_EQ(read_json("/coverage")["items"].at(0)["output_mw"], 123);
 }
 
+TEST_F(Commissioning, RefusesAScanThatCannotSupplyTheMeasuredLoad) {
+  has_plant = false;
+  const Json expected_coverage = read_json("/coverage").at("items").at(0);
+  for (const bool is_online : {false, true}) {
+    for (const int working_count : {0, 1}) {
+      Json telemetry = make_telemetry();
+      for (std::size_t index = working_count; index < telemetry["units"].size(); ++index) {
+        telemetry["units"][index]["is_online"] = is_online;
+        telemetry["units"][index]["output_mw"] = 0;
+      }
+      const HttpResponse response = post_telemetry(telemetry);
+      EXPECT_EQ(response.status, 400);
+      EXPECT_THAT(response.body, HasSubstr("load that the relays measure"));
+      EXPECT_EQ(read_json("/coverage").at("items").at(0), expected_coverage);
+      EXPECT_THAT(read_json("/incidents").at("items"), testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(Commissioning, AcceptsALargeLossOfGenerationOnceTheLoadHasGoneToo) {
+  has_plant = false;
+  for (BreakerState& breaker : breakers) {
+    breaker = {.operation_count = 1, .is_open = true};
+  }
+  advance_time(1s);
+  std::ranges::fill(output_mw, 0);
+  EXPECT_EQ(post_telemetry(make_telemetry()).status, 200);
+  EXPECT_THAT(read_json("/coverage").at("items"), testing::IsEmpty());
+}
+
 TEST_F(Commissioning, MergesMarkedAndOpenLines) {
   has_plant = false;
   Json telemetry = make_telemetry();
