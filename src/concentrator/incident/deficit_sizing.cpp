@@ -46,7 +46,8 @@ double measure_ambient_drift_mw(const std::vector<BalanceRow>& rows, int end_row
 /// What the flows say about the size of `disturbance`.
 PowerEstimate make_prior(const Disturbance& disturbance, double load_mw, double resolution_mw) {
   const auto& location = disturbance.location;
-  if (!location) {
+  // Telemetry names a unit also for a step that has no flows.
+  if (!location || location->zone.empty()) {
     return {0, load_mw};
   }
   const double error_mw = location->rival_mw + resolution_mw / 4;

@@ -130,9 +130,10 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
       add_started_unit(unit);
     }
     if (previous.get_states()[unit].is_online && !units_.get_states()[unit].is_online) {
-      confirm_trip(unit, previous);
+      deferred_trips_.emplace_back(unit, previous);
     }
   }
+  confirm_deferred_trips();
   // While governors respond, the units' outputs are not their setpoints.
   const Trace& means = trace_.get_means();
   const SampleIndex now = means.get_newest_index();
@@ -140,8 +141,9 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
       means.find_median(&TracePoint::deviation_hz, now - max_balance_count, now).value_or(0);
   const bool is_steady =
       std::abs(deviation_hz) < (options_.nominal_hz - options_.steady_minimum_hz) / 4;
-  if (!swing_model_ || (std::ranges::all_of(disturbances_, &Disturbance::is_final) &&
-                        (is_steady || has_new_unit || now - model_index_ > retention_count))) {
+  if (!swing_model_ ||
+      (std::ranges::all_of(disturbances_, &Disturbance::is_final) && deferred_trips_.empty() &&
+       (is_steady || has_new_unit || now - model_index_ > retention_count))) {
     rebuild_models();
   }
 }
@@ -339,8 +341,9 @@ bool DeficitTracker::has_hidden_jump() const {
   const SampleIndex now = get_newest_index();
   static const Disturbance none;
   const Disturbance& newest = disturbances_.empty() ? none : disturbances_.back();
+  // After an outage the playback's rotors swing from a wrong angle.
   if (now - get_last_shed_index() > ShedSchedule::max_fault_count ||
-      now - newest.last_index <= schedule_.jump_count + 1 ||
+      now - newest.last_index <= (newest.is_outage ? baseline_count : schedule_.jump_count + 1) ||
       trace_.find_frame(now - 2) == nullptr) {
     return false;
   }
@@ -391,8 +394,10 @@ void DeficitTracker::add_frame(BusFrame frame) {
   while (!disturbances_.empty() && index - disturbances_.front().last_index > retention_count) {
     disturbances_.pop_front();
   }
-  if (index - earliest_index > ShedSchedule::max_fault_count) {
-    return clear_disturbances();
+  const bool ends_outage = track_outage(earliest_index);
+  confirm_deferred_trips();
+  if (ends_outage) {
+    return;
   }
   // With no headroom, a small loss takes frequency out of the band after its size is final.
   if (!disturbances_.empty() && disturbances_.back().is_final &&
@@ -502,6 +507,7 @@ void DeficitTracker::clear_disturbances() {
     cleared_step_ = {disturbances_.back().first_index, step_mw};
   }
   disturbances_.clear();
+  outage_.reset();
   cleared_index_ = trace_.get_means().get_newest_index();
 }
 
@@ -582,7 +588,7 @@ void DeficitTracker::update_sizes() {
   if (age < 0) {
     return;
   }
-  if (now != fitted_index_ &&
+  if (now != fitted_index_ && !newest.is_outage &&
       age < (newest.is_confirmed && !(newest.is_single_jump() && newest.is_unit_trip() &&
                                       !newest.is_certain_trip())
                  ? schedule_.confirmation_count

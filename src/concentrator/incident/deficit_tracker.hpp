@@ -119,6 +119,11 @@ class DeficitTracker {
   void add_jump(SampleIndex earliest_index);
   void restart_after_jumps(Disturbance& disturbance);
 
+  bool track_outage(SampleIndex earliest_index);
+  bool has_changed_since(SampleIndex before) const;
+  void add_outage(SampleIndex first, SampleIndex last);
+  void confirm_deferred_trips();
+
   void restart_playback(const Disturbance& disturbance);
   void set_location(Disturbance& disturbance, std::optional<Location> location);
   void locate_disturbance(Disturbance& disturbance);
@@ -171,6 +176,10 @@ class DeficitTracker {
   SampleIndex round_index_ = to_sample_index(distant_past);
   std::pair<std::uint64_t, std::uint32_t> covered_rank_;  ///< With its order.
   SampleIndex fitted_index_ = 0;
+  /// The first and last sample of the newest outage, until it is a disturbance or proves quiet.
+  std::optional<std::pair<SampleIndex, SampleIndex>> outage_;
+  /// Trips that telemetry has shown during an outage, each with the states before it.
+  std::vector<std::pair<std::uint32_t, UnitStates>> deferred_trips_;
   SampleIndex cleared_index_ = 0;
   std::pair<SampleIndex, double> cleared_step_;  ///< The largest before that, in MW.
 };

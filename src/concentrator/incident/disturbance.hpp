@@ -62,6 +62,7 @@ struct Disturbance {
   SampleIndex last_index = 0;
   int tail_count = 0;                ///< The samples by which the last jump was longer than usual.
   std::optional<Location> location;  ///< Absent if a gap in the samples lost the angles.
+  bool is_outage = false;            ///< It is the net effect of an outage of the samples.
   bool is_over = false;              ///< No fault is in progress, so it can be sized.
   bool is_confirmed = false;         ///< The flows show a step of power, and the playback agrees.
   /// The rise of the deficit, less any load that opened unseen. It is negative for a loss of load.

@@ -24,6 +24,13 @@ struct FleetFrame : BusFrame {
   int undervoltage_count = 0;  ///< Of buses.
 };
 
+/// This many missing frames in a row are an outage. An overloaded concentrator loses fewer, and
+/// still sizes a loss in time.
+inline constexpr int min_outage_count = 3;
+
+/// After a longer outage, the governors' response in it cannot be interpolated.
+inline constexpr int max_outage_count = count_samples(3s);
+
 /// Inverters stop below 0.9 pu, perhaps at a bus that has no relay.
 inline constexpr double fault_voltage_ratio = 0.92;
 

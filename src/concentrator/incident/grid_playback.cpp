@@ -280,6 +280,13 @@ void GridPlayback::add_frame(const FleetTrace& trace) {
   if (previous != nullptr && previous->index + 1 < frame.index) {
     interpolated = advance_through_gap(*previous, frame);
     previous = &interpolated;
+  } else if (previous == nullptr && !points_.empty()) {
+    // The machines restart, but the governors' response outlasts the gap.
+    const FleetFrame* last = trace.find_frame(points_.back().index);
+    const SampleIndex count = frame.index - points_.back().index;
+    for (int step = 1; count <= max_outage_count && step < count; ++step) {
+      advance_governors(std::lerp(last->median_hz, frame.median_hz, 1.0 * step / count));
+    }
   }
   if (previous != nullptr) {
     advance_machines(*previous, frame);

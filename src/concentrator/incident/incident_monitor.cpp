@@ -36,8 +36,8 @@ constexpr double alarming_evidence = 3;
 /// An order that becomes active does not apply to a loss that is being shed.
 constexpr Duration order_hold_time = 2s;
 
-/// An overloaded concentrator loses fewer frames in a row, and still sizes a loss in time.
-constexpr int min_outage_frame_count = 3;
+/// Within this many samples, every peer still lists the movements that it has read.
+constexpr int max_unaccounted_count = listed_opening_count / 2;
 
 constexpr int max_gaps_per_message = 40;
 
@@ -199,10 +199,11 @@ void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
   while (std::optional<BusFrame> frame = frames_.take_frame(now)) {
     const SampleIndex missing_count = frame->index - std::exchange(frame_index_, frame->index) - 1;
     gap_time_ = missing_count > 0 ? now : gap_time_;
-    if (missing_count >= min_outage_frame_count) {
+    if (missing_count >= min_outage_count) {
       missing_frame_index_ = frame->index - 1;
     }
     tracker_.add_frame(std::move(*frame));
+    ++unaccounted_frame_count_;
     if (tracker_.get_trace().get_sustained_deviation_hz() <
         -ShedSchedule(options_).hold_fall_hz / 2) {
       roster_.record_deep_fall(now);
@@ -217,7 +218,8 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
     return;
   }
   exchange_frames(now, outbox);
-  if (now - accounted_time_ > listed_opening_count / 2 * sample_period) {
+  // An outage of the frames is no reason, unless `record_accounting` finds an opening missing.
+  if (unaccounted_frame_count_ > max_unaccounted_count) {
     tracker_.clear_disturbances();
     gap_time_ = now;
   }
@@ -226,9 +228,11 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
       now - low_reading_time_ < signature_length * sample_period ||
       to_sample_index(now) - roster_.get_last_opening_index() < listed_opening_count;
   undisturbed_index_ = is_disturbed ? undisturbed_index_ : frame_index_;
-  if (!is_disturbed && now - peer_disturbed_time_ > peer_timeout) {
-    accounted_time_ = now;
-    return;
+  // Only the peers' loads show whether an opening was missed in an outage.
+  const bool needs_loads = now - accounted_time_ > max_unaccounted_count * sample_period &&
+                           unaccounted_frame_count_ <= max_unaccounted_count;
+  if (!is_disturbed && !needs_loads && now - peer_disturbed_time_ > peer_timeout) {
+    return record_accounting(now, false);
   }
   send_gaps(now, outbox);
   const bool is_load_due = now - peers_[index_].load_time >= load_period;
@@ -239,7 +243,7 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
   const bool has_new_round = issue_round(now);
   if (is_load_due || has_new_round) {
     wire::ShardUpdate update;
-    update.set_is_disturbed(is_disturbed);
+    update.set_is_disturbed(is_disturbed || needs_loads);
     *update.mutable_load() = peers_[index_].load;
     *update.mutable_round() = summary_.round();
     send_update(now, std::move(update), outbox);
@@ -254,6 +258,26 @@ void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
   if (has_new_round ||
       ((has_round || can_decide) && now - to_grid_time(summary_.sent_ns()) >= period)) {
     send_summary(now, outbox);
+  }
+}
+
+/// After an interruption, the ledger is complete only if every present concentrator still lists
+/// each movement that it has read since. `has_loads` means that their loads are current.
+void IncidentMonitor::record_accounting(GridTime now, bool has_loads) {
+  const GridTime previous_time = std::exchange(accounted_time_, now);
+  unaccounted_frame_count_ = 0;
+  if (now - previous_time <= max_unaccounted_count * sample_period) {
+    return;
+  }
+  gap_time_ = now;
+  bool is_complete = has_loads;
+  for (std::uint32_t index = 0; is_complete && index < peers_.size(); ++index) {
+    const std::int64_t unlisted_ns = peers_[index].load.unlisted_ns();
+    is_complete = std::ranges::count(peers_[index_].load.absent_concentrators(), index) > 0 ||
+                  (unlisted_ns != 0 && to_grid_time(unlisted_ns) < previous_time - peer_timeout);
+  }
+  if (!is_complete) {
+    tracker_.clear_disturbances();
   }
 }
 
@@ -303,6 +327,7 @@ void IncidentMonitor::update_own_load(GridTime now) {
     }
   }
   own.load.set_history_s(std::min<Duration>(now - gap_time_, max_history) / 1s);
+  own.load.set_unlisted_ns(to_nanoseconds(roster_.get_unlisted_time(now)));
   roster_.write_load(now, own.load);
 }
 
@@ -344,7 +369,7 @@ bool IncidentMonitor::is_leading() const {
 bool IncidentMonitor::issue_round(GridTime now) {
   const std::optional<FleetLoad> load = merge_loads(now);
   if (load) {
-    accounted_time_ = now;
+    record_accounting(now, true);
     tracker_.add_load(to_sample_index(now), *load);
   }
   tracker_.update_sizes();

@@ -46,6 +46,7 @@ class IncidentMonitor {
   };
 
   void exchange_frames(GridTime now, Outbox& outbox);
+  void record_accounting(GridTime now, bool has_loads);
   bool may_have_missed_onset() const;
   bool is_replaced(GridTime now) const;
   void send_gaps(GridTime now, Outbox& outbox);
@@ -81,6 +82,7 @@ class IncidentMonitor {
   GridTime gaps_sent_time_ = distant_past;
   GridTime low_reading_time_ = distant_past;
   GridTime accounted_time_ = distant_past;  ///< When no opening could last have been missed.
+  int unaccounted_frame_count_ = 0;         ///< Those assembled since then.
 };
 
 }  // namespace zomara

@@ -184,7 +184,7 @@ bool changes_deficit(const Disturbance& step, double resolution_mw) {
   const bool exceeds_switching =
       mw > 2 * resolution_mw || (step.is_final && (step.is_reported || mw > 0.8 * min_loss_mw));
   return step.round_index || step.hidden_mw > 0 || is_significant(*step.size) ||
-         (step.is_low && step.is_confirmed && exceeds_switching);
+         (step.is_low && (step.is_confirmed || step.is_outage) && exceeds_switching);
 }
 
 /// The part of the size of `loss` that needs no further measurement.

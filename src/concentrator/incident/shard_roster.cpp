@@ -191,6 +191,7 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
     return;
   }
   const bool is_first_reading = station.read_time == distant_past;
+  start_time_ = start_time_ == distant_past ? now : start_time_;
   const bool ends_gap = is_unheard(now, station);
   if (now - report.sample_time <= sample_delay_ + max_report_delay) {
     station.return_time = ends_gap ? now : station.return_time;
@@ -343,6 +344,16 @@ std::vector<Movement> ShardRoster::list_movements(GridTime now) const {
     }
   }
   return movements;
+}
+
+GridTime ShardRoster::get_unlisted_time(GridTime now) const {
+  GridTime time = start_time_;
+  for (const Relay& relay : relays_) {
+    if (now - relay.movement_arrival_time >= listed_opening_count * sample_period) {
+      time = std::max(time, relay.movement_arrival_time);
+    }
+  }
+  return time;
 }
 
 void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {

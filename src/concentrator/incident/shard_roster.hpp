@@ -41,6 +41,9 @@ class ShardRoster {
   /// The movements that were first read within `listed_opening_count` samples.
   std::vector<Movement> list_movements(GridTime now) const;
 
+  /// When the newest movement that `list_movements` omits was read, or may have been.
+  GridTime get_unlisted_time(GridTime now) const;
+
   /// Expects the relays that `summary.round()` counts to open, and lists the others in `summary`.
   /// `load` has the absent concentrators.
   void apply_round(const wire::ShardLoad& load, wire::IncidentSummary& summary);
@@ -123,6 +126,7 @@ class ShardRoster {
   std::size_t untabled_relay_count_ = 0;  ///< Added feeders that the leader does not know yet.
   GridTime arrival_time_ = distant_past;
   GridTime first_arrival_time_ = distant_past;  ///< Of an unbroken stream of reports.
+  GridTime start_time_ = distant_past;          ///< Of the first reading of any breaker.
   GridTime deep_fall_start_ = distant_past;
   GridTime deep_fall_end_ = distant_past;
   SampleIndex last_opening_index_ = to_sample_index(distant_past);

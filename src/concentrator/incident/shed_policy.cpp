@@ -85,7 +85,13 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
                                         const NetDeficit& incident) const {
   const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
   if (incident.last == nullptr || now > incident.get_shed_deadline()) {
-    return {.order_limit_mw = incident.held_mw};
+    // Cut-off relays may have shed a held loss already.
+    const auto& disturbances = tracker.get_disturbances();
+    const auto first_open = std::ranges::find(disturbances, false, &Disturbance::is_final);
+    return {.order_limit_mw =
+                incident.held_mw - tracker.sum_automatic_mw(first_open == disturbances.end()
+                                                                ? now
+                                                                : first_open->first_index)};
   }
   const wire::TableHeader& header = tracker.get_header();
   const Disturbance& last = *incident.last;
