@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <set>
 
 #include <fmt/chrono.h>
@@ -45,21 +46,48 @@ ReportedOpening describe_opening(const ApiRequest& request, const LogEntry& entr
           .is_timed = record.has_opened_ns()};
 }
 
-/// Returns the feeders that an operator or a crew opened just before `time`, which a table can
-/// still arm.
-std::set<FeederId> list_switched_feeders(const EventLog& log, GridTime onset, GridTime time) {
+/// Returns when an operator or a crew first opened each feeder, from just before `onset`. A table
+/// can still arm such a feeder.
+std::map<FeederId, GridTime> find_switching_times(const EventLog& log, GridTime onset) {
   // No breaker recloses sooner.
   constexpr Duration max_lead = 5s;
-  std::set<FeederId> feeders;
+  std::map<FeederId, GridTime> times;
   for (const LogEntry& entry : log.get_entries()) {
     const wire::OpeningCause cause = entry.record.cause();
     const GridTime opening_time = entry.estimate_opening_time();
     if ((cause == wire::CAUSE_OPERATOR || cause == wire::CAUSE_EXTERNAL) &&
-        onset - max_lead <= opening_time && opening_time <= time + max_travel_time) {
-      feeders.insert(FeederId{entry.record.feeder()});
+        onset - max_lead <= opening_time) {
+      times.try_emplace(FeederId{entry.record.feeder()}, opening_time);
     }
   }
-  return feeders;
+  return times;
+}
+
+/// Adds the table of each adaptive opening of `incident`.
+void add_rankings(const CommittedState& state, GridTime onset, IncidentReport& incident) {
+  const std::map<FeederId, GridTime> switching_times = find_switching_times(state.log, onset);
+  std::set<std::uint64_t> versions;
+  for (const ReportedOpening& opening : incident.openings) {
+    if (opening.cause != "adaptive" || !versions.insert(opening.table_version).second) {
+      continue;
+    }
+    const bool is_first = versions.size() == 1;
+    std::vector<ReportedRank>& ranking =
+        is_first ? incident.ranking : incident.later_rankings[opening.table_version];
+    for (const RankedFeeder& row :
+         state.tables.find_ranking(TableVersion{opening.table_version}).value_or(Ranking())) {
+      const auto switching = switching_times.find(row.feeder);
+      const bool is_switched =
+          switching != switching_times.end() &&
+          switching->second <= onset + from_seconds(opening.time_s) + max_travel_time;
+      ranking.push_back(
+          {row.feeder, row.state != wire::FEEDER_DISARMED && !is_switched, row.load_mw});
+      if (row.state == wire::FEEDER_SILENT) {
+        incident.known_faults.try_emplace(
+            row.feeder, is_first ? "silent before the onset" : "silent in a later table");
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -122,23 +150,7 @@ IncidentReport describe_incident(const ApiRequest& request, const stored::Incide
   if (std::isfinite(stored.nadir_hz())) {
     incident.lowest_sample_hz = stored.nadir_hz();
   }
-  const auto opening = std::ranges::find(incident.openings, "adaptive", &ReportedOpening::cause);
-  if (opening == incident.openings.end()) {
-    return incident;
-  }
-  const TableArchive& tables = request.coordinator.get_state().tables;
-  const GridTime onset = to_grid_time(stored.onset_ns());
-  const std::set<FeederId> switched_feeders = list_switched_feeders(
-      request.coordinator.get_state().log, onset, onset + from_seconds(opening->time_s));
-  for (const RankedFeeder& row :
-       tables.find_ranking(TableVersion{opening->table_version}).value_or(Ranking())) {
-    incident.ranking.push_back(
-        {row.feeder, row.state != wire::FEEDER_DISARMED && !switched_feeders.contains(row.feeder),
-         row.load_mw});
-    if (row.state == wire::FEEDER_SILENT) {
-      incident.known_faults[row.feeder] = "silent before the onset";
-    }
-  }
+  add_rankings(request.coordinator.get_state(), to_grid_time(stored.onset_ns()), incident);
   return incident;
 }
 

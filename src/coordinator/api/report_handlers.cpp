@@ -142,7 +142,11 @@ PromiseResult judge_order(const IncidentReport& incident) {
   if (incident.ranking.empty() && !incident.openings.empty()) {
     return {"3 order", PromiseState::unknown, "No opening names a retained table."};
   }
-  const std::size_t count = incident.list_skipped_ranks().size();
+  const std::size_t count = incident.list_skipped_feeders().size();
+  if (count == 0 && std::ranges::any_of(incident.later_rankings,
+                                        [](const auto& entry) { return entry.second.empty(); })) {
+    return {"3 order", PromiseState::unknown, "Some openings name a table that is not retained."};
+  }
   if (count == 0) {
     return {"3 order", PromiseState::held,
             incident.unconfirmed_feeders.empty()

@@ -122,8 +122,7 @@ std::string format_tariffs(const IncidentReport& incident, const Grid& grid) {
 
 std::string format_skipped_relays(const IncidentReport& incident, const Grid& grid) {
   std::string rows;
-  for (const std::size_t rank : incident.list_skipped_ranks()) {
-    const FeederId id = incident.ranking[rank - 1].feeder;
+  for (const auto& [id, rank] : incident.list_skipped_feeders()) {
     const auto fault = incident.known_faults.find(id);
     rows += format_row({std::to_string(rank), grid[id].name, grid[grid[id].substation].name,
                         fault != incident.known_faults.end() ? fault->second : "not known"});
@@ -132,18 +131,24 @@ std::string format_skipped_relays(const IncidentReport& incident, const Grid& gr
 }
 
 std::string format_openings(const IncidentReport& incident, const Grid& grid) {
-  Cells ranks(grid.feeders.size(), "-");
-  for (std::size_t index = 0; index < incident.ranking.size(); ++index) {
-    ranks[to_index(incident.ranking[index].feeder)] = std::to_string(index + 1);
-  }
+  std::map<const std::vector<ReportedRank>*, std::vector<std::size_t>> ranks_by_table;
+  const auto format_rank = [&](const ReportedOpening& opening) -> std::string {
+    const std::vector<ReportedRank>& ranking = incident.get_ranking(opening.table_version);
+    const auto [entry, is_new] = ranks_by_table.try_emplace(&ranking, grid.feeders.size());
+    for (std::size_t index = 0; is_new && index < ranking.size(); ++index) {
+      entry->second[to_index(ranking[index].feeder)] = index + 1;
+    }
+    const std::size_t rank = entry->second[to_index(opening.feeder)];
+    return rank == 0 ? "-" : std::to_string(rank);
+  };
   std::string rows;
   for (const ReportedOpening& opening : incident.openings) {
     const Feeder& feeder = grid[opening.feeder];
-    rows += format_row({fmt::format("{}{:.3f}", opening.is_timed ? "" : "before ", opening.time_s),
-                        ranks[to_index(opening.feeder)], feeder.name, grid[feeder.substation].name,
-                        feeder.tariff,
-                        (opening.is_load_estimated ? "about " : "") + format_mw(opening.load_mw),
-                        opening.cause, format_mw(opening.estimate_mw)});
+    rows +=
+        format_row({fmt::format("{}{:.3f}", opening.is_timed ? "" : "before ", opening.time_s),
+                    format_rank(opening), feeder.name, grid[feeder.substation].name, feeder.tariff,
+                    (opening.is_load_estimated ? "about " : "") + format_mw(opening.load_mw),
+                    opening.cause, format_mw(opening.estimate_mw)});
   }
   return format_table(
       {"Seconds", "Rank", "Feeder", "Substation", "Tariff", "MW", "Cause", "Estimate, MW"}, rows);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include <fmt/core.h>
 
@@ -72,17 +73,24 @@ ShedTotal IncidentReport::sum_shed_load() const {
   return total;
 }
 
-std::vector<std::size_t> IncidentReport::list_skipped_ranks() const {
+const std::vector<ReportedRank>& IncidentReport::get_ranking(std::uint64_t table_version) const {
+  const auto entry = later_rankings.find(table_version);
+  return entry == later_rankings.end() ? ranking : entry->second;
+}
+
+std::vector<std::size_t> IncidentReport::list_skipped_ranks(std::uint64_t table_version) const {
+  const std::vector<ReportedRank>& rows = get_ranking(table_version);
   std::map<FeederId, bool> is_adaptive;
   for (const ReportedOpening& opening : openings) {
-    is_adaptive[opening.feeder] = opening.cause == "adaptive";
+    is_adaptive[opening.feeder] =
+        opening.cause == "adaptive" && &get_ranking(opening.table_version) == &rows;
   }
   std::vector<std::size_t> ranks;
   std::size_t skipped_count = 0;
-  for (std::size_t index = 0; index < ranking.size(); ++index) {
-    const auto opening = is_adaptive.find(ranking[index].feeder);
-    if (opening == is_adaptive.end() && ranking[index].was_armed &&
-        !std::ranges::binary_search(unconfirmed_feeders, ranking[index].feeder)) {
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const auto opening = is_adaptive.find(rows[index].feeder);
+    if (opening == is_adaptive.end() && rows[index].was_armed &&
+        !std::ranges::binary_search(unconfirmed_feeders, rows[index].feeder)) {
       ranks.push_back(index + 1);
     } else if (opening != is_adaptive.end() && opening->second) {
       skipped_count = ranks.size();
@@ -92,7 +100,32 @@ std::vector<std::size_t> IncidentReport::list_skipped_ranks() const {
   return ranks;
 }
 
+std::vector<std::pair<FeederId, std::size_t>> IncidentReport::list_skipped_feeders() const {
+  std::vector<std::pair<FeederId, std::size_t>> skipped;
+  std::set<FeederId> feeders;
+  const auto add_table = [&](std::uint64_t version) {
+    for (const std::size_t rank : list_skipped_ranks(version)) {
+      if (const FeederId feeder = get_ranking(version)[rank - 1].feeder;
+          feeders.insert(feeder).second) {
+        skipped.emplace_back(feeder, rank);
+      }
+    }
+  };
+  add_table(0);
+  for (const auto& [version, rows] : later_rankings) {
+    add_table(version);
+  }
+  return skipped;
+}
+
 std::optional<std::string> IncidentReport::explain_next_rank(const Grid& grid) const {
+  if (std::ranges::any_of(later_rankings, [&](const auto& entry) {
+        return !entry.second.empty() &&
+               !std::ranges::equal(entry.second, ranking, {}, &ReportedRank::feeder,
+                                   &ReportedRank::feeder);
+      })) {
+    return "The order changed during the incident, so its ranks and bounds are not comparable.";
+  }
   const ReportedOpening last_opening = find_last_opening(openings);
   const ReportedReason last = last_opening.reason.value_or(ReportedReason());
   if (last.rank == 0 || last.rank > ranking.size()) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/core/grid.hpp"
@@ -65,17 +66,25 @@ struct IncidentReport {
   std::vector<ReportedLoss> losses;
   std::vector<FrequencyPoint> trace;      ///< One for each sample period.
   std::vector<ReportedOpening> openings;  ///< In time order.
-  std::vector<ReportedRank> ranking;      ///< Cheapest first; empty if no opening was adaptive.
+  std::vector<ReportedRank> ranking;      ///< Of the first adaptive opening, cheapest first.
   std::map<FeederId, std::string> known_faults;
   std::vector<FeederId> unconfirmed_feeders;  ///< Ascending. `openings` may lack these.
   std::optional<double> lowest_sample_hz;
+  /// By version: the other tables that adaptive openings used. One that is not retained is empty.
+  std::map<std::uint64_t, std::vector<ReportedRank>> later_rankings;
+
+  /// Returns the entry of `later_rankings`, or else `ranking`.
+  const std::vector<ReportedRank>& get_ranking(std::uint64_t table_version) const;
 
   double sum_loss_mw() const;
   ShedTotal sum_shed_load() const;
 
   /// Returns the ranks of armed feeders known to have stayed closed below one that opened
-  /// adaptively.
-  std::vector<std::size_t> list_skipped_ranks() const;
+  /// adaptively, in `get_ranking(table_version)` and on that table.
+  std::vector<std::size_t> list_skipped_ranks(std::uint64_t table_version = 0) const;
+
+  /// Returns each skipped feeder once, with its rank in the first table that skipped it.
+  std::vector<std::pair<FeederId, std::size_t>> list_skipped_feeders() const;
 
   /// Says why the rank above the highest one with a recorded reason stayed closed.
   std::optional<std::string> explain_next_rank(const Grid& grid) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include <fmt/core.h>
 
@@ -19,6 +20,7 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
   for (const LogRow& row : record.log) {
     entries[{row.feeder, row.operation_count}] = row;
   }
+  std::set<TableVersion> versions;
   for (const BreakerRow& row : record.breakers) {
     if (row.mode == TripMode::operator_command || row.time_s < start_s || row.time_s >= end_s) {
       continue;
@@ -27,9 +29,12 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
     incident.openings.push_back({row.feeder, row.time_s - start_s, std::string(to_string(row.mode)),
                                  row.command_time_s - start_s, row.mw, entry.estimate_mw,
                                  to_index(row.table_version), entry.reason});
-    if (incident.ranking.empty() && record.rankings.contains(row.table_version)) {
+    if (record.rankings.contains(row.table_version) && versions.insert(row.table_version).second) {
+      std::vector<ReportedRank>& ranking =
+          versions.size() == 1 ? incident.ranking
+                               : incident.later_rankings[to_index(row.table_version)];
       for (const RankingRow& rank : record.rankings.at(row.table_version)) {
-        incident.ranking.push_back({rank.feeder, rank.state != RankingState::disarmed, rank.mw});
+        ranking.push_back({rank.feeder, rank.state != RankingState::disarmed, rank.mw});
       }
     }
   }

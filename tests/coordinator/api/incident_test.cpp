@@ -1,3 +1,5 @@
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "api_cluster.hpp"
@@ -205,6 +207,40 @@ TEST_F(IncidentApi, FeederFoundClosedByAFieldCheckIsNotListedAsOpen) {
   advance_time(15s);
   send_command("/field-checks", {{"substation", "S01"}, {"open_feeders", {"F001"}}});
   EXPECT_EQ(read_json("/restore")["total_count"], 1);
+}
+
+TEST_F(IncidentApi, EachOpeningIsJudgedInTheOrderOfItsOwnTable) {
+  std::set<std::string> opened_names;
+  // Opens the first closed feeder of the active order, after `skipped_count` others.
+  const auto open_next_feeder = [&](std::size_t skipped_count) {
+    const Json version = read_json("/status")["table"]["version"];
+    const Json table = read_json("/table");
+    for (const Json& row : table.at("items")) {
+      const std::string name = row.at("feeder");
+      if (!opened_names.contains(name) && skipped_count-- == 0) {
+        opened_names.insert(name);
+        return open_breaker(*find_by_name<FeederId>(grid.feeders, name)).set_table_version(version);
+      }
+    }
+  };
+  const Json second_feeder = read_json("/table")["items"][1]["feeder"];
+  ASSERT_EQ(send_command("/settings",
+                         {{"feeders", {second_feeder}}, {"continuity_price", 99}})["accepted"],
+            true);
+  advance_time(25s);
+  frequency_hz = 49.6F;
+  advance_time(1s);
+  open_next_feeder(0);
+  advance_time(15s);
+  ASSERT_NE(read_json("/table")["items"][1]["feeder"], second_feeder);
+  open_next_feeder(0);
+  advance_time(1s);
+  EXPECT_THAT(read_report(), HasSubstr("Relays that failed to act</h3><p>None."));
+  open_next_feeder(1);
+  frequency_hz = 50;
+  advance_time(15s);
+  EXPECT_THAT(read_report(), HasSubstr("<td>1 feeders inside the cut stayed closed."));
+  EXPECT_THAT(read_report(), HasSubstr("The order changed during the incident"));
 }
 
 TEST_F(IncidentApi, FeederThatAnOperatorHasJustOpenedHasNotFailedToAct) {
