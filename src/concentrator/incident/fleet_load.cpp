@@ -71,6 +71,21 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
   return selection;
 }
 
+std::optional<FleetLoad::Selection> FleetLoad::select_oversized_rank(double min_mw,
+                                                                     double limit_mw) const {
+  std::uint32_t rank = 1;
+  while (rank <= rank_count_ && available_.get_load_mw(rank) == 0) {
+    ++rank;
+  }
+  if (rank > rank_count_ || opening_mw_ + pending_mw_ > 0) {
+    return std::nullopt;
+  }
+  const double mw = available_.get_load_mw(rank);
+  return mw > min_mw && mw + unconfirmed_.sum_load_mw(rank) <= limit_mw
+             ? std::optional(Selection{rank, mw})
+             : std::nullopt;
+}
+
 bool is_valid_load(const wire::ShardLoad& load, GridTime now) {
   // A sum is finite only if every term is.
   const float sum = load.relay_count() + load.opening_mw() + load.pending_mw() +

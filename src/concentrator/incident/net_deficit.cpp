@@ -301,10 +301,6 @@ bool is_voltage_collapsing(const DeficitTracker& tracker, const Disturbance& los
          (voltage_pu < min_hold_voltage_pu ? 0 : (1 - min_hold_voltage_pu) * 0.6);
 }
 
-double add_tolerance(double mw) {
-  return std::max(ShedSchedule::max_shed_ratio * mw, mw + max_excess_mw);
-}
-
 bool is_significant(const PowerEstimate& size) {
   // A surplus only prevents shedding, so it needs less proof than a deficit.
   return size.mean_mw > std::max(min_loss_mw, min_loss_mw / 1.5 + bound_sigmas * size.sigma_mw) ||

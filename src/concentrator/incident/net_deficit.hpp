@@ -4,10 +4,6 @@
 
 namespace zomara {
 
-/// Whole feeders cannot resolve a share of a small loss, which may be exceeded by this much
-/// instead.
-inline constexpr double max_excess_mw = 2.7;
-
 /// The lower bound is this many standard deviations under the estimate.
 inline constexpr double bound_sigmas = 3;
 
@@ -57,9 +53,6 @@ bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule);
 /// Whether `loss` depresses the voltage of the whole grid so far that machines may lose synchronism
 /// before frequency shows an emergency.
 bool is_voltage_collapsing(const DeficitTracker& tracker, const Disturbance& loss);
-
-/// The most that may open for a deficit of `mw`.
-double add_tolerance(double mw);
 
 /// Whether `size` is beyond load switching.
 bool is_significant(const PowerEstimate& size);

@@ -53,6 +53,22 @@ std::optional<FleetLoad::Selection> select_within_evidence(ShedRequest request,
   return load.select_rank(request);
 }
 
+/// A feeder that is larger than the tolerance can leave no right amount. If frequency needs more,
+/// it opens, unless its surplus would be unsafe.
+std::optional<FleetLoad::Selection> select_oversized_feeder(const DeficitTracker& tracker,
+                                                            const NetDeficit& incident,
+                                                            const ShedSchedule& schedule,
+                                                            const FleetLoad& load) {
+  if (incident.last == nullptr || !(incident.last->is_final || incident.last->is_certain_trip()) ||
+      !is_under_shed(incident.shed_mw, incident.deficit_mw)) {
+    return std::nullopt;
+  }
+  const double inertia = tracker.get_swing_model().get_inertia(tracker.get_newest_index());
+  return load.select_oversized_rank(
+      add_tolerance(incident.deficit_mw) - incident.shed_mw,
+      incident.deficit_mw + schedule.get_safe_surplus_mw(inertia) - incident.shed_mw);
+}
+
 }  // namespace
 
 bool ShedPolicy::is_disturbed(const DeficitTracker& tracker) const {
@@ -179,7 +195,10 @@ std::optional<wire::ShedRound> ShedPolicy::plan_round(const DeficitTracker& trac
   const Disturbance* cause = incident.last;
   bool is_top_up = cause == nullptr || now - cause->last_index > signature_length;
   if (const auto top_up_request = frequency_rules_.request_top_up(tracker)) {
-    const auto top_up = select_within_evidence(*top_up_request, tracker, incident, load);
+    auto top_up = select_within_evidence(*top_up_request, tracker, incident, load);
+    if (!top_up && !selection && top_up_request->target_mw > 0 && !request.may_silent_relays_open) {
+      top_up = select_oversized_feeder(tracker, incident, schedule_, load);
+    }
     if (top_up && (!selection || top_up->rank > selection->rank)) {
       selection = top_up;
       is_top_up = true;

@@ -261,8 +261,12 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
     if (const auto unit = std::ranges::find(units, false, &UnitCoverage::is_covered);
         unit != units.end()) {
       alarms.push_back({"largest_unit_uncovered", critical,
-                        fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
-                                    grid[unit->unit].name, unit->nadir_hz)});
+                        unit->is_short
+                            ? fmt::format("A trip of {} at {:.0f} MW would shed only {:.0f} MW, "
+                                          "because the next feeder is too large.",
+                                          grid[unit->unit].name, unit->output_mw, unit->shed_mw)
+                            : fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
+                                          grid[unit->unit].name, unit->nadir_hz)});
     }
   }
 }

@@ -5,6 +5,7 @@
 
 #include "coordinator/tables/ranking.hpp"
 #include "coordinator/tables/stored_inertia.hpp"
+#include "model/signatures/shed_schedule.hpp"
 
 namespace zomara {
 namespace {
@@ -66,7 +67,8 @@ void add_cut(const Grid& grid, const Ranking& ranking, double cut_mw, UnitCovera
     if (entry.state != wire::FEEDER_ARMED) {
       continue;
     }
-    if (coverage.shed_mw + entry.load_mw / 2 > cut_mw) {
+    if (coverage.shed_mw + entry.load_mw / 2 > cut_mw ||
+        coverage.shed_mw + entry.load_mw > add_tolerance(cut_mw)) {
       return;
     }
     coverage.last_rank = index + 1;
@@ -97,8 +99,10 @@ std::vector<UnitCoverage> compute_coverage(const Grid& grid, const SystemOptions
       UnitCoverage coverage{to_id<UnitId>(index), state.output_mw[index]};
       add_cut(grid, ranking, coverage.output_mw - credit_mw, coverage);
       coverage.nadir_hz = predict_nadir_hz(grid, options, header, state, coverage);
-      coverage.is_covered =
-          armed_mw >= min_shed_share * coverage.output_mw && coverage.nadir_hz > options.minimum_hz;
+      coverage.is_short = coverage.output_mw >= ShedSchedule::min_loss_mw &&
+                          is_under_shed(coverage.shed_mw, coverage.output_mw - credit_mw);
+      coverage.is_covered = armed_mw >= min_shed_share * coverage.output_mw && !coverage.is_short &&
+                            coverage.nadir_hz > options.minimum_hz;
       units.push_back(coverage);
     }
   }

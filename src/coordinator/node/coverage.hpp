@@ -20,8 +20,10 @@ struct UnitCoverage {
   std::size_t feeder_count = 0;
   double shed_mw = 0;
   long customer_count = 0;
-  double nadir_hz = 0;  ///< At the centre of inertia.
-  /// Armed load reaches 90% of `output_mw`, and the nadir is above the minimum frequency.
+  double nadir_hz = 0;    ///< At the centre of inertia.
+  bool is_short = false;  ///< No cut of whole feeders is within the tolerance.
+  /// Armed load reaches 90% of `output_mw`, the cut is not short, and the nadir is above the
+  /// minimum frequency.
   bool is_covered = false;
 };
 

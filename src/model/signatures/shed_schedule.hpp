@@ -146,4 +146,18 @@ struct ShedSchedule {
   double emergency_fall_hz;
 };
 
+/// Whole feeders cannot resolve a share of a small loss, which may be exceeded by this much
+/// instead.
+inline constexpr double max_excess_mw = 2.7;
+
+/// The most that may open for a deficit of `mw`.
+inline double add_tolerance(double mw) {
+  return std::max(ShedSchedule::max_shed_ratio * mw, mw + max_excess_mw);
+}
+
+/// Whether `shed_mw` is further below a deficit of `mw` than the promise allows.
+inline bool is_under_shed(double shed_mw, double mw) {
+  return mw - shed_mw > std::max(0.1 * mw, 3.0);
+}
+
 }  // namespace zomara

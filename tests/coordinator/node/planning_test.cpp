@@ -60,6 +60,18 @@ TEST(Coverage, PredictsTheLargestTripOfTheBuiltInGrid) {
   EXPECT_NEAR(units[0].nadir_hz, 50 - 1.6 * 0.25, 0.02);  // The calibrated RoCoF for 250 ms.
 }
 
+TEST(Coverage, StopsAtAFeederThatWouldPassTheTolerance) {
+  Grid grid = load_grid();
+  Feeder& feeder = *std::ranges::find(grid.feeders, 0, &Feeder::continuity_price);
+  feeder.continuity_price = 0.5;
+  feeder.peak_mw = 90;
+  const std::vector<UnitCoverage> units = compute_coverage(grid, {}, grid.dispatches.front());
+  EXPECT_TRUE(units[0].is_covered);
+  EXPECT_EQ(units[1].output_mw, 110);
+  EXPECT_EQ(units[1].feeder_count, 39);
+  EXPECT_FALSE(units[1].is_covered);
+}
+
 TEST(Coverage, ReportsTooLittleSheddableLoad) {
   Grid grid = load_grid();
   for (Feeder& feeder : grid.feeders) {

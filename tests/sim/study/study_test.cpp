@@ -149,6 +149,35 @@ TEST(NaiveFailure, SharedQueueStarvesArming) {
   EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
 }
 
+/// G06 trips at 48 MW, and the cheapest feeder has a peak of `peak_mw`.
+Verdict study_trip_with_large_feeder(double peak_mw) {
+  Scenario scenario = parse_scenario(
+      "duration_s = 13\nevent = [{at_s = 2, type = 'unit_trip', unit = 'G06'}]", "case.toml");
+  Grid grid = *scenario.grid;
+  for (Feeder& feeder : grid.feeders) {
+    ++feeder.continuity_price;
+  }
+  Feeder& feeder = *std::ranges::find(grid.feeders, true, &Feeder::is_sheddable);
+  feeder.continuity_price = 0;
+  feeder.peak_mw = peak_mw;
+  scenario.grid = std::make_shared<const Grid>(std::move(grid));
+  return judge_study(scenario);
+}
+
+TEST(Study, OpensAFeederBeyondTheToleranceIfFrequencyNeedsIt) {
+  const Verdict verdict = study_trip_with_large_feeder(70);
+  EXPECT_EQ(verdict.incidents.at(0).opening_count, 1);
+  EXPECT_THAT(verdict.violations,
+              testing::ElementsAre(testing::Field(&Violation::kind, "over_shed")))
+      << format_verdict(verdict);
+}
+
+TEST(Study, KeepsAFeederClosedIfItsSurplusWouldBeUnsafe) {
+  const Verdict verdict = study_trip_with_large_feeder(170);
+  EXPECT_EQ(verdict.incidents.at(0).opening_count, 0);
+  EXPECT_LT(verdict.incidents.at(0).peak_hz, 50.2);
+}
+
 TEST(Study, KnownCollapseWithNoEventIsThatOfAnUnstableGrid) {
   EXPECT_TRUE(
       is_grid_unstable(load_source_scenario("tests/sim/study/known_failures/unstable-grid.toml")));
