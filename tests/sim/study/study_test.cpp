@@ -69,8 +69,7 @@ INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile, testing::ValuesIn(list_scenario_fi
 using KnownFailure = ScenarioFile;
 
 TEST_P(KnownFailure, ShowsItsExpectedFailure) {
-  const Scenario scenario = load_scenario(GetParam());
-  const Verdict verdict = judge_study(scenario);
+  Scenario scenario = load_scenario(GetParam());
   constexpr std::string_view prefix = "# expected_failure: ";
   std::set<std::string> expected_kinds;
   std::istringstream text(scenario.text);
@@ -79,14 +78,30 @@ TEST_P(KnownFailure, ShowsItsExpectedFailure) {
       expected_kinds.insert(line.substr(prefix.size()));
     }
   }
-  ASSERT_FALSE(expected_kinds.empty()) << format_verdict(verdict);
-  for (const std::string& kind : expected_kinds) {
-    EXPECT_GT(std::ranges::count(verdict.violations, kind, &Violation::kind), 0)
-        << kind << " no longer occurs\n"
+  ASSERT_FALSE(expected_kinds.empty());
+  // Any change of the servers' messages moves time 0, and so the noise at the events. Other noise
+  // can hide a bug without fixing it, so it counts as fixed only if no shift of the events shows
+  // it.
+  constexpr int shift_count = 12;
+  constexpr double shift_s = 0.1;
+  std::string verdicts;
+  for (int index = 0; index < shift_count; ++index) {
+    const Verdict verdict = judge_study(scenario);
+    const auto occurs = [&](const std::string& kind) {
+      return std::ranges::count(verdict.violations, kind, &Violation::kind) > 0;
+    };
+    ASSERT_TRUE(!verdict.is_collapsed || expected_kinds.contains(collapse_kind))
         << format_verdict(verdict);
+    if (std::ranges::all_of(expected_kinds, occurs)) {
+      return;
+    }
+    verdicts += format_verdict(verdict);
+    scenario.duration_s += shift_s;
+    for (ScenarioEvent& event : scenario.events) {
+      event.at_s += shift_s;
+    }
   }
-  EXPECT_EQ(verdict.is_collapsed, expected_kinds.contains(collapse_kind))
-      << format_verdict(verdict);
+  FAIL() << "the expected failure no longer occurs\n" << verdicts;
 }
 
 INSTANTIATE_TEST_SUITE_P(Study, KnownFailure,
