@@ -5,6 +5,7 @@
 #include "common/core/error.hpp"
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/json.hpp"
+#include "coordinator/state/replica.hpp"
 #include "coordinator/switching/annotations.hpp"
 #include "coordinator/switching/manual_shed.hpp"
 #include "coordinator/switching/restore.hpp"
@@ -98,6 +99,18 @@ Json encode_uncovered_units(const ApiRequest& request, double shed_mw) {
   return names;
 }
 
+/// A cut-off coordinator loses its relays before its lease. A leader that keeps the lease for
+/// longer executes the shed, so its preview is right however few relays it hears.
+void require_reachable_fleet(const ApiRequest& request) {
+  const FleetState& fleet = request.coordinator.get_fleet();
+  if (!fleet.has_concentrator_majority(request.now.grid, report_timeout / 2) &&
+      (!request.coordinator.get_status(request.now).is_leader ||
+       fleet.has_concentrator_majority(request.now.grid, report_timeout + lease_duration))) {
+    throw ApiError(503, "view_partial",
+                   "This coordinator reaches no majority of the concentrators.");
+  }
+}
+
 bool includes_running_shed(double mw, const SwitchingContext& context, wire::SwitchingState state) {
   return start_manual_shed({mw}, {}, context, state).is_accepted &&
          state.manual_shed().requested_mw() > mw;
@@ -111,6 +124,7 @@ HttpResponse get_shed_preview(const ApiRequest& request) {
     throw InputError("mw must be given, and be positive");
   }
   request.get_synchronized_state();
+  require_reachable_fleet(request);
   const SwitchingContext& context = request.get_summary().context;
   const SwitchingResult result =
       preview_manual_shed({mw}, context, request.coordinator.get_switching_state());

@@ -71,6 +71,14 @@ double get_remaining_mw(const wire::SwitchingProgram& program) {
   return remaining_mw;
 }
 
+double get_unordered_mw(const wire::SwitchingProgram& program) {
+  double unordered_mw = get_remaining_mw(program) + program.suspended_mw();
+  for (const wire::SwitchTarget& target : program.step().targets()) {
+    unordered_mw -= target.load_mw();
+  }
+  return std::max(unordered_mw, 0.0);
+}
+
 /// Returns the feeders that would complete `program`, cheapest first.
 std::vector<FeederId> list_remaining_feeders(const wire::SwitchingProgram& program,
                                              const SwitchingContext& context) {
@@ -128,7 +136,7 @@ double sum_connected_load_mw(const std::vector<FeederId>& feeders,
 SwitchingResult start_manual_shed(const ManualShedCommand& command,
                                   const std::string& operator_name, const SwitchingContext& context,
                                   wire::SwitchingState& state) {
-  // This command countermands a pending restore, which is accepted and so ends the previous shed.
+  // This command countermands a pending restore, whose outcome decides on the previous shed.
   const bool is_replaced = state.manual_shed().awaits_restore() && is_running(state.restore());
   wire::SwitchingProgram program = is_running(state.manual_shed()) && !is_replaced
                                        ? state.manual_shed()
@@ -144,6 +152,10 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   }
   program.set_requested_mw(program.requested_mw() + command.mw);
   program.set_awaits_restore(false);
+  if (is_replaced && is_running(state.manual_shed())) {
+    program.set_suspended_mw(get_unordered_mw(state.manual_shed()));
+    program.set_suspended_ns(state.restore().started_ns());
+  }
   // The interval between steps also applies after the previous shed, whose last step may be
   // running.
   if (!program.has_step()) {
@@ -228,6 +240,9 @@ std::optional<ProgramWait> find_manual_shed_wait(const SwitchingContext& context
     return ProgramWait{"no_frequency", "Waiting for a frequency measurement."};
   }
   const std::vector<FeederId> feeders = list_remaining_feeders(program, context);
+  if (feeders.empty() && program.suspended_mw() > 0) {
+    return ProgramWait{"restore", "Waiting for the outcome of a restore."};
+  }
   if (feeders.empty() && !program.pending().empty()) {
     return ProgramWait{"breaker_readings", "Waiting for a reading of each ordered breaker."};
   }

@@ -180,8 +180,23 @@ bool apply_restore_outcome(const SwitchingContext& context, wire::SwitchingState
   return true;
 }
 
+/// Resumes the rest of an earlier shed if the restore that suspended it was refused.
+bool resolve_suspended_amount(const SwitchingContext& context, wire::SwitchingState& state) {
+  wire::SwitchingProgram& shed = *state.mutable_manual_shed();
+  if (!is_running(shed) || shed.suspended_mw() == 0) {
+    return false;
+  }
+  const auto outcome = find_restore_outcome(to_grid_time(shed.suspended_ns()), context, state);
+  if (outcome) {
+    shed.set_requested_mw(shed.requested_mw() + (outcome->is_accepted ? 0 : shed.suspended_mw()));
+    shed.clear_suspended_mw();
+  }
+  return outcome.has_value();
+}
+
 bool advance_manual_shed(const SwitchingContext& context, wire::SwitchingState& state) {
   bool has_changed = apply_restore_outcome(context, state);
+  has_changed |= resolve_suspended_amount(context, state);
   has_changed |= advance_step(*state.mutable_manual_shed(), BreakerOperation::open,
                               may_continue_shed_step(context, state), context);
   has_changed |= record_openings(context, state);

@@ -170,9 +170,9 @@ bool FleetState::is_current(GridTime now) const {
          newest_summary_time_ - continuous_since_ >= warm_up_duration;
 }
 
-bool FleetState::has_concentrator_majority(GridTime now) const {
-  const auto is_reachable = [now](const ConcentratorStatus& concentrator) {
-    return now - concentrator.summary_time <= report_timeout;
+bool FleetState::has_concentrator_majority(GridTime now, Duration timeout) const {
+  const auto is_reachable = [=](const ConcentratorStatus& concentrator) {
+    return now - concentrator.summary_time <= timeout;
   };
   return 2 * std::ranges::count_if(concentrators_, is_reachable) > std::ssize(concentrators_);
 }

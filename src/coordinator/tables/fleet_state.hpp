@@ -104,7 +104,7 @@ class FleetState {
 
   /// False on the minority side of a partition, where a breaker is unknown although its relay is
   /// healthy and other coordinators hear it.
-  bool has_concentrator_majority(GridTime now) const;
+  bool has_concentrator_majority(GridTime now, Duration timeout = report_timeout) const;
 
   /// True if at most one concentrator receives no tables, so that one of each relay's two does.
   bool do_concentrators_receive_tables(GridTime now) const;

@@ -267,6 +267,17 @@ TEST(PartitionedView, ShowsAnUnknownBreakerOnlyOnTheMajoritySide) {
   EXPECT_EQ(cluster.read_json("/status").at("fleet").at("unknown_count"), 1);
 }
 
+TEST(PartitionedView, ServesNoShedPreviewWhileALeaderMayHaveBeenCutOff) {
+  ApiCluster cluster;
+  cluster.advance_time(2s);
+  cluster.reachable_concentrator_count = 1;
+  cluster.advance_time(1100ms);
+  EXPECT_EQ(cluster.read_json("/shed/preview?mw=10").value("reason", Json()), "view_partial");
+  cluster.reachable_concentrator_count = 2;
+  cluster.advance_time(1s);
+  EXPECT_EQ(cluster.read_json("/shed/preview?mw=10").at("is_acceptable"), true);
+}
+
 TEST_F(Service, FollowerServesNoStoredStateOlderThanItsDocumentedLag) {
   const std::uint32_t follower = 1 - get_leader();
   is_store_available = false;

@@ -116,6 +116,28 @@ TEST_F(CommandRace, CountermandedRestoreIsAcceptedOnlyWithACompleteLog) {
   EXPECT_EQ(find_restore_outcome(request_time, context, state).value().reason, "log_incomplete");
 }
 
+TEST(CountermandedRestore, EndsTheEarlierManualShedOnlyIfItIsAccepted) {
+  for (const bool is_log_complete : {false, true}) {
+    SwitchingFixture fixture;
+    fixture.apply_command(ManualShedCommand{4.5});
+    fixture.advance_time(200ms);
+    fixture.context.last_incident = fixture.context.now;
+    const GridTime request_time = fixture.context.now;
+    ASSERT_TRUE(fixture.apply_command(RestoreCommand{}).is_pending);
+    ASSERT_TRUE(fixture.apply_command(ManualShedCommand{1.5}).is_accepted);
+    if (!is_log_complete) {
+      fixture.disconnect_substation(0);
+    }
+    fixture.advance_time(2s);
+    ASSERT_EQ(
+        find_restore_outcome(request_time, fixture.context, fixture.state).value().is_accepted,
+        is_log_complete);
+    fixture.advance_time(10s);
+    EXPECT_EQ(fixture.switched_feeders.size(), is_log_complete ? 2 : 4);
+    EXPECT_EQ(fixture.state.manual_shed().status(), wire::PROGRAM_COMPLETED);
+  }
+}
+
 TEST_F(CommandRace, DelayedFieldCheckDoesNotCoverALaterIncident) {
   disconnect_substation(2);
   context.last_incident = context.now - 4s;
