@@ -13,3 +13,11 @@ recorded as 8.
 
 **Tests.** `IncidentRecording.SizesATripWhoseOutputFallsOneScanBeforeItsStatus`,
 `IncidentRecording.UnitThatRampsDownDuringAnIncidentHasNotTripped`.
+
+## The same scan refuted the trip in tables
+
+An independent model tester of the shed then showed, on real processes, that such a scan with a correct date made concentrators size the loss
+again with the unit's inertia. A top-up followed in 13 of 13 runs, 111% was shed in 3 of 7, and no inertia was measured.
+
+Coordinators now ignore scans for up to 2.5 s while an online machine's output has fallen abruptly, so every reader sees one transition. A machine
+that is really unloaded so fast reaches the tables that much later. Test: `Commissioning.WaitsForTheStatusOfAUnitWhoseOutputHasVanished`.

@@ -19,6 +19,12 @@ constexpr double confidence_sigmas = 1.5;
 /// The longest period at which a second source may post.
 constexpr Duration max_source_period = 5s;
 
+/// SCADA can report a tripped unit's output this long before its status.
+constexpr Duration max_status_lag = 2500ms;
+
+/// No governor lowers a machine's output by this share of its capacity from one scan to the next.
+constexpr double abrupt_fall_share = 0.2;
+
 /// The share of the steady band's lower half that governors may use in steady state. Twice this
 /// misses the recovery limit (journal/shed-policy.md).
 constexpr double dependable_band_share = 0.375;
@@ -110,9 +116,10 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
     return false;
   }
   const GridTime time = to_grid_time(telemetry.measured_ns());
-  if (time <= state_.measured_time || precedes_outage(telemetry)) {
+  if (time <= state_.measured_time || precedes_outage(telemetry) || awaits_status(telemetry)) {
     return true;
   }
+  unloading_time_.reset();
   update_outages(telemetry);
   record_arrival(now);
   samples_.push_front(telemetry);
@@ -154,6 +161,24 @@ bool UnitTracker::precedes_outage(const wire::UnitTelemetry& telemetry) const {
            return telemetry.is_online(unit) && telemetry.output_mw(unit) > outage.previous_mw / 2 &&
                   to_grid_time(telemetry.measured_ns()) - outage.confirmed_time < max_source_period;
          });
+}
+
+/// A table with a tripped unit online at a low output would refute its trip, and hide its size.
+bool UnitTracker::awaits_status(const wire::UnitTelemetry& telemetry) {
+  const GridTime time = to_grid_time(telemetry.measured_ns());
+  bool has_fallen = false;
+  for (int index = 0; index < telemetry.is_online_size(); ++index) {
+    const Unit& unit = grid_->units[index];
+    const double previous_mw = state_.is_online(index) ? state_.output_mw[index] : 0;
+    const double ramp_mw = samples_.size() > 1 ? samples_[1].output_mw(index) - previous_mw : 0;
+    has_fallen |= unit.kind == UnitKind::generator && telemetry.is_online(index) &&
+                  previous_mw - telemetry.output_mw(index) >
+                      std::max({previous_mw / 2, abrupt_fall_share * unit.max_mw, 2 * ramp_mw});
+  }
+  if (has_fallen && !unloading_time_ && is_current(time)) {
+    unloading_time_ = time;
+  }
+  return has_fallen && unloading_time_ && time - *unloading_time_ < max_status_lag;
 }
 
 void UnitTracker::update_outages(const wire::UnitTelemetry& telemetry) {
@@ -212,6 +237,7 @@ void UnitTracker::adopt_table(const stored::TableRows& table) {
   if (to_grid_time(header.telemetry_ns()) > state_.measured_time) {
     record_arrival(to_grid_time(header.planned_ns()));
     state_ = read_unit_state(table);
+    unloading_time_.reset();
     state_.output_mw.resize(grid_->units.size());
   }
 }

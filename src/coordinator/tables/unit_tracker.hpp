@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "common/core/grid.hpp"
@@ -71,6 +72,7 @@ class UnitTracker {
   };
 
   bool precedes_outage(const wire::UnitTelemetry& telemetry) const;
+  bool awaits_status(const wire::UnitTelemetry& telemetry);
   void update_outages(const wire::UnitTelemetry& telemetry);
   void record_arrival(GridTime now);
   Duration get_scan_timeout() const;
@@ -79,7 +81,8 @@ class UnitTracker {
   const Grid* grid_;
   std::deque<wire::UnitTelemetry> samples_;  ///< Newest first.
   UnitState state_;
-  std::map<int, Outage> outages_;  ///< By unit, for those that a scan has shown to stop.
+  std::map<int, Outage> outages_;           ///< By unit, for those that a scan has shown to stop.
+  std::optional<GridTime> unloading_time_;  ///< Of the first scan that awaits a unit's status.
   /// The age of each recent scan when the next arrived: the scan period plus the delay.
   std::deque<Duration> replacement_ages_;
 };

@@ -182,6 +182,18 @@ TEST_F(Commissioning, AcceptsALargeLossOfGenerationOnceTheLoadHasGoneToo) {
   EXPECT_THAT(read_json("/coverage").at("items"), testing::IsEmpty());
 }
 
+TEST_F(Commissioning, WaitsForTheStatusOfAUnitWhoseOutputHasVanished) {
+  has_plant = false;
+  const auto get_largest_unit = [&] { return read_json("/coverage")["items"].at(0)["unit"]; };
+  Json telemetry = make_telemetry();
+  telemetry["units"][0]["output_mw"] = 0;
+  post_telemetry(telemetry);
+  EXPECT_EQ(get_largest_unit(), "G01");
+  post_telemetry(telemetry);
+  post_telemetry(telemetry);
+  EXPECT_EQ(get_largest_unit(), "G02");  // It has only been unloaded.
+}
+
 TEST_F(Commissioning, MergesMarkedAndOpenLines) {
   has_plant = false;
   Json telemetry = make_telemetry();
