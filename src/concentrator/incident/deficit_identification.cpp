@@ -30,6 +30,20 @@ constexpr double min_trip_fall_share = 0.3;
 /// More is required of flows that match no unit.
 constexpr double min_fall_share = 0.45;
 
+/// A shallow fault lowers its own bus's voltage to this share at most.
+constexpr double max_shallow_fault_ratio = 0.96;
+
+/// In the first samples after its jump, no step of power has a larger slip.
+constexpr double max_early_slip_s = 0.035;
+
+/// A faster change of the mean voltage, in one sample, is the jump of a further loss.
+constexpr double min_further_jump_pu = 0.015;
+
+/// A step of power moves the mean frequency by more than its RoCoF times the first of these, or
+/// changes the mean voltage in each sample by more than the second, as a share of its dip.
+constexpr double min_early_fall_s = 0.01;
+constexpr double min_early_change_share = 0.02;
+
 double measure_range_hz(const Trace& trace, SampleIndex first, SampleIndex last) {
   float lowest_hz = std::nanf("");
   float highest_hz = lowest_hz;
@@ -107,6 +121,13 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
     }
   }
   std::optional<Location> location = locate_step(*grid_, trace_, playback_, inputs);
+  // Votes can confirm a trip before a further loss inside its jump has reached the flows. A later
+  // loss has had a jump of its own by now.
+  if (location && disturbance.is_confirmed && !disturbance.size && disturbance.is_single_jump() &&
+      get_newest_index() - disturbance.first_index == schedule_.jump_count + 2 &&
+      !location->is_distinct() && location->rival_mw > 2 * get_resolution_mw()) {
+    disturbance.is_confirmed = disturbance.is_over = disturbance.is_tabled = false;
+  }
   // A further trip inside the jump of the first has no jump of its own. Only the samples after it
   // show that its bus has stopped swinging.
   if (location && location->output && !location->is_distinct() && !disturbance.is_over &&
@@ -132,13 +153,83 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
   }
   // A step is constant, so a later flow that is far from a confirmed one is a sensor's error, and
   // one that absorbs far more Mvar is the start of a fault.
-  if (!disturbance.is_confirmed ||
-      (location && location->is_distinct() &&
+  // The flow of a trip omits its unit's swing, so it changes with that explanation.
+  const Location& previous = disturbance.get_location();
+  const bool is_other_source =
+      location && location->is_distinct() && location->units.empty() &&
+      location->bus == previous.bus && previous.output && !disturbance.is_certain_trip() &&
+      get_newest_index() - disturbance.first_index >= schedule_.confirmation_count &&
+      previous.trip_margin < 0 && disturbance.present_mw > 1.1 * previous.output->mean_mw;
+  if (!disturbance.is_confirmed || is_other_source ||
+      (location && location->is_distinct() && (location->other_mw == 0 || previous.other_mw > 0) &&
        location->absorbed_mvar - disturbance.location->absorbed_mvar < 2 * get_resolution_mw() &&
        std::abs(location->flow_mw - disturbance.location->flow_mw) <
            std::abs(disturbance.location->flow_mw) / 2 + get_resolution_mw())) {
     set_location(disturbance, std::move(location));
   }
+  if (!disturbance.fault_bus) {
+    disturbance.fault_bus = find_fault_bus(disturbance);
+  }
+}
+
+/// A shallow fault fits the flows of a step poorly, and slows the playback's rotors without their
+/// buses or leaves both means constant. Only its first samples show that, because a loss during the
+/// fault supplies the missing fall.
+std::optional<std::size_t> DeficitTracker::find_fault_bus(const Disturbance& disturbance) const {
+  const SampleIndex now = get_newest_index();
+  const SampleIndex before = disturbance.get_before_index();
+  const SampleIndex age = now - disturbance.get_settled_index(schedule_);
+  const Location& location = disturbance.get_location();
+  const FleetFrame* start = trace_.find_frame(before);
+  if (disturbance.is_over || !disturbance.is_single_jump() || disturbance.swing_mw > 0 || age < 1 ||
+      start == nullptr || location.flow_mw <= 0 || location.rival_mw < location.flow_mw / 7) {
+    return std::nullopt;
+  }
+  const std::vector<float>& voltages_pu = trace_.find_frame(now)->voltages_pu;
+  const auto get_ratio = [&](std::size_t bus) {
+    return voltages_pu[bus] / start->voltages_pu[bus];
+  };
+  std::size_t bus = 0;
+  for (std::size_t other = 1; other < voltages_pu.size(); ++other) {
+    bus = get_ratio(other) < get_ratio(bus) ? other : bus;
+  }
+  const Trace& means = trace_.get_means();
+  const TracePoint& point = means.get_point(now);
+  const double change_pu = std::abs(point.voltage_pu - means.get_point(now - 1).voltage_pu);
+  // The jump of a further trip also leaves a slip.
+  const bool has_slip =
+      age >= 2 && age < 4 && -point.deviation_hz < schedule_.hold_fall_hz / 2 &&
+      change_pu < min_further_jump_pu &&
+      measure_slip_mw_s(now) - measure_slip_mw_s(before) + typical_lead_s * location.flow_mw >
+          max_early_slip_s * (location.flow_mw + 2 * get_resolution_mw() +
+                              measure_activity_mw(disturbance.first_index));
+  const bool is_constant =
+      swing_model_->get_inertia(before) *
+              std::abs(point.deviation_hz - means.get_point(before).deviation_hz) <
+          min_early_fall_s * location.flow_mw &&
+      change_pu < min_early_change_share * (means.get_point(before).voltage_pu - point.voltage_pu);
+  return get_ratio(bus) < max_shallow_fault_ratio && (has_slip || is_constant) ? std::optional(bus)
+                                                                               : std::nullopt;
+}
+
+/// Whether the voltage at `fault_bus` has not yet stepped up by half of its dip.
+bool DeficitTracker::is_fault_uncleared(const Disturbance& disturbance) const {
+  const SampleIndex now = get_newest_index();
+  if (!disturbance.fault_bus || now - disturbance.first_index > ShedSchedule::max_fault_count) {
+    return false;
+  }
+  const auto get_rise_pu = [&, bus = *disturbance.fault_bus](SampleIndex last) {
+    const FleetFrame* start = trace_.find_frame(last - schedule_.jump_count);
+    const FleetFrame* end = trace_.find_frame(last);
+    return start == nullptr || end == nullptr ? std::nanf("")
+                                              : end->voltages_pu[bus] - start->voltages_pu[bus];
+  };
+  const SampleIndex first = disturbance.first_index + schedule_.jump_count - 1;
+  SampleIndex index = first;
+  while (index <= now && get_rise_pu(index) < -get_rise_pu(first) / 2) {
+    ++index;
+  }
+  return index > now;
 }
 
 /// The kinetic energy by which the playback's rotors are slower than their buses.
@@ -209,7 +300,7 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
       sum_automatic_mw(disturbance.first_index - schedule_.get_settling_count());
   const double activity_mw = measure_activity_mw(disturbance.first_index);
   const SampleIndex before = disturbance.get_before_index();
-  if (is_in_fault(disturbance)) {
+  if (is_in_fault(disturbance) || is_fault_uncleared(disturbance)) {
     return false;
   }
   // No fault imitates the outputs of several units, together with such a fall.
@@ -247,7 +338,7 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
     // Their baseline cannot follow an oscillation, unless it is the slow swing after a shed.
     const bool is_baseline_valid = now - get_last_shed_index() < ShedSchedule::overshoot_count ||
                                    has_steady_baseline(disturbance);
-    return is_baseline_valid && location.output &&
+    return is_baseline_valid && location.output && location.other_mw == 0 &&
            location.flow_mw < max_flow_ratio * location.output->mean_mw &&
            location.units.size() == 1 && disturbance.is_single_jump() && model != models_.end() &&
            votes_.supports_trip(*model, location.units[0], disturbance.last_index, sample_count);

@@ -28,6 +28,15 @@ constexpr double max_evident_relief_ratio = 5;
 constexpr double typical_dip_pu = 0.02;  ///< The first ratio allows for this much.
 constexpr double max_voltage_exponent = 2;
 
+/// The error of the fall in the swings of earlier steps, as a share of their size.
+constexpr double swing_fall_share = 0.5;
+
+/// The balance can exceed the output of a tripped unit by this share, beyond its variance.
+constexpr double max_output_error_share = 0.05;
+
+/// Until telemetry shows several trips, the balance must show this share of their outputs.
+constexpr double min_several_trips_share = 0.8;
+
 /// One standard error under the measured sum of a trip and a loss that it hides.
 constexpr double merged_loss_share = 0.97;
 
@@ -64,6 +73,11 @@ bool matches_output(const Disturbance& disturbance, const PowerEstimate& measure
   if (disturbance.is_certain_trip()) {
     sigmas = disturbance.is_single_jump() || measured.mean_mw > output.mean_mw ? 3 : 2;
   }
+  // A shallow fault at a power station can pass for one of several trips.
+  if (disturbance.location->units.size() > 1 && !disturbance.is_reported &&
+      measured.mean_mw < min_several_trips_share * output.mean_mw) {
+    return false;
+  }
   return std::abs(measured.mean_mw - output.mean_mw) <
          sigmas * std::hypot(measured.sigma_mw, output.sigma_mw) + output.mean_mw / 10;
 }
@@ -71,10 +85,19 @@ bool matches_output(const Disturbance& disturbance, const PowerEstimate& measure
 /// The flows of a stiff bus cannot tell its unit's trip from another loss there. The balance can.
 bool refutes_trip(const Disturbance& disturbance, const PowerEstimate& measured) {
   const std::optional<PowerEstimate>& output = disturbance.get_location().output;
-  return output && disturbance.is_confirmed && disturbance.is_single_jump() &&
-         !disturbance.is_certain_trip() && disturbance.location->dropped_mw == 0 &&
-         output->mean_mw - measured.mean_mw >
-             3 * std::hypot(measured.sigma_mw, output->sigma_mw) + output->mean_mw / 10;
+  if (!output || !disturbance.is_confirmed || disturbance.is_certain_trip() ||
+      disturbance.location->dropped_mw > 0) {
+    return false;
+  }
+  const Location& location = *disturbance.location;
+  const double sigma_mw = std::hypot(measured.sigma_mw, output->sigma_mw);
+  // A flow at another bus explains an excess as a further loss.
+  const double excess_mw = measured.mean_mw - (1 + max_output_error_share) * output->mean_mw -
+                           std::max(0.0, location.rival_mw - location.line_error_mw);
+  return (disturbance.is_single_jump() &&
+          output->mean_mw - measured.mean_mw > 3 * sigma_mw + output->mean_mw / 10) ||
+         (excess_mw > 0 && location.units.size() == 1 &&
+          std::pow(excess_mw / sigma_mw, 2) - location.trip_margin > plausible_cost);
 }
 
 /// The part of `size_mw` that a step of the flows, or telemetry, confirms.
@@ -113,11 +136,11 @@ void apply_measured_size(Disturbance& loss) {
 
 void DeficitTracker::fit_sizes(std::size_t first_open) {
   const SampleIndex now = get_newest_index();
-  // A final step stays in the fit if the next one has too short a baseline without it.
+  // A final step stays in the fit if its jumps or its shed are in the baseline of the next one.
   std::size_t first_step = first_open;
   while (first_step > 0 &&
          disturbances_[first_step].first_index - disturbances_[first_step - 1].last_index <
-             ShedSchedule::max_fault_count &&
+             baseline_count + ShedSchedule::max_fault_count &&
          trace_.find_frame(disturbances_[first_step - 1].first_index - baseline_count) != nullptr) {
     --first_step;
   }
@@ -262,7 +285,11 @@ double DeficitTracker::limit_by_fall_mw(const Disturbance& disturbance, double c
     for (SampleIndex index = settled; index <= get_newest_index(); ++index) {
       dip_pu = std::fmax(dip_pu, start_pu - means.get_point(index).voltage_pu);
     }
-    return max_relief_ratio * fall_mw +
+    // In the swings of an earlier step, the fall is too rough to contradict a close fit.
+    const double swing_mw = disturbance.is_confirmed && disturbance.fits_closely()
+                                ? swing_fall_share * measure_activity_mw(disturbance.first_index)
+                                : 0;
+    return max_relief_ratio * fall_mw + swing_mw +
            (disturbance.is_confirmed
                 ? max_voltage_exponent * get_load_mw() * (dip_pu - typical_dip_pu)
                 : 0);
@@ -306,7 +333,8 @@ void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& esti
       compute_confirmed_mw(disturbance, size.mean_mw, estimate.initial, output, ambient_mw);
   // A tripped unit does not return.
   if (disturbance.is_tabled && disturbance.is_certain_trip() && disturbance.unobserved_mw == 0 &&
-      size.mean_mw < output->mean_mw - output->sigma_mw && disturbance.drift_mw > 0) {
+      disturbance.location->other_mw == 0 && size.mean_mw < output->mean_mw - output->sigma_mw &&
+      disturbance.drift_mw > 0) {
     size = *output;
     confirmed_mw = size.mean_mw;
   }
@@ -326,8 +354,8 @@ void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& esti
   }
   // A balance that once exceeded a reported trip shows no load that dropped with it.
   if (disturbance.is_reported && output && disturbance.unobserved_mw == 0 &&
-      estimate.initial.mean_mw > output->mean_mw && !disturbance.is_tabled &&
-      size.mean_mw < output->mean_mw) {
+      disturbance.location->other_mw == 0 && estimate.initial.mean_mw > output->mean_mw &&
+      !disturbance.is_tabled && size.mean_mw < output->mean_mw) {
     size = *output;
     confirmed_mw = size.mean_mw;
   }

@@ -275,6 +275,7 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
     if (Location location = match->get_location(); location.units.size() < 2) {
       location.units = {unit};
       location.output = previous.predict_output(unit, to_sample_time(match->first_index));
+      location.add_other_to_output();
       set_location(*match, location);
     }
     return;

@@ -130,6 +130,8 @@ class DeficitTracker {
   double measure_slip_mw_s(SampleIndex index) const;
   bool has_steady_baseline(const Disturbance& disturbance) const;
   bool is_voltage_declining(const Disturbance& disturbance) const;
+  std::optional<std::size_t> find_fault_bus(const Disturbance& disturbance) const;
+  bool is_fault_uncleared(const Disturbance& disturbance) const;
   bool is_in_fault(const Disturbance& disturbance) const;
   bool is_power_step(const Disturbance& disturbance) const;
 

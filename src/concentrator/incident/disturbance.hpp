@@ -15,6 +15,10 @@ inline constexpr int onset_margin_count = 2;
 /// A `Location::trip_margin` above this leaves no doubt that a unit has tripped.
 inline constexpr double certain_trip_margin = 8;
 
+/// An explanation within this of the best has odds of 1 in 20. A cost is twice the negative
+/// logarithm of a probability.
+inline constexpr double plausible_cost = 6;
+
 /// Where a step of power happened, by the flows in the lines.
 struct Location {
   std::size_t bus = 0;
@@ -23,8 +27,9 @@ struct Location {
   double rival_mw = 0;            ///< The largest unexplained flow at any other bus.
   double line_error_mw = 0;       ///< The part of that which wrong reactances may explain.
   double dropped_mw = 0;          ///< Load that dropped at another bus, together with a trip.
-  double residual_mw = 0;         ///< The loss, if no unit had tripped.
-  double absorbed_mvar = 0;       ///< The most that any bus draws, beyond what a tripped unit gave.
+  double other_mw = 0;       ///< The part of `flow_mw` and `output` from a source that is no unit.
+  double residual_mw = 0;    ///< The loss, if no unit had tripped.
+  double absorbed_mvar = 0;  ///< The most that any bus draws, beyond what a tripped unit gave.
   std::vector<std::uint32_t> units;  ///< Those that have tripped.
   double trip_margin = 0;  ///< Twice the log odds of that against a source that is no unit.
   std::optional<PowerEstimate> output;  ///< Their sum, if telemetry gives each.
@@ -38,6 +43,13 @@ struct Location {
                          std::hypot(output->sigma_mw, dropped_mw / 4)};
   }
 
+  /// Call it when `output` holds only the units' telemetry.
+  void add_other_to_output() {
+    if (output) {
+      output = {output->mean_mw + other_mw, std::hypot(output->sigma_mw, other_mw / 5)};
+    }
+  }
+
   /// Whether both steps may have been at the same bus.
   bool overlaps(const Location& other) const {
     return std::ranges::find_first_of(zone, other.zone) != zone.end();
@@ -47,6 +59,7 @@ struct Location {
   void clear_trips() {
     units.clear();
     output.reset();
+    other_mw = 0;
     flow_mw = residual_mw;
   }
 
@@ -80,6 +93,8 @@ struct Disturbance {
   double oscillation_mw = 0;
   /// The units supplied all of the load before it, so it is no loss of another source.
   bool is_load_supplied = false;
+  /// The bus with the deepest dip, if its first jump was a line fault. A later loss can hide that.
+  std::optional<std::size_t> fault_bus;
   double early_mw = 0;  ///< The loss that the flows showed before any fault.
   std::size_t early_bus = 0;
   double surplus_mw = 0;  ///< What the balance showed before it, if `follows_surplus`.
@@ -119,15 +134,19 @@ struct Disturbance {
   bool is_certain_trip() const {
     return is_unit_trip() && (is_reported || location->trip_margin > certain_trip_margin);
   }
+  /// Whether one jump has left flows that only a loss at its bus explains.
+  bool fits_closely() const {
+    return location && is_single_jump() && location->rival_mw < location->flow_mw / 8;
+  }
   /// Whether the flows alone show that it is a new step.
   bool is_independent_step() const {
     if (!is_confirmed || !size || size->sigma_mw > std::abs(size->mean_mw) / 3) {
       return false;
     }
     const double flow_mw = location->flow_mw;
-    const bool fits_closely = location->rival_mw < flow_mw / 8 && size->mean_mw > flow_mw / 2;
     return swing_mw == 0 || std::min(size->mean_mw, flow_mw) > swing_mw ||
-           (is_single_jump() && (fits_closely || is_certain_trip()));
+           (fits_closely() && size->mean_mw > flow_mw / 2) ||
+           (is_single_jump() && is_certain_trip());
   }
   /// Such a loss is not of inverters that a fault has stopped.
   bool precedes_fault() const {

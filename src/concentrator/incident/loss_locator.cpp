@@ -28,8 +28,9 @@ constexpr double max_reactive_share = 0.5;
 constexpr double other_source_cost = 5;
 constexpr double new_unit_cost = 1;
 constexpr double wrong_telemetry_cost = 11;
-/// An explanation within this of the best has odds of 1 in 20.
-constexpr double plausible_cost = 6;
+
+/// The variation of a step's flow counts as a rival of this many standard deviations.
+constexpr double swing_sigmas = 2.5;
 
 // Switching in a substation moves its measured phase and voltage by up to this much.
 constexpr float max_switching_rad = 0.008F;
@@ -208,6 +209,33 @@ void add_trip(const RunningUnit& unit, Residuals& residuals, Location& location)
   residuals.absorbed_mvar[unit.zone] -= max_reactive_share * unit.rating_mva;
 }
 
+/// A trip and the loss of another source can share one jump. Each is then the other's rival, but
+/// together they explain every flow. `location` holds one of them, and `zone` is that of its rival.
+std::optional<Location> add_other_step(Location location, std::size_t zone,
+                                       const std::optional<Trip>& trip, Residuals residuals) {
+  double other_mw = location.flow_mw;
+  double variation_mw = location.rival_mw;
+  if (location.output && location.trip_margin > plausible_cost) {
+    other_mw = residuals.mw.col(zone).mean();
+    variation_mw = swing_sigmas * std::sqrt(compute_variance(residuals.mw.col(zone)));
+    location.flow_mw += other_mw;
+    residuals.mw.col(zone) = 0;
+  } else if (location.units.empty() && trip && trip->unit.output && trip->margin > plausible_cost) {
+    add_trip(trip->unit, residuals, location);
+    location.trip_margin = trip->margin;
+  } else {
+    return std::nullopt;
+  }
+  location.other_mw = other_mw;
+  location.add_other_to_output();
+  location.rival_mw = std::max(variation_mw, residuals.mw.colwise().mean().abs().maxCoeff());
+  location.line_error_mw = 0;
+  location.absorbed_mvar = residuals.absorbed_mvar.maxCoeff();
+  return location.rival_mw < location.flow_mw / 6 && location.absorbed_mvar < location.flow_mw / 6
+             ? std::optional(std::move(location))
+             : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
@@ -239,9 +267,10 @@ std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
   } else {
     location.flow_mw = location.residual_mw;
     // Flows that keep moving are a swing, and no step.
-    location.rival_mw = inputs.has_restarted
-                            ? 0
-                            : 2.5 * std::sqrt(compute_variance(residuals.mw.col(location.bus)));
+    location.rival_mw =
+        inputs.has_restarted
+            ? 0
+            : swing_sigmas * std::sqrt(compute_variance(residuals.mw.col(location.bus)));
     residuals.mw.col(location.bus) = 0;
   }
   while (true) {
@@ -254,13 +283,20 @@ std::optional<Location> locate_step(const Grid& grid, const FleetTrace& trace,
     // Beside two trips, a third is likelier than the loss of another source.
     if (!trip || !trip->unit.output ||
         (trip->margin < plausible_cost && location.units.size() < 2)) {
-      location.rival_mw =
-          std::max(location.rival_mw, largest_mw - trace.estimate_export_noise_mw(zone));
       for (const RunningUnit& unit : residuals.units) {
         location.line_error_mw +=
             unit.zone == zone ? 1.5 * flow_log_sigma * std::max(0.0, sign * unit.extra_mw.mean())
                               : 0;
       }
+      if (sign > 0 && !inputs.has_restarted && residuals.mw.rows() >= min_swing_count &&
+          largest_mw - 2 * location.line_error_mw >
+              std::max(location.flow_mw / 3, 2 * inputs.resolution_mw)) {
+        if (auto both = add_other_step(location, zone, find_zone_trip(zone), residuals)) {
+          return both;
+        }
+      }
+      location.rival_mw =
+          std::max(location.rival_mw, largest_mw - trace.estimate_export_noise_mw(zone));
       break;
     }
     add_trip(trip->unit, residuals, location);

@@ -138,6 +138,11 @@ double measure_fall_ratio(const Disturbance& loss, const DeficitTracker& tracker
 /// Whether frequency contradicts a loss that has been unshed for a second.
 bool lacks_fall(const Disturbance& loss, const DeficitTracker& tracker) {
   constexpr int window_count = count_samples(1s);
+  // The surplus of an opening, or the governors' swing after it, offsets the fall.
+  if (loss.is_confirmed && loss.fits_closely() &&
+      loss.first_index - tracker.get_last_shed_index() < ShedSchedule::overshoot_count) {
+    return false;
+  }
   return tracker.get_newest_index() - loss.last_index > window_count + window_count / 2 &&
          !loss.is_low && measure_fall_ratio(loss, tracker, window_count) < 1.0 / 3;
 }
@@ -192,7 +197,7 @@ double compute_proven_mw(const Disturbance& loss) {
   const std::optional<PowerEstimate>& output = loss.get_location().output;
   double mw = loss.is_independent_step() ? loss.size->mean_mw - loss.growth_mw : 0;
   if (loss.is_reported && output) {
-    mw = std::max(mw, output->mean_mw);
+    mw = std::max(mw, output->mean_mw - loss.location->other_mw);
   }
   return std::max(0.0, mw) + (loss.hidden_mw > 0 ? loss.hidden_mw + loss.growth_mw : 0);
 }

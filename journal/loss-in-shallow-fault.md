@@ -1,0 +1,14 @@
+# A loss in a shallow line fault was shed several times over
+
+**Found by** a developer's sweep of losses in faults, and repeated in studies: 108 MW for a trip of 25 MW, and over-frequency collapses.
+
+**Cause.** A fault at a power station has the flows of that unit's trip. It was told apart by the missing fall of frequency, and
+a real loss during the fault supplied that fall. Only dips of the mean voltage by 7% stayed unconfirmed until they cleared.
+
+**Fix.** A jump with a dip, a poor fit, and either a slip of the rotors or constant means in its first samples is a fault until its bus's
+voltage steps up. Several trips take their telemetry only if the balance shows 80% of it. In a harness with the plant, one tracker and ideal
+relays, 36 of 3,000 losses in faults break a promise instead of 50 (tuning seeds). None of 730 real losses with a dip had such a slip.
+
+**Cost.** A loss in such a fault waits for its clearing, up to 0.4 s.
+
+**Tests.** Scenarios `shallow-fault-imitates-second-trip`, `small-trip-in-shallow-fault` and `largest-trip-in-shallow-fault`.

@@ -1,0 +1,11 @@
+# A small loss after a shed opened nothing
+
+**Found by** the lead developer after a manual shed, as a regression against 0.2.0, and by a developer's sweep after an automatic one.
+
+| Cause | Fix | Scenario |
+|---|---|---|
+| A step that had become final left the fit, so the next one had its shed as a baseline and was no longer significant | It stays for 1.5 s | `small-loss-in-swing-of-shed` |
+| The swings of the shed hid the fall, which limits a size | A close fit may exceed the fall by half of those swings | The same |
+| The surplus of openings offset the fall, so the loss stayed held | A close fit within 30 s of an opening needs no lasting fall | `small-loss-in-manual-shed`, `small-loss-after-final-size` |
+
+In a harness with the plant, one tracker and ideal relays, 24 of 1,400 second losses of 10 to 40 MW break a promise instead of 44 (tuning seeds).
