@@ -90,6 +90,22 @@ TEST(VoltageCorrection, RemovesARatioErrorAndPassesASag) {
   EXPECT_NEAR(correction.correct_reading(1.01, std::nanf("")), 1, 1e-4);
 }
 
+TEST(FrameAssembler, IgnoresTheMediansOfBusesBeyondItsGrid) {
+  FrameAssembler sender(3);
+  for (std::uint32_t bus = 0; bus < 3; ++bus) {
+    add_readings(sender, first_index, bus, {0.25F, 0.25F, 0.25F});
+  }
+  wire::BusReadings readings = sender.take_changed_medians().at(0);
+  for (const std::uint32_t first_bus : {0U, 1U, 2U}) {
+    FrameAssembler frames(1);
+    add_readings(frames, first_index, 0, {0.5F});
+    readings.set_first_bus(first_bus);
+    EXPECT_TRUE(frames.add_medians(start_time, readings));
+    EXPECT_THAT(frames.take_frame(start_time + 100ms).value().deviations_hz,
+                ElementsAre(first_bus == 0 ? 0.25F : 0.5F));
+  }
+}
+
 TEST(FrameAssembler, RejectsMalformedMedians) {
   FrameAssembler frames(1);
   add_readings(frames, first_index, 0, {0});

@@ -23,6 +23,10 @@ void expect_only_known_failures(Profile profile, std::size_t count,
   const char* scale = std::getenv("ZOMARA_SWEEP_SCALE");
   count *= scale != nullptr ? std::stoul(scale) : 1;
   known_seeds.erase(known_seeds.upper_bound(count), known_seeds.end());
+  // No known failure excuses a table, the log, a view or an error.
+  const std::set<std::string> known_kinds = {"collapse",      "false_opening",   "inversion",
+                                             "missing_event", "no_recovery",     "over_frequency",
+                                             "over_shed",     "under_frequency", "under_shed"};
   SweepStatistics statistics;
   std::set<std::uint64_t> broken_seeds;
   run_sweep(make_base_scenario({}), {.profile = profile, .count = count},
@@ -33,7 +37,10 @@ void expect_only_known_failures(Profile profile, std::size_t count,
                 EXPECT_EQ(result.failures.contains(collapse_kind),
                           unstable_seeds.contains(result.seed) && is_grid_unstable(scenario))
                     << "seed " << result.seed;
-                EXPECT_FALSE(result.failures.contains("error")) << "seed " << result.seed;
+                for (const auto& [kind, message] : result.failures) {
+                  EXPECT_TRUE(known_kinds.contains(kind))
+                      << "seed " << result.seed << ": " << message;
+                }
               }
             });
   EXPECT_EQ(statistics.get_scenario_count(), count);
