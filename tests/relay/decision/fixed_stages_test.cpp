@@ -193,23 +193,37 @@ TEST(FixedStageElement, OperatesIfFrequencyStallsBelowThePickup) {
   EXPECT_FALSE(TestElement(first_threshold_hz, 48.81).run_until_trip(60s));
 }
 
-TEST(FixedStageElement, DetectsOnlyAGradualLastingVoltageDipBelowTheSteadyBand) {
-  const auto detect_collapse = [](double threshold_hz, double frequency_hz, Duration duration,
-                                  double step_pu = 0.025) {
-    TestElement relay(threshold_hz, frequency_hz);
-    bool is_detected = false;
-    for (; duration > 0s; duration -= sample_period) {
-      relay.sample.voltage_pu = std::max(0.8, relay.sample.voltage_pu - step_pu);
-      EXPECT_FALSE(relay.run_until_trip(sample_period));
-      is_detected |= relay.element.detect_voltage_collapse(relay.sample, SampleQuality::valid);
+/// Lowers the voltage by `step_pu` in each sample until it is `final_pu`. Returns the time from the
+/// first sample under 0.88 pu through the one that shows a collapse, or nothing within 1 s.
+std::optional<Duration> measure_collapse_delay(double threshold_hz, double frequency_hz,
+                                               double step_pu = 0.035, double final_pu = 0.8) {
+  TestElement relay(threshold_hz, frequency_hz);
+  Duration dip_time{};
+  for (Duration elapsed{}; elapsed < 1s; elapsed += sample_period) {
+    relay.sample.voltage_pu = std::max(final_pu, relay.sample.voltage_pu - step_pu);
+    dip_time += relay.sample.voltage_pu < 0.88 ? sample_period : Duration();
+    EXPECT_FALSE(relay.run_until_trip(sample_period));
+    if (relay.element.detect_voltage_collapse(relay.sample, SampleQuality::valid)) {
+      return dip_time;
     }
-    return is_detected;
-  };
-  EXPECT_TRUE(detect_collapse(first_threshold_hz, 49.6, 220ms));
-  EXPECT_FALSE(detect_collapse(first_threshold_hz, 49.6, 1s, 0.1));
-  EXPECT_FALSE(detect_collapse(first_threshold_hz, 49.6, 160ms));
-  EXPECT_FALSE(detect_collapse(first_threshold_hz, 49.9, 1s));
-  EXPECT_FALSE(detect_collapse(middle_threshold_hz, 49.6, 1s));
+  }
+  return std::nullopt;
+}
+
+TEST(FixedStageElement, DetectsOnlyAGradualLastingVoltageDipBelowTheSteadyBand) {
+  for (const double step_pu : {0.025, 0.035}) {
+    EXPECT_EQ(measure_collapse_delay(first_threshold_hz, 49.6, step_pu), 120ms) << step_pu;
+  }
+  EXPECT_EQ(measure_collapse_delay(first_threshold_hz, 49.79), 120ms);
+  EXPECT_EQ(measure_collapse_delay(first_threshold_hz, 49.6, 0.035, 0.87), 120ms);
+  EXPECT_EQ(measure_collapse_delay(first_threshold_hz - 0.25, 49.6), 260ms);
+  for (const double step_pu : {0.05, 0.1, 0.2}) {
+    EXPECT_FALSE(measure_collapse_delay(first_threshold_hz, 49.6, step_pu)) << step_pu;
+  }
+  EXPECT_FALSE(measure_collapse_delay(first_threshold_hz, 49.6, 0.035, 0.89));
+  EXPECT_FALSE(measure_collapse_delay(first_threshold_hz, 49.81));
+  EXPECT_FALSE(measure_collapse_delay(first_threshold_hz, 49.9));
+  EXPECT_FALSE(measure_collapse_delay(middle_threshold_hz, 49.6));
 }
 
 }  // namespace
