@@ -14,3 +14,16 @@ and used the 107% that allows for crashed relays. None had crashed, and one feed
 now gets 100% at first, and top-ups add what failed relays leave. With no network and a tenth crashed, its relief can take 3.6 s.
 
 **Tests.** Scenarios `blackout-trip-after-manual-shed` and `cut-off-relays-trip-after-manual-shed`.
+
+## A loss with no unit
+
+**Found by** the `cut_off` sweep. With no network, 42 MW were lost 20 s after a manual shed of 40 MW, and 54 to 64% was shed.
+
+**Cause.** The loss was under 2.5 times the surplus and no certain trip, so relays took it for the return of that load.
+
+**Fix.** Tables show a manual shed: the load of lower ranks and the total load fall together. That part of an older surplus
+cannot return by itself, and offsets nothing. A drop of demand lowers the lower ranks by only their share, and a new order leaves the total.
+
+**Cost.** If load drops within a minute after a manual shed and returns more than 2 s later, cut-off relays offset less of it.
+
+**Tests.** Scenario `blackout-loss-after-manual-shed`, which was a known failure; `TableLatch.CountsAsOpenedOnlyARecentFallOfBothLowerRanksAndTheTotalLoad`.

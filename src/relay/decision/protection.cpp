@@ -165,7 +165,8 @@ struct Protection::Implementation {
         position ? position->get_threshold_mw() - tables.get_shed_amount_mw() : 0,
         quality == SampleQuality::decaying,
         tables.get_shed_amount_mw(),
-        load_ratio};
+        load_ratio,
+        tables.get_opened_mw()};
     if (const std::optional<ShedStep> step = standalone.evaluate_rules(identifier, inputs)) {
       apply_step(now, *step, output);
     }

@@ -388,10 +388,10 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   };
   const double surplus_mw = measure_surplus_mw(first);
   double dropped_mw = surplus_mw;
-  // An older surplus, such as that of a manual shed, offsets only a loss that may be its end.
-  if (!may_be_returning_load(posterior, dropped_mw)) {
-    dropped_mw -= std::max(0.0, measure_surplus_mw(first - net_step_count));
-  }
+  // An older surplus offsets only a loss that may be its end. That of a manual shed has no end.
+  const double older_mw = std::max(0.0, measure_surplus_mw(first - net_step_count));
+  const double opened_mw = std::min(older_mw, inputs.opened_mw);
+  dropped_mw -= may_be_returning_load(posterior, surplus_mw - opened_mw) ? opened_mw : older_mw;
   if (dropped_mw < min_surplus_share * header.load_mw() ||
       (!sheds_mw_.empty() && sheds_mw_.front().index < first)) {
     dropped_mw = 0;

@@ -28,6 +28,7 @@ struct StandaloneInputs {
   bool is_voltage_decaying = false;
   double shed_mw = 0;     ///< The amount since the table.
   double load_ratio = 1;  ///< The feeder's load over its tabled load.
+  double opened_mw = 0;   ///< What recent tables show as opened. It does not return by itself.
 };
 
 /// Sizes the shed from one relay's trace alone, while no concentrator is heard.

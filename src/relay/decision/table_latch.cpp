@@ -1,5 +1,7 @@
 #include "relay/decision/table_latch.hpp"
 
+#include <cmath>
+
 #include "common/protocol/table_orders.hpp"
 
 namespace zomara {
@@ -7,6 +9,9 @@ namespace {
 
 /// From a trip command until a table lists the feeder as open: travel, disk, report and summary.
 constexpr Duration accounting_delay = 700ms;
+
+/// Secondary control has removed the surplus of a shed within about this time.
+constexpr double fall_time_constant_s = 60;
 
 }  // namespace
 
@@ -28,6 +33,19 @@ std::optional<ArmedPosition> RelayTable::find_position(MonotonicTime now,
 std::optional<ArmedPosition> RelayTable::find_active_position(MonotonicTime now,
                                                               GridTime onset) const {
   return header ? find_position(now, get_active_order(*header, onset).order_id()) : std::nullopt;
+}
+
+void TableLatch::set_table(RelayTable table) {
+  if (newest_.header && !newest_.row.positions().empty() && !table.row.positions().empty()) {
+    const Duration interval(table.header->planned_ns() - newest_.header->planned_ns());
+    const double decay = std::exp(-std::abs(to_seconds(interval)) / fall_time_constant_s);
+    preceding_fall_mw_ =
+        std::max(0.0, decay * preceding_fall_mw_ + newest_.row.positions(0).preceding_mw() -
+                          table.row.positions(0).preceding_mw());
+    load_fall_mw_ =
+        std::max(0.0, decay * load_fall_mw_ + newest_.header->load_mw() - table.header->load_mw());
+  }
+  newest_ = std::move(table);
 }
 
 void TableLatch::update_latch(std::optional<GridTime> disturbance_time) {

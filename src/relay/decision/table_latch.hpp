@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -37,7 +38,7 @@ struct RelayTable {
 /// planned while breakers open omits some of them, so its thresholds would shed their load twice.
 class TableLatch {
  public:
-  void set_table(RelayTable table) { newest_ = std::move(table); }
+  void set_table(RelayTable table);
 
   /// Moves to the newest table, unless it may have been planned while load was being shed.
   /// `disturbance_time` is the start of a disturbance that has not been sized yet, if there is one.
@@ -45,6 +46,9 @@ class TableLatch {
 
   /// The fleet has shed, or should now shed, `mw` more of the latched table.
   void add_shed_amount(GridTime time, double mw);
+
+  /// The load of lower ranks that recent tables show as opened, as by a manual shed.
+  double get_opened_mw() const { return std::min(preceding_fall_mw_, load_fall_mw_); }
 
   double get_shed_amount_mw() const { return shed_amount_mw_; }
   GridTime get_last_shed_time() const { return last_shed_time_; }
@@ -56,6 +60,11 @@ class TableLatch {
   RelayTable latched_;
   double shed_amount_mw_ = 0;
   GridTime last_shed_time_ = distant_past;
+
+  // How far the tabled load has fallen recently: that of lower ranks, and that of all feeders. A
+  // new order lowers only the first, and a drop of demand mostly the second.
+  double preceding_fall_mw_ = 0;
+  double load_fall_mw_ = 0;
 };
 
 }  // namespace zomara

@@ -35,6 +35,25 @@ TEST_F(TableLatchTest, TakesATablePlannedBeforeTheOnsetAndNoLaterOne) {
   EXPECT_EQ(offer_table(2s, 20, start_time + 1500ms), 61);
 }
 
+TEST(TableLatch, CountsAsOpenedOnlyARecentFallOfBothLowerRanksAndTheTotalLoad) {
+  const auto measure_opened_mw = [](float preceding_fall_mw, float load_fall_mw, Duration age) {
+    TableLatch latch;
+    latch.set_table(make_table(0s, 60));
+    for (const Duration planned : {Duration(1s), 1s + age}) {
+      RelayTable table = make_table(planned, 60 - preceding_fall_mw);
+      auto header = std::make_shared<wire::TableHeader>(*table.header);
+      header->set_load_mw(header->load_mw() - load_fall_mw);
+      table.header = header;
+      latch.set_table(table);
+    }
+    return latch.get_opened_mw();
+  };
+  EXPECT_NEAR(measure_opened_mw(40, 40, 1s), 40, 1);
+  EXPECT_NEAR(measure_opened_mw(40, 40, 300s), 0, 1);
+  EXPECT_NEAR(measure_opened_mw(40, 0, 1s), 0, 1);
+  EXPECT_NEAR(measure_opened_mw(4, 40, 1s), 4, 1);
+}
+
 TEST_F(TableLatchTest, KeepsItsAmountUntilATableAccountsForTheOpenings) {
   latch.add_shed_amount(start_time + 900ms, 30);
   latch.add_shed_amount(start_time + 950ms, 10);
