@@ -37,6 +37,9 @@ class StandaloneIncident {
   void record_fleet_opening() { is_network_down_ = false; }
 
  private:
+  /// How far the voltage from `first` to `last` is above that before the loss.
+  double measure_rise_pu(const Trace& trace, SampleIndex first, SampleIndex last) const;
+
   /// The MW that is still unshed from `first` to `last`, with the baseline.
   double measure_remainder_mw(const RemainderInputs& inputs, SampleIndex first,
                               SampleIndex last) const;
@@ -49,6 +52,7 @@ class StandaloneIncident {
   double deficit_mw_;
   double deficit_sigma_mw_;
   double baseline_mw_;
+  bool is_sized_;
   bool is_late_;       ///< A connected fleet would have postponed a part of its shed.
   double ordered_mw_;  ///< What a connected fleet has certainly shed.
   double tabled_probability_;

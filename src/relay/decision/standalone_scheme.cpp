@@ -19,9 +19,6 @@ constexpr double own_share = 0.76;
 constexpr double late_trip_share = 0.72;
 constexpr double late_loss_share = ShedSchedule::cut_off_share;
 
-/// A fit can size a complete return of generation at this share of the loss.
-constexpr double complete_return_share = 0.65;
-
 // The positions that connected relays reach, as shares of the deficit: for a loss that they shed on
 // schedule, and for one that they have held.
 constexpr double fleet_share = 0.95;
@@ -45,9 +42,6 @@ constexpr double changed_grid_ratio = 0.85;
 
 /// The probability that order is still promised, although the fleet has missed its schedule.
 constexpr double late_fleet_probability = 0.1;
-
-/// The start of a forced oscillation can reach about one unit of evidence for each sample.
-constexpr double certain_evidence = 1.5 * signature_length;
 
 /// What a close fit gains by the time of the first openings.
 constexpr double spoiled_fit_evidence = 0.5 * signature_length;

@@ -82,6 +82,22 @@ bool has_shed_pulse(const Trace& trace, SampleIndex onset, int jump_count) {
   return false;
 }
 
+/// With no network, relays shed only a share of a loss near the smallest that needs a step. A fit
+/// takes that for the shed or the partial return of a smaller loss, so a signature that ended
+/// before those openings is the better guide.
+bool is_undersized_by_partial_shed(const LossPosterior& fit, const LossPosterior& signature,
+                                   const ShedSchedule& schedule) {
+  const auto has_lasting_part = [](const LossComponent& loss) {
+    return !loss.is_held ||
+           (loss.returned_mw > 0 && loss.returned_mw < complete_return_share * loss.mean_mw);
+  };
+  const double signature_mw = signature.compute_quantile_mw(0.5);
+  return signature.evidence > certain_evidence &&
+         signature.sum_probability(&LossComponent::is_overdue) > certainty &&
+         fit.sum_probability(has_lasting_part) > 0.5 &&
+         fit.compute_quantile_mw(0.5) < signature_mw && signature_mw < schedule.standalone_loss_mw;
+}
+
 /// A fit presumes a loss. Switching, faults and oscillations leave no lasting fall.
 bool is_confirmed(const IdentifiedLoss& loss, const LossIdentifier& identifier,
                   const FallEvidence& evidence, const ShedSchedule& schedule) {
@@ -221,7 +237,12 @@ std::optional<IdentifiedLoss> FallTracker::size_fall(const LossIdentifier& ident
     }
     return shed_loss;
   }
-  return loss && is_confirmed(*loss, identifier, evidence, schedule_) ? loss : std::nullopt;
+  if (!loss || !is_confirmed(*loss, identifier, evidence, schedule_)) {
+    return std::nullopt;
+  }
+  return is_undersized_by_partial_shed(loss->posterior, evidence.signature, schedule_)
+             ? IdentifiedLoss{onset, evidence.signature}
+             : loss;
 }
 
 std::optional<IdentifiedLoss> FallTracker::size_fall_early(const LossIdentifier& identifier,

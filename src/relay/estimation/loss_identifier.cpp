@@ -1,6 +1,7 @@
 #include "relay/estimation/loss_identifier.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "model/signatures/vote_format.hpp"
 #include "relay/estimation/fall_measures.hpp"
@@ -29,6 +30,24 @@ constexpr double max_error_ratio = 3;
 
 /// The same limit if no fall of frequency confirms the loss.
 constexpr double masked_error_ratio = 1.35;
+
+/// Gives each component the simulated surplus of its unit, or that of all losses with no unit.
+LossPosterior add_surplus(LossPosterior posterior, const wire::GridModel& grid) {
+  std::map<std::optional<std::uint32_t>, LossPosterior> shares_by_unit;
+  for (const wire::Hypothesis& source : grid.sources()) {
+    shares_by_unit[source.has_unit() ? std::optional(source.unit()) : std::nullopt]
+        .components.push_back({.probability = source.probability(),
+                               .surplus = {source.surplus_share(), source.surplus_sigma()}});
+  }
+  for (LossComponent& loss : posterior.components) {
+    const auto entry = shares_by_unit.find(loss.unit);
+    const PowerEstimate share = entry == shares_by_unit.end()
+                                    ? typical_surplus_share
+                                    : entry->second.merge_estimates(&LossComponent::surplus);
+    loss.surplus = {share.mean_mw * loss.mean_mw, share.sigma_mw * loss.mean_mw};
+  }
+  return posterior;
+}
 
 }  // namespace
 
@@ -239,11 +258,12 @@ std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
       std::max(min_fall_share * rocof_hz_per_s * fall_s, min_fall_hz) + min_swing_ratio * swing_hz;
   if (count > 2 * schedule_.jump_count && best.error_ratio < max_error_ratio &&
       has_fallen(*entry, now, fall_hz)) {
-    return IdentifiedLoss{entry->onset.index, std::move(posterior)};
+    return IdentifiedLoss{entry->onset.index, add_surplus(std::move(posterior), model_->grid)};
   }
   if (is_fall_masked(*entry) && best.error_ratio < masked_error_ratio &&
       posterior.evidence > min_standalone_evidence) {
-    return IdentifiedLoss{entry->onset.index, std::move(posterior), false};
+    return IdentifiedLoss{entry->onset.index, add_surplus(std::move(posterior), model_->grid),
+                          false};
   }
   return std::nullopt;
 }

@@ -17,6 +17,7 @@ struct LossComponent {
   std::optional<std::uint32_t> unit;
   bool is_tabled = false;  ///< The unit was at its tabled output.
   double error_ratio = 1;  ///< The error of the fit over the expected one.
+  PowerEstimate surplus;   ///< What would remain after an exact shed.
 
   // From a signature.
   int hypothesis_index = 0;
@@ -32,14 +33,22 @@ struct LossComponent {
   bool is_held = false;    ///< Nothing has been shed.
   bool is_late = false;    ///< It is held, or governors had responded before its shed.
   double returned_mw = 0;  ///< The part of the loss that is generating again.
-  PowerEstimate surplus;   ///< What would remain after an exact shed.
 
   PowerEstimate get_size() const { return {mean_mw, sigma_mw}; }
   double compute_probability_below(double mw) const;
 };
 
+/// The surplus after an exact shed for each MW lost, over all sources.
+inline constexpr PowerEstimate typical_surplus_share{0.02, 0.06};
+
 /// Line faults and the start of a forced oscillation rarely give a signature more evidence.
 inline constexpr double min_standalone_evidence = 0.9 * signature_length;
+
+/// The start of a forced oscillation can reach about one unit of evidence for each sample.
+inline constexpr double certain_evidence = 1.5 * signature_length;
+
+/// A fit can size a complete return of generation at this share of the loss.
+inline constexpr double complete_return_share = 0.65;
 
 /// A conclusion about the fleet's openings needs this probability.
 inline constexpr double certainty = 0.98;
