@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <sstream>
+#include <utility>
 
 #include "common/core/error.hpp"
 #include "common/core/file_descriptor.hpp"
@@ -14,6 +15,8 @@
 
 namespace zomara {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 std::filesystem::path find_program(const std::string& program, const std::string& package) {
   const char* search_path = std::getenv("PATH");
@@ -76,10 +79,20 @@ Arguments make_clean_command(const std::string& program, const std::string& pack
   return command;
 }
 
-std::string run_command(const Arguments& command, std::string_view description) {
+std::string run_command(const Arguments& command, std::string_view description,
+                        const std::optional<ProgressFile>& progress) {
   const FileDescriptor output(::memfd_create("output", MFD_CLOEXEC));
   const ChildProcess process(command, {.output_descriptor = output.get()});
-  process.wait_for_exit(std::chrono::steady_clock::now() + 10min);
+  const auto deadline = Clock::now() + 10min;
+  std::uintmax_t previous_size = 0;
+  while (!process.wait_for_exit(progress ? Clock::now() + progress->timeout : deadline) &&
+         progress) {
+    std::error_code error;
+    const std::uintmax_t size = std::filesystem::file_size(progress->path, error);
+    if (error || std::exchange(previous_size, size) == size) {
+      throw InputError("{} wrote nothing for {:g} s", description, to_seconds(progress->timeout));
+    }
+  }
   std::string text = read_file(fmt::format("/proc/self/fd/{}", output.get()));
   if (process.poll_exit_status() != 0) {
     throw InputError("{} failed:\n{}", description, text);

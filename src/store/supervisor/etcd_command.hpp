@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/config/node_config.hpp"
+#include "common/core/time.hpp"
 #include "store/etcd/rpc.pb.h"
 
 namespace zomara {
@@ -19,8 +21,16 @@ std::string get_peer_url(std::size_t member_index);
 Arguments make_clean_command(const std::string& program, const std::string& package,
                              std::initializer_list<Arguments> argument_groups);
 
-/// Returns the output of `command`. Throws `InputError`, which names `description`, if it fails.
-std::string run_command(const Arguments& command, std::string_view description);
+/// A file that a command must extend within each `timeout`.
+struct ProgressFile {
+  std::filesystem::path path;
+  Duration timeout{};
+};
+
+/// Returns the output of `command`. Throws `InputError`, which names `description`, if it fails or
+/// makes no `progress`. Without `progress` it has 10 minutes.
+std::string run_command(const Arguments& command, std::string_view description,
+                        const std::optional<ProgressFile>& progress = {});
 
 /// Throws `InputError` unless `version_output`, from `etcd --version`, names a tested release or a
 /// later patch of one. The supervisor depends on etcd's log format and its listeners.

@@ -25,11 +25,14 @@ constexpr Duration call_timeout = 2s;
 constexpr Duration commit_timeout = 1s;
 constexpr Duration leader_timeout = 5s;
 constexpr Duration start_timeout = 30s;
+/// It includes the sync of a full database.
+constexpr Duration transfer_timeout = 30s;
 
-void run_etcdctl(const Arguments& command, const Arguments& flags) {
+void run_etcdctl(const Arguments& command, const Arguments& flags,
+                 const std::optional<ProgressFile>& progress = {}) {
   check_installed_etcd();
   run_command(make_clean_command("etcdctl", "etcd-client", {command, flags}),
-              command.back() + ": etcdctl");
+              command.back() + ": etcdctl", progress);
 }
 
 std::string describe_member(const std::optional<MemberStatus>& member) {
@@ -101,9 +104,18 @@ void back_up_store(const NodeConfig& config, const fs::path& backup_path) {
   const fs::path temporary_path = get_temporary_path(fs::absolute(backup_path));
   const TlsFiles& tls = get_required_tls(config);
   const Endpoint endpoint = get_store_endpoints(config, StorePort::client)[*leader_index];
-  run_etcdctl({"snapshot", "save", temporary_path},
-              {"--endpoints=https://" + to_string(endpoint), "--cacert=" + tls.authority.string(),
-               "--cert=" + tls.certificate.string(), "--key=" + tls.private_key.string()});
+  // etcdctl writes to this file first, and waits for a paused member for ever.
+  const fs::path partial_path = temporary_path.string() + ".part";
+  try {
+    run_etcdctl({"snapshot", "save", temporary_path},
+                {"--endpoints=https://" + to_string(endpoint), "--cacert=" + tls.authority.string(),
+                 "--cert=" + tls.certificate.string(), "--key=" + tls.private_key.string()},
+                ProgressFile{partial_path, transfer_timeout});
+  } catch (const InputError&) {
+    std::error_code ignored_error;
+    fs::remove(partial_path, ignored_error);
+    throw;
+  }
   try {
     read_database(temporary_path);
   } catch (const DamagedData& error) {

@@ -33,6 +33,14 @@ TEST(StoreHealth, NeedsEveryMemberServingAndSettled) {
               testing::FieldsAre(true, false, testing::HasSubstr("store:1  no answer")));
 }
 
+TEST(StoreCommand, EndsIfItsFileStopsGrowing) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory / "backup.part";
+  EXPECT_INPUT_ERROR(run_command({"/bin/sh", "-c", R"(echo data > "$0"; sleep 30)", path},
+                                 "the transfer", ProgressFile{path, 200ms}),
+                     "the transfer wrote nothing for 0.2 s");
+}
+
 TEST(HealthRealTime, PeerPortsNeedAClientCertificate) {
   StoreCluster cluster;
   cluster.start_all_members();
