@@ -1,5 +1,5 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import { ApiClient, COMMAND_TIMEOUT_MS } from "../src/api/client";
+import { ApiClient, COMMAND_TIMEOUT_MS, RequestError } from "../src/api/client";
 
 test("aborts a command's last attempt at the command timeout", async () => {
   vi.useFakeTimers();
@@ -17,4 +17,14 @@ test("aborts a command's last attempt at the command timeout", async () => {
   expect(onError).not.toHaveBeenCalled();
   await vi.advanceTimersByTimeAsync(2);
   expect(onError).toHaveBeenCalled();
+});
+
+test("does not call a command refused if a role was rejected after an unanswered attempt", async () => {
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const statuses = [504, 403, 403];
+  vi.stubGlobal("fetch", async () => new Response("{}", { status: statuses.shift()! }));
+  const client = new ApiClient("https://coordinator.test", "operator");
+  const sendAbort = () => client.sendCommand("/abort", { request_id: "1" }).catch((error) => error);
+  expect(await sendAbort()).not.toBeInstanceOf(RequestError);
+  expect(await sendAbort()).toBeInstanceOf(RequestError);
 });

@@ -1,6 +1,7 @@
 #include "ops/cli/api_client.hpp"
 
 #include <cctype>
+#include <set>
 #include <thread>
 
 #include <fmt/format.h>
@@ -21,6 +22,49 @@ std::string get_error_message(const HttpResponse& response) {
   return body.contains("message") ? body["message"].get<std::string>()
                                   : fmt::format("HTTP status {}", response.status);
 }
+
+/// Decides when a rejected token ends a call. While a revision is applied, the coordinators know
+/// different accounts.
+class RejectionTracker {
+ public:
+  RejectionTracker(std::size_t coordinator_count, bool is_command)
+      : coordinator_count_(coordinator_count), is_command_(is_command) {}
+
+  void add_attempt(const CallAttempt& attempt) {
+    ++attempt_count_;
+    if (is_rejection(attempt)) {
+      rejection_ = *attempt.response;
+      rejecting_coordinators_.insert(attempt.coordinator);
+    } else {
+      has_other_response_ |= attempt.response != nullptr;
+      has_unknown_outcome_ |= is_command_ && !attempt.is_conclusive() && !attempt.has_status(429);
+    }
+  }
+
+  static bool is_rejection(const CallAttempt& attempt) {
+    return attempt.has_status(401) || attempt.has_status(403);
+  }
+
+  /// Returns a rejection once no coordinator is left that may accept the token.
+  std::optional<HttpResponse> find_final_rejection() const {
+    const bool is_final =
+        rejecting_coordinators_.size() == coordinator_count_ ||
+        (attempt_count_ >= coordinator_count_ && !has_other_response_ && !has_unknown_outcome_);
+    return is_final ? rejection_ : std::nullopt;
+  }
+
+  /// True if an attempt may have delivered the command.
+  bool has_unknown_outcome() const { return has_unknown_outcome_; }
+
+ private:
+  std::size_t coordinator_count_;
+  bool is_command_;
+  std::size_t attempt_count_ = 0;
+  std::set<std::uint32_t> rejecting_coordinators_;
+  std::optional<HttpResponse> rejection_;
+  bool has_other_response_ = false;
+  bool has_unknown_outcome_ = false;
+};
 
 }  // namespace
 
@@ -105,11 +149,15 @@ HttpResponse ApiClient::send_request(HttpRequest request,
   request.target.insert(0, "/api/v1");
   request.token = config_.token;
   std::optional<HttpResponse> response;
+  RejectionTracker rejections(config_.coordinators.size(), request.method == "POST");
   const auto handle_attempt = [&](const CallAttempt& attempt) {
-    if (attempt.is_conclusive() &&
+    rejections.add_attempt(attempt);
+    if (attempt.is_conclusive() && !RejectionTracker::is_rejection(attempt) &&
         (!is_usable || !attempt.has_status(200) || is_usable(*attempt.response))) {
       response = *attempt.response;
       coordinator_ = attempt.coordinator;
+    } else {
+      response = rejections.find_final_rejection();
     }
     return response.has_value();
   };
@@ -144,6 +192,9 @@ HttpResponse ApiClient::send_request(HttpRequest request,
         to_seconds(timeout_), fmt::join(errors, "\n  "));
   }
   if (response->status != 200 && response->status != 409) {
+    if (rejections.has_unknown_outcome()) {
+      throw UnavailableError("{}", get_error_message(*response));
+    }
     throw InputError("{}", get_error_message(*response));
   }
   return std::move(*response);

@@ -48,7 +48,12 @@ void Session::print_newest(const std::string& path, std::size_t max_count, Forma
 }
 
 bool Session::run_command(const std::string& path, Json body) {
-  const Json outcome = send_command(path, std::move(body), options_.request_id, options_.issued_s);
+  const std::optional<double> first_issued_s =
+      options_.issued_s ? options_.issued_s : parse_issue_time_s(options_.request_id);
+  // Each read so far may have waited for a failover.
+  const Json outcome =
+      send_command(path, std::move(body), options_.request_id,
+                   first_issued_s ? *first_issued_s : read_sample_time_s(start_time_));
   print_response(outcome, format_outcome);
   return outcome.at("accepted");
 }
@@ -65,7 +70,8 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   Json outcome;
   std::size_t command_count = 0;
   do {  // Each command deletes a limited number of records.
-    outcome = send_command("/trim", {{"before_s", before_s}}, {}, {});
+    outcome = send_command("/trim", {{"before_s", before_s}}, {},
+                           read_sample_time_s(std::chrono::steady_clock::now()));
     ++command_count;
   } while (outcome.at("accepted"));
   if (outcome.at("reason") == "nothing_to_trim") {
@@ -80,11 +86,13 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   return outcome.at("accepted");
 }
 
+double Session::read_sample_time_s(MonotonicTime local_time) {
+  const double time_s = client_.get_status().at("time_s");
+  return time_s - to_seconds(std::chrono::steady_clock::now() - local_time);
+}
+
 Json Session::send_command(const std::string& path, Json body, std::string request_id,
-                           std::optional<double> first_issued_s) {
-  first_issued_s = first_issued_s ? first_issued_s : parse_issue_time_s(request_id);
-  const double issued_s =
-      first_issued_s ? *first_issued_s : client_.get_status().at("time_s").get<double>();
+                           double issued_s) {
   if (request_id.empty()) {
     request_id = generate_request_id(issued_s);
   }

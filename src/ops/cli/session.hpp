@@ -36,9 +36,12 @@ class Session {
   bool archive_records(const std::string& path, double retained_days);
 
  private:
-  Json send_command(const std::string& path, Json body, std::string request_id,
-                    std::optional<double> first_issued_s);
+  Json send_command(const std::string& path, Json body, std::string request_id, double issued_s);
 
+  /// Returns the time of the sample clock at `local_time`.
+  double read_sample_time_s(MonotonicTime local_time);
+
+  MonotonicTime start_time_ = std::chrono::steady_clock::now();
   SessionOptions options_;
   ApiClient client_;
 };

@@ -207,6 +207,47 @@ TEST_F(OperatorCommands, AdvisedRepeatKeepsTheTimeOfTheFirstAttempt) {
   }
 }
 
+TEST_F(OperatorCommands, CommandHasTheTimeOfItsStartAfterAFailover) {
+  double status_time_s = 0;
+  double issued_s = 0;
+  bool is_first_request = true;
+  intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (std::exchange(is_first_request, false)) {
+      std::this_thread::sleep_for(1s);  // The cluster's clock does not advance meanwhile.
+      return HttpResponse{503, "{}"};
+    }
+    if (request.method == "POST") {
+      status_time_s = to_seconds(cluster.now.grid.time_since_epoch());
+      issued_s = Json::parse(request.body).at("issued_s");
+    }
+    return std::nullopt;
+  };
+  run_zomara("shed 5");
+  EXPECT_LE(issued_s, status_time_s - 1);
+}
+
+TEST_F(OperatorCommands, RejectedTokenHidesNoOutcomeOfACommand) {
+  std::deque<int> statuses;  // Of the next attempts of a command.
+  intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (request.method != "POST" || statuses.empty()) {
+      return std::nullopt;
+    }
+    HttpResponse response{statuses.front(), "{}"};
+    statuses.pop_front();
+    return response;
+  };
+  statuses = {504, 401};
+  EXPECT_THAT(run_zomara("abort"), HasSubstr("Accepted"));
+  statuses = {401};
+  EXPECT_THAT(run_zomara("abort"), HasSubstr("Accepted"));
+  statuses = {504, 403, 403};
+  EXPECT_THAT(run_zomara("abort", 2), HasSubstr("--request-id"));
+  statuses = {403, 403};
+  EXPECT_THAT(run_zomara("abort", 2), Not(HasSubstr("--request-id")));
+  config.token = "wrong";
+  EXPECT_THAT(run_zomara("status", 2), Not(HasSubstr("no coordinator served")));
+}
+
 TEST_F(OperatorCommands, ArchiveHoldsTheTimesOfOnsetAndCommand) {
   cluster.simulate_incident();
   run_zomara("archive archive.json");

@@ -32,6 +32,8 @@ interface Call<Result> {
   firstUrl?: string;
   /** The value of `performance.now()` at which every attempt is aborted. */
   deadlineMs?: number;
+  /** Called after each attempt that may have delivered the request without an answer. */
+  onUnanswered?: () => void;
   /** May throw to continue with the next coordinator. */
   parseResponse: (response: Response, sentMs: number) => Promise<Result>;
 }
@@ -112,6 +114,7 @@ export class ApiClient {
   /** Retries with the same `request_id`. After any error but `RequestError`, the outcome is unknown. */
   async sendCommand(path: string, body: Schemas["Command"]) {
     const deadlineMs = performance.now() + COMMAND_TIMEOUT_MS;
+    let isUnanswered = false;
     for (;;) {
       try {
         return await this.sendWithFailover({
@@ -120,9 +123,13 @@ export class ApiClient {
           timeoutMs: COMMAND_ATTEMPT_TIMEOUT_MS,
           firstUrl: this.leaderUrl,
           deadlineMs,
+          onUnanswered: () => (isUnanswered = true),
           parseResponse: parseJson<Schemas["CommandOutcome"]>,
         });
       } catch (error) {
+        // While a revision is applied, another coordinator may have known the account's old role.
+        if (error instanceof RequestError && error.status === 403 && isUnanswered)
+          throw new Error(error.message);
         if (error instanceof RequestError || performance.now() >= deadlineMs) throw error;
       }
       await sleep(COMMAND_RETRY_DELAY_MS);
@@ -158,6 +165,7 @@ export class ApiClient {
       } finally {
         clearTimeout(timer);
       }
+      call.onUnanswered?.();
     }
     throw new Error(message);
   }
