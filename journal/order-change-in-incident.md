@@ -9,6 +9,9 @@
 **Fix.** Each opening is ranked, and each skipped feeder found, in the table that the opening names. After a change of the order the report
 compares no bound with the next rank. If a table is no longer retained, the order cannot be judged.
 
+**Regression.** A tester then cut a relay off before a manual shed. Its old table still armed the open feeders, and they were blamed. A feeder
+that has opened since a table, for any cause, no longer counts as armed in it.
+
 **Cost.** A report builds one ranking for each table that its openings used.
 
-**Test.** `IncidentApi.EachOpeningIsJudgedInTheOrderOfItsOwnTable`.
+**Tests.** `IncidentApi.EachOpeningIsJudgedInTheOrderOfItsOwnTable`, `IncidentApi.OldTableOfACutOffRelay*`.

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <map>
 #include <set>
 
 #include <fmt/chrono.h>
 
 #include "common/protocol/log_limits.hpp"
+#include "common/protocol/table_limits.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/annotations.hpp"
@@ -46,26 +46,45 @@ ReportedOpening describe_opening(const ApiRequest& request, const LogEntry& entr
           .is_timed = record.has_opened_ns()};
 }
 
-/// Returns when an operator or a crew first opened each feeder, from just before `onset`. A table
-/// can still arm such a feeder.
-std::map<FeederId, GridTime> find_switching_times(const EventLog& log, GridTime onset) {
-  // No breaker recloses sooner.
-  constexpr Duration max_lead = 5s;
-  std::map<FeederId, GridTime> times;
-  for (const LogEntry& entry : log.get_entries()) {
-    const wire::OpeningCause cause = entry.record.cause();
-    const GridTime opening_time = entry.estimate_opening_time();
-    if ((cause == wire::CAUSE_OPERATOR || cause == wire::CAUSE_EXTERNAL) &&
-        onset - max_lead <= opening_time) {
-      times.try_emplace(FeederId{entry.record.feeder()}, opening_time);
+/// A table can arm a feeder that opened this long before it. No breaker recloses sooner.
+constexpr Duration max_opening_lead = 5s;
+
+/// Returns the openings that a table in use during `incident` may not show.
+std::vector<const LogEntry*> list_recent_openings(const EventLog& log,
+                                                  const stored::Incident& incident) {
+  const GridTime begin = to_grid_time(incident.onset_ns()) - table_max_age - max_opening_lead;
+  const GridTime end = to_grid_time(incident.end_ns()) + max_travel_time;
+  std::vector<const LogEntry*> openings;
+  for (const auto* entries : {&log.get_incident_entries(), &log.get_entries()}) {
+    for (const LogEntry& entry : *entries) {
+      const GridTime time = entry.estimate_opening_time();
+      if (begin <= time && time <= end) {
+        openings.push_back(&entry);
+      }
     }
   }
-  return times;
+  return openings;
 }
 
-/// Adds the table of each adaptive opening of `incident`.
-void add_rankings(const CommittedState& state, GridTime onset, IncidentReport& incident) {
-  const std::map<FeederId, GridTime> switching_times = find_switching_times(state.log, onset);
+/// Returns `onset` if the table is later, or is not retained.
+GridTime find_table_time(const TableArchive& tables, TableVersion version, GridTime onset) {
+  const stored::TableRows* rows = tables.find_recent_rows(version);
+  if (const stored::PinnedTable* table = tables.find_pinned_table(version)) {
+    rows = &table->rows();
+  }
+  return rows == nullptr ? onset : std::min(onset, to_grid_time(rows->header().planned_ns()));
+}
+
+/// Adds the table of each adaptive opening of `incident`. A feeder does not count as armed if it
+/// had opened for another reason since that table, which can be old on a cut-off relay.
+void add_rankings(const CommittedState& state, const stored::Incident& stored,
+                  IncidentReport& incident) {
+  const GridTime onset = to_grid_time(stored.onset_ns());
+  const std::vector<const LogEntry*> recent_openings = list_recent_openings(state.log, stored);
+  std::set<FeederId> shed_feeders;
+  for (const ReportedOpening& opening : incident.openings) {
+    shed_feeders.insert(opening.feeder);
+  }
   std::set<std::uint64_t> versions;
   for (const ReportedOpening& opening : incident.openings) {
     if (opening.cause != "adaptive" || !versions.insert(opening.table_version).second) {
@@ -74,14 +93,21 @@ void add_rankings(const CommittedState& state, GridTime onset, IncidentReport& i
     const bool is_first = versions.size() == 1;
     std::vector<ReportedRank>& ranking =
         is_first ? incident.ranking : incident.later_rankings[opening.table_version];
-    for (const RankedFeeder& row :
-         state.tables.find_ranking(TableVersion{opening.table_version}).value_or(Ranking())) {
-      const auto switching = switching_times.find(row.feeder);
-      const bool is_switched =
-          switching != switching_times.end() &&
-          switching->second <= onset + from_seconds(opening.time_s) + max_travel_time;
-      ranking.push_back(
-          {row.feeder, row.state != wire::FEEDER_DISARMED && !is_switched, row.load_mw});
+    const TableVersion version{opening.table_version};
+    const GridTime begin = find_table_time(state.tables, version, onset) - max_opening_lead;
+    const GridTime end = onset + from_seconds(opening.time_s) + max_travel_time;
+    std::set<FeederId> open_feeders;
+    for (const LogEntry* entry : recent_openings) {
+      const FeederId feeder{entry->record.feeder()};
+      if (const GridTime time = entry->estimate_opening_time();
+          begin <= time && time <= end && !shed_feeders.contains(feeder)) {
+        open_feeders.insert(feeder);
+      }
+    }
+    for (const RankedFeeder& row : state.tables.find_ranking(version).value_or(Ranking())) {
+      ranking.push_back({row.feeder,
+                         row.state != wire::FEEDER_DISARMED && !open_feeders.contains(row.feeder),
+                         row.load_mw});
       if (row.state == wire::FEEDER_SILENT) {
         incident.known_faults.try_emplace(
             row.feeder, is_first ? "silent before the onset" : "silent in a later table");
@@ -150,7 +176,7 @@ IncidentReport describe_incident(const ApiRequest& request, const stored::Incide
   if (std::isfinite(stored.nadir_hz())) {
     incident.lowest_sample_hz = stored.nadir_hz();
   }
-  add_rankings(request.coordinator.get_state(), to_grid_time(stored.onset_ns()), incident);
+  add_rankings(request.coordinator.get_state(), stored, incident);
   return incident;
 }
 

@@ -21,8 +21,11 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
     entries[{row.feeder, row.operation_count}] = row;
   }
   std::set<TableVersion> versions;
+  // An old table can arm a feeder that an operator or an earlier incident has opened.
+  std::map<std::uint32_t, bool> is_open;
   for (const BreakerRow& row : record.breakers) {
     if (row.mode == TripMode::operator_command || row.time_s < start_s || row.time_s >= end_s) {
+      is_open[to_index(row.feeder)] = row.operation == BreakerOperation::open;
       continue;
     }
     const LogRow& entry = entries[{row.feeder, row.operation_count}];
@@ -34,7 +37,9 @@ void add_openings(IncidentReport& incident, const RunRecord& record, double star
           versions.size() == 1 ? incident.ranking
                                : incident.later_rankings[to_index(row.table_version)];
       for (const RankingRow& rank : record.rankings.at(row.table_version)) {
-        ranking.push_back({rank.feeder, rank.state != RankingState::disarmed, rank.mw});
+        ranking.push_back({rank.feeder,
+                           rank.state != RankingState::disarmed && !is_open[to_index(rank.feeder)],
+                           rank.mw});
       }
     }
   }

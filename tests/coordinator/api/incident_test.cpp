@@ -243,6 +243,23 @@ TEST_F(IncidentApi, EachOpeningIsJudgedInTheOrderOfItsOwnTable) {
   EXPECT_THAT(read_report(), HasSubstr("The order changed during the incident"));
 }
 
+TEST_F(IncidentApi, OldTableOfACutOffRelayBlamesNoFeederThatHasOpenedSince) {
+  const Json rows = read_json("/table").at("items");
+  const auto open_rank = [&](std::size_t rank, wire::OpeningCause cause) -> wire::LogRecord& {
+    const std::string name = rows.at(rank - 1).at("feeder");
+    return open_breaker(*find_by_name<FeederId>(grid.feeders, name), cause);
+  };
+  open_rank(1, wire::CAUSE_ADAPTIVE);  // In an earlier incident.
+  open_rank(2, wire::CAUSE_OPERATOR);
+  advance_time(15s);
+  open_rank(3, wire::CAUSE_ADAPTIVE).set_table_version(read_json("/status")["table"]["version"]);
+  advance_time(500ms);
+  open_rank(4, wire::CAUSE_ADAPTIVE);  // On version 1.
+  advance_time(15s);
+  const std::string report = send_request(make_read("/incidents/2/report")).body;
+  EXPECT_TRUE(report.find("<td>3 order</td><td>held</td>") != std::string::npos);
+}
+
 TEST_F(IncidentApi, FeederThatAnOperatorHasJustOpenedHasNotFailedToAct) {
   const Json rows = read_json("/table")["items"];
   for (std::size_t index = 0; index < 5; ++index) {
