@@ -1,5 +1,6 @@
 #include "sim/plant_daemon/plant_daemon.hpp"
 
+#include <algorithm>
 #include <mutex>
 #include <thread>
 
@@ -28,6 +29,10 @@ constexpr Duration step_lead = 17ms;
 /// With an external simulator, the sample clock pauses when a sample is this late.
 constexpr Duration max_simulator_lag = 2ms;
 
+/// A restarted plant is at its initial dispatch and at nominal frequency. No grid gets there within
+/// a shorter gap in the samples, so relays could take the step for a trip.
+constexpr Duration min_restart_gap = 3s;
+
 /// Rows that no `TakePlantRows` request reads are dropped after 10 minutes.
 constexpr std::size_t max_record_row_count = 30'000;
 
@@ -53,7 +58,8 @@ class PlantDaemon {
         bus_(config, *grid_, saver_.get_saved_state().time),
         channel_(config, bus_.get_now().grid),
         plant_(*grid_, load_plant_settings(config, grid_, simulator),
-               begin_sample(round_up_to_sample(bus_.get_now().grid)),
+               begin_sample(round_up_to_sample(
+                   std::max(bus_.get_now().grid, saver_.get_saved_state().time + min_restart_gap))),
                saver_.get_saved_state().breakers) {
     if (config.has_fault_injection) {
       server_.emplace(config.self.get_endpoint(http_port_offset), config.get_listener_tls(),

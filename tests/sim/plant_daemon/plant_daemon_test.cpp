@@ -74,6 +74,14 @@ TEST_F(PlantDaemonRealTime, BreakerOpensWithAFullDiskAndItsCounterSurvivesOnceMa
   EXPECT_EQ(sample.unsaved_counters, 0);
 }
 
+TEST_F(PlantDaemonRealTime, RestartLeavesAGapInWhichAGridCouldReachItsInitialState) {
+  open_breaker();
+  ASSERT_TRUE(wait_for_saved_counter(10s));  // The plant has now saved a time too.
+  const GridTime last_time = sample.time;
+  restart_plant();
+  EXPECT_GE(sample.time - last_time, 3s);
+}
+
 TEST_F(PlantDaemonRealTime, CounterThatACrashRollsBackWasNeverMarkedAsSaved) {
   set_file_size_limit(*plant, 0);
   open_breaker();
