@@ -20,12 +20,12 @@ namespace {
 constexpr NodeId concentrator{Role::concentrator, 0};
 constexpr Duration table_period = 1s;
 
-std::vector<double> find_dispatch_mw(const Grid& grid, std::string_view name) {
+Dispatch find_dispatch(const Grid& grid, std::string_view name) {
   const auto index = find_by_name<std::size_t>(grid.dispatches, name.empty() ? "peak" : name);
   if (!index && !name.empty()) {
     throw InputError("dispatch.csv: no dispatch is named \"{}\"", name);
   }
-  return grid.dispatches[index.value_or(0)].output_mw;
+  return grid.dispatches[index.value_or(0)];
 }
 
 double compute_load_scale(const Grid& grid, const std::vector<double>& output_mw) {
@@ -74,10 +74,10 @@ RelayServices make_services() {
 /// One relay, and the least of a concentrator and a disk that keeps it armed.
 class ReplayDriver {
  public:
-  ReplayDriver(const Grid& grid, const SystemOptions& options, const std::vector<double>& output_mw,
+  ReplayDriver(const Grid& grid, const SystemOptions& options, const Dispatch& dispatch,
                const ReplayedFeeder& feeder, std::string_view model)
       : grid_(grid),
-        output_mw_(output_mw),
+        dispatch_(dispatch),
         feeder_(feeder),
         model_(model),
         breakers_(grid[grid[feeder.id].substation].feeders.size()),
@@ -108,7 +108,8 @@ class ReplayDriver {
 
   wire::Message make_table() const {
     wire::TableSlice slice;
-    *slice.mutable_header() = make_steady_header(grid_, output_mw_, now_.grid);
+    *slice.mutable_header() =
+        make_steady_header(grid_, dispatch_.output_mw, now_.grid, dispatch_.idle_units);
     slice.set_model_hash(model_.get_hash());
     wire::TableRow& row = *slice.add_rows();
     row.set_feeder(to_index(feeder_.id));
@@ -149,7 +150,7 @@ class ReplayDriver {
   }
 
   const Grid& grid_;
-  const std::vector<double>& output_mw_;
+  const Dispatch& dispatch_;
   ReplayedFeeder feeder_;
   ChunkedModel model_;
   std::vector<BreakerState> breakers_;
@@ -191,10 +192,11 @@ void check_resolution(const Recording& recording, const SystemOptions& options) 
 RelayReplay::RelayReplay(Grid grid, const ReplaySettings& settings)
     : grid_(std::move(grid)),
       options_(settings.options),
-      output_mw_(find_dispatch_mw(grid_, settings.dispatch_name)),
-      feeder_(find_feeder(grid_, output_mw_, settings.feeder_name)) {
-  ModelInputs inputs{to_unit_outputs(output_mw_, {}), std::vector<double>(grid_.buses.size())};
-  const double load_scale = compute_load_scale(grid_, output_mw_);
+      dispatch_(find_dispatch(grid_, settings.dispatch_name)),
+      feeder_(find_feeder(grid_, dispatch_.output_mw, settings.feeder_name)) {
+  ModelInputs inputs{to_unit_outputs(dispatch_.output_mw, dispatch_.idle_units),
+                     std::vector<double>(grid_.buses.size())};
+  const double load_scale = compute_load_scale(grid_, dispatch_.output_mw);
   for (const Feeder& feeder : grid_.feeders) {
     inputs.bus_load_mw[to_index(feeder.bus)] += load_scale * feeder.peak_mw;
   }
@@ -202,7 +204,7 @@ RelayReplay::RelayReplay(Grid grid, const ReplaySettings& settings)
 }
 
 std::optional<double> RelayReplay::find_opening_time_s(const Recording& recording) const {
-  ReplayDriver driver(grid_, options_, output_mw_, feeder_, model_);
+  ReplayDriver driver(grid_, options_, dispatch_, feeder_, model_);
   const Recording extended = prepend_steady_history(recording);
   double previous_s = extended.front().time_s;
   for (const RecordedSample& sample : extended) {

@@ -35,7 +35,7 @@ class RelayReplay {
  private:
   Grid grid_;
   SystemOptions options_;
-  std::vector<double> output_mw_;
+  Dispatch dispatch_;
   ReplayedFeeder feeder_;
   std::string model_;
 };

@@ -1,10 +1,13 @@
 #include "ops/replay/steady_table.hpp"
 
+#include <algorithm>
+
 namespace zomara {
 
 wire::TableHeader make_steady_header(const Grid& grid, const std::vector<double>& output_mw,
-                                     GridTime time) {
+                                     GridTime time, const std::vector<UnitId>& idle_units) {
   constexpr Duration telemetry_delay = 1s;
+  const UnitOutputs outputs = to_unit_outputs(output_mw, idle_units);
   wire::TableHeader header;
   header.set_version(1 + time.time_since_epoch() / sample_period);
   header.set_planned_ns(to_nanoseconds(time));
@@ -13,13 +16,13 @@ wire::TableHeader make_steady_header(const Grid& grid, const std::vector<double>
   header.set_inertia_factor(1);
   header.set_inertia_relative_sigma(0.03F);
   for (const std::uint32_t unit : list_tabled_units(grid)) {
-    header.set_online_units(header.online_units() | std::uint64_t{output_mw[unit] != 0}
+    header.set_online_units(header.online_units() | std::uint64_t{outputs[unit].has_value()}
                                                         << header.unit_output_mw_size());
     header.add_unit_output_mw(output_mw[unit]);
   }
   for (std::size_t unit = 0; unit < grid.units.size(); ++unit) {
-    if (output_mw[unit] > 0) {
-      header.set_load_mw(header.load_mw() + output_mw[unit]);
+    if (outputs[unit]) {
+      header.set_load_mw(header.load_mw() + std::max(output_mw[unit], 0.0));
       header.set_kinetic_energy_mw_s(header.kinetic_energy_mw_s() +
                                      grid.units[unit].get_kinetic_energy_mw_s());
     }

@@ -9,8 +9,8 @@
 namespace zomara {
 
 /// The table header that a coordinator would plan at `time` for a steady dispatch, before it has
-/// recorded any trip. A unit with no output is offline.
+/// recorded any trip. A unit with no output is offline, unless it is one of `idle_units`.
 wire::TableHeader make_steady_header(const Grid& grid, const std::vector<double>& output_mw,
-                                     GridTime time);
+                                     GridTime time, const std::vector<UnitId>& idle_units = {});
 
 }  // namespace zomara
