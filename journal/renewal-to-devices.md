@@ -13,10 +13,11 @@ file `data/simulated`, and refuses it with `points`. It also refuses a gateway's
 
 Data that only 0.2.0 has run has no marker. But each host with real devices has a gateway, whose directory that release created. So a
 replica or a relay's data without `data/devices` is refused too. The marker `data/real` lets a host start that loses this directory later.
+A tester then copied a new deployment over such data. `init` had created `data/devices`, and no longer does.
 
 **Cost and limits.** An operator who copies a real replica to a new host of a renewal must create `data/devices`, as the error says. An `arm`
 command still holds in a simulation's backup that an operator restores.
 
-**Tests.** `StoppedHostUpdate.SimulatedDataIsRefused*`, `StoppedHostUpdate.RealHostStartsWith*`,
+**Tests.** `StoppedHostUpdate.SimulatedDataIsRefused*`, `StoppedHostUpdate.RealHostStartsWith*`, `StoppedHostUpdate.NewDeploymentThatIsCopied*`,
 `DeviceDeploymentTest.DoesNotContinueASimulatedDeployment`, `StoppedHostUpdate.RealDevicesAndASimulationShareNoData`,
 `Capacity.StoreOfASimulationSendsNoArmedTableToRealDevices`.

@@ -243,7 +243,8 @@ void sync_file_system(const fs::path& directory) {
 void create_host_data(const HostConfig& host, std::string_view plant_settings,
                       DeploymentData data) {
   for (const NodeId node : host.nodes) {
-    if (data == DeploymentData::omit && node.role != Role::plant) {
+    // `zomara up` takes a gateway's directory as evidence that real devices wrote the host's data.
+    if (node.role == Role::devices || (data == DeploymentData::omit && node.role != Role::plant)) {
       continue;
     }
     const fs::path directory = host.get_data_directory(node);

@@ -141,6 +141,18 @@ TEST_F(StoppedHostUpdate, SimulatedDataIsRefusedWithoutAMarkerOrThePlantsDirecto
   EXPECT_NO_THROW(match_data_to_nodes(real));
 }
 
+TEST_F(StoppedHostUpdate, NewDeploymentThatIsCopiedOverUnmarkedSimulatedDataIsRefused) {
+  write_deployment(
+      load_deployment(ZOMARA_SOURCE_DIRECTORY "/examples/small-island/deployment.toml"),
+      directory / "real");
+  write_file(host_directory / "data/relay-0/relay.db", "opening");
+  fs::copy(directory / "real/harbour", host_directory,
+           fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  EXPECT_INPUT_ERROR(match_data_to_nodes(load_host_config(host_directory)),
+                     "is from a simulated plant");
+  EXPECT_NO_THROW(match_data_to_nodes(load_host_config(directory / "real/harbour")));
+}
+
 TEST_F(StoppedHostUpdate, RealHostStartsWithARestoredBackupAndAfterLosingItsGatewayData) {
   const HostConfig real{.directory = host_directory,
                         .nodes = {{Role::store, 0}, {Role::devices, 0}}};
