@@ -30,7 +30,11 @@ frequency, and a trip that telemetry shows during an outage is matched after it.
 
 **Cost.** One more field in `ShardLoad`. With a concentrator of an earlier release present, the incident is discarded as before.
 
+**Regression.** A second trip of 100 MW, unshed for 0.9 s, left the voltage swinging from 0.83 to 1.19 pu, and was sized at 160 MW. Near the minimum
+frequency a round keeps only one standard deviation under the estimate, so 127% was shed, against 110% before the fix. An outage's size now keeps 2.5
+until telemetry gives it. That leaves 115%, from the emergency rule: known failure `large-second-trip-in-outage`.
+
 **What remains.** An outage hides the change of the angles, and so that of the line losses. A loss with no unit in it can be sized 15% short.
 
-**Tests.** Scenarios `second-trip-in-short-network-outage`, `loss-after-quiet-outage`, `loss-in-process-bus-outage`, `loss-at-end-of-outage`
-and `trip-after-trip-in-outage`. `leader-missed-openings` checks that a concentrator with an incomplete ledger sheds nothing again.
+**Tests.** Scenarios `second-trip-in-short-network-outage`, `loss-after-quiet-outage`, `loss-in-process-bus-outage`, `loss-at-end-of-outage`,
+`small-second-loss-in-outage` and `trip-after-trip-in-outage`. `leader-missed-openings` checks that a concentrator with an incomplete ledger sheds nothing again.

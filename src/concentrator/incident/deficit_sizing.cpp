@@ -338,8 +338,10 @@ void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& esti
     size = *output;
     confirmed_mw = size.mean_mw;
   }
-  disturbance.is_low |=
-      disturbance.round_index ? deviation_hz < -schedule_.surplus_hz : is_frequency_low();
+  const bool follows_shed =
+      disturbance.round_index ||
+      (disturbance.is_outage && now - get_last_shed_index() < ShedSchedule::incident_count);
+  disturbance.is_low |= follows_shed ? deviation_hz < -schedule_.surplus_hz : is_frequency_low();
   if (!disturbance.is_low || !fall_mw) {
     size.mean_mw = std::min(size.mean_mw, confirmed_mw);
   }

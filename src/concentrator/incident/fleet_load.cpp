@@ -26,6 +26,7 @@ void FleetLoad::add_shard(const wire::ShardLoad& load) {
   relay_count_ += load.relay_count();
   opening_mw_ += load.opening_mw();
   pending_mw_ += load.pending_mw();
+  disconnected_mw_ += load.disconnected_mw();
   silent_error_mw_ += load.silent_error_mw();
   opened_error_mw_ += load.opened_error_mw();
   commanded_rank_ = std::max(commanded_rank_, load.commanded_rank());
@@ -89,7 +90,7 @@ std::optional<FleetLoad::Selection> FleetLoad::select_oversized_rank(double min_
 bool is_valid_load(const wire::ShardLoad& load, GridTime now) {
   // A sum is finite only if every term is.
   const float sum = load.relay_count() + load.opening_mw() + load.pending_mw() +
-                    load.silent_error_mw() + load.opened_error_mw() +
+                    load.disconnected_mw() + load.silent_error_mw() + load.opened_error_mw() +
                     load.available().quantum_mw() + load.unconfirmed().quantum_mw() +
                     load.silent().quantum_mw() + load.unobserved().quantum_mw();
   const float lowest_mw = std::min({load.available().quantum_mw(), load.unconfirmed().quantum_mw(),

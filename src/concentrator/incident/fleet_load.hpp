@@ -51,6 +51,9 @@ class FleetLoad {
   double sum_unobserved_mw(std::uint32_t last_rank) const;
   std::uint32_t get_rank_count() const { return rank_count_; }
 
+  /// The silent load of any rank whose relays are known to run.
+  double get_disconnected_mw() const { return disconnected_mw_; }
+
   /// For these two, `last_rank` is at most the rank count.
   double sum_silent_mw(std::uint32_t last_rank) const { return silent_.sum_load_mw(last_rank); }
   double sum_closed_mw(std::uint32_t last_rank) const {
@@ -74,6 +77,7 @@ class FleetLoad {
   double relay_count_ = 0;
   double opening_mw_ = 0;
   double pending_mw_ = 0;
+  double disconnected_mw_ = 0;
   double silent_error_mw_ = 0;
   double opened_error_mw_ = 0;
   std::uint32_t commanded_rank_ = 0;

@@ -40,7 +40,8 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
   max_silent_mw_ = std::max(max_silent_mw_, silent_mw);
   const SampleIndex now = tracker.get_trace().get_means().get_newest_index();
   // A larger imbalance would be an emergency before the deadline.
-  const double max_mw = schedule_.urgent_hz_per_s / 2 * tracker.get_swing_model().get_inertia(now);
+  const double inertia = tracker.get_swing_model().get_inertia(now);
+  const double max_mw = schedule_.urgent_hz_per_s / 2 * inertia;
   const bool is_standalone_loss =
       loss->size->mean_mw > 0.8 * ShedSchedule::undersized_share *
                                 schedule_.get_standalone_mw(tracker.get_header().load_mw());
@@ -51,10 +52,17 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
         return item.first_index < loss->first_index &&
                loss->first_index - item.last_index < ShedSchedule::max_fault_count;
       });
-  is_active_ =
-      (silent_mw < max_mw || follows_fault) &&
-      (is_standalone_loss || silent_mw < (1 - min_opened_share) * max_silent_mw_) &&
-      now <= loss->first_index + ShedSchedule::standalone_count + schedule_.max_breaker_count;
+  const SampleIndex deadline =
+      loss->first_index + ShedSchedule::standalone_count + schedule_.max_breaker_count;
+  const bool have_some_opened = silent_mw < (1 - min_opened_share) * max_silent_mw_;
+  // Relays that run will open, so to replace them is an over-shed. Only the minimum frequency
+  // justifies that. The forecast counts on no response of the governors.
+  const bool are_running = have_some_opened || load.get_disconnected_mw() > silent_mw / 2;
+  const double forecast_hz = tracker.get_trace().get_sustained_deviation_hz() -
+                             silent_mw / inertia * to_seconds((deadline - now) * sample_period);
+  const bool can_wait =
+      silent_mw < max_mw || follows_fault || (are_running && forecast_hz > min_deviation_hz_);
+  is_active_ = can_wait && (is_standalone_loss || have_some_opened) && now <= deadline;
   if (is_active_ && !request.may_silent_relays_open) {
     request.may_silent_relays_open = true;
     request.reach_rank = last_rank_;

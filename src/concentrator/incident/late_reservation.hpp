@@ -11,7 +11,8 @@ namespace zomara {
 /// which they need not act, they count as cut off only once some of them have opened.
 class LateReservation {
  public:
-  explicit LateReservation(const SystemOptions& options) : schedule_(options) {}
+  explicit LateReservation(const SystemOptions& options)
+      : schedule_(options), min_deviation_hz_(options.minimum_hz - options.nominal_hz) {}
 
   /// Call it for every request. `loss` is the incident's last, or null. It is sized.
   void update_request(const DeficitTracker& tracker, const Disturbance* loss, const FleetLoad& load,
@@ -22,6 +23,7 @@ class LateReservation {
 
  private:
   ShedSchedule schedule_;
+  double min_deviation_hz_;
   SampleIndex onset_index_ = 0;
   std::uint32_t last_rank_ = 0;  ///< No higher rank opens at the deadline.
   double max_silent_mw_ = 0;     ///< Through `last_rank_`, since the first round.

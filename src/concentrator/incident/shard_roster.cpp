@@ -24,6 +24,10 @@ constexpr Duration admission_time = report_period + sample_period;
 /// For this long after it misses a round, a relay counts only while it receives summaries.
 constexpr Duration missed_round_time = 5s;
 
+/// A relay that has received a round reports that it is connected for at least this long after the
+/// round's expiry.
+constexpr Duration receipt_time = 2 * report_period;
+
 /// Tables arm a relay for this long after a report. To skip it would break the order, so it is
 /// unconfirmed until then, unless it misses a round.
 constexpr Duration late_relay_timeout = 1s;
@@ -156,6 +160,15 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   }
   const Duration round_age = report.sample_time - relay.round_expiry;
   relay.has_missed_round = round_age > 0s && round_age < missed_round_time;
+  // Otherwise each round would find only those of a disconnected block that it includes.
+  const Duration age = report.sample_time - checked_expiry_;
+  const bool shows_receipt = age > 0s && age <= receipt_time;
+  is_round_received_ |= shows_receipt && readiness == Readiness::connected;
+  if (readiness != Readiness::ready) {
+    relay.unreceived_expiry = distant_past;
+  } else if (shows_receipt && is_round_received_) {
+    relay.unreceived_expiry = checked_expiry_;
+  }
   relay.readiness = readiness;
   relay.report_time = report.sample_time;
   relay.arrival_time = now;
@@ -268,6 +281,10 @@ bool ShardRoster::is_current(GridTime now) const {
 void ShardRoster::apply_round(const wire::ShardLoad& load, wire::IncidentSummary& summary) {
   const wire::ShedRound& round = summary.round();
   const GridTime time = to_grid_time(round.issued_ns());
+  if (time > checked_expiry_ + receipt_time) {
+    checked_expiry_ = to_grid_time(round.expiry_ns());
+    is_round_received_ = false;
+  }
   std::vector<std::uint32_t> excluded;
   for (Relay& relay : relays_) {
     const std::uint32_t rank = relay.find_rank(round.order_id());
@@ -401,6 +418,9 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       const bool is_stuck =
           relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
       silent.add_load(rank, is_stuck ? 0 : mw);
+      if (relay.readiness == Readiness::ready && silence <= exclusion_time_) {
+        load.set_disconnected_mw(load.disconnected_mw() + mw);
+      }
       load.set_silent_error_mw(load.silent_error_mw() + mw * relay.compute_error_share(silence));
     } else if (silence > overdue_time_ || now - relay.ready_time < 2 * admission_time) {
       unconfirmed.add_load(rank, mw);

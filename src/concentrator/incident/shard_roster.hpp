@@ -72,6 +72,8 @@ class ShardRoster {
     GridTime first_round_expiry = distant_past;  ///< Of the first of the recent ones.
     GridTime contact_time = distant_past;  ///< The arrival of its newest report, however late.
     GridTime first_contact_time = distant_past;  ///< Of its reports as a follower with no long gap.
+    /// The expiry of the newest round of any rank that it did not receive, until it is connected.
+    GridTime unreceived_expiry = distant_past;
     bool has_missed_round = false;
     // Its last movement is after `previous_index`, and not after `opening_index`.
     SampleIndex previous_index = to_sample_index(distant_past);
@@ -82,7 +84,8 @@ class ShardRoster {
 
     bool is_follower() const {
       return readiness == Readiness::connected ||
-             (readiness == Readiness::ready && !has_missed_round);
+             (readiness == Readiness::ready && !has_missed_round &&
+              report_time - unreceived_expiry >= ShedSchedule::incident_count * sample_period);
     }
     /// Whether its reports may only be delayed, by less than `timeout`. It has missed no round.
     bool may_be_late(GridTime now, Duration timeout) const;
@@ -127,6 +130,8 @@ class ShardRoster {
   GridTime arrival_time_ = distant_past;
   GridTime first_arrival_time_ = distant_past;  ///< Of an unbroken stream of reports.
   GridTime start_time_ = distant_past;          ///< Of the first reading of any breaker.
+  GridTime checked_expiry_ = distant_past;      ///< Of the round whose receipt reports now show.
+  bool is_round_received_ = false;  ///< If no relay has received it, it identifies none.
   GridTime deep_fall_start_ = distant_past;
   GridTime deep_fall_end_ = distant_past;
   SampleIndex last_opening_index_ = to_sample_index(distant_past);

@@ -123,8 +123,10 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
                           (&last == &tracker.get_disturbances().back() &&
                            now - last.last_index < ShedSchedule::lasting_loss_count &&
                            is_voltage_collapsing(tracker, last));
+  // After an outage the balance starts in a swing, so only the emergency rule may take a risk.
   const double sigmas =
-      std::clamp(is_at_risk ? 0 : tolerable_mw / (sigma_mw + 1e-9) - 1, 1.0,
+      std::clamp(is_at_risk ? 0 : tolerable_mw / (sigma_mw + 1e-9) - 1,
+                 last.is_outage && !last.is_tabled ? emergency_sigmas : 1.0,
                  last.size->mean_mw > urgent_mw ? emergency_sigmas : bound_sigmas);
   const double bound_mw = incident.deficit_mw - sigmas * sigma_mw;
   ShedRequest request{

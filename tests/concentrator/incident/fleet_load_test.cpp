@@ -437,6 +437,19 @@ TEST_F(FleetLoadTest, ReplacesARelayWithDelayedReportsThatMissesItsRound) {
   EXPECT_THAT(issue_round(21), ElementsAre(18));
 }
 
+TEST_F(FleetLoadTest, OneRoundIdentifiesDisconnectedRelaysOfEveryRankUntilTheyConnect) {
+  issue_round(5);
+  std::fill(relays.begin() + 20, relays.end(), Relay{.readiness = Readiness::connected});
+  run_for(300ms);
+  EXPECT_EQ(select_rank({.target_mw = 4, .limit_mw = 5}), 22);
+  EXPECT_DOUBLE_EQ(merge_loads().get_disconnected_mw(), 40);
+  run_for(6s);
+  EXPECT_EQ(select_rank({.target_mw = 4, .limit_mw = 5}), 22);
+  std::fill_n(relays.begin(), 20, Relay{.readiness = Readiness::connected});
+  run_for(300ms);
+  EXPECT_EQ(select_rank({.target_mw = 4, .limit_mw = 5}), 2);
+}
+
 TEST(Membership, ExcludesOneEndOfAFailedLinkOrAnOldTable) {
   wire::ShardLoad first;
   wire::ShardLoad other;

@@ -135,6 +135,13 @@ TEST(Study, RestoreIsRefusedEarlyAndClosesBreakersLater) {
   EXPECT_EQ(record.breakers.back().operation, BreakerOperation::close);
 }
 
+TEST(Study, RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline) {
+  const Verdict verdict = judge_study(load_source_scenario(
+      "tests/sim/study/known_failures/cheapest-cut-off-relay-stays-closed.toml"));
+  const IncidentSummary& incident = verdict.incidents.at(0);
+  EXPECT_NEAR(incident.shed_mw, incident.deficit_mw, 0.1 * incident.deficit_mw);
+}
+
 /// Returns the incident with the file's naive option, and expects no failure without it.
 IncidentSummary reproduce_naive_failure(const std::string& name) {
   Scenario scenario = load_source_scenario("scenarios/naive/" + name);

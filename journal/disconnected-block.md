@@ -1,0 +1,15 @@
+# Rounds found a disconnected block a few relays at a time
+
+**Found by** an independent model tester of the shed, in virtual time.
+
+**Symptom.** With the 46 cheapest relays receiving nothing, 79% of a trip of 26 MW was shed.
+
+**Cause.** Such relays report that they are ready. One counted as silent only after it had missed a round that included it, and for 5 s. A round
+for the last 5 MW includes three relays, so crossing the block took 1.5 s, and the postponed part of the cut had 0.5 s.
+
+**Fix.** Every round is broadcast to all relays, and each that receives it reports a connection. One that reports none just after any round's expiry is
+silent until it connects, or for 10 s. Of 6 studies with the events shifted in time, 2 broke before and none after.
+
+**Cost.** None measured.
+
+**Tests.** Scenario `later-trip-with-cheapest-cut-off`; `FleetLoadTest.OneRoundIdentifiesDisconnectedRelaysOfEveryRankUntilTheyConnect`.
