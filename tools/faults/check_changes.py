@@ -182,12 +182,18 @@ def change_fleet(cluster: Cluster) -> None:
     shutil.copytree(cluster.directory / "true-grid", cluster.directory / "grid")
     rows = (cluster.directory / "grid/feeders.csv").read_text().splitlines()
     retired_index = int(entry["feeder"][1:]) - 1
-    rows[retired_index + 1] = rows[retired_index + 1].removesuffix("false") + "true"
+    retired_row = rows[retired_index + 1].removesuffix("true,false")
+    rows[retired_index + 1] = f"{retired_row}false,false"  # It must be unsheddable first.
+    (cluster.directory / "grid/feeders.csv").write_text("\n".join(rows[:-1]))
+    cluster.deployment = 'grid = "grid"\n' + cluster.deployment
+    cluster.write_revision()
+    cluster.apply_revision([*CENTRES, "plant", *FIELDS])
+
+    rows[retired_index + 1] = f"{retired_row}false,true"
     rows[-1] = f"{ADDED_ROW},false\n"
     (cluster.directory / "grid/feeders.csv").write_text("\n".join(rows))
     cluster.deployment = (
-        'grid = "grid"\n'
-        + cluster.deployment.replace("field-b", "field-c").replace('.6"', '.7"')
+        cluster.deployment.replace("field-b", "field-c").replace('.6"', '.7"')
         + '[[account]]\nname = "ana"\nrole = "operator"\n'
     )
     cluster.write_revision()
@@ -202,7 +208,7 @@ def change_fleet(cluster: Cluster) -> None:
     cluster.outages.append(Outage(start_s, time.time() + 1, f"relay:{len(rows) - 2}"))
     cluster.apply_revision(["field-a"])
 
-    for path, expected_status in [("1/client/viewer.toml", 401), ("2/client/ana.toml", 200)]:
+    for path, expected_status in [("1/client/viewer.toml", 401), ("3/client/ana.toml", 200)]:
         for client in make_clients(cluster.directory / f"revision-{path}", 1):
             status, _ = send_http_request(client.connection, "/api/v1/status", client.token)
             if status != expected_status:
@@ -251,7 +257,7 @@ def main() -> None:
     parser.add_argument("program_directory", type=Path, help="such as build or /usr/bin")
     parser.add_argument("output_directory", type=Path, help="must not exist")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=float, default=75, help="of the record, in seconds")
+    parser.add_argument("--duration", type=float, default=120, help="of the record, in seconds")
     parser.add_argument(
         "--trips", nargs="+", metavar="UNIT@SECONDS", default=["G05@9", "G03@36", "G04@63"]
     )
