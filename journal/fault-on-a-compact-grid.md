@@ -10,4 +10,6 @@
 
 **Failed.** Taking every such step of voltage for a fault delayed second trips, which cause the same step: 3 more of 200 `protection` scenarios broke.
 
-**What remains.** A trip inside a fault whose unit is uncertain is held to 59.3 Hz, and recovers late (known failure `small-island-trip-in-fault`).
+**A trip inside a fault** was held to 59.3 Hz, and recovered late. The restarted machines drift, so its margin fell from 9 to -2 within
+0.15 s. After several jumps a unit now keeps its highest margin. Test: scenario `small-island-trip-in-fault`.
+Some such trips still recover late (known failure `small-island-recovers-late`).

@@ -13,3 +13,20 @@ near the two largest stations. Line losses and a voltage that stays 3% high then
 | `protection` 74003198 | 168 MW in a fault is held, a unit trips, and 46 relays have failed. The voltage collapses before the cut is complete. The oracle survives |
 
 In `large-loss-at-weak-bus` the oracle also passes the minimum, at 48.60 Hz.
+
+## Further traces and attempts
+
+| Collapse | Cause |
+|---|---|
+| `protection` 160010007, 160020190, 160030160; `relief` 160030167; `corner_cases` 160020021; `unstable-grid` | Units trip on their own protection before the first loss, and before any feeder opens. No promise allows an earlier shed |
+| `events_faults` 160030092, `large-loss-at-low-voltage` | The load drop alone collapses the grid, also with the loss removed. The machines already swing apart at the loss, so no flow locates it |
+| `corner_cases` 160010006 (`three-trips-are-not-located`) | The flows of three trips fit no unit, so only the emergency rule acts |
+
+Each of these ran in the same harness, and none was adopted.
+
+| Attempt | Result |
+|---|---|
+| A model error that grows with the square of the voltage's change | Sizes beyond 7% fell from 29 to 21 of 275, but 51 of 687 losses near the largest stations broke instead of 50 |
+| The whole tolerance for a recovery shed, only below 49.5 Hz | 51 of those instead of 50 |
+| Ending the hold 0.2 s before frequency would | 16 of 1,000 losses in faults instead of 18, and 8 of 426 cessations instead of 7. `trip-after-held-loss` and `large-generation-returns` still collapse |
+| Raising a final size to the present balance and the course of frequency | With other changes, 14 of 500 pairs of losses instead of 15. `smaller-loss-among-openings` still sheds 89.8% |

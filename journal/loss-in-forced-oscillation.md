@@ -32,4 +32,8 @@ oscillation's power now needs telemetry, a low frequency or a fall that lasts 3.
 (scenario `small-loss-as-oscillation-ends`).
 
 **What remains.** While an oscillation grows or fades, its extrapolation is wrong. Of 150 losses 4 s after its start 20 break, against 53 without the
-filter. Near its end 23 do, against 29, and a third of those hold without it. Known failure: `loss-as-oscillation-starts`.
+filter. Near its end 23 do, against 29, and a third of those hold without it. Known failure: `loss-in-growing-oscillation`.
+
+A final size is now averaged with the course of frequency if that is more accurate (scenario `loss-as-oscillation-starts`). That ended some
+over-sheds, but not the class: 35 of 499 tuning seeds broke instead of 37, and 18 of 299 fresh ones instead of 17. Lowering a size with no
+oscillation caused under-sheds, and was removed.

@@ -9,3 +9,6 @@
 | The surplus of openings offset the fall, so the loss stayed held | A close fit within 30 s of an opening needs no lasting fall | `small-loss-in-manual-shed`, `small-loss-after-final-size` |
 
 In a harness with the plant, one tracker and ideal relays, 24 of 1,400 second losses of 10 to 40 MW break a promise instead of 44 (tuning seeds).
+
+An independent model tester then saw 4 MW shed for a trip of 18 MW, just after a manual step. The measured deficit omits the surplus of a manual shed,
+and limited the size as if two steps claimed one loss. A lone certain trip is now exempt. Test: scenario `small-trip-after-manual-step`.

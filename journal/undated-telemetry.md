@@ -20,6 +20,7 @@ a trip then shed 115%, late. A scan that removes two thirds of the generation no
 
 **Cost.** Without `measured_s`, a size is final up to 2 s later. One false `is_online` costs 5 s of telemetry.
 
-**What remains.** With one source that is 4.5 or 8 s old and undated, against the manual, 1 of 10 trips shed 114%.
+**Older values.** With one source that was 4.5 or 8 s old and undated, 1 of 10 trips shed 114%. Such a scan now refutes no certain trip,
+evident or not: `UndatedScanThatIsOverFourSecondsOldDoesNotRefuteATrip`. A trip that the flows leave uncertain can still be refuted by it.
 
 **Tests.** `DeficitTracker.UndatedScanThatArrivesAfterATripDoesNotRefuteIt`; `Commissioning.IgnoresALaggingSourceAfterATripButNotARestartedUnit`.

@@ -373,7 +373,7 @@ Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
       disturbances_.back().is_single_jump()) {
     inertial_mw = std::min(inertial_mw, playback_mw);  // Buses swing against the rotors.
   }
-  return {inertial_mw - opened_mw + response_mw, inertial_mw - opened_mw};
+  return {inertial_mw - opened_mw + response_mw, inertial_mw - opened_mw, inertial_mw};
 }
 
 }  // namespace zomara

@@ -142,6 +142,11 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
       disturbance.tail_count += delay_count;
     }
   }
+  // Restarted machines drift, so their later samples weaken the evidence of the first ones.
+  if (location && !disturbance.is_single_jump() && disturbance.is_unit_trip() &&
+      location->units == disturbance.location->units) {
+    location->trip_margin = std::max(location->trip_margin, disturbance.location->trip_margin);
+  }
   if (location && disturbance.is_trip_refuted && location->trip_margin < certain_trip_margin) {
     location->clear_trips();
   }

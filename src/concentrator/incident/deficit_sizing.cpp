@@ -37,6 +37,9 @@ constexpr double max_output_error_share = 0.05;
 /// Until telemetry shows several trips, the balance must show this share of their outputs.
 constexpr double min_several_trips_share = 0.8;
 
+/// Two load switchings can share a jump, and must open nothing.
+constexpr double max_switching_pair_mw = 11;
+
 /// One standard error under the measured sum of a trip and a loss that it hides.
 constexpr double merged_loss_share = 0.97;
 
@@ -129,6 +132,35 @@ void apply_measured_size(Disturbance& loss) {
     if (mw > loss.size->mean_mw) {
       loss.size = {std::min(mw, 2 * loss.size->mean_mw), loss.measured->sigma_mw};
     }
+  }
+}
+
+/// A fault or an oscillation can leave a size less accurate than the course of frequency. The two
+/// are then weighted by their variances. Without an oscillation that only raises the size.
+void combine_measured_size(Disturbance& loss, bool has_oscillation) {
+  if (!loss.measured || loss.is_unit_trip() || loss.swing_mw > 0 ||
+      loss.size->mean_mw <= ShedSchedule::min_loss_mw ||
+      loss.measured->sigma_mw >= loss.size->sigma_mw ||
+      (!(has_oscillation && loss.is_single_jump()) &&
+       loss.measured->mean_mw < loss.size->mean_mw)) {
+    return;
+  }
+  const double gain = 1 / (1 + std::pow(loss.measured->sigma_mw / loss.size->sigma_mw, 2));
+  loss.size = {std::lerp(loss.size->mean_mw, loss.measured->mean_mw, gain),
+               std::sqrt(gain) * loss.measured->sigma_mw};
+}
+
+/// Noise can make the flows of a small loss indistinct. It counts if the balance and the course of
+/// frequency both show more than two load switchings.
+void confirm_lasting_loss(Disturbance& loss, const PowerEstimate& balance) {
+  if (loss.is_single_jump() && !loss.may_reverse && loss.swing_mw == 0 && loss.drift_mw == 0 &&
+      loss.oscillation_mw == 0 && !loss.follows_surplus && !loss.is_unit_trip() && loss.measured &&
+      loss.get_location().flow_mw > std::max(ShedSchedule::min_loss_mw, balance.mean_mw / 2) &&
+      std::min(balance.mean_mw - balance.sigma_mw,
+               loss.measured->mean_mw - loss.measured->sigma_mw) > max_switching_pair_mw) {
+    loss.is_confirmed = true;
+    loss.size = balance;
+    loss.growth_mw = 0;
   }
 }
 
@@ -240,8 +272,17 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
                                                  newest.measured->sigma_mw);
     }
   }
-  if (newest.is_final && (newest.oscillation_mw > 0 || trace_.get_oscillation().is_active())) {
+  const bool has_oscillation = newest.oscillation_mw > 0 || trace_.get_oscillation().is_active();
+  if (newest.is_final && has_oscillation) {
     apply_measured_size(newest);
+  }
+  // The measurement includes the remainder of any earlier step or shed.
+  if (newest.is_final && measure_activity_mw(newest.first_index) < get_resolution_mw() &&
+      (openings_.empty() || openings_.begin()->first >= newest.first_index)) {
+    combine_measured_size(newest, has_oscillation);
+  }
+  if (newest.is_final && !newest.is_confirmed) {
+    confirm_lasting_loss(newest, fit.steps.back().present);
   }
   // After a fault or in the governors' swing, both measurements are too rough for that.
   if (newest.is_final && newest.swing_mw == 0 && newest.is_single_jump() &&

@@ -110,7 +110,7 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
       return units_.get_states()[unit].is_online;
     };
     // An undated scan can be of any age.
-    const bool is_refutable = !(header.is_telemetry_undated() && disturbance.is_evident_trip());
+    const bool is_refutable = !(header.is_telemetry_undated() && disturbance.is_certain_trip());
     if (!disturbance.is_final && is_refutable && disturbance.location &&
         disturbance.last_index < telemetry_index &&
         std::ranges::any_of(disturbance.location->units, is_running)) {

@@ -14,6 +14,7 @@ namespace zomara {
 struct Imbalance {
   double total_mw = 0;
   double inertial_mw = 0;  ///< The part that neither governors nor relief of load cover yet.
+  double fall_mw = 0;      ///< The inertia times the fall, before openings are subtracted.
 };
 
 /// Finds each disturbance of the grid, locates it by the line flows, and sizes it by the power

@@ -46,7 +46,7 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
   std::optional<std::uint32_t> reach_rank = request.reach_rank;
   for (std::uint32_t rank = 1;
        rank <= rank_count_ && (is_within_request || rank <= commanded_rank_); ++rank) {
-    const double available_mw = available_.get_load_mw(rank);
+    const double available_mw = available_.get_load_mw(rank, request.covered_rank);
     // Cut-off relays stop short of the amount, unless too little opens for them to see it.
     if (request.is_first_round && !reach_rank && possible_mw >= cut_off_reach * request.target_mw &&
         expected_mw >= request.target_mw / 2) {

@@ -114,7 +114,7 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
   const double lost_share =
       std::min(0.5, model.get_largest_unit_inertia(model.get_load_mw()) / inertia);
   return std::min({ramp_share * imbalance.total_mw,
-                   imbalance.total_mw - lost_share * imbalance.inertial_mw,
+                   imbalance.total_mw - lost_share * imbalance.fall_mw,
                    model.get_largest_rating_mw()}) -
          (has_round ? compute_remainder_mw(tracker) : 0);
 }

@@ -230,8 +230,10 @@ void reconcile_deficit(NetDeficit& incident) {
               ? std::max(mw < incident.deficit_mw ? 0 : incident.open_variance, sigma_mw * sigma_mw)
               : 0;
     }
-    // Two steps can each claim the same loss.
-    if (incident.last->swing_mw > 0) {
+    // Two steps can each claim the same loss. A lone certain trip has no such rival, and the
+    // measurement omits the surplus of a manual shed before it.
+    if (incident.last->swing_mw > 0 &&
+        !(incident.first == incident.last && incident.last->is_certain_trip())) {
       mw = std::min(mw, std::max(0.0, measured->mean_mw + bound_sigmas * measured->sigma_mw));
     }
     // What the playback leaves of generation that has returned is its own error.

@@ -24,6 +24,17 @@ class RankHistogram {
     return bins_mw_[(rank - 1) / bin_width_] / bin_width_;
   }
 
+  /// The same, if the feeders through `opened_rank` are open. The load that remains in its bin is
+  /// then at the higher ranks.
+  double get_load_mw(std::uint32_t rank, std::uint32_t opened_rank) const {
+    if ((rank - 1) / bin_width_ != opened_rank / bin_width_) {
+      return get_load_mw(rank);
+    }
+    return rank > opened_rank
+               ? bins_mw_[opened_rank / bin_width_] / (bin_width_ - opened_rank % bin_width_)
+               : 0.0;
+  }
+
   /// The sum of `get_load_mw` from rank 1 to `last_rank`, which is at most the rank count.
   double sum_load_mw(std::uint32_t last_rank) const {
     const std::size_t remainder = last_rank % bin_width_;

@@ -135,7 +135,7 @@ TEST(DeficitTracker, UndatedScanThatArrivesAfterATripDoesNotRefuteIt) {
   }
 }
 
-TEST(KnownIssueDeficitTracker, UndatedScanThatIsOverFourSecondsOldDoesNotRefuteATrip) {
+TEST(DeficitTracker, UndatedScanThatIsOverFourSecondsOldDoesNotRefuteATrip) {
   int refuted_count = 0;
   for (const int unit : {2, 6, 10, 11}) {
     TrackedGrid run;
@@ -149,7 +149,7 @@ TEST(KnownIssueDeficitTracker, UndatedScanThatIsOverFourSecondsOldDoesNotRefuteA
     run.tracker.set_header(header);
     refuted_count += run.tracker.get_disturbances().at(0).is_unit_trip() ? 0 : 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refuted_count, 0), "refuted_count");
+  EXPECT_EQ(refuted_count, 0);
 }
 
 TEST(DeficitTracker, LocatesAndBoundsALossWithNoUnit) {
@@ -195,7 +195,8 @@ TEST(DeficitTracker, KeepsASmallLossThatAFaultFollows) {
   }
 }
 
-TEST(KnownIssueDeficitTracker, CountsALastingLossWhoseFlowsAreIndistinctAtFirst) {
+/// Returns the deficit 5 s after a loss of `mw`, whose flows noise makes indistinct at first.
+double measure_indistinct_loss_mw(double mw) {
   TrackedGrid run;
   run.corrupt_frame = [](BusFrame& frame) {
     const SampleIndex age = frame.index - to_sample_index(event_time);
@@ -203,13 +204,22 @@ TEST(KnownIssueDeficitTracker, CountsALastingLossWhoseFlowsAreIndistinctAtFirst)
       frame.deviations_hz[bus] += age == 1 ? -0.07F : age > 12 && age <= 22 ? 0.007F : 0;
     }
   };
-  run.plant.schedule_event(event_time, GenerationLoss{BusId(10), 11});
+  run.plant.schedule_event(event_time, GenerationLoss{BusId(10), mw});
   run.run_until(event_time + 1s);
-  ASSERT_EQ(run.tracker.get_disturbances().size(), 1);
-  EXPECT_FALSE(run.tracker.get_disturbances().back().is_confirmed);
+  EXPECT_EQ(run.tracker.get_disturbances().size(), 1);
+  EXPECT_FALSE(run.tracker.get_disturbances().at(0).is_confirmed);
   run.run_until(event_time + 5s);
-  EXPECT_FALSE(run.was_frequency_low);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(run.sum_deficit().deficit_mw, 11, 3), "evaluates to 0");
+  EXPECT_TRUE(mw > 11 || !run.was_frequency_low);
+  return run.sum_deficit().deficit_mw;
+}
+
+TEST(DeficitTracker, CountsALastingIndistinctLossBeyondTwoLoadSwitchings) {
+  EXPECT_NEAR(measure_indistinct_loss_mw(13), 13, 3);
+}
+
+TEST(KnownIssueDeficitTracker, CountsALastingLossWhoseFlowsAreIndistinctAtFirst) {
+  const double deficit_mw = measure_indistinct_loss_mw(11);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(deficit_mw, 11, 3), "evaluates to 0");
 }
 
 TEST(DeficitTracker, SumsSimultaneousTrips) {

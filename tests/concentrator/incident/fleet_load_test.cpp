@@ -245,6 +245,21 @@ TEST(ShardRoster, IsCurrentOnlyWithEveryRowAndRecentReports) {
   EXPECT_FALSE(fleet.rosters[0].is_current(fleet.now + 1s));
 }
 
+TEST(FleetLoad, RemainingLoadOfABinIsAboveTheCoveredRank) {
+  // Each bin has three ranks, and a round has opened ranks 1 and 2.
+  constexpr std::size_t rank_count = 3 * RankHistogram::fine_bin_count;
+  RankHistogram available(rank_count, RankHistogram::fine_bin_count);
+  for (std::uint32_t rank = 3; rank <= rank_count; ++rank) {
+    available.add_load(rank, 3);
+  }
+  wire::ShardLoad shard;
+  available.write_message(*shard.mutable_available());
+  FleetLoad load(rank_count);
+  load.add_shard(shard);
+  EXPECT_FALSE(load.select_rank({.target_mw = 1, .limit_mw = 5, .covered_rank = 2}));
+  EXPECT_EQ(load.select_rank({.target_mw = 2, .limit_mw = 5, .covered_rank = 2}).value().rank, 3);
+}
+
 TEST(FleetLoad, LoadThatMayOpenNeverExceedsTheLimit) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     Random random(seed);
