@@ -8,5 +8,7 @@
 - **Fix:** `CycleReconciler` compares the load's interruptions with the count once both have settled, and adds the difference if a state was
   short enough to fall between two polls. A poll that ends a gap first counts the load's cycles, and then ignores contacts that repeat them.
   No error remains in 400,000 random sequences.
+- **A model tester broke the first version:** a brief flow behind a downstream recloser counted interruptions that every poll read closed. A short
+  flow now counts only if the breaker was read open (`DownstreamRecloserIsNoOpeningWhileEveryPollReadsClosed`).
 - **Cost:** On such a device, a downstream interruption of the whole load that is shorter than a poll interval is logged as an opening.
 - **Tests:** `FastReclosingTest`.

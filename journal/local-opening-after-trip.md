@@ -8,6 +8,8 @@
   the contacts are later than that, the feeder keeps the trip's details and becomes `unobserved`.
 - **Corrected:** The first version applied the lower limit to contacts, which part before the current stops, and did not wait for a sample
   that follows the poll (`ContactsMayPartLongBeforeTheCurrentStops`, `SampleThatFollowsALateContactDecidesWhetherItNeedsAName`).
+- **A model tester broke the second:** the first sample after a gap in the stream was taken for the time at which the load stopped. Only load
+  that flows after the deadline now refutes a trip (`GapInTheSamplesDoesNotRefuteATrip`).
 - **Cost:** A breaker that is 1.5 times slower or faster than its settings has the cause `unknown`. An unloaded feeder with late contacts is
   restored by name.
 - **Not fixable:** In one history the coil opens a healthy breaker after 60 ms. In another the trip circuit is broken, and a protection

@@ -113,7 +113,7 @@ void require_reachable_fleet(const ApiRequest& request) {
 
 bool includes_running_shed(double mw, const SwitchingContext& context, wire::SwitchingState state) {
   return start_manual_shed({mw}, {}, context, state).is_accepted &&
-         state.manual_shed().requested_mw() > mw;
+         state.manual_shed().requested_mw() + state.manual_shed().suspended_mw() > mw;
 }
 
 }  // namespace

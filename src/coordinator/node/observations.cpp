@@ -111,6 +111,7 @@ void add_unit_trips(const stored::Incident& incident, SwitchingContext& context)
   for (const stored::UnitLoss& loss : incident.losses()) {
     context.last_incident =
         std::max(context.last_incident, std::optional(to_grid_time(loss.reported_ns())));
+    context.last_unit_trip = std::max(context.last_unit_trip, to_grid_time(loss.reported_ns()));
   }
 }
 

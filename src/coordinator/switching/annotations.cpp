@@ -187,6 +187,12 @@ SwitchingResult record_field_check(const FieldCheckCommand& command, const Comma
   return result;
 }
 
+GridTime find_field_check_time(const wire::SwitchingState& state, SubstationId substation) {
+  const auto check =
+      std::ranges::find(state.field_checks(), to_index(substation), &wire::FieldCheck::substation);
+  return check == state.field_checks().end() ? GridTime() : to_grid_time(check->checked_ns());
+}
+
 std::vector<FeederId> list_unconfirmed_openings(const SwitchingContext& context,
                                                 const wire::SwitchingState& state) {
   std::vector<FeederId> feeders;

@@ -31,4 +31,7 @@ SwitchingResult record_field_check(const FieldCheckCommand& command, const Comma
 std::vector<FeederId> list_unconfirmed_openings(const SwitchingContext& context,
                                                 const wire::SwitchingState& state);
 
+/// Returns the epoch if `substation` has no field check.
+GridTime find_field_check_time(const wire::SwitchingState& state, SubstationId substation);
+
 }  // namespace zomara

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/protocol/log_limits.hpp"
+#include "coordinator/switching/annotations.hpp"
 #include "coordinator/switching/program.hpp"
 
 namespace zomara {
@@ -134,6 +135,15 @@ void attribute_openings(const wire::SwitchingState& state, SwitchingContext& con
     }
   }
   context.last_automatic_opening = find_last_automatic_opening(order_times, context);
+  // An opening that only a field check found may have been a cut-off relay's shed for the last
+  // fall.
+  for (const FeederId feeder : list_unconfirmed_openings(context, state)) {
+    const GridTime check_time = find_field_check_time(state, (*context.grid)[feeder].substation);
+    if (context[feeder].read_time < context.last_fall && context.last_fall < check_time) {
+      context.last_automatic_opening =
+          std::max(context.last_automatic_opening, std::optional(context.last_fall));
+    }
+  }
   attribute_to_cuts(order_times, context);
 }
 

@@ -68,6 +68,7 @@ struct SwitchingContext {
   std::optional<GridTime> last_automatic_opening;
   /// The newest opening of any cause, unit trip or excursion. Breakers must be read after it.
   std::optional<GridTime> last_incident;
+  GridTime last_unit_trip;            ///< When telemetry reported it, or the epoch.
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
   std::string loss_mark;              ///< Changes with each accepted loss of stored writes.
   /// When frequency last fell faster than `min_fall_rate_per_s`, or was unobserved. In an

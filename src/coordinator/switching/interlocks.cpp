@@ -107,12 +107,6 @@ UnseenSheds find_unseen_sheds(const SwitchingContext& context, const wire::Switc
   return sheds;
 }
 
-GridTime find_field_check_time(const wire::SwitchingState& state, SubstationId substation) {
-  const auto check =
-      std::ranges::find(state.field_checks(), to_index(substation), &wire::FieldCheck::substation);
-  return check == state.field_checks().end() ? GridTime() : to_grid_time(check->checked_ns());
-}
-
 }  // namespace
 
 std::vector<GridTime> list_confirmation_times(const Grid& grid, const wire::SwitchingState& state) {

@@ -141,9 +141,13 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   wire::SwitchingProgram program = is_running(state.manual_shed()) && !is_replaced
                                        ? state.manual_shed()
                                        : make_program(operator_name, context.now);
+  if (is_replaced && is_running(state.manual_shed())) {
+    program.set_suspended_mw(get_unordered_mw(state.manual_shed()));
+    program.set_suspended_ns(state.restore().started_ns());
+  }
   const std::vector<FeederId> candidates = list_candidates(program, context);
-  const double available_mw =
-      sum_connected_load_mw(candidates, context) - get_remaining_mw(program);
+  const double available_mw = sum_connected_load_mw(candidates, context) -
+                              get_remaining_mw(program) - program.suspended_mw();
   if (command.mw > available_mw && (candidates.empty() || !is_trip_test(context))) {
     return make_refusal(
         "insufficient_load",
@@ -152,10 +156,7 @@ SwitchingResult start_manual_shed(const ManualShedCommand& command,
   }
   program.set_requested_mw(program.requested_mw() + command.mw);
   program.set_awaits_restore(false);
-  if (is_replaced && is_running(state.manual_shed())) {
-    program.set_suspended_mw(get_unordered_mw(state.manual_shed()));
-    program.set_suspended_ns(state.restore().started_ns());
-  }
+  program.set_last_requested_ns(to_nanoseconds(context.now));
   // The interval between steps also applies after the previous shed, whose last step may be
   // running.
   if (!program.has_step()) {
@@ -173,7 +174,9 @@ SwitchingResult preview_manual_shed(const ManualShedCommand& command,
                                     const SwitchingContext& context, wire::SwitchingState state) {
   SwitchingResult result = start_manual_shed(command, {}, context, state);
   if (result.is_accepted) {
-    result.feeders = list_remaining_feeders(state.manual_shed(), context);
+    wire::SwitchingProgram& program = *state.mutable_manual_shed();
+    program.set_requested_mw(program.requested_mw() + program.suspended_mw());
+    result.feeders = list_remaining_feeders(program, context);
   }
   return result;
 }

@@ -66,8 +66,12 @@ void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
   cancel_step(program);
 }
 
-bool has_timed_out(const wire::SwitchingProgram& program, GridTime now) {
-  const GridTime idle_since = to_grid_time(std::max(program.started_ns(), program.last_step_ns()));
+bool has_timed_out(const wire::SwitchingProgram& program, BreakerOperation operation,
+                   GridTime now) {
+  // A request that adds to a manual shed is accepted at once, so it gets a whole timeout.
+  const std::int64_t start_ns = std::max(
+      program.started_ns(), operation == BreakerOperation::open ? program.last_requested_ns() : 0);
+  const GridTime idle_since = to_grid_time(std::max(start_ns, program.last_step_ns()));
   return now - idle_since > program_idle_timeout;
 }
 

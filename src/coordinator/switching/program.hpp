@@ -32,7 +32,7 @@ void end_program(wire::SwitchingProgram& program, wire::ProgramStatus status,
                  std::string_view reason = {});
 
 /// True if no step has ended for so long that continuing would surprise the operator.
-bool has_timed_out(const wire::SwitchingProgram& program, GridTime now);
+bool has_timed_out(const wire::SwitchingProgram& program, BreakerOperation operation, GridTime now);
 
 bool has_obeyed(const wire::SwitchTarget& target, BreakerOperation operation,
                 const SwitchingContext& context);

@@ -271,10 +271,12 @@ std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
     return ProgramWait{failed->refusal_reason, "Waiting for an interlock. " + failed->message,
                        failed->feeders};
   }
-  for (const auto find_wait : {find_old_table_wait, find_settling_wait}) {
-    if (auto wait = find_wait(program, context)) {
-      return wait;
-    }
+  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
+  if (auto wait = find_old_table_wait(program, context); wait && !feeders.all.empty()) {
+    return wait;
+  }
+  if (auto wait = find_settling_wait(program, context)) {
+    return wait;
   }
   if (!has_reread_breakers(program, context)) {
     return ProgramWait{"breaker_readings", "Waiting for a new reading of every breaker."};
@@ -286,7 +288,6 @@ std::optional<ProgramWait> find_restore_wait(const SwitchingContext& context,
     return ProgramWait{"breaker_readings", "Waiting for a reading of each ordered breaker.",
                        std::move(closing)};
   }
-  const OutstandingFeeders feeders = list_outstanding_feeders(program, context, state);
   const std::vector<FeederId> candidates = order_candidates(feeders, program, context);
   if (candidates.empty() && !feeders.all.empty()) {
     return ProgramWait{"feeders_unavailable",

@@ -124,7 +124,10 @@ struct CommandVisitor {
 /// Each step proves steadiness until then, so a restarted leader needs no older frequency.
 bool has_stayed_steady(const wire::SwitchingProgram& program, const SwitchingContext& context) {
   const GridTime start = to_grid_time(program.started_ns());
+  // A trip refuses no restore that meets its interlocks, but ends one that has been accepted.
+  const bool has_unit_tripped = program.switched_count() > 0 && context.last_unit_trip > start;
   return get_steady_duration(context) > 0s && context.last_automatic_opening < start &&
+         !has_unit_tripped &&
          context.steady_since <
              std::max(start, to_grid_time(program.last_ordered_ns()) - max_trace_delay);
 }
@@ -140,7 +143,7 @@ bool may_continue_restore_step(const SwitchingContext& context, const wire::Swit
 /// The feeders of a cancelled step are planned again.
 bool advance_step(wire::SwitchingProgram& program, BreakerOperation operation, bool may_continue,
                   const SwitchingContext& context) {
-  if (is_running(program) && has_timed_out(program, context.now)) {
+  if (is_running(program) && has_timed_out(program, operation, context.now)) {
     end_program(program, wire::PROGRAM_STOPPED, "timeout");
     return true;
   }

@@ -277,11 +277,14 @@ GridTime BreakerTracker::find_trip_deadline(GridTime time) const {
 }
 
 bool BreakerTracker::is_opening_prompt(GridTime time) const {
-  // Contacts can part long before the current stops, and be reported long after it.
+  // Contacts can part long before the current stops, and be reported long after it. After a gap in
+  // the samples, the first one without load is late too.
+  const GridTime deadline = find_trip_deadline(time);
   const std::optional<GridTime> interruption_time = find_interruption_time();
-  return interruption_time ? *interruption_time >= pending_->first_effect_time + min_trip_time_ &&
-                                 time <= find_trip_deadline(time)
-                           : time <= find_trip_deadline(time) + device_timeout;
+  const bool is_refuted_by_load =
+      interruption_time && (*interruption_time < pending_->first_effect_time + min_trip_time_ ||
+                            (time > deadline && current_.get_last_flow_time() >= deadline));
+  return !is_refuted_by_load && time <= deadline + device_timeout;
 }
 
 void BreakerTracker::describe_opening(GridTime read_time) {

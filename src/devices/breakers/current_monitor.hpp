@@ -33,6 +33,8 @@ class CurrentMonitor {
   bool has_stayed_idle_since(GridTime time, GridTime now) const;
   /// Returns the first sample without load after the newest flow, unless the load has returned.
   std::optional<GridTime> get_interruption_time() const { return interruption_time_; }
+  /// Returns the newest sample with load, or the epoch.
+  GridTime get_last_flow_time() const { return flow_end_; }
   /// Whether a sample after `time` shows load, and no later one shows that it has stopped.
   bool has_uninterrupted_flow_after(GridTime time) const {
     return !interruption_time_ && flow_end_ > time;

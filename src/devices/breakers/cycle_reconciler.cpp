@@ -18,8 +18,13 @@ void CycleReconciler::add_sample(GridTime time, const CurrentMonitor& current,
   }
   interruption_time_ = current.get_interruption_time();
   settled_since_.reset();
-  min_state_duration_ = std::min(min_state_duration_, time - std::exchange(change_time_, time));
-  reclosing_count_ += has_new_interruption_ && opening_time ? 1 : 0;
+  const Duration duration = time - std::exchange(change_time_, time);
+  if (interruption_time_) {
+    min_flow_duration_ = std::min(min_flow_duration_, duration);
+  } else if (has_new_interruption_ && opening_time) {
+    min_interruption_duration_ = std::min(min_interruption_duration_, duration);
+    ++reclosing_count_;
+  }
   has_new_interruption_ =
       current.is_interruption_abrupt() && current.has_pulsed_since(GridTime(), sample_period);
 }
@@ -35,17 +40,21 @@ bool CycleReconciler::add_poll(GridTime now, Duration interval, GridTime oldest_
 std::uint32_t CycleReconciler::take_missed_openings(std::uint32_t movement_count) {
   const std::uint32_t polled_count = (movement_count + 1) / 2;
   const bool has_stayed_open = has_new_interruption_ && movement_count % 2 == 1;
-  // If a poll fell within every state, an interruption that none showed was downstream.
-  const bool may_have_missed_state = min_state_duration_ < max_poll_interval_ + max_duration_error;
+  // If a poll fell within every state, an interruption that none showed was downstream. A closing
+  // can hide an opening only between two polls that read open.
+  const Duration max_hidden_duration = max_poll_interval_ + max_duration_error;
+  const bool was_read_open = movement_count % 2 == 1 || movement_count != initial_movement_count_;
+  const bool may_have_missed_state = min_interruption_duration_ < max_hidden_duration ||
+                                     (was_read_open && min_flow_duration_ < max_hidden_duration);
   const std::uint32_t operation_count =
-      initial_operation_count_ && may_have_missed_state
-          ? std::max(polled_count,
-                     *initial_operation_count_ + reclosing_count_ + (has_stayed_open ? 1 : 0))
+      initial_movement_count_ && may_have_missed_state
+          ? std::max(polled_count, (*initial_movement_count_ + 1) / 2 + reclosing_count_ +
+                                       (has_stayed_open ? 1 : 0))
           : polled_count;
-  initial_operation_count_ = operation_count;
+  initial_movement_count_ = movement_count + 2 * (operation_count - polled_count);
   has_new_interruption_ = false;
   reclosing_count_ = 0;
-  min_state_duration_ = Duration::max();
+  min_interruption_duration_ = min_flow_duration_ = Duration::max();
   max_poll_interval_ = {};
   return operation_count - polled_count;
 }

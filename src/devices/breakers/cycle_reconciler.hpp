@@ -27,11 +27,12 @@ class CycleReconciler {
   GridTime change_time_;  ///< When the load last stopped or returned.
   std::optional<GridTime> settled_since_;
   std::optional<GridTime> interruption_time_;
-  std::optional<std::uint32_t> initial_operation_count_;
-  // The rest cover the time since `initial_operation_count_`.
+  std::optional<std::uint32_t> initial_movement_count_;
+  // The rest cover the time since `initial_movement_count_`.
   bool has_new_interruption_ = false;  ///< It is abrupt, and has not ended.
   std::uint32_t reclosing_count_ = 0;
-  Duration min_state_duration_ = Duration::max();
+  Duration min_interruption_duration_ = Duration::max();  ///< Of those reclosings.
+  Duration min_flow_duration_ = Duration::max();
   Duration max_poll_interval_{};
 };
 

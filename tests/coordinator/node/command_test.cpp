@@ -217,6 +217,29 @@ TEST_F(Commands, RestoreNeedsTheCheapestBreakersReadAfterAFallThatPrecededAResta
   EXPECT_EQ(request_restore(), "");
 }
 
+TEST_F(Commands, RestoreWaitsThirtySecondsAfterAFallWhoseOpeningsAFieldCheckFound) {
+  shed_feeder_and_wait(35s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  frequency_hz = 49.9;
+  run_for(15s);
+  execute_command(FieldCheckCommand{SubstationId{1}, {FeederId{4}}});
+  execute_command(FieldCheckCommand{SubstationId{2}});
+  EXPECT_EQ(request_restore(), "frequency_not_steady");
+  run_for(16s);
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, RestoreEndsAtAUnitTripThatOpensNothing) {
+  deliver_records({open_breaker(0), open_breaker(1)});
+  run_for(35s);
+  feeders[0].obeys_close_orders = false;
+  ASSERT_EQ(request_restore(), "");
+  unit_output_mw[1] = 0;
+  run_for(5s);
+  EXPECT_EQ(get_leader().get_switching_state().restore().stop_reason(), "frequency_not_steady");
+}
+
 TEST_F(Commands, RestoreStepExplainsOnlyAFallOfItsOwnSize) {
   deliver_records({open_breaker(0), open_breaker(1)});
   run_for(35s);

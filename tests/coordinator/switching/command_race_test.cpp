@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "coordinator/switching/manual_shed.hpp"
 #include "coordinator/switching/switching_fixture.hpp"
 
 namespace zomara {
@@ -136,6 +137,33 @@ TEST(CountermandedRestore, EndsTheEarlierManualShedOnlyIfItIsAccepted) {
     EXPECT_EQ(fixture.switched_feeders.size(), is_log_complete ? 2 : 4);
     EXPECT_EQ(fixture.state.manual_shed().status(), wire::PROGRAM_COMPLETED);
   }
+}
+
+TEST_F(CommandRace, PreviewIncludesTheRestOfASuspendedShed) {
+  apply_command(ManualShedCommand{4.5});
+  advance_time(200ms);
+  ASSERT_TRUE(apply_command(RestoreCommand{}).is_pending);
+  EXPECT_EQ(preview_manual_shed({1.5}, context, state).feeders, to_feeders({7, 8, 9}));
+  EXPECT_EQ(apply_command(ManualShedCommand{1.5, to_feeders({7})}).reason, "preview_changed");
+  EXPECT_EQ(apply_command(ManualShedCommand{6}).reason, "insufficient_load");
+}
+
+TEST_F(CommandRace, SecondShedRestartsTheTimeoutOfAWaitingOne) {
+  context.frequency_hz = 50.19;
+  apply_command(ManualShedCommand{1.5});
+  advance_time(59s);
+  ASSERT_TRUE(apply_command(ManualShedCommand{1.5}).is_accepted);
+  advance_time(5s);
+  context.frequency_hz = 50;
+  advance_time(5s);
+  EXPECT_THAT(switched_feeders, ElementsAre(6, 7));
+}
+
+TEST_F(CommandRace, RestoreWithNothingLeftDoesNotWaitForOldTables) {
+  context.feeders[11].may_hold_old_table = true;
+  apply_command(RestoreCommand{.feeders = to_feeders({5})});
+  advance_time(3s);
+  EXPECT_TRUE(apply_command(RestoreCommand{.feeders = to_feeders({4})}).is_accepted);
 }
 
 TEST_F(CommandRace, DelayedFieldCheckDoesNotCoverALaterIncident) {

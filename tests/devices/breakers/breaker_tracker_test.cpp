@@ -807,6 +807,16 @@ TEST_F(FastReclosingTest, CountsEveryOpeningOfRandomSequencesAndOutagesOnce) {
   }
 }
 
+TEST_F(BreakerTrackerTest, DownstreamRecloserIsNoOpeningWhileEveryPollReadsClosed) {
+  tracker.confirm_state({});
+  for (const auto& [mw, duration] : std::vector<std::pair<double, Duration>>{
+           {2, 2s}, {0, 40ms}, {2, 100ms}, {0, 300ms}, {2, 40ms}, {0, 500ms}, {2, 2s}}) {
+    load_mw = mw;
+    poll_for(duration, false);
+  }
+  EXPECT_EQ(tracker.get_record().movement_count, 0);
+}
+
 TEST_F(BreakerTrackerTest, LoadThatFadesDipsOrStopsUnderAClosedReadingIsNoOpening) {
   load_mw = 2;
   tracker.confirm_state({});
@@ -1041,6 +1051,20 @@ TEST_F(PendingCommandTest, SampleThatFollowsALateContactDecidesWhetherItNeedsANa
     save_record();
     EXPECT_EQ(accepts_close(), interruption_delay == 120ms);
   }
+}
+
+TEST_F(PendingCommandTest, GapInTheSamplesDoesNotRefuteATrip) {
+  tracker.set_breaker_times({});
+  load_mw = 2;
+  start_tracker(false);
+  write_command();
+  poll_for(20ms, false, 0);
+  load_mw = std::nan("");
+  poll_for(200ms, false, 0);
+  load_mw = 0;
+  poll_for(140ms, false, 0);
+  EXPECT_TRUE(read_opening());
+  EXPECT_TRUE(tracker.get_record().is_unobserved);
 }
 
 TEST_F(PendingCommandTest, ContactsMayPartLongBeforeTheCurrentStops) {
