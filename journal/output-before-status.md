@@ -21,3 +21,7 @@ again with the unit's inertia. A top-up followed in 13 of 13 runs, 111% was shed
 
 Coordinators now ignore scans for up to 2.5 s while an online machine's output has fallen abruptly, so every reader sees one transition. A machine
 that is really unloaded so fast reaches the tables that much later. Test: `Commissioning.WaitsForTheStatusOfAUnitWhoseOutputHasVanished`.
+
+An independent model tester broke the first version twice. One timer served all units, so a second trip was not awaited. With 10 s scans, the
+ignored scan hid an orderly shutdown, which became a trip. Each unit now has its timer, only scans under 2.5 s apart wait, and they count as
+arrivals. Tests: `UnloadedUnits`.

@@ -258,15 +258,20 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
     const stored::TableRows& table = tables.rows.back();
     const std::vector<UnitCoverage> units = compute_coverage(
         grid, node.config.options, table.header(), read_unit_state(table), ranking);
-    if (const auto unit = std::ranges::find(units, false, &UnitCoverage::is_covered);
-        unit != units.end()) {
+    const auto unsafe = std::ranges::find_if(units, [&](const UnitCoverage& unit) {
+      return unit.nadir_hz <= node.config.options.minimum_hz;
+    });
+    const auto inexact = std::ranges::find(units, true, &UnitCoverage::is_short);
+    if (unsafe != units.end()) {
       alarms.push_back({"largest_unit_uncovered", critical,
-                        unit->is_short
-                            ? fmt::format("A trip of {} at {:.0f} MW would shed only {:.0f} MW, "
-                                          "because the next feeder is too large.",
-                                          grid[unit->unit].name, unit->output_mw, unit->shed_mw)
-                            : fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
-                                          grid[unit->unit].name, unit->nadir_hz)});
+                        fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
+                                    grid[unsafe->unit].name, unsafe->nadir_hz)});
+    } else if (inexact != units.end()) {
+      alarms.push_back(
+          {"largest_unit_uncovered", warning,
+           fmt::format("A trip of {} at {:.0f} MW would shed only {:.0f} MW, because the next "
+                       "feeder is too large.",
+                       grid[inexact->unit].name, inexact->output_mw, inexact->shed_mw)});
     }
   }
 }

@@ -119,7 +119,7 @@ bool UnitTracker::add_telemetry(GridTime now, const wire::UnitTelemetry& telemet
   if (time <= state_.measured_time || precedes_outage(telemetry) || awaits_status(telemetry)) {
     return true;
   }
-  unloading_time_.reset();
+  unloading_times_.clear();
   update_outages(telemetry);
   record_arrival(now);
   samples_.push_front(telemetry);
@@ -166,19 +166,23 @@ bool UnitTracker::precedes_outage(const wire::UnitTelemetry& telemetry) const {
 /// A table with a tripped unit online at a low output would refute its trip, and hide its size.
 bool UnitTracker::awaits_status(const wire::UnitTelemetry& telemetry) {
   const GridTime time = to_grid_time(telemetry.measured_ns());
-  bool has_fallen = false;
+  // After a longer interval the fall may be a ramp, and the next scan comes too late to wait for.
+  if (time - get_scan_time() > max_status_lag) {
+    return false;
+  }
+  bool is_awaited = false;
   for (int index = 0; index < telemetry.is_online_size(); ++index) {
     const Unit& unit = grid_->units[index];
     const double previous_mw = state_.is_online(index) ? state_.output_mw[index] : 0;
     const double ramp_mw = samples_.size() > 1 ? samples_[1].output_mw(index) - previous_mw : 0;
-    has_fallen |= unit.kind == UnitKind::generator && telemetry.is_online(index) &&
-                  previous_mw - telemetry.output_mw(index) >
-                      std::max({previous_mw / 2, abrupt_fall_share * unit.max_mw, 2 * ramp_mw});
+    if (unit.kind == UnitKind::generator && telemetry.is_online(index) &&
+        previous_mw - telemetry.output_mw(index) >
+            std::max({previous_mw / 2, abrupt_fall_share * unit.max_mw, 2 * ramp_mw})) {
+      is_awaited |= time - unloading_times_.try_emplace(index, time).first->second < max_status_lag;
+    }
   }
-  if (has_fallen && !unloading_time_ && is_current(time)) {
-    unloading_time_ = time;
-  }
-  return has_fallen && unloading_time_ && time - *unloading_time_ < max_status_lag;
+  awaiting_time_ = is_awaited ? std::max(awaiting_time_, time) : awaiting_time_;
+  return is_awaited;
 }
 
 void UnitTracker::update_outages(const wire::UnitTelemetry& telemetry) {
@@ -237,7 +241,7 @@ void UnitTracker::adopt_table(const stored::TableRows& table) {
   if (to_grid_time(header.telemetry_ns()) > state_.measured_time) {
     record_arrival(to_grid_time(header.planned_ns()));
     state_ = read_unit_state(table);
-    unloading_time_.reset();
+    unloading_times_.clear();
     state_.output_mw.resize(grid_->units.size());
   }
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "common/core/grid.hpp"
@@ -61,9 +60,9 @@ class UnitTracker {
   const UnitState& get_state() const { return state_; }
   /// Returns the age up to which the state is current. It follows the scans' period and delay.
   Duration get_max_age() const { return std::min(get_scan_timeout(), max_telemetry_age); }
-  bool is_current(GridTime now) const { return now - state_.measured_time <= get_max_age(); }
+  bool is_current(GridTime now) const { return now - get_scan_time() <= get_max_age(); }
   /// Unlike `!is_current`, this is false for scans that are regular but too slow.
-  bool has_stopped(GridTime now) const { return now - state_.measured_time > get_scan_timeout(); }
+  bool has_stopped(GridTime now) const { return now - get_scan_time() > get_scan_timeout(); }
 
  private:
   struct Outage {
@@ -72,6 +71,7 @@ class UnitTracker {
   };
 
   bool precedes_outage(const wire::UnitTelemetry& telemetry) const;
+  GridTime get_scan_time() const { return std::max(state_.measured_time, awaiting_time_); }
   bool awaits_status(const wire::UnitTelemetry& telemetry);
   void update_outages(const wire::UnitTelemetry& telemetry);
   void record_arrival(GridTime now);
@@ -81,8 +81,9 @@ class UnitTracker {
   const Grid* grid_;
   std::deque<wire::UnitTelemetry> samples_;  ///< Newest first.
   UnitState state_;
-  std::map<int, Outage> outages_;           ///< By unit, for those that a scan has shown to stop.
-  std::optional<GridTime> unloading_time_;  ///< Of the first scan that awaits a unit's status.
+  std::map<int, Outage> outages_;            ///< By unit, for those that a scan has shown to stop.
+  std::map<int, GridTime> unloading_times_;  ///< By unit, of the first scan that awaits its status.
+  GridTime awaiting_time_;  ///< Of the newest scan that was ignored for that reason.
   /// The age of each recent scan when the next arrived: the scan period plus the delay.
   std::deque<Duration> replacement_ages_;
 };

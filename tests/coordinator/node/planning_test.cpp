@@ -40,6 +40,52 @@ TEST(UnitTracker, FollowsARamp) {
   }
 }
 
+struct UnloadedUnits : testing::Test {
+  /// A unit with no output in `outputs_mw` is offline.
+  void add_scan(Duration interval, std::initializer_list<std::optional<float>> outputs_mw) {
+    time += interval;
+    wire::UnitTelemetry telemetry;
+    telemetry.set_measured_ns(to_nanoseconds(time));
+    for (const std::optional<float>& output_mw : outputs_mw) {
+      telemetry.add_is_online(output_mw.has_value());
+      telemetry.add_output_mw(output_mw.value_or(0));
+    }
+    EXPECT_TRUE(tracker.add_telemetry(time, telemetry));
+  }
+
+  Grid grid{.units = {{.max_mw = 20}, {.max_mw = 100}}};
+  UnitTracker tracker{grid};
+  GridTime time{100s};
+};
+
+TEST_F(UnloadedUnits, EachAwaitsItsOwnStatus) {
+  add_scan(1s, {12, 80});
+  for (int count = 0; count < 3; ++count) {
+    add_scan(1s, {0, 80});
+  }
+  for (int count = 0; count < 3; ++count) {
+    add_scan(1s, {std::nullopt, 0});
+    EXPECT_EQ(tracker.get_state().output_mw[1], 80);
+  }
+  add_scan(1s, {std::nullopt, std::nullopt});
+  EXPECT_FALSE(tracker.get_state().is_online(1));
+}
+
+TEST_F(UnloadedUnits, ASlowScanAppliesAtOnce) {
+  add_scan(10s, {12, 80});
+  add_scan(10s, {12, 80});
+  add_scan(10s, {0, 92});
+  EXPECT_EQ(tracker.get_state().output_mw[0], 0);
+}
+
+TEST_F(UnloadedUnits, TelemetryStaysCurrentDuringTheWait) {
+  add_scan(2s, {12, 80});
+  add_scan(2s, {12, 80});
+  add_scan(2s, {0, 92});
+  add_scan(2s, {0, 92});
+  EXPECT_TRUE(tracker.is_current(time + 2s));
+}
+
 TEST(Ranking, SpreadsAPriceOverSubstations) {
   const Grid grid = load_grid();
   const Ranking ranking = build_ranking({}, compute_order(grid, {}, {}));

@@ -574,6 +574,17 @@ TEST(CoverageAlarm, IsRaisedIfTheShedWouldComeTooLate) {
   EXPECT_EQ(std::ranges::count(alarms, "largest_unit_uncovered", &Alarm::id), 1);
 }
 
+TEST(CoverageAlarm, IsOnlyAWarningForAShortCutWithASafeNadir) {
+  Grid grid = make_small_grid();
+  grid.dispatches.front().output_mw = {40, 14, 20, 20, 20};  // Each feeder has 10 MW.
+  TestCluster cluster(grid);
+  cluster.run_for(8s);
+  const std::vector<Alarm> alarms = cluster.get_leader().get_alarms();
+  const auto alarm = std::ranges::find(alarms, "largest_unit_uncovered", &Alarm::id);
+  ASSERT_NE(alarm, alarms.end());
+  EXPECT_EQ(alarm->severity, AlarmSeverity::warning) << alarm->message;
+}
+
 TEST_F(Tables, OneOutlyingTripDoesNotReplaceTheInertia) {
   CoordinatorOutput output;
   get_leader().handle_trip_measurement({now.grid, {1.41, 0.03}}, output);
