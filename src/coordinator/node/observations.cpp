@@ -152,6 +152,9 @@ bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& teleme
     open_lines.assign(telemetry.open_lines().begin(), telemetry.open_lines().end());
     open_lines_time = time;
   }
+  if (to_grid_time(telemetry.measured_ns()) == units.get_state().measured_time) {
+    units.record_load(fleet.sum_measured_load_mw(now));
+  }
   trips.add_telemetry(telemetry);
   return true;
 }

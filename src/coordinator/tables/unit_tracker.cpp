@@ -148,10 +148,21 @@ bool UnitTracker::contradicts_load(GridTime now, const wire::UnitTelemetry& tele
        ++unit) {
     output_mw += telemetry.is_online(unit) ? std::max(telemetry.output_mw(unit), 0.0F) : 0;
   }
-  // Unmetered sources supply the rest of the load. In a long gap they can replace most units.
-  const double previous_mw =
-      now - state_.measured_time <= max_scan_timeout ? std::max(state_.sum_outputs_mw(), 0.0) : 0;
-  return load_mw > 0 && output_mw <= min_supply_share * std::min(previous_mw, load_mw);
+  if (load_mw <= 0 || output_mw <= 0) {
+    return load_mw > 0;
+  }
+  // In a long gap, unmetered sources can replace most units.
+  if (unmetered_mw_.empty() || now - state_.measured_time > max_scan_timeout) {
+    return false;
+  }
+  // The newest differences are too low if the load has shown a shed before its trip was scanned.
+  return output_mw <= min_supply_share * state_.sum_outputs_mw() &&
+         output_mw + std::max(std::ranges::max(unmetered_mw_), 0.0) <= min_supply_share * load_mw;
+}
+
+void UnitTracker::record_load(double load_mw) {
+  unmetered_mw_.push_front(load_mw - state_.sum_outputs_mw());
+  unmetered_mw_.resize(std::min(unmetered_mw_.size(), max_sample_count));
 }
 
 /// Undated scans of two sources arrive out of order. A unit that restarts begins at a low output.

@@ -54,6 +54,9 @@ class UnitTracker {
   /// `now`, as the default values of a restarting source do. After a true loss, the load falls too.
   bool contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry, double load_mw) const;
 
+  /// Call with the measured load after each scan that has become the state.
+  void record_load(double load_mw);
+
   /// Takes the units of `table` if they are newer, so a restarted node needs no telemetry to lead.
   void adopt_table(const stored::TableRows& table);
 
@@ -83,7 +86,8 @@ class UnitTracker {
   UnitState state_;
   std::map<int, Outage> outages_;            ///< By unit, for those that a scan has shown to stop.
   std::map<int, GridTime> unloading_times_;  ///< By unit, of the first scan that awaits its status.
-  GridTime awaiting_time_;  ///< Of the newest scan that was ignored for that reason.
+  GridTime awaiting_time_;           ///< Of the newest scan that was ignored for that reason.
+  std::deque<double> unmetered_mw_;  ///< The load less the outputs, at each recent scan.
   /// The age of each recent scan when the next arrived: the scan period plus the delay.
   std::deque<Duration> replacement_ages_;
 };

@@ -86,6 +86,21 @@ TEST_F(UnloadedUnits, TelemetryStaysCurrentDuringTheWait) {
   EXPECT_TRUE(tracker.is_current(time + 2s));
 }
 
+TEST_F(UnloadedUnits, UnmeteredSourcesCountTowardTheSupply) {
+  // The relays show the shed before the telemetry shows the trip.
+  for (const double load_mw : {200, 200, 120}) {
+    add_scan(1s, {12, 80});
+    tracker.record_load(load_mw);
+  }
+  wire::UnitTelemetry telemetry;
+  telemetry.mutable_is_online()->Resize(2, true);
+  telemetry.mutable_output_mw()->Resize(2, 0);
+  EXPECT_TRUE(tracker.contradicts_load(time, telemetry, 120));
+  telemetry.set_output_mw(0, 12);
+  EXPECT_FALSE(tracker.contradicts_load(time, telemetry, 120));
+  EXPECT_TRUE(tracker.contradicts_load(time, telemetry, 300));
+}
+
 TEST(Ranking, SpreadsAPriceOverSubstations) {
   const Grid grid = load_grid();
   const Ranking ranking = build_ranking({}, compute_order(grid, {}, {}));
