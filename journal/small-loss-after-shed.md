@@ -11,4 +11,5 @@
 In a harness with the plant, one tracker and ideal relays, 24 of 1,400 second losses of 10 to 40 MW break a promise instead of 44 (tuning seeds).
 
 An independent model tester then saw 4 MW shed for a trip of 18 MW, just after a manual step. The measured deficit omits the surplus of a manual shed,
-and limited the size as if two steps claimed one loss. A lone certain trip is now exempt. Test: scenario `small-trip-after-manual-step`.
+and limited the size as if two steps claimed one loss. That limit now allows for the manual openings. Exempting only certain trips failed:
+another tester saw 30% shed for a loss with no unit. Tests: scenarios `small-trip-after-manual-step` and `loss-after-large-manual-shed`.

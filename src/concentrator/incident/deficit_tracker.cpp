@@ -544,6 +544,12 @@ double DeficitTracker::sum_automatic_mw(SampleIndex first) const {
                                [](const auto& entry) { return entry.second.automatic_mw; });
 }
 
+double DeficitTracker::sum_manual_mw() const {
+  return std::transform_reduce(
+      openings_.begin(), openings_.end(), 0.0, std::plus(),
+      [](const auto& entry) { return std::max(0.0, entry.second.manual_mw); });
+}
+
 bool DeficitTracker::is_frequency_low() const {
   const double margin_hz = -trace_.get_sustained_deviation_hz() - schedule_.low_fall_hz;
   // One wrong reading at a power station moves the mean, but not the median.

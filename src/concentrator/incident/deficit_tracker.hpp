@@ -52,6 +52,9 @@ class DeficitTracker {
   const wire::TableHeader& get_header() const { return header_; }
   double sum_automatic_mw(SampleIndex first) const;
 
+  /// The load that operators have opened within `opening_retention`.
+  double sum_manual_mw() const;
+
   /// The largest step of the last 20 s, even if it has been cleared.
   double find_largest_step_mw() const;
 

@@ -214,7 +214,8 @@ SampleIndex find_earliest_onset(const std::deque<Disturbance>& disturbances,
 
 /// Sizes from samples among jumps and openings have errors far beyond their variance. So a deficit
 /// above the proven one must also show in the course of frequency since the newest jump.
-void reconcile_deficit(NetDeficit& incident) {
+/// That measurement is too low by the surplus of a manual shed, which is at most `manual_mw`.
+void reconcile_deficit(NetDeficit& incident, double manual_mw) {
   double mw = std::min(incident.deficit_mw, (1 + min_round_share) * incident.proven_mw);
   double variance = mw < incident.deficit_mw ? incident.proven_variance : incident.open_variance;
   if (const auto& measured = incident.measured) {
@@ -230,11 +231,10 @@ void reconcile_deficit(NetDeficit& incident) {
               ? std::max(mw < incident.deficit_mw ? 0 : incident.open_variance, sigma_mw * sigma_mw)
               : 0;
     }
-    // Two steps can each claim the same loss. A lone certain trip has no such rival, and the
-    // measurement omits the surplus of a manual shed before it.
-    if (incident.last->swing_mw > 0 &&
-        !(incident.first == incident.last && incident.last->is_certain_trip())) {
-      mw = std::min(mw, std::max(0.0, measured->mean_mw + bound_sigmas * measured->sigma_mw));
+    // Two steps can each claim the same loss.
+    if (incident.last->swing_mw > 0) {
+      mw = std::min(
+          mw, std::max(0.0, measured->mean_mw + manual_mw + bound_sigmas * measured->sigma_mw));
     }
     // What the playback leaves of generation that has returned is its own error.
     const PowerEstimate settled = incident.last->measured.value_or(*measured);
@@ -375,7 +375,7 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
   }
   incident.onset_index = find_earliest_onset(tracker.get_disturbances(), *incident.first);
   incident.measured = tracker.measure_deficit(incident.onset_index);
-  reconcile_deficit(incident);
+  reconcile_deficit(incident, tracker.sum_manual_mw());
   apply_final_measurement(tracker, incident);
   incident.shed_mw = tracker.sum_automatic_mw(incident.onset_index);
   if (incident.last->is_independent_step()) {
