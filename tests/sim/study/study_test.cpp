@@ -198,6 +198,8 @@ TEST(Study, KeepsAFeederClosedIfItsSurplusWouldBeUnsafe) {
   const Verdict verdict = study_trip_with_large_feeder(170);
   EXPECT_EQ(verdict.incidents.at(0).opening_count, 0);
   EXPECT_LT(verdict.incidents.at(0).peak_hz, 50.2);
+  EXPECT_THAT(verdict.violations,
+              testing::Contains(testing::Field(&Violation::kind, "no_recovery")));
 }
 
 TEST(Study, KnownCollapseWithNoEventIsThatOfAnUnstableGrid) {
