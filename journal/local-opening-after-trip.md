@@ -9,11 +9,13 @@
 - **Corrected:** The first version applied the lower limit to contacts, which part before the current stops, and did not wait for a sample
   that follows the poll (`ContactsMayPartLongBeforeTheCurrentStops`, `SampleThatFollowsALateContactDecidesWhetherItNeedsAName`).
 - **A model tester broke the second:** the first sample after a gap in the stream was taken for the time at which the load stopped. Only load
-  that flows after the deadline now refutes a trip (`GapInTheSamplesDoesNotRefuteATrip`).
+  that flows after the deadline now refutes a trip (`GapInTheSamplesDoesNotRefuteATrip`). A gap that began before the write
+  makes the feeder `unobserved` (`LoadThatMayHaveStoppedBeforeTheTripNeedsAName`).
 - **Cost:** A breaker that is 1.5 times slower or faster than its settings has the cause `unknown`. An unloaded feeder with late contacts is
   restored by name.
 - **Not fixable:** In one history the coil opens a healthy breaker after 60 ms. In another the trip circuit is broken, and a protection
   opens the breaker at the same instant. The response, both contacts, the counter and the load are identical. The first is every ordinary shed,
   which must restore; the second must not. Only a point for the protection's own trip could tell them apart.
+  With no measured load, late contacts of an earlier local opening likewise equal prompt contacts of the trip's.
 - **Tests:** `AutomaticTripExplainsOnlyAnOpeningWithinTheBreakersTimes`, `LateOpeningWithNoMeasuredLoadClosesOnlyByName`, and
   `KnownIssueBreakerTracker.DistinguishesALocalOpeningFromASimultaneousTrip`.

@@ -1067,6 +1067,21 @@ TEST_F(PendingCommandTest, GapInTheSamplesDoesNotRefuteATrip) {
   EXPECT_TRUE(tracker.get_record().is_unobserved);
 }
 
+TEST_F(PendingCommandTest, LoadThatMayHaveStoppedBeforeTheTripNeedsAName) {
+  tracker.set_breaker_times({});
+  load_mw = 2;
+  start_tracker(false);
+  load_mw = std::nan("");
+  poll_for(100ms, false, 0);
+  write_command();
+  poll_for(60ms, false, 0);
+  load_mw = 0;
+  read_opening();
+  save_record();
+  EXPECT_FALSE(accepts_close());
+  EXPECT_TRUE(accepts_close(true));
+}
+
 TEST_F(PendingCommandTest, ContactsMayPartLongBeforeTheCurrentStops) {
   tracker.set_breaker_times({});
   load_mw = 2;

@@ -22,11 +22,11 @@ TEST(BreakerDevice, EachResponseOfAPollKeepsItsBreakersReachable) {
   const FeederPoints row{
       .breaker_device = {"modbus", "127.0.0.1", acceptor.local_endpoint().port(), 1},
       .breaker = {.closed = {ModbusTable::coil, 1}, .open = ModbusPoint{ModbusTable::coil, 4}}};
+  const GridTime start_time = clock.get_now().grid;
   const BreakerDevice device({row}, grid, clock, bank);
   asio::ip::tcp::socket socket = acceptor.accept();
   std::array<std::uint8_t, 12> request{};
   asio::read(socket, asio::buffer(request));
-  const GridTime start_time = clock.get_now().grid;
   GridTime response_time;
   for (int count = 0; count < 3; ++count) {  // A poll and a half.
     const std::array<std::uint8_t, 10> response = {
@@ -35,9 +35,10 @@ TEST(BreakerDevice, EachResponseOfAPollKeepsItsBreakersReachable) {
     boost::system::error_code error;
     asio::write(socket, asio::buffer(response), error);
     asio::read(socket, asio::buffer(request), error);
-    if (error || clock.get_now().grid - start_time > device_timeout) {
-      GTEST_SKIP() << "the host stalled for longer than the device's timeouts";
+    if (clock.get_now().grid - start_time >= response_timeout) {
+      GTEST_SKIP() << "the host stalled for longer than response_timeout";
     }
+    ASSERT_FALSE(error) << error.message();
   }
   EXPECT_TRUE(bank.get_tracker(FeederId{0}).is_reachable(response_time + device_timeout));
 }
