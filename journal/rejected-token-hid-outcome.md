@@ -9,6 +9,7 @@
 **Fix.** A 401 or 403 ends a call only once no coordinator is left that may accept the token. Any error after an unanswered attempt says that the
 command may have taken effect, with its id. The console does the same for a 403; it did already for a 401.
 
-**Cost.** A wrong token is sent to every coordinator. A command with too low a role waits for its timeout if a coordinator is down.
+**Cost.** A wrong token is sent to every coordinator. A command with too low a role waits for its timeout if a coordinator is paused. One that
+refuses the connection has received nothing, and does not count.
 
 **Tests.** `OperatorCommands.RejectedTokenHidesNoOutcomeOfACommand`, `web/tests/client.test.ts`.

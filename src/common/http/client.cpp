@@ -119,6 +119,7 @@ HttpClient::~HttpClient() = default;
 
 HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout,
                                     TimeoutScope scope) {
+  bool is_connected = false;
   try {
     auto message = make_message(endpoint_, request);
     message.keep_alive(is_keep_alive_);
@@ -127,6 +128,7 @@ HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout
     if (!connection->stream.socket().is_open()) {
       connection->connect_to(endpoint_, tls_);
     }
+    is_connected = true;
     const auto handle_progress = [&] {
       if (scope == TimeoutScope::inactivity) {
         connection->stream.expires_after(timeout);
@@ -140,7 +142,8 @@ HttpResult HttpClient::send_request(const HttpRequest& request, Duration timeout
     connection_ = is_keep_alive_ ? std::move(connection) : nullptr;
     return {.response = std::move(response)};
   } catch (const std::exception& error) {
-    return {.error = fmt::format("{}: {}", to_string(endpoint_), error.what())};
+    return {.error = fmt::format("{}: {}", to_string(endpoint_), error.what()),
+            .is_connected = is_connected};
   }
 }
 

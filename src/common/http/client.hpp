@@ -12,7 +12,8 @@ namespace zomara {
 
 struct HttpResult {
   std::optional<HttpResponse> response;
-  std::string error;  ///< Why there is no response.
+  std::string error;         ///< Why there is no response.
+  bool is_connected = true;  ///< False if connecting failed, so the server received no request.
 };
 
 enum class TimeoutScope : std::uint8_t {

@@ -30,14 +30,15 @@ class RejectionTracker {
   RejectionTracker(std::size_t coordinator_count, bool is_command)
       : coordinator_count_(coordinator_count), is_command_(is_command) {}
 
-  void add_attempt(const CallAttempt& attempt) {
+  void add_attempt(const CallAttempt& attempt, bool is_connected) {
     ++attempt_count_;
     if (is_rejection(attempt)) {
       rejection_ = *attempt.response;
       rejecting_coordinators_.insert(attempt.coordinator);
     } else {
       has_other_response_ |= attempt.response != nullptr;
-      has_unknown_outcome_ |= is_command_ && !attempt.is_conclusive() && !attempt.has_status(429);
+      has_unknown_outcome_ |=
+          is_command_ && is_connected && !attempt.is_conclusive() && !attempt.has_status(429);
     }
   }
 
@@ -150,8 +151,9 @@ HttpResponse ApiClient::send_request(HttpRequest request,
   request.token = config_.token;
   std::optional<HttpResponse> response;
   RejectionTracker rejections(config_.coordinators.size(), request.method == "POST");
+  bool is_connected = true;  // In the last attempt.
   const auto handle_attempt = [&](const CallAttempt& attempt) {
-    rejections.add_attempt(attempt);
+    rejections.add_attempt(attempt, is_connected);
     if (attempt.is_conclusive() && !RejectionTracker::is_rejection(attempt) &&
         (!is_usable || !attempt.has_status(200) || is_usable(*attempt.response))) {
       response = *attempt.response;
@@ -182,6 +184,7 @@ HttpResponse ApiClient::send_request(HttpRequest request,
       errors[sent.coordinator] =
           result.response ? to_string(endpoint) + ": " + get_error_message(*result.response)
                           : result.error;
+      is_connected = result.is_connected;
       failover.handle_response(read_clock(), sent.id, result.response, output);
     }
   }

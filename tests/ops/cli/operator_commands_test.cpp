@@ -244,6 +244,11 @@ TEST_F(OperatorCommands, RejectedTokenHidesNoOutcomeOfACommand) {
   EXPECT_THAT(run_zomara("abort", 2), HasSubstr("--request-id"));
   statuses = {403, 403};
   EXPECT_THAT(run_zomara("abort", 2), Not(HasSubstr("--request-id")));
+  statuses = {403};
+  cluster_lock.unlock();
+  servers.pop_back();  // Its port now refuses connections.
+  cluster_lock.lock();
+  EXPECT_THAT(run_zomara("abort", 2), Not(HasSubstr("--request-id")));
   config.token = "wrong";
   EXPECT_THAT(run_zomara("status", 2), Not(HasSubstr("no coordinator served")));
 }
