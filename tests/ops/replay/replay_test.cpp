@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
@@ -83,6 +84,25 @@ TEST(RelayReplay, RunsNamedFeederAtItsOwnRank) {
   EXPECT_EQ(RelayReplay(grid, {.feeder_name = expensive.name}).find_opening_time_s(recording),
             std::nullopt);
   EXPECT_INPUT_ERROR(RelayReplay(grid, {.feeder_name = "F999"}), "feeder is named \"F999\"");
+}
+
+TEST(KnownIssueRelayReplay, StaysClosedOnAStepOfFrequencyAcrossAShortGap) {
+  const RelayReplay replay(load_grid(ZOMARA_SOURCE_DIRECTORY "/examples/small-island"));
+  // Frequency steps from 50.045 to 50 Hz, and voltage by 1%. Both then stay level.
+  const auto has_opened = [&](double gap_s) {
+    Random random(1);
+    Recording recording;
+    for (int index = 0; index < 500; ++index) {
+      const bool is_after = index >= 250;
+      const double frequency_hz = (is_after ? 50 : 50.045) + 0.001 * random.draw_normal();
+      const double voltage_pu = (is_after ? 0.99 : 1) + 0.0005 * random.draw_normal();
+      recording.push_back({0.02 * index + (is_after ? gap_s : 0), frequency_hz, voltage_pu});
+    }
+    return replay.find_opening_time_s(recording).has_value();
+  };
+  EXPECT_FALSE(has_opened(0));
+  EXPECT_FALSE(has_opened(4));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_opened(0.1)), "has_opened(0.1)");
 }
 
 TEST(RelayReplay, StaysClosedOnSags) {
