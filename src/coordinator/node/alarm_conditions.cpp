@@ -248,31 +248,40 @@ void add_table_alarms(GridTime now, const Observations& node, std::vector<Alarm>
   const auto largest = std::ranges::max_element(outputs_mw);
   const Ranking ranking = tables.get_current_ranking(now);
   const double armed_mw = sum_armed_mw(ranking);
-  if (largest != outputs_mw.end() && armed_mw < min_shed_share * *largest) {
-    alarms.push_back({"largest_unit_uncovered", critical,
-                      fmt::format("{} produces {:.0f} MW, and only {:.0f} MW is armed.",
-                                  node.config.grid->units.at(largest - outputs_mw.begin()).name,
-                                  *largest, armed_mw)});
-  } else if (!tables.rows.empty()) {
-    const Grid& grid = *node.config.grid;
+  const Grid& grid = *node.config.grid;
+  std::vector<UnitCoverage> units;
+  if (!tables.rows.empty()) {
     const stored::TableRows& table = tables.rows.back();
-    const std::vector<UnitCoverage> units = compute_coverage(
-        grid, node.config.options, table.header(), read_unit_state(table), ranking);
-    const auto unsafe = std::ranges::find_if(units, [&](const UnitCoverage& unit) {
-      return unit.nadir_hz <= node.config.options.minimum_hz;
-    });
-    const auto inexact = std::ranges::find(units, true, &UnitCoverage::is_short);
-    if (unsafe != units.end()) {
-      alarms.push_back({"largest_unit_uncovered", critical,
-                        fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
-                                    grid[unsafe->unit].name, unsafe->nadir_hz)});
-    } else if (inexact != units.end()) {
-      alarms.push_back(
-          {"largest_unit_uncovered", warning,
-           fmt::format("A trip of {} at {:.0f} MW would shed only {:.0f} MW, because the next "
-                       "feeder is too large.",
-                       grid[inexact->unit].name, inexact->output_mw, inexact->shed_mw)});
+    units = compute_coverage(grid, node.config.options, table.header(), read_unit_state(table),
+                             ranking);
+  }
+  Alarm alarm{"largest_unit_uncovered", critical};
+  if (largest != outputs_mw.end() && armed_mw < min_shed_share * *largest) {
+    alarm.message =
+        fmt::format("{} produces {:.0f} MW, and only {:.0f} MW is armed.",
+                    grid.units.at(largest - outputs_mw.begin()).name, *largest, armed_mw);
+    alarm.nodes.insert("armed load");
+  }
+  // Each further unit that endangers frequency needs a new acknowledgement.
+  for (const UnitCoverage& unit : units) {
+    if (unit.nadir_hz <= node.config.options.minimum_hz) {
+      alarm.nodes.insert("unit " + grid[unit.unit].name);
+      if (alarm.message.empty()) {
+        alarm.message = fmt::format("A trip of {} would take frequency to {:.2f} Hz.",
+                                    grid[unit.unit].name, unit.nadir_hz);
+      }
     }
+  }
+  const auto inexact = std::ranges::find(units, true, &UnitCoverage::is_short);
+  if (alarm.message.empty() && inexact != units.end()) {
+    alarm.severity = warning;
+    alarm.message = fmt::format(
+        "A trip of {} at {:.0f} MW would shed only {:.0f} MW, because the next feeder is too "
+        "large.",
+        grid[inexact->unit].name, inexact->output_mw, inexact->shed_mw);
+  }
+  if (!alarm.message.empty()) {
+    alarms.push_back(std::move(alarm));
   }
 }
 

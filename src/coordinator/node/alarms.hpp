@@ -33,7 +33,7 @@ struct Alarm {
   bool is_acknowledged = false;
   std::string acknowledged_by;
   GridTime acknowledged_time;
-  std::set<std::string> nodes;  ///< The names of the servers that have the condition.
+  std::set<std::string> nodes;  ///< The servers, or other subjects, that have the condition.
   std::vector<stored::StuckBreaker> stuck_breakers;  ///< For `breaker_stuck`, as in `feeders`.
 
   bool is_active() const { return cleared_time == GridTime(); }

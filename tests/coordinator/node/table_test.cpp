@@ -585,6 +585,31 @@ TEST(CoverageAlarm, IsOnlyAWarningForAShortCutWithASafeNadir) {
   EXPECT_EQ(alarm->severity, AlarmSeverity::warning) << alarm->message;
 }
 
+TEST(CoverageAlarm, NeedsANewAcknowledgementWhenItSpreads) {
+  Grid grid = make_small_grid();
+  for (Unit& unit : grid.units) {
+    unit.inertia_h_s = 0.8;
+  }
+  TestCluster cluster(grid);
+  const auto is_acknowledged = [&] {
+    const std::vector<Alarm> alarms = cluster.get_leader().get_latched_alarms();
+    return alarms
+        .at(std::ranges::find(alarms, "largest_unit_uncovered", &Alarm::id) - alarms.begin())
+        .is_acknowledged;
+  };
+  cluster.run_for(20s);
+  cluster.execute_command(AlarmAcknowledgement{"largest_unit_uncovered"});
+  cluster.run_for(20s);
+  EXPECT_TRUE(is_acknowledged());
+  ShadowCommand command{.is_shadowed = true};
+  for (std::uint32_t feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+    command.feeders.push_back(FeederId{feeder});
+  }
+  cluster.execute_command(command);
+  cluster.run_for(40s);
+  EXPECT_FALSE(is_acknowledged());
+}
+
 TEST_F(Tables, OneOutlyingTripDoesNotReplaceTheInertia) {
   CoordinatorOutput output;
   get_leader().handle_trip_measurement({now.grid, {1.41, 0.03}}, output);
