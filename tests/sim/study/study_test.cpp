@@ -199,7 +199,7 @@ TEST(Study, KeepsAFeederClosedIfItsSurplusWouldBeUnsafe) {
   EXPECT_EQ(verdict.incidents.at(0).opening_count, 0);
   EXPECT_LT(verdict.incidents.at(0).peak_hz, 50.2);
   EXPECT_THAT(verdict.violations,
-              testing::Contains(testing::Field(&Violation::kind, "no_recovery")));
+              testing::Contains(testing::Field(&Violation::kind, "under_shed")));
 }
 
 TEST(Study, KnownCollapseWithNoEventIsThatOfAnUnstableGrid) {
