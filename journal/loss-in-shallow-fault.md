@@ -7,7 +7,7 @@ a real loss during the fault supplied that fall. Only dips of the mean voltage b
 
 **Fix.** A jump with a dip, a poor fit, and either a slip of the rotors or constant means in its first samples is a fault until its bus's
 voltage steps up. Several trips take their telemetry only if the balance shows 80% of it. In a harness with the plant, one tracker and ideal
-relays, 36 of 3,000 losses in faults break a promise instead of 50 (tuning seeds). None of 730 real losses with a dip had such a slip.
+relays, 36 of 3,000 losses in faults break a promise instead of 50 on tuning seeds, and 11 of 898 instead of 13 on fresh ones. None of 730 real losses with a dip had such a slip.
 
 **Cost.** A loss in such a fault waits for its clearing, up to 0.4 s.
 

@@ -9,3 +9,5 @@ if the new flow differed by half, which it does without the unit's swing.
 Test: scenario `large-loss-imitates-trip`.
 
 **Failed.** The balance's likelihood under both explanations did not separate them in the first 0.35 s.
+
+**Cost.** A trip and another loss at the same bus, within 0.1 s, can also exceed the unit's output. One such pair in 299 random ones then shed 127%.

@@ -8,7 +8,8 @@
 | The swings of the shed hid the fall, which limits a size | A close fit may exceed the fall by half of those swings | The same |
 | The surplus of openings offset the fall, so the loss stayed held | A close fit within 30 s of an opening needs no lasting fall | `small-loss-in-manual-shed`, `small-loss-after-final-size` |
 
-In a harness with the plant, one tracker and ideal relays, 24 of 1,400 second losses of 10 to 40 MW break a promise instead of 44 (tuning seeds).
+In a harness with the plant, one tracker and ideal relays, 24 of 1,400 second losses of 10 to 40 MW break a promise instead of 44 on tuning seeds,
+and 11 of 300 instead of 21 on fresh ones.
 
 An independent model tester then saw 4 MW shed for a trip of 18 MW, just after a manual step. The measured deficit omits the surplus of a manual shed,
 and limited the size as if two steps claimed one loss. That limit now allows for the manual openings. Exempting only certain trips failed:

@@ -161,9 +161,12 @@ double FrequencyRules::size_recovery(const DeficitTracker& tracker,
       first < tracker.get_last_shed_index() + schedule_.jump_count) {
     return 0;
   }
+  // Generation that has returned leaves the governors swinging, and any amount up to its loss is
+  // within the promise.
+  const double returned_mw = std::min(incident.returned_mw / 2, 2 * tracker.get_resolution_mw());
   RecoveryGoal goal =
       make_incident_goal(incident.last->first_index, now,
-                         compute_spare_mw(tracker, incident) +
+                         compute_spare_mw(tracker, incident) + returned_mw +
                              std::max(measure_earlier_mw(tracker, *incident.first, options_),
                                       measure_earlier_mw(tracker, *incident.last, options_)));
   goal.last_shed_index = incident.get_shed_deadline() - evaluation_period_count;

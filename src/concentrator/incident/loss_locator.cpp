@@ -215,7 +215,9 @@ std::optional<Location> add_other_step(Location location, std::size_t zone,
                                        const std::optional<Trip>& trip, Residuals residuals) {
   double other_mw = location.flow_mw;
   double variation_mw = location.rival_mw;
-  if (location.output && location.trip_margin > plausible_cost) {
+  // A likely trip in `zone` is a smaller loss than another source there.
+  const bool may_be_trip = trip && trip->unit.output && trip->margin > 0;
+  if (location.output && location.trip_margin > plausible_cost && !may_be_trip) {
     other_mw = residuals.mw.col(zone).mean();
     variation_mw = swing_sigmas * std::sqrt(compute_variance(residuals.mw.col(zone)));
     location.flow_mw += other_mw;

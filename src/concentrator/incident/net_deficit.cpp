@@ -115,6 +115,7 @@ double subtract_returned_generation(double mw, NetDeficit& incident) {
   incident.last_mw -= returned_mw;
   incident.confirmed_mw -= returned_mw;
   incident.deficit_mw -= returned_mw;
+  incident.returned_mw += returned_mw;
   if (incident.deficit_mw < min_loss_mw / 3 + returned_mw / 10) {
     incident.deficit_mw = 0;
   }

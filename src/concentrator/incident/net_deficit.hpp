@@ -27,8 +27,9 @@ struct NetDeficit {
   double open_variance = 0;      ///< Of the sizes that are not final.
   double proven_variance = 0;    ///< The part of that from independent steps.
   double untabled_variance = 0;  ///< Of the sizes that no telemetry gives, final or not.
-  double added_mw = 0;  ///< The part of `deficit_mw` that only the final measurement shows.
-  double held_mw = 0;   ///< Further losses that may yet return.
+  double added_mw = 0;     ///< The part of `deficit_mw` that only the final measurement shows.
+  double returned_mw = 0;  ///< What has been subtracted from `deficit_mw` since its losses.
+  double held_mw = 0;      ///< Further losses that may yet return.
   std::optional<PowerEstimate> measured;  ///< By `DeficitTracker::measure_deficit`.
 
   /// Whether it is one step that the playback fits without a drift. Line losses and voltage can
