@@ -35,4 +35,5 @@ error. The fleet waits for the clearing, and that bus sees what it would see wit
 | 50 times less weight for a unit that contradicts its telemetry, for weak areas | 8 of 507 trips with no network broke, as before |
 | No voltage term beyond an exponent of 0.12 | A regression favoured it, but weak areas' trips under-shed. Only small changes are now discounted |
 | An emergency bound up to the whole largest unit, for `KnownIssueSwingModel` | Second losses with no network broke in 31 of 196, from 26, mostly by over-shedding |
+| For a drifting sensor, no step without a jump, an opening or a change of voltage in the last 10 s | All 20 drifting relays still opened, within 4 s of their earlier time. Such events are common, and the first opening confirms the others. A lasting drift also reaches the fixed stage, which must open |
 | Another early fit in a critical second loss | 30 against 31 |

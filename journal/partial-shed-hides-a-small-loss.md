@@ -11,6 +11,6 @@ A complete return still opens nothing.
 
 **Cost.** If 27 to 40 MW stop in a fault that the bus does not see, and part of them return, a cut-off relay can open before the fleet.
 
-**What remains.** A relay with no signature can still take the shed for a complete return (`cut_off` seed 230000109).
+**What remains.** A relay with no signature can still take the shed for a complete return ([shed-taken-for-a-return.md](shed-taken-for-a-return.md)).
 
 **Test.** Scenario `blackout-smallest-promised-loss`.

@@ -26,6 +26,9 @@ The figures are from a harness with the plant and every relay's decision. It jud
 | Loss with no unit | 12 of 124 before | 28 to 23 of 186 |
 | In a line fault | 22 of 159 before | 17 to 12 of 200 |
 
+The fresh seeds ran before the three later corrections. On further fresh seeds, the final version broke 36 of 792 against 41: 10 against 11 trips, 9 against 11
+losses with no unit, and 17 against 19 in a fault. Its over-sheds fell from 19 to 10, and its under-sheds rose from 15 to 16. The gain is small.
+
 **Failed attempts.** Windows of 1.3 s that leave half halved the failures on the guiding seeds, and left 29 of 30 on fresh ones: a weak area's
 swing passed for 2 to 18 MW. Nothing was gained by another limit for outliers (2.2 or 4 sigma), a smaller dead band, a margin of 0 or 2.5%,
 an exponent of 0.8 for an undervoltage, an earlier first check, or 8% of the loss for recovery.

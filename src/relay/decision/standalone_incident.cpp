@@ -1,5 +1,7 @@
 #include "relay/decision/standalone_incident.hpp"
 
+#include <utility>
+
 #include "relay/estimation/fall_measures.hpp"
 
 namespace zomara {
@@ -66,6 +68,11 @@ constexpr double postponed_share = 0.2;
 /// With no network, the relays' amounts differ, so the feeders that a top-up opens are a random
 /// sample. It leaves the standard deviation of that sample to the next, up to this share.
 constexpr double max_postponed_share = 0.35;
+
+// If only the cheapest relays are cut off, they see no fleet for an amount of up to the first share
+// of the load. The fleet then completes their shed by up to the second share of the deficit.
+constexpr double max_cheapest_share = 0.14;
+constexpr double max_completion_share = 0.3;
 
 /// A connected fleet leaves at most the tolerance of 10%, and one swing measures that to 3%.
 constexpr double max_connected_share = 0.13;
@@ -180,7 +187,7 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
     // A tenth of the relays cannot add half of a top-up, so the others have made it too.
     is_network_down_ |= top_up_mw_ > 0 && measured_mw_ - measured_mw > top_up_mw_ / 2;
   }
-  last_check_index_ = now;
+  const bool is_first = std::exchange(last_check_index_, now) == 0;
   measured_mw_ = measured_mw;
   top_up_mw_ = 0;
   const double expected_mw = deficit_mw_ - (1 - failed_share) * inputs.shed_mw;
@@ -215,6 +222,12 @@ double StandaloneIncident::size_top_up(const RemainderInputs& inputs) {
       remainder_mw < (is_network_down_ ? min_top_up_share : 2 * min_top_up_share) * deficit_mw_ ||
       measured_mw < min_measured_share * remainder_mw ||
       (!is_network_down_ && inputs.shed_mw == 0)) {
+    return 0;
+  }
+  // The fleet's completion comes too late in the first window to show in it.
+  if (is_first && now - onset_index_ < ShedSchedule::incident_count / 2 &&
+      inputs.shed_mw < max_cheapest_share * model_.get_load_mw() &&
+      remainder_mw < max_completion_share * deficit_mw_) {
     return 0;
   }
   const double margin_mw = std::max(margin_share * deficit_mw_, next_share * remainder_mw);
