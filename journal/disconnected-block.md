@@ -10,6 +10,9 @@ for the last 5 MW includes three relays, so crossing the block took 1.5 s, and t
 **Fix.** Every round is broadcast to all relays, and each that receives it reports a connection. One that reports none just after any round's expiry is
 silent until it connects, or for 10 s. Of 6 studies with the events shifted in time, 2 broke before and none after.
 
-**Cost.** None measured.
+**Regression.** The fleet then filled the tolerance at once, beside a reservation of 80%. The block reached 88% at its deadline, and 2 of 12 shifted studies shed 112%.
+While a block that is known to run is reserved, rounds now stop at the target. None of the 12 breaks.
+
+**Cost.** Up to a tenth of the cut opens only after the block's deadline.
 
 **Tests.** Scenario `later-trip-with-cheapest-cut-off`; `FleetLoadTest.OneRoundIdentifiesDisconnectedRelaysOfEveryRankUntilTheyConnect`.

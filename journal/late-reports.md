@@ -22,7 +22,7 @@ the order in 4 runs before and 3 after, so they show no difference. In one of th
 **Cost.** Relays that crashed 0.15 to 1 s before a round take one more round to replace, and whole substations up to 1 s from the crash.
 
 **What remains.** A relay that gets no CPU for a round's whole lifetime cannot open in order by any rule. It is a paused relay.
-The known failure `overloaded-relay-hosts` is the study that still breaks.
+A fleet that is late as a whole is in [late-fleet.md](late-fleet.md).
 
 **Tests.** `FleetLoadTest`: `RoundIncludesAHealthyRelayWhoseReportsAreDelayed`, `ReplacesARelayWithDelayedReportsThatMissesItsRound` and
 `CountsOpeningsFromReportsThatAreTooLateForAReading`.

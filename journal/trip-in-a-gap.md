@@ -12,7 +12,12 @@ The tester's case then shed 99%.
 **Regression.** An independent tester added a loss just before that telemetry. Its jump was discarded as a part of the first trip, and frequency fell to 48.64 Hz.
 While a jump is unsized, the trip in the gap is now left to the frequency rules: scenario `second-trip-after-process-bus-outage`.
 
-**What remains.** Until telemetry arrives, relays shed a large trip alone and out of order. A loss with no unit gets only the frequency rules.
+**Order.** Until telemetry arrived, relays shed a large trip alone and out of order. The concentrators left it to them, although they lacked the samples too.
+Concentrators now send summaries and rounds again from an emergency, and measure the imbalance on a shorter window instead of waiting 0.5 s for one clear of the gap.
+A relay with a gap of its own waits for them until 49.19 Hz. Of 173 studies of large losses with an outage, 12 broke a promise before and 7 after.
+A loss with no unit is sized as in [second-loss-in-outage.md](second-loss-in-outage.md).
+
+**What remains.** Relays size a second trip themselves if it follows before that emergency, which breaks the order.
 An outage of every relay's samples exceeds the fault budget.
 
-**Tests.** Scenario `trip-after-process-bus-outage`; known failure `large-trip-in-process-bus-outage`.
+**Tests.** Scenarios `trip-after-process-bus-outage` and `large-trip-in-process-bus-outage`; known failure `two-trips-after-process-bus-outage`.

@@ -339,6 +339,17 @@ Imbalance DeficitTracker::measure_imbalance(int sample_count) const {
   while (!is_settled(first) && first > now - sample_count - ShedSchedule::max_fault_count) {
     --first;
   }
+  // A window that would begin in an outage begins after it, and is shorter.
+  if (!means.get_point(first).is_valid() && !disturbances_.empty() &&
+      disturbances_.back().is_outage) {
+    first = now - sample_count;
+    while (!is_settled(first) && first < now - 2 * schedule_.jump_count - 1) {
+      ++first;
+    }
+    if (!is_settled(first)) {
+      return {};
+    }
+  }
   // The lowest earlier sample and the highest new one, so that no phase jump adds to the fall.
   float earlier_hz = means.get_point(first).deviation_hz;
   float newest_hz = std::nanf("");

@@ -57,7 +57,10 @@ bool DeficitTracker::track_outage(SampleIndex earliest_index) {
 
 bool DeficitTracker::has_changed_since(SampleIndex before) const {
   const Trace& means = trace_.get_means();
-  return (!disturbances_.empty() && !disturbances_.back().is_final) ||
+  // Repeated outages of a quiet grid must not keep it disturbed.
+  const Disturbance* newest = disturbances_.empty() ? nullptr : &disturbances_.back();
+  return (newest != nullptr && !newest->is_final &&
+          (!newest->size || newest->get_magnitude_mw() > get_resolution_mw())) ||
          get_last_shed_index() > before - ShedSchedule::incident_count ||
          std::abs(means.get_point(get_newest_index()).deviation_hz -
                   means.get_point(before).deviation_hz) > min_change_hz;

@@ -54,16 +54,30 @@ FrameAssembler::Median FrameAssembler::Bus::compute_median() const {
 }
 
 FrameAssembler::FrameAssembler(std::size_t bus_count) : voltages_pu_(bus_count, missing) {
-  slots_.fill({.buses = std::vector<Bus>(bus_count)});
+  set_max_delay(usual_report_delay_limit);
+}
+
+void FrameAssembler::set_max_delay(Duration delay) {
+  const SampleIndex count = count_samples(delay) + 1;
+  if (count == std::ssize(slots_)) {
+    return;
+  }
+  std::vector<Slot> slots(count, {.buses = std::vector<Bus>(voltages_pu_.size())});
+  for (Slot& slot : slots_) {
+    if (slot.index >= 0 && slot.index > slots[slot.index % count].index) {
+      slots[slot.index % count] = std::move(slot);
+    }
+  }
+  slots_ = std::move(slots);
 }
 
 FrameAssembler::Slot* FrameAssembler::find_slot(GridTime now, SampleIndex index) {
   const SampleIndex newest = to_sample_index(now) + 1;
-  if (index < 0 || index > to_sample_index(now + max_clock_lag) || index <= newest - slot_count ||
-      index < slots_[index % slot_count].index) {
+  if (index < 0 || index > to_sample_index(now + max_clock_lag) ||
+      index <= newest - std::ssize(slots_) || index < slots_[index % std::ssize(slots_)].index) {
     return nullptr;
   }
-  Slot& slot = slots_[index % slot_count];
+  Slot& slot = slots_[index % std::ssize(slots_)];
   if (std::exchange(slot.index, index) != index) {
     std::ranges::fill(slot.buses, Bus());
     slot.has_changed = false;
@@ -73,8 +87,8 @@ FrameAssembler::Slot* FrameAssembler::find_slot(GridTime now, SampleIndex index)
 
 void FrameAssembler::record_arrival(GridTime now, SampleIndex index, const Bus& bus) {
   if (bus.count == 0 && bus.remote.count == 0) {
-    latency_ =
-        std::max(latency_, std::min(now - to_sample_time(index), (slot_count - 5) * sample_period));
+    latency_ = std::max(
+        latency_, std::min(now - to_sample_time(index), (std::ssize(slots_) - 5) * sample_period));
   }
 }
 
@@ -146,7 +160,7 @@ std::vector<wire::BusReadings> FrameAssembler::take_changed_medians() {
 /// A relay reports to each concentrator at every second sample, so that sample shows what to
 /// expect.
 bool FrameAssembler::is_complete(const Slot& slot) const {
-  const Slot& earlier = slots_[(slot.index + slot_count - 2) % slot_count];
+  const Slot& earlier = slots_[(slot.index + std::ssize(slots_) - 2) % std::ssize(slots_)];
   const auto count_readings = [](const Bus& bus) {
     return std::min(robust_count, std::max(bus.count, bus.remote.count));
   };
@@ -156,9 +170,10 @@ bool FrameAssembler::is_complete(const Slot& slot) const {
 }
 
 std::optional<BusFrame> FrameAssembler::take_frame(GridTime now) {
-  for (SampleIndex index = std::max(taken_index_ + 1, to_sample_index(now) - slot_count + 2);;
-       ++index) {
-    const Slot& slot = slots_[index % slot_count];
+  for (SampleIndex index =
+           std::max(taken_index_ + 1, to_sample_index(now) - std::ssize(slots_) + 2);
+       ; ++index) {
+    const Slot& slot = slots_[index % std::ssize(slots_)];
     const bool is_overdue = now > to_sample_time(index) + latency_ + sample_period / 2;
     if (!is_overdue && (slot.index != index || !is_complete(slot))) {
       return std::nullopt;

@@ -10,6 +10,12 @@
 
 namespace zomara {
 
+/// A few relays with a longer delay must not delay every frame and round.
+inline constexpr Duration usual_report_delay_limit = 300ms;
+
+/// If most relays are late, as on overloaded hosts, the limit rises up to this.
+inline constexpr Duration overload_report_delay_limit = 600ms;
+
 /// Every bus at one sample. A bus with no valid reading is NaN.
 struct BusFrame {
   SampleIndex index = 0;
@@ -34,6 +40,9 @@ class FrameAssembler {
  public:
   explicit FrameAssembler(std::size_t bus_count);
 
+  /// Later readings are ignored. It is `usual_report_delay_limit` until the first call.
+  void set_max_delay(Duration delay);
+
   /// `deviation_hz` is NaN for a sample that the relay has blocked.
   void add_reading(GridTime now, SampleIndex index, BusId bus, float deviation_hz,
                    float voltage_pu);
@@ -55,7 +64,6 @@ class FrameAssembler {
 
  private:
   static constexpr std::size_t max_reading_count = 5;
-  static constexpr SampleIndex slot_count = 16;
 
   struct Median {
     float deviation_hz = 0;
@@ -83,7 +91,7 @@ class FrameAssembler {
   void record_arrival(GridTime now, SampleIndex index, const Bus& bus);
   bool is_complete(const Slot& slot) const;
 
-  std::array<Slot, slot_count> slots_;
+  std::vector<Slot> slots_;  ///< By sample index, modulo their number.
   std::vector<float> voltages_pu_;
   SampleIndex taken_index_ = 0;
   Duration latency_{};

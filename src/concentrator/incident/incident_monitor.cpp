@@ -204,6 +204,9 @@ void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
     }
     tracker_.add_frame(std::move(*frame));
     ++unaccounted_frame_count_;
+    if (is_past_hold(tracker_.get_trace(), ShedSchedule(options_))) {
+      emergency_index_ = frame_index_;
+    }
     if (tracker_.get_trace().get_sustained_deviation_hz() <
         -ShedSchedule(options_).hold_fall_hz / 2) {
       roster_.record_deep_fall(now);
@@ -214,6 +217,7 @@ void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
 }
 
 void IncidentMonitor::handle_timer(GridTime now, Outbox& outbox) {
+  frames_.set_max_delay(roster_.get_max_report_delay());
   if (!tracker_.is_ready() || !roster_.is_current(now)) {
     return;
   }
@@ -287,8 +291,9 @@ bool IncidentMonitor::may_have_missed_onset() const {
   // By this sample a loss in the gap has disturbed the grid.
   const SampleIndex evident_index =
       missing_frame_index_ + ShedSchedule(options_).confirmation_count;
+  // An emergency shows that they have not, as after an outage of their own samples.
   return frame_index_ - missing_frame_index_ <= ShedSchedule::standalone_count &&
-         undisturbed_index_ < evident_index &&
+         emergency_index_ < missing_frame_index_ && undisturbed_index_ < evident_index &&
          std::ranges::none_of(tracker_.get_disturbances(), [&](const Disturbance& item) {
            return item.is_confirmed && item.first_index <= evident_index &&
                   missing_frame_index_ - item.first_index < ShedSchedule::standalone_count;

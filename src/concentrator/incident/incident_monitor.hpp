@@ -79,6 +79,7 @@ class IncidentMonitor {
   SampleIndex missing_frame_index_ = 0;  ///< The last of the newest outage.
   GridTime gap_time_ = distant_past;     ///< Of the newest gap in the frames or the openings.
   SampleIndex undisturbed_index_ = 0;
+  SampleIndex emergency_index_ = 0;  ///< The newest frame at which no loss could wait.
   GridTime gaps_sent_time_ = distant_past;
   GridTime low_reading_time_ = distant_past;
   GridTime accounted_time_ = distant_past;  ///< When no opening could last have been missed.

@@ -12,6 +12,9 @@ constexpr double late_reach_share = 0.8;
 /// This share of the silent load must have opened. It exceeds the rounding of the histograms.
 constexpr double min_opened_share = 0.1;
 
+/// The fault budget, spread over all ranks, leaves far less than this share of a loss silent.
+constexpr double min_block_share = 0.25;
+
 /// The highest rank through which at most `mw` is closed.
 std::uint32_t find_last_rank(const FleetLoad& load, double mw) {
   std::uint32_t low = 0;
@@ -63,6 +66,11 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
   const bool can_wait =
       silent_mw < max_mw || follows_fault || (are_running && forecast_hz > min_deviation_hz_);
   is_active_ = can_wait && (is_standalone_loss || have_some_opened) && now <= deadline;
+  // A block of them can reach beyond `late_reach_share`, so the tolerance is left for that.
+  if (is_active_ && are_running && silent_mw < max_mw &&
+      silent_mw > min_block_share * loss->size->mean_mw) {
+    request.limit_mw = std::min(request.limit_mw, request.target_mw);
+  }
   if (is_active_ && !request.may_silent_relays_open) {
     request.may_silent_relays_open = true;
     request.reach_rank = last_rank_;

@@ -32,8 +32,8 @@ constexpr Duration receipt_time = 2 * report_period;
 /// unconfirmed until then, unless it misses a round.
 constexpr Duration late_relay_timeout = 1s;
 
-/// A later report shows that its relay runs and what has opened, but not its present state.
-constexpr Duration max_report_delay = 300ms;
+/// The mean delay is over about this many reports of each relay.
+constexpr int averaged_report_count = 5;
 
 /// A partner repeats its gaps at each sample.
 constexpr Duration partner_gap_timeout = 3 * sample_period;
@@ -139,7 +139,8 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   if (now - std::exchange(relay.contact_time, now) >= late_relay_timeout || !relay.is_follower()) {
     relay.first_contact_time = now;
   }
-  if (delay > max_report_delay) {
+  mean_delay_s_ += (to_seconds(delay) - mean_delay_s_) / (averaged_report_count * relays_.size());
+  if (delay > get_max_report_delay()) {
     return read_breakers(now, stations_[relay.station], report);
   }
   // If every relay was silent, this concentrator was, and its relays are not returning ones.
@@ -182,6 +183,11 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   }
 }
 
+Duration ShardRoster::get_max_report_delay() const {
+  return std::clamp(from_seconds(2 * mean_delay_s_), usual_report_delay_limit,
+                    overload_report_delay_limit);
+}
+
 void ShardRoster::record_deep_fall(GridTime now) {
   if (now - std::exchange(deep_fall_end_, now) > admission_time) {
     deep_fall_start_ = now;
@@ -206,7 +212,7 @@ void ShardRoster::read_breakers(GridTime now, Station& station, const Report& re
   const bool is_first_reading = station.read_time == distant_past;
   start_time_ = start_time_ == distant_past ? now : start_time_;
   const bool ends_gap = is_unheard(now, station);
-  if (now - report.sample_time <= sample_delay_ + max_report_delay) {
+  if (now - report.sample_time <= sample_delay_ + get_max_report_delay()) {
     station.return_time = ends_gap ? now : station.return_time;
     station.arrival_time = now;
   }

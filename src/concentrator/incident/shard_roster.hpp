@@ -7,6 +7,7 @@
 #include "common/protocol/incident.pb.h"
 #include "common/protocol/report.hpp"
 #include "common/protocol/table.pb.h"
+#include "concentrator/incident/frame_assembler.hpp"
 #include "concentrator/incident/movement_list.hpp"
 #include "model/signatures/shed_schedule.hpp"
 
@@ -21,6 +22,9 @@ class ShardRoster {
 
   void add_rows(const std::shared_ptr<const wire::TableSlice>& slice);
   void add_report(GridTime now, const Report& report);
+
+  /// A later report shows that its relay runs and what has opened, but not its present state.
+  Duration get_max_report_delay() const;
 
   /// Frequency leaves no time for a further round, so none counts on a relay that may be late.
   void record_deep_fall(GridTime now);
@@ -124,6 +128,7 @@ class ShardRoster {
   std::vector<Station> stations_;
   std::vector<NodeId> relay_ids_;
   std::vector<std::uint32_t> relay_indexes_;  ///< By feeder; out of range if served elsewhere.
+  double mean_delay_s_ = 0;                   ///< Of the recent reports.
   std::size_t row_count_ = 0;
   std::uint32_t tabled_feeder_count_ = 0;
   std::size_t untabled_relay_count_ = 0;  ///< Added feeders that the leader does not know yet.

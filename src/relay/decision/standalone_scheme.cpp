@@ -664,6 +664,7 @@ double StandaloneScheme::size_emergency(const LossIdentifier& identifier,
   const bool may_fleet_act =
       !(is_network_down() && first > get_last_shed_index() + swing_period_count) &&
       (has_shed || inputs.history.undervoltage_index > hold_index ||
+       inputs.history.resumption_index > hold_index ||
        find_voltage_dip(trace, hold_index, schedule_.jump_count).depth_pu > max_switching_pu);
   if (may_fleet_act && deviation_hz > -get_late_fall_hz()) {
     return 0;

@@ -422,6 +422,17 @@ TEST_F(FleetLoadTest, CountsOpeningsFromReportsThatAreTooLateForAReading) {
   EXPECT_DOUBLE_EQ(merge_loads().get_openings().begin()->second.automatic_mw, 40);
 }
 
+TEST_F(FleetLoadTest, AcceptsLaterReportsOnlyWhileMostAreLate) {
+  first_link_delay = 400ms;
+  report_delay = 400ms;
+  run_for(1s);
+  EXPECT_TRUE(rosters[0].is_current(now));
+  EXPECT_EQ(select_rank(request), 20);
+  report_delay = 0ms;
+  run_for(1s);
+  EXPECT_EQ(rosters[0].get_max_report_delay(), usual_report_delay_limit);
+}
+
 TEST_F(FleetLoadTest, RoundIncludesAHealthyRelayWhoseReportsAreDelayed) {
   relays[18].is_reporting = false;
   run_for(200ms);
