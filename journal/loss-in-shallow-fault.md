@@ -12,3 +12,7 @@ relays, 36 of 3,000 losses in faults break a promise instead of 50 on tuning see
 **Cost.** A loss in such a fault waits for its clearing, up to 0.4 s.
 
 **Tests.** Scenarios `shallow-fault-imitates-second-trip`, `small-trip-in-shallow-fault` and `largest-trip-in-shallow-fault`.
+
+An independent model tester then saw 112 and 143% shed when the fault began inside the trip's jump, and passed for a second trip. Several trips
+with a rival of over a seventh of their flow now take the balance if it is lower. Tests: scenarios `shallow-fault-just-after-largest-trip` and
+`trip-as-shallow-fault-starts`. That tester's loss with no unit is still sized at 88%, and has not been traced (`loss-in-shallow-fault-is-undersized`).

@@ -76,9 +76,11 @@ bool matches_output(const Disturbance& disturbance, const PowerEstimate& measure
   if (disturbance.is_certain_trip()) {
     sigmas = disturbance.is_single_jump() || measured.mean_mw > output.mean_mw ? 3 : 2;
   }
-  // A shallow fault at a power station can pass for one of several trips.
+  // A shallow fault at a power station can pass for one of several trips, but fits the flows worse.
   if (disturbance.location->units.size() > 1 && !disturbance.is_reported &&
-      measured.mean_mw < min_several_trips_share * output.mean_mw) {
+      (measured.mean_mw < min_several_trips_share * output.mean_mw ||
+       (measured.mean_mw < output.mean_mw &&
+        disturbance.location->rival_mw > disturbance.location->flow_mw / 7))) {
     return false;
   }
   return std::abs(measured.mean_mw - output.mean_mw) <
