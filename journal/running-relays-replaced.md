@@ -19,4 +19,4 @@ with the cheapest cut off, 2 broke a promise before and after: one over-shed bec
 **What remains.** In 9 of those 12, a relay within the first 60% now stays closed, because its own fit is too small without the replacements' openings.
 Relays that are cut off both ways and of which none opens early still look crashed: a second trip shed 136% that way.
 
-**Tests.** `Study.RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline`; scenario `cheapest-cut-off-relays-act-by-deadline` (see [shed-taken-for-a-return.md](shed-taken-for-a-return.md)).
+**Tests.** `Study.RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline`; known failure `cheapest-cut-off-relay-stays-closed` (see [shed-taken-for-a-return.md](shed-taken-for-a-return.md)).

@@ -1,6 +1,6 @@
 # Cut-off relays took a shed for returning generation
 
-**Found by** the `blackout` and `cut_off` sweeps, and by another developer. With the 46 cheapest relays cut off, or all, about 1 plain loss in 60 left a
+This stays open. **Found by** the `blackout` and `cut_off` sweeps, and by another developer. With the 46 cheapest relays cut off, or all, about 1 plain loss in 60 left a
 relay closed within the first 60%. There was no line fault.
 
 **Causes.** These buses have no usable signature, so the fit of the whole trace decides.
@@ -9,17 +9,17 @@ relay closed within the first 60%. There was no line fault.
   up to e^15 times better, and outweighed its odds of 0.005 with no visible fault.
 - A trip and the fleet's first openings made a dip of 0.008 pu. That counted as a fault, and gave a return odds of 6.
 
-**Fix.** With no visible fault, a second step by the time of the first openings is a shed, and a later return has a tenth of its odds.
+**Attempt.** With no visible fault, a second step by the time of the first openings is a shed, and a later return has a tenth of its odds.
 The odds of a return in a fault fall with the fourth power of a dip under 0.014 pu.
 
-**Cost.** In a harness with 124 momentary cessations, 433 of 2,397 cut-off relays opened before. The three changes add 7, 5 and 3, and one
+**Its cost.** In a harness with 124 momentary cessations, 433 of 2,397 cut-off relays opened before. The three changes add 7, 5 and 3, and one
 more scenario has an opening. Removing the return with no visible fault altogether added 32, so it stays.
 
 Together with [the wait for a completion](top-up-repeats-completion.md), 9 of 180 fresh studies with cut-off relays broke, against 8. None of them left a relay
 closed, before or after, so they show no gain. The two new failures shed 90.0 and 111.3%.
 
-**What remains.** A shed that is spread over a second can still pass for a return: `cut-off-relay-takes-shed-for-return`. On real processes,
-`cheapest-cut-off-relays-act-by-deadline` held in five runs of six.
+**Why it was undone.** An independent model tester then showed, on real processes, that cut-off relays opened 11 to 14 MW for generation that stops in a
+fault and returns after 0.26 s. 5 of 29 such studies were newly broken. An opening with no loss is worse than a closed relay that others replace.
 
-**Tests.** Scenarios `cut-off-relay-sees-shed-without-fault` and `cheapest-cut-off-relays-act-by-deadline`, which was a known failure. So was
-`trip-in-fault-leaves-relay-closed`, which other changes had already cured at most instants.
+**Tests.** Known failures `cheapest-cut-off-relay-stays-closed`, `cut-off-relay-sees-shed-without-fault` and `cut-off-relay-takes-shed-for-return`.
+Scenario `cut-off-relays-see-quick-return` fails with the attempt.

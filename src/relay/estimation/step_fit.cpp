@@ -18,11 +18,7 @@ constexpr double schedule_odds = 3;
 // seen.
 constexpr double return_odds = 6;
 constexpr double late_stop_return_odds = 0.1;
-constexpr double unseen_fault_return_odds = 0.0005;
-
-/// A loss and its first openings often cause a shallower dip, which is then weak evidence of a
-/// fault.
-constexpr double clear_fault_pu = 2 * VoltageDip::min_fault_pu;
+constexpr double unseen_fault_return_odds = 0.005;
 
 // A shed causes a pulse of frequency of at least the loss's RoCoF times this, at nearly every bus.
 constexpr double min_pulse_s = 0.02;
@@ -337,15 +333,11 @@ class SequenceSearch {
         schedule_.hold_fall_hz;
     double density = 1.0 / ShedSchedule::lasting_loss_count;
     if (sequence.outcome == LossOutcome::returned) {
-      // A second step at the end of the dip explains that end too, as a shed does. By the time of
-      // the first openings it is a shed, which fits poorly while this bus's own share stays closed.
-      const int last_shed_delay =
-          signature_length + schedule_.get_settling_count() + 2 * onset_step;
-      double weight = delay > last_shed_delay ? unseen_fault_return_odds : 0;
+      // A second step at the end of the dip explains that end too, as a shed does.
+      double weight = unseen_fault_return_odds;
       if (is_in_fault && delay > clearing_count + schedule_.jump_count) {
         weight =
             sequence.onset_index <= dip.first + onset_step ? return_odds : late_stop_return_odds;
-        weight *= std::min(1.0, std::pow(dip.depth_pu / clear_fault_pu, 4));
       }
       return get_delay_step(delay) * density * weight *
              (has_ended_hold_ ? contradiction_weight : 1);
