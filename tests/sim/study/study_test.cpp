@@ -68,8 +68,32 @@ INSTANTIATE_TEST_SUITE_P(Study, ScenarioFile, testing::ValuesIn(list_scenario_fi
 /// names. A fix moves its file to tests/sim/study/scenarios.
 using KnownFailure = ScenarioFile;
 
+bool has_each_kind(const Verdict& verdict, const std::set<std::string>& kinds) {
+  return std::ranges::all_of(kinds, [&](const std::string& kind) {
+    return std::ranges::count(verdict.violations, kind, &Violation::kind) > 0;
+  });
+}
+
+/// Any change of the servers' messages moves time 0, and so the noise at the events. That can hide
+/// a bug without fixing it, so the test's failure says whether later events still show `kinds`.
+std::string describe_shifted_studies(Scenario scenario, const std::set<std::string>& kinds) {
+  constexpr int shift_count = 12;
+  constexpr double shift_s = 0.1;
+  for (int index = 1; index <= shift_count; ++index) {
+    scenario.duration_s += shift_s;
+    for (ScenarioEvent& event : scenario.events) {
+      event.at_s += shift_s;
+    }
+    if (has_each_kind(judge_study(scenario), kinds)) {
+      return fmt::format("it still occurs with every event {:.1f} s later\n", index * shift_s);
+    }
+  }
+  return "it does not occur with later events either\n";
+}
+
 TEST_P(KnownFailure, ShowsItsExpectedFailure) {
-  Scenario scenario = load_scenario(GetParam());
+  const Scenario scenario = load_scenario(GetParam());
+  const Verdict verdict = judge_study(scenario);
   constexpr std::string_view prefix = "# expected_failure: ";
   std::set<std::string> expected_kinds;
   std::istringstream text(scenario.text);
@@ -78,30 +102,12 @@ TEST_P(KnownFailure, ShowsItsExpectedFailure) {
       expected_kinds.insert(line.substr(prefix.size()));
     }
   }
-  ASSERT_FALSE(expected_kinds.empty());
-  // Any change of the servers' messages moves time 0, and so the noise at the events. Other noise
-  // can hide a bug without fixing it, so it counts as fixed only if no shift of the events shows
-  // it.
-  constexpr int shift_count = 12;
-  constexpr double shift_s = 0.1;
-  std::string verdicts;
-  for (int index = 0; index < shift_count; ++index) {
-    const Verdict verdict = judge_study(scenario);
-    const auto occurs = [&](const std::string& kind) {
-      return std::ranges::count(verdict.violations, kind, &Violation::kind) > 0;
-    };
-    ASSERT_TRUE(!verdict.is_collapsed || expected_kinds.contains(collapse_kind))
-        << format_verdict(verdict);
-    if (std::ranges::all_of(expected_kinds, occurs)) {
-      return;
-    }
-    verdicts += format_verdict(verdict);
-    scenario.duration_s += shift_s;
-    for (ScenarioEvent& event : scenario.events) {
-      event.at_s += shift_s;
-    }
-  }
-  FAIL() << "the expected failure no longer occurs\n" << verdicts;
+  ASSERT_FALSE(expected_kinds.empty()) << format_verdict(verdict);
+  EXPECT_TRUE(has_each_kind(verdict, expected_kinds))
+      << "the expected failure no longer occurs, and "
+      << describe_shifted_studies(scenario, expected_kinds) << format_verdict(verdict);
+  EXPECT_EQ(verdict.is_collapsed, expected_kinds.contains(collapse_kind))
+      << format_verdict(verdict);
 }
 
 INSTANTIATE_TEST_SUITE_P(Study, KnownFailure,
