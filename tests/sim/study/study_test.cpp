@@ -143,7 +143,7 @@ TEST(Study, RestoreIsRefusedEarlyAndClosesBreakersLater) {
 
 TEST(Study, RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline) {
   const Verdict verdict = judge_study(load_source_scenario(
-      "tests/sim/study/scenarios/cheapest-cut-off-relays-act-by-deadline.toml"));
+      "tests/sim/study/known_failures/cheapest-cut-off-relay-stays-closed.toml"));
   const IncidentSummary& incident = verdict.incidents.at(0);
   EXPECT_NEAR(incident.shed_mw, incident.deficit_mw, 0.1 * incident.deficit_mw);
 }
