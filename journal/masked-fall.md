@@ -12,3 +12,4 @@
   needs a new field check. One that is entered within 16 s after a larger swing does not notice a smaller loss in that time.
 - **Tests:** `FallDetector` (480 combinations of amplitude, period and phase), `RestoreNeedsTheCheapestBreakersReadAfterAFallDuringAnOscillation`,
   `RestoreNeedsTheCheapestBreakersReadAfterAFallThatPrecededARestart`, `LossDuringAnOscillationVoidsAFieldCheck`, `RestoreStepExplainsOnlyAFallOfItsOwnSize`.
+  What remains: `KnownIssueFallDetector`.

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numbers>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace zomara {
@@ -38,6 +39,21 @@ TEST(FallDetector, TellsASmallLossFromAnOscillationAtEveryPhase) {
       }
     }
   }
+}
+
+TEST(KnownIssueFallDetector, SeesASmallLossSoonAfterALargerSwing) {
+  FallDetector detector(50);
+  for (Duration time = 0s; time < 40s; time += sample_period) {
+    const auto compute_fall_hz = [&](double loss_s, double loss_hz) {
+      const double elapsed_s = std::max(to_seconds(time) - loss_s, 0.0);
+      return loss_hz * std::min(elapsed_s / 0.4, std::exp(0.4 - elapsed_s));
+    };
+    detector.add_sample(start_time + time,
+                        50 - compute_fall_hz(20, 0.15) - compute_fall_hz(30, 0.05));
+  }
+  SwitchingContext context;
+  detector.describe_falls(context);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(context.last_fall, start_time + 30s), "context.last_fall");
 }
 
 TEST(FallDetector, SeesAFallAcrossAShortGapAndAssumesOneInALongGap) {
