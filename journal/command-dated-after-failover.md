@@ -11,3 +11,6 @@
 **Cost.** It is early by the status's transfer time.
 
 **Test.** `OperatorCommands.CommandHasTheTimeOfItsStartAfterAFailover`.
+
+**Regression.** The time was early by the response's delay, so on a slow link an earlier shed superseded an abort, as an independent model tester showed.
+An abort now takes the upper bound. Test: `AbortIsNotDatedEarlyByASlowResponse`.

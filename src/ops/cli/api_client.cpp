@@ -179,6 +179,7 @@ HttpResponse ApiClient::send_request(HttpRequest request,
     }
     for (const ClientRequest& sent : std::exchange(output, {})) {
       const Endpoint& endpoint = config_.coordinators[sent.coordinator];
+      attempt_time_ = std::chrono::steady_clock::now();
       const HttpResult result = send_http_request(
           endpoint, config_.tls, sent.request, default_attempt_timeout, TimeoutScope::inactivity);
       errors[sent.coordinator] =

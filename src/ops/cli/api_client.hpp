@@ -44,6 +44,9 @@ class ApiClient {
   /// Prefers a coordinator that has a current view and has caught up with the store.
   Json get_status();
 
+  /// When the newest attempt of any request was sent.
+  MonotonicTime get_attempt_time() const { return attempt_time_; }
+
   /// A refused command is an ordinary result.
   Json post_json(const std::string& path, const Json& body);
 
@@ -54,6 +57,7 @@ class ApiClient {
   ClientConfig config_;
   Duration timeout_;
   std::uint32_t coordinator_ = 0;  ///< The one that answered last.
+  MonotonicTime attempt_time_;
 };
 
 }  // namespace zomara::cli

@@ -50,10 +50,11 @@ void Session::print_newest(const std::string& path, std::size_t max_count, Forma
 bool Session::run_command(const std::string& path, Json body) {
   const std::optional<double> first_issued_s =
       options_.issued_s ? options_.issued_s : parse_issue_time_s(options_.request_id);
-  // Each read so far may have waited for a failover.
-  const Json outcome =
-      send_command(path, std::move(body), options_.request_id,
-                   first_issued_s ? *first_issued_s : read_sample_time_s(start_time_));
+  // Each read so far may have waited for a failover. In doubt an abort is the later command, and
+  // any other is the earlier one, so that switching stops.
+  const Json outcome = send_command(
+      path, std::move(body), options_.request_id,
+      first_issued_s ? *first_issued_s : read_sample_time_s(start_time_, path == "/abort"));
   print_response(outcome, format_outcome);
   return outcome.at("accepted");
 }
@@ -86,9 +87,11 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   return outcome.at("accepted");
 }
 
-double Session::read_sample_time_s(MonotonicTime local_time) {
+double Session::read_sample_time_s(MonotonicTime local_time, bool is_upper_bound) {
   const double time_s = client_.get_status().at("time_s");
-  return time_s - to_seconds(std::chrono::steady_clock::now() - local_time);
+  return time_s - to_seconds((is_upper_bound ? client_.get_attempt_time()
+                                             : std::chrono::steady_clock::now()) -
+                             local_time);
 }
 
 Json Session::send_command(const std::string& path, Json body, std::string request_id,

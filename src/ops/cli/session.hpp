@@ -38,8 +38,8 @@ class Session {
  private:
   Json send_command(const std::string& path, Json body, std::string request_id, double issued_s);
 
-  /// Returns the time of the sample clock at `local_time`.
-  double read_sample_time_s(MonotonicTime local_time);
+  /// Returns a lower bound of the sample clock's time at `local_time`, or an upper bound.
+  double read_sample_time_s(MonotonicTime local_time, bool is_upper_bound = false);
 
   MonotonicTime start_time_ = std::chrono::steady_clock::now();
   SessionOptions options_;

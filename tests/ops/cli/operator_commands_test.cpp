@@ -226,6 +226,18 @@ TEST_F(OperatorCommands, CommandHasTheTimeOfItsStartAfterAFailover) {
   EXPECT_LE(issued_s, status_time_s - 1);
 }
 
+TEST_F(OperatorCommands, AbortIsNotDatedEarlyByASlowResponse) {
+  run_zomara("shed 50");
+  int request_count = 0;
+  intercept_request = [&](const HttpRequest&) -> std::optional<HttpResponse> {
+    if (++request_count == 2) {  // The first finds the leader, and the second reads the time.
+      std::this_thread::sleep_for(2s);  // The cluster's clock does not advance meanwhile.
+    }
+    return std::nullopt;
+  };
+  EXPECT_THAT(run_zomara("abort"), HasSubstr("Accepted"));
+}
+
 TEST_F(OperatorCommands, RejectedTokenHidesNoOutcomeOfACommand) {
   std::deque<int> statuses;  // Of the next attempts of a command.
   intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {
