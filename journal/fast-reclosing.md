@@ -12,3 +12,6 @@
   flow now counts only if the breaker was read open (`DownstreamRecloserIsNoOpeningWhileEveryPollReadsClosed`).
 - **Cost:** On such a device, a downstream interruption of the whole load that is shorter than a poll interval is logged as an opening.
 - **Tests:** `FastReclosingTest`.
+
+An independent model tester then showed three entries for one opening that followed a downstream recloser's sequence: any short flow made every
+interruption count. Each short state now explains at most one missed opening. Test: `OpeningAfterADownstreamRecloserCountsOnce`.

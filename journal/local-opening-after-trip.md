@@ -19,3 +19,5 @@
   With no measured load, late contacts of an earlier local opening likewise equal prompt contacts of the trip's.
 - **Tests:** `AutomaticTripExplainsOnlyAnOpeningWithinTheBreakersTimes`, `LateOpeningWithNoMeasuredLoadClosesOnlyByName`, and
   `KnownIssueBreakerTracker.DistinguishesALocalOpeningFromASimultaneousTrip`.
+
+A load of 3 to 10% of `peak_mw` passed for such a gap, as an independent model tester showed. Test: `LightLoadIsNoGapInTheSamples`.

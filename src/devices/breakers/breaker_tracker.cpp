@@ -298,7 +298,7 @@ void BreakerTracker::describe_opening(GridTime read_time) {
   }
   // If the samples had a gap at the write, the load may have stopped before it.
   record_.is_unobserved |= record_.is_opening_explained && find_interruption_time() &&
-                           current_.get_last_flow_time() < pending_->first_effect_time;
+                           current_.get_last_load_time() < pending_->first_effect_time;
   observed_time_ = record_.is_opening_explained ? std::max(observed_time_, time) : observed_time_;
   is_opening_timed_ = read_time - std::min(request_time_, time) <= max_timing_error;
 }

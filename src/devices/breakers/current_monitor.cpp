@@ -24,6 +24,7 @@ std::optional<GridTime> CurrentMonitor::add_sample(GridTime time, const Measurem
     idle_end_ = time;
   }
   is_idle_ = share <= max_interrupted_share;
+  load_end_ = is_idle_ ? load_end_ : time;
   if (share >= min_flowing_share) {
     if (is_interruption_abrupt() && time - idle_end_ <= max_sample_age &&
         time - *interruption_time_ >= min_reclosing_time) {

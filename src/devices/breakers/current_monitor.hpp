@@ -35,6 +35,8 @@ class CurrentMonitor {
   std::optional<GridTime> get_interruption_time() const { return interruption_time_; }
   /// Returns the newest sample with load, or the epoch.
   GridTime get_last_flow_time() const { return flow_end_; }
+  /// The same for any load above that of an open feeder, however light.
+  GridTime get_last_load_time() const { return load_end_; }
   /// Whether a sample after `time` shows load, and no later one shows that it has stopped.
   bool has_uninterrupted_flow_after(GridTime time) const {
     return !interruption_time_ && flow_end_ > time;
@@ -49,6 +51,7 @@ class CurrentMonitor {
  private:
   double peak_mw_;
   bool has_sample_ = false;
+  GridTime load_end_;
   // The newest run of samples with load.
   GridTime flow_start_;
   GridTime flow_end_;

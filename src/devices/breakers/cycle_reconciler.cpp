@@ -9,6 +9,15 @@ namespace {
 /// The measurement's window blurs the duration of a flow or an interruption by this much.
 constexpr Duration max_duration_error = 2 * sample_period;
 
+/// No reclosing sequence has this many states, but a flickering load may never settle.
+constexpr std::size_t max_duration_count = 1000;
+
+void record_duration(Duration duration, std::vector<Duration>& durations) {
+  if (durations.size() < max_duration_count) {
+    durations.push_back(duration);
+  }
+}
+
 }  // namespace
 
 void CycleReconciler::add_sample(GridTime time, const CurrentMonitor& current,
@@ -20,9 +29,9 @@ void CycleReconciler::add_sample(GridTime time, const CurrentMonitor& current,
   settled_since_.reset();
   const Duration duration = time - std::exchange(change_time_, time);
   if (interruption_time_) {
-    min_flow_duration_ = std::min(min_flow_duration_, duration);
+    record_duration(duration, flow_durations_);
   } else if (has_new_interruption_ && opening_time) {
-    min_interruption_duration_ = std::min(min_interruption_duration_, duration);
+    record_duration(duration, interruption_durations_);
     ++reclosing_count_;
   }
   has_new_interruption_ =
@@ -44,17 +53,27 @@ std::uint32_t CycleReconciler::take_missed_openings(std::uint32_t movement_count
   // can hide an opening only between two polls that read open.
   const Duration max_hidden_duration = max_poll_interval_ + max_duration_error;
   const bool was_read_open = movement_count % 2 == 1 || movement_count != initial_movement_count_;
-  const bool may_have_missed_state = min_interruption_duration_ < max_hidden_duration ||
-                                     (was_read_open && min_flow_duration_ < max_hidden_duration);
-  const std::uint32_t operation_count =
-      initial_movement_count_ && may_have_missed_state
+  const auto count_short_states = [&](const std::vector<Duration>& durations) {
+    return static_cast<std::uint32_t>(std::ranges::count_if(
+        durations, [&](Duration duration) { return duration < max_hidden_duration; }));
+  };
+  const std::uint32_t interruption_count = count_short_states(interruption_durations_);
+  const std::uint32_t flow_count = was_read_open ? count_short_states(flow_durations_) : 0;
+  std::uint32_t operation_count =
+      initial_movement_count_
           ? std::max(polled_count, (*initial_movement_count_ + 1) / 2 + reclosing_count_ +
                                        (has_stayed_open ? 1 : 0))
           : polled_count;
+  // Each short state hides at most one opening. Any more show that long interruptions were
+  // downstream, and a flow between two of those hides none.
+  if (operation_count > polled_count + interruption_count + flow_count) {
+    operation_count = polled_count + interruption_count;
+  }
   initial_movement_count_ = movement_count + 2 * (operation_count - polled_count);
   has_new_interruption_ = false;
   reclosing_count_ = 0;
-  min_interruption_duration_ = min_flow_duration_ = Duration::max();
+  interruption_durations_.clear();
+  flow_durations_.clear();
   max_poll_interval_ = {};
   return operation_count - polled_count;
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "devices/breakers/current_monitor.hpp"
 
@@ -31,8 +32,8 @@ class CycleReconciler {
   // The rest cover the time since `initial_movement_count_`.
   bool has_new_interruption_ = false;  ///< It is abrupt, and has not ended.
   std::uint32_t reclosing_count_ = 0;
-  Duration min_interruption_duration_ = Duration::max();  ///< Of those reclosings.
-  Duration min_flow_duration_ = Duration::max();
+  std::vector<Duration> interruption_durations_;  ///< Of those reclosings.
+  std::vector<Duration> flow_durations_;
   Duration max_poll_interval_{};
 };
 

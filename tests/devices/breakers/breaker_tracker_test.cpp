@@ -817,6 +817,18 @@ TEST_F(BreakerTrackerTest, DownstreamRecloserIsNoOpeningWhileEveryPollReadsClose
   EXPECT_EQ(tracker.get_record().movement_count, 0);
 }
 
+TEST_F(BreakerTrackerTest, OpeningAfterADownstreamRecloserCountsOnce) {
+  tracker.confirm_state({});
+  for (const auto& [mw, duration] : std::vector<std::pair<double, Duration>>{
+           {2, 2s}, {0, 300ms}, {2, 40ms}, {0, 500ms}, {2, 200ms}}) {
+    load_mw = mw;
+    poll_for(duration, false);
+  }
+  load_mw = 0;
+  poll_for(3s, true);
+  EXPECT_EQ(tracker.get_record().movement_count, 1);
+}
+
 TEST_F(BreakerTrackerTest, LoadThatFadesDipsOrStopsUnderAClosedReadingIsNoOpening) {
   load_mw = 2;
   tracker.confirm_state({});
@@ -1080,6 +1092,20 @@ TEST_F(PendingCommandTest, LoadThatMayHaveStoppedBeforeTheTripNeedsAName) {
   save_record();
   EXPECT_FALSE(accepts_close());
   EXPECT_TRUE(accepts_close(true));
+}
+
+TEST_F(PendingCommandTest, LightLoadIsNoGapInTheSamples) {
+  tracker.set_breaker_times({});
+  load_mw = 2;
+  start_tracker(false);
+  load_mw = 0.14;
+  poll_for(100ms, false, 0);
+  write_command();
+  poll_for(60ms, false, 0);
+  load_mw = 0;
+  read_opening();
+  save_record();
+  EXPECT_TRUE(accepts_close());
 }
 
 TEST_F(PendingCommandTest, ContactsMayPartLongBeforeTheCurrentStops) {
