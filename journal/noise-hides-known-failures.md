@@ -8,3 +8,4 @@
 
 **Fix.** The file must fail as written. If it does not, the test says whether a shift still shows the bug, which tells other noise from a fix.
 `loss-with-random-relays-cut-off` and `large-loss-at-low-voltage` were shifted by 0.1 and 1 s. The latter collapses at 2 of 12 shifts.
+Their earlier timings remain as `earlier-loss-with-random-relays-cut-off`, which holds, and `large-loss-at-low-voltage-passes-minimum`.

@@ -47,3 +47,6 @@ Smaller first steps for a *first* loss gained nothing: 0.92 of the quartile trad
 for concluding that the network is down opened relays beyond a working fleet's amount.
 
 **Tests.** Scenarios `blackout-neighbour-trips-next`, which was a known failure, and `blackout-largest-trip-comes-second`.
+
+**Open.** The second trip is shed at the edge of the tolerance. Real processes shed 111 to 112% in three runs, against 109 to 110% in two runs before
+the [smaller top-ups](top-ups-with-no-network.md) and the changes beside them. Which change did that is not traced. Known failure: `blackout-second-trip-is-oversized`.

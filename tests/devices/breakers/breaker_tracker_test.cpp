@@ -1150,6 +1150,18 @@ TEST_F(KnownIssueBreakerTracker, IgnoresADownstreamInterruptionOfTheWholeLoadInA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
 }
 
+TEST_F(KnownIssueBreakerTracker, CountsOneOpeningJustAfterADownstreamReclosing) {
+  tracker.confirm_state({});
+  for (const auto& [mw, duration] :
+       std::vector<std::pair<double, Duration>>{{2, 2s}, {0, 300ms}, {2, 40ms}}) {
+    load_mw = mw;
+    poll_for(duration, false);
+  }
+  load_mw = 0;
+  poll_for(3s, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 1), "");
+}
+
 TEST_F(KnownIssueBreakerTracker, IgnoresAFailedContactWithNoOtherEvidence) {
   tracker.confirm_state({});
   poll_for(1s, false);
