@@ -12,6 +12,9 @@ compares no bound with the next rank. If a table is no longer retained, the orde
 **Regression.** A tester then cut a relay off before a manual shed. Its old table still armed the open feeders, and they were blamed. A feeder
 that has opened since a table, for any cause, no longer counts as armed in it.
 
+A browser test then failed in one run: a protection far above the cut became active between its two trips, and the report explained nothing.
+Only a change up to the next rank now withholds that. Test: `ExplainsTheNextRankIfTheOrderChangedOnlyAboveIt`.
+
 **Cost.** A report builds one ranking for each table that its openings used.
 
 **Tests.** `IncidentApi.EachOpeningIsJudgedInTheOrderOfItsOwnTable`, `IncidentApi.OldTableOfACutOffRelay*`.

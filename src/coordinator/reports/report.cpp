@@ -119,22 +119,30 @@ std::vector<std::pair<FeederId, std::size_t>> IncidentReport::list_skipped_feede
 }
 
 std::optional<std::string> IncidentReport::explain_next_rank(const Grid& grid) const {
-  if (std::ranges::any_of(later_rankings, [&](const auto& entry) {
-        return !entry.second.empty() &&
-               !std::ranges::equal(entry.second, ranking, {}, &ReportedRank::feeder,
-                                   &ReportedRank::feeder);
-      })) {
-    return "The order changed during the incident, so its ranks and bounds are not comparable.";
-  }
+  constexpr const char* changed_order_text =
+      "The order changed during the incident, so its ranks and bounds are not comparable.";
+  const auto has_order_changed = [&](auto end) {
+    return std::ranges::any_of(later_rankings, [&](const auto& entry) {
+      return !entry.second.empty() &&
+             std::ranges::mismatch(ranking, entry.second, {}, &ReportedRank::feeder,
+                                   &ReportedRank::feeder)
+                     .in1 < end;
+    });
+  };
   const ReportedOpening last_opening = find_last_opening(openings);
   const ReportedReason last = last_opening.reason.value_or(ReportedReason());
   if (last.rank == 0 || last.rank > ranking.size()) {
-    return std::nullopt;
+    return has_order_changed(ranking.end()) ? std::optional<std::string>(changed_order_text)
+                                            : std::nullopt;
   }
   const auto last_row = ranking.begin() + static_cast<std::ptrdiff_t>(last.rank) - 1;
   const auto next = std::find_if(last_row + 1, ranking.end(), [&](const ReportedRank& row) {
     return row.was_armed && std::ranges::count(openings, row.feeder, &ReportedOpening::feeder) == 0;
   });
+  // A change above the next rank, such as a feeder that becomes protected, alters no explanation.
+  if (has_order_changed(next == ranking.end() ? next : next + 1)) {
+    return changed_order_text;
+  }
   if (next == ranking.end()) {
     return fmt::format("No armed feeder above rank {} stayed closed.", last.rank);
   }

@@ -61,6 +61,20 @@ TEST(IncidentReportTest, ComparesTheNextArmedRankWithTheLargestBound) {
             "recorded bound was 3.60 MW.");
 }
 
+TEST(IncidentReportTest, ExplainsTheNextRankIfTheOrderChangedOnlyAboveIt) {
+  IncidentReport incident = make_incident();
+  const Grid grid = load_grid();
+  incident.openings[1].reason = {"top_up", "", 3.4, 4, 2.25, 1};
+  incident.ranking.push_back({FeederId{5}, true, 1.5});
+  incident.ranking.push_back({FeederId{6}, true, 1.5});
+  const std::optional<std::string> expected_text = incident.explain_next_rank(grid);
+  std::vector<ReportedRank>& later_ranking = incident.later_rankings[1000] = incident.ranking;
+  std::swap(later_ranking[5], later_ranking[6]);
+  EXPECT_EQ(incident.explain_next_rank(grid), expected_text);
+  std::swap(later_ranking[4], later_ranking[5]);
+  EXPECT_THAT(incident.explain_next_rank(grid).value(), HasSubstr("The order changed"));
+}
+
 TEST(IncidentReportTest, ComtradeClaimsNoLockedClockAndKeepsNamesDistinct) {
   Grid grid = load_grid();
   grid.feeders[0].name = "North,1";
