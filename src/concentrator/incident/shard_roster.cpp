@@ -421,8 +421,12 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       }
     } else if (!relay.is_follower() ||
                (silence > exclusion_time_ + sample_period && !may_count_late_relay(now, relay))) {
+      // A relay whose reports have stopped may since have become ready.
       const bool is_stuck =
-          relay.readiness == Readiness::unable && now - relay.command_time < missed_round_time / 2;
+          relay.readiness == Readiness::unable &&
+          now - relay.command_time < (silence <= exclusion_time_
+                                          ? ShedSchedule::incident_count * sample_period
+                                          : missed_round_time / 2);
       silent.add_load(rank, is_stuck ? 0 : mw);
       if (relay.readiness == Readiness::ready && silence <= exclusion_time_) {
         load.set_disconnected_mw(load.disconnected_mw() + mw);

@@ -1,5 +1,7 @@
 #include "relay/decision/trip_control.hpp"
 
+#include <algorithm>
+
 #include "model/signatures/shed_schedule.hpp"
 
 namespace zomara {
@@ -20,7 +22,8 @@ TripControl::TripControl(const ProtectionSettings& settings)
       breaker_index_(settings.breaker_index),
       is_sheddable_(settings.is_sheddable),
       opening_timeout_(from_seconds(breaker_time_margin * settings.options.max_breaker_time_s)),
-      command_time_(distant_past) {}
+      command_time_(distant_past),
+      deferred_retry_time_(distant_past) {}
 
 void TripControl::handle_sample(const Sample& sample) {
   is_result_unread_ = is_opening() && (sample.unknown_breakers >> breaker_index_ & 1) != 0 &&
@@ -30,10 +33,24 @@ void TripControl::handle_sample(const Sample& sample) {
   sample_time_ = sample.time;
   breaker_ = sample.breakers[breaker_index_];
   may_be_undelivered_ = (may_be_undelivered_ || ends_gap) && !breaker_.is_open;
+  if (breaker_.is_open) {
+    deferred_retry_time_ = distant_past;
+  }
   if (switch_time_ && !breaker_.is_open &&
       sample_time_ - *switch_time_ >= command_lifetime + opening_timeout_) {
     switch_time_.reset();
   }
+}
+
+void TripControl::defer_retry(GridTime onset) {
+  if (!is_retry_due() && !breaker_.is_open) {
+    deferred_retry_time_ =
+        std::max(deferred_retry_time_, onset + ShedSchedule::incident_count * sample_period);
+  }
+}
+
+bool TripControl::is_retry_due() const {
+  return sample_time_ >= std::max(command_time_ + adaptive_retry_period, deferred_retry_time_);
 }
 
 void TripControl::record_operator_opening(GridTime now) {
@@ -45,8 +62,7 @@ void TripControl::record_operator_opening(GridTime now) {
 
 bool TripControl::may_trip_adaptively() const {
   return is_sheddable_ && !breaker_.is_open &&
-         (sample_time_ - command_time_ >= adaptive_retry_period ||
-          (may_be_undelivered_ && !is_opening()));
+         (is_retry_due() || (may_be_undelivered_ && !is_opening()));
 }
 
 bool TripControl::may_trip_on_stage() const {

@@ -40,6 +40,10 @@ class TripControl {
 
   TripDecision command_trip(GridTime now, TripMode mode, TableVersion version);
 
+  /// A breaker that has ignored its command is not tried again in the incident that began at
+  /// `onset`. Late rounds would otherwise spend their remaining time on it.
+  void defer_retry(GridTime onset);
+
   void record_operator_opening(GridTime now);
 
   bool is_open() const { return breaker_.is_open; }
@@ -51,6 +55,8 @@ class TripControl {
   bool is_switched() const { return switch_time_.has_value(); }
 
  private:
+  bool is_retry_due() const;
+
   FeederId feeder_;
   std::uint32_t breaker_index_;
   bool is_sheddable_;
@@ -58,6 +64,7 @@ class TripControl {
   BreakerState breaker_;
   GridTime sample_time_;
   GridTime command_time_;
+  GridTime deferred_retry_time_;
   bool is_result_unread_ = false;  ///< The breaker became unknown while it was opening.
   /// No sample arrived in the command's lifetime, as in a gateway's failover, so a breaker that has
   /// stayed closed is not known to be stuck.

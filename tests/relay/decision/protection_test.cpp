@@ -267,6 +267,16 @@ TEST_F(ProtectionTest, CommandsAStuckBreakerOnceAndThenReportsItUnable) {
   EXPECT_EQ(get_readiness(), Readiness::unable);
 }
 
+TEST_F(ProtectionTest, RetriesAStuckBreakerOnlyAfterTheIncident) {
+  start_loss();
+  ASSERT_TRUE(deliver_summary(make_summary()));
+  run_for(9s);
+  EXPECT_EQ(get_readiness(), Readiness::unable);
+  EXPECT_FALSE(deliver_summary(make_summary()));
+  run_for(900ms);
+  EXPECT_EQ(get_readiness(), Readiness::ready);
+}
+
 TEST_F(ProtectionTest, OpensAboveTheMinimumWithNoSignatureAndNoMessage) {
   run_for(800ms, 1.4);
   ASSERT_EQ(trips.size(), 1);
