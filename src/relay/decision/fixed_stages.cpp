@@ -63,6 +63,9 @@ constexpr double stall_hz_per_s = 0.1;
 
 /// After this long without samples, the other stages have acted on the fall that the relay missed.
 constexpr Duration max_sample_gap = 500ms;
+/// If every relay missed that fall, the stages that it passed would open together. So they resume
+/// in sequence, as in the fastest fall for which their thresholds are spaced.
+constexpr double release_hz_per_s = 2;
 constexpr int retry_count = 1s / sample_period - 1;
 
 /// Five summaries in a row may be lost.
@@ -172,12 +175,18 @@ FixedStageElement::FixedStageElement(std::optional<FixedStage> stage, const Syst
       sample_time_(distant_past),
       invalid_time_(distant_past) {}
 
+/// How far the stage is below the first one, at 50 Hz.
+double FixedStageElement::get_depth_hz() const {
+  return std::max(0.0, (pickup_hz_ - stage_->threshold_hz) / scale_ - max_restraint_hz);
+}
+
 bool FixedStageElement::handle_sample(const Sample& sample, SampleQuality quality) {
   if (!stage_) {
     return false;
   }
   if (sample.time - std::exchange(sample_time_, sample.time) > max_sample_gap) {
-    hold_count_ = LocalTrend::max_step_count;
+    hold_count_ = static_cast<int>(LocalTrend::max_step_count) +
+                  count_samples(from_seconds(get_depth_hz() / release_hz_per_s));
   }
   if (quality != SampleQuality::blocked) {
     trend_.add_sample(sample);
@@ -209,8 +218,7 @@ bool FixedStageElement::detect_voltage_collapse(const Sample& sample, SampleQual
   if (!stage_ || quality == SampleQuality::blocked) {
     return false;
   }
-  const double depth_hz =
-      std::max(0.0, (pickup_hz_ - stage_->threshold_hz) / scale_ - max_restraint_hz);
+  const double depth_hz = get_depth_hz();
   const double dip = trend_.get_voltage_dip();
   const bool is_step = dip - std::exchange(previous_dip_, dip) > max_collapse_step_share;
   is_dip_abrupt_ = is_step || (is_dip_abrupt_ && dip > collapse_dip_share);

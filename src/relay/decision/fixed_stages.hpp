@@ -47,6 +47,7 @@ class FixedStageElement {
   void record_trip();
 
  private:
+  double get_depth_hz() const;
   void reset_thresholds(double frequency_hz);
   bool compare_thresholds(double reading_hz);
 

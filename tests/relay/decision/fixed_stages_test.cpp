@@ -175,6 +175,18 @@ TEST(FixedStageElement, RequiresAFurtherFallAfterItMissedItsThreshold) {
   }
 }
 
+TEST(FixedStageElement, ResumesInTheOrderOfTheStagesAfterAGapInAFall) {
+  const auto measure_trip_time = [](double threshold_hz) {
+    TestElement relay(threshold_hz);
+    relay.sample.time += 2s;
+    relay.sample.frequency_hz = 48;
+    EXPECT_TRUE(relay.run_until_trip(1s, 1.2));
+    return relay.sample.time;
+  };
+  // The first stage's breakers are then open, and the other relay has measured their effect.
+  EXPECT_GE(measure_trip_time(middle_threshold_hz) - measure_trip_time(first_threshold_hz), 200ms);
+}
+
 TEST(FixedStageElement, RegainsItsThresholdOnceFrequencyIsSteady) {
   for (const auto& [scheme, pickup_hz] :
        {std::pair(Scheme::adaptive, 48.78), std::pair(Scheme::fixed_stages, 49.5)}) {
