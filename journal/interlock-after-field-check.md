@@ -1,7 +1,11 @@
-# An interlock stays unmet after a field check
+# The settling of frequency after a shed voided a field check
 
-**Found by** the browser test `outage.test.ts`, in 2 of 16 runs. One interlock was still unmet 60 s after a field check that followed a unit's start.
-
-**State.** Open, and not traced. A guess is that [a detected fall](masked-fall.md) voids the check.
-
-**Test.** That test skips as an expected failure when this shows, and prints the page. Restore its assertion with the fix.
+- **Found by** the browser test `outage.test.ts`, in 2 of 16 runs. The same commands on real processes showed it in 1 of 20.
+- **Symptom:** `log_complete` was met by a field check, and 3 s later was unmet again, with no new incident.
+- **Cause:** Not the unit's start. After a shed of two more feeders than usual, frequency settles from above in a damped swing of 8 s. Its
+  third minimum, 22 s after the trip, was the lowest of the last 16 s. [The detector](masked-fall.md) took every new minimum for a
+  masked loss, although frequency fell smoothly at 0.05 Hz/s, half of the rate for which a relay sheds.
+- **Fix:** A departure from the earlier range counts only during a fall, or within 4 s of a sudden decrease of the slope. A loss causes one of
+  them. The 20 recorded traces now have no fall after the check.
+- **Tests:** `FieldCheckRemainsValidWhileFrequencySettlesAfterAShed` replays the recorded trace. `IgnoresASlowDeclineToANewMinimum`.
+  `outage.test.ts` has its assertion again.

@@ -8,8 +8,7 @@
 - **Fix:** Every fall voids older readings. A field check survives only swings within the range of the last 16 s, in frequency and in its
   first and second differences. A step explains only the rate of its own pickup. A gap in the trace is a fall, and an unheard feeder has its `peak_mw`.
 - **Rejected:** Letting every swing void a field check. No restore would be possible during an oscillation, which can last for hours.
-- **Cost:** While the cheapest substations are unreachable, a restart of the leader, or a sudden change of a third of the smallest fall,
-  needs a new field check. One that is entered within 16 s after a larger swing does not notice a smaller loss in that time.
+- **Cost:** While the cheapest substations are unreachable, a restart of the leader, or a sudden change of half of the smallest fall,
+  needs a new field check. [loss-after-swing.md](loss-after-swing.md) covers a smaller loss after a larger swing.
 - **Tests:** `FallDetector` (480 combinations of amplitude, period and phase), `RestoreNeedsTheCheapestBreakersReadAfterAFallDuringAnOscillation`,
   `RestoreNeedsTheCheapestBreakersReadAfterAFallThatPrecededARestart`, `LossDuringAnOscillationVoidsAFieldCheck`, `RestoreStepExplainsOnlyAFallOfItsOwnSize`.
-  What remains: `KnownIssueFallDetector`.

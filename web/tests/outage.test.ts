@@ -1,5 +1,5 @@
 import type { Page } from "playwright-core";
-import { expect, test, type TestContext } from "vitest";
+import { expect, test } from "vitest";
 import {
   clickButton,
   confirmCommand,
@@ -48,7 +48,7 @@ async function checkPartialIncident(page: Page, standIn: StandIn) {
   await saveScreenshot(page, "partial-incident");
 }
 
-async function checkRestoreAfterFieldCheck(page: Page, standIn: StandIn, context: TestContext) {
+async function checkRestoreAfterFieldCheck(page: Page, standIn: StandIn) {
   standIn.runCommand("start", "Turbine", "10");
   await selectPage(page, "Restore");
   await expectText(page.getByLabel("Event log complete"), "Field check needed at Baía.");
@@ -61,16 +61,7 @@ async function checkRestoreAfterFieldCheck(page: Page, standIn: StandIn, context
   }
   await saveScreenshot(page, "field-check-needed");
   await confirmCommand(page, "Record check");
-  try {
-    await expect.poll(() => page.getByText("✓ Met").count(), { timeout: 60_000 }).toBe(5);
-  } catch (error) {
-    // Expected failure (README, known issues): intermittently, one interlock stays unmet.
-    if ((await page.getByText("✓ Met").count()) === 4) {
-      console.warn(await page.locator("body").innerText());
-      context.skip();
-    }
-    throw error;
-  }
+  await expect.poll(() => page.getByText("✓ Met").count(), { timeout: 60_000 }).toBe(5);
 
   // Mill1 has the lowest price, so only its protection can put it first.
   const openFeeders = getPanel(page, "2. Review the open feeders");
@@ -139,7 +130,7 @@ async function checkBlackoutReport(page: Page, standIn: StandIn) {
 test(
   "marks unknown figures through a substation's isolation, a failed disk and a blackout",
   { timeout: 300_000 },
-  async (context) => {
+  async () => {
     const page = await openPage();
     const standIn = await startStandIn(writeSmallIsland);
     await expect.poll(() => readStatus(standIn).steady_duration_s).toBeGreaterThan(3);
@@ -153,7 +144,7 @@ test(
     await expectText(getGroup(page, "Relays armed"), "48 of 48");
     await checkNumberFields(page);
     await checkPartialIncident(page, standIn);
-    await checkRestoreAfterFieldCheck(page, standIn, context);
+    await checkRestoreAfterFieldCheck(page, standIn);
     standIn.runCommand("shed", "2");
     await expect.poll(() => JSON.stringify(standIn.runCommand("log"))).toContain("Baía");
     await checkRecords(page);

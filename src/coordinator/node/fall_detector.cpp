@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "common/core/steady_monitor.hpp"
+#include "coordinator/switching/interlocks.hpp"
 
 namespace zomara {
 namespace {
@@ -19,13 +21,56 @@ constexpr Duration max_swing_period = 16s;
 /// It covers the fall after a restore step, and the delay until that step is read.
 constexpr Duration fall_retention = 4s;
 
+/// A swing that hides a loss reaches its next minimum within this time of a decrease of the slope.
+constexpr Duration max_minimum_delay = 4s;
+
+/// The cycles of an oscillation differ in depth by less than this factor.
+constexpr double max_cycle_depth_ratio = 1.5;
+/// The first cycle starts from rest, so it has about half of the depth of the next.
+constexpr double min_first_cycle_ratio = 0.45;
+
 }  // namespace
+
+std::optional<FrequencyFall> FallDetector::TroughTracker::add_sample(const FrequencyFall& sample,
+                                                                     double difference_share,
+                                                                     double threshold_share) {
+  if (difference_share < -threshold_share / 2) {
+    if (!current_ || -difference_share > current_->depth_share) {
+      current_ = {-difference_share, sample};
+    }
+    return std::nullopt;
+  }
+  const std::optional<Trough> trough = std::exchange(current_, std::nullopt);
+  if (!trough) {
+    return std::nullopt;
+  }
+  std::erase_if(earlier_, [&](const Trough& earlier) {
+    return trough->deepest_sample.time - earlier.deepest_sample.time > 2 * max_swing_period;
+  });
+  const auto count_troughs = [&](double min_ratio) {
+    return std::ranges::count_if(earlier_, [&](const Trough& earlier) {
+      const double ratio = earlier.depth_share / trough->depth_share;
+      return ratio > min_ratio && ratio < max_cycle_depth_ratio;
+    });
+  };
+  const bool is_recurring =
+      count_troughs(1 / max_cycle_depth_ratio) >= 1 && count_troughs(min_first_cycle_ratio) >= 2;
+  // A decaying oscillation leaves room for a loss within the range of its first swing.
+  const bool is_decaying = std::ranges::any_of(earlier_, [&](const Trough& earlier) {
+    return !earlier.is_recurring && earlier.depth_share > trough->depth_share + threshold_share &&
+           trough->deepest_sample.time - earlier.deepest_sample.time <= max_swing_period;
+  });
+  earlier_.emplace_back(*trough).is_recurring = is_recurring;
+  const bool is_fall = trough->depth_share > threshold_share && (!is_recurring || is_decaying);
+  return is_fall ? std::optional(trough->deepest_sample) : std::nullopt;
+}
 
 void FallDetector::add_sample(GridTime time, double frequency_hz) {
   if (history_.empty() || time - time_ > SteadyMonitor::max_sample_gap) {
     history_.clear();
     time_ = time - sample_period;
-    add_fall(std::numeric_limits<double>::infinity());  // Any fall can have passed unobserved.
+    // Any fall can have passed unobserved.
+    add_fall({time_, std::numeric_limits<double>::infinity()});
   }
   while (time_ + sample_period < time) {
     append_sample(history_.back()[0]);
@@ -39,14 +84,27 @@ void FallDetector::append_sample(double frequency_share) {
       history_.empty() ? Differences{frequency_share}
                        : history_[history_.size() - std::min(history_.size(), window_sample_count)];
   const double change = frequency_share - earlier[0];
-  history_.push_back({frequency_share, change, change - earlier[1]});
+  const double second_difference = change - earlier[1];
+  history_.push_back({frequency_share, change, second_difference});
   if (std::ssize(history_) > max_swing_period / sample_period) {
     history_.pop_front();
   }
   const bool is_falling = change < -min_fall_share;
   const bool is_oscillating = time_ - std::min(last_rise_, last_swing_) <= max_swing_period;
-  if ((is_falling && !is_oscillating) || is_below_earlier_swings()) {
-    add_fall(-change / to_seconds(difference_window));
+  last_slope_decrease_ = second_difference < -min_fall_share / 2 ? time_ : last_slope_decrease_;
+  // A slow and smooth decline hides no loss, even if it reaches a new minimum.
+  const bool may_hide_loss = is_falling || time_ - last_slope_decrease_ <= max_minimum_delay;
+  const FrequencyFall sample{time_, -change / to_seconds(difference_window)};
+  if ((is_falling && !is_oscillating) || (may_hide_loss && is_below_earlier_swings())) {
+    add_fall(sample);
+  }
+  // After a larger swing that does not recur, a loss stays within the range of `history_`.
+  for (const std::optional<FrequencyFall>& fall :
+       {first_difference_troughs_.add_sample(sample, change, min_fall_share),
+        second_difference_troughs_.add_sample(sample, second_difference, min_fall_share * 2 / 3)}) {
+    if (fall) {
+      add_fall(*fall);
+    }
   }
   last_swing_ = is_falling ? time_ : last_swing_;
   last_rise_ = change > min_fall_share ? time_ : last_rise_;
@@ -67,15 +125,22 @@ bool FallDetector::is_below_earlier_swings() const {
   return false;
 }
 
-void FallDetector::add_fall(double rate_per_s) {
-  std::erase_if(falls_,
-                [&](const FrequencyFall& fall) { return time_ - fall.time > fall_retention; });
-  falls_.push_back({time_, rate_per_s});
+void FallDetector::add_fall(const FrequencyFall& fall) {
+  if (!falls_.empty() && fall.time <= falls_.back().time) {
+    return;
+  }
+  std::erase_if(falls_, [&](const FrequencyFall& earlier) {
+    return fall.time - earlier.time > fall_retention;
+  });
+  falls_.push_back(fall);
+  std::erase_if(fall_times_, [&](GridTime time) { return fall.time - time > steady_hold_time; });
+  fall_times_.push_back(fall.time);
 }
 
 void FallDetector::describe_falls(SwitchingContext& context) const {
   context.last_fall = falls_.empty() ? GridTime() : falls_.back().time;
   context.recent_falls = falls_;
+  context.fall_times = fall_times_;
   context.last_swing = last_swing_;
 }
 

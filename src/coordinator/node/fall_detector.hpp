@@ -2,6 +2,8 @@
 
 #include <array>
 #include <deque>
+#include <optional>
+#include <vector>
 
 #include "coordinator/switching/context.hpp"
 
@@ -24,16 +26,40 @@ class FallDetector {
   /// loss lowers at least one of them below an oscillation's range, whatever the phase and period.
   using Differences = std::array<double, 3>;
 
+  /// An interval in which one of the differences is below minus half of its threshold.
+  struct Trough {
+    double depth_share = 0;
+    FrequencyFall deepest_sample;
+    bool is_recurring = false;
+  };
+
+  /// Finds the troughs of one difference that are not cycles of an oscillation.
+  class TroughTracker {
+   public:
+    /// Returns the deepest sample of a trough that has just ended, if that is deeper than
+    /// `threshold_share` and does not repeat two recent troughs.
+    std::optional<FrequencyFall> add_sample(const FrequencyFall& sample, double difference_share,
+                                            double threshold_share);
+
+   private:
+    std::optional<Trough> current_;
+    std::deque<Trough> earlier_;
+  };
+
   void append_sample(double frequency_share);
   bool is_below_earlier_swings() const;
-  void add_fall(double rate_per_s);
+  void add_fall(const FrequencyFall& fall);
 
   double nominal_hz_;
   GridTime time_;
   std::deque<Differences> history_;  ///< One for each sample until `time_`.
   GridTime last_rise_;
   GridTime last_swing_;
+  GridTime last_slope_decrease_;  ///< By half of `min_fall_rate_per_s` within half a second.
+  TroughTracker first_difference_troughs_;
+  TroughTracker second_difference_troughs_;
   std::vector<FrequencyFall> falls_;
+  std::vector<GridTime> fall_times_;
 };
 
 }  // namespace zomara

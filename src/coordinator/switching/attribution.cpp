@@ -136,12 +136,13 @@ void attribute_openings(const wire::SwitchingState& state, SwitchingContext& con
   }
   context.last_automatic_opening = find_last_automatic_opening(order_times, context);
   // An opening that only a field check found may have been a cut-off relay's shed for the last
-  // fall.
+  // fall before that check.
   for (const FeederId feeder : list_unconfirmed_openings(context, state)) {
     const GridTime check_time = find_field_check_time(state, (*context.grid)[feeder].substation);
-    if (context[feeder].read_time < context.last_fall && context.last_fall < check_time) {
+    const auto later_fall = std::ranges::lower_bound(context.fall_times, check_time);
+    if (later_fall != context.fall_times.begin() && context[feeder].read_time < later_fall[-1]) {
       context.last_automatic_opening =
-          std::max(context.last_automatic_opening, std::optional(context.last_fall));
+          std::max(context.last_automatic_opening, std::optional(later_fall[-1]));
     }
   }
   attribute_to_cuts(order_times, context);

@@ -72,9 +72,10 @@ struct SwitchingContext {
   bool is_store_rolled_back = false;  ///< And no operator has acknowledged that.
   std::string loss_mark;              ///< Changes with each accepted loss of stored writes.
   /// When frequency last fell faster than `min_fall_rate_per_s`, or was unobserved. In an
-  /// oscillation, only a departure from the earlier swings counts.
+  /// oscillation, only a departure from its recurring swings counts.
   GridTime last_fall;
   std::vector<FrequencyFall> recent_falls;  ///< Such samples, from 4 s before `last_fall`.
+  std::vector<GridTime> fall_times;         ///< Ascending, from 30 s before `last_fall`.
   GridTime last_swing;                      ///< The newest fall, also of a recurring swing.
 
   const SwitchingFeeder& operator[](FeederId id) const { return feeders[to_index(id)]; }

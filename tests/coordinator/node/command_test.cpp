@@ -1,3 +1,6 @@
+#include <array>
+#include <cmath>
+
 #include "coordinator/node/armed_cluster.hpp"
 #include "coordinator/node/capacity.hpp"
 #include "coordinator/state/replica.hpp"
@@ -227,6 +230,60 @@ TEST_F(Commands, RestoreWaitsThirtySecondsAfterAFallWhoseOpeningsAFieldCheckFoun
   execute_command(FieldCheckCommand{SubstationId{2}});
   EXPECT_EQ(request_restore(), "frequency_not_steady");
   run_for(16s);
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, SecondFallKeepsTheWaitForOpeningsThatAFieldCheckFound) {
+  shed_feeder_and_wait(35s);
+  feeders[6].is_read = false;  // Reachable feeders rank before it, so no fall voids its check.
+  run_for(3s);
+  frequency_hz = 49.9;
+  run_for(6s);
+  execute_command(FieldCheckCommand{SubstationId{1}, {FeederId{6}}});
+  run_for(1s);
+  frequency_hz = 49.82;
+  run_for(21s);
+  EXPECT_EQ(request_restore(), "frequency_not_steady");
+  run_for(3s);
+  EXPECT_EQ(request_restore(), "");
+}
+
+TEST_F(Commands, SmallerFallSoonAfterALargerOneVoidsAFieldCheck) {
+  const auto run_fall = [&](double minimum_hz) {
+    frequency_hz = minimum_hz;
+    run_for(1s);
+    frequency_hz = 50;
+    run_for(4s);
+  };
+  shed_feeder_and_wait(35s);
+  feeders[4].is_read = feeders[8].is_read = false;
+  run_for(3s);
+  run_fall(49.85);
+  execute_command(FieldCheckCommand{SubstationId{1}});
+  execute_command(FieldCheckCommand{SubstationId{2}});
+  run_fall(49.95);
+  EXPECT_EQ(request_restore(), "log_incomplete");
+}
+
+TEST_F(Commands, FieldCheckRemainsValidWhileFrequencySettlesAfterAShed) {
+  // Measured on the small island, each second from 1 s after a trip until the third minimum.
+  constexpr std::array offsets_hz{-0.146, 0.153, 0.353, 0.364, 0.306, 0.233, 0.145, 0.093,
+                                  0.097,  0.140, 0.173, 0.175, 0.136, 0.078, 0.044, 0.060,
+                                  0.092,  0.123, 0.129, 0.110, 0.070, 0.033, 0.021};
+  constexpr std::size_t check_index = 18;
+  feeders[4].is_read = feeders[8].is_read = false;
+  shed_feeder_and_wait(3s);
+  for (std::size_t index = 0; index + 1 < offsets_hz.size(); ++index) {
+    if (index == check_index) {
+      execute_command(FieldCheckCommand{SubstationId{1}});
+      execute_command(FieldCheckCommand{SubstationId{2}});
+    }
+    for (int tenth = 0; tenth < 10; ++tenth) {
+      frequency_hz = 50 + std::lerp(offsets_hz[index], offsets_hz[index + 1], tenth / 10.0);
+      run_for(100ms);
+    }
+  }
+  run_for(30s);
   EXPECT_EQ(request_restore(), "");
 }
 
