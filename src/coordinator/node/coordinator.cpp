@@ -209,7 +209,7 @@ void Coordinator::handle_store_response(Now now, const StoreResponse& response,
                                         CoordinatorOutput& output) {
   Observations& node = implementation_->node;
   const ReplicaEvent event = node.replica.handle_response(now, response);
-  node.follow_store(output.log_lines);
+  node.follow_store(now.grid, output.log_lines);
   const bool is_rolled_back =
       node.replica.is_synchronized(now) && node.get_state().is_rolled_back();
   if (!std::exchange(implementation_->was_rolled_back, is_rolled_back) && is_rolled_back) {

@@ -198,9 +198,12 @@ bool Observations::add_shadow_trip(GridTime now, const wire::LogRecord& record) 
   return is_valid;
 }
 
-void Observations::follow_store(std::vector<std::string>& log_lines) {
+void Observations::follow_store(GridTime now, std::vector<std::string>& log_lines) {
   const CommittedState& state = get_state();
   if (!state.tables.rows.empty()) {
+    if (!std::exchange(has_read_tables_, true)) {
+      units.adopt_history(now, state.tables.rows, fleet.sum_measured_load_mw(now));
+    }
     units.adopt_table(state.tables.rows.back());
   }
   parse_switching();

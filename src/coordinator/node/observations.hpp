@@ -47,7 +47,7 @@ struct Observations {
   }
 
   /// Call after each store response.
-  void follow_store(std::vector<std::string>& log_lines);
+  void follow_store(GridTime now, std::vector<std::string>& log_lines);
   void advance_time(Now now, CoordinatorOutput& output);
   /// Call before a table is planned from `fleet`.
   void validate_loads(GridTime now);
@@ -94,6 +94,7 @@ struct Observations {
   std::string switching_bytes_;
   std::string switching_error_;
   std::string logged_error_;
+  bool has_read_tables_ = false;
   std::uint32_t logged_trip_count_ = 0;
 };
 

@@ -254,6 +254,21 @@ void UnitTracker::adopt_table(const stored::TableRows& table) {
     state_ = read_unit_state(table);
     unloading_times_.clear();
     state_.output_mw.resize(grid_->units.size());
+    record_load(header.load_mw());
+  }
+}
+
+void UnitTracker::adopt_history(GridTime now, const std::deque<stored::TableRows>& tables,
+                                double load_mw) {
+  UnitTracker history(*grid_);
+  for (const stored::TableRows& table : tables) {
+    history.adopt_table(table);
+  }
+  if (!samples_.empty() && history.contradicts_load(now, samples_.front(), load_mw)) {
+    *this = UnitTracker(*grid_);
+  }
+  if (unmetered_mw_.empty()) {
+    unmetered_mw_ = history.unmetered_mw_;
   }
 }
 

@@ -60,6 +60,10 @@ class UnitTracker {
   /// Takes the units of `table` if they are newer, so a restarted node needs no telemetry to lead.
   void adopt_table(const stored::TableRows& table);
 
+  /// Call once, before `adopt_table`, with the first `tables` that a node reads. They supply the
+  /// history for `contradicts_load`. Earlier scans are discarded if the newest contradicts it.
+  void adopt_history(GridTime now, const std::deque<stored::TableRows>& tables, double load_mw);
+
   const UnitState& get_state() const { return state_; }
   /// Returns the age up to which the state is current. It follows the scans' period and delay.
   Duration get_max_age() const { return std::min(get_scan_timeout(), max_telemetry_age); }

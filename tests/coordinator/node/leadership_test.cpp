@@ -218,6 +218,35 @@ TEST_F(Leadership, RetiredFeederKeepsItsLogAndIsDisarmedWithoutAnAlarm) {
   }
 }
 
+TEST_F(Leadership, RetiredFeederHasNoEstimatedLoad) {
+  grid.feeders[0].is_retired = true;
+  grid.feeders[0].is_sheddable = feeders[0].is_reporting = feeders[0].is_read = false;
+  restart_all_nodes();
+  run_for(40s);
+  EXPECT_EQ(rows[0].load_mw(), 0);
+  EXPECT_EQ(header.load_mw(), 110);
+}
+
+TEST_F(Leadership, RestartedCoordinatorIgnoresAScanThatCannotSupplyTheMeasuredLoad) {
+  for (const StoreLink link : {StoreLink::connected, StoreLink::loses_responses}) {
+    SCOPED_TRACE(static_cast<int>(link));
+    const double expected_mw_s = header.kinetic_energy_mw_s();
+    has_telemetry = false;
+    restart_all_nodes();
+    set_store_links(link);
+    run_for(2s);
+    has_telemetry = true;
+    const std::vector<double> true_output_mw = std::exchange(unit_output_mw, {40, 0, 0, 0, 0});
+    run_for(2s);
+    set_store_links(StoreLink::connected);
+    run_until_table();
+    run_for(2s);
+    EXPECT_EQ(header.kinetic_energy_mw_s(), expected_mw_s);
+    unit_output_mw = true_output_mw;
+    run_for(10s);
+  }
+}
+
 TEST_F(Leadership, FollowsAStoreRestoredFromABackup) {
   const MemoryStore backup = store;
   deliver_records({open_breaker(0)});
