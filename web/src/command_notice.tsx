@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { type ApiClient, RequestError } from "./api/client";
 import type { Schemas } from "./api/types";
 import { NameList } from "./components/name_list";
@@ -18,6 +18,8 @@ export interface SentCommand extends PendingCommand {
   noticeId?: string;
   /** An earlier page sent it. It is sent again only on Retry. */
   isRestored?: boolean;
+  /** An earlier submission had the same `requestId`. */
+  isRepeated?: boolean;
 }
 
 interface Outcome {
@@ -40,10 +42,15 @@ function decodeOutcome({ accepted, message, feeders }: Schemas["CommandOutcome"]
 async function executeCommand(
   client: ApiClient,
   { path, body, requestId, issuedS }: PendingCommand,
+  isRepeated: boolean,
 ): Promise<Outcome> {
   try {
     return decodeOutcome(
-      await client.sendCommand(path, { ...body, request_id: requestId, issued_s: issuedS }),
+      await client.sendCommand(
+        path,
+        { ...body, request_id: requestId, issued_s: issuedS },
+        isRepeated,
+      ),
     );
   } catch (error) {
     // After status 401, an earlier attempt may have been accepted before the token was revoked.
@@ -85,8 +92,10 @@ export function CommandNotice({
       ? makeUnknownOutcome("No answer arrived before this page loaded.")
       : undefined,
   );
+  const isRepeated = useRef(command.isRepeated ?? false);
   useEffect(() => {
-    if (!outcome) return void executeCommand(client, command).then(setOutcome);
+    if (!outcome) return void executeCommand(client, command, isRepeated.current).then(setOutcome);
+    isRepeated.current = true;
     command.onOutcome?.();
     if (outcome.state !== "Outcome unknown") removePendingCommand(account, command);
     if (outcome.state !== "Accepted") return;

@@ -71,7 +71,8 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
         requestId: noticeId,
         issuedS: client.getSampleTime(),
       };
-      const sent = { ...command, body, requestId, issuedS, noticeId };
+      const isRepeated = requestId !== noticeId;
+      const sent = { ...command, body, requestId, issuedS, noticeId, isRepeated };
       setCommands((previous) => [
         sent,
         ...previous.filter((other) => other.requestId !== requestId),

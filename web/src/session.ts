@@ -31,7 +31,7 @@ export async function openSession(token: string): Promise<Session> {
   const initialStatus = addViewTime(await client.readStatus());
   const grid = await client.readJson<Grid>("/grid", { feeder_limit: 0 });
   sessionStorage.setItem("token", token);
-  sessionStorage.setItem("coordinator_urls", JSON.stringify(initialStatus.status.coordinator_urls));
+  saveCoordinatorUrls(initialStatus.status.coordinator_urls);
   return {
     client,
     account: initialStatus.status.account,
@@ -39,6 +39,12 @@ export async function openSession(token: string): Promise<Session> {
     grid,
     initialStatus,
   };
+}
+
+export function saveCoordinatorUrls(urls: string[]) {
+  const text = JSON.stringify(urls);
+  if (text !== sessionStorage.getItem("coordinator_urls"))
+    sessionStorage.setItem("coordinator_urls", text);
 }
 
 export function loadToken() {

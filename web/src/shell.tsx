@@ -13,7 +13,7 @@ import { TablePage } from "./pages/table";
 import { DataAge, StaleBanner } from "./panels/data_age";
 import { ShadowBanner, Summary } from "./panels/summary";
 import { usePoll } from "./polling";
-import { StatusContext, useSession } from "./session";
+import { saveCoordinatorUrls, StatusContext, useSession, useStatus } from "./session";
 import { addViewTime, type TimedStatus } from "./time";
 
 const STATUS_PERIOD_MS = 200;
@@ -48,6 +48,19 @@ function useRoute() {
   }, [fragment]);
 }
 
+/** The page's Content-Security-Policy permits only the coordinators of the time when it loaded. */
+function ReloadBanner() {
+  const initialUrls = useSession().initialStatus.status.coordinator_urls;
+  const addedUrls = useStatus().status.coordinator_urls.filter((url) => !initialUrls.includes(url));
+  if (addedUrls.length === 0) return null;
+  return (
+    <div class="reload-banner advisory">
+      The coordinators have changed. Reload this page so that it can fail over to{" "}
+      {addedUrls.join(", ")}.
+    </div>
+  );
+}
+
 export function Shell({ onSignOut }: { onSignOut: () => void }) {
   const { client, account, initialStatus } = useSession();
   const route = useRoute();
@@ -58,6 +71,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
   useEffect(() => {
     if (error instanceof RequestError && error.status === 401) onSignOut();
   }, [error, onSignOut]);
+  useEffect(() => saveCoordinatorUrls(data.status.coordinator_urls), [data]);
 
   return (
     <StatusContext.Provider value={data}>
@@ -78,6 +92,7 @@ export function Shell({ onSignOut }: { onSignOut: () => void }) {
           <button onClick={onSignOut}>Sign out</button>
         </div>
         <StaleBanner error={error} />
+        <ReloadBanner />
         <ShadowBanner />
         <Summary />
       </header>

@@ -77,6 +77,24 @@ test("sends a resubmitted shed with the request_id of the one whose outcome is u
   await expect.poll(countRequestIds).toBe(2);
 });
 
+test.each(["Retry", "resubmission"])(
+  "keeps an outcome unknown if its %s gets status 403",
+  async (repetition) => {
+    const { cluster, page } = await openMockedConsole();
+    cluster.shouldDropCommandResponses = true;
+    await selectPage(page, "Restore");
+    await confirmCommand(page, "Restore");
+    await expect.poll(() => cluster.commands.length).toBeGreaterThan(0);
+    await page.reload();
+    await expectNotice(page, "Outcome unknown");
+    cluster.shouldForbidCommands = true;
+    await (repetition === "Retry" ? clickButton(page, "Retry") : confirmCommand(page, "Restore"));
+    await expectNotice(page, "forbidden");
+    await expectNotice(page, "Outcome unknown");
+    expect(await page.evaluate(() => localStorage.length)).toBe(1);
+  },
+);
+
 test("does not reuse the request_id of another tab's command", async () => {
   const { cluster, page } = await openMockedConsole();
   await selectPage(page, "Restore");

@@ -20,6 +20,7 @@ export class MockCluster {
   fleet: Partial<Status["fleet"]> = {};
   status: Partial<Status> = {};
   shouldDropCommandResponses = false;
+  shouldForbidCommands = false;
   readonly unavailablePaths = new Set<string>();
   /** Response bodies by path, which take precedence over the generated ones. */
   readonly responses = new Map<string, object>();
@@ -56,6 +57,7 @@ export class MockCluster {
         json: this.responses.get(path) ?? this.makeResponse(path, url.searchParams),
       });
     }
+    if (this.shouldForbidCommands) return sendError(403, "forbidden");
     if (index !== 1) return sendError(503, "not_leader");
     this.commands.push({ path, ...request.postDataJSON() });
     if (this.shouldDropCommandResponses) return route.abort();

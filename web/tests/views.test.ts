@@ -17,6 +17,20 @@ test("keeps the session across a reload, until sign-out", async () => {
   expect(await page.getByLabel("token").inputValue()).toBe("");
 });
 
+test("saves changed coordinator URLs, and requests a reload for an added one", async () => {
+  const { cluster, page } = await openMockedConsole();
+  await expectText(page.getByRole("banner"), "Ana (operator)");
+  const coordinatorUrls = [0, 1, 3].map((index) => `https://coordinator-${index}.test`);
+  cluster.status = { coordinator_urls: coordinatorUrls };
+  await expect
+    .poll(() => page.evaluate(() => sessionStorage.getItem("coordinator_urls")))
+    .toBe(JSON.stringify(coordinatorUrls));
+  await expectText(page.getByRole("banner"), /Reload .* https:\/\/coordinator-3\.test/);
+  await page.reload();
+  await expectText(page.getByRole("banner"), "Ana (operator)");
+  expect(await page.getByRole("banner").innerText()).not.toContain("Reload");
+});
+
 test("uses no colour for a normal 60 Hz grid, and marks an uncovered unit", async () => {
   const { cluster, page } = await openMockedConsole();
   await expectText(getPanel(page, "Are we covered?"), "Yes, for the trip of any online unit");

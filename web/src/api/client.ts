@@ -111,10 +111,13 @@ export class ApiClient {
     });
   }
 
-  /** Retries with the same `request_id`. After any error but `RequestError`, the outcome is unknown. */
-  async sendCommand(path: string, body: Schemas["Command"]) {
+  /**
+   * Retries with the same `request_id`. After any error but `RequestError`, the outcome is unknown.
+   * `isRepeated` is true if an earlier call with that `request_id` had an unknown outcome.
+   */
+  async sendCommand(path: string, body: Schemas["Command"], isRepeated = false) {
     const deadlineMs = performance.now() + COMMAND_TIMEOUT_MS;
-    let isUnanswered = false;
+    let isUnanswered = isRepeated;
     for (;;) {
       try {
         return await this.sendWithFailover({
