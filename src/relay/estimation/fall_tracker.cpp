@@ -58,6 +58,25 @@ bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const Fall
                         loss.onset_index + signature_length - 1));
 }
 
+/// Whether samples are missing near `onset`, and frequency has been constant since. A loss and its
+/// shed would leave a swing, whereas a change of the measurement's source leaves only a step.
+bool is_step_across_gap(const Trace& trace, SampleIndex onset, int jump_count) {
+  SampleIndex gap_index = std::min(onset + signature_length, trace.get_newest_index());
+  while (trace.get_point(gap_index).is_valid()) {
+    if (--gap_index < onset - signature_length) {
+      return false;
+    }
+  }
+  double low_hz = std::nan("");
+  double high_hz = low_hz;
+  for (SampleIndex last = trace.get_newest_index(); last > gap_index + 2 * jump_count; --last) {
+    const double level_hz = measure_level_hz(trace, last, jump_count);
+    low_hz = std::fmin(low_hz, level_hz);
+    high_hz = std::fmax(high_hz, level_hz);
+  }
+  return high_hz - low_hz < min_fall_hz;
+}
+
 /// Whether `signature` has named a unit in the swing of an earlier event, which spoils a longer
 /// fit.
 bool is_trip_in_swing(const LossPosterior& signature, SampleIndex onset, const Trace& trace,
@@ -122,6 +141,7 @@ bool is_confirmed(const IdentifiedLoss& loss, const LossIdentifier& identifier,
                                      measure_trough_hz(trace, before, jump_count));
   if (!(trough_hz < -schedule.low_fall_hz) &&
       (is_rejected_jump(loss, trace, evidence, jump_count) ||
+       is_step_across_gap(trace, loss.onset_index, jump_count) ||
        (error_ratio > smooth_error_ratio && !has_jump(loss, trace) &&
         trace.get_point(loss.onset_index).is_valid()))) {
     return false;

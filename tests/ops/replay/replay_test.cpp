@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/core/random.hpp"
@@ -86,23 +85,29 @@ TEST(RelayReplay, RunsNamedFeederAtItsOwnRank) {
   EXPECT_INPUT_ERROR(RelayReplay(grid, {.feeder_name = "F999"}), "feeder is named \"F999\"");
 }
 
-TEST(KnownIssueRelayReplay, StaysClosedOnAStepOfFrequencyAcrossAShortGap) {
+TEST(RelayReplay, StaysClosedOnAStepOfFrequencyAcrossAShortGap) {
   const RelayReplay replay(load_grid(ZOMARA_SOURCE_DIRECTORY "/examples/small-island"));
-  // Frequency steps from 50.045 to 50 Hz, and voltage by 1%. Both then stay level.
-  const auto has_opened = [&](double gap_s) {
+  // Frequency steps down to 50 Hz, and voltage by `step_pu`. Both then stay constant.
+  const auto has_opened = [&](double gap_s, double step_hz, double step_pu) {
     Random random(1);
     Recording recording;
     for (int index = 0; index < 500; ++index) {
       const bool is_after = index >= 250;
-      const double frequency_hz = (is_after ? 50 : 50.045) + 0.001 * random.draw_normal();
-      const double voltage_pu = (is_after ? 0.99 : 1) + 0.0005 * random.draw_normal();
+      const double frequency_hz = 50 + (is_after ? 0 : step_hz) + 0.001 * random.draw_normal();
+      const double voltage_pu = 1 - (is_after ? step_pu : 0) + 0.0005 * random.draw_normal();
       recording.push_back({0.02 * index + (is_after ? gap_s : 0), frequency_hz, voltage_pu});
     }
     return replay.find_opening_time_s(recording).has_value();
   };
-  EXPECT_FALSE(has_opened(0));
-  EXPECT_FALSE(has_opened(4));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_opened(0.1)), "has_opened(0.1)");
+  EXPECT_FALSE(has_opened(0, 0.045, 0.01));
+  for (const double gap_s : {0.02, 0.04, 0.06, 0.1, 0.14, 0.2, 0.4, 4.0}) {
+    for (const double step_hz : {0.035, 0.045, 0.1, 0.18}) {
+      for (const double step_pu : {0.0, 0.01, 0.03}) {
+        EXPECT_FALSE(has_opened(gap_s, step_hz, step_pu))
+            << "gap_s " << gap_s << ", step_hz " << step_hz << ", step_pu " << step_pu;
+      }
+    }
+  }
 }
 
 TEST(RelayReplay, StaysClosedOnSags) {
