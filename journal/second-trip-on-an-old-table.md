@@ -48,5 +48,25 @@ for concluding that the network is down opened relays beyond a working fleet's a
 
 **Tests.** Scenarios `blackout-neighbour-trips-next`, which was a known failure, and `blackout-largest-trip-comes-second`.
 
-**Open.** The second trip is shed at the edge of the tolerance. Real processes shed 111 to 112% in three runs, against 109 to 110% in two runs before
-the [smaller top-ups](top-ups-with-no-network.md) and the changes beside them. Which change did that is not traced. Known failure: `blackout-second-trip-is-oversized`.
+## The first step was too large
+
+Real processes shed 111 to 112% of G03 after G01, and 12 of 21 noise seeds over-shed in the harness.
+
+**Causes.** No top-up took part, so the [smaller top-ups](top-ups-with-no-network.md) only moved a marginal result.
+
+- Sizes from the model of the earlier grid were a tenth too large. The ratio of 85% for that error applied only to a slow loss. An urgent one got 107%, although frequency stayed above 49.5 Hz.
+- The fit at the deadline raised the amount if it was 15% larger, so relays acted on the larger of two rough sizes.
+
+**Fix.** After an earlier incident, the ratio rises from 85 to 107% between 1.3 and 2.3 times the urgent RoCoF, net of any surplus. A size from telemetry keeps 107%.
+A later size must be 35% larger. Five real runs of five then shed 96 to 100%.
+
+| Harness, two losses 10 to 22 s apart | Broken | Over-shed | Under-shed | Under 48.8 Hz |
+|---|---|---|---|---|
+| G03 after G01, 21 noise seeds | 12 to 2 | 12 to 2 | 0 | 0 |
+| 170 further pairs | 33 to 30 | 14 to 8 | 11 to 12 | 6 to 7 |
+
+**Cost.** The second nadir is 0.03 Hz lower on average. If the largest unit trips second, buses that undersize it shed less: one such run fell to 48.78 Hz.
+
+**Failed attempts.** The larger threshold alone left 9 of 14 over-sheds. The ratio by the upper quartile left 3 of 14.
+
+**Test.** Scenario `blackout-second-trip-is-not-oversized`, which was a known failure.

@@ -150,13 +150,19 @@ struct Protection::Implementation {
       output.vote = std::move(message);
     }
     standalone.read_sample(identifier.get_trace(), history);
+    decide_alone(now, sample, output);
+  }
+
+  /// `sample` is either in the trace, or blocked by a voltage collapse.
+  void decide_alone(Now now, const Sample& sample, ProtectionOutput& output) {
     // A relay with a backlog reads its old samples before the summary that is waiting.
     const RelayTable& table = tables.get_latched();
     if ((is_connected(sample.time) && !is_round_overdue) || !table.is_fresh(now.monotonic)) {
       return;
     }
     const auto position = table.find_active_position(now.monotonic, sample.time);
-    if (position && !has_incident()) {
+    const bool is_blocked = quality == SampleQuality::blocked;
+    if (position && !has_incident() && !is_blocked) {
       load_ratio = compute_load_ratio(load_mw, position->load_mw);
     }
     const StandaloneInputs inputs{
@@ -167,7 +173,9 @@ struct Protection::Implementation {
         tables.get_shed_amount_mw(),
         load_ratio,
         tables.get_opened_mw()};
-    if (const std::optional<ShedStep> step = standalone.evaluate_rules(identifier, inputs)) {
+    if (const std::optional<ShedStep> step =
+            is_blocked ? standalone.size_voltage_collapse(identifier, inputs)
+                       : standalone.evaluate_rules(identifier, inputs)) {
       apply_step(now, *step, output);
     }
   }
@@ -412,6 +420,8 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
   state.quality = state.supervisor.classify_sample(sample);
   if (state.quality != SampleQuality::blocked && state.scheme == Scheme::adaptive) {
     state.apply_adaptive_scheme(now, sample, output);
+  } else if (state.supervisor.has_voltage_collapse() && state.scheme == Scheme::adaptive) {
+    state.decide_alone(now, sample, output);
   }
   if (state.quality == SampleQuality::valid && state.scheme == Scheme::local_rocof) {
     state.apply_rocof_scheme(now, sample, output);

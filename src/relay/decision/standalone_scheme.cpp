@@ -40,11 +40,17 @@ constexpr double slow_loss_ratio = 1;
 /// its sizes can be a quarter too large.
 constexpr double changed_grid_ratio = 0.85;
 
+/// From this multiple of the urgent RoCoF to one more, that ratio rises to `blackout_ratio`.
+constexpr double changed_grid_urgency = 1.3;
+
 /// The probability that order is still promised, although the fleet has missed its schedule.
 constexpr double late_fleet_probability = 0.1;
 
 /// What a close fit gains by the time of the first openings.
 constexpr double spoiled_fit_evidence = 0.5 * signature_length;
+
+/// What a close fit gains in the three samples before a voltage collapse blocks the nearest bus.
+constexpr double min_collapse_evidence = 8;
 
 // The risk that an opening in order still causes an over-shed. By the deadline, the fleet may have
 // replaced the relay.
@@ -319,6 +325,27 @@ std::optional<ShedStep> StandaloneScheme::evaluate_rules(LossIdentifier& identif
   return step;
 }
 
+std::optional<ShedStep> StandaloneScheme::size_voltage_collapse(LossIdentifier& identifier,
+                                                                const StandaloneInputs& inputs) {
+  const SampleIndex now = inputs.history.undervoltage_index;
+  const std::optional<IdentifiedLoss> loss = identifier.find_interrupted_loss();
+  if (!loss || now - loss->onset_index >= ShedSchedule::standalone_count ||
+      loss->onset_index < inputs.history.resumption_index + swing_period_count ||
+      loss->onset_index < get_last_shed_index() + signature_length ||
+      loss->posterior.evidence < min_collapse_evidence ||
+      loss->posterior.sum_probability(&LossComponent::is_tabled) < certainty) {
+    return std::nullopt;
+  }
+  identifier.clear_onsets();
+  // The trace cannot show whether others have shed, so the relay stays within their amount.
+  std::optional<ShedStep> step = start_incident(
+      *loss, make_swing_model(identifier, inputs, loss->onset_index), false, identifier, inputs);
+  if (step) {
+    record_shed(now, step->mw);
+  }
+  return step;
+}
+
 /// A relay that was cut off between rounds measures the remainder, as it does for its own losses.
 void StandaloneScheme::adopt_fleet_loss(const LossIdentifier& identifier,
                                         const StandaloneInputs& inputs) {
@@ -438,9 +465,14 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
     const double slow_ratio = was_network_down_ ? changed_grid_ratio : slow_loss_ratio;
     // Once a share has been shed, possibly by a late fleet, the rest leaves time too.
     const bool is_partly_shed = earlier_mw > 0 && !is_network_down();
-    const double ratio = is_partly_shed || quartile_mw < schedule_.urgent_hz_per_s * inertia
-                             ? slow_ratio
-                             : blackout_ratio;
+    const double urgent_mw = schedule_.urgent_hz_per_s * inertia;
+    double weight = quartile_mw < urgent_mw ? 0 : 1;
+    if (was_network_down_) {
+      // Only telemetry, or a net deficit that leaves no time for top-ups, justifies the full ratio.
+      weight = std::clamp((quartile_mw - surplus_mw) / urgent_mw - changed_grid_urgency,
+                          std::min(tabled, 1.0), 1.0);
+    }
+    const double ratio = std::lerp(slow_ratio, blackout_ratio, is_partly_shed ? 0 : weight);
     // Cheaper ranks may not share a fall of this feeder's load, so only top-ups allow for that.
     mw = std::max(mw, (ratio * quartile_mw - get_credit_mw(header)) / load_ratio);
   }
@@ -451,7 +483,9 @@ std::optional<ShedStep> StandaloneScheme::start_incident(const IdentifiedLoss& l
   } else if (incident_) {
     return std::nullopt;
   }
-  const double min_mw = earlier_mw * (is_network_down() ? min_correction_ratio : 1 / certainty);
+  const double correction_ratio =
+      min_correction_ratio / (was_network_down_ ? changed_grid_ratio : 1);
+  const double min_mw = earlier_mw * (is_network_down() ? correction_ratio : 1 / certainty);
   // A fleet that has begun on schedule completes the shed, even if the fall became critical.
   // Only telemetry bounds the top-ups of a relay that assumes otherwise.
   const bool has_fleet_begun = has_shed_in_incident() && !is_network_down() &&

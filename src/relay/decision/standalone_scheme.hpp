@@ -48,6 +48,11 @@ class StandaloneScheme {
   std::optional<ShedStep> evaluate_rules(LossIdentifier& identifier,
                                          const StandaloneInputs& inputs);
 
+  /// Call it while cut off, if a voltage collapse blocks the newest sample. It sizes the loss from
+  /// the samples before the undervoltage.
+  std::optional<ShedStep> size_voltage_collapse(LossIdentifier& identifier,
+                                                const StandaloneInputs& inputs);
+
   /// A round of the fleet has added `mw`, and has reached `absent_mw` further in the table. That is
   /// the load of relays that it does not count, which may open. The scheme records its own steps.
   void record_shed(SampleIndex index, double mw, double absent_mw = 0);

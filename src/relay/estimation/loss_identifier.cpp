@@ -268,6 +268,21 @@ std::optional<IdentifiedLoss> LossIdentifier::find_loss() {
   return std::nullopt;
 }
 
+std::optional<IdentifiedLoss> LossIdentifier::find_interrupted_loss() {
+  std::optional<IdentifiedLoss> loss;
+  for (ScoredOnset& entry : onsets_) {
+    if (get_grid_model() == nullptr ||
+        trace_.get_newest_index() - entry.onset.index >= signature_length) {
+      continue;
+    }
+    if (LossPosterior posterior = score_onset(entry).compute_posterior();
+        posterior.evidence > (loss ? loss->posterior.evidence : 0)) {
+      loss = {entry.onset.index, add_surplus(std::move(posterior), model_->grid)};
+    }
+  }
+  return loss;
+}
+
 bool is_close_fit(const IdentifiedLoss& loss, SampleIndex now) {
   const LossComponent& best = loss.posterior.find_best_component();
   const SampleIndex count =

@@ -29,6 +29,10 @@ class LossIdentifier {
   /// that hides the fall, a whole signature that fits closely is enough.
   std::optional<IdentifiedLoss> find_loss();
 
+  /// Returns the likeliest loss among the onsets of the newest signature length, with no check of
+  /// its fall. It is for a trace that an undervoltage has ended.
+  std::optional<IdentifiedLoss> find_interrupted_loss();
+
   /// Whether frequency is below its level before a recent jump.
   bool has_falling_onset() const;
 

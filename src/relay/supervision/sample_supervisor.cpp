@@ -22,6 +22,14 @@ constexpr int max_reversal_count = 7;
 constexpr double decay_depth = 0.1;
 constexpr double decay_pu_per_sample = 0.003;
 
+/// An undervoltage is checked at this interval. Two intervals outlast a line fault.
+constexpr int collapse_check_count = 280ms / sample_period;
+
+// Over one interval, a bus without a source falls below the first ratio of its voltage, and one
+// that recovers from a fault rises above the second.
+constexpr double min_collapse_ratio = 0.85;
+constexpr double max_collapse_ratio = 1.05;
+
 constexpr double normal_voltage_gain = to_seconds(sample_period) / 5;
 constexpr int alarm_count = 2s / sample_period;
 
@@ -31,6 +39,7 @@ SampleQuality SampleSupervisor::classify_sample(const Sample& sample) {
   const bool is_possible =
       std::abs(sample.frequency_hz / options_.nominal_hz - 1) < max_deviation_share &&
       sample.voltage_pu >= options_.undervoltage_pu && sample.voltage_pu < max_voltage_pu;
+  has_voltage_collapse_ = detect_voltage_collapse(sample);
   bool is_blocked = !is_possible;
   if (is_possible) {
     previous_hz_ = previous_hz_ == 0 ? sample.frequency_hz : previous_hz_;
@@ -47,6 +56,23 @@ SampleQuality SampleSupervisor::classify_sample(const Sample& sample) {
 }
 
 bool SampleSupervisor::has_alarm() const { return blocked_count_ >= alarm_count; }
+
+bool SampleSupervisor::detect_voltage_collapse(const Sample& sample) {
+  if (!(sample.voltage_pu < options_.undervoltage_pu)) {
+    undervoltage_count_ = 0;
+    checked_pu_ = 0;
+    return false;
+  }
+  undervoltage_count_ = (undervoltage_count_ + 1) % collapse_check_count;
+  if (undervoltage_count_ != 0) {
+    return false;
+  }
+  const double earlier_pu = std::exchange(checked_pu_, sample.voltage_pu);
+  return sample.voltage_pu > min_collapse_ratio * earlier_pu &&
+         sample.voltage_pu < max_collapse_ratio * earlier_pu &&
+         sample.frequency_hz < options_.steady_minimum_hz &&
+         sample.frequency_hz > (1 - max_deviation_share) * options_.nominal_hz;
+}
 
 /// A rounded reading repeats too, but only where it changes by a unit of its last digit.
 bool SampleSupervisor::detect_stuck_reading(const Sample& sample) {

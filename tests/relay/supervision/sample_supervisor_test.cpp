@@ -41,6 +41,26 @@ TEST_F(Supervision, BlocksBelowTheUndervoltageSetting) {
   }
 }
 
+TEST_F(Supervision, DetectsAVoltageCollapseOnlyInAConstantUndervoltageAtALowFrequency) {
+  // Voltage starts at 0.45 pu, and changes by the factor `ratio_per_s` in each second.
+  const auto has_collapse = [&](double duration_s, double frequency_hz, double ratio_per_s) {
+    add_samples(1s, 50, 1);
+    bool is_detected = false;
+    for (Duration age = 0s; age < from_seconds(duration_s); age += sample_period) {
+      EXPECT_EQ(classify_reading(frequency_hz, 0.45 * std::pow(ratio_per_s, to_seconds(age))),
+                blocked);
+      is_detected |= supervisor.has_voltage_collapse();
+    }
+    return is_detected;
+  };
+  EXPECT_TRUE(has_collapse(0.6, 49.7, 0.85));
+  EXPECT_FALSE(has_collapse(0.54, 49.7, 1)) << "a line fault with backup clearing";
+  EXPECT_FALSE(has_collapse(2, 49.9, 1)) << "frequency in the steady band";
+  EXPECT_FALSE(has_collapse(2, 0, 1)) << "no frequency reading";
+  EXPECT_FALSE(has_collapse(2, 49.7, 0.4)) << "a bus without a source";
+  EXPECT_FALSE(has_collapse(1, 49.7, 1.4)) << "recovery from a fault";
+}
+
 TEST_F(Supervision, BlocksAnImpossibleValueAndAcceptsTheNextSample) {
   for (const double value : {std::nan(""), HUGE_VAL, -HUGE_VAL, 0.0, -50.0, 40.0, 60.0, 99999.0}) {
     EXPECT_EQ(classify_reading(value, 1), blocked) << value;
