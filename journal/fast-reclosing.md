@@ -16,5 +16,4 @@
 An independent model tester then showed three entries for one opening that followed a downstream recloser's sequence: any short flow made every
 interruption count. Each short state now explains at most one missed opening. Test: `OpeningAfterADownstreamRecloserCountsOnce`.
 
-**Open.** With no counter, one downstream shot that ends 40 ms before a true opening is logged too. Late contacts make it look like the breaker's own
-reclosing: `KnownIssueBreakerTracker.CountsOneOpeningJustAfterADownstreamReclosing`.
+The remainder is in [opening-after-downstream-reclosing.md](opening-after-downstream-reclosing.md).

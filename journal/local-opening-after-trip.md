@@ -15,7 +15,9 @@
   restored by name.
 - **Not fixable:** In one history the coil opens a healthy breaker after 60 ms. In another the trip circuit is broken, and a protection
   opens the breaker at the same instant. The response, both contacts, the counter and the load are identical. The first is every ordinary shed,
-  which must restore; the second must not. Only a point for the protection's own trip could tell them apart.
+  which must restore; the second must not. Only a point for the protection's own trip could tell them apart, and not even
+  that for a crew's opening. Looking for a fault in the samples cannot either: a crew's opening has none, and a high-impedance earth fault
+  need not change the voltage or MW. A narrower window only moves the instant, since some delay must count as the trip's.
   With no measured load, late contacts of an earlier local opening likewise equal prompt contacts of the trip's.
 - **Tests:** `AutomaticTripExplainsOnlyAnOpeningWithinTheBreakersTimes`, `LateOpeningWithNoMeasuredLoadClosesOnlyByName`, and
   `KnownIssueBreakerTracker.DistinguishesALocalOpeningFromASimultaneousTrip`.

@@ -38,9 +38,10 @@ void CycleReconciler::add_sample(GridTime time, const CurrentMonitor& current,
       current.is_interruption_abrupt() && current.has_pulsed_since(GridTime(), sample_period);
 }
 
-bool CycleReconciler::add_poll(GridTime now, Duration interval, GridTime oldest_contact_time,
-                               bool has_moved) {
+bool CycleReconciler::add_poll(GridTime now, Duration interval, Duration span,
+                               GridTime oldest_contact_time, bool has_moved) {
   max_poll_interval_ = std::max(max_poll_interval_, interval);
+  max_poll_span_ = std::max(max_poll_span_, span);
   const bool is_settled = !has_moved && change_time_ < oldest_contact_time;
   settled_since_ = is_settled ? std::optional(settled_since_.value_or(now)) : std::nullopt;
   return now - settled_since_.value_or(now) >= CurrentMonitor::max_sample_age;
@@ -50,7 +51,7 @@ std::uint32_t CycleReconciler::take_missed_openings(std::uint32_t movement_count
   const std::uint32_t polled_count = (movement_count + 1) / 2;
   const bool has_stayed_open = has_new_interruption_ && movement_count % 2 == 1;
   // If a poll fell within every state, an interruption that none showed was downstream. A closing
-  // can hide an opening only between two polls that read open.
+  // can hide an opening only between two polls that read open, and lasts for `min_closed_time`.
   const Duration max_hidden_duration = max_poll_interval_ + max_duration_error;
   const bool was_read_open = movement_count % 2 == 1 || movement_count != initial_movement_count_;
   const auto count_short_states = [&](const std::vector<Duration>& durations) {
@@ -58,7 +59,8 @@ std::uint32_t CycleReconciler::take_missed_openings(std::uint32_t movement_count
         durations, [&](Duration duration) { return duration < max_hidden_duration; }));
   };
   const std::uint32_t interruption_count = count_short_states(interruption_durations_);
-  const std::uint32_t flow_count = was_read_open ? count_short_states(flow_durations_) : 0;
+  const std::uint32_t flow_count =
+      was_read_open && max_poll_span_ > min_closed_time ? count_short_states(flow_durations_) : 0;
   std::uint32_t operation_count =
       initial_movement_count_
           ? std::max(polled_count, (*initial_movement_count_ + 1) / 2 + reclosing_count_ +
@@ -74,7 +76,7 @@ std::uint32_t CycleReconciler::take_missed_openings(std::uint32_t movement_count
   reclosing_count_ = 0;
   interruption_durations_.clear();
   flow_durations_.clear();
-  max_poll_interval_ = {};
+  max_poll_interval_ = max_poll_span_ = {};
   return operation_count - polled_count;
 }
 

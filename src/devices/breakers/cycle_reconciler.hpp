@@ -12,13 +12,18 @@ namespace zomara {
 /// contacts can still show an interruption of the load, so the two are compared after the sequence.
 class CycleReconciler {
  public:
+  /// The contacts stay closed for this long even if the breaker closes onto a fault.
+  static constexpr Duration min_closed_time = 60ms;
+
   /// Call it after each `CurrentMonitor::add_sample`, with its result as `opening_time`.
   void add_sample(GridTime time, const CurrentMonitor& current,
                   std::optional<GridTime> opening_time);
 
   /// The poll can show any position since `oldest_contact_time`, and `has_moved` if the count has
-  /// changed since then. Returns true once both the contacts and the samples show every movement.
-  bool add_poll(GridTime now, Duration interval, GridTime oldest_contact_time, bool has_moved);
+  /// changed since then. `interval` is from the previous poll's response, and `span` from its
+  /// request. Returns true once both the contacts and the samples show every movement.
+  bool add_poll(GridTime now, Duration interval, Duration span, GridTime oldest_contact_time,
+                bool has_moved);
 
   /// Returns how many openings since the previous call `movement_count` lacks, and assumes that the
   /// caller adds them. Call it when `add_poll` returns true.
@@ -35,6 +40,7 @@ class CycleReconciler {
   std::vector<Duration> interruption_durations_;  ///< Of those reclosings.
   std::vector<Duration> flow_durations_;
   Duration max_poll_interval_{};
+  Duration max_poll_span_{};
 };
 
 }  // namespace zomara

@@ -829,6 +829,18 @@ TEST_F(BreakerTrackerTest, OpeningAfterADownstreamRecloserCountsOnce) {
   EXPECT_EQ(tracker.get_record().movement_count, 1);
 }
 
+TEST_F(BreakerTrackerTest, CountsOneOpeningJustAfterADownstreamReclosing) {
+  tracker.confirm_state({});
+  for (const auto& [mw, duration] :
+       std::vector<std::pair<double, Duration>>{{2, 2s}, {0, 300ms}, {2, 40ms}}) {
+    load_mw = mw;
+    poll_for(duration, false);
+  }
+  load_mw = 0;
+  poll_for(3s, true);
+  EXPECT_EQ(tracker.get_record().movement_count, 1);
+}
+
 TEST_F(BreakerTrackerTest, LoadThatFadesDipsOrStopsUnderAClosedReadingIsNoOpening) {
   load_mw = 2;
   tracker.confirm_state({});
@@ -1150,15 +1162,16 @@ TEST_F(KnownIssueBreakerTracker, IgnoresADownstreamInterruptionOfTheWholeLoadInA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
 }
 
-TEST_F(KnownIssueBreakerTracker, CountsOneOpeningJustAfterADownstreamReclosing) {
+// The breaker's own reclosing gives the same polls if its contacts are 300 ms late.
+TEST_F(KnownIssueBreakerTracker, CountsOneOpeningJustAfterADownstreamReclosingWithSlowPolls) {
   tracker.confirm_state({});
-  for (const auto& [mw, duration] :
-       std::vector<std::pair<double, Duration>>{{2, 2s}, {0, 300ms}, {2, 40ms}}) {
-    load_mw = mw;
-    poll_for(duration, false);
+  for (Duration time = 0s; time < 6s; time += sample_period) {
+    load_mw = time < 2s || (time >= 2300ms && time < 2380ms) ? 2 : 0;
+    run_for(sample_period);
+    if (time % 200ms == 0s) {
+      tracker.add_reading(now, {time >= 2380ms}, 200ms);
+    }
   }
-  load_mw = 0;
-  poll_for(3s, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 1), "");
 }
 
