@@ -1,5 +1,7 @@
 #include "coordinator/node/command_queue.hpp"
 
+#include <algorithm>
+
 namespace zomara {
 namespace {
 
@@ -17,6 +19,15 @@ CommandResult make_decided_result(const std::string& request_id,
           outcome};
 }
 
+/// True for a command that switches feeders, or decides which may be switched.
+bool has_priority(const OperatorCommand& command) {
+  if (const auto* change = std::get_if<SettingsChange>(&command.action)) {
+    return change->is_protected.has_value() || change->inhibit_duration_s.has_value();
+  }
+  return std::holds_alternative<SwitchingCommand>(command.action) ||
+         std::holds_alternative<ShadowCommand>(command.action);
+}
+
 }  // namespace
 
 CommandResult make_not_leader_result(const std::string& request_id) {
@@ -32,7 +43,15 @@ bool CommandQueue::add_command(MonotonicTime now, OperatorCommand command,
                                   "The command queue is full. Repeat the request."));
     return false;
   }
-  commands_.push_back({std::move(command), now});
+  auto position = commands_.end();
+  if (has_priority(command)) {
+    // One other command precedes it, so neither class starves, and the write in flight stays first.
+    position = std::find_if(commands_.rbegin(), commands_.rend(), [](const QueuedCommand& queued) {
+                 return has_priority(queued.command);
+               }).base();
+    position += position == commands_.end() ? 0 : 1;
+  }
+  commands_.insert(position, {std::move(command), now});
   return true;
 }
 
@@ -63,14 +82,17 @@ void CommandQueue::handle_commit(const std::deque<stored::AuditEntry>& audit,
 
 void CommandQueue::cancel_commands(MonotonicTime time, std::vector<CommandResult>& results) {
   for (std::deque<QueuedCommand>* queue : {&pending_commands_, &commands_}) {
-    for (; !queue->empty() && queue->front().arrival_time <= time; queue->pop_front()) {
-      const QueuedCommand& oldest = queue->front();
+    std::erase_if(*queue, [&](const QueuedCommand& queued) {
+      if (queued.arrival_time > time) {
+        return false;
+      }
       results.push_back(
-          oldest.outcome
-              ? make_result(oldest.command.request_id, CommandStatus::unknown, "outcome_unknown",
+          queued.outcome
+              ? make_result(queued.command.request_id, CommandStatus::unknown, "outcome_unknown",
                             "The command has no outcome yet. Repeat it with the same request_id.")
-              : make_not_leader_result(oldest.command.request_id));
-    }
+              : make_not_leader_result(queued.command.request_id));
+      return true;
+    });
   }
 }
 

@@ -11,7 +11,8 @@ namespace zomara {
 
 CommandResult make_not_leader_result(const std::string& request_id);
 
-/// Commands that await their write. Each gets exactly one result.
+/// Commands that await their write. Each gets exactly one result. Those that concern switching keep
+/// their order, and alternate with the others, whose backlog can exceed `command_timeout`.
 class CommandQueue {
  public:
   static constexpr std::size_t max_command_count = 64;
@@ -19,6 +20,7 @@ class CommandQueue {
   /// Returns false, and adds a result to `results`, if the queue is full.
   bool add_command(MonotonicTime now, OperatorCommand command, std::vector<CommandResult>& results);
 
+  /// Returns the next command to execute, or null.
   const OperatorCommand* get_oldest() const {
     return commands_.empty() ? nullptr : &commands_.front().command;
   }

@@ -437,6 +437,29 @@ TEST_F(Commands, DoNotStarveAManualShed) {
   EXPECT_FALSE(switch_orders.empty());
 }
 
+// The queue takes longer than `command_timeout`.
+TEST_F(Commands, ShedOvertakesABacklogOfSettingsButNoProtection) {
+  store_latency = 300ms;
+  const auto submit_backlog = [&](const std::string& prefix) {
+    for (int index = 0; index < 8; ++index) {
+      submit_command(get_leader_index(), {prefix + std::to_string(index), "operator", rotation});
+    }
+  };
+  const SettingsChange protection{.feeders = {FeederId{0}}, .is_protected = true};
+  submit_backlog("first");
+  submit_command(get_leader_index(), {"protect", "operator", protection});
+  submit_backlog("second");
+  submit_command(get_leader_index(), {"shed", "operator", ManualShedCommand{10}});
+  run_for(3s);
+  std::vector<std::string> request_ids;
+  for (const stored::AuditEntry& entry : get_leader().get_state().audit) {
+    request_ids.push_back(entry.request_id());
+  }
+  request_ids.resize(4);
+  EXPECT_THAT(request_ids, ElementsAre("first0", "protect", "first1", "shed"));
+  EXPECT_EQ(results.size(), 18);
+}
+
 TEST_F(Commands, RefusalIsAuditedWithTheRequestedFeeders) {
   feeders[7].is_read = false;
   shed_feeder_and_wait(35s);
