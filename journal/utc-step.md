@@ -10,6 +10,5 @@
   needed hours. The sample clock now ignores an error over 60 s, and a frame is dated by whichever clock its PMU agrees with.
   On real processes, with a preloaded library that shifts one host's UTC by 300 s, that host lost its samples before, and
   now stays armed and sheds rightly. Such a host drifts at its oscillator's rate until UTC is corrected; the alarm stays raised.
-- **What remains:** A host that started with a wrong UTC, against the manual's requirement, needs a restart. Its sample clock
-  cannot step back, and the running relays hold times from it. Beyond 60 s it used to converge in 50 times the error, and now never does.
-- **Tests:** ClockCorrection, KnownIssueClockCorrection.
+- **Later:** [wrong-utc-at-start.md](wrong-utc-at-start.md) covers a host whose sample clock is the wrong one.
+- **Tests:** ClockCorrection.

@@ -11,6 +11,7 @@
 #include "common/core/parallel.hpp"
 #include "common/http/server.hpp"
 #include "common/input/grid_files.hpp"
+#include "common/runtime/clock_status.hpp"
 #include "common/runtime/config_reloader.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/excursion_record.hpp"
@@ -133,6 +134,7 @@ class CoordinatorDaemon {
   bool handle_inputs() {
     const bool has_more = control_.receive_messages(
         clock_.get_now(), [this](NodeId sender, const wire::Message& message) {
+          clock_agreement_.add_sender(sender);
           if (message.has_heartbeat_boot_id()) {
             coordinator_.get_server_monitor().add_heartbeat(clock_.get_now().grid, sender,
                                                             BootId{message.heartbeat_boot_id()});
@@ -307,6 +309,7 @@ class CoordinatorDaemon {
   std::map<std::uint64_t, QueuedRequest> open_requests_;
   CommandForwarder forwarder_{config_};
   ExcursionRecord excursions_{config_.runtime_directory};
+  ClockAgreement clock_agreement_{config_};
   ControlChannel control_;
   BurstPacer slice_pacer_{wire::Message::kTableSlice};
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/runtime/clock_status.hpp"
 #include "common/transport/control_channel.hpp"
 #include "devices/daemon/breaker_bank.hpp"
 
@@ -23,9 +24,13 @@ class CoordinatorLink {
   void request_confirmations(Now now, const BreakerBank& bank);
   void receive_confirmations(Now now, BreakerBank& bank);
 
+  /// See `ClockAgreement`.
+  bool is_clock_shared() const { return clock_agreement_.is_recorded(); }
+
  private:
   const NodeConfig& config_;
   ControlChannel control_;
+  ClockAgreement clock_agreement_{config_};
   std::vector<NodeId> coordinators_;
   Outbox outbox_;
   std::size_t counter_index_ = 0;  ///< Of the last one that was reported.

@@ -1,5 +1,6 @@
 #include "devices/daemon/device_daemon.hpp"
 
+#include <algorithm>
 #include <deque>
 #include <utility>
 
@@ -9,6 +10,7 @@
 
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
+#include "common/runtime/clock_status.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/transport/scheduling.hpp"
@@ -101,6 +103,7 @@ class DeviceDaemon {
         link_.add_counters(bank_.list_counters(now.grid));
         report_faults(now);
         link_.request_confirmations(now, bank_);
+        check_clock(now);
       }
       context_.run_for(timer_period);
     }
@@ -154,6 +157,16 @@ class DeviceDaemon {
     }
   }
 
+  void check_clock(Now now) {
+    const bool must_keep_clock =
+        link_.is_clock_shared() || std::ranges::any_of(streams_, [&](const StreamClient& stream) {
+          return stream.get_session().forbids_clock_reset(now.grid);
+        });
+    if (clock_reset_timer_.add_observation(now.monotonic, clock_.get_error(), must_keep_clock)) {
+      request_clock_reset(config_.runtime_directory);
+    }
+  }
+
   void report_faults(Now now) {
     for (const StreamClient& stream : streams_) {
       if (auto fault = stream.get_session().find_fault(now.grid)) {
@@ -187,6 +200,7 @@ class DeviceDaemon {
   std::vector<FeederId> feeders_;
   std::shared_ptr<BusLayout> layout_ = map_bus_layout(config_.runtime_directory);
   UtcClock& clock_;
+  ClockResetTimer clock_reset_timer_;
   CoordinatorLink& link_;
   BreakerBank bank_;
   SamplePublisher publisher_{*layout_, bank_};

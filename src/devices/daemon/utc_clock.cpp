@@ -15,6 +15,8 @@ constexpr Duration max_drift_error = 5ms;
 constexpr Duration max_leap_error = 1100ms;
 /// A standby or a paused gateway corrects no more than this interval at once.
 constexpr Duration max_slew_interval = 100ms;
+/// It outlasts a stream's reconnection and an election of the leader.
+constexpr Duration clock_reset_delay = 10s;
 
 /// Returns UTC less `get_boot_time`. A preemption between two readings can only raise the
 /// difference, so the lowest of three is the best.
@@ -40,6 +42,12 @@ Duration compute_clock_correction(Duration error, Duration utc, Duration elapsed
       std::chrono::abs(error) <= (may_follow_leap ? max_leap_error : max_drift_error);
   const Duration limit = elapsed / (is_slow ? slow_slew_divisor : fast_slew_divisor);
   return std::clamp(error, -limit, limit);
+}
+
+bool ClockResetTimer::add_observation(MonotonicTime now, Duration error, bool must_keep_clock) {
+  const bool is_wrong = std::chrono::abs(error) > max_slewed_error && !must_keep_clock;
+  error_start_ = is_wrong ? std::optional(error_start_.value_or(now)) : std::nullopt;
+  return now - error_start_.value_or(now) >= clock_reset_delay;
 }
 
 UtcClock::UtcClock(const std::filesystem::path& runtime_directory)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "common/bus/clock.hpp"
 #include "devices/streams/stream_session.hpp"
@@ -10,6 +11,17 @@ namespace zomara {
 /// Returns the correction of a sample clock that is `error` behind `utc`, for an interval of
 /// `elapsed`. It depends on nothing else, so hosts whose UTC steps together stay together.
 Duration compute_clock_correction(Duration error, Duration utc, Duration elapsed);
+
+/// Decides when to restart a host that started with a wrong UTC, which has since been corrected.
+class ClockResetTimer {
+ public:
+  /// `error` is UTC less the sample clock. `must_keep_clock` is true if another host or a PMU
+  /// agrees with the sample clock, or if frequency is abnormal. Returns true if a reset is due.
+  bool add_observation(MonotonicTime now, Duration error, bool must_keep_clock);
+
+ private:
+  std::optional<MonotonicTime> error_start_;
+};
 
 /// Derives the host's sample clock from its UTC, which PTP or NTP must keep close to the PMUs'. A
 /// step of UTC, such as a leap second, is absorbed gradually, up to `max_slewed_error`.

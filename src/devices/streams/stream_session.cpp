@@ -113,6 +113,14 @@ void StreamSession::handle_data_frame(StreamTime now, const PhasorFrame& frame,
     return;
   }
   activity_time_ = now.grid;
+  const auto is_abnormal = [&](const Measurement& measurement) {
+    return measurement.frequency_hz < options_.steady_minimum_hz ||
+           measurement.frequency_hz > options_.steady_maximum_hz;
+  };
+  if (std::chrono::abs(now.grid - GridTime(decoded.utc_time)) <= max_slewed_error ||
+      std::ranges::any_of(decoded.measurements, is_abnormal)) {
+    clock_reset_hold_end_ = now.grid + device_timeout;
+  }
   fault_cause_ = decoded.invalid_cause;
   if (freeze_detector_.invalidate_repeats(now.grid - age, decoded.measurements)) {
     fault_cause_ = "frames repeat the same values";

@@ -49,6 +49,10 @@ class StreamSession {
   /// Returns the feeders that have had no valid, timely measurement for half a second, if any.
   std::optional<DeviceFault> find_fault(GridTime now) const;
 
+  /// Whether a frame of the last half second forbids a reset of the sample clock: its time stamp
+  /// agrees with that clock, or its frequency is outside the steady band.
+  bool forbids_clock_reset(GridTime now) const { return now <= clock_reset_hold_end_; }
+
   const DeviceAddress& get_address() const { return address_; }
 
  private:
@@ -74,6 +78,7 @@ class StreamSession {
   FreezeDetector freeze_detector_;
   Resampler resampler_{options_.nominal_hz};
   GridTime activity_time_;
+  GridTime clock_reset_hold_end_;
   bool is_starting_ = false;  ///< A TCP stream has sent its configuration, and no data frame.
   std::string fault_cause_;
 };

@@ -2,8 +2,11 @@
 
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "common/config/fields.hpp"
 #include "common/core/error.hpp"
+#include "common/runtime/clock_status.hpp"
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/supervisor_liveness.hpp"
 #include "common/transport/wait.hpp"
@@ -49,6 +52,12 @@ void HostSupervisor::supervise_until_signal() {
     liveness.record_progress(std::chrono::steady_clock::now());
     get_child_event().clear_event();
     reload_node_list();
+    if (is_clock_reset_requested(config_.runtime_directory)) {
+      spdlog::warn("restarting every node, to set the sample clock from the corrected UTC");
+      processes_.stop_all(stop_timeout);
+      reset_clock(config_.runtime_directory);
+      processes_.start_all();
+    }
     processes_.restart_failed_nodes();
     wait_for_stop(min_supervision_period);
     wait_until_readable({get_stop_descriptor(), get_child_event().get_descriptor()},

@@ -33,7 +33,27 @@ TEST(ClockCorrection, StaysWithTheFleetThroughAStepOfMinutes) {
   }
 }
 
-// The host started with a wrong UTC, which is then corrected.
+/// Returns the delay until a reset is due, or `Duration::max()` if none is within 10 minutes.
+Duration find_reset_delay(Duration error, Duration hold_duration) {
+  ClockResetTimer timer;
+  for (Duration time = 0s; time < 10min; time += 500ms) {
+    if (timer.add_observation(MonotonicTime(time), error, time < hold_duration)) {
+      return time;
+    }
+  }
+  return Duration::max();
+}
+
+TEST(ClockCorrection, ResetsTheClockOfAHostThatStartedAnHourWrong) {
+  for (const Duration error : {-1h, 1h}) {
+    EXPECT_EQ(find_reset_delay(error, 0s), 10s);
+    EXPECT_EQ(find_reset_delay(error, 30s), 40s);
+    EXPECT_EQ(find_reset_delay(error, 10min), Duration::max());
+  }
+  EXPECT_EQ(find_reset_delay(60s, 0s), Duration::max());
+}
+
+// Hosts that exchange messages started with the same wrong UTC, which is then corrected.
 TEST(KnownIssueClockCorrection, FollowsAStepOfAnHourWithinTenMinutes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow_step(-1h, midnight + 5h, 10min).count(), 0), "");
 }

@@ -243,6 +243,18 @@ TEST_F(StreamSessionTest, ContinuesThroughALargeStepOfUtcWithOrWithoutThePmu) {
   }
 }
 
+TEST_F(StreamSessionTest, ForbidsAClockResetIfThePmuAgreesWithTheClockOrFrequencyIsAbnormal) {
+  start_session();
+  utc_step = 1h;
+  deliver_data(make_data(), 1h);
+  EXPECT_TRUE(session->forbids_clock_reset(now));
+  now += 1s;
+  deliver_data(make_data(50));
+  EXPECT_FALSE(session->forbids_clock_reset(now));
+  deliver_data(make_data(49.5));
+  EXPECT_TRUE(session->forbids_clock_reset(now));
+}
+
 TEST_F(StreamSessionTest, SpontaneousStreamNeedsItsConfigurationAgainAfterAJumpInASilence) {
   rows[0].stream.local_port = 4713;
   start_session();

@@ -1,0 +1,63 @@
+#include "common/runtime/clock_status.hpp"
+
+#include <fstream>
+
+namespace zomara {
+namespace {
+
+constexpr const char* agreement_file_name = "clock-agreement";
+constexpr const char* request_file_name = "clock-reset-request";
+
+bool create_marker(const std::filesystem::path& path) { return std::ofstream(path).is_open(); }
+
+bool has_marker(const std::filesystem::path& path) {
+  std::error_code ignored_error;
+  return std::filesystem::exists(path, ignored_error);
+}
+
+}  // namespace
+
+ClockAgreement::ClockAgreement(const NodeConfig& config)
+    : path_(config.runtime_directory / agreement_file_name) {
+  for (const Peer& peer : config.peers) {
+    if (peer.host_index == config.self.host_index) {
+      local_nodes_.insert(peer.id);
+    }
+  }
+  if (local_nodes_.size() == config.peers.size()) {
+    record_agreement();
+  }
+}
+
+void ClockAgreement::add_sender(NodeId sender) {
+  // `local_nodes_` lacks the relays that were added since the start.
+  if (!has_recorded_ && (sender.role == Role::devices || sender.role == Role::coordinator) &&
+      !local_nodes_.contains(sender)) {
+    record_agreement();
+  }
+}
+
+bool ClockAgreement::is_recorded() const { return has_recorded_ || has_marker(path_); }
+
+void ClockAgreement::record_agreement() { has_recorded_ = create_marker(path_); }
+
+void request_clock_reset(const std::filesystem::path& runtime_directory) {
+  create_marker(runtime_directory / request_file_name);
+}
+
+bool is_clock_reset_requested(const std::filesystem::path& runtime_directory) {
+  return has_marker(runtime_directory / request_file_name);
+}
+
+void reset_clock(const std::filesystem::path& runtime_directory) {
+  std::error_code ignored_error;  // The nodes must start again in any case.
+  for (const auto& entry : std::filesystem::directory_iterator(runtime_directory, ignored_error)) {
+    const std::string name = entry.path().filename();
+    if (name == "process-bus" || name.starts_with("relay-queues-") || name == agreement_file_name) {
+      std::filesystem::remove(entry, ignored_error);
+    }
+  }
+  std::filesystem::remove(runtime_directory / request_file_name, ignored_error);
+}
+
+}  // namespace zomara
