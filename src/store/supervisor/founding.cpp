@@ -10,6 +10,7 @@ namespace zomara {
 namespace {
 
 constexpr Duration founding_timeout = 60s;
+constexpr Duration defragmentation_timeout = 10s;
 constexpr Duration exit_delay = 100ms;
 
 void start_single_voter(LocalMember& member, const std::filesystem::path& directory,
@@ -56,6 +57,29 @@ void verify_served_data(LocalMember& member, std::int64_t revision, std::uint64_
   }
 }
 
+/// A backup or a disk keeps etcd's NOSPACE alarm, which refuses every put. Automatic compaction
+/// frees the pages of deleted values after 10 s, and defragmentation then shrinks the file.
+void release_space(LocalMember& member) {
+  const etcd::StatusResponse status = member.query_etcd_status();
+  if (!has_space_alarm(status)) {
+    return;
+  }
+  if (status.database_bytes() < max_bytes_to_clear_alarm) {
+    member.clear_space_alarm(status);
+  } else if (status.database_bytes_in_use() < max_bytes_to_clear_alarm / 2) {
+    member.local_etcd.call_target(0, etcd::defragment_method, {}, defragmentation_timeout);
+  }
+}
+
+void write_loss_mark(LocalMember& member, const std::string& mark) {
+  const etcd::TxnRequest request = encode_transaction({.puts = {{loss_mark_key, mark}}});
+  member.wait_until("writing the loss mark", founding_timeout, [&] {
+    release_space(member);
+    return member.local_etcd.call_target(0, etcd::txn_method, request, max_store_timeout)
+        .response.has_value();
+  });
+}
+
 }  // namespace
 
 void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
@@ -78,9 +102,7 @@ void found_cluster(LocalMember& member, const std::optional<RaftLogTail>& tail,
     verify_served_data(member, revision, expected_digest);
   }
   if (state.has_unmarked_loss) {
-    const std::string mark = fmt::format("{}/{}", decision.term, get_clock_term());
-    call_local_etcd(member, etcd::txn_method,
-                    encode_transaction({.puts = {{loss_mark_key, mark}}}));
+    write_loss_mark(member, fmt::format("{}/{}", decision.term, get_clock_term()));
   }
   update_peer_url(member);
   if (tail) {

@@ -71,6 +71,22 @@ etcd::StatusResponse LocalMember::query_etcd_status() {
       .response.value_or(etcd::StatusResponse());
 }
 
+void LocalMember::clear_space_alarm(const etcd::StatusResponse& status) {
+  etcd::AlarmRequest request;
+  request.set_alarm(etcd::NOSPACE);
+  const auto send_request = [&] {
+    return local_etcd.call_target(0, etcd::alarm_method, request, member_status_timeout)
+        .response.value_or(etcd::AlarmResponse());
+  };
+  const etcd::AlarmResponse active = send_request();
+  request.set_action(etcd::AlarmRequest::DEACTIVATE);
+  for (const etcd::AlarmResponse::Alarm& alarm : active.alarms()) {
+    request.set_member_id(alarm.member_id());
+    send_request();
+  }
+  spdlog::warn("clearing etcd's NOSPACE alarm: the database has {} bytes", status.database_bytes());
+}
+
 ClusterView LocalMember::query_supervisors() {
   return omit_starting_lost_members(
       {supervisors.call_all_targets(member_status_method, {}, member_status_timeout),

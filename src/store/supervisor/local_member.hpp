@@ -16,6 +16,9 @@
 
 namespace zomara {
 
+/// Half of etcd's default quota.
+inline constexpr std::int64_t max_bytes_to_clear_alarm = 1 << 30;
+
 /// Ends one run of etcd. The supervisor logs it, stops etcd and starts over.
 class MemberRestart : public std::runtime_error {
  public:
@@ -56,6 +59,9 @@ struct LocalMember {
 
   /// Returns the local etcd's status. All its fields are 0 if etcd does not answer.
   etcd::StatusResponse query_etcd_status();
+
+  /// Deactivates the NOSPACE alarm of every member. `status` is the local etcd's.
+  void clear_space_alarm(const etcd::StatusResponse& status);
 
   ClusterView query_supervisors();
 

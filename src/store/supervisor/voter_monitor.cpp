@@ -35,8 +35,6 @@ constexpr Duration database_check_spacing = 30s;
 constexpr Duration first_checksum_delay = 2s;
 constexpr Duration max_checksum_delay = 2min;
 
-/// Half of etcd's default quota.
-constexpr std::int64_t max_bytes_to_clear_alarm = 1 << 30;
 constexpr Duration space_alarm_duration = 5s;
 constexpr std::int64_t min_defragmentation_bytes = 64 << 20;
 constexpr Duration defragmentation_spacing = 10s;
@@ -250,24 +248,10 @@ class VoterMonitor {
 
   /// etcd refuses writes until the alarm is cleared, even after defragmentation has freed space.
   void clear_space_alarm(const etcd::StatusResponse& status) {
-    if (!space_alarm_timer_.observe_condition(is_leader(status) && has_space_alarm(status) &&
-                                              status.database_bytes() < max_bytes_to_clear_alarm)) {
-      return;
+    if (space_alarm_timer_.observe_condition(is_leader(status) && has_space_alarm(status) &&
+                                             status.database_bytes() < max_bytes_to_clear_alarm)) {
+      member_.clear_space_alarm(status);
     }
-    etcd::AlarmRequest request;
-    request.set_alarm(etcd::NOSPACE);
-    const auto send_request = [&] {
-      return member_.local_etcd.call_target(0, etcd::alarm_method, request, member_status_timeout)
-          .response.value_or(etcd::AlarmResponse());
-    };
-    const etcd::AlarmResponse active = send_request();
-    request.set_action(etcd::AlarmRequest::DEACTIVATE);
-    for (const etcd::AlarmResponse::Alarm& alarm : active.alarms()) {
-      request.set_member_id(alarm.member_id());
-      send_request();
-    }
-    spdlog::warn("clearing etcd's NOSPACE alarm: the database has {} bytes",
-                 status.database_bytes());
   }
 
   LocalMember& member_;

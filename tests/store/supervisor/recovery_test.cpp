@@ -496,6 +496,19 @@ TEST_F(RecoveryRealTime, RestoreLeavesAMarkAndAnImageOfItsDiskReplacesNothing) {
   expect_all_keys();
 }
 
+TEST_F(RecoveryRealTime, RestoresABackupThatHasASpaceAlarm) {
+  const TemporaryDirectory directory;
+  start_cluster();
+  write_keys(5);
+  set_space_alarm(etcd::AlarmRequest::ACTIVATE);
+  back_up_store(cluster.get_config(0), directory.get_path() / "backup.db");
+  cluster.kill_all_members();
+  restore_store(cluster.get_config(0), directory.get_path() / "backup.db");
+  cluster.start_all_members();
+  expect_all_keys();
+  EXPECT_TRUE(has_loss_mark());
+}
+
 TEST_F(RecoveryRealTime, FounderWithADamagedValueReplacesNoCopy) {
   expect_recovery_from_flipped_bit("crew value");
 }
