@@ -4,6 +4,7 @@ import { CommandNotice, type SentCommand } from "./command_notice";
 import {
   findRepeatedCommand,
   loadPendingCommands,
+  type PendingCommand,
   removePendingCommand,
   savePendingCommand,
 } from "./pending_commands";
@@ -18,6 +19,8 @@ export interface Command {
   onAccepted?: () => void;
   /** Called when sending ends, whatever the outcome. */
   onOutcome?: () => void;
+  /** The pending command that it repeated when its confirmation dialog opened. */
+  repeatedCommand?: PendingCommand;
 }
 
 const CommandContext = createContext<((command: Command) => void) | undefined>(undefined);
@@ -64,9 +67,13 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
   );
   const submitCommand = useCallback(
     (command: Command) => {
-      if (command.confirmation) return setUnconfirmed((displayed) => displayed ?? command);
+      // The first command's outcome can arrive while the dialog is open.
+      const repeatedCommand =
+        command.repeatedCommand ?? findRepeatedCommand(account, command, commands);
+      if (command.confirmation)
+        return setUnconfirmed((displayed) => displayed ?? { ...command, repeatedCommand });
       const noticeId = crypto.randomUUID();
-      const { body, requestId, issuedS } = findRepeatedCommand(account, command, commands) ?? {
+      const { body, requestId, issuedS } = repeatedCommand ?? {
         body: command.body,
         requestId: noticeId,
         issuedS: client.getSampleTime(),

@@ -77,6 +77,26 @@ test("sends a resubmitted shed with the request_id of the one whose outcome is u
   await expect.poll(countRequestIds).toBe(2);
 });
 
+test("keeps the request_id of a repeated shed if the first resolves during its confirmation", async () => {
+  const { cluster, page } = await openMockedConsole();
+  cluster.shouldDropCommandResponses = true;
+  await selectPage(page, "Manual shed");
+  await page.getByLabel("Amount in MW").fill("20");
+  await confirmCommand(page, "Shed");
+  await expect.poll(() => cluster.commands.length).toBeGreaterThan(0);
+  await page.reload();
+  await expectNotice(page, "Outcome unknown");
+  await page.getByLabel("Amount in MW").fill("20");
+  await clickButton(page, "Shed");
+  await expectText(page.getByRole("dialog"), "Shed 20 MW");
+  cluster.shouldDropCommandResponses = false;
+  cluster.responses.set("/audit", { items: [{ accepted: true, message: "Found." }] });
+  await expectNotice(page, /Accepted.*Found/s);
+  await clickButton(page, "Confirm");
+  await expectNotice(page, "Committed.");
+  expect(new Set(cluster.commands.map((command) => command.request_id)).size).toBe(1);
+});
+
 test.each(["Retry", "resubmission"])(
   "keeps an outcome unknown if its %s gets status 403",
   async (repetition) => {
