@@ -47,6 +47,16 @@ bool is_raised_again(const Alarm& condition, const stored::AlarmRecord& record) 
           }));
 }
 
+/// Returns the active record that accounts for `condition`, or null.
+const stored::AlarmRecord* find_accounting_record(const Alarm& condition,
+                                                  const stored::AlarmList& committed) {
+  const auto match = std::ranges::find_if(committed.entries(), [&](const auto& record) {
+    return record.alarm_id() == condition.id && record.cleared_ns() == 0 &&
+           !is_raised_again(condition, record);
+  });
+  return match == committed.entries().end() ? nullptr : &*match;
+}
+
 void record_raising(const Alarm& condition, stored::AlarmRecord& record) {
   record.set_alarm_id(condition.id);
   record.set_severity(to_index(condition.severity));
@@ -123,10 +133,7 @@ void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool 
   evaluation_time_ = now;
   is_complete_ = is_complete && is_store_loaded;
   const auto is_committed = [&](const Alarm& alarm) {
-    return std::ranges::any_of(committed.entries(), [&](const stored::AlarmRecord& record) {
-      return record.alarm_id() == alarm.id && record.cleared_ns() == 0 &&
-             !is_raised_again(alarm, record);
-    });
+    return find_accounting_record(alarm, committed) != nullptr;
   };
   is_starting_ = is_starting_ && now - start_time_ < max_startup_duration &&
                  !(is_complete_ && std::ranges::all_of(alarms, is_committed));
@@ -134,15 +141,20 @@ void AlarmMonitor::set_conditions(GridTime now, std::vector<Alarm> alarms, bool 
   for (Alarm& alarm : alarms) {
     const bool has_own_time = alarm.raised_time != GridTime();
     const Condition* previous = find_condition(alarm.id);
+    std::int64_t committed_raised_ns = 0;
     if (previous != nullptr && previous->is_active() && alarm.severity >= previous->severity &&
         std::ranges::includes(previous->feeders, alarm.feeders) &&
         std::ranges::includes(previous->nodes, alarm.nodes)) {
       alarm.raised_time = std::min(previous->raised_time, has_own_time ? alarm.raised_time : now);
+      committed_raised_ns = previous->committed_raised_ns;
     } else if (!has_own_time) {
       alarm.raised_time = now;
     }
+    if (const stored::AlarmRecord* record = find_accounting_record(alarm, committed)) {
+      committed_raised_ns = record->raised_ns();
+    }
     conditions.push_back({std::move(alarm), has_own_time || !is_starting_,
-                          now - start_time_ >= min_startup_duration});
+                          now - start_time_ >= min_startup_duration, committed_raised_ns});
   }
   for (Condition& previous : conditions_) {
     if (std::ranges::count(conditions, previous.id, &Alarm::id) == 0) {
@@ -182,7 +194,10 @@ AlarmMonitor::Update AlarmMonitor::merge_conditions(const stored::AlarmList& com
     if (!may_raise(condition) && !has_cleared_in_startup) {
       continue;
     }
-    const bool is_new = record != nullptr && is_raised_again(condition, *record);
+    // A leader can remove a feeder or node from the record before this node evaluates it again.
+    const bool is_new = record != nullptr && is_raised_again(condition, *record) &&
+                        (condition.committed_raised_ns == 0 || record->cleared_ns() != 0 ||
+                         condition.committed_raised_ns != record->raised_ns());
     if (is_new && (record->acknowledged_ns() != 0 ||
                    condition.raised_time - to_grid_time(record->raised_ns()) > merge_interval)) {
       if (record->cleared_ns() == 0) {

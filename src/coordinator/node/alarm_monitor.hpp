@@ -53,6 +53,8 @@ class AlarmMonitor {
     /// False if it has held only during start-up, when other nodes are not running yet.
     bool is_recordable = false;
     bool was_listed = false;  ///< `rank_alarms` has listed it, even if it is not recordable.
+    /// `raised_ns` of the committed record that has accounted for it since it last spread, or 0.
+    std::int64_t committed_raised_ns = 0;
     /// Of the first write that was seen after it cleared. After an outage that is only an election.
     GridTime next_commit_time;
   };

@@ -124,6 +124,31 @@ TEST_F(AlarmLifecycle, UnreadOpenBreakerStaysOpenAcrossARestart) {
   EXPECT_TRUE(get_alarm("load_shed").is_active());
 }
 
+TEST(AlarmMonitor, StaysAcknowledgedIfTheLeaderRemovesAFeederFirst) {
+  GridTime now{1000s};
+  stored::AlarmList committed;
+  stored::AlarmRecord& record = *committed.add_entries();
+  record.set_alarm_id("load_shed");
+  record.set_raised_ns(to_nanoseconds(now - 20s));
+  record.set_acknowledged_ns(to_nanoseconds(now - 10s));
+  record.set_active_feeders("\x03");
+  AlarmMonitor follower;
+  const auto set_feeders = [&](std::vector<FeederId> feeders) {
+    now += 500ms;
+    Alarm alarm{.id = "load_shed", .severity = AlarmSeverity{}};
+    alarm.feeders = std::move(feeders);
+    follower.set_conditions(now, {alarm}, true, committed, true);
+  };
+  set_feeders({FeederId{0}, FeederId{1}});
+  record.set_active_feeders("\x01");
+  EXPECT_TRUE(follower.rank_alarms(committed).at(0).is_acknowledged);
+  set_feeders({FeederId{0}, FeederId{1}});
+  EXPECT_TRUE(follower.rank_alarms(committed).at(0).is_acknowledged);
+  set_feeders({FeederId{0}});
+  set_feeders({FeederId{0}, FeederId{1}});
+  EXPECT_FALSE(follower.rank_alarms(committed).at(0).is_acknowledged);
+}
+
 TEST(AlarmMonitor, KeepsAnAcknowledgementOfFormat1) {
   stored::AlarmList committed;
   stored::AlarmRecord& record = *committed.add_entries();
