@@ -8,7 +8,6 @@
 #include <fmt/chrono.h>
 
 #include "common/protocol/log_limits.hpp"
-#include "common/protocol/table_limits.hpp"
 #include "coordinator/api/json.hpp"
 #include "coordinator/state/incidents.hpp"
 #include "coordinator/switching/annotations.hpp"
@@ -44,26 +43,6 @@ ReportedOpening describe_opening(const ApiRequest& request, const LogEntry& entr
           .reason = describe_reason(request.grid, record),
           .is_load_estimated = load && load->is_estimated,
           .is_timed = record.has_opened_ns()};
-}
-
-/// A table can arm a feeder that opened this long before it. No breaker recloses sooner.
-constexpr Duration max_opening_lead = 5s;
-
-/// Returns the openings that a table in use during `incident` may not show.
-std::vector<const LogEntry*> list_recent_openings(const EventLog& log,
-                                                  const stored::Incident& incident) {
-  const GridTime begin = to_grid_time(incident.onset_ns()) - table_max_age - max_opening_lead;
-  const GridTime end = to_grid_time(incident.end_ns()) + max_travel_time;
-  std::vector<const LogEntry*> openings;
-  for (const auto* entries : {&log.get_incident_entries(), &log.get_entries()}) {
-    for (const LogEntry& entry : *entries) {
-      const GridTime time = entry.estimate_opening_time();
-      if (begin <= time && time <= end) {
-        openings.push_back(&entry);
-      }
-    }
-  }
-  return openings;
 }
 
 /// Returns `onset` if the table is later, or is not retained.

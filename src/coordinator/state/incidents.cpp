@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "common/protocol/log_limits.hpp"
 #include "common/protocol/table_limits.hpp"
 
 namespace zomara {
@@ -123,18 +124,36 @@ std::vector<const LogEntry*> list_possible_openings(const CommittedState& state,
   });
 }
 
+std::vector<const LogEntry*> list_recent_openings(const EventLog& log,
+                                                  const stored::Incident& incident) {
+  const GridTime begin = to_grid_time(incident.onset_ns()) - table_max_age - max_opening_lead;
+  const GridTime end = to_grid_time(incident.end_ns()) + max_travel_time;
+  std::vector<const LogEntry*> openings;
+  for (const auto* entries : {&log.get_incident_entries(), &log.get_entries()}) {
+    for (const LogEntry& entry : *entries) {
+      const GridTime time = entry.estimate_opening_time();
+      if (begin <= time && time <= end) {
+        openings.push_back(&entry);
+      }
+    }
+  }
+  return openings;
+}
+
 void retain_incident_openings(const CommittedState& state, std::size_t max_entry_count,
                               stored::LogCheckpoint& checkpoint) {
   std::int64_t incomplete_until_ns = to_nanoseconds(state.log.get_incomplete_until());
   std::set<OpeningKey> keys;
   const std::vector<const stored::Incident*> incidents = list_stored_incidents(state);
   for (auto incident = incidents.rbegin(); incident != incidents.rend(); ++incident) {
-    std::vector<const LogEntry*> entries = list_incident_openings(state.log, **incident);
+    // The recent openings include the incident's own, and excuse feeders that were open already.
+    std::vector<const LogEntry*> entries = list_recent_openings(state.log, **incident);
     std::ranges::copy(list_possible_openings(state, **incident), std::back_inserter(entries));
+    std::set<OpeningKey> incident_keys;
     std::erase_if(entries, [&](const LogEntry* entry) {
       const OpeningKey key = get_opening_key(entry->record);
       return key.second > checkpoint.trimmed_counts(static_cast<int>(key.first)) ||
-             keys.contains(key);
+             keys.contains(key) || !incident_keys.insert(key).second;
     });
     if (keys.size() + entries.size() > max_entry_count) {
       incomplete_until_ns = std::max(incomplete_until_ns, (*incident)->end_ns());

@@ -32,6 +32,13 @@ std::vector<const LogEntry*> list_incident_openings(const EventLog& log,
 std::vector<const LogEntry*> list_possible_openings(const CommittedState& state,
                                                     const stored::Incident& incident);
 
+/// A table can arm a feeder that opened this long before it. No breaker recloses sooner.
+inline constexpr Duration max_opening_lead = 5s;
+
+/// Returns the openings of any cause that a table in use during `incident` may not show.
+std::vector<const LogEntry*> list_recent_openings(const EventLog& log,
+                                                  const stored::Incident& incident);
+
 /// Copies to `checkpoint` the entries that it deletes and that retained incidents need, newest
 /// incident first. It marks the incidents that would exceed `max_entry_count` as incomplete.
 void retain_incident_openings(const CommittedState& state, std::size_t max_entry_count,

@@ -270,6 +270,26 @@ TEST_F(IncidentApi, FeederThatAnOperatorHasJustOpenedHasNotFailedToAct) {
   EXPECT_THAT(read_report(), HasSubstr("failed to act</h3><p>None."));
 }
 
+TEST_F(IncidentApi, FeederThatAnOperatorHadOpenedHasNotFailedToActAfterATrim) {
+  const Json rows = read_json("/table")["items"];
+  for (std::size_t index = 0; index < 5; ++index) {
+    open_breaker(*find_by_name<FeederId>(grid.feeders, rows[index]["feeder"].get<std::string>()),
+                 index == 0 ? wire::CAUSE_OPERATOR : wire::CAUSE_ADAPTIVE);
+  }
+  advance_time(15s);
+  for (BreakerState& breaker : breakers) {
+    breaker.is_open = false;
+  }
+  for (int trim_index = 0; trim_index < 2; ++trim_index) {
+    advance_time(63s);
+    const double before_s = to_seconds(now.grid.time_since_epoch()) - 61;
+    ASSERT_EQ(send_command("/trim", {{"before_s", before_s}})["accepted"], true);
+    ASSERT_EQ(read_json("/log")["total_count"], 0);
+    EXPECT_TRUE(read_report().find("failed to act</h3><p>None.") != std::string::npos);
+    EXPECT_EQ(read_incident()["opening_count"], 4);
+  }
+}
+
 TEST_F(IncidentApi, OpeningFoundByAFieldCheckIsNeitherCommittedNorAFailure) {
   const Json rows = read_json("/table")["items"];
   const auto get_feeder = [&](const Json& row) {
