@@ -10,3 +10,7 @@ the order whenever they are healthy, which is the usual case. Four search polici
 The refusal is true, `feeders_unavailable`, and the restore can be repeated. `KnownIssueSwitching` shows the case.
 
 Remembering which breakers were stuck does not help: the first restore has no such history.
+
+**Failed attempt.** Moving on after one attempt of the first step reaches every breaker of that test within 2 s. But after a leader's
+failure, healthy breakers then close in the reverse order (`Restore.RetriesAStepThatThePreviousLeaderNeverSent`), and a larger
+grid still has the fault.
