@@ -18,6 +18,10 @@ constexpr double correction_time_s = 1.2;
 /// band.
 constexpr double min_swing_share = 0.07;
 
+/// A postponed cut begins this long before its deadline. Relays that have just failed are awaited
+/// for 1 s, and their replacements need a round.
+constexpr int completion_count = count_samples(1300ms);
+
 /// Customers lose slightly less than the deficit on average.
 constexpr double target_share = 0.99;
 
@@ -143,7 +147,7 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
   if (last.may_reverse && !last.is_certain_trip() &&
       now - last.first_index < ShedSchedule::lasting_loss_count) {
     request.target_mw -= max_postponed_mw;
-  } else if (now < incident.get_shed_deadline() - ShedSchedule::max_fault_count &&
+  } else if (now < incident.get_shed_deadline() - completion_count &&
              last.governor_mw > urgent_mw * min_swing_share) {
     request.target_mw -= std::min(max_postponed_mw, last.governor_mw);
   }
