@@ -56,7 +56,8 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
     const double uncertain_mw =
         unconfirmed_.get_load_mw(rank) + (counts_silent ? silent_.get_load_mw(rank) : 0);
     const double silent_mw = counts_silent ? silent_.get_earliest_load_mw(rank) : 0;
-    possible_mw += available_mw + unconfirmed_.get_earliest_load_mw(rank) + silent_mw;
+    possible_mw +=
+        available_.get_earliest_load_mw(rank) + unconfirmed_.get_earliest_load_mw(rank) + silent_mw;
     error_mw = std::min(error_mw + error_share * silent_mw, request.max_error_mw);
     is_within_request = is_within_request && possible_mw + error_mw <= request.limit_mw &&
                         expected_mw + available_mw / 2 < request.target_mw;
@@ -72,16 +73,17 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
   return selection;
 }
 
-std::optional<FleetLoad::Selection> FleetLoad::select_oversized_rank(double min_mw,
+std::optional<FleetLoad::Selection> FleetLoad::select_oversized_rank(std::uint32_t covered_rank,
+                                                                     double min_mw,
                                                                      double limit_mw) const {
   std::uint32_t rank = 1;
-  while (rank <= rank_count_ && available_.get_load_mw(rank) == 0) {
+  while (rank <= rank_count_ && available_.get_load_mw(rank, covered_rank) == 0) {
     ++rank;
   }
   if (rank > rank_count_ || opening_mw_ + pending_mw_ > 0) {
     return std::nullopt;
   }
-  const double mw = available_.get_load_mw(rank);
+  const double mw = available_.get_bin_load_mw(rank);
   return mw > min_mw && mw + unconfirmed_.sum_load_mw(rank) <= limit_mw
              ? std::optional(Selection{rank, mw})
              : std::nullopt;

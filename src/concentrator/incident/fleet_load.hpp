@@ -64,9 +64,10 @@ class FleetLoad {
   /// Returns the rank through which to open, or nothing if no further feeder should.
   std::optional<Selection> select_rank(const ShedRequest& request) const;
 
-  /// Returns the first available rank, if its load is over `min_mw`, all that may open through it
-  /// is within `limit_mw`, and nothing else is opening.
-  std::optional<Selection> select_oversized_rank(double min_mw, double limit_mw) const;
+  /// Returns the first available rank, if its bin's load is over `min_mw`, all that may open
+  /// through it is within `limit_mw`, and nothing else is opening.
+  std::optional<Selection> select_oversized_rank(std::uint32_t covered_rank, double min_mw,
+                                                 double limit_mw) const;
 
  private:
   std::size_t rank_count_;

@@ -20,9 +20,7 @@ class RankHistogram {
 
   /// `rank` is from 1 to the rank count.
   void add_load(std::uint32_t rank, double mw) { bins_mw_[(rank - 1) / bin_width_] += mw; }
-  double get_load_mw(std::uint32_t rank) const {
-    return bins_mw_[(rank - 1) / bin_width_] / bin_width_;
-  }
+  double get_load_mw(std::uint32_t rank) const { return get_bin_load_mw(rank) / bin_width_; }
 
   /// The same, if the feeders through `opened_rank` are open. The load that remains in its bin is
   /// then at the higher ranks.
@@ -42,9 +40,11 @@ class RankHistogram {
            (remainder > 0 ? remainder * get_load_mw(last_rank) : 0);
   }
 
+  double get_bin_load_mw(std::uint32_t rank) const { return bins_mw_[(rank - 1) / bin_width_]; }
+
   /// A bin's whole load at its first rank, so that a sum from rank 1 is an upper bound.
   double get_earliest_load_mw(std::uint32_t rank) const {
-    return (rank - 1) % bin_width_ == 0 ? bins_mw_[(rank - 1) / bin_width_] : 0;
+    return (rank - 1) % bin_width_ == 0 ? get_bin_load_mw(rank) : 0;
   }
 
   void add_message(const wire::RankHistogram& message) {
@@ -74,8 +74,13 @@ class RankHistogram {
     if (quantum_mw > 0) {
       message.set_quantum_mw(quantum_mw);
       message.set_bin_width(bin_width_);
+      // Each rounding error is carried to the next bin with load, so that they do not add up.
+      float error_mw = 0;
       for (const float mw : bins_mw_) {
-        message.mutable_bins()->push_back(static_cast<char>(std::lrint(mw / quantum_mw)));
+        const long count =
+            mw > 0 ? std::clamp(std::lrint((mw + error_mw) / quantum_mw), 0L, 255L) : 0;
+        error_mw += mw - quantum_mw * count;
+        message.mutable_bins()->push_back(static_cast<char>(count));
       }
     }
   }

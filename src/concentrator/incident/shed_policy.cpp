@@ -69,7 +69,7 @@ std::optional<FleetLoad::Selection> select_oversized_feeder(const DeficitTracker
   }
   const double inertia = tracker.get_swing_model().get_inertia(tracker.get_newest_index());
   return load.select_oversized_rank(
-      add_tolerance(incident.deficit_mw) - incident.shed_mw,
+      tracker.get_covered_rank(), add_tolerance(incident.deficit_mw) - incident.shed_mw,
       incident.deficit_mw + schedule.get_safe_surplus_mw(inertia) - incident.shed_mw);
 }
 

@@ -260,6 +260,32 @@ TEST(FleetLoad, RemainingLoadOfABinIsAboveTheCoveredRank) {
   EXPECT_EQ(load.select_rank({.target_mw = 2, .limit_mw = 5, .covered_rank = 2}).value().rank, 3);
 }
 
+/// The fleet's load as a concentrator reads it from a message, with `loads_mw` from rank 1.
+FleetLoad make_fleet_load(const std::vector<double>& loads_mw) {
+  RankHistogram available(loads_mw.size(), RankHistogram::fine_bin_count);
+  for (std::uint32_t rank = 1; rank <= loads_mw.size(); ++rank) {
+    available.add_load(rank, loads_mw[rank - 1]);
+  }
+  wire::ShardLoad shard;
+  available.write_message(*shard.mutable_available());
+  FleetLoad load(loads_mw.size());
+  load.add_shard(shard);
+  return load;
+}
+
+TEST(FleetLoad, LargeFeederThatSharesABinCountsWhollyAgainstTheLimit) {
+  std::vector<double> loads_mw(RankHistogram::fine_bin_count + 1, 2);
+  loads_mw[40] = 20;
+  EXPECT_EQ(make_fleet_load(loads_mw).select_rank({.target_mw = 88, .limit_mw = 95}).value().rank,
+            40);
+}
+
+TEST(FleetLoad, LargeFeederBeyondTheCutDoesNotChangeTheSumOfTheOthers) {
+  std::vector<double> loads_mw(460, 1.4);
+  loads_mw.back() = 148;
+  EXPECT_NEAR(make_fleet_load(loads_mw).sum_closed_mw(100), 140, 0.3);
+}
+
 TEST(FleetLoad, LoadThatMayOpenNeverExceedsTheLimit) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     Random random(seed);

@@ -1,0 +1,13 @@
+# Relays that failed just before a postponed cut were not replaced
+
+**Found by** a model developer, in studies that vary the time of a relay fault.
+
+**Symptom.** If the next 46 ranks were paused or cut off 7.8 to 9.4 s after a held loss, 8 of 64 studies shed only 75 to 86%.
+
+**Cause.** The postponed part of a cut began 0.5 s before its deadline. A relay that has just become silent is awaited for 1 s, to keep the order.
+
+**Fix.** It begins 1.3 s before the deadline. None of the 64 then broke.
+
+**Not tried.** A round that the silent relays would miss. It excludes only a few of them at a time, so it is no faster.
+
+**Test.** Scenario `relays-pause-before-completion`.
