@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <array>
 #include <cmath>
 
@@ -458,6 +460,20 @@ TEST_F(Commands, ShedOvertakesABacklogOfSettingsButNoProtection) {
   request_ids.resize(4);
   EXPECT_THAT(request_ids, ElementsAre("first0", "protect", "first1", "shed"));
   EXPECT_EQ(results.size(), 18);
+}
+
+using KnownIssueCommands = Commands;
+
+TEST_F(KnownIssueCommands, ShedIsAnsweredWhileCommitsOutlastTheLease) {
+  store_latency = lease_duration + 100ms;
+  run_for(5s);
+  for (std::size_t attempt = 0; attempt < 80; ++attempt) {
+    submit_command(attempt % nodes.size(), {"shed", "operator", ManualShedCommand{10}});
+    run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_GT(std::ranges::count(results, CommandStatus::accepted, &CommandResult::status), 0),
+      "");
 }
 
 TEST_F(Commands, RefusalIsAuditedWithTheRequestedFeeders) {
