@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include <fmt/format.h>
 #include <spdlog/logger.h>
 
@@ -30,6 +32,18 @@ void print_hosts(const Deployment& deployment, const std::filesystem::path& dire
   }
 }
 
+/// systemd escapes other characters in the instance name, from which its unit derives the
+/// directory.
+void check_new_host_names(const Deployment& previous, const Deployment& deployment) {
+  for (const HostPlan& host : deployment.hosts) {
+    if (previous.find_host(host.name) == nullptr &&
+        std::ranges::any_of(host.name, [](unsigned char byte) { return byte >= 0x80; })) {
+      throw InputError("host name \"{}\" must be ASCII, because it names a systemd unit",
+                       host.name);
+    }
+  }
+}
+
 void initialize_deployment(const InitArguments& arguments) {
   Deployment previous;
   DeploymentSecrets secrets;
@@ -41,6 +55,7 @@ void initialize_deployment(const InitArguments& arguments) {
                        1;
   }
   const Deployment deployment = load_renewed_deployment(arguments.deployment_path, previous);
+  check_new_host_names(previous, deployment);
   const std::filesystem::path directory = arguments.output_directory;
   write_deployment(deployment, directory,
                    arguments.is_renewal ? DeploymentData::omit : DeploymentData::create, secrets);
@@ -79,6 +94,7 @@ void revise_deployment(const InitArguments& arguments) {
   const Deployment previous = load_written_deployment(arguments.previous_directory);
   const Deployment deployment = load_deployment(arguments.deployment_path, previous);
   check_online_change(previous, deployment);
+  check_new_host_names(previous, deployment);
   DeploymentSecrets secrets = load_secrets(previous, arguments.previous_directory);
   for (const std::string& name : arguments.reissued_accounts) {
     if (secrets.tokens.erase(name) == 0) {

@@ -1,5 +1,6 @@
 #include "ops/cli/api_client.hpp"
 
+#include <algorithm>
 #include <cctype>
 #include <set>
 #include <thread>
@@ -89,14 +90,14 @@ std::string ApiClient::get_text(const std::string& path) {
   return send_request({.target = path}).body;
 }
 
-Json ApiClient::get_pages(const std::string& path, std::size_t max_count, std::size_t offset) {
+Json ApiClient::get_pages(const std::string& path, std::size_t max_count) {
   const char separator = path.find('?') == std::string::npos ? '?' : '&';
   Json items = Json::array();
   while (true) {
     const std::size_t limit =
         max_count == 0 ? page_size : std::min(page_size, max_count - items.size());
-    Json page = get_json(
-        fmt::format("{}{}offset={}&limit={}", path, separator, offset + items.size(), limit));
+    Json page =
+        get_json(fmt::format("{}{}offset={}&limit={}", path, separator, items.size(), limit));
     const Json& page_items = page.at("items");
     items.insert(items.end(), page_items.begin(), page_items.end());
     if (page_items.size() < limit || items.size() == max_count) {
@@ -130,14 +131,25 @@ Json ApiClient::get_all_records(const std::string& path) {
                          max_attempt_count);
 }
 
+Json ApiClient::get_newest_records(const std::string& path, std::size_t max_count) {
+  // A trim or an append between two requests would shift the offsets.
+  if (max_count <= page_size) {
+    Json page = get_json(fmt::format("{}?order=newest&limit={}", path, max_count));
+    std::reverse(page.at("items").begin(), page.at("items").end());
+    return page;
+  }
+  Json page = get_all_records(path);
+  Json& items = page.at("items");
+  items.erase(items.begin(), items.end() - std::min(items.size(), max_count));
+  return page;
+}
+
 Json ApiClient::get_status() {
-  std::size_t response_count = 0;
-  const auto is_usable = [&](const HttpResponse& response) {
+  const auto is_preferred = [](const HttpResponse& response) {
     const Json status = Json::parse(response.body);
-    return (!status.at("as_of_s").is_null() && status.at("is_synchronized")) ||
-           ++response_count >= config_.coordinators.size();
+    return !status.at("as_of_s").is_null() && status.at("is_synchronized");
   };
-  return Json::parse(send_request({.target = "/status"}, is_usable).body);
+  return Json::parse(send_request({.target = "/status"}, is_preferred).body);
 }
 
 Json ApiClient::post_json(const std::string& path, const Json& body) {
@@ -145,23 +157,29 @@ Json ApiClient::post_json(const std::string& path, const Json& body) {
   return Json::parse(send_request({.method = "POST", .target = path, .body = text}).body);
 }
 
-HttpResponse ApiClient::send_request(HttpRequest request,
-                                     const std::function<bool(const HttpResponse&)>& is_usable) {
+HttpResponse ApiClient::send_request(const HttpRequest& relative_request,
+                                     const std::function<bool(const HttpResponse&)>& is_preferred) {
+  HttpRequest request = relative_request;
   request.target.insert(0, "/api/v1");
   request.token = config_.token;
   std::optional<HttpResponse> response;
   RejectionTracker rejections(config_.coordinators.size(), request.method == "POST");
   bool is_connected = true;  // In the last attempt.
+  std::size_t attempt_count = 0;
+  std::optional<std::uint32_t> fallback_coordinator;  // Its response was not preferred.
   const auto handle_attempt = [&](const CallAttempt& attempt) {
     rejections.add_attempt(attempt, is_connected);
+    const bool has_tried_all = ++attempt_count >= config_.coordinators.size();
     if (attempt.is_conclusive() && !RejectionTracker::is_rejection(attempt) &&
-        (!is_usable || !attempt.has_status(200) || is_usable(*attempt.response))) {
+        (!is_preferred || !attempt.has_status(200) || has_tried_all ||
+         is_preferred(*attempt.response))) {
       response = *attempt.response;
       coordinator_ = attempt.coordinator;
     } else {
+      fallback_coordinator = attempt.has_status(200) ? attempt.coordinator : fallback_coordinator;
       response = rejections.find_final_rejection();
     }
-    return response.has_value();
+    return response || (fallback_coordinator && has_tried_all);
   };
   FailoverClient failover(config_.coordinators.size());
   failover.start_call({.request = std::move(request),
@@ -188,6 +206,10 @@ HttpResponse ApiClient::send_request(HttpRequest request,
       is_connected = result.is_connected;
       failover.handle_response(read_clock(), sent.id, result.response, output);
     }
+  }
+  if (!response && fallback_coordinator) {
+    coordinator_ = *fallback_coordinator;
+    return send_request(relative_request);  // Its first response is as old as the later attempts.
   }
   if (!response) {
     std::erase(errors, "");

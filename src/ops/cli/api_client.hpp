@@ -36,10 +36,13 @@ class ApiClient {
   Json get_json(const std::string& path) { return Json::parse(get_text(path)); }
 
   /// Joins pages until "items" has `max_count` entries, or all of them if `max_count` is 0.
-  Json get_pages(const std::string& path, std::size_t max_count = 0, std::size_t offset = 0);
+  Json get_pages(const std::string& path, std::size_t max_count = 0);
 
   /// Like `get_pages`, for a list that a trim may shorten meanwhile. It omits no record that stays.
   Json get_all_records(const std::string& path);
+
+  /// Returns the last `max_count` records of such a list, oldest first.
+  Json get_newest_records(const std::string& path, std::size_t max_count);
 
   /// Prefers a coordinator that has a current view and has caught up with the store.
   Json get_status();
@@ -51,8 +54,9 @@ class ApiClient {
   Json post_json(const std::string& path, const Json& body);
 
  private:
-  HttpResponse send_request(HttpRequest request,
-                            const std::function<bool(const HttpResponse&)>& is_usable = {});
+  /// A response that fails `is_preferred` is accepted once every coordinator has been tried.
+  HttpResponse send_request(const HttpRequest& relative_request,
+                            const std::function<bool(const HttpResponse&)>& is_preferred = {});
 
   ClientConfig config_;
   Duration timeout_;

@@ -42,9 +42,7 @@ void Session::print_newest(const std::string& path, std::size_t max_count, Forma
   if (max_count == 0) {
     return print_response(client_.get_all_records(path), format_text);
   }
-  const std::size_t total_count = client_.get_json(path + "?limit=0").at("total_count");
-  const std::size_t offset = total_count - std::min(total_count, max_count);
-  print_response(client_.get_pages(path, max_count, offset), format_text);
+  print_response(client_.get_newest_records(path, max_count), format_text);
 }
 
 bool Session::run_command(const std::string& path, Json body) {

@@ -190,6 +190,42 @@ TEST_F(OperatorCommands, FailsOverAndReportsAnUnknownOutcome) {
   EXPECT_THAT(run_zomara("shed 5 --timeout 0.1", 2), HasSubstr("add --request-id cli-"));
 }
 
+TEST_F(OperatorCommands, StatusOfTheOnlyReachableCoordinatorIsShownWithoutTheStore) {
+  Json status = cluster.read_json("/status");
+  status["is_synchronized"] = false;
+  intercept_request = [&](const HttpRequest&) { return HttpResponse{.body = status.dump()}; };
+  // Each of its attempts lasts until the timeout, as with a host that has lost power.
+  const HttpServer silent_server(
+      Endpoint{"127.0.0.1"}, std::nullopt,
+      [responders = std::make_shared<std::vector<HttpResponder>>()](
+          const HttpRequest&, const HttpResponder& respond) { responders->push_back(respond); });
+  config.coordinators[1] = {"127.0.0.1", silent_server.get_port()};
+  EXPECT_THAT(run_zomara("status --timeout 2"), HasSubstr("460 of 460 reporting"));
+}
+
+TEST_F(OperatorCommands, NewestRecordsAreListedDuringATrim) {
+  for (const char* feeder : {"F001", "F002", "F003"}) {
+    run_zomara(fmt::format("tag {}", feeder));
+  }
+  // Only a request for the count is answered with the state before a trim of 100 entries.
+  intercept_request = [](const HttpRequest& request) {
+    return request.target.ends_with("/audit?limit=0")
+               ? std::optional(HttpResponse{.body = R"({"total_count": 103, "items": []})"})
+               : std::nullopt;
+  };
+  EXPECT_THAT(run_zomara("audit --limit 2"),
+              AllOf(testing::ContainsRegex("F002.*F003"), Not(HasSubstr("F001"))));
+  EXPECT_THAT(run_zomara("audit --limit 1001"), testing::ContainsRegex("F001.*F002.*F003"));
+}
+
+TEST(InitCommand, RefusesAHostNameThatSystemdWouldEscape) {
+  const TemporaryDirectory directory;
+  std::string text = read_file(ZOMARA_SOURCE_DIRECTORY "/examples/deployment.toml");
+  write_file(directory / "deployment.toml", text.replace(text.find("\"field-b") + 1, 7, "bahía"));
+  EXPECT_THAT(run_program(directory, "init deployment.toml --output r1", 2),
+              HasSubstr("name \"bahía\" must be ASCII"));
+}
+
 TEST_F(OperatorCommands, OutputToAFullDiskFails) { run_zomara("log --csv >/dev/full", 2); }
 
 TEST_F(OperatorCommands, AdvisedRepeatKeepsTheTimeOfTheFirstAttempt) {
