@@ -1,6 +1,7 @@
 #include "ops/update/host_files.hpp"
 
 #include <algorithm>
+#include <sstream>
 
 #include "common/config/node_status.hpp"
 #include "common/core/error.hpp"
@@ -115,6 +116,29 @@ HostFiles read_next_revision(const HostConfig& installed, const fs::path& direct
     }
   }
   return files;
+}
+
+std::vector<NodeId> record_previous_nodes(const HostConfig& installed, const HostConfig& next) {
+  const fs::path path = installed.directory / "previous-nodes";
+  if (next.revision != installed.revision) {
+    std::string text = std::to_string(next.revision) + '\n';
+    for (const NodeId node : installed.nodes) {
+      text += to_string(node) + '\n';
+    }
+    install_file(path, text);
+    return installed.nodes;
+  }
+  std::istringstream stream(fs::exists(path) ? read_file(path) : "");
+  if (std::uint32_t revision = 0; !(stream >> revision) || revision != next.revision) {
+    return installed.nodes;
+  }
+  std::vector<NodeId> nodes;
+  for (std::string name; stream >> name;) {
+    if (const std::optional<NodeId> node = parse_node_id(name)) {
+      nodes.push_back(*node);
+    }
+  }
+  return nodes;
 }
 
 void install_host_files(const HostFiles& files, const fs::path& directory) {

@@ -102,7 +102,7 @@ void check_running_nodes(const HostConfig& host) {
   }
 }
 
-bool update_nodes(const HostConfig& host, const std::set<NodeId>& deferred_nodes,
+bool update_nodes(const HostConfig& host, std::set<NodeId> deferred_nodes,
                   const UpdateOptions& options) {
   // Every host has a bus node or the plant, and relays sort first.
   const NodeConfig server = load_node_config(host.get_node_file(std::ranges::max(host.nodes)));
@@ -114,6 +114,12 @@ bool update_nodes(const HostConfig& host, const std::set<NodeId>& deferred_nodes
   for (bool was_held = false;; std::this_thread::sleep_for(poll_period)) {
     const MonotonicTime now = std::chrono::steady_clock::now();
     std::vector<NodeObservation> nodes = monitor.observe_nodes(now);
+    for (const NodeObservation& node : nodes) {
+      // A repeated update can follow the installation of another program.
+      if (node.pid != 0 && node.needs_restart) {
+        deferred_nodes.erase(node.id);
+      }
+    }
     std::erase_if(nodes, [&](const NodeObservation& node) {
       return node.pid != 0 && deferred_nodes.contains(node.id);
     });
@@ -161,7 +167,9 @@ bool update_host(const UpdateOptions& options) {
                               : read_next_revision(installed, options.revision_directory);
   become_owner(installed.directory);
   check_running_nodes(installed);
+  std::vector<NodeId> previous_nodes = installed.nodes;
   if (!files.empty()) {
+    previous_nodes = record_previous_nodes(installed, load_host_config(options.revision_directory));
     install_host_files(files, installed.directory);
   }
   const HostConfig host = load_host_config(installed.directory);
@@ -169,7 +177,7 @@ bool update_host(const UpdateOptions& options) {
     spdlog::info("revision {} is installed, and the host is not running", host.revision);
     return true;
   }
-  return update_nodes(host, list_deferred_nodes(installed.nodes, host.nodes), options);
+  return update_nodes(host, list_deferred_nodes(previous_nodes, host.nodes), options);
 }
 
 }  // namespace zomara

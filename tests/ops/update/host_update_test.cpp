@@ -8,6 +8,7 @@
 #include "ops/deployment/deployment_fixture.hpp"
 #include "ops/supervisor/host_data.hpp"
 #include "ops/supervisor/host_directories.hpp"
+#include "ops/update/host_files.hpp"
 #include "store/etcd/member_disk.hpp"
 #include "support/input_error.hpp"
 
@@ -42,6 +43,19 @@ TEST_F(StoppedHostUpdate, RetiredRelayLosesItsKeyAndKeepsItsData) {
   EXPECT_FALSE(fs::exists(host_directory / "nodes/relay-0.toml"));
   EXPECT_EQ(read_file(host_directory / "data/relay-0/log"), "opening");
   EXPECT_INPUT_ERROR(apply_revision("1/field"), "revision 1 is older");
+}
+
+TEST_F(StoppedHostUpdate, RepeatedUpdateKnowsTheNodesOfThePreviousRevision) {
+  const HostConfig first{.directory = host_directory, .nodes = {{Role::store, 0}}, .revision = 1};
+  HostConfig second = first;
+  second.revision = 2;
+  second.nodes.push_back({Role::relay, 7});
+  EXPECT_EQ(record_previous_nodes(first, second), first.nodes);
+  EXPECT_EQ(record_previous_nodes(second, second), first.nodes);
+  HostConfig third = second;
+  third.revision = 3;
+  EXPECT_EQ(record_previous_nodes(third, third), third.nodes);
+  EXPECT_EQ(record_previous_nodes(second, third), second.nodes);
 }
 
 TEST_F(StoppedHostUpdate, PlantGetsNewSettingsAndKeepsItsState) {
