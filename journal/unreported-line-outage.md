@@ -12,3 +12,18 @@
 The oracle's run ends without a collapse, in three of them only with 107%. In the known failure `unreported-line-outage` the oracle collapses too.
 
 **Failed.** Counting a declining voltage as a trip's fall relieved small trips a second earlier, but kept no further promise.
+
+## No shed avoids most collapses
+
+In 500 further scenarios (from seed 310000000), 39 collapsed on a grid that the sweep does not class as unstable. Each was rerun on the plant alone, with no failed
+relay and an ideal shed of 92, 100, 108 or 150% of each loss, commanded after 0.06, 0.26 or 1 s, and with no shed.
+
+| Runs that survive | Scenarios |
+|---|---|
+| None of the 13, as in `unreported-line-outage` | 29 |
+| Only with 150% | 4 |
+| Only with 108% or more, or only after 0.06 s | 3 |
+| With 100% after 0.26 s | 3 |
+
+All but five of the 39 have one of the lines L02 to L05 and L27 to L30 open, which are next to the largest power station. A swing of the voltage with a
+period of about 2 s then grows until its machines slip, also after the exact shed of a trip of 14 MW. That needs a redispatch, which a load shed cannot do.

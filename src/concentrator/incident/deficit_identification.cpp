@@ -44,6 +44,9 @@ constexpr double min_further_jump_pu = 0.015;
 constexpr double min_early_fall_s = 0.01;
 constexpr double min_early_change_share = 0.02;
 
+/// With a smaller dip of the mean voltage, the fall of frequency confirms several trips in time.
+constexpr double min_several_trips_dip_pu = 0.07;
+
 double measure_range_hz(const Trace& trace, SampleIndex first, SampleIndex last) {
   float lowest_hz = std::nanf("");
   float highest_hz = lowest_hz;
@@ -107,7 +110,7 @@ void DeficitTracker::set_location(Disturbance& disturbance, std::optional<Locati
   }
 }
 
-void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
+LocatorInputs DeficitTracker::make_locator_inputs(const Disturbance& disturbance) const {
   LocatorInputs inputs{{},
                        get_load_mw(),
                        get_resolution_mw(),
@@ -120,7 +123,48 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
           unit, units_.predict_output(unit, to_sample_time(disturbance.first_index)));
     }
   }
+  return inputs;
+}
+
+/// The jump of a trip just after a confirmed one is detected late, so the sample before it is no
+/// baseline. Locates both from the baseline of the earlier trip, and returns the further trips.
+std::optional<Location> DeficitTracker::locate_further_trips(const Disturbance& newest) const {
+  if (disturbances_.size() < 2 || !newest.is_single_jump()) {
+    return std::nullopt;
+  }
+  const Disturbance& earlier = disturbances_.end()[-2];
+  if (!earlier.is_confirmed || !earlier.get_location().output ||
+      newest.first_index - earlier.first_index >= schedule_.confirmation_count) {
+    return std::nullopt;
+  }
+  LocatorInputs inputs = make_locator_inputs(earlier);
+  inputs.settled_index = newest.get_settled_index(schedule_);
   std::optional<Location> location = locate_step(*grid_, trace_, playback_, inputs);
+  const std::vector<std::uint32_t>& earlier_units = earlier.location->units;
+  if (!location || !location->output || location->other_mw > 0 ||
+      std::erase_if(location->units,
+                    [&](std::uint32_t unit) {
+                      return std::ranges::count(earlier_units, unit) > 0;
+                    }) != earlier_units.size() ||
+      location->units.empty()) {
+    return std::nullopt;
+  }
+  const double share = 1 - earlier.location->output->mean_mw / location->output->mean_mw;
+  location->flow_mw *= share;
+  location->residual_mw = location->flow_mw;
+  location->output->mean_mw *= share;
+  location->dropped_mw = 0;
+  location->bus = to_index(grid_->units[location->units.front()].bus);
+  location->zone = {location->bus};
+  return location->rival_mw < location->flow_mw / 4 ? location : std::nullopt;
+}
+
+void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
+  LocatorInputs inputs = make_locator_inputs(disturbance);
+  std::optional<Location> location = locate_further_trips(disturbance);
+  if (!location) {
+    location = locate_step(*grid_, trace_, playback_, inputs);
+  }
   // Votes can confirm a trip before a further loss inside its jump has reached the flows. A later
   // loss has had a jump of its own by now.
   if (location && disturbance.is_confirmed && !disturbance.size && disturbance.is_single_jump() &&
@@ -128,6 +172,9 @@ void DeficitTracker::locate_disturbance(Disturbance& disturbance) {
       !location->is_distinct() && location->rival_mw > 2 * get_resolution_mw()) {
     disturbance.is_confirmed = disturbance.is_over = disturbance.is_tabled = false;
   }
+  disturbance.has_hidden_event |=
+      disturbance.is_confirmed && disturbance.is_single_jump() && location &&
+      (!location->is_distinct() || !location->overlaps(*disturbance.location));
   // A further trip inside the jump of the first has no jump of its own. Only the samples after it
   // show that its bus has stopped swinging.
   if (location && location->output && !location->is_distinct() && !disturbance.is_over &&
@@ -305,6 +352,16 @@ bool DeficitTracker::is_power_step(const Disturbance& disturbance) const {
       sum_automatic_mw(disturbance.first_index - schedule_.get_settling_count());
   const double activity_mw = measure_activity_mw(disturbance.first_index);
   const SampleIndex before = disturbance.get_before_index();
+  // Several large trips lower the voltage as a fault does, and the relief of load hides their fall.
+  // On a compact grid, one trip and a fault fit two trips exactly, so three are required.
+  // The jump of a further trip can also set `fault_bus`, which only a very close fit overrides.
+  if (disturbance.fits_several_trips() && location.units.size() > 2 &&
+      (!disturbance.fault_bus || location.rival_mw < location.flow_mw / 12) &&
+      trace_.get_means().get_point(before).voltage_pu -
+              trace_.get_means().get_point(now).voltage_pu >
+          min_several_trips_dip_pu) {
+    return true;
+  }
   if (is_in_fault(disturbance) || is_fault_uncleared(disturbance)) {
     return false;
   }

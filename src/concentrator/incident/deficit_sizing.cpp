@@ -34,7 +34,9 @@ constexpr double swing_fall_share = 0.5;
 /// The balance can exceed the output of a tripped unit by this share, beyond its variance.
 constexpr double max_output_error_share = 0.05;
 
-/// Until telemetry shows several trips, the balance must show this share of their outputs.
+/// Until telemetry shows several trips, the balance must show these shares of their outputs. One
+/// trip and a fault can fit as two trips.
+constexpr double min_two_trips_share = 0.9;
 constexpr double min_several_trips_share = 0.8;
 
 /// Two load switchings can share a jump, and must open nothing.
@@ -76,9 +78,11 @@ bool matches_output(const Disturbance& disturbance, const PowerEstimate& measure
   if (disturbance.is_certain_trip()) {
     sigmas = disturbance.is_single_jump() || measured.mean_mw > output.mean_mw ? 3 : 2;
   }
+  const double min_share =
+      disturbance.location->units.size() == 2 ? min_two_trips_share : min_several_trips_share;
   // A shallow fault at a power station can pass for one of several trips, but fits the flows worse.
   if (disturbance.location->units.size() > 1 && !disturbance.is_reported &&
-      (measured.mean_mw < min_several_trips_share * output.mean_mw ||
+      (measured.mean_mw < min_share * output.mean_mw ||
        (measured.mean_mw < output.mean_mw &&
         disturbance.location->rival_mw > disturbance.location->flow_mw / 7))) {
     return false;
@@ -88,10 +92,18 @@ bool matches_output(const Disturbance& disturbance, const PowerEstimate& measure
 }
 
 /// The flows of a stiff bus cannot tell its unit's trip from another loss there. The balance can.
-bool refutes_trip(const Disturbance& disturbance, const PowerEstimate& measured) {
+bool refutes_trip(const Disturbance& disturbance, const PowerEstimate& measured,
+                  const ShedSchedule& schedule) {
   const std::optional<PowerEstimate>& output = disturbance.get_location().output;
   if (!output || !disturbance.is_confirmed || disturbance.is_certain_trip() ||
       disturbance.location->dropped_mw > 0) {
+    return false;
+  }
+  // A further event falsifies the balance. Only votes permit a round before `confirmation_count`,
+  // and they have told the trip from another loss.
+  if (disturbance.has_hidden_event ||
+      (disturbance.round_index &&
+       *disturbance.round_index - disturbance.first_index + 2 < schedule.confirmation_count)) {
     return false;
   }
   const Location& location = *disturbance.location;
@@ -237,7 +249,7 @@ void DeficitTracker::fit_sizes(std::size_t first_open) {
       newest.drift_mw = std::max(newest.drift_mw, drift_shares.front() * newest.get_magnitude_mw());
     }
   }
-  if (refutes_trip(newest, fit.steps.back().initial)) {
+  if (refutes_trip(newest, fit.steps.back().initial, schedule_)) {
     Location location = *newest.location;
     location.clear_trips();
     newest.is_trip_refuted = true;
@@ -343,6 +355,7 @@ double DeficitTracker::limit_by_fall_mw(const Disturbance& disturbance, double c
           : max_unit_relief_ratio;
   const bool has_fallen =
       disturbance.is_reported ||
+      (disturbance.fits_several_trips() && disturbance.is_tabled && is_frequency_low()) ||
       (&disturbance == &disturbances_.back() && is_voltage_declining(disturbance)) ||
       disturbance.size.value_or(PowerEstimate()).mean_mw > confirmed_mw / 2 ||
       relief_ratio * fall_mw >
@@ -374,10 +387,13 @@ void DeficitTracker::set_size(Disturbance& disturbance, const StepEstimate& esti
   }
   double confirmed_mw =
       compute_confirmed_mw(disturbance, size.mean_mw, estimate.initial, output, ambient_mw);
-  // A tripped unit does not return.
-  if (disturbance.is_tabled && disturbance.is_certain_trip() && disturbance.unobserved_mw == 0 &&
-      disturbance.location->other_mw == 0 && size.mean_mw < output->mean_mw - output->sigma_mw &&
-      disturbance.drift_mw > 0) {
+  // A tripped unit does not return. Beside another step, a fault and its clearing can imitate one.
+  const bool may_be_fault =
+      !disturbance.is_reported &&
+      (disturbance.swing_mw > 0 || disturbance.get_location().units.size() > 1);
+  if (disturbance.is_tabled && disturbance.is_certain_trip() && !may_be_fault &&
+      disturbance.unobserved_mw == 0 && disturbance.location->other_mw == 0 &&
+      size.mean_mw < output->mean_mw - output->sigma_mw && disturbance.drift_mw > 0) {
     size = *output;
     confirmed_mw = size.mean_mw;
   }

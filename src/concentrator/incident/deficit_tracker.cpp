@@ -111,12 +111,21 @@ void DeficitTracker::set_header(const wire::TableHeader& header) {
     };
     // An undated scan can be of any age.
     const bool is_refutable = !(header.is_telemetry_undated() && disturbance.is_certain_trip());
+    // A scan can fall between the trips of one jump.
+    const SampleIndex last_trip_index = disturbance.get_location().units.size() > 1
+                                            ? disturbance.get_settled_index(schedule_)
+                                            : disturbance.last_index;
     if (!disturbance.is_final && is_refutable && disturbance.location &&
-        disturbance.last_index < telemetry_index &&
+        last_trip_index < telemetry_index &&
         std::ranges::any_of(disturbance.location->units, is_running)) {
       Location location = *disturbance.location;
+      for (const std::uint32_t unit : location.units) {
+        if (location.output && is_running(unit)) {
+          location.output->mean_mw -= units_.get_states()[unit].output_mw;
+        }
+      }
       std::erase_if(location.units, is_running);
-      location.output.reset();
+      disturbance.is_reported |= !location.units.empty();
       if (location.units.empty()) {
         location.clear_trips();
       }
@@ -271,7 +280,11 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
   };
   const auto match = std::ranges::min_element(disturbances_, {}, compute_mismatch_mw);
   if (match != disturbances_.end() && compute_mismatch_mw(*match) < no_match) {
-    match->is_reported = true;
+    // One of several trips may be a fault, so telemetry must show each.
+    match->is_reported = match->get_location().units.size() < 2 ||
+                         std::ranges::none_of(match->location->units, [this](std::uint32_t other) {
+                           return units_.get_states()[other].is_online;
+                         });
     if (Location location = match->get_location(); location.units.size() < 2) {
       location.units = {unit};
       location.output = previous.predict_output(unit, to_sample_time(match->first_index));

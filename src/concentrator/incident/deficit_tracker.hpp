@@ -6,6 +6,7 @@
 #include "concentrator/incident/disturbance.hpp"
 #include "concentrator/incident/fleet_load.hpp"
 #include "concentrator/incident/fleet_trace.hpp"
+#include "concentrator/incident/loss_locator.hpp"
 #include "concentrator/incident/vote_pool.hpp"
 
 namespace zomara {
@@ -130,6 +131,8 @@ class DeficitTracker {
 
   void restart_playback(const Disturbance& disturbance);
   void set_location(Disturbance& disturbance, std::optional<Location> location);
+  LocatorInputs make_locator_inputs(const Disturbance& disturbance) const;
+  std::optional<Location> locate_further_trips(const Disturbance& newest) const;
   void locate_disturbance(Disturbance& disturbance);
   double measure_slip_mw_s(SampleIndex index) const;
   bool has_steady_baseline(const Disturbance& disturbance) const;

@@ -85,6 +85,8 @@ struct Disturbance {
   bool is_tabled = false;        ///< `size` includes the units' telemetry.
   bool may_reverse = false;      ///< It came with a fault.
   bool follows_surplus = false;  ///< Frequency was high, so it may be load that returns.
+  /// Since it was confirmed, the flows have shown a fault or a further step with no detected jump.
+  bool has_hidden_event = false;
   bool is_low = false;  ///< Frequency has fallen further than a forced oscillation takes it.
   bool is_final = false;
   /// The steps or openings just before it. Their swings can imitate a step of up to this size.
@@ -138,9 +140,19 @@ struct Disturbance {
   bool fits_closely() const {
     return location && is_single_jump() && location->rival_mw < location->flow_mw / 8;
   }
+  /// Whether the outputs of several units explain every flow. A trip and a fault at another
+  /// power station fit worse.
+  bool fits_several_trips() const {
+    return fits_closely() && location->units.size() > 1 && location->output && is_certain_trip() &&
+           location->absorbed_mvar < location->flow_mw / 3;
+  }
   /// Whether the flows alone show that it is a new step.
   bool is_independent_step() const {
     if (!is_confirmed || !size || size->sigma_mw > std::abs(size->mean_mw) / 3) {
+      return false;
+    }
+    // Beside another step, a size that drifts may be a fault and its clearing.
+    if (swing_mw > 0 && drift_mw > 0 && !is_reported) {
       return false;
     }
     const double flow_mw = location->flow_mw;

@@ -30,6 +30,9 @@ constexpr double max_wait_share = 0.85;
 constexpr double collapse_fall_ratio = 2;
 constexpr double collapse_horizon_s = 0.5;
 
+/// Exciters reverse a higher mean voltage within seconds, and the load that it adds ends with it.
+constexpr double max_lasting_voltage_pu = 1.1;
+
 double compute_remainder_mw(const DeficitTracker& tracker) {
   return max_remainder_share * tracker.find_largest_step_mw();
 }
@@ -102,9 +105,11 @@ double FrequencyRules::size_emergency(const DeficitTracker& tracker, const NetDe
   if (is_sized) {
     // After most of the inertia has tripped, a surplus within the tolerance trips the rest on
     // over-frequency. It is accepted only against a collapse by under-frequency.
-    const bool is_collapsing = tracker.get_trace().get_lowest_deviation_hz() -
-                                   collapse_horizon_s * imbalance.inertial_mw / inertia <
-                               collapse_fall_ratio * (options_.minimum_hz - options_.nominal_hz);
+    const bool is_collapsing =
+        means.get_point(now).voltage_pu <= max_lasting_voltage_pu &&
+        tracker.get_trace().get_lowest_deviation_hz() -
+                collapse_horizon_s * imbalance.inertial_mw / inertia <
+            collapse_fall_ratio * (options_.minimum_hz - options_.nominal_hz);
     return std::min({imbalance.inertial_mw, compute_spare_mw(tracker, incident),
                      is_collapsing ? imbalance.inertial_mw
                                    : incident.deficit_mw + schedule_.get_safe_surplus_mw(inertia) -

@@ -27,6 +27,11 @@ constexpr double min_coverage = 0.9;
 /// Above this a phasor's angle is still measured.
 constexpr double min_angle_voltage_pu = 0.1;
 
+/// A reading that deviates by more than this share of the nominal frequency is a phase jump if the
+/// voltage is under `max_jump_voltage_pu`, and otherwise a sensor's error.
+constexpr double min_jump_deviation_share = 0.05;
+constexpr double max_jump_voltage_pu = 0.95;
+
 constexpr Duration max_history = 15s;
 
 /// A vote with this much evidence may become a cut-off relay's decision, unless a summary prevents
@@ -96,9 +101,13 @@ void IncidentMonitor::handle_slice(GridTime now,
 void IncidentMonitor::handle_report(GridTime now, const Report& report, bool has_sensor_alarm) {
   roster_.add_report(now, report);
   const bool is_valid = report.protection.is_sample_valid;
-  const bool is_in_fault = report.voltage_pu > min_angle_voltage_pu &&
-                           report.voltage_pu < options_.undervoltage_pu &&
-                           std::abs(report.frequency_hz / options_.nominal_hz - 1) < 0.25;
+  // A relay blocks the samples of a fault, and the phase jump of several large trips. The flows
+  // need their angles.
+  const double deviation_share = std::abs(report.frequency_hz / options_.nominal_hz - 1);
+  const bool is_in_fault =
+      report.voltage_pu > min_angle_voltage_pu && deviation_share < 0.25 &&
+      report.voltage_pu < (deviation_share > min_jump_deviation_share ? max_jump_voltage_pu
+                                                                      : options_.undervoltage_pu);
   const BusId bus = (*grid_)[report.feeder].bus;
   frames_.add_reading(now, to_sample_index(report.sample_time), bus,
                       (is_valid || is_in_fault) && !has_sensor_alarm
