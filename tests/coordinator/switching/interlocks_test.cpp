@@ -56,6 +56,18 @@ TEST_F(RestoreInterlock, NeedsAnUnreachableSubstationReadAfterTheLastPossibleRou
   EXPECT_EQ(get_refusal_reason(), "");
 }
 
+TEST_F(RestoreInterlock, IdOfALostTagRemovesNoLaterTag) {
+  const wire::SwitchingState backup = state;
+  ASSERT_TRUE(apply_command(TagCommand{to_feeders({0}), true, "crew 1"}).is_accepted);
+  const std::uint64_t lost_id = state.tags(0).id();
+  state = backup;
+  context.loss_mark = "restored";
+  ASSERT_TRUE(apply_command(TagCommand{to_feeders({0}), true, "crew 2"}).is_accepted);
+  EXPECT_EQ(apply_command(TagCommand{to_feeders({0}), false, "", {lost_id}}).reason,
+            "tag_not_found");
+  EXPECT_EQ(state.tags_size(), 1);
+}
+
 TEST_F(RestoreInterlock, NeedsFreshTelemetry) {
   has_telemetry = false;
   advance_time(5s);

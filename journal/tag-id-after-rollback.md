@@ -1,0 +1,8 @@
+# The id of a lost tag removed another crew's tag
+
+- **Found by** an independent model tester of the operator's tools, as a lead. The test reproduced it.
+- **Symptom:** After a backup was restored, a new tag got the id of a lost one. That id, on the same feeder, then removed the new tag.
+- **Cause:** The counter was rolled back with the store.
+- **Fix:** With each loss mark, it advances to the time in milliseconds.
+- **Cost:** Later ids have 13 digits. A store that is replaced by an empty one has no loss mark, and starts at 1.
+- **Test:** `IdOfALostTagRemovesNoLaterTag`.
