@@ -66,7 +66,7 @@ void release_space(LocalMember& member) {
   }
   if (status.database_bytes() < max_bytes_to_clear_alarm) {
     member.clear_space_alarm(status);
-  } else if (status.database_bytes_in_use() < max_bytes_to_clear_alarm / 2) {
+  } else if (needs_defragmentation(status)) {
     member.local_etcd.call_target(0, etcd::defragment_method, {}, defragmentation_timeout);
   }
 }

@@ -12,8 +12,17 @@ namespace {
 constexpr Duration pause_timeout = 10s;
 constexpr Duration slow_step_time = 3s;
 constexpr Duration max_poll_period = 250ms;
+constexpr std::int64_t min_defragmentation_bytes = 64 << 20;
 
 }  // namespace
+
+bool needs_defragmentation(const etcd::StatusResponse& status) {
+  const bool may_end_alarm = has_space_alarm(status) &&
+                             status.database_bytes() >= max_bytes_to_clear_alarm &&
+                             status.database_bytes_in_use() < max_bytes_to_clear_alarm;
+  return may_end_alarm || status.database_bytes() > std::max(min_defragmentation_bytes,
+                                                             4 * status.database_bytes_in_use());
+}
 
 Duration get_poll_period(MonotonicTime start_time, Duration min_period) {
   return std::clamp<Duration>((std::chrono::steady_clock::now() - start_time) / 10, min_period,

@@ -19,6 +19,9 @@ namespace zomara {
 /// Half of etcd's default quota.
 inline constexpr std::int64_t max_bytes_to_clear_alarm = 1 << 30;
 
+/// True if most of the database file is free, or if shrinking it would end a NOSPACE alarm.
+bool needs_defragmentation(const etcd::StatusResponse& status);
+
 /// Ends one run of etcd. The supervisor logs it, stops etcd and starts over.
 class MemberRestart : public std::runtime_error {
  public:

@@ -1,7 +1,12 @@
 #include "store/supervisor/maintenance.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <thread>
+
+#include <spdlog/spdlog.h>
 
 #include "common/core/error.hpp"
 #include "common/input/files.hpp"
@@ -34,6 +39,44 @@ void run_etcdctl(const Arguments& command, const Arguments& flags,
   run_command(make_clean_command("etcdctl", "etcd-client", {command, flags}),
               command.back() + ": etcdctl", progress);
 }
+
+/// At its destruction, gives root's files in a data directory to the user that the member runs as.
+/// That is the owner of the directory or, if it is missing, of its nearest existing ancestor.
+class DataOwnerGuard {
+ public:
+  explicit DataOwnerGuard(const fs::path& data_directory) : root_(fs::absolute(data_directory)) {
+    for (fs::path path = root_; ::stat(path.c_str(), &owner_) != 0 && path != path.root_path();
+         path = path.parent_path()) {
+      root_ = path;
+    }
+  }
+  DataOwnerGuard(const DataOwnerGuard&) = delete;
+  DataOwnerGuard& operator=(const DataOwnerGuard&) = delete;
+
+  ~DataOwnerGuard() {
+    if (::geteuid() != 0 || owner_.st_uid == 0) {
+      return;
+    }
+    set_owner(root_);
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(root_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      set_owner(entry->path());
+    }
+  }
+
+ private:
+  void set_owner(const fs::path& path) const {
+    struct stat status = {};
+    if (::lstat(path.c_str(), &status) == 0 && status.st_uid == 0 &&
+        ::lchown(path.c_str(), owner_.st_uid, owner_.st_gid) != 0) {
+      spdlog::warn("{}: cannot change the owner to user {}", path.string(), owner_.st_uid);
+    }
+  }
+
+  fs::path root_;  ///< The data directory, or its first ancestor that has to be created.
+  struct stat owner_ = {};
+};
 
 std::string describe_member(const std::optional<MemberStatus>& member) {
   if (!member) {
@@ -133,6 +176,7 @@ void restore_store(const NodeConfig& config, const fs::path& backup_path) {
       throw InputError("store:{} is running; stop every store member before a restore", index);
     }
   }
+  const DataOwnerGuard owner_guard(config.data_directory);
   MemberDisk disk(config.data_directory);
   const fs::path directory = disk.prepare_replacement();
   run_etcdctl({"snapshot", "restore", fs::absolute(backup_path)},

@@ -36,7 +36,6 @@ constexpr Duration first_checksum_delay = 2s;
 constexpr Duration max_checksum_delay = 2min;
 
 constexpr Duration space_alarm_duration = 5s;
-constexpr std::int64_t min_defragmentation_bytes = 64 << 20;
 constexpr Duration defragmentation_spacing = 10s;
 
 /// Reports when a condition has held in every observation for `delay`.
@@ -229,9 +228,7 @@ class VoterMonitor {
 
   /// Compaction frees pages for reuse, but only defragmentation shrinks the file after a burst.
   void defragment_if_needed(const etcd::StatusResponse& status) {
-    const std::int64_t limit_bytes =
-        std::max(min_defragmentation_bytes, 4 * status.database_bytes_in_use());
-    if (!fragmentation_timer_.observe_condition(status.database_bytes() > limit_bytes)) {
+    if (!fragmentation_timer_.observe_condition(needs_defragmentation(status))) {
       return;
     }
     fragmentation_timer_.observe_condition(false);

@@ -1,3 +1,6 @@
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -10,6 +13,7 @@
 #include "store/etcd/methods.hpp"
 #include "store/etcd/transaction_codec.hpp"
 #include "store/etcd/value_checksum.hpp"
+#include "store/supervisor/local_member.hpp"
 #include "store/supervisor/maintenance.hpp"
 #include "store/supervisor/raft_log.hpp"
 #include "store/supervisor/replica_replay.hpp"
@@ -507,6 +511,41 @@ TEST_F(RecoveryRealTime, RestoresABackupThatHasASpaceAlarm) {
   cluster.start_all_members();
   expect_all_keys();
   EXPECT_TRUE(has_loss_mark());
+}
+
+TEST(Defragmentation, IsNeededIfItEndsASpaceAlarm) {
+  etcd::StatusResponse status;
+  status.set_database_bytes(2'400'000'000);
+  status.set_database_bytes_in_use(700'000'000);
+  EXPECT_FALSE(needs_defragmentation(status));
+  status.add_errors("alarm:NOSPACE");
+  EXPECT_TRUE(needs_defragmentation(status));
+  status.set_database_bytes_in_use(2'000'000'000);
+  EXPECT_FALSE(needs_defragmentation(status));
+  status.set_database_bytes_in_use(700'000'000);
+  status.set_database_bytes(700'000'000);
+  EXPECT_FALSE(needs_defragmentation(status));
+}
+
+TEST_F(RecoveryRealTime, RestoreAsRootKeepsTheOwnerOfTheData) {
+  constexpr uid_t service_user = 65'534;
+  const TemporaryDirectory directory;
+  const TemporaryDirectory host_directory;
+  if (::chown(host_directory.get_path().c_str(), service_user, service_user) != 0) {
+    GTEST_SKIP() << "changing an owner needs root";
+  }
+  start_cluster();
+  back_up_store(cluster.get_config(0), directory.get_path() / "backup.db");
+  cluster.kill_all_members();
+  NodeConfig config = cluster.get_config(0);
+  config.data_directory = host_directory.get_path() / "data/store-0";
+  restore_store(config, directory.get_path() / "backup.db");
+  for (const auto& entry :
+       std::filesystem::recursive_directory_iterator(host_directory.get_path())) {
+    struct stat status = {};
+    ASSERT_EQ(::lstat(entry.path().c_str(), &status), 0);
+    EXPECT_EQ(status.st_uid, service_user) << entry.path();
+  }
 }
 
 TEST_F(RecoveryRealTime, FounderWithADamagedValueReplacesNoCopy) {

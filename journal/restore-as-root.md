@@ -1,0 +1,7 @@
+# `store restore` as root left files that the service could not open
+
+- **Found by** an independent model tester of the operator's tools, as a lead. The test reproduced the ownership.
+- **Cause:** The systemd unit runs as `zomara`, and the command created private files as its caller.
+- **Fix:** They get the owner of the data directory, also after a failed restore. Changing the user first, as `apply` does, would
+  make a backup that root has taken unreadable.
+- **Test:** `RestoreAsRootKeepsTheOwnerOfTheData`, which needs root.
