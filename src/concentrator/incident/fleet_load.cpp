@@ -41,6 +41,7 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
   double expected_mw = opening_mw_;
   double possible_mw = opening_mw_ + pending_mw_;
   const double error_share = silent_error_mw_ / std::max(sum_silent_mw(rank_count_), 1e-3);
+  double awaited_mw = 0;
   double error_mw = opened_error_mw_;
   bool is_within_request = request.target_mw > 0;
   std::optional<std::uint32_t> reach_rank = request.reach_rank;
@@ -59,8 +60,11 @@ std::optional<FleetLoad::Selection> FleetLoad::select_rank(const ShedRequest& re
     possible_mw +=
         available_.get_earliest_load_mw(rank) + unconfirmed_.get_earliest_load_mw(rank) + silent_mw;
     error_mw = std::min(error_mw + error_share * silent_mw, request.max_error_mw);
+    // A relay whose reports are late may still follow. Only the first round replaces it in advance,
+    // because the tolerance is also needed for the error of the size.
+    awaited_mw += request.is_first_round ? 0 : unconfirmed_.get_load_mw(rank);
     is_within_request = is_within_request && possible_mw + error_mw <= request.limit_mw &&
-                        expected_mw + available_mw / 2 < request.target_mw;
+                        expected_mw + awaited_mw + available_mw / 2 < request.target_mw;
     expected_mw += available_mw;
     const bool restores_order = rank == commanded_rank_ && rank > request.covered_rank &&
                                 expected_mw > opening_mw_ &&
