@@ -46,9 +46,11 @@ bool is_undersized(const NetDeficit& incident) {
 /// How much more can open within the tolerance.
 double compute_spare_mw(const DeficitTracker& tracker, const NetDeficit& incident) {
   double limit_mw = add_tolerance(incident.deficit_mw - incident.added_mw) -
-                    spare_sigmas * incident.last->size->sigma_mw;
+                    spare_sigmas * std::sqrt(incident.size_variance);
   // The steps of a ramp are too small to be sized, but the course of frequency shows their sum.
-  if (incident.measured && incident.last->growth_mw > tracker.get_resolution_mw() / 2) {
+  // A growth within the error of that measurement is no evidence against sizes that it has upheld.
+  if (incident.measured && incident.last->growth_mw > tracker.get_resolution_mw() / 2 &&
+      (incident.added_mw > 0 || incident.last->growth_mw > incident.measured->sigma_mw)) {
     limit_mw = std::max(limit_mw, add_tolerance(incident.measured->mean_mw) -
                                       spare_sigmas * incident.measured->sigma_mw);
   }

@@ -363,6 +363,7 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
           disturbance.is_reported ? std::min(incident.last_mw, compute_proven_mw(disturbance)) : 0;
       const double variance = disturbance.is_final ? 0 : std::pow(disturbance.size->sigma_mw, 2);
       incident.open_variance += variance;
+      incident.size_variance += std::pow(disturbance.size->sigma_mw, 2);
       if (!disturbance.is_tabled || disturbance.growth_mw > 0) {
         incident.untabled_variance +=
             std::pow(disturbance.size->sigma_mw, 2) + std::pow(size_bias_share * mw, 2);

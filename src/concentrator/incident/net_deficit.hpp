@@ -25,6 +25,7 @@ struct NetDeficit {
   double last_mw = 0;            ///< The part of that from `last`.
   double confirmed_mw = 0;       ///< The part that line flows confirm.
   double open_variance = 0;      ///< Of the sizes that are not final.
+  double size_variance = 0;      ///< Of all sizes.
   double proven_variance = 0;    ///< The part of that from independent steps.
   double untabled_variance = 0;  ///< Of the sizes that no telemetry gives, final or not.
   double added_mw = 0;     ///< The part of `deficit_mw` that only the final measurement shows.
