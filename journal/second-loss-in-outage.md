@@ -32,7 +32,7 @@ frequency, and a trip that telemetry shows during an outage is matched after it.
 
 **Regression.** A second trip of 100 MW, unshed for 0.9 s, left the voltage swinging from 0.83 to 1.19 pu, and was sized at 160 MW. Near the minimum
 frequency a round keeps only one standard deviation under the estimate, so 127% was shed, against 110% before the fix. An outage's size now keeps 2.5
-until telemetry gives it. That leaves 115%, from the emergency rule: known failure `large-second-trip-in-outage`.
+until telemetry gives it. That left 115%: [swing-after-outage.md](swing-after-outage.md).
 
 **What remains.** An outage hides the change of the angles, and so that of the line losses. A loss with no unit in it can be sized 15% short.
 

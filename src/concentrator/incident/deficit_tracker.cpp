@@ -364,9 +364,10 @@ bool DeficitTracker::has_hidden_jump() const {
   const double load_mw = swing_model_->get_load_mw();
   const double rise_mw = make_row(now - 2, now, load_mw).get_typical_mw() -
                          make_row(now - 2, now - 2, load_mw).get_typical_mw();
-  return rise_mw > get_resolution_mw() + std::max(sum_automatic_mw(now - signature_length),
-                                                  measure_activity_mw(now)) *
-                                             (newest.is_single_jump() ? 0.1 : 0.2);
+  const double swing_share = newest.is_outage ? 0.5 : newest.is_single_jump() ? 0.1 : 0.2;
+  return rise_mw >
+         get_resolution_mw() + swing_share * std::max(sum_automatic_mw(now - signature_length),
+                                                      measure_activity_mw(now));
 }
 
 bool DeficitTracker::is_shedding() const {
