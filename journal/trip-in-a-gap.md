@@ -17,7 +17,6 @@ Concentrators now send summaries and rounds again from an emergency, and measure
 A relay with a gap of its own waits for them until 49.19 Hz. Of 173 studies of large losses with an outage, 12 broke a promise before and 7 after.
 A loss with no unit is sized as in [second-loss-in-outage.md](second-loss-in-outage.md).
 
-**What remains.** Relays size a second trip themselves if it follows before that emergency, which breaks the order.
-An outage of every relay's samples exceeds the fault budget.
+**What remains.** An outage of every relay's samples exceeds the fault budget. Shorter ones are in [short-outage-breaks-order.md](short-outage-breaks-order.md).
 
-**Tests.** Scenarios `trip-after-process-bus-outage` and `large-trip-in-process-bus-outage`; known failure `two-trips-after-process-bus-outage`.
+**Tests.** Scenarios `trip-after-process-bus-outage` and `large-trip-in-process-bus-outage`.

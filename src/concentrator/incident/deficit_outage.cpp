@@ -23,7 +23,7 @@ bool DeficitTracker::track_outage(SampleIndex earliest_index) {
     clear_disturbances();
     return true;
   }
-  if (missing_count >= min_outage_count && !has_angles) {
+  if (missing_count >= ShedSchedule::min_outage_count && !has_angles) {
     const bool is_continued = outage_ && earliest_index - outage_->second < baseline_count &&
                               now - outage_->first <= max_outage_count;
     outage_ = {is_continued ? outage_->first : earliest_index, now};

@@ -24,10 +24,6 @@ struct FleetFrame : BusFrame {
   int undervoltage_count = 0;  ///< Of buses.
 };
 
-/// This many missing frames in a row are an outage. An overloaded concentrator loses fewer, and
-/// still sizes a loss in time.
-inline constexpr int min_outage_count = 3;
-
 /// After a longer outage, the governors' response in it cannot be interpolated.
 inline constexpr int max_outage_count = count_samples(3s);
 

@@ -208,7 +208,7 @@ void IncidentMonitor::exchange_frames(GridTime now, Outbox& outbox) {
   while (std::optional<BusFrame> frame = frames_.take_frame(now)) {
     const SampleIndex missing_count = frame->index - std::exchange(frame_index_, frame->index) - 1;
     gap_time_ = missing_count > 0 ? now : gap_time_;
-    if (missing_count >= min_outage_count) {
+    if (missing_count >= ShedSchedule::min_outage_count) {
       missing_frame_index_ = frame->index - 1;
     }
     tracker_.add_frame(std::move(*frame));

@@ -42,6 +42,10 @@ struct ShedSchedule {
   /// A line fault lasts at most this long, with backup clearing.
   static constexpr int max_fault_count = count_samples(500ms);
 
+  /// This many missing samples in a row are an outage. An overloaded node loses fewer, and still
+  /// sizes a loss in time.
+  static constexpr int min_outage_count = 3;
+
   /// Losses that are closer than this form one incident. A little less, for the error of each
   /// onset.
   static constexpr int incident_count = count_samples(9900ms);

@@ -1,0 +1,19 @@
+# A loss in a short outage of the process bus was shed out of order
+
+**Found by** the developers, in a study of two trips. The second trip was blamed, but the order broke before it.
+
+**Cause.** A concentrator treats 3 missing frames as an outage, and withholds its summaries so that relays decide alone. A relay took only a gap of over
+7 samples for a reason to wait. After a gap between the two, relays fitted a jump that they had not seen, and each opened on its own size.
+
+**Fix.** Both use the same limit. A relay with no table of the last 2 s keeps the longer one, because no concentrator will act for it.
+
+| Order broken | Before | After |
+|---|---|---|
+| The scenario at 7 times | 7 | 0 |
+| 16 single losses in an outage of 60 to 250 ms | 3 | 0 |
+
+**Failed attempt.** Ignoring only a signature whose onset is in the gap fixed 1 of those 3 and not the scenario.
+
+**Cost.** Such a loss is relieved when the concentrators' hold ends, after up to 1.8 s. The scenario's nadir fell from about 49.5 Hz to between 49.0 and 49.4 Hz.
+
+**Test.** Scenario `two-trips-after-process-bus-outage`.
