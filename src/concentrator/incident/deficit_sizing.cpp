@@ -45,6 +45,9 @@ constexpr double max_switching_pair_mw = 11;
 /// One standard error under the measured sum of a trip and a loss that it hides.
 constexpr double merged_loss_share = 0.97;
 
+/// On a steady grid, a final size is about as accurate as the course of frequency.
+constexpr double oscillation_sigma_ratio = 3;
+
 /// How fast the balance moved before the first step, as in a ramp or a forced oscillation.
 double measure_ambient_drift_mw(const std::vector<BalanceRow>& rows, int end_row) {
   constexpr int lag = count_samples(200ms);
@@ -152,6 +155,9 @@ void apply_measured_size(Disturbance& loss) {
 /// A fault or an oscillation can leave a size less accurate than the course of frequency. The two
 /// are then weighted by their variances. Without an oscillation that only raises the size.
 void combine_measured_size(Disturbance& loss, bool has_oscillation) {
+  // An oscillation that the filter has not found yet shows in the error of the size.
+  has_oscillation |=
+      loss.measured && loss.size->sigma_mw > oscillation_sigma_ratio * loss.measured->sigma_mw;
   if (!loss.measured || loss.is_unit_trip() || loss.swing_mw > 0 ||
       loss.size->mean_mw <= ShedSchedule::min_loss_mw ||
       loss.measured->sigma_mw >= loss.size->sigma_mw ||

@@ -32,8 +32,6 @@ constexpr double min_angle_voltage_pu = 0.1;
 constexpr double min_jump_deviation_share = 0.05;
 constexpr double max_jump_voltage_pu = 0.95;
 
-constexpr Duration max_history = 15s;
-
 /// A vote with this much evidence may become a cut-off relay's decision, unless a summary prevents
 /// it.
 constexpr double alarming_evidence = 3;
@@ -340,7 +338,7 @@ void IncidentMonitor::update_own_load(GridTime now) {
       own.load.set_order_id(std::max(own.load.order_id(), peer.load.order_id()));
     }
   }
-  own.load.set_history_s(std::min<Duration>(now - gap_time_, max_history) / 1s);
+  own.load.set_history_s(extend_history_s(0, gap_time_, now));
   own.load.set_unlisted_ns(to_nanoseconds(roster_.get_unlisted_time(now)));
   roster_.write_load(now, own.load);
 }
@@ -374,9 +372,14 @@ std::optional<FleetLoad> IncidentMonitor::merge_loads(GridTime now) const {
 bool IncidentMonitor::is_leading() const {
   const wire::ShardLoad& own = peers_[index_].load;
   return std::ranges::none_of(peer_ids_, [&](NodeId peer) {
+    // Histories of different times would pass the lead around once in each second.
+    const GridTime time = std::max(peers_[peer.index].load_time, peers_[index_].load_time);
+    const auto compute_history_s = [time](const Peer& item) {
+      return extend_history_s(item.load.history_s(), item.load_time, time);
+    };
     return std::ranges::count(own.absent_concentrators(), peer.index) == 0 &&
-           std::pair(peers_[peer.index].load.history_s(), index_) >
-               std::pair(own.history_s(), peer.index);
+           std::pair(compute_history_s(peers_[peer.index]), index_) >
+               std::pair(compute_history_s(peers_[index_]), peer.index);
   });
 }
 

@@ -54,4 +54,11 @@ std::vector<std::uint32_t> list_excluded_concentrators(
   return excluded;
 }
 
+std::uint32_t extend_history_s(std::uint32_t history_s, GridTime first, GridTime last) {
+  constexpr std::int64_t max_history_s = 15;
+  const std::chrono::seconds elapsed = std::chrono::floor<std::chrono::seconds>(last) -
+                                       std::chrono::floor<std::chrono::seconds>(first);
+  return std::clamp<std::int64_t>(history_s + elapsed.count(), 0, max_history_s);
+}
+
 }  // namespace zomara

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "common/core/time.hpp"
 #include "common/protocol/incident.pb.h"
 
 namespace zomara {
@@ -12,5 +13,9 @@ namespace zomara {
 /// heard. Every concentrator that remains computes the same remainder.
 std::vector<std::uint32_t> list_excluded_concentrators(
     std::span<const wire::ShardLoad* const> loads);
+
+/// The `ShardLoad::history_s` at `last` of a concentrator that had `history_s` at `first`, and no
+/// gap since. It counts the clock's seconds that have begun, so equal histories grow together.
+std::uint32_t extend_history_s(std::uint32_t history_s, GridTime first, GridTime last);
 
 }  // namespace zomara

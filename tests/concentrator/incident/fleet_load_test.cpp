@@ -502,6 +502,17 @@ TEST_F(FleetLoadTest, OneRoundIdentifiesDisconnectedRelaysOfEveryRankUntilTheyCo
   EXPECT_EQ(select_rank({.target_mw = 4, .limit_mw = 5}), 2);
 }
 
+TEST(Membership, EqualHistoriesStayEqualIfOneWasReportedEarlier) {
+  const GridTime gap_time{1'800'000'000s + 330ms};
+  for (GridTime now = gap_time + 15ms; now < gap_time + 17s; now += 5ms) {
+    const GridTime load_time = now - 15ms;
+    ASSERT_EQ(extend_history_s(extend_history_s(0, gap_time, load_time), load_time, now),
+              extend_history_s(0, gap_time, now));
+  }
+  EXPECT_EQ(extend_history_s(0, gap_time, gap_time + 3s), 3);
+  EXPECT_EQ(extend_history_s(0, distant_past, gap_time), 15);
+}
+
 TEST(Membership, ExcludesOneEndOfAFailedLinkOrAnOldTable) {
   wire::ShardLoad first;
   wire::ShardLoad other;
