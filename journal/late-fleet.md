@@ -21,6 +21,7 @@ A tenth of the relays cannot raise it.
 **Cost.** In such an overload the assembler keeps up to 31 frames in place of 16, and a round stays valid for up to 0.6 s.
 
 **What remains.** From 700 ms the grid can collapse. A higher limit would leave no time: G01's trip takes frequency to 48.8 Hz in about 1 s.
+With a limit of 900 ms, all 4 studies at 800 ms still broke promise 1, with 115 to 136% shed or a unit tripped.
 A study delays only samples, so it does not cover a relay that gets no CPU during a round, or hosts that are late by different amounts.
 
 **Tests.** Scenario `overloaded-relay-hosts`; `FleetLoadTest.AcceptsLaterReportsOnlyWhileMostAreLate`; known failure `severely-overloaded-relay-hosts`.

@@ -24,3 +24,9 @@ contract combines an outage of every server only with random crashes. Seed 70002
 for the error of silent loads, so the known failure uses the next seed.
 
 **Tests.** Scenario `servers-stop-between-rounds`; known failure `servers-restart-between-rounds`.
+
+**A longer exposure.** Seed 260010006 of `faults` held in release 0.2.0, which replaced silent relays after 0.6 s. The fleet now awaits them for 1.9 s if some have opened
+([running-relays-replaced.md](running-relays-replaced.md)). Every server stops at 1.04 s, with 75% shed, and the relays reach 88.6% out of order: known failure
+`servers-stop-while-awaiting-relays`. Without that wait it holds, but `later-trip-with-cheapest-cut-off` sheds 144%, with no server failed. The wait was kept.
+
+**Second failed attempt.** A relay took the round's unit as known when it adopted the loss. `servers-restart-between-rounds` stayed at 82 to 85% at all of 6 times.

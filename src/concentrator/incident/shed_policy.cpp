@@ -143,7 +143,11 @@ ShedRequest ShedPolicy::request_deficit(const DeficitTracker& tracker,
                                 may_silent_relays_open(tracker, *incident.first, now),
       .is_first_round = !incident.last->round_index};
   // Governors that have responded will overshoot and swing back, which a later shed damps.
-  const double max_postponed_mw = is_at_risk ? 0 : unconfirmed_share * last.size->mean_mw;
+  // If relays shed an outage's loss on their own schedule, the governors have responded little.
+  const bool is_shed_by_relays = last.is_outage && last.is_final && !last.round_index &&
+                                 shed_mw > ShedSchedule::cut_off_share * incident.deficit_mw;
+  const double max_postponed_mw =
+      is_at_risk || is_shed_by_relays ? 0 : unconfirmed_share * last.size->mean_mw;
   if (last.may_reverse && !last.is_certain_trip() &&
       now - last.first_index < ShedSchedule::lasting_loss_count) {
     request.target_mw -= max_postponed_mw;
