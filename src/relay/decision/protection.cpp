@@ -94,14 +94,15 @@ struct Protection::Implementation {
 
   void update_history(const Sample& sample) {
     const SampleIndex previous_index = std::exchange(sample_index, to_sample_index(sample.time));
+    if (sample_index - previous_index > schedule.get_settling_count()) {
+      history.resumption_index = sample_index;
+    }
     // If the network works, only an outage that the concentrators have had too stops their
     // summaries. They then size the loss late, and an earlier opening would break the order.
     const auto& header = tables.get_newest().header;
-    const bool has_network =
-        header && sample.time - to_grid_time(header->planned_ns()) < max_table_interval;
-    if (sample_index - previous_index >
-        (has_network ? ShedSchedule::min_outage_count : schedule.get_settling_count())) {
-      history.resumption_index = sample_index;
+    if (sample_index - previous_index > ShedSchedule::min_outage_count && header &&
+        sample.time - to_grid_time(header->planned_ns()) < max_table_interval) {
+      history.outage_index = sample_index;
     }
     if (sample.voltage_pu > dead_input_pu && sample.voltage_pu < settings.options.undervoltage_pu) {
       history.undervoltage_index = sample_index;

@@ -518,7 +518,8 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
   }
   const std::optional<IdentifiedLoss> loss = identifier.find_loss();
   if (!loss || loss->onset_index < get_last_shed_index() + signature_length ||
-      loss->onset_index < inputs.history.resumption_index + swing_period_count) {
+      loss->onset_index < std::max(inputs.history.resumption_index, inputs.history.outage_index) +
+                              swing_period_count) {
     return std::nullopt;
   }
   const LossPosterior& posterior = loss->posterior;
@@ -619,6 +620,7 @@ std::optional<ShedStep> StandaloneScheme::size_fall(LossIdentifier& identifier,
   const SampleIndex first =
       trace.get_newest_index() - ShedSchedule::standalone_count - schedule_.get_settling_count();
   if (inputs.history.resumption_index + swing_period_count > first ||
+      (!is_early && inputs.history.outage_index + swing_period_count > first) ||
       sum_shed_mw(first - ShedSchedule::incident_count / 2) > sum_shed_mw(first)) {
     return std::nullopt;
   }

@@ -19,6 +19,8 @@ struct SampleHistory {
   SampleIndex opening_index = to_sample_index(distant_past);  ///< Of a breaker of the substation.
   SampleIndex undervoltage_index = opening_index;             ///< A failed input is not one.
   SampleIndex resumption_index = opening_index;               ///< After a pause of the relay.
+  /// After a gap, however short, that the concentrators may have had too.
+  SampleIndex outage_index = opening_index;
 };
 
 struct StandaloneInputs {
