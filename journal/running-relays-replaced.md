@@ -17,6 +17,6 @@ with the cheapest cut off, 2 broke a promise before and after: one over-shed bec
 **Cost.** Relief takes 1.8 s in place of 0.7, and the nadir is up to 0.17 Hz lower. `ShardLoad` has one more field.
 
 **What remains.** In 9 of those 12, a relay within the first 60% now stays closed, because its own fit is too small without the replacements' openings.
-Relays that are cut off both ways and of which none opens early still look crashed: a second trip shed 136% that way.
+Relays that are cut off both ways and of which none opens early still look crashed: see [second-trip-after-shed.md](second-trip-after-shed.md).
 
 **Tests.** `Study.RunningCutOffRelaysAreNotReplacedBeforeTheirDeadline`; known failure `cheapest-cut-off-relay-stays-closed` (see [shed-taken-for-a-return.md](shed-taken-for-a-return.md)).

@@ -15,6 +15,9 @@ constexpr double min_opened_share = 0.1;
 /// The fault budget, spread over all ranks, leaves far less than this share of a loss silent.
 constexpr double min_block_share = 0.25;
 
+/// For this long after an opening, one bus swings too much for a signature to fit.
+constexpr int hidden_signature_count = count_samples(1s);
+
 /// The highest rank through which at most `mw` is closed.
 std::uint32_t find_last_rank(const FleetLoad& load, double mw) {
   std::uint32_t low = 0;
@@ -63,8 +66,11 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
   const bool are_running = have_some_opened || load.get_disconnected_mw() > silent_mw / 2;
   const double forecast_hz = tracker.get_trace().get_sustained_deviation_hz() -
                              silent_mw / inertia * to_seconds((deadline - now) * sample_period);
-  const bool can_wait =
-      silent_mw < max_mw || follows_fault || (are_running && forecast_hz > min_deviation_hz_);
+  // Openings just before the loss hide its signature too, so none of them may open early.
+  const bool follows_shed = tracker.sum_automatic_mw(loss->first_index - hidden_signature_count) >
+                            tracker.sum_automatic_mw(loss->first_index);
+  const bool can_wait = silent_mw < max_mw || follows_fault ||
+                        ((are_running || follows_shed) && forecast_hz > min_deviation_hz_);
   is_active_ = can_wait && (is_standalone_loss || have_some_opened) && now <= deadline;
   // A block of them can reach beyond `late_reach_share`, so the tolerance is left for that.
   if (is_active_ && are_running && silent_mw < max_mw &&
