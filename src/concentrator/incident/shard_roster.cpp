@@ -35,6 +35,9 @@ constexpr Duration late_relay_timeout = 1s;
 /// The mean delay is over about this many reports of each relay.
 constexpr int averaged_report_count = 5;
 
+/// A larger reading is suspect, and only a coordinator can check it.
+constexpr double max_peak_ratio = 1.5;
+
 /// A partner repeats its gaps at each sample.
 constexpr Duration partner_gap_timeout = 3 * sample_period;
 
@@ -175,6 +178,13 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   relay.arrival_time = now;
   relay.ready_time = was_follower ? relay.ready_time : now;
   read_breakers(now, stations_[relay.station], report);
+  // A relay that has just reconnected can open before a table replaces the estimate of its load.
+  if (relay.row != nullptr && relay.row->state() == wire::FEEDER_SILENT && !relay.is_open &&
+      report.protection.is_sample_valid && report.load_mw != 0 &&
+      report.load_age_ms * 1ms <= max_load_age &&
+      std::abs(report.load_mw) <= std::abs((*grid_)[relay.feeder].peak_mw) * max_peak_ratio) {
+    relay.load_mw = relay.measured_mw = report.load_mw;
+  }
   if (relay.is_undated && to_sample_index(report.sample_time) >= relay.opening_index) {
     // A relay that has restarted does not know the age of its opening.
     relay.opening_index = std::clamp(to_sample_index(report.sample_time - report.load_age_ms * 1ms),
