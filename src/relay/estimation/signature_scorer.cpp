@@ -51,9 +51,6 @@ constexpr double rise_sigmas = 7;
 /// The fleet's estimate may be on the other side of a threshold if ours is within this share of it.
 constexpr double threshold_margin = 0.2;
 
-/// The same for a size that no telemetry gives, which one bus can overestimate by more.
-constexpr double untabled_threshold_margin = 0.3;
-
 constexpr SignatureRow row_before_loss;
 
 struct alignas(64) Covariance : Eigen::Matrix<float, state_size, state_size> {};
@@ -222,8 +219,8 @@ struct SignatureScorer::Implementation {
   }
 
   int get_last_shed_sample(const LossComponent& loss) const {
-    const double margin = loss.is_tabled ? threshold_margin : untabled_threshold_margin;
-    return schedule.get_fleet_sample((1 - margin) * get_rocof_hz_per_s(loss), loss.is_tabled) +
+    return schedule.get_fleet_sample((1 - threshold_margin) * get_rocof_hz_per_s(loss),
+                                     loss.is_tabled) +
            schedule.get_visible_count();
   }
 
