@@ -25,6 +25,7 @@ constexpr int min_trend_feeder_count = 3;
 struct PreviousRow {
   FeederRow row;
   GridTime may_act_until;
+  bool was_heard = false;
 };
 
 std::vector<PreviousRow> read_previous_rows(const TableArchive& tables, std::size_t feeder_count) {
@@ -38,6 +39,7 @@ std::vector<PreviousRow> read_previous_rows(const TableArchive& tables, std::siz
   for (int index = 0; index < table.rows_size(); ++index) {
     PreviousRow& previous = rows[index];
     previous.row = decode_row(table.rows(index));
+    previous.was_heard = !previous.row.is_estimated;
     if (previous.row.state == wire::FEEDER_ARMED) {
       previous.may_act_until = planned_time + table_max_age;
     } else if (previous.row.state == wire::FEEDER_SILENT) {
@@ -147,11 +149,12 @@ bool may_hold_old_table(const FleetState& fleet, const std::vector<PreviousRow>&
          std::ranges::any_of(fleet.get_feeders(), reports_old_table);
 }
 
-/// Relays receive a table up to 0.2 s apart, so others could rely on a reclosed feeder whose own
-/// table still disarms it. Its first table therefore lets it act, and only the next promises that.
-bool is_newly_closed(const PreviousRow& previous, const FeederStatus& status, GridTime now) {
+/// Relays receive a table up to 0.2 s apart, so others could rely on a feeder whose own table still
+/// disarms it: it was open, exported, or had no device. Its first table therefore lets it act, and
+/// only the next promises that.
+bool is_newly_sheddable(const PreviousRow& previous, const FeederStatus& status, GridTime now) {
   return previous.row.state == wire::FEEDER_DISARMED &&
-         now - status.closing_time < max_arming_delay;
+         (previous.was_heard || now - status.closing_time < max_arming_delay);
 }
 
 /// A feeder that starts to export must keep acting while a cut-off relay may hold a table that arms
@@ -187,7 +190,7 @@ stored::TableRows RowPlanner::plan_rows(const FleetState& fleet, const Committed
     const bool is_closed = row.is_estimated ? row.load_mw != 0 : !status.breaker.is_open;
     GridTime may_act_until = previous_rows[index].may_act_until;
     if (can_shed && !row.is_estimated) {
-      const bool is_new = is_newly_closed(previous_rows[index], status, now);
+      const bool is_new = is_newly_sheddable(previous_rows[index], status, now);
       // A slow device still opens its breakers, but their order is not promised.
       const bool is_promised = !is_new && !has_device_fault && status.is_known(now);
       row.state = is_promised ? wire::FEEDER_ARMED : wire::FEEDER_SILENT;

@@ -82,6 +82,17 @@ TEST_F(Tables, LetAReclosedFeederActBeforeTheyArmIt) {
   EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
 }
 
+TEST_F(Tables, LetAFormerExporterActBeforeTheyArmIt) {
+  feeders[0].load_mw = -2;
+  run_for(6s);
+  ASSERT_EQ(rows[0].state(), wire::FEEDER_DISARMED);
+  feeders[0].load_mw = 1;
+  ASSERT_TRUE(run_until([&] { return rows[0].state() != wire::FEEDER_DISARMED; }, 2s));
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_SILENT);
+  run_until_table();
+  EXPECT_EQ(rows[0].state(), wire::FEEDER_ARMED);
+}
+
 TEST_F(Tables, ArmADisarmedRelayAsSoonAsItReportsAgain) {
   feeders[0].is_reporting = false;
   run_for(32s);
