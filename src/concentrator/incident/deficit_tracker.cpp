@@ -253,9 +253,9 @@ void DeficitTracker::confirm_trip(std::uint32_t unit, const UnitStates& previous
   const double reading_mw = previous.get_states()[unit].output_mw;
   const SampleIndex first = to_sample_index(previous.get_earliest_time()) - schedule_.jump_count;
   const SampleIndex last = to_sample_index(units_.get_telemetry_time()) + schedule_.jump_count;
-  // A jump far smaller than the unit's output was not its trip.
+  // A jump far smaller than the unit's output was not its trip, unless flows confirm it in time.
   for (Disturbance& item : disturbances_) {
-    if (Location location = item.get_location(); !item.is_confirmed &&
+    if (Location location = item.get_location(); (!item.is_confirmed || item.first_index > last) &&
                                                  item.get_magnitude_mw() < reading_mw / 3 &&
                                                  std::erase(location.units, unit) > 0) {
       location.output.reset();

@@ -82,9 +82,13 @@ std::optional<RestartCache::Contents> RestartCache::take_restored_contents(GridT
   Contents contents{.model = verify_hash(files[model_file_name])};
   for (const std::string& content : table.slices()) {
     auto slice = std::make_shared<wire::TableSlice>();
-    if (!slice->ParseFromString(content) ||
-        slice->header().planned_ns() < to_nanoseconds(now - max_table_age)) {
+    if (!slice->ParseFromString(content)) {
       return std::nullopt;
+    }
+    // The next model comes up to 2 s after the first table, so the old one serves until then.
+    if (slice->header().planned_ns() < to_nanoseconds(now - max_table_age)) {
+      contents.slices.clear();
+      break;
     }
     contents.slices.push_back(std::move(slice));
   }

@@ -39,8 +39,15 @@ TEST(RestartCache, RestoresTheModelAndTheLastCompleteTable) {
   EXPECT_EQ(contents->slices[0]->header().planned_ns(), to_nanoseconds(planned_time));
 }
 
-TEST(RestartCache, RestoresNothingAfterALongOutageOrDuringALoss) {
-  EXPECT_FALSE(restore_contents(make_cache_files(), 25s));
+TEST(RestartCache, RestoresTheModelAndNoTableAfterALongOutage) {
+  const auto contents = restore_contents(make_cache_files(), 25s);
+  ASSERT_TRUE(contents);
+  EXPECT_EQ(contents->model, "model");
+  EXPECT_TRUE(contents->slices.empty());
+}
+
+TEST(RestartCache, RestoresNothingDuringALoss) {
+  EXPECT_FALSE(restore_contents(make_cache_files(), 25s, 49.85F));
   EXPECT_FALSE(restore_contents(make_cache_files(), 5s, 49.85F));
 }
 
