@@ -9,8 +9,11 @@ sheds, in the last 0.5 s of the incident. Those rounds selected the stuck breake
 
 **Wrong guess.** That the recovery's forecast was wrong. It was within 0.01 Hz.
 
-**Fix.** The relay stays unable until 9.9 s after the onset of the newest round, and concentrators reserve nothing for it while it reports so.
+**Fix.** The relay stays unable until 9.9 s after the incident's first onset or its newest unit trip, and concentrators reserve nothing for it while it reports so.
 All 20 losses and that seed then held.
+
+**First try.** Every round's onset extended that time. An independent model tester added a load step, which is no loss, and a freed breaker then
+stayed closed in the next incident (scenario `freed-breaker-after-load-step`).
 
 **Cost.** A breaker that is freed during an incident is skipped for the rest of it, which the order allows. Its fixed stage still retries each second.
 

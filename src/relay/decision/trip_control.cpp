@@ -23,7 +23,8 @@ TripControl::TripControl(const ProtectionSettings& settings)
       is_sheddable_(settings.is_sheddable),
       opening_timeout_(from_seconds(breaker_time_margin * settings.options.max_breaker_time_s)),
       command_time_(distant_past),
-      deferred_retry_time_(distant_past) {}
+      deferred_retry_time_(distant_past),
+      incident_end_time_(distant_past) {}
 
 void TripControl::handle_sample(const Sample& sample) {
   is_result_unread_ = is_opening() && (sample.unknown_breakers >> breaker_index_ & 1) != 0 &&
@@ -42,10 +43,13 @@ void TripControl::handle_sample(const Sample& sample) {
   }
 }
 
-void TripControl::defer_retry(GridTime onset) {
+void TripControl::defer_retry(GridTime onset, bool is_unit_trip) {
+  if (is_unit_trip || onset >= incident_end_time_) {
+    incident_end_time_ =
+        std::max(incident_end_time_, onset + ShedSchedule::incident_count * sample_period);
+  }
   if (!is_retry_due() && !breaker_.is_open) {
-    deferred_retry_time_ =
-        std::max(deferred_retry_time_, onset + ShedSchedule::incident_count * sample_period);
+    deferred_retry_time_ = incident_end_time_;
   }
 }
 

@@ -40,9 +40,10 @@ class TripControl {
 
   TripDecision command_trip(GridTime now, TripMode mode, TableVersion version);
 
-  /// A breaker that has ignored its command is not tried again in the incident that began at
-  /// `onset`. Late rounds would otherwise spend their remaining time on it.
-  void defer_retry(GridTime onset);
+  /// Call it for each round. A breaker that has ignored its command is not tried again in the
+  /// incident, because late rounds would spend their remaining time on it. A later `onset` extends
+  /// the incident only with `is_unit_trip`, since another step may be load.
+  void defer_retry(GridTime onset, bool is_unit_trip);
 
   void record_operator_opening(GridTime now);
 
@@ -65,6 +66,7 @@ class TripControl {
   GridTime sample_time_;
   GridTime command_time_;
   GridTime deferred_retry_time_;
+  GridTime incident_end_time_;
   bool is_result_unread_ = false;  ///< The breaker became unknown while it was opening.
   /// No sample arrived in the command's lifetime, as in a gateway's failover, so a breaker that has
   /// stayed closed is not known to be stuck.
