@@ -165,11 +165,13 @@ bool update_host(const UpdateOptions& options) {
   const HostFiles files = options.revision_directory.empty()
                               ? HostFiles()
                               : read_next_revision(installed, options.revision_directory);
+  // The owner may have no access to the revision's directory.
+  const HostConfig next = files.empty() ? installed : load_host_config(options.revision_directory);
   become_owner(installed.directory);
   check_running_nodes(installed);
   std::vector<NodeId> previous_nodes = installed.nodes;
   if (!files.empty()) {
-    previous_nodes = record_previous_nodes(installed, load_host_config(options.revision_directory));
+    previous_nodes = record_previous_nodes(installed, next);
     install_host_files(files, installed.directory);
   }
   const HostConfig host = load_host_config(installed.directory);

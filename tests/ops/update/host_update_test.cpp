@@ -1,6 +1,9 @@
 #include "ops/update/host_update.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
 
 #include "common/bus/layout.hpp"
 #include "common/config/node_config.hpp"
@@ -56,6 +59,21 @@ TEST_F(StoppedHostUpdate, RepeatedUpdateKnowsTheNodesOfThePreviousRevision) {
   third.revision = 3;
   EXPECT_EQ(record_previous_nodes(third, third), third.nodes);
   EXPECT_EQ(record_previous_nodes(second, third), second.nodes);
+}
+
+TEST_F(StoppedHostUpdate, RootAppliesARevisionThatTheHostsOwnerCannotRead) {
+  constexpr uid_t service_user = 65'534;
+  write_revision();
+  if (::chown(host_directory.c_str(), service_user, service_user) != 0) {
+    GTEST_SKIP() << "changing an owner needs root";
+  }
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(host_directory)) {
+    ASSERT_EQ(::chown(entry.path().c_str(), service_user, service_user), 0);
+  }
+  fs::permissions(host_directory.parent_path(), fs::perms::others_exec, fs::perm_options::add);
+  // The update changes its process's user, so it runs in a child.
+  EXPECT_EXIT(std::_Exit(apply_revision("2/field") ? 0 : 1), testing::ExitedWithCode(0), "");
+  EXPECT_EQ(load_host_config(host_directory).revision, 2);
 }
 
 TEST_F(StoppedHostUpdate, PlantGetsNewSettingsAndKeepsItsState) {
