@@ -1,5 +1,6 @@
 #include "common/runtime/clock_status.hpp"
 
+#include <algorithm>
 #include <fstream>
 
 namespace zomara {
@@ -24,15 +25,16 @@ ClockAgreement::ClockAgreement(const NodeConfig& config)
       local_nodes_.insert(peer.id);
     }
   }
-  if (local_nodes_.size() == config.peers.size()) {
+  if (local_nodes_.size() == config.peers.size() || has_marker(path_)) {
     record_agreement();
   }
 }
 
 void ClockAgreement::add_sender(NodeId sender) {
   // `local_nodes_` lacks the relays that were added since the start.
-  if (!has_recorded_ && (sender.role == Role::devices || sender.role == Role::coordinator) &&
-      !local_nodes_.contains(sender)) {
+  const bool is_server = sender.role == Role::devices || sender.role == Role::coordinator ||
+                         sender.role == Role::concentrator;
+  if (!has_recorded_ && is_server && !local_nodes_.contains(sender)) {
     record_agreement();
   }
 }
@@ -40,6 +42,21 @@ void ClockAgreement::add_sender(NodeId sender) {
 bool ClockAgreement::is_recorded() const { return has_recorded_ || has_marker(path_); }
 
 void ClockAgreement::record_agreement() { has_recorded_ = create_marker(path_); }
+
+UnsharedClockPermissions get_unshared_clock_permissions(const NodeConfig& config) {
+  const auto count_local_nodes = [&](Role role) {
+    return std::ranges::count_if(config.peers, [&](const Peer& peer) {
+      return peer.id.role == role && peer.host_index == config.self.host_index;
+    });
+  };
+  if (count_local_nodes(Role::devices) == 0) {
+    return {};
+  }
+  const auto member_count = std::ranges::count_if(
+      config.peers, [](const Peer& peer) { return peer.id.role == Role::store; });
+  return {.may_lead = 2 * count_local_nodes(Role::store) > member_count,
+          .may_plan_tables = count_local_nodes(Role::relay) > 0};
+}
 
 void request_clock_reset(const std::filesystem::path& runtime_directory) {
   create_marker(runtime_directory / request_file_name);

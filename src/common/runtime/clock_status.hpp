@@ -31,6 +31,15 @@ class ClockAgreement {
   bool has_recorded_ = false;
 };
 
+/// What a coordinator may do before `ClockAgreement::is_recorded`.
+struct UnsharedClockPermissions {
+  bool may_lead = true;
+  bool may_plan_tables = true;
+};
+
+/// Withholds only what would need another host anyway. A simulated plant sets every host's clock.
+UnsharedClockPermissions get_unshared_clock_permissions(const NodeConfig& config);
+
 /// Asks the host's supervisor to stop its nodes, call `reset_clock`, and start them.
 void request_clock_reset(const std::filesystem::path& runtime_directory);
 bool is_clock_reset_requested(const std::filesystem::path& runtime_directory);

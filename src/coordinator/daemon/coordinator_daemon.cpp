@@ -109,6 +109,7 @@ class CoordinatorDaemon {
                                    Access::anonymous;
                           }}) {
     coordinator_.get_server_monitor().set_nodes(clock.get_now().grid, list_monitored_nodes(config));
+    update_clock_permissions();
     for (WorkerThread* worker : {&model_worker_, &trip_worker_}) {
       worker->post_task([] { set_thread_priority(ThreadPriority::background); });
     }
@@ -159,6 +160,7 @@ class CoordinatorDaemon {
       coordinator_.handle_models(clock_.get_now(), std::move(*models), output_);
     }
     if (const Now now = clock_.get_now(); timer_.consume_expiry(now)) {
+      update_clock_permissions();
       monitor_servers(now);
       coordinator_.handle_timer(now, output_);
       const CoordinatorStatus status = coordinator_.get_status(now);
@@ -179,6 +181,13 @@ class CoordinatorDaemon {
       coordinator_.get_server_monitor().set_nodes(clock_.get_now().grid,
                                                   list_monitored_nodes(*config));
     }
+  }
+
+  void update_clock_permissions() {
+    ServerMonitor& servers = coordinator_.get_server_monitor();
+    const bool is_shared = clock_agreement_.is_recorded();
+    servers.may_lead = is_shared || clock_permissions_.may_lead;
+    servers.may_plan_tables = is_shared || clock_permissions_.may_plan_tables;
   }
 
   void monitor_servers(Now now) {
@@ -310,6 +319,7 @@ class CoordinatorDaemon {
   CommandForwarder forwarder_{config_};
   ExcursionRecord excursions_{config_.runtime_directory};
   ClockAgreement clock_agreement_{config_};
+  UnsharedClockPermissions clock_permissions_ = get_unshared_clock_permissions(config_);
   ControlChannel control_;
   BurstPacer slice_pacer_{wire::Message::kTableSlice};
 

@@ -274,7 +274,8 @@ void Observations::advance_time(Now now, CoordinatorOutput& output) {
 }
 
 bool Observations::is_eligible(GridTime now) const {
-  return fleet.is_current(now) && !units.get_state().output_mw.empty() && switching_error_.empty();
+  return fleet.is_current(now) && !units.get_state().output_mw.empty() &&
+         switching_error_.empty() && servers.may_lead;
 }
 
 bool Observations::are_relays_served(GridTime now) const {

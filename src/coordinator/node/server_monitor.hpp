@@ -67,6 +67,9 @@ class ServerMonitor {
   }
 
   bool is_store_full = false;  ///< etcd's NOSPACE alarm is active.
+  // A sample clock that no other host shares may be far ahead, and would date tables in the future.
+  bool may_lead = true;
+  bool may_plan_tables = true;
 
  private:
   struct Server {

@@ -136,7 +136,7 @@ bool TableWriter::poll_schedule(GridTime now) {
 }
 
 void TableWriter::prepare_write(Now now, WriteBatch& batch) {
-  if (!poll_schedule(now.grid)) {
+  if (!node_.servers.may_plan_tables || !poll_schedule(now.grid)) {
     return;
   }
   node_.validate_loads(now.grid);

@@ -34,6 +34,21 @@ TEST_F(ClockStatusTest, SoleHostIsInAgreement) {
   EXPECT_TRUE(ClockAgreement(config).is_recorded());
 }
 
+TEST_F(ClockStatusTest, UnsharedClockPermitsOnlyWhatNeedsNoOtherHost) {
+  config.peers = {{.id = {Role::store, 0}}, {.id = {Role::store, 1}, .host_index = 1}};
+  const auto get_permissions = [&] {
+    const UnsharedClockPermissions permissions = get_unshared_clock_permissions(config);
+    return std::pair(permissions.may_lead, permissions.may_plan_tables);
+  };
+  EXPECT_EQ(get_permissions(), std::pair(true, true));
+  config.peers.push_back({.id = {Role::devices, 0}});
+  EXPECT_EQ(get_permissions(), std::pair(false, false));
+  config.peers.push_back({.id = {Role::store, 2}});
+  EXPECT_EQ(get_permissions(), std::pair(true, false));
+  config.peers.push_back({.id = {Role::relay, 0}});
+  EXPECT_EQ(get_permissions(), std::pair(true, true));
+}
+
 TEST_F(ClockStatusTest, ResetUnsetsTheSampleClockAndEndsTheRequest) {
   map_bus_layout(config.runtime_directory)->clock_offset_ns = 1;
   request_clock_reset(config.runtime_directory);

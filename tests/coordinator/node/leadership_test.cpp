@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/node/armed_cluster.hpp"
+#include "coordinator/node/server_monitor.hpp"
 #include "coordinator/switching/interlocks.hpp"
 
 namespace zomara {
@@ -308,6 +311,49 @@ TEST_F(MissedTables, RejectedLeaderResignsAgainWhenOtherCoordinatorsReturn) {
   set_followers_paused(false);
   EXPECT_TRUE(
       run_until([&] { return find_leader_index().value_or(first_index) != first_index; }, 15s));
+}
+
+TEST_F(Leadership, CoordinatorWithAnUnsharedClockDoesNotLead) {
+  const auto set_permissions = [&](bool may_lead) {
+    for (TestNode& node : nodes) {
+      node.coordinator->get_server_monitor().may_lead = may_lead;
+    }
+  };
+  set_permissions(false);
+  run_for(5s);
+  EXPECT_FALSE(run_until([&] { return find_leader_index().has_value(); }, 10s));
+  set_permissions(true);
+  EXPECT_TRUE(run_until([&] { return find_leader_index().has_value(); }, 5s));
+}
+
+TEST_F(Leadership, LeaderWithAnUnsharedClockTakesCommandsAndPlansNoTable) {
+  const auto set_permissions = [&](bool may_plan_tables) {
+    for (TestNode& node : nodes) {
+      node.coordinator->get_server_monitor().may_plan_tables = may_plan_tables;
+    }
+  };
+  set_permissions(false);
+  run_for(20s);
+  const std::uint64_t version = get_leader().get_state().tables.get_newest_version();
+  EXPECT_EQ(execute_command(TagCommand{.feeders = {FeederId{0}}, .is_tagged = true}).status,
+            CommandStatus::accepted);
+  run_for(5s);
+  EXPECT_EQ(get_leader().get_state().tables.get_newest_version(), version);
+  set_permissions(true);
+  run_for(1s);
+  EXPECT_GT(get_leader().get_state().tables.get_newest_version(), version);
+}
+
+using KnownIssueFutureTable = Leadership;
+
+TEST_F(KnownIssueFutureTable, TablesContinueAfterARestartWithAnEarlierClock) {
+  run_for(3s);
+  const std::uint64_t version = get_leader().get_state().tables.get_newest_version();
+  now.grid -= 1h;
+  restart_all_nodes();
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_GT(nodes[0].coordinator->get_state().tables.get_newest_version(), version + 1), "");
 }
 
 TEST_F(Leadership, LeaderWhoseTablesDoNotArriveResignsWithoutALoop) {

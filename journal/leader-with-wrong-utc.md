@@ -1,0 +1,14 @@
+# A leader with a wrong UTC stopped the tables for an hour
+
+- **Found by** an independent model tester of [wrong-utc-at-start.md](wrong-utc-at-start.md), on real processes. The earlier build has it too.
+- **Symptom:** One of three server hosts restarted with its UTC an hour ahead, and its coordinator won an election. Every relay was then on
+  its fixed stage, even after UTC was corrected, and a trip fell to 58.27 of 60 Hz.
+- **Cause:** Its own host's concentrator made it eligible. It committed a table that was planned an hour in the future, and no later table was due.
+- **Fix:** With real devices, until a message from another host proves its sample clock, a coordinator does not lead, unless its host has a majority of the
+  store. It also plans no table, unless its host has relays. So it withholds only what needs another host anyway.
+- **Rejected:** Treating a future table as due. The table's telemetry time, its orders and the load history would still be in the future.
+- **Cost:** After a host's start, its coordinator waits for that message, normally under 0.5 s.
+- **What remains:** A wrong clock can still date tables if two hosts share it, or if one host has relays and a majority of the store. If it was ahead,
+  tables stop for that long once it is corrected.
+- **Tests:** `CoordinatorWithAnUnsharedClockDoesNotLead`, `LeaderWithAnUnsharedClockTakesCommandsAndPlansNoTable`,
+  `UnsharedClockPermitsOnlyWhatNeedsNoOtherHost`, and `KnownIssueFutureTable` for the remainder.
