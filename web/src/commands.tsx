@@ -76,7 +76,7 @@ export function CommandProvider({ children }: { children: ComponentChildren }) {
       const { body, requestId, issuedS } = repeatedCommand ?? {
         body: command.body,
         requestId: noticeId,
-        issuedS: client.getSampleTime(),
+        issuedS: client.getIssueTime(command.path),
       };
       const isRepeated = requestId !== noticeId;
       const sent = { ...command, body, requestId, issuedS, noticeId, isRepeated };

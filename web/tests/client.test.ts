@@ -28,3 +28,17 @@ test("does not call a command refused if a role was rejected after an unanswered
   expect(await sendAbort()).not.toBeInstanceOf(RequestError);
   expect(await sendAbort()).toBeInstanceOf(RequestError);
 });
+
+test("dates an abort by the upper bound of the time, and other commands by the lower", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers().unstubAllGlobals());
+  const status = { time_s: 1000, coordinator_urls: [], leader: null, is_synchronized: true };
+  vi.stubGlobal("fetch", async () => {
+    vi.advanceTimersByTime(500);
+    return new Response(JSON.stringify(status));
+  });
+  const client = new ApiClient("https://coordinator.test", "operator");
+  await client.readStatus();
+  expect(client.getIssueTime("/shed")).toBeCloseTo(1000);
+  expect(client.getIssueTime("/abort")).toBeCloseTo(1000.5);
+});

@@ -165,6 +165,10 @@ CommandEffect apply_new_command(const Observations& node, const OperatorCommand&
              find_superseding_audit_entry(state, effect.outcome) == nullptr) {
     // The later restore only suspends the shed, which would resume if that is refused.
     visitor(SwitchingCommand(AbortCommand{.keeps_restore = true}));
+  } else if (later->trimmed_before_ns() > std::max<std::int64_t>(effect.outcome.issued_ns(), 0)) {
+    set_outcome(effect.outcome, "superseded",
+                "This command is older than an archive of the audit trail, so it was not executed "
+                "now. An earlier attempt may have taken effect: look for it in that archive.");
   } else {
     set_outcome(effect.outcome, "superseded",
                 fmt::format("This command was delayed, and would undo a later one by {}: {}.",

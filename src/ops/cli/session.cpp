@@ -69,8 +69,16 @@ bool Session::archive_records(const std::string& path, double retained_days) {
   Json outcome;
   std::size_t command_count = 0;
   do {  // Each command deletes a limited number of records.
-    outcome = send_command("/trim", {{"before_s", before_s}}, {},
-                           read_sample_time_s(std::chrono::steady_clock::now()));
+    try {
+      const double issued_s = read_sample_time_s(std::chrono::steady_clock::now());
+      outcome = client_.post_json("/trim", {{"before_s", before_s},
+                                            {"request_id", generate_request_id(issued_s)},
+                                            {"issued_s", issued_s}});
+    } catch (const UnavailableError& error) {
+      throw UnavailableError(
+          "{}\nThe store may have been trimmed. Keep {}, and archive again to a new file.",
+          error.what(), path);
+    }
     ++command_count;
   } while (outcome.at("accepted"));
   if (outcome.at("reason") == "nothing_to_trim") {

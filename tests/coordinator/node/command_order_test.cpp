@@ -112,6 +112,8 @@ TEST_F(DelayedCommand, DoesNotActIfItsAuditEntryMayHaveBeenArchived) {
   ASSERT_EQ(execute_command(TrimCommand{issue_time + 3s}).status, CommandStatus::accepted);
   command_count = 0;  // Repeats the request id.
   EXPECT_EQ(deliver_command(ManualShedCommand{10}), "superseded");
+  EXPECT_THAT(get_leader().get_state().audit.back().message(),
+              testing::HasSubstr("An earlier attempt may have taken effect"));
   EXPECT_EQ(execute_command(ManualShedCommand{10}).status, CommandStatus::accepted);
 }
 

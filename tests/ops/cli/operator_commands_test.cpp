@@ -167,6 +167,14 @@ TEST_F(OperatorCommands, ArchiveKeepsAFileThatAnotherOneCreatesMeanwhile) {
   EXPECT_EQ(read_file(directory / "archive.json"), "other");
 }
 
+TEST_F(OperatorCommands, UnansweredArchiveAdvisesANewFile) {
+  intercept_request = [](const HttpRequest& request) {
+    return request.method == "POST" ? std::optional(HttpResponse{504, "{}"}) : std::nullopt;
+  };
+  EXPECT_THAT(run_zomara("archive archive.json --timeout 1", 2),
+              AllOf(HasSubstr("Keep archive.json"), Not(HasSubstr("--request-id"))));
+}
+
 TEST_F(OperatorCommands, RepeatedRequestIdShedsOnce) {
   run_zomara("shed 5 --request-id a");
   run_zomara("shed 5 --request-id a");

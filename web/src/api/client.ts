@@ -48,6 +48,8 @@ export class ApiClient {
   private leaderUrl?: string;
   /** The sample clock minus `performance.now()`. It is low by the last response's delay. */
   private clockOffsetS?: number;
+  /** Of that response, so an upper bound of its delay. */
+  private roundTripS = 0;
 
   constructor(
     private readonly origin: string,
@@ -68,6 +70,7 @@ export class ApiClient {
         parseResponse: async (response, sentMs) => {
           const status = await parseJson<Status>(response);
           this.clockOffsetS = status.time_s - performance.now() / 1000;
+          this.roundTripS = (performance.now() - sentMs) / 1000;
           this.urls = status.coordinator_urls;
           this.leaderUrl = status.leader === null ? undefined : this.urls[status.leader];
           if (status.as_of_s !== null || !fallback) fallback = { status, sentMs };
@@ -89,6 +92,12 @@ export class ApiClient {
     return this.clockOffsetS === undefined
       ? undefined
       : this.clockOffsetS + performance.now() / 1000;
+  }
+
+  /** In doubt an abort is the later command, and any other the earlier, so that switching stops. */
+  getIssueTime(path: string) {
+    const timeS = this.getSampleTime();
+    return timeS !== undefined && path === "/abort" ? timeS + this.roundTripS : timeS;
   }
 
   readJson<Result>(path: string, query: Query = {}, body?: object) {
