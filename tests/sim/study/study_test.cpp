@@ -1,5 +1,6 @@
 #include "sim/study/study.hpp"
 
+#include <fstream>
 #include <set>
 #include <sstream>
 
@@ -191,6 +192,22 @@ Verdict study_trip_with_large_feeder(double peak_mw) {
   feeder.peak_mw = peak_mw;
   scenario.grid = std::make_shared<const Grid>(std::move(grid));
   return judge_study(scenario);
+}
+
+/// The record has the battery's trip as a loss of -20 MW, and the shed takes it for a drop of load.
+TEST(KnownIssueStudy, TripAfterAChargingBatterysTripExceedsTheirSum) {
+  const TemporaryDirectory directory;
+  const Path& path = directory.get_path();
+  std::filesystem::copy(Path(ZOMARA_SOURCE_DIRECTORY) / "data/zomara", path);
+  std::ofstream(path / "units.csv", std::ios::app) << "B1,S10,battery,20,22,,,,,,,\n";
+  const Verdict verdict =
+      judge_study(parse_scenario("duration_s = 18\ngrid = '.'\noutput_mw = {B1 = -20}\n"
+                                 "event = [{at_s = 3, type = 'unit_trip', unit = 'B1'},"
+                                 " {at_s = 7.5, type = 'unit_trip', unit = 'G04'}]",
+                                 path / "case.toml"));
+  EXPECT_THAT(verdict.violations,
+              testing::ElementsAre(testing::Field(&Violation::kind, "over_shed")))
+      << format_verdict(verdict);
 }
 
 TEST(Study, OpensAFeederBeyondTheToleranceIfFrequencyNeedsIt) {
