@@ -6,7 +6,8 @@
 
 **Cause.** The postponed part of a cut began 0.5 s before its deadline. A relay that has just become silent is awaited for 1 s, to keep the order.
 
-**Fix.** It begins 1.3 s before the deadline. None of the 64 then broke.
+**Fix.** It begins 2.2 s before the deadline. At 1.3 s none of the 64 broke, but 10 of 32 did whose next 46 breakers were stuck and untried.
+At 2.2 s, 2 of those 32 remain, at 88 and 90% (known failure `stuck-breakers-before-completion`). 60 held losses with no failed relay held either way.
 
 **Not tried.** A round that the silent relays would miss. It excludes only a few of them at a time, so it is no faster.
 

@@ -19,8 +19,8 @@ constexpr double correction_time_s = 1.2;
 constexpr double min_swing_share = 0.07;
 
 /// A postponed cut begins this long before its deadline. Relays that have just failed are awaited
-/// for 1 s, and their replacements need a round.
-constexpr int completion_count = count_samples(1300ms);
+/// for 1 s, and a tenth of the breakers that are stuck are found a round at a time.
+constexpr int completion_count = count_samples(2200ms);
 
 /// Customers lose slightly less than the deficit on average.
 constexpr double target_share = 0.99;

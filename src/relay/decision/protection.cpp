@@ -295,7 +295,7 @@ struct Protection::Implementation {
     if (is_included) {
       command_trip(now, *position, step, output);
     }
-    control.defer_retry(to_grid_time(round.onset_ns()), round.has_unit());
+    control.defer_retry(to_grid_time(round.onset_ns()));
   }
 
   /// Concentrators that report an emergency and issue no round have failed to size the loss. The

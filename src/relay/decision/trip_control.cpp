@@ -35,6 +35,7 @@ void TripControl::handle_sample(const Sample& sample) {
   breaker_ = sample.breakers[breaker_index_];
   may_be_undelivered_ = (may_be_undelivered_ || ends_gap) && !breaker_.is_open;
   if (breaker_.is_open) {
+    has_opened_ = true;
     deferred_retry_time_ = distant_past;
   }
   if (switch_time_ && !breaker_.is_open &&
@@ -43,12 +44,11 @@ void TripControl::handle_sample(const Sample& sample) {
   }
 }
 
-void TripControl::defer_retry(GridTime onset, bool is_unit_trip) {
-  if (is_unit_trip || onset >= incident_end_time_) {
-    incident_end_time_ =
-        std::max(incident_end_time_, onset + ShedSchedule::incident_count * sample_period);
+void TripControl::defer_retry(GridTime onset) {
+  if (onset >= incident_end_time_) {
+    incident_end_time_ = onset + ShedSchedule::incident_count * sample_period;
   }
-  if (!is_retry_due() && !breaker_.is_open) {
+  if (!is_retry_due() && !has_opened_) {
     deferred_retry_time_ = incident_end_time_;
   }
 }
@@ -76,6 +76,7 @@ bool TripControl::may_trip_on_stage() const {
 
 TripDecision TripControl::command_trip(GridTime now, TripMode mode, TableVersion version) {
   command_time_ = now;
+  has_opened_ = false;
   may_be_undelivered_ = false;
   return {.command = {.feeder = feeder_,
                       .operation = BreakerOperation::open,

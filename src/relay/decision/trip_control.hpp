@@ -41,9 +41,9 @@ class TripControl {
   TripDecision command_trip(GridTime now, TripMode mode, TableVersion version);
 
   /// Call it for each round. A breaker that has ignored its command is not tried again in the
-  /// incident, because late rounds would spend their remaining time on it. A later `onset` extends
-  /// the incident only with `is_unit_trip`, since another step may be load.
-  void defer_retry(GridTime onset, bool is_unit_trip);
+  /// incident, because late rounds would spend their remaining time on it. A later `onset` does not
+  /// extend the incident, since its step may be load.
+  void defer_retry(GridTime onset);
 
   void record_operator_opening(GridTime now);
 
@@ -67,6 +67,7 @@ class TripControl {
   GridTime command_time_;
   GridTime deferred_retry_time_;
   GridTime incident_end_time_;
+  bool has_opened_ = false;        ///< Since the newest command.
   bool is_result_unread_ = false;  ///< The breaker became unknown while it was opening.
   /// No sample arrived in the command's lifetime, as in a gateway's failover, so a breaker that has
   /// stayed closed is not known to be stuck.

@@ -277,6 +277,18 @@ TEST_F(ProtectionTest, RetriesAStuckBreakerOnlyAfterTheIncident) {
   EXPECT_EQ(get_readiness(), Readiness::ready);
 }
 
+TEST_F(ProtectionTest, DoesNotTakeAReclosedBreakerForStuck) {
+  start_loss();
+  ASSERT_TRUE(deliver_summary(make_summary()));
+  for (const bool is_open : {true, false}) {
+    breakers[0].is_open = is_open;
+    run_for(500ms);
+  }
+  deliver_summary(make_summary());
+  run_for(4s);
+  EXPECT_EQ(get_readiness(), Readiness::ready);
+}
+
 TEST_F(ProtectionTest, OpensAboveTheMinimumWithNoSignatureAndNoMessage) {
   run_for(800ms, 1.4);
   ASSERT_EQ(trips.size(), 1);
