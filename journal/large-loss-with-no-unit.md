@@ -30,3 +30,7 @@ Each of these ran in the same harness, and none was adopted.
 | The whole tolerance for a recovery shed, only below 49.5 Hz | 51 of those instead of 50 |
 | Ending the hold 0.2 s before frequency would | 16 of 1,000 losses in faults instead of 18, and 8 of 426 cessations instead of 7. `trip-after-held-loss` and `large-generation-returns` still collapse |
 | Raising a final size to the present balance and the course of frequency | With other changes, 14 of 500 pairs of losses instead of 15. `smaller-loss-among-openings` still sheds 89.8% |
+| From 6 s, completing to one standard error under a measurement over 4 s | Fixed `loss-in-growing-oscillation`, but not `steps-of-a-ramp-are-missed` or `smaller-loss-among-openings`. Of about 730 losses, 6 were fixed and 8 newly over-shed |
+| An error of the flows of 16% instead of 25% | No change in 445 losses, and `loss-in-shallow-fault-is-undersized` still sheds 88% |
+
+With line reactances of 135%, 12 of 150 `relief` scenarios collapse. An ideal shed within the tolerance avoids 4 of them, and none of those for every amount and delay.

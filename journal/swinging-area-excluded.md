@@ -12,4 +12,4 @@ In a harness with the plant, one tracker and ideal relays, 157 of 320 losses fro
 none newly. Most of those grids are unstable with no event: 125 collapse instead of 124. The same exception for the test of a drifting angle changed nothing.
 
 **Open.** The loss passes for the trip of G02 until telemetry, so cut-off relays open ahead of the fleet (`loss-at-power-station-breaks-order`).
-In `loss-on-unstable-grid` (`protection` 260030231) the swing hides the jump, only the frequency rules act, and the order breaks. That inversion has not been traced.
+In `loss-on-unstable-grid` (`protection` 260030231) the swing hides the jump, so only the frequency rules act. A relay that decides alone sizes 83 MW at 190, and opens 0.12 s before their round.

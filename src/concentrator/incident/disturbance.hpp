@@ -151,8 +151,8 @@ struct Disturbance {
     if (!is_confirmed || !size || size->sigma_mw > std::abs(size->mean_mw) / 3) {
       return false;
     }
-    // Beside another step, a size that drifts may be a fault and its clearing.
-    if (swing_mw > 0 && drift_mw > 0 && !is_reported) {
+    // Beside another large step, a size that drifts may be a fault and its clearing.
+    if (swing_mw > std::abs(size->mean_mw) / 2 && drift_mw > 0 && !is_reported) {
       return false;
     }
     const double flow_mw = location->flow_mw;

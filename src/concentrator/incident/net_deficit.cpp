@@ -291,6 +291,29 @@ void apply_final_measurement(const DeficitTracker& tracker, NetDeficit& incident
   }
 }
 
+/// The swings and openings of an earlier loss can leave a small one unconfirmed, or hide its fall.
+/// Once final, it counts as the least of its flows, its lasting balance and the measured excess.
+void complete_small_loss(const DeficitTracker& tracker, NetDeficit& incident) {
+  const Disturbance& newest = tracker.get_disturbances().back();
+  if (!newest.is_final || !incident.measured || &newest == incident.first || newest.swing_mw == 0 ||
+      !newest.is_single_jump() || !newest.is_located() || newest.is_unit_trip() ||
+      newest.may_reverse || newest.drift_mw > 0 || newest.oscillation_mw > 0 ||
+      incident.added_mw > 0 || incident.first->unobserved_mw > 0 ||
+      newest.first_index - incident.first->last_index > max_offset_count) {
+    return;
+  }
+  const double counted_mw = incident.last == &newest ? incident.last_mw : 0;
+  const double excess_mw = incident.measured->mean_mw - (incident.deficit_mw - counted_mw);
+  const double step_mw = std::min(newest.location->flow_mw, newest.present_mw);
+  const double mw = std::min(step_mw, excess_mw + incident.measured->sigma_mw);
+  if (step_mw > min_loss_mw && step_mw < 3 * min_loss_mw &&
+      excess_mw > step_mw / 2 + incident.measured->sigma_mw / 2 &&
+      newest.location->flow_mw < 2 * step_mw && mw > counted_mw + max_excess_mw) {
+    incident.added_mw = mw - counted_mw;
+    incident.deficit_mw += incident.added_mw;
+  }
+}
+
 }  // namespace
 
 bool is_past_hold(const FleetTrace& trace, const ShedSchedule& schedule) {
@@ -379,6 +402,7 @@ NetDeficit sum_incident(const DeficitTracker& tracker, const ShedSchedule& sched
   incident.measured = tracker.measure_deficit(incident.onset_index);
   reconcile_deficit(incident, tracker.sum_manual_mw());
   apply_final_measurement(tracker, incident);
+  complete_small_loss(tracker, incident);
   incident.shed_mw = tracker.sum_automatic_mw(incident.onset_index);
   if (incident.last->is_independent_step()) {
     // Whatever opened beyond the earlier losses was for a deficit that no step explains, unless
