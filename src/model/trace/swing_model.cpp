@@ -22,6 +22,9 @@ constexpr double min_governor_share = 0.7;
 
 constexpr double max_round_share = 0.75;
 
+/// From the middle of one round's measurement until the next round has opened its breakers.
+constexpr double round_interval_s = 0.6;
+
 double compute_tail_mean(const std::vector<float>& values, SampleIndex count) {
   count = std::min(count, std::ssize(values));
   return std::reduce(values.end() - count, values.end(), 0.0) / count;
@@ -131,8 +134,12 @@ double SwingModel::bound_imbalance_mw(const Trace& trace, SampleIndex first,
   const double bound_mw =
       inertial_mw + std::min(min_voltage_exponent * dip_mw, max_voltage_exponent * dip_mw) +
       min_governor_share * compute_tail_mean(replay_governors(trace), now - first + 1);
-  // A larger deficit is several losses, or a phase jump, and can wait for the next round.
-  return std::clamp(bound_mw, 0.0, max_round_share * largest_rating_mw_);
+  // A larger deficit is several losses, or a phase jump, and waits for the next round if it can.
+  const double next_hz = options_.nominal_hz - fall_hz_per_s * round_interval_s +
+                         *trace.find_median(&TracePoint::deviation_hz, first, now);
+  return next_hz < options_.minimum_hz
+             ? std::max(bound_mw, 0.0)
+             : std::clamp(bound_mw, 0.0, max_round_share * largest_rating_mw_);
 }
 
 double SwingModel::predict_minimum_hz(std::vector<Governor> governors, SampleIndex now,

@@ -1,6 +1,5 @@
 #include "model/trace/swing_model.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/single_mass.hpp"
@@ -32,11 +31,10 @@ TEST(SwingModel, ImbalanceBoundHoldsAfterAnUnseenUnitTrip) {
   }
 }
 
-// The bound is capped by the largest unit's rating, so a larger deficit needs a further round.
-TEST(KnownIssueSwingModel, ImbalanceBoundIsLowForADeficitAboveTheLargestUnit) {
+TEST(SwingModel, ImbalanceBoundExceedsTheLargestUnitIfNoTimeIsLeftForAFurtherRound) {
   const double bound_mw = bound_unseen_trip_mw(170);
   EXPECT_LE(bound_mw, 170);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(bound_mw, 0.6 * 170), "");
+  EXPECT_GE(bound_mw, 0.6 * 170);
 }
 
 TEST(SwingModel, RecoveryRoundsReachTheSteadyBandWithoutOverShedding) {
