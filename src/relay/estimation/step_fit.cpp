@@ -142,8 +142,8 @@ class SequenceSearch {
         last_step_index_(identifier.get_trace().get_newest_index() - 2 * schedule.jump_count),
         inertia_(model.get_inertia(evidence.first_onset_index)),
         largest_mw_(model.get_largest_rating_mw()),
-        has_ended_hold_(measure_floor_hz(trace_, trace_.get_newest_index(), schedule.jump_count) <
-                        -(1 + hold_error_share) * schedule.hold_fall_hz),
+        floor_hz_(measure_floor_hz(trace_, trace_.get_newest_index(), schedule.jump_count)),
+        has_ended_hold_(floor_hz_ < -(1 + hold_error_share) * schedule.hold_fall_hz),
         likelihood_(identifier.get_trace(), model, evidence.first_onset_index, schedule.jump_count),
         causes_(list_causes(identifier, evidence)) {
     const UnitStates units = identifier.get_units_before(evidence.first_onset_index);
@@ -286,6 +286,10 @@ class SequenceSearch {
     loss.unit = source.has_unit() ? std::optional(source.unit()) : std::nullopt;
     loss.is_tabled = source.has_unit();
     loss.surplus = {source.surplus_share() * loss.mean_mw, source.surplus_sigma() * loss.mean_mw};
+    if (sequence.outcome == LossOutcome::shed) {
+      loss.is_held = is_in_fault && !loss.is_tabled && is_within_hold(sequence);
+      loss.returned_mw = loss.is_held ? loss.returned_mw : 0;
+    }
     if (evidence_.opening_index) {  // Others have not taken the return for a complete one.
       loss.returned_mw = std::min(loss.returned_mw, loss.mean_mw / 2);
     }
@@ -317,6 +321,23 @@ class SequenceSearch {
            sequence.onset_index > dip.first - 2 * schedule_.jump_count;
   }
 
+  /// The fall of frequency at the second step. Connected relays end their hold when it reaches 1.
+  double compute_hold_share(const StepSequence& sequence) const {
+    return -measure_level_hz(trace_, sequence.onset_index + sequence.delay_count,
+                             schedule_.jump_count) /
+           schedule_.hold_fall_hz;
+  }
+
+  /// Whether connected relays still held a loss with no unit at the second step. A step with the
+  /// shape of a shed is then generation that returns gradually.
+  bool is_within_hold(const StepSequence& sequence) const {
+    const VoltageDip& dip = likelihood_.get_dip();
+    return !evidence_.opening_index && dip.depth_pu > VoltageDip::max_loss_pu &&
+           sequence.onset_index + sequence.delay_count > dip.end &&
+           floor_hz_ > -schedule_.hold_fall_hz &&
+           compute_hold_share(sequence) < 1 - hold_error_share;
+  }
+
   /// The prior of the second step, relative to that of none.
   double weigh_outcome(const StepSequence& sequence, const LossComponent& loss,
                        bool is_in_fault) const {
@@ -327,10 +348,6 @@ class SequenceSearch {
     const int delay = sequence.delay_count;
     const double rocof_hz_per_s = loss.mean_mw / inertia_;
     const auto clearing_count = static_cast<double>(dip.end - sequence.onset_index);
-    // Connected relays end their hold when this reaches 1.
-    const double hold_share =
-        -measure_level_hz(trace_, sequence.onset_index + delay, schedule_.jump_count) /
-        schedule_.hold_fall_hz;
     double density = 1.0 / ShedSchedule::lasting_loss_count;
     if (sequence.outcome == LossOutcome::returned) {
       // A second step at the end of the dip explains that end too, as a shed does.
@@ -342,7 +359,7 @@ class SequenceSearch {
       return get_delay_step(delay) * density * weight *
              (has_ended_hold_ ? contradiction_weight : 1);
     }
-    if (hold_share > 1 - hold_error_share) {
+    if (compute_hold_share(sequence) > 1 - hold_error_share) {
       density *= schedule_odds;
     } else if (!evidence_.opening_index) {
       density *= is_in_fault && !loss.is_tabled ? held_loss_shed_weight : off_schedule_weight;
@@ -424,6 +441,7 @@ class SequenceSearch {
   SampleIndex last_step_index_;  ///< The trace does not show a later second step yet.
   double inertia_;
   double largest_mw_;
+  double floor_hz_;      ///< The lowest deviation in the last swing period.
   bool has_ended_hold_;  ///< Frequency has been lower than the fleet lets a held loss take it.
   StepLikelihood likelihood_;
   std::vector<Cause> causes_;

@@ -326,7 +326,7 @@ StepLikelihood::Fit StepLikelihood::fit_sequence(const StepSequence& sequence) c
                         std::hypot(1, factor(fault_column, size_column) * fault_sigma),
             .error_ratio = error_ratio,
             .is_held = !is_shed,
-            .returned_mw = sequence.outcome == LossOutcome::returned
+            .returned_mw = sequence.outcome != LossOutcome::held
                                ? std::max(0.0, mean_mw + size_mw * share_sigma * share)
                                : 0};
   };

@@ -51,6 +51,7 @@ class StepLikelihood {
     LossComponent with_fault;
   };
 
+  /// `returned_mw` is the size of the second step, also if that is a shed.
   Fit fit_sequence(const StepSequence& sequence) const;
 
   const VoltageDip& get_dip() const { return dip_; }
