@@ -18,12 +18,13 @@ constexpr double min_block_share = 0.25;
 /// For this long after an opening, one bus swings too much for a signature to fit.
 constexpr int hidden_signature_count = count_samples(1s);
 
-/// The highest rank through which at most `mw` is closed.
+/// The highest rank whose midpoint is within `mw` of the closed load, as a relay counts its own.
 std::uint32_t find_last_rank(const FleetLoad& load, double mw) {
   std::uint32_t low = 0;
   for (std::uint32_t high = load.get_rank_count() + 1; high - low > 1;) {
     const std::uint32_t middle = (low + high) / 2;
-    (load.sum_closed_mw(middle) <= mw ? low : high) = middle;
+    const double position_mw = (load.sum_closed_mw(middle - 1) + load.sum_closed_mw(middle)) / 2;
+    (position_mw <= mw ? low : high) = middle;
   }
   return low;
 }

@@ -112,7 +112,9 @@ struct Protection::Implementation {
       mask |= std::uint64_t{sample.breakers[index].is_open} << index;
     }
     if ((mask & ~std::exchange(open_breakers, mask)) != 0) {
-      history.opening_index = sample_index;
+      if (sample_index - std::exchange(history.opening_index, sample_index) > signature_length) {
+        history.first_opening_index = sample_index;
+      }
     }
   }
 

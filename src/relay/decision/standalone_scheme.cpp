@@ -14,8 +14,11 @@ constexpr double promised_share = 0.6;
 /// quarter larger, as a neighbouring unit's can be, and stays within what the fleet reserves.
 constexpr double own_share = 0.76;
 
-// The same for a late shed, of which the fleet postpones a part: of a unit's trip, and of another
-// loss.
+/// The fleet waits for silent relays within 80% of the loss. The rest is for the tables' error.
+constexpr double reserved_share = 0.78;
+
+// `own_share` for a late shed, of which the fleet postpones a part: of a unit's trip, and of
+// another loss.
 constexpr double late_trip_share = 0.72;
 constexpr double late_loss_share = ShedSchedule::cut_off_share;
 
@@ -131,6 +134,9 @@ double select_own_share(const LossComponent& loss) {
 double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss_mw,
                                  double dropped_mw, bool is_answered, double opening_risk) {
   const bool is_certain = posterior.evidence > certain_evidence;
+  // The fleet replaces a relay beyond its reserve. There, a larger unit with an exact size requires
+  // only the promised share.
+  const double reserved_mw = reserved_share * posterior.compute_quantile_mw(0.5);
   double low_mw = 0;
   double high_mw = posterior.compute_quantile_mw(0.5);
   for (int bit_count = 0; bit_count < 10; ++bit_count) {
@@ -138,7 +144,9 @@ double compute_cut_off_amount_mw(const LossPosterior& posterior, double min_loss
     double required = 0;
     double forbidden = 0;
     for (const LossComponent& loss : posterior.components) {
-      const double requiring_mw = std::max(mw / select_own_share(loss), min_loss_mw);
+      const double required_share =
+          mw > reserved_mw && loss.is_tabled ? ShedSchedule::cut_off_share : select_own_share(loss);
+      const double requiring_mw = std::max(mw / required_share, min_loss_mw);
       const double share = loss.returned_mw > complete_return_share * loss.mean_mw
                                ? 0
                                : (loss.is_late ? held_share : fleet_share) *
@@ -567,10 +575,14 @@ std::optional<ShedStep> StandaloneScheme::size_identified_loss(LossIdentifier& i
     return std::nullopt;
   }
   // Connected relays are also late for a loss in the swing of an earlier event.
+  const bool is_steady =
+      measure_swing_hz(trace, loss->onset_index - 1, schedule_.jump_count) < min_fall_hz;
+  // Only a round opens a breaker this early, although a distant bus may see no jump from it.
+  const SampleIndex opening_delay = inputs.history.first_opening_index - loss->onset_index;
+  const bool has_fleet_opening =
+      opening_delay > 0 && opening_delay < schedule_.jump_count + schedule_.get_visible_count();
   const bool is_overdue =
-      overdue > 1 - blackout_quantile &&
-      (is_network_down() ||
-       measure_swing_hz(trace, loss->onset_index - 1, schedule_.jump_count) < min_fall_hz);
+      overdue > 1 - blackout_quantile && (is_network_down() || (is_steady && !has_fleet_opening));
   return start_incident(*loss, make_swing_model(identifier, inputs, loss->onset_index),
                         has_shed || is_critical || is_overdue, identifier, inputs);
 }

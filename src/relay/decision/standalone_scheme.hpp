@@ -17,6 +17,7 @@ struct ShedStep {
 /// The newest sample of each kind.
 struct SampleHistory {
   SampleIndex opening_index = to_sample_index(distant_past);  ///< Of a breaker of the substation.
+  SampleIndex first_opening_index = opening_index;            ///< Of those in close succession.
   SampleIndex undervoltage_index = opening_index;             ///< A failed input is not one.
   SampleIndex resumption_index = opening_index;               ///< After a pause of the relay.
   /// After a gap, however short, that the concentrators may have had too.

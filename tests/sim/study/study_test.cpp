@@ -226,6 +226,31 @@ TEST(Study, KeepsAFeederClosedIfItsSurplusWouldBeUnsafe) {
               testing::Contains(testing::Field(&Violation::kind, "under_shed")));
 }
 
+/// G04 trips at `output_mw` while the relay of a 12 MW feeder is cut off. `seed` selects its rank.
+Verdict study_cut_off_large_feeder(int seed, double trip_s, double output_mw) {
+  const TemporaryDirectory directory;
+  std::filesystem::copy(ZOMARA_SOURCE_DIRECTORY "/data/zomara", directory.get_path());
+  std::ofstream(directory.get_path() / "feeders.csv", std::ios::app)
+      << "Works,S03,15,1,industrial,0,true\n";
+  return judge_study(parse_scenario(
+      fmt::format("seed = {}\ngrid = '.'\ndispatch = 'day'\nduration_s = 16\noutput_mw.G04 = {}\n"
+                  "event = [{{at_s = 4.14, type = 'isolate', relays = 'feeder:Works'}},\n"
+                  "         {{at_s = {}, type = 'unit_trip', unit = 'G04'}}]",
+                  seed, output_mw, trip_s),
+      directory.get_path() / "case.toml"));
+}
+
+// The relay gives a tenth of the probability to G03, at 85 MW.
+TEST(Study, CutOffLargeFeederBeyondTheReserveStaysClosed) {
+  const Verdict verdict = study_cut_off_large_feeder(1, 5.114, 70);
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+}
+
+TEST(Study, CutOffLargeFeederAcrossTheEndOfTheReserveIsNotReplaced) {
+  const Verdict verdict = study_cut_off_large_feeder(330800079, 5.109, 69.4);
+  EXPECT_TRUE(verdict.is_passed()) << format_verdict(verdict);
+}
+
 TEST(Study, KnownCollapseWithNoEventIsThatOfAnUnstableGrid) {
   EXPECT_TRUE(
       is_grid_unstable(load_source_scenario("tests/sim/study/known_failures/unstable-grid.toml")));
