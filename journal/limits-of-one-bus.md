@@ -34,6 +34,10 @@ error. The fleet waits for the clearing, and that bus sees what it would see wit
 | Five times the odds of a return | 20 to 16%, against 20 to 24% and 10 to 11% |
 | 50 times less weight for a unit that contradicts its telemetry, for weak areas | 8 of 507 trips with no network broke, as before |
 | No voltage term beyond an exponent of 0.12 | A regression favoured it, but weak areas' trips under-shed. Only small changes are now discounted |
-| An emergency bound up to the whole largest unit, for `KnownIssueSwingModel` | Second losses with no network broke in 31 of 196, from 26, mostly by over-shedding |
+| An emergency bound that always reaches the whole largest unit | Second losses with no network broke in 31 of 196, from 26, mostly by over-shedding |
 | For a drifting sensor, no step without a jump, an opening or a change of voltage in the last 10 s | All 20 drifting relays still opened, within 4 s of their earlier time. Such events are common, and the first opening confirms the others. A lasting drift also reaches the fixed stage, which must open |
 | Another early fit in a critical second loss | 30 against 31 |
+| For `blackout-trip-is-undersized`, a fit that also starts at a lasting step of voltage | Of 130 trips of a weak area's last unit, relays that stay closed within 60% fell from 234 to 148. But 31 of 70 broke a promise, as before: the low voltage hides the remainder from top-ups. Beside a working fleet, late openings raised three over-frequencies by up to 0.13 Hz |
+| For `blackout-loss-with-no-unit-is-undersized`, less of the simulated surplus, or also a voltage exponent of 0.3 | 6 and 8 of 150 broke, against 6. Over-sheds and under-sheds are already balanced. `blackout` seeds 260020081 and 260030140 shed 89.6 and 89.9% for this cause. Seed 260010065 sizes such a loss at 86%, and its late top-ups recover late |
+| For `blackout-opposite-load-swings`, a first step of 85% if the relay's own load has fallen and frequency leaves time | 15 of 90 trips with changing load broke, against 6, nearly all by over-shedding in the top-ups |
+| For `trip-in-fault-breaks-order`, at most 94% within 0.4 s of a deep fault's clearing | With no network, 6 of 60 large trips in a fault broke, against 4 |

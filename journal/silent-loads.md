@@ -25,6 +25,9 @@ was shed. Against its limit, a round now counts such a load as at least the meas
 **Rejected.** Sending each relay's sampled load to the coordinators. It needs more datagrams, which also changed the random latencies of
 every study, and with them the verdict of four marginal ones. Completing the cut from the measured balance: its error is 5%, and it cannot undo an over-shed.
 
+A later attempt bounded further rounds by that balance, plus 10%. It cured `load-jumps-on-cut-off-relays`, but none of the other broken studies among 28 with such a
+jump, most of which over-shed in the first round. It was not kept.
+
 **Cost.** With relays that have been silent for seconds, the first round is smaller by up to 8% of their load. A stored table takes 30 more bytes.
 
 **What remains.** Unheard load that changes by over 10% a second, or while frequency is disturbed, is not followed. A slow change of an
