@@ -27,6 +27,9 @@ on both sides. On other seeds, discarding them as concentrators did raised the c
 | The same trip and fault on `examples/small-island` | 273 | 16 to 10 | 6 to 1 |
 | `protection`, `relief`, `imitations`, and losses in faults | 800 | 5 to 5 | 0 to 0 |
 
+On real processes, in one run each, `fault-just-after-votes`, `second-trip-just-after-votes` and `scan-between-three-trips` held.
+`three-trips-with-large-phase-jump` shed 101% and did not collapse, but reached 51.24 Hz.
+
 **Cost.** Another source that votes take for a unit is corrected by telemetry, about 1.3 s later. Two trips with a low balance are shed in two rounds.
 
 **Open.**
