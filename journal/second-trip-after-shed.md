@@ -10,7 +10,4 @@ sheds 104%. Of 28 fresh pairs of trips with 46 ranks cut off or crashed, 1 broke
 
 **Cost.** That loss is relieved after up to 2 s. The nadir of those two cases fell by 0.2 and 0.3 Hz, to 49.42 and 49.21 Hz.
 
-**What remains.** The cheapest relays, having shed a first loss alone, top it up at 3.6 s. If a second loss is too small for them to act on, that top-up can fall
-into the breaker time of their replacements, whose effect they cannot have measured yet. No attempt was made.
-
-**Tests.** Scenario `second-trip-just-after-shed-with-cut-off-relays`; known failure `top-up-coincides-with-replacement`.
+**Test.** Scenario `second-trip-just-after-shed-with-cut-off-relays`.

@@ -1,6 +1,7 @@
 #include "concentrator/incident/late_reservation.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace zomara {
@@ -17,6 +18,9 @@ constexpr double min_block_share = 0.25;
 
 /// For this long after an opening, one bus swings too much for a signature to fit.
 constexpr int hidden_signature_count = count_samples(1s);
+
+/// From a loss until a relay that shed it alone has opened for each of its first top-ups.
+constexpr std::array top_up_counts{count_samples(3900ms), count_samples(5900ms)};
 
 /// The highest rank whose midpoint is within `mw` of the closed load, as a relay counts its own.
 std::uint32_t find_last_rank(const FleetLoad& load, double mw) {
@@ -59,12 +63,20 @@ void LateReservation::update_request(const DeficitTracker& tracker, const Distur
         return item.first_index < loss->first_index &&
                loss->first_index - item.last_index < ShedSchedule::max_fault_count;
       });
-  const SampleIndex deadline =
-      loss->first_index + ShedSchedule::standalone_count + schedule_.max_breaker_count;
   const bool have_some_opened = silent_mw < (1 - min_opened_share) * max_silent_mw_;
   // Relays that run will open, so to replace them is an over-shed. Only the minimum frequency
   // justifies that. The forecast counts on no response of the governors.
   const bool are_running = have_some_opened || load.get_disconnected_mw() > silent_mw / 2;
+  if (are_running && now > running_onset_index_ + top_up_counts.back()) {
+    running_onset_index_ = loss->first_index;
+  }
+  SampleIndex deadline =
+      loss->first_index + ShedSchedule::standalone_count + schedule_.max_breaker_count;
+  // Relays that shed an earlier loss alone would top it up before they can measure a replacement.
+  if (const auto count = std::ranges::lower_bound(top_up_counts, deadline - running_onset_index_);
+      running_onset_index_ < loss->first_index && count != top_up_counts.end()) {
+    deadline = running_onset_index_ + *count;
+  }
   const double forecast_hz = tracker.get_trace().get_sustained_deviation_hz() -
                              silent_mw / inertia * to_seconds((deadline - now) * sample_period);
   // Openings just before the loss hide its signature too, so none of them may open early.

@@ -27,6 +27,8 @@ class LateReservation {
   SampleIndex onset_index_ = 0;
   std::uint32_t last_rank_ = 0;  ///< No higher rank opens at the deadline.
   double max_silent_mw_ = 0;     ///< Through `last_rank_`, since the first round.
+  /// Of a loss in which silent relays were seen to run.
+  SampleIndex running_onset_index_ = to_sample_index(distant_past);
   bool is_active_ = false;
 };
 
