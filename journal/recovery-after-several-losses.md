@@ -8,4 +8,7 @@ whose limit comes from the course of frequency: 288 ± 16 MW.
 **Fix.** The limit uses the variance of all sizes. The course of frequency replaces them only if the growth exceeds its own error, or it has contradicted them. The scenario sheds 107.6%,
 and frequency still recovers in time. It failed at 1 of 7 times before, and at none after.
 
+**Cost.** Recovery has less room after several losses. `stress` seed 320630090, with three, now lacks one feeder and dips just under 49.8 Hz after its deadline.
+Two other seeds of those 100 no longer over-shed, by this or another change of the rounds.
+
 **Test.** Scenario `two-large-losses-with-failed-nodes`.
