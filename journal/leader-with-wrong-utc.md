@@ -6,9 +6,11 @@
 - **Cause:** Its own host's concentrator made it eligible. It committed a table that was planned an hour in the future, and no later table was due.
 - **Fix:** With real devices, until a message from another host proves its sample clock, a coordinator does not lead, unless its host has a majority of the
   store. It also plans no table, unless its host has relays. So it withholds only what needs another host anyway.
+- **Second fix:** The tester then showed that such a leader dated a field check in the future, where it would cover later incidents. A leader that may
+  plan no table now refuses field checks (`LeaderWithAnUnsharedClockRefusesAFieldCheck`). It reaches no relay, so it could restore nothing anyway.
 - **Rejected:** Treating a future table as due. The table's telemetry time, its orders and the load history would still be in the future.
 - **Cost:** After a host's start, its coordinator waits for that message, normally under 0.5 s.
 - **What remains:** A wrong clock can still date tables if two hosts share it, or if one host has relays and a majority of the store. If it was ahead,
-  tables stop for that long once it is corrected.
+  tables stop for that long once it is corrected, and a field check of that time covers later incidents.
 - **Tests:** `CoordinatorWithAnUnsharedClockDoesNotLead`, `LeaderWithAnUnsharedClockTakesCommandsAndPlansNoTable`,
   `UnsharedClockPermitsOnlyWhatNeedsNoOtherHost`, and `KnownIssueFutureTable` for the remainder.

@@ -305,6 +305,7 @@ const std::string& Observations::get_storage_error() const {
 
 SwitchingContext Observations::make_switching_context(GridTime now) const {
   SwitchingContext context{.grid = config.grid, .options = config.options, .now = now};
+  context.is_clock_trusted = servers.may_plan_tables;
   context.commit_latency = replica.get_commit_latency();
   context.frequency_hz = frequency.get_newest_hz();
   context.rocof_hz_per_s = frequency.get_rocof_hz_per_s();

@@ -155,6 +155,12 @@ SwitchingResult record_field_check(const FieldCheckCommand& command, const Comma
     return make_refusal("substation_reachable",
                         fmt::format("Relays are reading every breaker of {}.", substation.name));
   }
+  // A check that is dated in the future would cover every incident until then.
+  if (!context.is_clock_trusted) {
+    return make_refusal("clock_unconfirmed",
+                        "The leader has heard no other host since its own started, so it cannot "
+                        "date a field check. Check its UTC and its network.");
+  }
   auto& checks = *state.mutable_field_checks();
   const auto previous =
       std::ranges::find(checks, to_index(command.substation), &wire::FieldCheck::substation);

@@ -50,7 +50,8 @@ struct SwitchingContext {
   const Grid* grid = nullptr;
   SystemOptions options;
   GridTime now;
-  Duration commit_latency{};  ///< Of the store. No order precedes the commit of its step.
+  bool is_clock_trusted = true;  ///< False if `now` may be far from the relays' sample clock.
+  Duration commit_latency{};     ///< Of the store. No order precedes the commit of its step.
 
   std::vector<SwitchingFeeder> feeders;  ///< By feeder.
   std::vector<FeederId> ranking;         ///< Every feeder in the active order, cheapest first.

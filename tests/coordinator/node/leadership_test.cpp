@@ -344,6 +344,16 @@ TEST_F(Leadership, LeaderWithAnUnsharedClockTakesCommandsAndPlansNoTable) {
   EXPECT_GT(get_leader().get_state().tables.get_newest_version(), version);
 }
 
+TEST_F(Leadership, LeaderWithAnUnsharedClockRefusesAFieldCheck) {
+  feeders[4].is_read = false;
+  run_for(3s);
+  const FieldCheckCommand check{SubstationId{1}};
+  get_leader().get_server_monitor().may_plan_tables = false;
+  EXPECT_EQ(execute_command(check).outcome.reason(), "clock_unconfirmed");
+  get_leader().get_server_monitor().may_plan_tables = true;
+  EXPECT_EQ(execute_command(check).status, CommandStatus::accepted);
+}
+
 using KnownIssueFutureTable = Leadership;
 
 TEST_F(KnownIssueFutureTable, TablesContinueAfterARestartWithAnEarlierClock) {
