@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "common/protocol/report.hpp"
 
@@ -26,6 +27,9 @@ constexpr int calibration_count = 600ms / sample_period;
 constexpr double max_calibration_change_pu = 0.01;
 /// An incident has ended after this many samples, and an oscillation may never end.
 constexpr int max_uncalibrated_count = 10s / sample_period;
+
+/// The load may have changed by over 1% in a longer gap, so the mean begins again.
+constexpr Duration max_sample_gap = 2s;
 
 /// Limits the effect of a bad frequency sensor.
 constexpr double max_frequency_correction = 0.04;
@@ -54,7 +58,9 @@ void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
     age_ = sample.time - closed_time_ - sample_period;
     return;
   }
-  closed_time_ = sample.time;
+  if (sample.time - std::exchange(closed_time_, sample.time) > max_sample_gap) {
+    sample_count_ = 0;
+  }
   if (is_frequency_steady && std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {
     undisturbed_time_ = sample.time;
   }
