@@ -5,7 +5,7 @@
 - **Cause:** One swing set the range of an oscillation for 16 s, whether or not it recurred.
 - **Fix:** A trough of the first or second difference of frequency is a fall unless it repeats two troughs of the last 32 s. For 16 s
   after a swing that repeats nothing, each clearly smaller trough is a fall too. Of 2,000 random losses of 0.05 to 0.1 Hz, 2 to 16 s after
-  a swing of up to 0.3 Hz, 18 are missed; 1,125 were. Lasting oscillations (pure, two modes, modulated, driven by noise) void a check no more often.
+  a swing of up to 0.3 Hz, about 20 are missed; 1,125 were. Lasting oscillations (pure, two modes, modulated, driven by noise) void a check no more often.
 - **Rejected:** Ignoring a field check for 16 s after a fall. `OscillationWithinTheSteadyBandNeedsOnlyOneFieldCheck` needs one after 2 s.
 - **Cost:** The swings after a shed count as falls for 5 to 17 s. A check that is entered before their end must be repeated, and
   the 30 s for the openings that it finds begin then.

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "common/core/median.hpp"
 #include "common/core/steady_monitor.hpp"
 #include "coordinator/switching/interlocks.hpp"
 
@@ -23,6 +24,10 @@ constexpr Duration fall_retention = 4s;
 
 /// A swing that hides a loss reaches its next minimum within this time of a decrease of the slope.
 constexpr Duration max_minimum_delay = 4s;
+
+/// A phase jump, as at a unit's start, corrupts up to three samples. The second difference doubles
+/// it.
+constexpr std::size_t median_sample_count = 7;
 
 /// The cycles of an oscillation differ in depth by less than this factor.
 constexpr double max_cycle_depth_ratio = 1.5;
@@ -72,25 +77,28 @@ void FallDetector::add_sample(GridTime time, double frequency_hz) {
     // Any fall can have passed unobserved.
     add_fall({time_, std::numeric_limits<double>::infinity()});
   }
+  const bool follows_gap = time_ + sample_period < time;
   while (time_ + sample_period < time) {
-    append_sample(history_.back()[0]);
+    append_sample(history_.back()[0], false);
   }
-  append_sample(frequency_hz / nominal_hz_);
+  append_sample(frequency_hz / nominal_hz_, follows_gap);
 }
 
-void FallDetector::append_sample(double frequency_share) {
+void FallDetector::append_sample(double frequency_share, bool follows_gap) {
   time_ += sample_period;
   const Differences earlier =
       history_.empty() ? Differences{frequency_share}
                        : history_[history_.size() - std::min(history_.size(), window_sample_count)];
   const double change = frequency_share - earlier[0];
-  const double second_difference = change - earlier[1];
-  history_.push_back({frequency_share, change, second_difference});
+  history_.push_back({frequency_share, change, change - earlier[1]});
   if (std::ssize(history_) > max_swing_period / sample_period) {
     history_.pop_front();
   }
-  const bool is_falling = change < -min_fall_share;
+  const double median_change = compute_recent_median(1);
+  const bool is_falling =
+      (follows_gap ? change : std::max(change, median_change)) < -min_fall_share;
   const bool is_oscillating = time_ - std::min(last_rise_, last_swing_) <= max_swing_period;
+  const double second_difference = compute_recent_median(2);
   last_slope_decrease_ = second_difference < -min_fall_share / 2 ? time_ : last_slope_decrease_;
   // A slow and smooth decline hides no loss, even if it reaches a new minimum.
   const bool may_hide_loss = is_falling || time_ - last_slope_decrease_ <= max_minimum_delay;
@@ -100,7 +108,7 @@ void FallDetector::append_sample(double frequency_share) {
   }
   // After a larger swing that does not recur, a loss stays within the range of `history_`.
   for (const std::optional<FrequencyFall>& fall :
-       {first_difference_troughs_.add_sample(sample, change, min_fall_share),
+       {first_difference_troughs_.add_sample(sample, median_change, min_fall_share),
         second_difference_troughs_.add_sample(sample, second_difference, min_fall_share * 2 / 3)}) {
     if (fall) {
       add_fall(*fall);
@@ -108,6 +116,14 @@ void FallDetector::append_sample(double frequency_share) {
   }
   last_swing_ = is_falling ? time_ : last_swing_;
   last_rise_ = change > min_fall_share ? time_ : last_rise_;
+}
+
+double FallDetector::compute_recent_median(std::size_t order) const {
+  std::array<double, median_sample_count> values{};
+  for (std::size_t age = 0; age < values.size(); ++age) {
+    values[age] = history_[history_.size() - std::min(history_.size(), age + 1)][order];
+  }
+  return select_median<double>(values);
 }
 
 bool FallDetector::is_below_earlier_swings() const {

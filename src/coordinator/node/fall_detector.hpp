@@ -46,7 +46,9 @@ class FallDetector {
     std::deque<Trough> earlier_;
   };
 
-  void append_sample(double frequency_share);
+  void append_sample(double frequency_share, bool follows_gap);
+  /// Returns the median of the newest differences at index `order`.
+  double compute_recent_median(std::size_t order) const;
   bool is_below_earlier_swings() const;
   void add_fall(const FrequencyFall& fall);
 

@@ -126,6 +126,29 @@ TEST(KnownIssueFallDetector, SeesALossThatIsAsDeepAsTwoRecentSwings) {
                           "find_last_fall");
 }
 
+TEST(FallDetector, IgnoresThePhaseJumpOfAUnitsStartWhileFrequencySettles) {
+  for (const int sample_count : {1, 2, 3}) {
+    for (int start_s = 34; start_s <= 44; ++start_s) {
+      const auto compute_offset_hz = [&](double time_s) {
+        const auto index = std::lround((time_s - start_s) / to_seconds(sample_period));
+        return 0.15 * compute_loss_response(time_s - 20) +
+               compute_overshed_response_hz(time_s - 20) / 2 +
+               (index >= 0 && index < sample_count ? 0.015 : 0);
+      };
+      EXPECT_LT(find_last_fall(55s, compute_offset_hz), start_time + start_s * 1s)
+          << sample_count << " samples at " << start_s << " s";
+    }
+  }
+}
+
+TEST(FallDetector, IgnoresAPhaseJumpInASlowDecline) {
+  const auto compute_offset_hz = [](double time_s) {
+    return 0.07 * std::cos(std::numbers::pi * std::clamp((time_s - 20) / 4, 0.0, 1.0)) +
+           (std::abs(time_s - 21.76) < 0.03 ? 0.015 : 0);
+  };
+  EXPECT_LE(find_last_fall(40s, compute_offset_hz), start_time);
+}
+
 TEST(FallDetector, IgnoresASlowDeclineToANewMinimum) {
   // Its rate is at most 0.047 Hz/s, and `min_fall_rate_per_s` is 0.08 Hz/s.
   const auto compute_offset_hz = [](double time_s) {
