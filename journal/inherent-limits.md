@@ -31,7 +31,7 @@ Each row is a `KnownIssue` test. The gateway or relay gives the first history's 
 | Closed before and after an outage, with no counter and no samples | It did not move: log nothing | It opened and reclosed: log one opening |
 | The same, and a counter goes from 57 to 1 | A replacement device has its own test operation: log nothing | The counter was reset, and counted an opening: log one |
 | Closed before and after an outage in which the whole load stops for 0.4 s | It opened and reclosed: log one | A downstream recloser operated: log nothing |
-| With no counter and polls 0.2 s apart, the whole load stops for 0.3 s, flows for 0.08 s and stops; then the contacts read open | It opened twice, and its contacts are 0.3 s late: log two | A downstream recloser operated first, and the contacts are prompt: log one |
+| With no counter, the whole load stops for 0.3 s, flows for 0.04 s and stops; then the contacts read open | It opened twice, and its device scans its inputs every 0.4 s: log two | A downstream recloser operated first, and the contacts are prompt: log one |
 | A spontaneous PMU's load is 20% higher after 2 minutes of silence | The load rose: use the samples | The PMU restarted with another scale: discard them |
 | 52a drops, with no 52b, counter or load | It opened: log one | The contact failed: log nothing |
 | A successor finds a trip that expired 120 ms ago | Higher ranks have replaced it: do not write it | They have not: write it |

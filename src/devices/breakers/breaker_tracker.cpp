@@ -26,6 +26,8 @@ constexpr Duration max_device_start_time = 10s;
 constexpr Duration max_retry_time = 10s;
 /// A breaker that takes this many times its setting has not obeyed.
 constexpr double breaker_time_margin = 1.5;
+/// The contacts stay closed for this long even if the breaker closes onto a fault.
+constexpr Duration min_closed_time = 60ms;
 /// Close commands with shorter intervals repeat one order, which gets one pulse.
 constexpr Duration close_lockout_time = 2s;
 /// Without a counter, a breaker that reads open after a pulse may have closed onto a fault. This
@@ -102,8 +104,7 @@ void BreakerTracker::add_reading(GridTime now, const BreakerReading& reading,
   apply_position(now, first_read_time, reading);
   if (!reading.counter && reading_ && is_confirmed_) {
     const bool has_moved = record_.movement_count != count || movement_time_ >= oldest_contact_time;
-    if (cycles_.add_poll(now, now - read_time_, now - request_time_, oldest_contact_time,
-                         has_moved)) {
+    if (cycles_.add_poll(now, now - read_time_, oldest_contact_time, has_moved, reading.is_open)) {
       add_unread_openings(now, cycles_.take_missed_openings(count));
     }
   }
@@ -198,7 +199,7 @@ bool BreakerTracker::may_have_reopened(GridTime now, const BreakerReading& readi
     // previous gateway's sample, which does not show the time of its poll.
     const bool was_closed = reading_ && !reading_->is_open;
     const Duration dead_time = was_closed ? CurrentMonitor::min_reclosing_time : 0s;
-    return now - request_time_ > dead_time + CycleReconciler::min_closed_time ||
+    return now - request_time_ > dead_time + min_closed_time ||
            (!pending_ && record_.close_time != GridTime());
   }
   if (now - observed_time_ <= device_timeout) {

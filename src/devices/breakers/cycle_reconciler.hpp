@@ -12,18 +12,14 @@ namespace zomara {
 /// contacts can still show an interruption of the load, so the two are compared after the sequence.
 class CycleReconciler {
  public:
-  /// The contacts stay closed for this long even if the breaker closes onto a fault.
-  static constexpr Duration min_closed_time = 60ms;
-
   /// Call it after each `CurrentMonitor::add_sample`, with its result as `opening_time`.
   void add_sample(GridTime time, const CurrentMonitor& current,
                   std::optional<GridTime> opening_time);
 
   /// The poll can show any position since `oldest_contact_time`, and `has_moved` if the count has
-  /// changed since then. `interval` is from the previous poll's response, and `span` from its
-  /// request. Returns true once both the contacts and the samples show every movement.
-  bool add_poll(GridTime now, Duration interval, Duration span, GridTime oldest_contact_time,
-                bool has_moved);
+  /// changed since then. Returns true once both the contacts and the samples show every movement.
+  bool add_poll(GridTime now, Duration interval, GridTime oldest_contact_time, bool has_moved,
+                bool is_open);
 
   /// Returns how many openings since the previous call `movement_count` lacks, and assumes that the
   /// caller adds them. Call it when `add_poll` returns true.
@@ -32,6 +28,7 @@ class CycleReconciler {
  private:
   GridTime change_time_;  ///< When the load last stopped or returned.
   std::optional<GridTime> settled_since_;
+  std::optional<GridTime> open_since_;  ///< The first of the successive polls that read open.
   std::optional<GridTime> interruption_time_;
   std::optional<std::uint32_t> initial_movement_count_;
   // The rest cover the time since `initial_movement_count_`.
@@ -39,8 +36,8 @@ class CycleReconciler {
   std::uint32_t reclosing_count_ = 0;
   std::vector<Duration> interruption_durations_;  ///< Of those reclosings.
   std::vector<Duration> flow_durations_;
+  std::uint32_t unread_flow_count_ = 0;  ///< Brief flows throughout which the polls read open.
   Duration max_poll_interval_{};
-  Duration max_poll_span_{};
 };
 
 }  // namespace zomara

@@ -829,16 +829,25 @@ TEST_F(BreakerTrackerTest, OpeningAfterADownstreamRecloserCountsOnce) {
   EXPECT_EQ(tracker.get_record().movement_count, 1);
 }
 
-TEST_F(BreakerTrackerTest, CountsOneOpeningJustAfterADownstreamReclosing) {
-  tracker.confirm_state({});
-  for (const auto& [mw, duration] :
-       std::vector<std::pair<double, Duration>>{{2, 2s}, {0, 300ms}, {2, 40ms}}) {
-    load_mw = mw;
-    poll_for(duration, false);
+TEST_F(BreakerTrackerTest, CountsAClosingBetweenTwoScansOfADevicesInputs) {
+  for (const Duration scan_period : {60ms, 100ms, 200ms, 300ms}) {
+    for (const Duration closed_time : {40ms, 60ms, 100ms, 200ms}) {
+      const auto is_open = [&](Duration time) {
+        return time >= 3s && (time < 3300ms || time >= 3300ms + closed_time);
+      };
+      for (Duration phase = 0s; phase < scan_period; phase += sample_period) {
+        restart_tracker();
+        tracker.confirm_state({});
+        for (Duration time = 1s; time < 8s; time += sample_period) {
+          now += sample_period;
+          tracker.add_measurement(now - 40ms, {50, 1, is_open(time - 40ms) ? 0.0 : 2.0});
+          tracker.add_reading(now, {is_open(time - (time + phase) % scan_period), {}, true}, 4ms);
+        }
+        ASSERT_EQ(tracker.get_record().movement_count, 3)
+            << "scan_period " << scan_period / 1ms << ", closed_time " << closed_time / 1ms;
+      }
+    }
   }
-  load_mw = 0;
-  poll_for(3s, true);
-  EXPECT_EQ(tracker.get_record().movement_count, 1);
 }
 
 TEST_F(BreakerTrackerTest, LoadThatFadesDipsOrStopsUnderAClosedReadingIsNoOpening) {
@@ -1162,16 +1171,15 @@ TEST_F(KnownIssueBreakerTracker, IgnoresADownstreamInterruptionOfTheWholeLoadInA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 0), "");
 }
 
-// The breaker's own reclosing gives the same polls if its contacts are 300 ms late.
-TEST_F(KnownIssueBreakerTracker, CountsOneOpeningJustAfterADownstreamReclosingWithSlowPolls) {
+TEST_F(KnownIssueBreakerTracker, CountsOneOpeningJustAfterADownstreamReclosing) {
   tracker.confirm_state({});
-  for (Duration time = 0s; time < 6s; time += sample_period) {
-    load_mw = time < 2s || (time >= 2300ms && time < 2380ms) ? 2 : 0;
-    run_for(sample_period);
-    if (time % 200ms == 0s) {
-      tracker.add_reading(now, {time >= 2380ms}, 200ms);
-    }
+  for (const auto& [mw, duration] :
+       std::vector<std::pair<double, Duration>>{{2, 2s}, {0, 300ms}, {2, 40ms}}) {
+    load_mw = mw;
+    poll_for(duration, false);
   }
+  load_mw = 0;
+  poll_for(3s, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracker.get_record().movement_count, 1), "");
 }
 
