@@ -5,5 +5,8 @@
 - **Cause:** [The check against the load](default-telemetry.md) needs the unmetered sources of recent scans, which only memory held.
 - **Fix:** They are computed from the stored tables. Scans that arrived before the store was read are checked then, and discarded if
   the newest fails.
+- **Second case:** An independent model tester restarted the servers 4 s before the relays. With no measured load, the scan was accepted. Feeders
+  without a measurement now count with their tabled load, if that is over a quarter of the total and the last scan is under 2 minutes old.
+- **Cost:** A true loss of half of the generation during such a restart is refused until relays measure, for at most 2 minutes.
 - **Limit:** Until the store is read, such a post is answered with 200, and the incident recorder sees it.
-- **Test:** `RestartedCoordinatorIgnoresAScanThatCannotSupplyTheMeasuredLoad`.
+- **Tests:** `RestartedCoordinatorIgnoresAScanThatCannotSupplyTheMeasuredLoad`, `RestartedCoordinatorIgnoresADefaultScanThatPrecedesTheRelays`.

@@ -136,6 +136,26 @@ bool Observations::add_trace(GridTime now, NodeId concentrator, const wire::Freq
   return true;
 }
 
+double Observations::estimate_load_mw(GridTime now) const {
+  const double measured_mw = fleet.sum_measured_load_mw(now);
+  if (get_state().tables.rows.empty()) {
+    return measured_mw;
+  }
+  const stored::TableRows& table = get_state().tables.rows.back();
+  if (now - to_grid_time(table.header().telemetry_ns()) > max_scan_timeout) {
+    return measured_mw;
+  }
+  double unmeasured_mw = 0;
+  for (int index = 0; index < std::min<int>(table.rows_size(), fleet.get_feeders().size());
+       ++index) {
+    const FeederStatus& status = fleet.get_feeders()[index];
+    if (status.load_mw == 0 && !status.breaker.is_open && !status.is_measured(now)) {
+      unmeasured_mw += decode_row(table.rows(index)).load_mw;
+    }
+  }
+  return measured_mw + (unmeasured_mw > table.header().load_mw() / 4 ? unmeasured_mw : 0);
+}
+
 bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& telemetry) {
   if (contradicts_load(now, telemetry)) {
     return true;
@@ -153,7 +173,7 @@ bool Observations::add_telemetry(GridTime now, const wire::UnitTelemetry& teleme
     open_lines_time = time;
   }
   if (to_grid_time(telemetry.measured_ns()) == units.get_state().measured_time) {
-    units.record_load(fleet.sum_measured_load_mw(now));
+    units.record_load(estimate_load_mw(now));
   }
   trips.add_telemetry(telemetry);
   return true;
@@ -202,7 +222,7 @@ void Observations::follow_store(GridTime now, std::vector<std::string>& log_line
   const CommittedState& state = get_state();
   if (!state.tables.rows.empty()) {
     if (!std::exchange(has_read_tables_, true)) {
-      units.adopt_history(now, state.tables.rows, fleet.sum_measured_load_mw(now));
+      units.adopt_history(now, state.tables.rows, estimate_load_mw(now));
     }
     units.adopt_table(state.tables.rows.back());
   }
@@ -313,6 +333,8 @@ SwitchingContext Observations::make_switching_context(GridTime now) const {
   context.last_incident = frequency.get_last_excursion();
   frequency.get_fall_detector().describe_falls(context);
   context.is_store_rolled_back = get_state().is_rolled_back();
+  context.has_store_lost_data =
+      context.is_store_rolled_back || get_state().rollback.acknowledged_ns() != 0;
   context.loss_mark = get_state().loss_mark;
   add_feeders(fleet, get_state(), context);
   for (const stored::Incident* incident : list_stored_incidents(get_state())) {

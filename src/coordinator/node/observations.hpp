@@ -41,9 +41,13 @@ struct Observations {
   bool add_log_record(GridTime now, const wire::LogRecord& record);
   bool add_shadow_trip(GridTime now, const wire::LogRecord& record);
 
+  /// Returns the load that relays measure. While a quarter of the tabled load has no measurement
+  /// yet, as after a restart, it includes that.
+  double estimate_load_mw(GridTime now) const;
+
   /// `add_telemetry` ignores such a scan.
   bool contradicts_load(GridTime now, const wire::UnitTelemetry& telemetry) const {
-    return units.contradicts_load(now, telemetry, fleet.sum_measured_load_mw(now));
+    return units.contradicts_load(now, telemetry, estimate_load_mw(now));
   }
 
   /// Call after each store response.

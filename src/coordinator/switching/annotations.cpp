@@ -90,6 +90,11 @@ void assign_tag_ids(wire::SwitchingState& state) {
   }
 }
 
+void skip_lost_tag_ids(GridTime now, wire::SwitchingState& state) {
+  // Fewer than one tag is added in each millisecond.
+  state.set_last_tag_id(std::max<std::uint64_t>(state.last_tag_id(), now.time_since_epoch() / 1ms));
+}
+
 SwitchingResult add_tags(const TagCommand& command, const std::string& operator_name,
                          const SwitchingContext& context, wire::SwitchingState& state) {
   const std::set<FeederId> feeders(command.feeders.begin(), command.feeders.end());
@@ -104,6 +109,9 @@ SwitchingResult add_tags(const TagCommand& command, const std::string& operator_
   if (const std::size_t count = state.tags_size() + feeders.size(); count > max_tag_count) {
     return make_refusal("too_many_tags", fmt::format("There would be {} tags; the limit is {}.",
                                                      count, max_tag_count));
+  }
+  if (context.has_store_lost_data) {
+    skip_lost_tag_ids(context.now, state);
   }
   auto& tags = *state.mutable_tags();
   for (const FeederId feeder : feeders) {

@@ -216,9 +216,7 @@ bool stop_rolled_back_programs(const SwitchingContext& context, wire::SwitchingS
     return false;
   }
   state.set_loss_mark(context.loss_mark);
-  // A crew may still hold the id of a lost tag. Fewer than one tag is added in each millisecond.
-  state.set_last_tag_id(
-      std::max<std::uint64_t>(state.last_tag_id(), context.now.time_since_epoch() / 1ms));
+  skip_lost_tag_ids(context.now, state);
   for (wire::SwitchingProgram* program : {state.mutable_restore(), state.mutable_manual_shed()}) {
     if (is_running(*program)) {
       end_program(*program, wire::PROGRAM_STOPPED, "store_rolled_back");

@@ -12,7 +12,6 @@ namespace {
 constexpr std::size_t max_sample_count = 8;
 constexpr Duration max_sample_age = 8s;
 constexpr Duration min_scan_timeout = 5s;
-constexpr Duration max_scan_timeout = 2min;
 constexpr double relative_noise = 0.005;
 constexpr double confidence_sigmas = 1.5;
 

@@ -17,6 +17,9 @@ namespace zomara {
 /// Restore needs 30 s without an incident, so telemetry of this age still follows the last one.
 inline constexpr Duration max_telemetry_age = 30s;
 
+/// An older scan says nothing about the next.
+inline constexpr Duration max_scan_timeout = 2min;
+
 /// Every unit's status and output at `measured_time`.
 struct UnitState {
   GridTime measured_time;

@@ -127,6 +127,29 @@ TEST_F(StoreRollback, ReplacedStoreContinuesTheVersionsAndBlocksRestoreUntilAckn
   EXPECT_EQ(execute_command(RestoreCommand{}).status, CommandStatus::accepted);
 }
 
+TEST_F(StoreRollback, WithoutALossMarkReusesNoTagId) {
+  const auto add_tag = [&] {
+    execute_command(TagCommand{{FeederId{0}}, true});
+    return get_leader().get_switching_state().last_tag_id();
+  };
+  const MemoryStore older_disks = store;
+  std::uint64_t lost_id = add_tag();
+  for (const bool is_acknowledged : {false, true}) {
+    run_for(35s);
+    for (MockFeeder& feeder : feeders) {
+      feeder.table_version = header.version();
+    }
+    store = older_disks;
+    run_for(5s);
+    ASSERT_TRUE(get_leader().get_state().is_rolled_back());
+    if (is_acknowledged) {
+      execute_command(AlarmAcknowledgement{"store_rolled_back"});
+    }
+    const std::uint64_t id = add_tag();
+    EXPECT_GT(id, std::exchange(lost_id, id));
+  }
+}
+
 TEST(StoreRollbackOfRealFleet, EmptyStoreSendsNoTableThatDisarmsIt) {
   for (const bool arms_again : {true, false}) {
     TestCluster cluster(make_small_grid(), {.start_in_shadow = true});

@@ -250,6 +250,23 @@ TEST_F(Leadership, RestartedCoordinatorIgnoresAScanThatCannotSupplyTheMeasuredLo
   }
 }
 
+TEST_F(Leadership, RestartedCoordinatorIgnoresADefaultScanThatPrecedesTheRelays) {
+  const double expected_mw_s = header.kinetic_energy_mw_s();
+  const auto set_relays_running = [&](bool is_running) {
+    for (MockFeeder& feeder : feeders) {
+      feeder.is_reporting = feeder.is_read = is_running;
+    }
+  };
+  set_relays_running(false);
+  unit_output_mw = {40, 0, 0, 0, 0};
+  restart_all_nodes();
+  run_for(4s);
+  set_relays_running(true);
+  run_for(5s);
+  run_until_table();
+  EXPECT_EQ(header.kinetic_energy_mw_s(), expected_mw_s);
+}
+
 TEST_F(Leadership, FollowsAStoreRestoredFromABackup) {
   const MemoryStore backup = store;
   deliver_records({open_breaker(0)});
