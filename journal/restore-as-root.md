@@ -4,4 +4,6 @@
 - **Cause:** The systemd unit runs as `zomara`, and the command created private files as its caller.
 - **Fix:** They get the owner of the data directory, also after a failed restore. Changing the user first, as `apply` does, would
   make a backup that root has taken unreadable.
-- **Test:** `RestoreAsRootKeepsTheOwnerOfTheData`, which needs root.
+- **Second case:** With `fault_injection`, each `store` command created a stopped host's runtime directory as root, which `zomara up` then
+  refused. Another model tester found that. The command now maps injected faults only if that directory exists.
+- **Tests:** `RestoreAsRootKeepsTheOwnerOfTheData`, which needs root, and `CreatesNoRuntimeDirectoryForAStoppedHost`.

@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <memory>
 
 #include "command.hpp"
@@ -21,6 +22,10 @@ struct StoreArguments {
       throw InputError("{}: the node is {}, expected a store member", node_path,
                        to_string(config.self.id));
     }
+    // A stopped host has no injected faults. Mapping them would create its runtime directory as
+    // this user, whom the supervisor may not accept.
+    config.has_fault_injection =
+        config.has_fault_injection && std::filesystem::exists(config.runtime_directory);
     return config;
   }
 };

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 
 #include "common/config/client_config.hpp"
+#include "common/config/host_config.hpp"
 #include "common/core/file_descriptor.hpp"
 #include "common/http/server.hpp"
 #include "common/input/files.hpp"
@@ -232,6 +233,22 @@ TEST(InitCommand, RefusesAHostNameThatSystemdWouldEscape) {
   write_file(directory / "deployment.toml", text.replace(text.find("\"field-b") + 1, 7, "bahía"));
   EXPECT_THAT(run_program(directory, "init deployment.toml --output r1", 2),
               HasSubstr("name \"bahía\" must be ASCII"));
+}
+
+TEST(StoreCommand, CreatesNoRuntimeDirectoryForAStoppedHost) {
+  const TemporaryDirectory directory;
+  write_file(directory / "deployment.toml", R"(fault_injection = true
+[[host]]
+name = "local"
+address = "127.0.0.1"
+first_port = 18400
+roles = ["plant", "relay", "store", "store", "store", "coordinator", "coordinator", "coordinator",
+         "concentrator", "concentrator", "concentrator"]
+)");
+  run_program(directory, "init deployment.toml --output r1", 0);
+  run_program(directory, "store status --node r1/local/nodes/store-0.toml", 1);
+  EXPECT_EQ(std::filesystem::remove_all(load_host_config(directory / "r1/local").runtime_directory),
+            0);
 }
 
 TEST_F(OperatorCommands, OutputToAFullDiskFails) { run_zomara("log --csv >/dev/full", 2); }
