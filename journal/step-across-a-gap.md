@@ -8,6 +8,6 @@ On small-island, 28 of 96 steps of 0.035 to 0.18 Hz opened the feeder.
 **Fix.** A fall that stays in the steady band confirms no loss if samples are missing near its onset, and frequency has varied by under 0.03 Hz since.
 A real loss and its shed leave a swing. A neighbour's opening still confirms the fit.
 
-**Cost.** A cut-off relay stays closed if a loss is shed exactly while it has no samples, with no swing and no opening in its substation.
+**Cost.** A cut-off relay stays closed if a loss is shed exactly while it has no samples and [no undervoltage](long-fault-hides-the-swing.md), with no swing and no opening in its substation.
 
 **Test.** `RelayReplay.StaysClosedOnAStepOfFrequencyAcrossAShortGap`, which was a known issue with one of those steps.

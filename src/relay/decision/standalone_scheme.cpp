@@ -280,7 +280,7 @@ SwingModel StandaloneScheme::make_swing_model(const LossIdentifier& identifier,
 
 void StandaloneScheme::read_sample(const Trace& trace, const SampleHistory& history) {
   const SampleIndex now = trace.get_newest_index();
-  falls_.read_sample(trace, history.opening_index);
+  falls_.read_sample(trace, history.opening_index, history.undervoltage_index);
   std::erase_if(sheds_mw_,
                 [&](const auto& shed) { return now - shed.index > ShedSchedule::overshoot_count; });
   if (!incident_) {

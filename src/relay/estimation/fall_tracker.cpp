@@ -60,6 +60,7 @@ bool is_rejected_jump(const IdentifiedLoss& loss, const Trace& trace, const Fall
 
 /// Whether samples are missing near `onset`, and frequency has been constant since. A loss and its
 /// shed would leave a swing, whereas a change of the measurement's source leaves only a step.
+/// It does not apply to a gap that an undervoltage causes, which can outlast that swing.
 bool is_step_across_gap(const Trace& trace, SampleIndex onset, int jump_count) {
   SampleIndex gap_index = std::min(onset + signature_length, trace.get_newest_index());
   while (trace.get_point(gap_index).is_valid()) {
@@ -141,7 +142,7 @@ bool is_confirmed(const IdentifiedLoss& loss, const LossIdentifier& identifier,
                                      measure_trough_hz(trace, before, jump_count));
   if (!(trough_hz < -schedule.low_fall_hz) &&
       (is_rejected_jump(loss, trace, evidence, jump_count) ||
-       is_step_across_gap(trace, loss.onset_index, jump_count) ||
+       (!evidence.has_undervoltage && is_step_across_gap(trace, loss.onset_index, jump_count)) ||
        (error_ratio > smooth_error_ratio && !has_jump(loss, trace) &&
         trace.get_point(loss.onset_index).is_valid()))) {
     return false;
@@ -158,7 +159,8 @@ bool is_confirmed(const IdentifiedLoss& loss, const LossIdentifier& identifier,
 
 }  // namespace
 
-void FallTracker::read_sample(const Trace& trace, SampleIndex last_opening_index) {
+void FallTracker::read_sample(const Trace& trace, SampleIndex last_opening_index,
+                              SampleIndex last_undervoltage_index) {
   const SampleIndex now = trace.get_newest_index();
   const int jump_count = schedule_.jump_count;
   if (fall_ && now > fall_->evidence.last_onset_index + ShedSchedule::standalone_count) {
@@ -167,6 +169,9 @@ void FallTracker::read_sample(const Trace& trace, SampleIndex last_opening_index
   if (fall_ && !fall_->evidence.opening_index &&
       last_opening_index > fall_->evidence.first_onset_index) {
     fall_->evidence.opening_index = last_opening_index;
+  }
+  if (fall_) {
+    fall_->evidence.has_undervoltage = last_undervoltage_index > fall_->evidence.first_onset_index;
   }
   const SampleIndex last = now - jump_count;
   const SampleIndex first = last - jump_count - max_lag_count;

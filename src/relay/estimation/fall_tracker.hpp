@@ -17,7 +17,8 @@ class FallTracker {
   explicit FallTracker(const ShedSchedule& schedule) : schedule_(schedule) {}
 
   /// Call it for each valid sample. It is cheap unless frequency is falling.
-  void read_sample(const Trace& trace, SampleIndex last_opening_index);
+  void read_sample(const Trace& trace, SampleIndex last_opening_index,
+                   SampleIndex last_undervoltage_index);
 
   /// A signature explains the fall. If `is_trusted`, or if it names a unit in a swing, its onset
   /// replaces any earlier one.

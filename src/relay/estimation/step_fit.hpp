@@ -12,6 +12,7 @@ struct FallEvidence {
   std::optional<SampleIndex> opening_index;  ///< Of the first breaker of the substation to open.
   LossPosterior signature;                   ///< Empty if no signature has explained the fall.
   SampleIndex signature_onset_index = 0;
+  bool has_undervoltage = false;  ///< It has blocked a sample since `first_onset_index`.
 };
 
 /// Explains the whole trace as the loss of one source, followed by a shed, by the source's return
