@@ -12,7 +12,7 @@ The conditions on frequency and the emergency rule are unchanged.
 |---|---|---|---|
 | 40 pairs of losses, 0.6 to 5 s apart | 16 | 5 | 1 of 18 that were rerun, with those 5 |
 
-The one that remains sheds 118% before its second loss, on the relays' own sizes: known failure `cheapest-cut-off-relays-oversize-trip`. No attempt was made on it.
+The one that remains sheds 118% before its second loss, on the relays' own sizes: known failure `cheapest-cut-off-relays-oversize-trip`. [An attempt on it](cut-off-relays-name-a-larger-unit.md) failed.
 
 **Cost.** Such a second loss can be relieved up to 2 s later. No nadir of the fixed cases fell by more than 0.02 Hz.
 

@@ -19,4 +19,8 @@ a reclosure. Accepting a smaller jump of phase let local switching confirm a rec
 
 **What remains.** A trip within 0.3 s of the drop has no baseline, and so no signature.
 
+In the known failure, the trip follows the drop by 0.4 s. One bus's fit names a unit and its shed, but frequency there falls only to 49.955 Hz, so no lasting fall confirms it.
+An attempt let a pulse of frequency confirm such a fit. One of that scenario's two relays then opened. Of 40 fresh trips 0.15 to 0.6 s after a drop, with a random tenth
+cut off, 13 broke against 14. It was not kept, and its risk in a reclosure was not measured.
+
 **Tests.** Scenario `cut-off-relays-see-trip-after-load-drop`; known failure `cut-off-relays-miss-trip-after-load-drop`.
