@@ -28,17 +28,6 @@ constexpr double min_neighbor_share = 0.25;
 constexpr int persistence_count = count_samples(1s);
 constexpr float repeat_tolerance_pu = 1e-5F;
 
-/// Whether several of `deviations_hz` lie part of the way from `median_hz` to a bus that is
-/// `error_hz` from it. A swing between machines has such a gradient, and wrong sensors do not.
-bool has_gradient(const std::vector<float>& deviations_hz, float median_hz, double error_hz) {
-  constexpr double max_share = 0.9;
-  constexpr int min_count = 3;
-  return std::ranges::count_if(deviations_hz, [&](float deviation_hz) {
-           const double share = (deviation_hz - median_hz) / error_hz;
-           return share > min_neighbor_share && share < max_share;
-         }) >= min_count;
-}
-
 }  // namespace
 
 BusComparison::BusComparison(std::size_t bus_count, const SystemOptions& options)
@@ -91,10 +80,8 @@ void BusComparison::remove_outliers(BusFrame& frame, bool is_swinging) {
         2 * std::numbers::pi * error_hz * to_seconds(sample_period) - bus.drift_rad / drift_count;
     bus.repeat_count = is_repeat ? bus.repeat_count + 1 : 0;
     bus.agreement_count = agrees ? bus.agreement_count + 1 : 0;
-    bus.disagreement_count = !is_swinging && std::abs(error_hz) > schedule_.surplus_hz &&
-                                     !has_gradient(valid_hz, median_hz, error_hz)
-                                 ? bus.disagreement_count + 1
-                                 : 0;
+    bus.disagreement_count =
+        !is_swinging && std::abs(error_hz) > schedule_.surplus_hz ? bus.disagreement_count + 1 : 0;
     if (bus.is_excluded && bus.agreement_count >= persistence_count) {
       bus.is_excluded = false;
       bus.drift_rad = 0;

@@ -12,6 +12,10 @@ constexpr Duration fixed_stage_retry_period = 1s;
 /// Short enough for a breaker that was stuck to be counted again before a separate incident.
 constexpr Duration adaptive_retry_period = 4s;
 
+/// A breaker that has obeyed and is reclosed may trip again after this time, which is before a
+/// table arms it.
+constexpr Duration reclosing_hold_time = 500ms;
+
 /// A breaker is stuck once it has taken this many times its setting.
 constexpr double breaker_time_margin = 1.5;
 
@@ -35,7 +39,7 @@ void TripControl::handle_sample(const Sample& sample) {
   breaker_ = sample.breakers[breaker_index_];
   may_be_undelivered_ = (may_be_undelivered_ || ends_gap) && !breaker_.is_open;
   if (breaker_.is_open) {
-    has_opened_ = true;
+    open_time_ = sample.time;
     deferred_retry_time_ = distant_past;
   }
   if (switch_time_ && !breaker_.is_open &&
@@ -48,13 +52,14 @@ void TripControl::defer_retry(GridTime onset) {
   if (onset >= incident_end_time_) {
     incident_end_time_ = onset + ShedSchedule::incident_count * sample_period;
   }
-  if (!is_retry_due() && !has_opened_) {
+  if (!is_retry_due() && !open_time_) {
     deferred_retry_time_ = incident_end_time_;
   }
 }
 
 bool TripControl::is_retry_due() const {
-  return sample_time_ >= std::max(command_time_ + adaptive_retry_period, deferred_retry_time_);
+  return sample_time_ >= std::max(command_time_ + adaptive_retry_period, deferred_retry_time_) ||
+         (open_time_ && sample_time_ - *open_time_ >= reclosing_hold_time);
 }
 
 void TripControl::record_operator_opening(GridTime now) {
@@ -76,7 +81,7 @@ bool TripControl::may_trip_on_stage() const {
 
 TripDecision TripControl::command_trip(GridTime now, TripMode mode, TableVersion version) {
   command_time_ = now;
-  has_opened_ = false;
+  open_time_.reset();
   may_be_undelivered_ = false;
   return {.command = {.feeder = feeder_,
                       .operation = BreakerOperation::open,

@@ -67,8 +67,8 @@ class TripControl {
   GridTime command_time_;
   GridTime deferred_retry_time_;
   GridTime incident_end_time_;
-  bool has_opened_ = false;        ///< Since the newest command.
-  bool is_result_unread_ = false;  ///< The breaker became unknown while it was opening.
+  std::optional<GridTime> open_time_;  ///< The newest open sample since the newest command.
+  bool is_result_unread_ = false;      ///< The breaker became unknown while it was opening.
   /// No sample arrived in the command's lifetime, as in a gateway's failover, so a breaker that has
   /// stayed closed is not known to be stuck.
   bool may_be_undelivered_ = false;

@@ -282,10 +282,10 @@ TEST_F(ProtectionTest, DoesNotTakeAReclosedBreakerForStuck) {
   ASSERT_TRUE(deliver_summary(make_summary()));
   for (const bool is_open : {true, false}) {
     breakers[0].is_open = is_open;
-    run_for(500ms);
+    run_for(200ms);
   }
-  deliver_summary(make_summary());
-  run_for(4s);
+  EXPECT_FALSE(deliver_summary(make_summary()));
+  run_for(400ms);
   EXPECT_EQ(get_readiness(), Readiness::ready);
 }
 
