@@ -6,4 +6,7 @@
 
 **Fix.** The mean begins again after a gap of over 2 s. Of 20 studies that resume from 0.75 s before the trip to 0.2 s after it, 6 broke before and none after.
 
-**Test.** `ForgetsTheLoadFromBeforeAPause`.
+**First try.** It began at once. Another model tester resumed the relays inside a line fault, whose samples then made up the mean, and a trip shed 82%.
+It now begins at the first normal voltage.
+
+**Tests.** `ForgetsTheLoadFromBeforeAPause` and `DoesNotBeginAgainInALineFault`.

@@ -28,7 +28,8 @@ constexpr double max_calibration_change_pu = 0.01;
 /// An incident has ended after this many samples, and an oscillation may never end.
 constexpr int max_uncalibrated_count = 10s / sample_period;
 
-/// The load may have changed by over 1% in a longer gap, so the mean begins again.
+/// The load may have changed by over 1% in a longer gap, so the mean begins again at the next
+/// sample with a normal voltage.
 constexpr Duration max_sample_gap = 2s;
 
 /// Limits the effect of a bad frequency sensor.
@@ -58,7 +59,9 @@ void LoadFilter::add_sample(const Sample& sample, bool is_breaker_open) {
     age_ = sample.time - closed_time_ - sample_period;
     return;
   }
-  if (sample.time - std::exchange(closed_time_, sample.time) > max_sample_gap) {
+  is_mean_outdated_ |= sample.time - std::exchange(closed_time_, sample.time) > max_sample_gap;
+  if (is_mean_outdated_ && std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {
+    is_mean_outdated_ = false;
     sample_count_ = 0;
   }
   if (is_frequency_steady && std::abs(voltage_ratio - 1) <= max_undisturbed_deviation) {

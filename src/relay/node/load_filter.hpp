@@ -52,6 +52,7 @@ class LoadFilter {
   int uncalibrated_count_ = 0;
   bool is_calibrated_ = false;
   bool is_provisional_ = false;
+  bool is_mean_outdated_ = false;  ///< It includes samples from before a gap.
   std::optional<double> recent_frequency_hz_;
   int sample_count_ = 0;  ///< In the estimate, up to `averaged_sample_count`.
   GridTime undisturbed_time_;

@@ -39,6 +39,14 @@ TEST_F(LoadFilterTest, ForgetsTheLoadFromBeforeAPause) {
   EXPECT_NEAR(filter.get_load_mw(), 1.3, 0.02);
 }
 
+TEST_F(LoadFilterTest, DoesNotBeginAgainInALineFault) {
+  add_samples(50, 1);
+  time += 9s;
+  add_samples(10, 1, 0.6);
+  add_samples(5, 1);
+  EXPECT_NEAR(filter.get_load_mw(), 1, 0.02);
+}
+
 TEST_F(LoadFilterTest, HoldsThroughALineFaultAndStatesTheAge) {
   add_samples(50, 1);
   add_samples(20, 1, 0.6);
