@@ -12,5 +12,5 @@ of the four largest units broke 26 promises that the oracle kept, 7 by a collaps
 
 Tests: scenarios `staggered-trips` and `third-trip-beside-two`; known failure `top-up-after-three-trips`, which asserts that nothing collapses.
 
-**What remained** (see also [event-just-after-trip](event-just-after-trip.md)). In both known failures the oracle also passes the minimum: 48.57 Hz against our 48.74 in `three-trips`, and 48.34 against
+**What remained** (see also [event-just-after-trip](event-just-after-trip.md)). In the two known failures of that time the oracle also passes the minimum: 48.57 Hz against our 48.74 in `three-trips`, and 48.34 against
 48.36. The two remaining collapses lose 64% of the generation at night. The shed then raises the voltage to 1.39 pu, and the oracle reaches 47.6 and 48.2 Hz.

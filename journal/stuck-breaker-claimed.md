@@ -15,3 +15,4 @@
 - **Not fixable:** A crew's opening within the interval has the inputs of the pulse's effect. The random history excuses that only
   if the pulse acted, so it can still draw this case.
 - **Tests:** `RepeatedManualTripOfAStuckBreakerExplainsNoOpening`, `ManualTripExplainsOnlyAnOpeningWithinTheBreakersTime`.
+- **Seen again** in 1 of 6 later random histories: a crew opened a breaker 0.17 s after the relay's command, and the log says `operator`.

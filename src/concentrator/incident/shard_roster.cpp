@@ -179,7 +179,7 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   relay.ready_time = was_follower ? relay.ready_time : now;
   read_breakers(now, stations_[relay.station], report);
   // A relay that has just reconnected can open before a table replaces the estimate of its load.
-  // After a pause its filtered load is older than that estimate, so only an export is used.
+  // After a pause its filtered load can be older than that estimate, so only an export is used.
   if (relay.row != nullptr && relay.row->state() == wire::FEEDER_SILENT && !relay.is_open &&
       report.protection.is_sample_valid && report.load_mw < 0 && report.sampled_load_mw < 0 &&
       report.load_age_ms * 1ms <= max_load_age &&
