@@ -1,6 +1,7 @@
 #include "coordinator/node/capacity.hpp"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/core/random.hpp"
 #include "common/protocol/table_orders.hpp"
@@ -148,6 +149,22 @@ TEST_F(StoreRollback, WithoutALossMarkReusesNoTagId) {
     const std::uint64_t id = add_tag();
     EXPECT_GT(id, std::exchange(lost_id, id));
   }
+}
+
+using KnownIssueStoreRollback = StoreRollback;
+
+TEST_F(KnownIssueStoreRollback, ReusesNoTagIdIfNoRelayRevealsTheRollback) {
+  const auto add_tag = [&] {
+    execute_command(TagCommand{{FeederId{0}}, true});
+    return get_leader().get_switching_state().last_tag_id();
+  };
+  const MemoryStore older_disks = store;
+  const std::uint64_t lost_id = add_tag();
+  store = older_disks;
+  restart_all_nodes();
+  run_for(10s);
+  const std::uint64_t id = add_tag();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(id, lost_id), "");
 }
 
 TEST(StoreRollbackOfRealFleet, EmptyStoreSendsNoTableThatDisarmsIt) {
