@@ -26,6 +26,16 @@ struct SystemOptions {
   /// A feeder is in shadow mode until an operator arms it. Always set with real devices.
   bool start_in_shadow = false;
 
+  /// Each unit has a meter that reports its status and output at the sample rate.
+  bool unit_meters = false;
+
+  /// A relay can trip every breaker of its substation, and has a station bus to its neighbours.
+  bool backup_trip = false;
+
+  /// Selects the decision that sizes a loss from the measured power balance. It is off until it
+  /// holds every scenario that the other one holds (journal/measured-decision.md).
+  bool measured_decision = false;
+
   double undervoltage_pu = 0.7;  ///< No element acts on a sample below this.
 
   // From a trip command until the breaker is open, over all breakers.
@@ -58,6 +68,9 @@ void visit_options(Options& options, Visitor&& visit) {
   visit("steady_minimum_hz", options.steady_minimum_hz);
   visit("steady_maximum_hz", options.steady_maximum_hz);
   visit("start_in_shadow", options.start_in_shadow);
+  visit("unit_meters", options.unit_meters);
+  visit("backup_trip", options.backup_trip);
+  visit("measured_decision", options.measured_decision);
   visit("undervoltage_pu", options.undervoltage_pu);
   visit("min_breaker_time_s", options.min_breaker_time_s);
   visit("max_breaker_time_s", options.max_breaker_time_s);
