@@ -6,7 +6,7 @@
 namespace zomara {
 namespace {
 
-constexpr std::uint8_t report_format_version = 2;
+constexpr std::uint8_t report_format_version = 3;
 
 constexpr std::uint8_t adaptive_flag = 1;
 constexpr std::uint8_t breaker_known_flag = 2;
@@ -37,6 +37,8 @@ struct [[gnu::packed]] PackedReport {
   std::uint16_t load_age_ms;
   std::uint64_t open_breakers;
   Readiness readiness;
+  std::uint64_t operable_breakers;
+  std::uint64_t commanded_breakers;
 };
 
 static_assert(std::endian::native == std::endian::little);
@@ -71,6 +73,8 @@ EncodedReport encode_report(const Report& report) {
       .load_age_ms = report.load_age_ms,
       .open_breakers = report.protection.open_breakers,
       .readiness = report.protection.readiness,
+      .operable_breakers = report.protection.operable_breakers,
+      .commanded_breakers = report.protection.commanded_breakers,
   });
 }
 
@@ -100,7 +104,8 @@ std::optional<Report> decode_report(std::string_view bytes) {
       .alarms = packed.alarms,
       .load_age_ms = packed.load_age_ms,
       .protection = {packed.open_breakers, packed.readiness,
-                     (packed.flags & valid_sample_flag) != 0},
+                     (packed.flags & valid_sample_flag) != 0, packed.operable_breakers,
+                     packed.commanded_breakers},
   };
   if ((packed.flags & breaker_known_flag) != 0) {
     report.breaker = BreakerState{packed.operation_count, (packed.flags & breaker_open_flag) != 0};

@@ -39,6 +39,11 @@ struct ProtectionStatus {
   std::uint64_t open_breakers = 0;  ///< Bit i is breaker i of the substation.
   Readiness readiness = Readiness::unable;
   bool is_sample_valid = false;
+  /// The closed, armed breakers that the relay would trip on a round that covers them. Without
+  /// `SystemOptions::backup_trip`, this and the next mask have the relay's own bit at most.
+  std::uint64_t operable_breakers = 0;
+  /// The breakers that the relay has commanded, and that may still open. None is also operable.
+  std::uint64_t commanded_breakers = 0;
 
   bool operator==(const ProtectionStatus&) const = default;
 };
@@ -75,7 +80,7 @@ struct Report {
   bool operator==(const Report&) const = default;
 };
 
-inline constexpr std::size_t encoded_report_size = 78;
+inline constexpr std::size_t encoded_report_size = 94;
 using EncodedReport = std::array<char, encoded_report_size>;
 
 EncodedReport encode_report(const Report& report);

@@ -497,12 +497,15 @@ ProtectionStatus Protection::get_status(Now now) const {
   const Implementation& state = *implementation_;
   ProtectionStatus status{.open_breakers = state.open_breakers,
                           .is_sample_valid = state.quality != SampleQuality::blocked};
+  const std::uint64_t own_bit = std::uint64_t{1} << state.settings.breaker_index;
   if (state.control.is_switched()) {
     status.readiness = Readiness::switched;
   } else if (state.control.is_opening()) {
     status.readiness = Readiness::opening;
+    status.commanded_breakers = own_bit;
   } else if (state.control.may_trip_adaptively() && state.is_armed(now)) {
     status.readiness = state.is_connected(now.grid) ? Readiness::connected : Readiness::ready;
+    status.operable_breakers = own_bit;
   }
   return status;
 }

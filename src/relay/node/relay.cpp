@@ -374,6 +374,8 @@ class Relay::Implementation {
     ProtectionStatus status = protection_.get_status(now);
     if (!status.is_sample_valid && is_breaker_unknown(sample)) {
       status.readiness = Readiness::unable;
+      status.operable_breakers &= ~(std::uint64_t{1} << breaker_index_);
+      status.commanded_breakers &= ~(std::uint64_t{1} << breaker_index_);
     }
     return status;
   }

@@ -26,7 +26,8 @@ TEST(ReportTest, RoundTripsEveryField) {
                 12,
                 true,
                 5,
-                980};
+                980,
+                {14, Readiness::opening, true, 1ULL << 63, 15}};
   EXPECT_EQ(decode_report(encode_to_string(report)), report);
   report.breaker.reset();
   report.movement_count.reset();
@@ -37,8 +38,8 @@ TEST(ReportTest, RejectsWrongSizeVersionAndFlags) {
   const std::string bytes = encode_to_string({});
   EXPECT_FALSE(decode_report(bytes.substr(0, bytes.size() - 1)));
   EXPECT_FALSE(decode_report(bytes + '\0'));
-  EXPECT_FALSE(decode_report("\x01" + bytes.substr(1)));
-  EXPECT_FALSE(decode_report("\x02\x80" + bytes.substr(2)));
+  EXPECT_FALSE(decode_report("\x02" + bytes.substr(1)));
+  EXPECT_FALSE(decode_report("\x03\x80" + bytes.substr(2)));
 }
 
 }  // namespace

@@ -267,6 +267,19 @@ TEST_F(ProtectionTest, CommandsAStuckBreakerOnceAndThenReportsItUnable) {
   EXPECT_EQ(get_readiness(), Readiness::unable);
 }
 
+TEST_F(ProtectionTest, ListsItsBreakerAsOperableThenCommandedThenNeither) {
+  const auto get_masks = [&] {
+    const ProtectionStatus status = protection.get_status(now);
+    return std::vector{status.operable_breakers, status.commanded_breakers};
+  };
+  start_loss();
+  EXPECT_EQ(get_masks(), (std::vector<std::uint64_t>{1, 0}));
+  deliver_summary(make_summary());
+  EXPECT_EQ(get_masks(), (std::vector<std::uint64_t>{0, 1}));
+  run_for(200ms);
+  EXPECT_EQ(get_masks(), (std::vector<std::uint64_t>{0, 0}));
+}
+
 TEST_F(ProtectionTest, RetriesAStuckBreakerOnlyAfterTheIncident) {
   start_loss();
   ASSERT_TRUE(deliver_summary(make_summary()));
