@@ -9,8 +9,8 @@
 namespace zomara {
 namespace {
 
-constexpr std::array<std::string_view, 7> role_names = {
-    "relay", "concentrator", "coordinator", "store", "plant", "bus", "devices"};
+constexpr std::array<std::string_view, role_count> role_names = {
+    "relay", "concentrator", "coordinator", "store", "plant", "bus", "devices", "meter"};
 
 }  // namespace
 

@@ -35,7 +35,19 @@ constexpr Id to_id(std::size_t index) {
 /// `plant` is the source of samples and unit telemetry. `bus` is one host's end of the process
 /// bus, and its index is the host's.
 /// Without a plant, each host has one `devices` node, which is its source of samples and time.
-enum class Role : std::uint8_t { relay, concentrator, coordinator, store, plant, bus, devices };
+/// A `meter` has the index of its unit.
+enum class Role : std::uint8_t {
+  relay,
+  concentrator,
+  coordinator,
+  store,
+  plant,
+  bus,
+  devices,
+  meter
+};
+
+inline constexpr std::size_t role_count = to_index(Role::meter) + 1;
 
 struct NodeId {
   Role role = Role::relay;
@@ -45,6 +57,8 @@ struct NodeId {
 };
 
 constexpr NodeId to_node(FeederId feeder) { return {Role::relay, to_index(feeder)}; }
+
+constexpr NodeId to_node(UnitId unit) { return {Role::meter, to_index(unit)}; }
 
 std::string_view to_string(Role role);
 

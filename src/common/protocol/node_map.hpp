@@ -8,8 +8,6 @@
 
 namespace zomara {
 
-inline constexpr std::size_t role_count = to_index(Role::devices) + 1;
-
 /// A map that indexes arrays, because node indexes are dense. A lookup costs one cache miss.
 template <typename Value>
 class NodeMap {

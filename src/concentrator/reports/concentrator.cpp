@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/protocol/arena_message.hpp"
+#include "common/protocol/meter_reading.hpp"
 #include "concentrator/incident/incident_monitor.hpp"
 #include "concentrator/reports/log_forwarder.hpp"
 #include "concentrator/reports/model_cache.hpp"
@@ -84,6 +85,8 @@ class Concentrator::Implementation {
       is_valid = handle_coordinator_message(now, sender, message, outbox);
     } else if (sender.role == Role::concentrator && message.has_shard_update()) {
       is_valid = incidents_.handle_update(now.grid, sender.index, message.shard_update(), outbox);
+    } else if (message.has_meter_reading()) {
+      is_valid = handle_meter_reading(now, sender, message.meter_reading());
     }
     rejected_message_count_ += is_valid ? 0 : 1;
   }
@@ -100,6 +103,15 @@ class Concentrator::Implementation {
   }
 
   // Each handler returns false for an invalid message.
+  bool handle_meter_reading(Now now, NodeId sender, const wire::MeterReading& reading) {
+    if (!is_valid_reading(grid_, now.grid, sender, reading)) {
+      ++rejected_reading_count_;
+      return false;
+    }
+    ++accepted_reading_count_;
+    return true;
+  }
+
   bool handle_relay_message(Now now, FeederId sender, const wire::Message& message,
                             Outbox& outbox) {
     switch (message.body_case()) {
@@ -183,6 +195,8 @@ class Concentrator::Implementation {
     set_counter("reports_accepted", accepted_report_count_);
     set_counter("reports_superseded", superseded_report_count_);
     set_counter("reports_rejected", rejected_report_count_);
+    set_counter("meter_readings_accepted", accepted_reading_count_);
+    set_counter("meter_readings_rejected", rejected_reading_count_);
     set_counter("messages_rejected", rejected_message_count_);
     set_counter("table_slices_received", slice_count_);
     set_counter("table_resends", tables_.get_resend_count());
@@ -211,6 +225,8 @@ class Concentrator::Implementation {
   std::uint64_t accepted_report_count_ = 0;
   std::uint64_t superseded_report_count_ = 0;
   std::uint64_t rejected_report_count_ = 0;
+  std::uint64_t accepted_reading_count_ = 0;
+  std::uint64_t rejected_reading_count_ = 0;
   std::uint64_t rejected_message_count_ = 0;
 };
 

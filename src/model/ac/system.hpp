@@ -100,6 +100,19 @@ class BasicAcSystem {
     return state ? state->get_output_mw() : 0;
   }
 
+  /// The MW and Mvar that the unit delivers to its bus. They are 0 for an offline unit.
+  Phasor compute_terminal_mva(UnitId unit) const {
+    const std::optional<UnitState>& state = units_[to_index(unit)];
+    if (!state || !state->machine) {
+      return state ? Phasor(state->get_output_mw(), state->inverter_mvar.value) : Phasor();
+    }
+    // S = V conj(I), with I = -jB (E - V).
+    const Phasor& voltage_pu = buses_[state->bus].voltage_pu;
+    const Phasor drop_pu = state->machine->get_emf_pu() - voltage_pu;
+    return voltage_pu * Phasor(drop_pu.imag(), drop_pu.real()) *
+           Real(state->susceptance_pu * network_base_mva);
+  }
+
  private:
   using Mask = simd::Mask<Real>;
   using Wide = simd::Wide<Real>;

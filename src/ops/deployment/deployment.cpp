@@ -165,7 +165,7 @@ class DeploymentReader {
     const std::vector<std::string> substations = table.get_strings("substations");
     for (const std::string& name : table.get_strings("roles")) {
       const std::optional<Role> role = parse_role(to_lower_case(name));
-      if (!role || role == Role::bus || role == Role::devices) {
+      if (!role || role == Role::bus || role == Role::devices || role == Role::meter) {
         table.throw_error("roles", fmt::format("a role must be plant, store, coordinator, "
                                                "concentrator or relay, got \"{}\"",
                                                name));

@@ -18,6 +18,7 @@ double BuiltInDynamics::start_simulation(const Grid& grid, std::uint64_t seed, d
   }
   outputs_.unit_mw.resize(grid.units.size());
   outputs_.unit_hz.resize(grid.units.size());
+  outputs_.terminal_mva.resize(grid.units.size());
   return system_->get_load_scale();
 }
 
@@ -51,6 +52,7 @@ const DynamicsOutputs& BuiltInDynamics::step_until(double until_s, const Dynamic
   }
   for (std::size_t unit = 0; unit < outputs_.unit_mw.size(); ++unit) {
     outputs_.unit_mw[unit] = system_->get_unit_mw(to_id<UnitId>(unit));
+    outputs_.terminal_mva[unit] = system_->compute_terminal_mva(to_id<UnitId>(unit));
     outputs_.unit_hz[unit] = system_->get_unit_frequency_hz(to_id<UnitId>(unit));
   }
   outputs_.coi_hz = system_->get_coi_frequency_hz();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <complex>
 #include <cstdint>
 #include <vector>
 
@@ -26,6 +27,8 @@ struct DynamicsOutputs {
   /// By bus: the MW that the load draws, divided by `load_mw`. If it is empty, the feeders' sensors
   /// assume a static load.
   std::vector<double> load_factor;
+  /// By unit: electrical MW and Mvar. If it is empty, no unit is metered.
+  std::vector<std::complex<double>> terminal_mva;
 };
 
 /// The machines, governors, exciters, network and load behaviour of a plant. Both functions may

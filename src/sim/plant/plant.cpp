@@ -8,6 +8,7 @@
 #include "sim/plant/dispatcher.hpp"
 #include "sim/plant/sensors.hpp"
 #include "sim/plant/telemetry_source.hpp"
+#include "sim/plant/unit_sensors.hpp"
 
 namespace zomara {
 namespace {
@@ -57,6 +58,7 @@ class Plant::Implementation {
         loads_(grid, settings_),
         dispatcher_(grid, settings_.get_unit_outputs()),
         sensors_(grid, settings_, loads_, start_time),
+        unit_sensors_(grid, settings_, sensors_.get_disturbances()),
         telemetry_source_(settings_, start_time),
         start_time_(start_time),
         time_(start_time),
@@ -131,7 +133,7 @@ class Plant::Implementation {
       } else {
         apply_blackout();
       }
-      sensors_.record_voltages(state_time_, state_);
+      record_measurements();
     }
   }
 
@@ -163,8 +165,14 @@ class Plant::Implementation {
     }
   }
 
+  void record_measurements() {
+    sensors_.record_voltages(state_time_, state_);
+    unit_sensors_.record_outputs(state_time_, state_, dispatcher_.get_setpoints_mw());
+  }
+
   void take_samples() {
     sensors_.take_samples(time_, state_);
+    unit_sensors_.take_samples(time_);
     telemetry_ =
         telemetry_source_.scan_units(time_, dispatcher_.get_setpoints_mw(), state_.unit_mw);
     const auto [min_hz, max_hz] = std::ranges::minmax(state_.frequency_hz);
@@ -263,10 +271,10 @@ class Plant::Implementation {
   }
 
   void record_disturbance_edges(double duration_s) {
-    sensors_.record_voltages(state_time_, state_);
+    record_measurements();
     actions_.emplace(time_ + from_seconds(duration_s), [this] {
       sensors_.get_disturbances().remove_finished(time_);
-      sensors_.record_voltages(state_time_, state_);
+      record_measurements();
     });
   }
 
@@ -294,6 +302,7 @@ class Plant::Implementation {
   FeederLoads loads_;
   Dispatcher dispatcher_;
   Sensors sensors_;
+  UnitSensors unit_sensors_;
   TelemetrySource telemetry_source_;
   GridTime start_time_;
   GridTime time_;
@@ -329,6 +338,10 @@ GridTime Plant::get_time() const { return implementation_->time_; }
 
 const std::vector<Sample>& Plant::get_samples() const {
   return implementation_->sensors_.get_samples();
+}
+
+const std::vector<UnitSample>& Plant::get_unit_samples() const {
+  return implementation_->unit_sensors_.get_samples();
 }
 
 const std::optional<wire::UnitTelemetry>& Plant::get_telemetry() const {

@@ -6,6 +6,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/core/process_bus.hpp"
+#include "common/core/unit_sample.hpp"
 #include "common/protocol/telemetry.pb.h"
 #include "sim/plant/events.hpp"
 #include "sim/plant/record.hpp"
@@ -36,6 +37,9 @@ class Plant {
 
   /// The newest sample of each feeder. Valid until `advance_sample`.
   const std::vector<Sample>& get_samples() const;
+
+  /// The newest sample of each unit's meter. Valid until `advance_sample`.
+  const std::vector<UnitSample>& get_unit_samples() const;
 
   /// Has a value at one sample in each second.
   const std::optional<wire::UnitTelemetry>& get_telemetry() const;

@@ -14,7 +14,8 @@ enum class PlantStream : std::uint8_t {
   sensor_faults,
   telemetry,
   breakers,
-  local_switching
+  local_switching,
+  unit_sensors
 };
 
 Random make_plant_random(const PlantSettings& settings, PlantStream stream);

@@ -102,6 +102,14 @@ void VoltageDisturbances::remove_finished(GridTime time) {
   std::erase_if(interruptions_, is_finished);
 }
 
+Complex VoltageDisturbances::compute_power_scale(BusId bus) const {
+  double phase_rad = 0;
+  for (const ActiveSag& sag : sags_) {
+    phase_rad += std::arg(sag.factors[to_index(bus)]);
+  }
+  return std::polar(std::sqrt(std::norm(factors_[to_index(bus)].fault)), phase_rad);
+}
+
 void VoltageDisturbances::update_factors(GridTime time) {
   for (std::size_t bus = 0; bus < factors_.size(); ++bus) {
     if (time >= next_switching_times_[bus]) {

@@ -28,6 +28,10 @@ class VoltageDisturbances {
   void update_factors(GridTime time);
   const BusFactors& get_factors(std::size_t bus) const { return factors_[bus]; }
 
+  /// The factor on the complex power that is measured at `bus`. Only a sag rotates it, because the
+  /// phase of an oscillation or interruption moves the current too.
+  Complex compute_power_scale(BusId bus) const;
+
  private:
   struct ActiveSag {
     GridTime end_time;

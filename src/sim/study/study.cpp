@@ -9,6 +9,7 @@
 #include "sim/scenario/scenario_executor.hpp"
 #include "sim/study/virtual_bus.hpp"
 #include "sim/study/virtual_coordinator.hpp"
+#include "sim/study/virtual_meters.hpp"
 #include "sim/study/virtual_relay.hpp"
 
 namespace zomara {
@@ -40,6 +41,7 @@ class Study {
       relays_.emplace_back(environment_, make_relay_config(index), services, concentrators_)
           .apply_action(start);
     }
+    meters_.emplace(environment_, relays_, concentrators_);
   }
 
   RunRecord run_scenario() {
@@ -101,6 +103,7 @@ class Study {
       send_telemetry(*telemetry);
     }
     bus_.publish_samples();
+    meters_->publish_samples();
     environment_.scheduler.schedule_after(sample_period, [this] { advance_plant(); });
   }
 
@@ -155,6 +158,7 @@ class Study {
 
   void perform_action(const SetNetworkConditions& action) {
     environment_.network.set_conditions(action);
+    meters_->set_conditions(action);
   }
 
   void perform_action(const SetStormFactor& action) { environment_.storm_factor = action.factor; }
@@ -180,6 +184,7 @@ class Study {
   std::deque<VirtualConcentrator> concentrators_;
   std::deque<VirtualRelay> relays_;
   VirtualBus bus_{environment_, relays_};
+  std::optional<VirtualMeters> meters_;
   bool is_finished_ = false;
 };
 

@@ -1,0 +1,38 @@
+#include "common/protocol/meter_reading.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/core/unit_sample.hpp"
+
+namespace zomara {
+namespace {
+
+/// As for a relay's report: the error of the receiver's estimate of the sample clock.
+constexpr Duration max_clock_lead = 200ms;
+/// Unit telemetry, which is a second late and comes once a second, is never older.
+constexpr Duration max_reading_age = 2s;
+
+}  // namespace
+
+bool is_valid_reading(const Grid& grid, GridTime now, NodeId sender,
+                      const wire::MeterReading& reading) {
+  if (sender.role != Role::meter || sender.index >= grid.units.size()) {
+    return false;
+  }
+  // Indexes are compared, because the time of an arbitrary index overflows.
+  const std::int64_t lead_count = max_clock_lead / sample_period;
+  const std::int64_t now_index = now.time_since_epoch() / sample_period;
+  if (reading.sample_index() > now_index + lead_count ||
+      reading.sample_index() < now_index - max_reading_age / sample_period) {
+    return false;
+  }
+  const auto is_out_of_range = [max_mva = get_max_terminal_mva(grid.units[sender.index])](
+                                   float value) { return std::abs(value) > max_mva; };
+  return !reading.output_mw().empty() && reading.output_mw_size() <= meter_history_length &&
+         reading.output_mvar_size() == reading.output_mw_size() &&
+         std::ranges::none_of(reading.output_mw(), is_out_of_range) &&
+         std::ranges::none_of(reading.output_mvar(), is_out_of_range);
+}
+
+}  // namespace zomara

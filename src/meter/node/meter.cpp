@@ -1,0 +1,44 @@
+#include "meter/node/meter.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace zomara {
+
+Meter::Meter(const Unit& unit, std::uint32_t concentrator_count)
+    : max_mva_(get_max_terminal_mva(unit)),
+      concentrators_(list_node_ids(Role::concentrator, concentrator_count)) {}
+
+/// A concentrator would reject every reading whose history has a value out of range.
+float Meter::limit_value(float value) const {
+  return std::abs(value) <= max_mva_ ? value : std::numeric_limits<float>::quiet_NaN();
+}
+
+void Meter::handle_sample(GridTime time, const UnitSample& sample, Outbox& outbox) {
+  const std::int64_t sample_index = time.time_since_epoch() / sample_period;
+  if (sample.status == UnitStatus::missing || sample_index <= sample_index_) {
+    return;
+  }
+  const auto shift_count = std::min<std::int64_t>(
+      sample_index - std::exchange(sample_index_, sample_index), meter_history_length);
+  std::shift_right(history_.begin(), history_.end(), shift_count);
+  std::fill_n(history_.begin(), shift_count, UnitSample{});
+  if (sample.status != UnitStatus::unknown) {
+    is_online_ = sample.status == UnitStatus::online;
+    history_.front() = sample;
+  }
+  if (!is_online_.has_value()) {
+    return;
+  }
+  auto message = std::make_shared<wire::Message>();
+  wire::MeterReading& reading = *message->mutable_meter_reading();
+  reading.set_sample_index(sample_index);
+  reading.set_is_online(*is_online_);
+  for (const UnitSample& entry : history_) {
+    reading.add_output_mw(limit_value(entry.output_mw));
+    reading.add_output_mvar(limit_value(entry.output_mvar));
+  }
+  send_to_each(concentrators_, message, outbox);
+}
+
+}  // namespace zomara

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "meter/node/meter.hpp"
+#include "sim/study/virtual_relay.hpp"
+
+namespace zomara {
+
+/// The units' meters, their samples and their links. They have their own random stream and queue,
+/// so they change no other node's latencies.
+class VirtualMeters {
+ public:
+  VirtualMeters(Environment& environment, const std::deque<VirtualRelay>& relays,
+                std::deque<VirtualConcentrator>& concentrators);
+
+  void set_conditions(const SetNetworkConditions& conditions) { link_.set_conditions(conditions); }
+
+  /// Schedules the delivery of the plant's newest samples. Each meter gets its samples in order.
+  void publish_samples();
+
+ private:
+  struct Datagram {
+    NodeId sender;
+    OutgoingMessage outgoing;
+  };
+
+  Duration draw_sample_latency();
+  bool is_link_up(const Unit& unit) const;
+  void deliver_samples(GridTime time, const std::vector<UnitSample>& samples);
+
+  Environment& environment_;
+  Random random_;
+  VirtualNetwork link_;
+  DelayQueue<Datagram> datagrams_;
+  std::vector<std::vector<const VirtualRelay*>> relays_;  ///< By bus.
+  std::vector<Meter> meters_;
+  GridTime delivery_time_;
+  Outbox outbox_;
+};
+
+}  // namespace zomara
