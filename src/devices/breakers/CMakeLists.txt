@@ -1,1 +1,2 @@
-zomara_add_library(breakers PUBLIC zomara::points zomara::protocol zomara::streams PRIVATE zomara::input)
+zomara_add_library(breakers PUBLIC zomara::points zomara::protocol zomara::streams
+                   PRIVATE zomara::bus zomara::input)

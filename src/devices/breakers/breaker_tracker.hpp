@@ -6,20 +6,12 @@
 
 #include "common/core/options.hpp"
 #include "common/core/process_bus.hpp"
+#include "devices/breakers/breaker_reading.hpp"
 #include "devices/breakers/current_monitor.hpp"
 #include "devices/breakers/cycle_reconciler.hpp"
 #include "devices/breakers/pending_command.hpp"
 
 namespace zomara {
-
-/// One poll of a breaker whose contacts agree.
-struct BreakerReading {
-  bool is_open = false;
-  std::optional<std::uint16_t> counter;  ///< The device's own operation counter, if it has one.
-  bool has_two_contacts = false;         ///< 52b confirms the position.
-
-  bool operator==(const BreakerReading&) const = default;
-};
 
 /// Relates a device's counter to the operation count.
 struct CounterBaseline {

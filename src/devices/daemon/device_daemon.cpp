@@ -14,11 +14,11 @@
 #include "common/runtime/daemon.hpp"
 #include "common/runtime/periodic_timer.hpp"
 #include "common/transport/scheduling.hpp"
-#include "devices/daemon/breaker_device.hpp"
+#include "devices/daemon/breaker_group.hpp"
 #include "devices/daemon/coordinator_link.hpp"
 #include "devices/daemon/gateway_lock.hpp"
+#include "devices/daemon/protocols.hpp"
 #include "devices/daemon/sample_publisher.hpp"
-#include "devices/daemon/stream_client.hpp"
 #include "devices/points/host_points.hpp"
 
 namespace zomara {
@@ -68,7 +68,9 @@ class DeviceDaemon {
     inherit_breaker_states(*layout_, clock_.get_now().grid, bank_);
     const std::vector<QueuedCommand> commands = inherit_commands();
     for (const auto& [address, group] : group_points(rows, &FeederPoints::breaker_device)) {
-      BreakerDevice& device = devices_.emplace_back(group, grid, clock_, bank_);
+      BreakerGroup& device = devices_.emplace_back(
+          grid, [&clock] { return clock.get_now().grid; }, bank_,
+          std::bind_front(make_breaker_driver, group));
       for (const FeederPoints& row : group) {
         device_by_feeder_[row.feeder] = &device;
       }
@@ -78,10 +80,10 @@ class DeviceDaemon {
     }
     const GridTime now = clock_.get_now().grid;
     for (const auto& [address, group] : group_points(rows, &FeederPoints::stream)) {
-      streams_.emplace_back(context_, clock_, StreamSession(group, config.options, now),
-                            config.runtime_directory,
-                            std::bind_front(&DeviceDaemon::publish_sample, this,
-                                            publisher_.add_stream(list_feeders(group), now)));
+      streams_.push_back(
+          make_telemetry_source(group, config, context_, clock_,
+                                std::bind_front(&DeviceDaemon::publish_sample, this,
+                                                publisher_.add_stream(list_feeders(group), now))));
     }
   }
 
@@ -94,7 +96,7 @@ class DeviceDaemon {
       lock.record_progress();
       const Now now = clock_.get_now();
       clock_.slew_clock();
-      std::ranges::for_each(streams_, &StreamClient::maintain_connection);
+      std::ranges::for_each(streams_, &TelemetrySource::maintain_connection);
       publisher_.fill_missing_samples(now.grid);
       publisher_.announce_samples();
       link_.receive_confirmations(now, bank_);
@@ -159,8 +161,8 @@ class DeviceDaemon {
 
   void check_clock(Now now) {
     const bool must_keep_clock =
-        link_.is_clock_shared() || std::ranges::any_of(streams_, [&](const StreamClient& stream) {
-          return stream.get_session().forbids_clock_reset(now.grid);
+        link_.is_clock_shared() || std::ranges::any_of(streams_, [&](const auto& stream) {
+          return stream->forbids_clock_reset(now.grid);
         });
     if (clock_reset_timer_.add_observation(now.monotonic, clock_.get_error(), must_keep_clock)) {
       request_clock_reset(config_.runtime_directory);
@@ -168,12 +170,12 @@ class DeviceDaemon {
   }
 
   void report_faults(Now now) {
-    for (const StreamClient& stream : streams_) {
-      if (auto fault = stream.get_session().find_fault(now.grid)) {
+    for (const auto& stream : streams_) {
+      if (auto fault = stream->find_fault(now.grid)) {
         link_.add_fault(wire::DEVICE_STREAM, std::move(*fault));
       }
     }
-    for (const BreakerDevice& device : devices_) {
+    for (const BreakerGroup& device : devices_) {
       if (auto fault = device.find_fault(now.grid)) {
         link_.add_fault(wire::DEVICE_BREAKER, std::move(*fault));
       }
@@ -204,11 +206,11 @@ class DeviceDaemon {
   CoordinatorLink& link_;
   BreakerBank bank_;
   SamplePublisher publisher_{*layout_, bank_};
-  std::deque<BreakerDevice> devices_;
-  std::map<FeederId, BreakerDevice*> device_by_feeder_;
+  std::deque<BreakerGroup> devices_;
+  std::map<FeederId, BreakerGroup*> device_by_feeder_;
   asio::io_context context_{1};
   asio::steady_timer announcement_timer_{context_};
-  std::deque<StreamClient> streams_;
+  std::vector<std::unique_ptr<TelemetrySource>> streams_;
 };
 
 /// Runs as the standby. Returns false if a stop is requested first.

@@ -3,22 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "devices/breakers/bus_status.hpp"
 #include "devices/streams/stream_session.hpp"
 
 namespace zomara {
-namespace {
-
-/// Returns `Reading::breaker`.
-std::uint32_t pack_status(const BreakerTracker& tracker, const BreakerStatus& status) {
-  return pack_breaker(status.state) | (status.is_saved ? 0 : unsaved_counter_flag) |
-         (status.is_known ? 0 : unknown_breaker_flag) |
-         (tracker.get_record().is_opening_explained ? 0 : unexplained_opening_flag) |
-         (tracker.is_opening_timed() ? 0 : untimed_opening_flag) |
-         (tracker.is_interrupted() ? interrupted_breaker_flag : 0) |
-         (tracker.get_record().is_unobserved ? unobserved_breaker_flag : 0);
-}
-
-}  // namespace
 
 std::size_t SamplePublisher::add_stream(std::vector<FeederId> feeders, GridTime now) {
   const GridTime time = std::max(floor_to_sample(now), to_grid_time(layout_.newest_sample_ns));
@@ -44,14 +32,13 @@ void SamplePublisher::write_readings(Stream& stream, const StreamSample& sample,
   }
   for (std::size_t index = 0; index < stream.feeders.size(); ++index) {
     const BreakerTracker tracker = bank_.get_tracker(stream.feeders[index]);
-    const BreakerStatus status = tracker.get_status(sample.time, now);
     // A relay that cannot reach its breaker is blocked, so that the fleet does not count on it.
     const Measurement measurement =
         tracker.is_reachable(now) ? sample.measurements[index] : Measurement();
     layout_.write_extended_reading(
         stream.feeders[index], sample.time,
         {static_cast<float>(measurement.frequency_hz), static_cast<float>(measurement.voltage_pu),
-         static_cast<float>(measurement.load_mw), pack_status(tracker, status)});
+         static_cast<float>(measurement.load_mw), pack_breaker_status(tracker, sample.time, now)});
   }
   stream.published_time = sample.time;
   newest_time_ = std::max(newest_time_, sample.time);
@@ -89,13 +76,8 @@ void inherit_breaker_states(const BusLayout& layout, GridTime now, BreakerBank& 
       if (!reading) {
         continue;
       }
-      bank.update_tracker(feeder, [time, bits = reading->breaker](BreakerTracker& tracker) {
-        const bool is_known = (bits & unknown_breaker_flag) == 0;
-        const bool is_saved = (bits & unsaved_counter_flag) == 0;
-        tracker.inherit_observation(time, is_known, (bits & unobserved_breaker_flag) != 0);
-        if (!tracker.is_confirmed() && (is_saved || is_known)) {
-          tracker.confirm_state(unpack_breaker(bits), is_saved);
-        }
+      bank.update_tracker(feeder, [&](BreakerTracker& tracker) {
+        inherit_breaker_status(tracker, time, reading->breaker);
       });
     }
   }

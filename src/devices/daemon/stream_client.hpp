@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <utility>
 
 #include <boost/asio/io_context.hpp>
@@ -9,21 +8,23 @@
 
 #include "devices/daemon/utc_clock.hpp"
 #include "devices/streams/stream_session.hpp"
+#include "devices/streams/telemetry_source.hpp"
 
 namespace zomara {
 
 /// Drives one `StreamSession` over TCP or UDP. It never blocks. Use it only on `context`'s thread.
-class StreamClient {
+class StreamClient : public TelemetrySource {
  public:
-  using SampleHandler = std::function<void(const StreamSample&)>;
-
   StreamClient(boost::asio::io_context& context, const UtcClock& clock, StreamSession session,
                const std::filesystem::path& runtime_directory, SampleHandler handle_sample);
 
-  /// Call it periodically. It opens the first connection, and replaces one that has failed.
-  void maintain_connection();
-
-  const StreamSession& get_session() const { return session_; }
+  void maintain_connection() override;
+  std::optional<DeviceFault> find_fault(GridTime now) const override {
+    return session_.find_fault(now);
+  }
+  bool forbids_clock_reset(GridTime now) const override {
+    return session_.forbids_clock_reset(now);
+  }
 
  private:
   using ErrorCode = boost::system::error_code;

@@ -12,7 +12,7 @@ namespace zomara {
 /// one request that times out and the reconnection.
 inline constexpr Duration device_timeout = 500ms;
 
-/// The limit for one Modbus response.
+/// The limit for one response of a breaker's device.
 inline constexpr Duration response_timeout = 200ms;
 
 struct DeviceFault {

@@ -1,4 +1,4 @@
-#include "devices/breakers/poll_plan.hpp"
+#include "devices/modbus/poll_plan.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "devices/daemon/modbus_connection.hpp"
+#include "devices/modbus/modbus_connection.hpp"
 
 #include <sys/socket.h>
 
@@ -30,18 +30,25 @@ std::string check_result(int result) {
   throw ModbusError(modbus_strerror(errno == EINPROGRESS ? ETIMEDOUT : errno));
 }
 
-}  // namespace
-
-bool is_permanent_refusal(const std::string& exception) {
-  return exception == modbus_strerror(EMBXILFUN) || exception == modbus_strerror(EMBXILADD) ||
-         exception == modbus_strerror(EMBXILVAL);
+WriteResponse classify_exception(int error_number) {
+  if (error_number == EMBXILFUN || error_number == EMBXILADD || error_number == EMBXILVAL) {
+    return WriteResponse::unsupported;
+  }
+  return error_number == EMBXSBUSY ? WriteResponse::refused : WriteResponse::failed;
 }
 
-bool is_refusal(const std::string& exception) {
-  return is_permanent_refusal(exception) || exception == modbus_strerror(EMBXSBUSY);
-}
+class TcpConnection : public ModbusConnection {
+ public:
+  explicit TcpConnection(const DeviceAddress& device);
 
-ModbusConnection::ModbusConnection(const DeviceAddress& device)
+  void read_block(PollBlock& block) override;
+  CoilResponse write_coil(std::uint16_t address, bool value) override;
+
+ private:
+  std::unique_ptr<modbus_t, void (*)(modbus_t*)> context_;
+};
+
+TcpConnection::TcpConnection(const DeviceAddress& device)
     : context_(modbus_new_tcp(device.address.c_str(), device.port), destroy_context) {
   check_result(modbus_set_slave(context_.get(), device.id));
   check_result(modbus_set_response_timeout(context_.get(), 0, response_timeout / 1us));
@@ -55,7 +62,7 @@ ModbusConnection::ModbusConnection(const DeviceAddress& device)
                             sizeof option));
 }
 
-void ModbusConnection::read_block(PollBlock& block) {
+void TcpConnection::read_block(PollBlock& block) {
   const int count = static_cast<int>(block.values.size());
   if (block.table >= ModbusTable::holding) {
     const auto read_registers =
@@ -75,8 +82,16 @@ void ModbusConnection::read_block(PollBlock& block) {
   }
 }
 
-std::string ModbusConnection::write_coil(std::uint16_t address, bool value) {
-  return check_result(modbus_write_bit(context_.get(), address, value ? 1 : 0));
+CoilResponse TcpConnection::write_coil(std::uint16_t address, bool value) {
+  const int result = modbus_write_bit(context_.get(), address, value ? 1 : 0);
+  return {result >= 0 ? WriteResponse::acknowledged : classify_exception(errno),
+          check_result(result)};
+}
+
+}  // namespace
+
+std::unique_ptr<ModbusConnection> connect_modbus_device(const DeviceAddress& device) {
+  return std::make_unique<TcpConnection>(device);
 }
 
 }  // namespace zomara

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "devices/breakers/breaker_tracker.hpp"
+#include "devices/breakers/breaker_reading.hpp"
 #include "devices/points/point_map.hpp"
 
 namespace zomara {

@@ -1,0 +1,1 @@
+zomara_add_test(modbus zomara::device_daemon zomara::modbus)
