@@ -47,8 +47,9 @@ void install_history(CLI::App& app, int& exit_code) {
   });
 }
 
-void install_log(CLI::App& app, int& exit_code) {
-  CommandBuilder builder(app, "log", "Show the newest breaker openings in the event log");
+void install_breaker_log(CLI::App& app, int& exit_code, const std::string& name,
+                         const std::string& description, Formatter format_text) {
+  CommandBuilder builder(app, name, description);
   builder.add_limit();
   builder.command.add_flag("--csv", builder.arguments->is_csv, "Print the whole log as CSV")
       ->excludes("--json", "--limit");
@@ -56,14 +57,23 @@ void install_log(CLI::App& app, int& exit_code) {
       .add_flag("--bom", builder.arguments->has_bom,
                 "Start with a byte-order mark, so that Excel keeps accents")
       ->needs("--csv");
-  builder.set_action(exit_code, [](Session& session, const Arguments& arguments) {
-    if (arguments.is_csv) {
-      fmt::print("{}", session.get_client().get_text(arguments.has_bom ? "/log.csv?bom=true"
-                                                                       : "/log.csv"));
-    } else {
-      session.print_newest("/log", arguments.limit, format_log);
-    }
-  });
+  builder.set_action(
+      exit_code, [path = '/' + name, format_text](Session& session, const Arguments& arguments) {
+        if (arguments.is_csv) {
+          fmt::print("{}", session.get_client().get_text(
+                               path + (arguments.has_bom ? ".csv?bom=true" : ".csv")));
+        } else {
+          session.print_newest(path, arguments.limit, format_text);
+        }
+      });
+}
+
+void install_log(CLI::App& app, int& exit_code) {
+  install_breaker_log(app, exit_code, "log", "Show the newest breaker openings in the event log",
+                      format_log);
+  install_breaker_log(app, exit_code, "closings",
+                      "Show the newest breaker closings, and how long each feeder was off",
+                      format_closings);
 }
 
 void install_incidents(CLI::App& app, int& exit_code) {

@@ -71,7 +71,7 @@ void LogForwarder::handle_timer(GridTime now, Outbox& outbox) {
 }
 
 bool LogForwarder::admit_neighbour_record(GridTime now, const wire::LogRecord& record) {
-  NeighbourRecord& last = neighbour_records_[record.feeder()];
+  NeighbourRecord& last = neighbour_records_[record.feeder()][record.has_closing() ? 1 : 0];
   if (last.operation_count == record.operation_count() &&
       now - last.forwarded_time < neighbour_record_interval) {
     return false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
@@ -45,7 +46,8 @@ class LogForwarder {
   GridTime previous_timer_time_;
   std::shared_ptr<wire::Message> records_;
   std::map<SubstationId, wire::LogAcknowledgement> acknowledgements_;
-  std::vector<NeighbourRecord> neighbour_records_;  ///< By feeder: the last one forwarded.
+  /// By feeder: the last opening and the last closing that were forwarded.
+  std::vector<std::array<NeighbourRecord, 2>> neighbour_records_;
 };
 
 }  // namespace zomara

@@ -32,6 +32,7 @@ HttpResponse get_preview(const ApiRequest& request);
 /// Returns null if `record` has no recorded reason.
 nlohmann::json encode_reason(const Grid& grid, const wire::LogRecord& record);
 HttpResponse list_log_entries(const ApiRequest& request);
+HttpResponse list_closings(const ApiRequest& request);
 HttpResponse list_audit_entries(const ApiRequest& request);
 HttpResponse list_incidents(const ApiRequest& request);
 HttpResponse get_incident(const ApiRequest& request);
@@ -43,6 +44,7 @@ std::vector<std::string_view> list_lost_fields(const wire::LogRecord& record);
 
 // log_csv.cpp
 HttpResponse get_log_csv(const ApiRequest& request);
+HttpResponse get_closings_csv(const ApiRequest& request);
 
 // switching_handlers.cpp
 HttpResponse get_restore(const ApiRequest& request);

@@ -5,6 +5,7 @@
 #include "coordinator/api/handlers.hpp"
 #include "coordinator/api/incident_description.hpp"
 #include "coordinator/api/json.hpp"
+#include "coordinator/state/outage.hpp"
 
 namespace zomara::api {
 namespace {
@@ -36,25 +37,37 @@ std::string format_reason_cells(const std::optional<ReportedReason>& recorded_re
                      round_value(reason.unavailable_mw));
 }
 
+/// Returns the columns feeder, substation, tariff, customers and operation_count.
+std::string format_key_cells(const Grid& grid, const wire::LogRecord& record) {
+  const Feeder& feeder = grid.feeders.at(record.feeder());
+  return fmt::format("{},{},{},{},{}", format_text_cell(feeder.name),
+                     format_text_cell(grid[feeder.substation].name),
+                     format_text_cell(feeder.tariff), feeder.customer_count,
+                     record.operation_count());
+}
+
+HttpResponse make_csv_response(const ApiRequest& request, std::string text, std::string_view name) {
+  // Without a byte-order mark, Excel decodes a CSV file with the system's code page.
+  if (request.get_choice("bom", {"true", "false"}) == "true") {
+    text.insert(0, "\uFEFF");
+  }
+  return {.body = std::move(text),
+          .content_type = "text/csv; charset=utf-8",
+          .headers = {{"Content-Disposition", fmt::format(R"(attachment; filename="{}")", name)}}};
+}
+
 }  // namespace
 
 HttpResponse get_log_csv(const ApiRequest& request) {
   const Grid& grid = request.grid;
-  // Without a byte-order mark, Excel decodes a CSV file with the system's code page.
-  std::string text = request.get_choice("bom", {"true", "false"}) == "true" ? "\uFEFF" : "";
-  text +=
+  std::string text =
       "feeder,substation,tariff,customers,operation_count,opened_utc,committed_utc,cause,"
       "table_version,estimate_mw,load_mw,reporter,lost_fields,rule,unit,bound_mw,rank,preceding_mw,"
       "unavailable_mw\r\n";
   for (const auto& [record, committed_time, batch_number] :
        request.get_synchronized_state().log.get_entries()) {
-    const Feeder& feeder = grid.feeders.at(record.feeder());
     const std::array cells = {
-        format_text_cell(feeder.name),
-        format_text_cell(grid[feeder.substation].name),
-        format_text_cell(feeder.tariff),
-        fmt::to_string(feeder.customer_count),
-        fmt::to_string(record.operation_count()),
+        format_key_cells(grid, record),
         format_time_cell(to_grid_time(record.opened_ns())),
         format_time_cell(committed_time),
         std::string(get_cause_name(record.cause())),
@@ -66,9 +79,28 @@ HttpResponse get_log_csv(const ApiRequest& request) {
         format_reason_cells(describe_reason(grid, record))};
     text += fmt::format("{}\r\n", fmt::join(cells, ","));
   }
-  return {.body = std::move(text),
-          .content_type = "text/csv; charset=utf-8",
-          .headers = {{"Content-Disposition", R"(attachment; filename="zomara-log.csv")"}}};
+  return make_csv_response(request, std::move(text), "zomara-log.csv");
+}
+
+HttpResponse get_closings_csv(const ApiRequest& request) {
+  const Grid& grid = request.grid;
+  const CommittedState& state = request.get_synchronized_state();
+  std::string text =
+      "feeder,substation,tariff,customers,operation_count,opened_utc,closed_utc,committed_utc,"
+      "outage_duration_s,cause,reporter\r\n";
+  for (const auto& [record, committed_time, batch_number] : state.closings.get_entries()) {
+    const Outage outage = find_outage(state.log, record);
+    const std::array cells = {
+        format_key_cells(grid, record),
+        format_time_cell(outage.opened_time),
+        format_time_cell(outage.closed_time),
+        format_time_cell(committed_time),
+        format_number_cell(outage.is_timed(), round_value(outage.get_duration_s())),
+        std::string(get_cause_name(record.closing().cause())),
+        format_text_cell(grid.feeders.at(record.reporter()).name)};
+    text += fmt::format("{}\r\n", fmt::join(cells, ","));
+  }
+  return make_csv_response(request, std::move(text), "zomara-closings.csv");
 }
 
 }  // namespace zomara::api

@@ -8,6 +8,7 @@
 #include "coordinator/api/json.hpp"
 #include "coordinator/api/system_summary.hpp"
 #include "coordinator/state/incidents.hpp"
+#include "coordinator/state/outage.hpp"
 #include "coordinator/switching/annotations.hpp"
 
 namespace zomara::api {
@@ -114,6 +115,28 @@ HttpResponse list_log_entries(const ApiRequest& request) {
       std::ranges::min(request.get_summary().context.feeders, {}, &SwitchingFeeder::read_time)
           .read_time);
   return make_json_response(page);
+}
+
+HttpResponse list_closings(const ApiRequest& request) {
+  const CommittedState& state = request.get_synchronized_state();
+  const std::vector<LogEntry>& entries = state.closings.get_entries();
+  const Grid& grid = request.grid;
+  return make_json_response(encode_page(request, entries.size(), [&](std::size_t index) -> Json {
+    const wire::LogRecord& record = entries[index].record;
+    const Feeder& feeder = grid.feeders.at(record.feeder());
+    const Outage outage = find_outage(state.log, record);
+    return {
+        {"feeder", feeder.name},
+        {"substation", grid[feeder.substation].name},
+        {"operation_count", record.operation_count()},
+        {"opened_s", encode_time(outage.opened_time)},
+        {"command_s", encode_time(record.closing().command_ns())},
+        {"closed_s", encode_time(outage.closed_time)},
+        {"committed_s", encode_time(entries[index].committed_time)},
+        {"outage_duration_s", encode_if(outage.is_timed(), round_value(outage.get_duration_s()))},
+        {"cause", get_cause_name(record.closing().cause())},
+        {"reporter", grid.feeders.at(record.reporter()).name}};
+  }));
 }
 
 HttpResponse list_audit_entries(const ApiRequest& request) {

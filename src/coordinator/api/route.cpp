@@ -119,6 +119,8 @@ std::vector<Route> make_api_routes() {
       make_read("/feeders/{feeder}/history", api::get_load_history, {"since_s", "until_s"}),
       make_read("/log", api::list_log_entries, {"order", "offset", "limit"}),
       make_read("/log.csv", api::get_log_csv, {"bom"}),
+      make_read("/closings", api::list_closings, {"order", "offset", "limit"}),
+      make_read("/closings.csv", api::get_closings_csv, {"bom"}),
       make_read("/audit", api::list_audit_entries, {"request_id", "order", "offset", "limit"}),
       make_command("/trim", api::parse_trim),
       make_read("/incidents", api::list_incidents, {"order", "offset", "limit"}),

@@ -21,10 +21,22 @@ std::size_t count_audit_entries_before(const CommittedState& state, GridTime tim
   return std::ranges::find_if(state.audit, is_later) - state.audit.begin();
 }
 
+/// Returns the record that replaces the oldest `batch_count` batches of closings.
+stored::LogBatch make_closings_checkpoint(const EventLog& closings, std::size_t batch_count,
+                                          GridTime now) {
+  stored::LogBatch batch;
+  batch.set_committed_ns(to_nanoseconds(now));
+  *batch.mutable_checkpoint() =
+      closings.make_checkpoint(batch_count, [](const auto&) { return false; });
+  return batch;
+}
+
 }  // namespace
 
 double get_used_capacity_share(const CommittedState& state) {
-  return std::max(static_cast<double>(state.log.get_entries().size()) / max_log_entry_count,
+  const std::size_t entry_count =
+      std::max(state.log.get_entries().size(), state.closings.get_entries().size());
+  return std::max(static_cast<double>(entry_count) / max_log_entry_count,
                   static_cast<double>(state.audit_size_bytes) / max_audit_size_bytes);
 }
 
@@ -38,28 +50,43 @@ TrimPlan plan_trim(const TrimCommand& command, const CommittedState& state, cons
       std::min(state.log.count_batches_before(command.before), max_record_count);
   const std::size_t audit_count =
       std::min(count_audit_entries_before(state, command.before), max_record_count);
-  if (batch_count + audit_count == 0) {
+  const std::size_t closing_batch_count =
+      std::min(state.closings.count_batches_before(command.before), max_record_count);
+  if (batch_count + closing_batch_count + audit_count == 0) {
     return {"nothing_to_trim", "No log batch or audit entry is that old."};
   }
-  // A restore needs the cause and the load of an opening that may not have been undone.
-  const auto may_be_open = [&](const wire::LogRecord& record) {
-    const BreakerState& breaker = fleet[FeederId{record.feeder()}].breaker;
-    return record.operation_count() + (breaker.is_open ? 1 : 0) > breaker.operation_count;
+  // A restore needs the cause and the load of an opening that may not have been undone, and a
+  // closing that remains needs its opening for the duration of the outage.
+  const auto is_needed = [&](const wire::LogRecord& record) {
+    const FeederId feeder{record.feeder()};
+    const LogEntry* closing = state.closings.find_entry(feeder, record.operation_count());
+    return record.operation_count() >
+               count_operations(fleet[feeder].breaker, BreakerOperation::close) ||
+           (closing != nullptr && closing->record.closing().has_closed_ns() &&
+            closing->committed_time >= command.before);
   };
   stored::LogBatch batch;
   batch.set_committed_ns(to_nanoseconds(now));
-  *batch.mutable_checkpoint() = state.log.make_checkpoint(batch_count, may_be_open);
+  *batch.mutable_checkpoint() = state.log.make_checkpoint(batch_count, is_needed);
   const std::size_t retained_count = batch.checkpoint().retained_entries_size();
-  if (retained_count > max_record_count) {
+  const stored::LogBatch closings =
+      make_closings_checkpoint(state.closings, closing_batch_count, now);
+  const std::size_t largest_count =
+      std::max<std::size_t>(retained_count, closings.checkpoint().retained_entries_size());
+  if (largest_count > max_record_count) {
     return {"too_many_open_feeders",
-            fmt::format("{} log entries must be retained; the limit is {}.", retained_count,
+            fmt::format("{} log entries must be retained; the limit is {}.", largest_count,
                         max_record_count)};
   }
   retain_incident_openings(state, max_record_count - retained_count, *batch.mutable_checkpoint());
+  WriteBatch records = {{Stream::log, batch.SerializeAsString(), batch_count}};
+  if (closing_batch_count > 0) {
+    records.push_back({Stream::closings, closings.SerializeAsString(), closing_batch_count});
+  }
   return {.message = fmt::format("Log batches deleted: {}. Their entries retained for open "
                                  "feeders: {}. Audit entries deleted: {}.",
-                                 batch_count, retained_count, audit_count),
-          .log_records = {{Stream::log, batch.SerializeAsString(), batch_count}},
+                                 batch_count + closing_batch_count, retained_count, audit_count),
+          .log_records = std::move(records),
           .audit_entry_count = audit_count};
 }
 

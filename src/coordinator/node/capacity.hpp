@@ -9,7 +9,7 @@
 
 namespace zomara {
 
-/// Further openings wait on the relays' disks.
+/// For openings and for closings each. Further ones wait on the relays' disks.
 inline constexpr std::size_t max_log_entry_count = 200'000;
 
 /// Further commands are refused, except a trim, an abort, a new tag and a manual shed.

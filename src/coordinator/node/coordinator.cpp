@@ -218,6 +218,7 @@ void Coordinator::handle_store_response(Now now, const StoreResponse& response,
   implementation_->apply_event(now, event, output);
   if (!implementation_->leader) {
     node.log_queue.remove_committed(node.get_state().log);
+    node.closing_queue.remove_committed(node.get_state().closings);
   }
   implementation_->advance_protocol(now, output);
 }
@@ -316,7 +317,8 @@ std::map<std::string, std::uint64_t> Coordinator::get_counters() const {
   const ReplicaCounters& store = implementation_->node.replica.get_counters();
   return {{"invalid_messages", counters.invalid_messages},
           {"tables_committed", counters.tables_committed},
-          {"log_records_dropped", implementation_->node.log_queue.get_dropped_count()},
+          {"log_records_dropped", implementation_->node.log_queue.get_dropped_count() +
+                                      implementation_->node.closing_queue.get_dropped_count()},
           {"commands_dropped", counters.commands_dropped},
           {"elections_won", store.elections_won},
           {"store_requests_unavailable", store.unavailable_requests},

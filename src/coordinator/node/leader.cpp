@@ -85,6 +85,7 @@ void Leader::advance_time(Now now, CoordinatorOutput& output) {
     }
   }
   log_.send_acknowledgements(output.messages);
+  closings_.send_acknowledgements(output.messages);
   send_switch_orders(now, output.messages);
 }
 
@@ -100,6 +101,7 @@ WriteBatch Leader::prepare_write(Now now) {
     batch = prepare_command(now.grid, *command);
   }
   log_.prepare_write(now, batch);
+  closings_.prepare_write(now, batch);
   tables_.prepare_write(now, batch);
   return batch;
 }
@@ -158,6 +160,7 @@ void Leader::send_switch_orders(Now now, Outbox& outbox) {
 void Leader::handle_commit(Now now, CoordinatorOutput& output) {
   commands_.handle_commit(node_.get_state().audit, output.command_results);
   log_.handle_commit();
+  closings_.handle_commit();
   tables_.handle_commit(now, output.messages);
 }
 

@@ -13,7 +13,11 @@ namespace zomara {
 /// whatever is due: a command or a switching step, log records, a table and slow records.
 class Leader {
  public:
-  explicit Leader(Observations& node) : node_(node), tables_(node), log_(node) {}
+  explicit Leader(Observations& node)
+      : node_(node),
+        tables_(node),
+        log_(node, BreakerOperation::open),
+        closings_(node, BreakerOperation::close) {}
 
   void add_command(Now now, OperatorCommand command, CoordinatorOutput& output);
 
@@ -31,6 +35,7 @@ class Leader {
   Observations& node_;
   TableWriter tables_;
   LogWriter log_;
+  LogWriter closings_;
   CommandQueue commands_;
   GridTime switching_step_time_;
   GridTime switch_order_time_;

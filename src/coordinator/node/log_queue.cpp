@@ -21,7 +21,9 @@ bool is_valid_record(const Grid& grid, const wire::LogRecord& record, GridTime n
          record.operation_count() > 0 && wire::OpeningCause_IsValid(record.cause()) &&
          std::isfinite(record.estimate_mw()) && std::isfinite(record.load_mw()) &&
          is_valid_time(record.opened_ns()) && is_valid_time(record.command_ns()) &&
-         is_valid_time(record.onset_ns());
+         is_valid_time(record.onset_ns()) && wire::OpeningCause_IsValid(record.closing().cause()) &&
+         is_valid_time(record.closing().closed_ns()) &&
+         is_valid_time(record.closing().command_ns());
 }
 
 void LogQueue::add_record(const wire::LogRecord& record, bool needs_acknowledgement) {

@@ -45,32 +45,48 @@ stored::PinnedTable make_pinned_table(const TableArchive& tables, const stored::
 
 }  // namespace
 
-LogWriter::LogWriter(Observations& node) : node_(node) {
+LogWriter::LogWriter(Observations& node, BreakerOperation operation)
+    : node_(node), operation_(operation) {
+  if (logs_closings()) {
+    return;
+  }
   // The previous leader may have failed between an entry and the pinning of its table.
   for (const LogEntry& entry : node.get_state().log.get_entries()) {
     versions_to_pin_.insert(get_version_to_pin(node.get_state().tables, entry));
   }
 }
 
+EventLog& LogWriter::get_log() const {
+  CommittedState& state = node_.replica.get_state();
+  return logs_closings() ? state.closings : state.log;
+}
+
+std::uint32_t LogWriter::get_expected_count(FeederId feeder) const {
+  return count_operations(node_.fleet[feeder].breaker, operation_);
+}
+
 /// A store restored from a backup lacks records that relays have deleted. Without this, the log
 /// would never again be complete and every restore would be refused.
 void LogWriter::recover_lost_records(GridTime now) {
-  const EventLog& log = node_.get_state().log;
+  const EventLog& log = get_log();
   for (const auto& [feeder, operation_count] : std::exchange(incomplete_breakers_, {})) {
     wire::LogRecord record;
     record.set_feeder(to_index(feeder));
     record.set_reporter(to_index(feeder));
+    if (logs_closings()) {
+      record.mutable_closing();
+    }
     for (auto count = log.get_contiguous_count(feeder); count < operation_count; ++count) {
       record.set_operation_count(count + 1);
-      if (record.operation_count() <= node_.fleet[feeder].breaker.operation_count) {
-        node_.log_queue.add_record(record, false);
+      if (record.operation_count() <= get_expected_count(feeder)) {
+        get_queue().add_record(record, false);
       }
     }
   }
   recovery_time_ = now;
   for (std::size_t index = 0; index < node_.fleet.get_feeders().size(); ++index) {
     const auto feeder = to_id<FeederId>(index);
-    const std::uint32_t count = node_.fleet[feeder].breaker.operation_count;
+    const std::uint32_t count = get_expected_count(feeder);
     if (!log.is_complete(feeder, count) &&
         count - log.get_contiguous_count(feeder) <= max_recovered_count) {
       incomplete_breakers_.emplace_back(feeder, count);
@@ -82,25 +98,28 @@ void LogWriter::prepare_write(Now now, WriteBatch& batch) {
   if (now.grid - recovery_time_ >= recovery_period) {
     recover_lost_records(now.grid);
   }
-  const std::size_t entry_count = node_.get_state().log.get_entries().size();
+  const std::size_t entry_count = get_log().get_entries().size();
   stored::LogBatch records;
-  while (!node_.log_queue.is_empty() && in_flight_.size() < max_batch_count &&
+  while (!get_queue().is_empty() && in_flight_.size() < max_batch_count &&
          entry_count + in_flight_.size() < max_log_entry_count) {
-    QueuedRecord pending = node_.log_queue.take_record();
-    if (node_.get_state().log.contains_record(pending.record)) {
+    QueuedRecord pending = get_queue().take_record();
+    if (get_log().contains_record(pending.record)) {
       acknowledge_record(pending);
       continue;
     }
     *records.add_records() = pending.record;
-    versions_to_pin_.insert(
-        get_version_to_pin(node_.get_state().tables, {pending.record, now.grid}));
+    if (!logs_closings()) {
+      versions_to_pin_.insert(
+          get_version_to_pin(node_.get_state().tables, {pending.record, now.grid}));
+    }
     in_flight_.push_back(std::move(pending));
   }
   // A batch without records still gives followers the commit time of the previous one.
   if (!in_flight_.empty() || last_commit_time_ != GridTime()) {
     records.set_committed_ns(to_nanoseconds(now.grid));
     records.set_previous_committed_ns(to_nanoseconds(std::exchange(last_commit_time_, {})));
-    batch.push_back({Stream::log, records.SerializeAsString()});
+    batch.push_back(
+        {logs_closings() ? Stream::closings : Stream::log, records.SerializeAsString()});
   }
   pin_table(batch);
 }
@@ -122,7 +141,7 @@ void LogWriter::handle_commit() {
     return;
   }
   last_commit_time_ = node_.replica.get_commit_time();
-  node_.replica.get_state().log.confirm_last_batch(last_commit_time_);
+  get_log().confirm_last_batch(last_commit_time_);
   for (const QueuedRecord& pending : std::exchange(in_flight_, {})) {
     acknowledge_record(pending);
   }
@@ -151,6 +170,7 @@ void LogWriter::send_acknowledgements(Outbox& outbox) {
       key.set_feeder(feeder);
       key.set_operation_count(operation_count);
       key.set_reporter(reporter);
+      key.set_is_closing(logs_closings());
     }
   }
   acknowledgements_.clear();

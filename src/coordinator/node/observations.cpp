@@ -195,6 +195,10 @@ bool Observations::add_log_record(GridTime now, const wire::LogRecord& record) {
   if (!is_valid_record(*config.grid, record, now)) {
     return false;
   }
+  if (record.has_closing()) {
+    closing_queue.add_record(record, true);
+    return true;
+  }
   fleet.add_opening(record);
   // An invalid reason must not keep the opening out of the log.
   wire::LogRecord queued = record;

@@ -73,6 +73,7 @@ struct Observations {
   wire::SwitchingState switching;  ///< `get_state().switching`, parsed.
   FleetState fleet;
   LogQueue log_queue;
+  LogQueue closing_queue;
   ShadowTripQueue shadow_trips;
   DeviceMonitor devices;
   UnitTracker units;

@@ -154,12 +154,13 @@ bool CommittedState::apply_record(Stream stream, const std::string& bytes) {
       return parse_into(tables.rows);
     case Stream::pinned_table:
       return parse_into(tables.pinned_tables);
-    case Stream::log: {
+    case Stream::log:
+    case Stream::closings: {
       stored::LogBatch batch;
       if (!parse_into(batch)) {
         return false;
       }
-      log.apply_batch(batch);
+      (stream == Stream::log ? log : closings).apply_batch(batch);
       return true;
     }
     case Stream::audit:
@@ -218,6 +219,8 @@ void CommittedState::trim_stream(Stream stream, std::size_t record_count) {
       return;
     case Stream::log:
       return log.trim_batches(record_count);
+    case Stream::closings:
+      return closings.trim_batches(record_count);
     case Stream::incident:
       return trim_records(incidents, record_count);
     case Stream::alarm_history:

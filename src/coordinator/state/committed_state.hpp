@@ -15,7 +15,7 @@ namespace zomara {
 /// The parsed content of the store. Every coordinator holds a copy.
 struct CommittedState {
   explicit CommittedState(std::size_t count)
-      : feeder_count(count), log(count), shadow_trip_times(count) {}
+      : feeder_count(count), log(count), closings(count), shadow_trip_times(count) {}
 
   /// Applies the next record of `stream`. Returns false if `bytes` is not a valid record.
   bool apply_record(Stream stream, const std::string& bytes);
@@ -34,7 +34,8 @@ struct CommittedState {
   std::size_t feeder_count;
   stored::Settings settings;
   TableArchive tables;
-  EventLog log;
+  EventLog log;                          ///< Of openings.
+  EventLog closings;                     ///< Each under the key of the opening that it ended.
   std::deque<stored::AuditEntry> audit;  ///< Oldest first.
   std::size_t audit_size_bytes = 0;
   stored::Rollback rollback;

@@ -10,8 +10,10 @@ auto get_detail_level(const wire::LogRecord& record) {
   const int field_count = int{record.has_opened_ns()} + int{record.has_table_version()} +
                           int{record.has_estimate_mw()} + int{record.has_load_mw()} +
                           int{record.has_command_ns()} + int{record.has_onset_ns()} +
-                          int{record.has_reason()};
-  return std::tuple(record.cause() != wire::CAUSE_UNKNOWN, field_count);
+                          int{record.has_reason()} + int{record.closing().has_closed_ns()} +
+                          int{record.closing().has_command_ns()};
+  const wire::OpeningCause cause = record.has_closing() ? record.closing().cause() : record.cause();
+  return std::tuple(cause != wire::CAUSE_UNKNOWN, field_count);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ struct LogEntry {
 /// the other. A relay's own record of its trip command outranks a neighbour's reading.
 wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogRecord& existing);
 
-/// The committed openings, each listed once under (feeder, operation count).
+/// The committed openings, or closings, each listed once under (feeder, operation count).
 class EventLog {
  public:
   explicit EventLog(std::size_t feeder_count)

@@ -31,9 +31,10 @@ enum class Stream : std::uint8_t {
   alarm_history,
   shadow_trips,
   open_incident,
+  closings,
 };
 
-inline constexpr std::size_t stream_count = 17;
+inline constexpr std::size_t stream_count = 18;
 
 std::string get_record_key(Stream stream, std::uint64_t index);
 

@@ -183,6 +183,12 @@ std::string format_log(const Json& page) {
                                  : "The log is NOT confirmed complete; see `zomara restore`.\n");
 }
 
+std::string format_closings(const Json& page) {
+  return format_page(
+      page, {"closed_s", "feeder", "operation_count", "cause", "opened_s", "outage_duration_s"},
+      "No breaker has closed.");
+}
+
 std::string format_audit(const Json& page) {
   return format_page(page, {"time_s", "operator", "accepted", "description", "message"},
                      "No command has been given.");

@@ -15,6 +15,7 @@ std::string format_coverage(const Json& coverage);
 std::string format_ranked_table(const Json& page);
 std::string format_load_history(const Json& history);
 std::string format_log(const Json& page);
+std::string format_closings(const Json& page);
 std::string format_audit(const Json& page);
 std::string format_incidents(const Json& page);
 std::string format_incident(const Json& detail);

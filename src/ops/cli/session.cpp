@@ -62,6 +62,7 @@ bool Session::archive_records(const std::string& path, double retained_days) {
                           std::max(retained_days * 86'400, min_retained_s);
   const Json archive = {{"format_version", 1},
                         {"log", client_.get_all_records("/log").at("items")},
+                        {"closings", client_.get_all_records("/closings").at("items")},
                         {"audit", client_.get_all_records("/audit").at("items")}};
   const std::filesystem::path temporary_path = get_temporary_path(path);
   write_durable_file(temporary_path, archive.dump() + '\n');
@@ -82,12 +83,14 @@ bool Session::archive_records(const std::string& path, double retained_days) {
     ++command_count;
   } while (outcome.at("accepted"));
   if (outcome.at("reason") == "nothing_to_trim") {
-    outcome.update({{"accepted", true},
-                    {"reason", nullptr},
-                    {"message", fmt::format("Saved {} log entries and {} audit entries to {}. {}",
-                                            archive["log"].size(), archive["audit"].size(), path,
-                                            command_count > 1 ? "Trimmed the store."
-                                                              : "Nothing could be trimmed.")}});
+    outcome.update(
+        {{"accepted", true},
+         {"reason", nullptr},
+         {"message",
+          fmt::format("Saved {} log entries and {} audit entries to {}, with {} closings. {}",
+                      archive["log"].size(), archive["audit"].size(), path,
+                      archive["closings"].size(),
+                      command_count > 1 ? "Trimmed the store." : "Nothing could be trimmed.")}});
   }
   print_response(outcome, format_outcome);
   return outcome.at("accepted");

@@ -15,9 +15,9 @@ Duration get_cleanup_delay(FeederId reporter) {
 
 }  // namespace
 
-BreakerLog::BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay,
-                       const DiskContents& disk, DiskWriter& writer)
-    : feeder_(feeder), reporter_(reporter), write_delay_(write_delay) {
+BreakerLog::BreakerLog(FeederId feeder, FeederId reporter, BreakerOperation operation,
+                       Duration write_delay, const DiskContents& disk, DiskWriter& writer)
+    : feeder_(feeder), reporter_(reporter), write_delay_(write_delay), operation_(operation) {
   committed_count_ = read_integer(disk, get_committed_key());
   const std::string prefix = get_record_prefix();
   for (auto item = disk.lower_bound(prefix); item != disk.end() && item->first.starts_with(prefix);
@@ -35,7 +35,7 @@ BreakerLog::BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay,
   }
 }
 
-void BreakerLog::add_opening(MonotonicTime now, wire::LogRecord record) {
+void BreakerLog::add_record(MonotonicTime now, wire::LogRecord record) {
   const std::uint32_t count = record.operation_count();
   if (record.cause() != wire::CAUSE_UNKNOWN) {
     last_record_ = std::make_unique<wire::LogRecord>(record);
@@ -46,6 +46,9 @@ void BreakerLog::add_opening(MonotonicTime now, wire::LogRecord record) {
   }
   record.set_feeder(to_index(feeder_));
   record.set_reporter(to_index(reporter_));
+  if (operation_ == BreakerOperation::close) {
+    record.mutable_closing();
+  }
   entries_.try_emplace(count, Entry{std::move(record), Stage::waiting, now + write_delay_});
 }
 
@@ -58,7 +61,7 @@ void BreakerLog::renumber_opening(MonotonicTime now, std::uint32_t old_count,
     return item.first == old_count && item.second.stage == Stage::waiting;
   });
   last_record_->set_operation_count(new_count);
-  add_opening(now, *last_record_);
+  add_record(now, *last_record_);
 }
 
 wire::OpeningCause BreakerLog::get_cause(std::uint32_t operation_count) const {
@@ -79,7 +82,7 @@ void BreakerLog::set_operation_count(MonotonicTime now, std::uint32_t operation_
   for (std::uint32_t offset = 1; offset <= window; ++offset) {
     wire::LogRecord record;
     record.set_operation_count(committed_count_ + offset);
-    add_opening(now, std::move(record));
+    add_record(now, std::move(record));
   }
 }
 
@@ -112,7 +115,8 @@ void BreakerLog::advance_entries(MonotonicTime now, bool starts_write, DiskWrite
 void BreakerLog::handle_acknowledgement(MonotonicTime now, const wire::LogKey& key,
                                         DiskWriter& writer) {
   const auto item = entries_.find(key.operation_count());
-  if (key.feeder() != to_index(feeder_) || item == entries_.end() ||
+  if (key.feeder() != to_index(feeder_) ||
+      key.is_closing() != (operation_ == BreakerOperation::close) || item == entries_.end() ||
       item->second.stage == Stage::committed) {
     return;
   }
@@ -156,7 +160,8 @@ bool BreakerLog::has_active_record() const {
 }
 
 std::string BreakerLog::get_record_prefix() const {
-  return "opening/" + std::to_string(to_index(feeder_)) + '/';
+  return (operation_ == BreakerOperation::open ? "opening/" : "closing/") +
+         std::to_string(to_index(feeder_)) + '/';
 }
 
 std::string BreakerLog::get_record_key(std::uint32_t operation_count) const {
@@ -164,7 +169,8 @@ std::string BreakerLog::get_record_key(std::uint32_t operation_count) const {
 }
 
 std::string BreakerLog::get_committed_key() const {
-  return "committed/" + std::to_string(to_index(feeder_));
+  return (operation_ == BreakerOperation::open ? "committed/" : "committed_closings/") +
+         std::to_string(to_index(feeder_));
 }
 
 }  // namespace zomara

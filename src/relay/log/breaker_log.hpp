@@ -11,8 +11,9 @@
 
 namespace zomara {
 
-/// One relay's log of one breaker: its own or a neighbour's. Each operation count up to the
-/// breaker's counter is either committed in the store, or is written, sent and resent from here.
+/// One relay's log of the openings, or of the closings, of one breaker: its own or a neighbour's.
+/// Each operation count up to `count_operations` is either committed in the store, or is written,
+/// sent and resent from here.
 class BreakerLog {
  public:
   /// Counts found by comparison are logged this many at a time.
@@ -26,11 +27,11 @@ class BreakerLog {
   static constexpr Duration max_cleanup_delay = 30s;
 
   /// `reporter` is the relay. It sends an opening once `write_delay` has passed unacknowledged.
-  BreakerLog(FeederId feeder, FeederId reporter, Duration write_delay, const DiskContents& disk,
-             DiskWriter& writer);
+  BreakerLog(FeederId feeder, FeederId reporter, BreakerOperation operation, Duration write_delay,
+             const DiskContents& disk, DiskWriter& writer);
 
   /// `record` has its operation count and the details that the relay knows.
-  void add_opening(MonotonicTime now, wire::LogRecord record);
+  void add_record(MonotonicTime now, wire::LogRecord record);
 
   /// Adds a record without details for each count up to `operation_count` that has none, and
   /// drops the unwritten records above it.
@@ -79,6 +80,7 @@ class BreakerLog {
   FeederId feeder_;
   FeederId reporter_;
   Duration write_delay_;
+  BreakerOperation operation_;
   bool is_counter_saved_ = true;
   /// The newest record with a cause. It outlasts its entry.
   std::unique_ptr<wire::LogRecord> last_record_;

@@ -60,6 +60,18 @@ wire::LogRecord CommandTracker::describe_opening(std::uint32_t previous_count,
   return describe_trip(outstanding_->command_time, outstanding_->decision);
 }
 
+wire::Closing CommandTracker::describe_closing(std::uint32_t operation_count) const {
+  wire::Closing closing;
+  if (outstanding_ && outstanding_->decision.command.operation == BreakerOperation::close &&
+      outstanding_->decision.command.operation_count == operation_count) {
+    closing.set_cause(wire::CAUSE_OPERATOR);
+    closing.set_command_ns(to_nanoseconds(outstanding_->command_time));
+  } else if (!may_have_inherited_command_) {
+    closing.set_cause(wire::CAUSE_EXTERNAL);
+  }
+  return closing;
+}
+
 std::optional<BreakerCommand> CommandTracker::get_unexpired_trip(GridTime now) const {
   if (!outstanding_ || outstanding_->decision.command.operation != BreakerOperation::open ||
       now >= std::min(outstanding_->decision.command.expiry,

@@ -24,6 +24,9 @@ class CommandTracker {
   /// breaker's bit of `Sample::unexplained_openings` is set.
   wire::LogRecord describe_opening(std::uint32_t previous_count, bool is_explained) const;
 
+  /// As `describe_opening`, for the closing that ends opening `operation_count`.
+  wire::Closing describe_closing(std::uint32_t operation_count) const;
+
   void observe_breaker(GridTime sample_time, const BreakerState& state, bool is_known);
 
   /// The outstanding trip command, to repeat in case the process bus lost it. It keeps its expiry,

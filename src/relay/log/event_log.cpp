@@ -29,11 +29,33 @@ RelayEventLog::RelayEventLog(const std::vector<FeederId>& substation_feeders,
                              DiskWriter& writer)
     : breaker_index_(breaker_index) {
   const std::size_t count = substation_feeders.size();
-  logs_.reserve(count);
-  for (std::size_t index = 0; index < count; ++index) {
-    logs_.emplace_back(substation_feeders[index], substation_feeders[breaker_index],
-                       get_write_delay((breaker_index + count - index) % count), disk, writer);
+  logs_.reserve(2 * count);
+  for (const BreakerOperation operation : {BreakerOperation::open, BreakerOperation::close}) {
+    for (std::size_t index = 0; index < count; ++index) {
+      logs_.emplace_back(substation_feeders[index], substation_feeders[breaker_index], operation,
+                         get_write_delay((breaker_index + count - index) % count), disk, writer);
+    }
   }
+}
+
+void RelayEventLog::observe_closing(MonotonicTime now, std::size_t index, const BreakerState& state,
+                                    std::optional<GridTime> time, const CommandTracker& commands) {
+  BreakerLog& log = logs_[states_.size() + index];
+  const std::uint32_t count = count_operations(state, BreakerOperation::close);
+  // A breaker that closes onto a fault can be open again in the next sample.
+  if (states_[index].is_open && count == states_[index].operation_count) {
+    wire::LogRecord record;
+    record.set_operation_count(count);
+    if (index == breaker_index_) {
+      *record.mutable_closing() = commands.describe_closing(count);
+    }
+    if (time) {
+      record.mutable_closing()->set_closed_ns(to_nanoseconds(*time));
+    }
+    log.add_record(now, std::move(record));
+  }
+  log.set_operation_count(now, count);
+  has_entries_ = true;
 }
 
 void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
@@ -42,12 +64,12 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
   const bool is_first_sample = states_.empty();
   const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
   read_time_ = sample.time;
-  const std::uint64_t untimed_breakers =
-      std::exchange(unknown_breakers_, sample.unknown_breakers) | sample.untimed_openings;
-  states_.resize(logs_.size());
+  const std::uint64_t unread_breakers = std::exchange(unknown_breakers_, sample.unknown_breakers);
+  const std::uint64_t untimed_breakers = unread_breakers | sample.untimed_openings;
+  states_.resize(get_opening_logs().size());
   if (std::exchange(unsaved_counters_, sample.unsaved_counters) != sample.unsaved_counters) {
     for (std::size_t index = 0; index < logs_.size(); ++index) {
-      logs_[index].set_counter_saved((unsaved_counters_ >> index & 1) == 0);
+      logs_[index].set_counter_saved((unsaved_counters_ >> index % states_.size() & 1) == 0);
     }
   }
   const BreakerState& own = sample.breakers[breaker_index_];
@@ -57,6 +79,14 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
                           (unsaved_counters_ >> breaker_index_ & 1) != 0 &&
                           (was_count_provisional || !states_[breaker_index_].is_open);
   for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (states_[index] != sample.breakers[index] || is_first_sample) {
+      // A gateway that corrects a provisional count reveals a closing of unknown time.
+      const std::uint64_t untimed_closings =
+          sample.breakers[index].is_open ? untimed_breakers | unknown_breakers_ : unread_breakers;
+      const bool is_timed = is_continuous && (untimed_closings >> index & 1) == 0;
+      observe_closing(now, index, sample.breakers[index],
+                      is_timed ? std::optional(sample.time) : std::nullopt, commands);
+    }
     const std::uint32_t previous_count = states_[index].operation_count;
     states_[index] = sample.breakers[index];
     const std::uint32_t count = states_[index].operation_count;
@@ -79,7 +109,7 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
         record.set_opened_ns(to_nanoseconds(sample.time));
       }
       record.set_operation_count(count);
-      logs_[index].add_opening(now, std::move(record));
+      logs_[index].add_record(now, std::move(record));
     }
     logs_[index].set_operation_count(now, count);
     has_entries_ = true;
@@ -110,8 +140,9 @@ void RelayEventLog::advance_entries(MonotonicTime now, DiskWriter& writer,
   }
   // Until the store acknowledges it, only the few neighbours that have logged a failed relay's
   // opening can report its breaker, and their regular turns are too rare for a fresh view.
-  if (std::ranges::any_of(
-          records, [](const auto* record) { return record->feeder() != record->reporter(); })) {
+  if (std::ranges::any_of(records, [](const auto* record) {
+        return record->feeder() != record->reporter() && !record->has_closing();
+      })) {
     send_to_each(concentrators, make_status(), outbox);
   }
 }
@@ -143,7 +174,7 @@ std::optional<BreakerState> RelayEventLog::get_synced_state(std::size_t breaker_
 
 std::optional<std::uint16_t> RelayEventLog::count_synced_movements() const {
   if (states_.empty() || unknown_breakers_ != 0 ||
-      (has_entries_ && !std::ranges::all_of(logs_, &BreakerLog::is_synced))) {
+      (has_entries_ && !std::ranges::all_of(get_opening_logs(), &BreakerLog::is_synced))) {
     return std::nullopt;
   }
   std::uint16_t movement_count = 0;
@@ -157,7 +188,7 @@ std::shared_ptr<const wire::Message> RelayEventLog::make_status() const {
   auto message = std::make_shared<wire::Message>();
   wire::RelayStatus& status = *message->mutable_relay_status();
   status.set_read_ns(to_nanoseconds(read_time_));
-  status.mutable_operation_counts()->Resize(static_cast<int>(logs_.size()), 0);
+  status.mutable_operation_counts()->Resize(static_cast<int>(get_opening_logs().size()), 0);
   for (int index = 0; index < status.operation_counts_size(); ++index) {
     if (const std::optional<BreakerState> state = get_synced_state(index)) {
       status.set_synced_mask(status.synced_mask() | std::uint64_t{1} << index);

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/protocol/outbox.hpp"
@@ -11,15 +12,16 @@
 
 namespace zomara {
 
-/// A relay's write-ahead log of the openings in its substation; see docs/storage.md. Every
-/// breaker position that the relay reports comes from here, and only once it is synced.
+/// A relay's write-ahead log of the openings and closings in its substation; see docs/storage.md.
+/// Every breaker position that the relay reports comes from here, once its opening is synced. A
+/// closed position waits for no disk, because the feeder must be armed again at once.
 class RelayEventLog {
  public:
   RelayEventLog(const std::vector<FeederId>& substation_feeders, std::uint32_t breaker_index,
                 const DiskContents& disk, DiskWriter& writer);
 
-  /// Finds openings by comparing operation counts. `load_mw` is the relay's own filtered load,
-  /// or 0 if it has none.
+  /// Finds openings and closings by comparing operation counts. `load_mw` is the relay's own
+  /// filtered load, or 0 if it has none.
   void observe_breakers(MonotonicTime now, const Sample& sample, const CommandTracker& commands,
                         double load_mw);
 
@@ -46,6 +48,13 @@ class RelayEventLog {
   std::shared_ptr<const wire::Message> make_status() const;
 
  private:
+  /// Call it while `states_` has the previous state of breaker `index`. `time` is that of the
+  /// sample, unless the movement can be much older.
+  void observe_closing(MonotonicTime now, std::size_t index, const BreakerState& state,
+                       std::optional<GridTime> time, const CommandTracker& commands);
+  /// The logs of openings, by breaker index.
+  std::span<const BreakerLog> get_opening_logs() const { return {logs_.data(), logs_.size() / 2}; }
+
   std::uint32_t breaker_index_;
   bool has_entries_ = true;
   /// The own breaker has been open, unknown and unsaved since its opening: the gateway may yet
@@ -55,7 +64,7 @@ class RelayEventLog {
   std::uint64_t unsaved_counters_ = 0;
   std::uint64_t unknown_breakers_ = 0;
   std::vector<BreakerState> states_;  ///< By breaker index; empty before the first sample.
-  std::vector<BreakerLog> logs_;      ///< By breaker index.
+  std::vector<BreakerLog> logs_;      ///< Of openings by breaker index, then likewise of closings.
 };
 
 }  // namespace zomara

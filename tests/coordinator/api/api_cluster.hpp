@@ -86,6 +86,17 @@ class ApiCluster {
     return Json::parse(send_request(make_command(path, body)).body);
   }
 
+  /// The record is sent with the next summary.
+  void close_breaker(FeederId feeder) {
+    breakers[to_index(feeder)].is_open = false;
+    wire::LogRecord& record = *unsent_log_.mutable_log_append()->add_records();
+    record.set_feeder(to_index(feeder));
+    record.set_reporter(to_index(feeder));
+    record.set_operation_count(breakers[to_index(feeder)].operation_count);
+    record.mutable_closing()->set_cause(wire::CAUSE_EXTERNAL);
+    record.mutable_closing()->set_closed_ns(to_nanoseconds(now.grid));
+  }
+
   /// With `CAUSE_UNKNOWN` the record has nothing but its key. It is sent with the next summary.
   wire::LogRecord& open_breaker(FeederId feeder, wire::OpeningCause cause = wire::CAUSE_ADAPTIVE) {
     BreakerState& breaker = breakers[to_index(feeder)];

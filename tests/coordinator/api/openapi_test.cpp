@@ -104,6 +104,7 @@ TEST_F(OpenApi, DescribesEveryResponse) {
   open_breaker(FeederId{4}, wire::CAUSE_UNKNOWN);
   report_shadow_trip(FeederId{10}, now.grid);
   advance_time(70s);
+  close_breaker(FeederId{4});
   breakers.pop_back();  // The last feeder is no longer reported.
   advance_time(60s);
   for (const Route& route : make_api_routes()) {

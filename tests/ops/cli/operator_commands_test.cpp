@@ -140,6 +140,20 @@ TEST_F(OperatorCommands, ArchiveDeletesOnlyWhatItHasSaved) {
   EXPECT_THAT(run_zomara(command, 2), HasSubstr("already exists"));
 }
 
+TEST_F(OperatorCommands, ClosingsShowTheOutageAndAreArchived) {
+  EXPECT_THAT(run_zomara("closings"), HasSubstr("No breaker has closed."));
+  cluster.open_breaker(FeederId{0}, wire::CAUSE_OPERATOR);
+  cluster.advance_time(12s);
+  cluster.close_breaker(FeederId{0});
+  cluster.advance_time(70s);
+  EXPECT_THAT(run_zomara("closings"), testing::ContainsRegex("F001 +1 +external .* 12"));
+  EXPECT_THAT(run_zomara("closings --csv"), HasSubstr(R"(,12,external,"F001")"));
+  run_zomara("archive --keep-days 0 " + (directory / "archive.json").string());
+  const Json archive = Json::parse(read_file(directory / "archive.json"));
+  EXPECT_EQ(archive.at("closings").at(0).at("outage_duration_s"), 12);
+  EXPECT_EQ(cluster.read_json("/closings")["total_count"], 0);
+}
+
 TEST_F(OperatorCommands, ArchiveMissesNoEntryWhileAnotherOneTrims) {
   int trimmed_count = 0;
   intercept_request = [&](const HttpRequest& request) -> std::optional<HttpResponse> {

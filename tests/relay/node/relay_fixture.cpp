@@ -134,14 +134,17 @@ void RelayFixture::acknowledge_record(const wire::LogRecord& record) {
   key.set_feeder(record.feeder());
   key.set_operation_count(record.operation_count());
   key.set_reporter(record.reporter());
+  key.set_is_closing(record.has_closing());
   deliver_message(message);
 }
 
-std::vector<wire::LogRecord> RelayFixture::list_sent_records() const {
+std::vector<wire::LogRecord> RelayFixture::list_sent_records(BreakerOperation operation) const {
   std::vector<wire::LogRecord> records;
   for (const OutgoingMessage& item : messages) {
-    const auto& appended = item.message->log_append().records();
-    records.insert(records.end(), appended.begin(), appended.end());
+    std::ranges::copy_if(item.message->log_append().records(), std::back_inserter(records),
+                         [&](const wire::LogRecord& record) {
+                           return record.has_closing() == (operation == BreakerOperation::close);
+                         });
   }
   return records;
 }

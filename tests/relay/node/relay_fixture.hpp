@@ -37,7 +37,8 @@ class RelayFixture : public testing::Test {
   void open_breaker(std::size_t index);
   void acknowledge_record(const wire::LogRecord& record);
 
-  std::vector<wire::LogRecord> list_sent_records() const;
+  std::vector<wire::LogRecord> list_sent_records(
+      BreakerOperation operation = BreakerOperation::open) const;
   /// True if any report, status or record so far reveals an opening of breaker `index`.
   bool has_reported_opening(std::uint32_t index) const;
 

@@ -3,13 +3,14 @@ import { Badge } from "../components/badge";
 import type { Column, TableProps } from "../components/data_table";
 import { DownloadButton } from "../components/download_button";
 import { PagedPanel } from "../components/paged_panel";
-import { formatNames, formatNumber, formatReason, formatTime } from "../format";
+import { formatDuration, formatNames, formatNumber, formatReason, formatTime } from "../format";
 
 type LogEntry = Schemas["LogEntry"];
 
+const lostBadge = <Badge severity="warning">lost</Badge>;
+
 function renderUnlessLost(field: keyof LogEntry, renderCell: Column<LogEntry>["renderCell"]) {
-  return (entry: LogEntry) =>
-    entry.lost_fields.includes(field) ? <Badge severity="warning">lost</Badge> : renderCell(entry);
+  return (entry: LogEntry) => (entry.lost_fields.includes(field) ? lostBadge : renderCell(entry));
 }
 
 const logTable: TableProps<LogEntry> = {
@@ -53,6 +54,38 @@ const logTable: TableProps<LogEntry> = {
   ],
 };
 
+const closingTable: TableProps<Schemas["Closing"]> = {
+  getKey: (entry) => `${entry.feeder}/${entry.operation_count}`,
+  emptyText: "No breaker has closed.",
+  columns: [
+    {
+      title: "Closed (UTC)",
+      width: "15em",
+      renderCell: (entry) =>
+        entry.closed_s === null ? lostBadge : formatTime(entry.closed_s, "ms"),
+    },
+    { title: "Feeder", renderCell: (entry) => entry.feeder },
+    { title: "Substation", renderCell: (entry) => entry.substation },
+    {
+      title: "Cause",
+      renderCell: (entry) => (entry.cause === "unknown" ? lostBadge : <Badge>{entry.cause}</Badge>),
+    },
+    {
+      title: "Opened (UTC)",
+      width: "15em",
+      renderCell: (entry) => formatTime(entry.opened_s, "ms"),
+    },
+    {
+      title: "Off for",
+      isNumeric: true,
+      renderCell: (entry) =>
+        entry.outage_duration_s === null ? lostBadge : formatDuration(entry.outage_duration_s),
+    },
+    { title: "Reporter", renderCell: (entry) => entry.reporter },
+    { title: "Count", isNumeric: true, renderCell: (entry) => entry.operation_count },
+  ],
+};
+
 const auditTable: TableProps<Schemas["AuditEntry"]> = {
   getKey: (entry) => entry.request_id,
   emptyText: "No command is recorded.",
@@ -81,6 +114,19 @@ export function LogPage() {
         {...logTable}
         controls={
           <DownloadButton label="Download CSV" path="/log.csv?bom=true" fileName="event-log.csv" />
+        }
+      />
+      <PagedPanel
+        title="Closings"
+        path="/closings"
+        query={{ order: "newest" }}
+        {...closingTable}
+        controls={
+          <DownloadButton
+            label="Download closings"
+            path="/closings.csv?bom=true"
+            fileName="closings.csv"
+          />
         }
       />
       <PagedPanel
