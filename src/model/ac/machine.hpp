@@ -10,7 +10,7 @@ namespace zomara {
 template <typename Real>
 struct DerivativeContext {
   Real nominal_rad_per_s = 0;
-  Real frame_speed_pu = 0;    ///< Phasors are relative to the centre of inertia.
+  Real frame_speed_pu = 0;    ///< Phasors are relative to the island's centre of inertia.
   Real damping_speed_pu = 0;  ///< The damping-weighted mean.
   Real slope_gain_per_s = 0;  ///< See `StateVariable::set_derivative`.
 };
@@ -68,6 +68,9 @@ class SynchronousMachine {
   std::complex<Real> get_emf_pu() const { return get_rotor_emf_pu() * rotation_; }
   Real get_speed_pu() const { return speed_pu_.value; }
   Real get_acceleration_pu_per_s() const { return speed_pu_.derivative; }
+
+  /// Multiplies every phasor by `rotation`, for a change of the reference.
+  void rotate_phasors(const std::complex<Real>& rotation) { rotation_ *= rotation; }
 
   /// `frame_speed_pu` is the mean over the step.
   void advance_time(Real step_s, Real nominal_rad_per_s, Real frame_speed_pu) {

@@ -32,6 +32,26 @@ class MotorModel {
     return {{nominal_emf_pu_ * voltage_pu, self_rate_per_s_.real()}, {nominal_speed_pu_}};
   }
 
+  /// The EMF turns at the slip frequency. The explicit rule of `StateVariable` is unstable for more
+  /// than about 0.9 rad a step, which a stalling motor exceeds. The trapezoidal rule then
+  /// integrates the turn.
+  static void advance_time(MotorState<Real>& state, Real step_s, Real nominal_rad_per_s,
+                           Real frame_speed_pu) {
+    constexpr double max_explicit_angle_rad = 0.8;
+    Real slip_rad_per_s = nominal_rad_per_s * (1 - state.speed_pu.value + frame_speed_pu);
+    simd::Mask<Real> is_implicit = step_s * slip_rad_per_s > max_explicit_angle_rad;
+    auto& emf_pu = state.emf_pu;
+    Phasor start_pu = emf_pu.value;
+    emf_pu.advance_time(step_s);
+    if (simd::is_any_set(is_implicit)) {
+      Real rate_per_s = simd::select(is_implicit, slip_rad_per_s, 0);
+      Real ratio = 0.5 * step_s * rate_per_s / (1 + 0.5 * step_s * emf_pu.decay_per_s);
+      emf_pu.add_change((emf_pu.value - start_pu) * (invert_complex(Phasor(1, ratio)) - Phasor(1)));
+      emf_pu.derivative -= Phasor(0, rate_per_s) * (emf_pu.value - start_pu);
+    }
+    state.speed_pu.advance_time(step_s);
+  }
+
   void update_derivatives(MotorState<Real>& state, const Phasor& voltage_pu,
                           const DerivativeContext<Real>& context) const {
     const Phasor& emf_pu = state.emf_pu.value;

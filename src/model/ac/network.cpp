@@ -5,12 +5,13 @@
 namespace zomara {
 namespace {
 
-std::vector<LineParameters> select_closed_lines(const AcCase& grid) {
+std::vector<LineParameters> select_closed_lines(const std::vector<LineParameters>& lines,
+                                                std::span<const std::size_t> open_lines) {
   std::vector<LineParameters> closed_lines;
-  closed_lines.reserve(grid.parameters.lines.size());
-  for (std::size_t index = 0; index < grid.parameters.lines.size(); ++index) {
-    if (std::ranges::count(grid.point.open_lines, index) == 0) {
-      closed_lines.push_back(grid.parameters.lines[index]);
+  closed_lines.reserve(lines.size());
+  for (std::size_t index = 0; index < lines.size(); ++index) {
+    if (std::ranges::count(open_lines, index) == 0) {
+      closed_lines.push_back(lines[index]);
     }
   }
   return closed_lines;
@@ -18,14 +19,27 @@ std::vector<LineParameters> select_closed_lines(const AcCase& grid) {
 
 }  // namespace
 
+LaneLines get_lane_lines(std::span<const AcCase> cases) {
+  LaneLines lines;
+  for (const AcCase& lane : cases) {
+    lines.push_back(lane.parameters.lines);
+  }
+  return lines;
+}
+
 template <typename Real>
-AcNetwork<Real>::AcNetwork(std::span<const AcCase> cases)
-    : lines(select_closed_lines(cases.front())),
-      solver(cases.front().parameters.loads.size(), lines),
+AcNetwork<Real>::AcNetwork(std::size_t bus_count, const LaneLines& all_lines,
+                           std::span<const std::size_t> open_line_indexes)
+    : open_lines(open_line_indexes.begin(), open_line_indexes.end()),
+      lines(select_closed_lines(all_lines.front(), open_lines)),
+      islands(bus_count, lines),
+      solver(bus_count, lines),
       admittance(solver.get_entry_count()),
       susceptance(solver.get_entry_count()) {
-  std::vector<std::vector<LineParameters>> lane_lines(cases.size());
-  std::ranges::transform(cases, lane_lines.begin(), select_closed_lines);
+  LaneLines lane_lines;
+  for (const std::vector<LineParameters>& lane : all_lines) {
+    lane_lines.push_back(select_closed_lines(lane, open_lines));
+  }
   simd::run_vectorized<Real>([&] {
     for (std::size_t index = 0; index < lines.size(); ++index) {
       const auto gather_member = [&](double LineParameters::*member) {

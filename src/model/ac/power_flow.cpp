@@ -209,7 +209,7 @@ class PowerFlowSolver {
 template <typename Real>
 std::vector<std::optional<PowerFlow>> solve_power_flows(const AcNetwork<Real>& network,
                                                         std::span<const AcCase> cases) {
-  if (const std::size_t island_count = network.solver.count_islands(); island_count != 1) {
+  if (const std::size_t island_count = network.islands.get_count(); island_count != 1) {
     throw PowerFlowError("the lines in service must connect every substation, got {} islands",
                          island_count);
   }

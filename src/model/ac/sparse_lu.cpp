@@ -36,11 +36,6 @@ SparseLu::SparseLu(std::size_t bus_count, const std::vector<LineParameters>& lin
   }
 }
 
-std::size_t SparseLu::count_islands() const {
-  return std::ranges::count_if(
-      pivots_, [](const Pivot& pivot) { return pivot.begin_edge == pivot.end_edge; });
-}
-
 void SparseLu::order_pivots(std::size_t bus_count, const std::vector<LineParameters>& lines) {
   std::vector<std::vector<std::uint32_t>> neighbors(bus_count);
   const auto connect_buses = [&](std::uint32_t from, std::uint32_t to) {

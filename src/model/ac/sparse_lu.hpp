@@ -19,9 +19,6 @@ class SparseLu {
 
   std::size_t get_entry_count() const { return pivots_.size() + 2 * edges_.size(); }
 
-  /// The number of connected components.
-  std::size_t count_islands() const;
-
   /// Calls `function(row, column, entry)` for each entry off the diagonal, fill-in included.
   template <typename Function>
   void for_each_off_diagonal(Function function) const {

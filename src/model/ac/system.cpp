@@ -25,10 +25,18 @@ constexpr double min_slope_interval_s = 0.002;
 /// The lag with which an inverter follows its Mvar schedule.
 constexpr double inverter_voltage_time_s = 0.2;
 
+/// Any shunt keeps the matrices of a dead island regular. It carries no current.
+constexpr double dead_bus_admittance_pu = 1;
+
 template <typename State>
 auto select_online(std::vector<std::optional<State>>& units) {
   return units | boost::adaptors::filtered([](const auto& unit) { return unit.has_value(); }) |
          boost::adaptors::transformed([](std::optional<State>& unit) -> State& { return *unit; });
+}
+
+template <typename Real>
+Real compute_mean(Real weighted_sum, Real total_weight) {
+  return simd::select(total_weight > 0, weighted_sum / total_weight, 0);
 }
 
 /// A case that has a power flow.
@@ -45,7 +53,7 @@ BasicAcSystem<Real>::Constants::Constants(std::span<const AcCase> cases)
     : nominal_hz(cases.front().parameters.nominal_hz),
       nominal_rad_per_s(2 * std::numbers::pi * nominal_hz),
       units(cases.front().parameters.units),
-      network(cases),
+      lines(get_lane_lines(cases)),
       motor(simd::gather_lanes<Real>(cases,
                                      [this](const AcCase& lane) {
                                        return MotorModel<double>(lane.parameters.motor,
@@ -57,13 +65,13 @@ BasicAcSystem<Real>::Constants::Constants(std::span<const AcCase> cases)
 template <typename Real>
 BasicAcSystem<Real>::BasicAcSystem(std::span<const AcCase> cases)
     : constants_(std::make_shared<Constants>(cases)),
+      network_(std::make_shared<AcNetwork<Wide>>(cases)),
+      islands_(1),
       buses_(cases.front().point.load_mw.size()),
       units_(constants_->units.size()),
-      network_factors_(constants_->network.solver.get_entry_count()),
-      divider_factors_(network_factors_.size()),
       solution_(buses_.size()),
       bus_speeds_pu_(buses_.size()) {
-  const std::vector<std::optional<PowerFlow>> flows = solve_power_flows(constants_->network, cases);
+  const std::vector<std::optional<PowerFlow>> flows = solve_power_flows(*network_, cases);
   is_energized_ =
       simd::gather_lanes<Real>(flows, [](const auto& flow) { return flow ? 1.0 : 0.0; }) > 0;
   // A lane with no power flow repeats one that has.
@@ -153,10 +161,10 @@ void BasicAcSystem<Real>::trip_unit(UnitId unit) {
 
 template <typename Real>
 void BasicAcSystem<Real>::synchronize_unit(UnitId unit) {
-  if (is_online(unit) || !simd::is_any_set(is_energized_)) {
+  const Unit& data = constants_->units[to_index(unit)];
+  if (is_online(unit) || !islands_[buses_[to_index(data.bus)].island].has_machine) {
     return;
   }
-  const Unit& data = constants_->units[to_index(unit)];
   std::array<UnitConnection, simd::lane_count<Real>> lanes;
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
     lanes[lane] = {.unit = &data,
@@ -175,30 +183,153 @@ void BasicAcSystem<Real>::set_fault_admittance(BusId bus, const Phasor& admittan
 }
 
 template <typename Real>
+void BasicAcSystem<Real>::set_short_circuits(std::span<const ShuntFault> faults) {
+  for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
+    set_fault_admittance(to_id<BusId>(bus), Phasor());
+  }
+  simd::run_vectorized<Real>([&] {
+    update_bus_admittances();
+    for (const ShuntFault& fault : faults) {
+      buses_[to_index(fault.bus)].fault_admittance_pu +=
+          compute_equivalent_admittance_pu(fault, compute_driving_point_impedance_pu(fault.bus));
+    }
+  });
+}
+
+/// Machines and motors are behind their subtransient impedances, and static loads are impedances.
+template <typename Real>
+std::complex<Real> BasicAcSystem<Real>::compute_driving_point_impedance_pu(BusId bus) const {
+  std::vector<std::complex<Wide>> factors = network_->admittance;
+  for (std::size_t index = 0; index < buses_.size(); ++index) {
+    factors[index] += simd::map_lanes<Wide>(buses_[index].linear_admittance_pu +
+                                            buses_[index].static_admittance_pu);
+  }
+  network_->solver.factorize_matrix(factors,
+                                    [](const auto& entry) { return invert_complex(entry); });
+  std::vector<std::complex<Wide>> column(buses_.size(), Wide{0});
+  column[to_index(bus)] = Wide{1};
+  network_->solver.solve_in_place(factors, column);
+  return simd::map_lanes<Real>(column[to_index(bus)]);
+}
+
+template <typename Real>
+void BasicAcSystem<Real>::set_open_lines(std::span<const std::size_t> open_lines) {
+  if (std::ranges::is_permutation(open_lines, network_->open_lines)) {
+    return;
+  }
+  network_ = std::make_shared<AcNetwork<Wide>>(buses_.size(), constants_->lines, open_lines);
+  simd::run_vectorized<Real>([&] {
+    // An island continues in the reference of its first bus, and the other buses turn into that.
+    const std::vector<IslandState> previous = std::exchange(islands_, {});
+    std::vector<Phasor> rotations;
+    for (std::size_t index = 0; index < buses_.size(); ++index) {
+      BusState& bus = buses_[index];
+      const IslandState& origin = previous[bus.island];
+      bus.island = network_->islands.get_island(to_id<BusId>(index));
+      if (bus.island == islands_.size()) {
+        islands_.push_back(origin);
+      }
+      rotations.push_back(origin.frame_rotation *
+                          invert_complex(islands_[bus.island].frame_rotation));
+      for (Phasor* phasor : {&bus.voltage_pu, &bus.voltage_slope, &bus.motor.emf_pu.value,
+                             &bus.motor.emf_pu.input_slope}) {
+        *phasor *= rotations.back();
+      }
+    }
+    for (UnitState& unit : select_online(units_)) {
+      if (unit.machine) {
+        unit.machine->rotate_phasors(rotations[unit.bus]);
+      }
+    }
+  });
+  update_commitment();
+}
+
+template <typename Real>
+BasicLineFlow<Real> BasicAcSystem<Real>::compute_line_flow(std::size_t line) const {
+  BasicLineFlow<Real> flow;
+  if (std::ranges::count(network_->open_lines, line) > 0) {
+    return flow;
+  }
+  simd::run_vectorized<Real>([&] {
+    const LineParameters& ends = constants_->lines.front()[line];
+    Phasor from_pu = buses_[to_index(ends.from_bus)].voltage_pu;
+    Phasor to_pu = buses_[to_index(ends.to_bus)].voltage_pu;
+    Phasor admittance_pu = simd::gather_lanes<Real>(constants_->lines, [&](const auto& lane) {
+      return 1.0 / Complex(lane[line].resistance_pu, lane[line].reactance_pu);
+    });
+    Phasor conjugate_current_pu = std::conj((from_pu - to_pu) * admittance_pu);
+    flow = {network_base_mva * (from_pu * conjugate_current_pu).real(),
+            -network_base_mva * (to_pu * conjugate_current_pu).real()};
+  });
+  return flow;
+}
+
+template <typename Real>
 void BasicAcSystem<Real>::update_commitment() {
   simd::run_vectorized<Real>([&] {
-    std::vector<Wide> divider = constants_->network.susceptance;
+    std::vector<Wide> divider = network_->susceptance;
     kinetic_energy_mw_s_ = 0;
+    for (IslandState& island : islands_) {
+      island.has_machine = false;
+      island.kinetic_energy_mw_s = island.damping_mw_per_pu = 0;
+    }
     for (const UnitState& unit : select_online(units_)) {
       divider[unit.bus] += simd::map_lanes<Wide>(unit.susceptance_pu);
       kinetic_energy_mw_s_ += unit.kinetic_energy_mw_s;
+      IslandState& island = get_island(unit);
+      island.has_machine |= unit.machine && simd::is_any_set(is_energized_);
+      island.kinetic_energy_mw_s += unit.kinetic_energy_mw_s;
+      island.damping_mw_per_pu += unit.damping_mw_per_pu;
     }
-    constants_->network.solver.factorize_matrix(divider,
-                                                [](const Wide& entry) { return 1 / entry; });
+    for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
+      divider[bus] += islands_[buses_[bus].island].has_machine ? 0 : dead_bus_admittance_pu;
+    }
+    network_->solver.factorize_matrix(divider, [](const Wide& entry) { return 1 / entry; });
+    divider_factors_.resize(divider.size());
+    network_factors_.resize(divider.size());
     std::ranges::transform(divider, divider_factors_.begin(),
                            [](const Wide& entry) { return simd::map_lanes<Real>(entry); });
   });
   has_new_inputs_ = is_energized_ = is_energized_ && kinetic_energy_mw_s_ > 0;
   has_new_topology_ = true;
-  if (simd::is_any_set(is_energized_)) {
-    return;
+  deenergize_islands();
+}
+
+template <typename Real>
+void BasicAcSystem<Real>::deenergize_islands() {
+  for (std::optional<UnitState>& unit : units_) {
+    if (unit && !get_island(*unit).has_machine) {
+      unit.reset();
+    }
   }
-  std::ranges::for_each(units_, [](auto& unit) { unit.reset(); });
-  for (BusState& bus : buses_) {
-    bus.voltage_pu = Phasor();
+  for (std::size_t index = 0; index < buses_.size(); ++index) {
+    if (BusState& bus = buses_[index]; !islands_[bus.island].has_machine) {
+      bus.voltage_pu = bus.voltage_slope = Phasor();
+      bus.motor.emf_pu = {.decay_per_s = bus.motor.emf_pu.decay_per_s};
+      bus_speeds_pu_[index] = -1;
+    }
   }
-  coi_speed_pu_ = -1;
-  std::ranges::fill(bus_speeds_pu_, coi_speed_pu_);
+  if (!simd::is_any_set(is_energized_)) {
+    coi_speed_pu_ = -1;
+  }
+}
+
+/// The lanes of a vector share their commitment, so there the whole lane stops.
+template <typename Real>
+void BasicAcSystem<Real>::detect_divergence() {
+  for (const BusState& bus : buses_) {
+    Mask is_bounded = simd::norm(bus.voltage_pu) < max_squared_voltage;
+    if constexpr (std::is_same_v<Real, double>) {
+      if (!is_bounded) {
+        islands_[bus.island].has_machine = false;
+        deenergize_islands();
+        update_commitment();
+      }
+    } else {
+      is_energized_ = is_energized_ && is_bounded;
+    }
+  }
 }
 
 template <typename Real>
@@ -217,9 +348,7 @@ void BasicAcSystem<Real>::advance_time(const Real& step_s) {
       solve_network(is_energized_ && is_stepping);
       update_derivatives(simd::select(is_stepping, 1 / simd::max(step_s, min_slope_interval_s), 0));
     }
-    for (const BusState& bus : buses_) {
-      is_energized_ = is_energized_ && simd::norm(bus.voltage_pu) < max_squared_voltage;
-    }
+    detect_divergence();
   });
   if (!simd::is_any_set(is_energized_)) {
     update_commitment();
@@ -240,6 +369,9 @@ void BasicAcSystem<Real>::update_bus_admittances() {
     bus.linear_admittance_pu =
         bus.fault_admittance_pu +
         pu_per_mva * (motor_mva * motor.get_admittance_pu() + Phasor(0, bus.capacitor_mvar));
+    if (!islands_[bus.island].has_machine) {
+      bus.linear_admittance_pu = Phasor(dead_bus_admittance_pu);
+    }
   }
   for (const UnitState& unit : select_online(units_)) {
     buses_[unit.bus].linear_admittance_pu -= Phasor(0, unit.susceptance_pu);
@@ -249,19 +381,22 @@ void BasicAcSystem<Real>::update_bus_admittances() {
 template <typename Real>
 void BasicAcSystem<Real>::advance_states(Real step_s) {
   Real nominal_rad_per_s = constants_->nominal_rad_per_s;
-  Real frame_speed_pu = coi_speed_pu_ + 0.5 * step_s * coi_acceleration_pu_per_s_;
-  frame_rotation_ *= make_rotation(nominal_rad_per_s * step_s * frame_speed_pu);
+  for (IslandState& island : islands_) {
+    island.frame_rotation *=
+        make_rotation(nominal_rad_per_s * step_s * island.compute_mean_speed_pu(step_s));
+  }
   for (UnitState& unit : select_online(units_)) {
     unit.governor.advance_time(step_s);
     if (unit.machine) {
-      unit.machine->advance_time(step_s, nominal_rad_per_s, frame_speed_pu);
+      unit.machine->advance_time(step_s, nominal_rad_per_s,
+                                 get_island(unit).compute_mean_speed_pu(step_s));
     } else {
       unit.inverter_mvar.advance_time(step_s);
     }
   }
   for (BusState& bus : buses_) {
-    bus.motor.emf_pu.advance_time(step_s);
-    bus.motor.speed_pu.advance_time(step_s);
+    MotorModel<Real>::advance_time(bus.motor, step_s, nominal_rad_per_s,
+                                   islands_[bus.island].coi_speed_pu);
     bus.predicted_voltage_pu = bus.voltage_pu += step_s * bus.voltage_slope;
   }
 }
@@ -276,9 +411,10 @@ void BasicAcSystem<Real>::update_sources() {
     bus.constant_power_mva = {simd::min(bus.load_mw, 0) - bus.injection_mw, 0};
   }
   std::ranges::fill(bus_speeds_pu_, Real{0});
-  Real momentum = 0;
-  Real damping_mw = 0;
-  Real damping_mw_per_pu = 0;
+  // Each mean of an island holds its weighted sum until the division below.
+  for (IslandState& island : islands_) {
+    island.coi_speed_pu = island.damping_speed_pu = 0;
+  }
   for (const UnitState& unit : select_online(units_)) {
     BusState& bus = buses_[unit.bus];
     if (unit.machine) {
@@ -286,16 +422,23 @@ void BasicAcSystem<Real>::update_sources() {
       Real speed_pu = unit.machine->get_speed_pu();
       bus.source_current_pu += unit.susceptance_pu * Phasor(emf_pu.imag(), -emf_pu.real());
       bus_speeds_pu_[unit.bus] += unit.susceptance_pu * speed_pu;
-      momentum += unit.kinetic_energy_mw_s * speed_pu;
-      damping_mw += unit.damping_mw_per_pu * speed_pu;
-      damping_mw_per_pu += unit.damping_mw_per_pu;
+      get_island(unit).coi_speed_pu += unit.kinetic_energy_mw_s * speed_pu;
+      get_island(unit).damping_speed_pu += unit.damping_mw_per_pu * speed_pu;
     } else {
       bus.constant_power_mva -= Phasor(unit.get_output_mw(), unit.inverter_mvar.value);
     }
   }
-  constants_->network.solver.solve_in_place(divider_factors_, bus_speeds_pu_);
+  network_->solver.solve_in_place(divider_factors_, bus_speeds_pu_);
+  Real momentum = 0;
+  for (IslandState& island : islands_) {
+    momentum += island.coi_speed_pu;
+    island.coi_speed_pu = compute_mean(island.coi_speed_pu, island.kinetic_energy_mw_s);
+    island.damping_speed_pu = compute_mean(island.damping_speed_pu, island.damping_mw_per_pu);
+  }
   coi_speed_pu_ = momentum / kinetic_energy_mw_s_;
-  damping_speed_pu_ = simd::select(damping_mw_per_pu > 0, damping_mw / damping_mw_per_pu, 0);
+  if (islands_.size() > 1) {
+    deenergize_islands();
+  }
 }
 
 template <typename Real>
@@ -315,15 +458,15 @@ std::complex<Real> BasicAcSystem<Real>::compute_admittance_pu(std::size_t index,
 
 template <typename Real>
 void BasicAcSystem<Real>::factorize_network(Mask is_active) {
-  wide_network_factors_ = constants_->network.admittance;
+  wide_network_factors_ = network_->admittance;
   for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
     Phasor& admittance_pu = buses_[bus].factorized_admittance_pu;
     admittance_pu =
         simd::select(is_active, compute_admittance_pu(bus, buses_[bus].voltage_pu), admittance_pu);
     wide_network_factors_[bus] += simd::map_lanes<Wide>(admittance_pu);
   }
-  constants_->network.solver.factorize_matrix(
-      wide_network_factors_, [](const auto& entry) { return invert_complex(entry); });
+  network_->solver.factorize_matrix(wide_network_factors_,
+                                    [](const auto& entry) { return invert_complex(entry); });
   std::ranges::transform(wide_network_factors_, network_factors_.begin(),
                          [](const auto& entry) { return simd::map_lanes<Real>(entry); });
 }
@@ -339,8 +482,7 @@ bool BasicAcSystem<Real>::solve_by_newton() {
       return buses_[bus].source_current_pu - compute_admittance_pu(bus, voltage_pu) * voltage_pu;
     };
     std::ranges::transform(buses_, solution_.begin(), &BusState::voltage_pu);
-    if (const auto solution =
-            find_nearest_solution(constants_->network, compute_current_pu, solution_)) {
+    if (const auto solution = find_nearest_solution(*network_, compute_current_pu, solution_)) {
       for (std::size_t bus = 0; bus < buses_.size(); ++bus) {
         buses_[bus].voltage_pu = solution->voltages_pu[bus];
       }
@@ -371,7 +513,7 @@ void BasicAcSystem<Real>::solve_network(Mask is_active) {
                                                   compute_admittance_pu(index, bus.voltage_pu)) *
                                                      bus.voltage_pu;
     }
-    constants_->network.solver.solve_in_place(network_factors_, solution_);
+    network_->solver.solve_in_place(network_factors_, solution_);
     // Under-relaxation damps the alternating iterates that a source at a weak bus causes.
     Real relaxation = iteration > 2 * iterations_per_factorization ? 0.5 : 1;
     relaxation = simd::select(is_active, relaxation, 0);
@@ -387,20 +529,27 @@ void BasicAcSystem<Real>::solve_network(Mask is_active) {
 
 template <typename Real>
 void BasicAcSystem<Real>::update_derivatives(Real slope_gain_per_s) {
-  DerivativeContext<Real> context{constants_->nominal_rad_per_s, coi_speed_pu_, damping_speed_pu_,
-                                  slope_gain_per_s};
+  const auto make_context = [&](const IslandState& island) {
+    return DerivativeContext<Real>{constants_->nominal_rad_per_s, island.coi_speed_pu,
+                                   island.damping_speed_pu, slope_gain_per_s};
+  };
   for (BusState& bus : buses_) {
     bus.voltage_slope += slope_gain_per_s * (bus.voltage_pu - bus.predicted_voltage_pu);
-    constants_->motor.update_derivatives(bus.motor, bus.voltage_pu * bus.tap_ratio, context);
+    constants_->motor.update_derivatives(bus.motor, bus.voltage_pu * bus.tap_ratio,
+                                         make_context(islands_[bus.island]));
   }
-  Real momentum_rate = 0;
+  for (IslandState& island : islands_) {
+    island.coi_acceleration_pu_per_s = 0;
+  }
   for (UnitState& unit : select_online(units_)) {
     const Phasor& voltage_pu = buses_[unit.bus].voltage_pu;
     unit.governor.update_derivatives(unit.setpoint_mw, constants_->nominal_hz * get_speed_pu(unit),
                                      slope_gain_per_s);
     if (unit.machine) {
-      unit.machine->update_derivatives(voltage_pu, unit.get_output_mw() / unit.rating_mva, context);
-      momentum_rate += unit.kinetic_energy_mw_s * unit.machine->get_acceleration_pu_per_s();
+      unit.machine->update_derivatives(voltage_pu, unit.get_output_mw() / unit.rating_mva,
+                                       make_context(get_island(unit)));
+      get_island(unit).coi_acceleration_pu_per_s +=
+          unit.kinetic_energy_mw_s * unit.machine->get_acceleration_pu_per_s();
     } else {
       Real scheduled_mvar =
           unit.rating_mva * compute_scheduled_reactive_pu(simd::sqrt(simd::norm(voltage_pu)));
@@ -408,7 +557,10 @@ void BasicAcSystem<Real>::update_derivatives(Real slope_gain_per_s) {
           (scheduled_mvar - unit.inverter_mvar.value) / inverter_voltage_time_s, slope_gain_per_s);
     }
   }
-  coi_acceleration_pu_per_s_ = momentum_rate / kinetic_energy_mw_s_;
+  for (IslandState& island : islands_) {
+    island.coi_acceleration_pu_per_s =
+        compute_mean(island.coi_acceleration_pu_per_s, island.kinetic_energy_mw_s);
+  }
 }
 
 template class BasicAcSystem<double>;

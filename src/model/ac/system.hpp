@@ -5,6 +5,7 @@
 #include "model/ac/governor.hpp"
 #include "model/ac/motor.hpp"
 #include "model/ac/power_flow.hpp"
+#include "model/ac/shunt_fault.hpp"
 #include "model/ac/static_load.hpp"
 
 namespace zomara {
@@ -12,6 +13,9 @@ namespace zomara {
 /// A phasor (RMS) simulation of machines, inverters and loads on an AC network. A copy is cheap,
 /// and continues independently. An input applies from the current instant; the outputs show it
 /// after the next `advance_time`, whose step may be 0.
+///
+/// Each island has its own frequency. One with no synchronous machine is dead: its voltages and
+/// frequencies are 0, and its inverters trip.
 ///
 /// `Real` is `double` for one grid, or a `simd::Vector` of floats with a grid in each lane.
 template <typename Real>
@@ -40,15 +44,28 @@ class BasicAcSystem {
   /// A fault through a reactance x has an `admittance_pu` of -j / x. 0 clears it.
   void set_fault_admittance(BusId bus, const Phasor& admittance_pu);
 
+  /// Replaces all faults. The negative-sequence and zero-sequence impedances of an unbalanced fault
+  /// both equal the subtransient impedance that the network has at its bus at this instant.
+  void set_short_circuits(std::span<const ShuntFault> faults);
+
+  /// Opens these indexes of `AcParameters::lines` and closes all others. A line closes at whatever
+  /// angle and slip its ends have.
+  void set_open_lines(std::span<const std::size_t> open_lines);
+
   void trip_unit(UnitId unit);
 
-  /// Connects an offline unit at 0 MW and 0 Mvar. It has no effect in a blackout.
+  /// Connects an offline unit at 0 MW and 0 Mvar. It has no effect in a dead island.
   void synchronize_unit(UnitId unit);
 
   Real get_load_scale() const { return load_scale_; }
   Real get_load_mw(BusId bus) const { return buses_[to_index(bus)].load_mw; }
   Real get_injection_mw(BusId bus) const { return buses_[to_index(bus)].injection_mw; }
   bool is_online(UnitId unit) const { return units_[to_index(unit)].has_value(); }
+
+  const Islands& get_islands() const { return network_->islands; }
+
+  /// `line` is an index of `AcParameters::lines`. An open line carries nothing.
+  BasicLineFlow<Real> compute_line_flow(std::size_t line) const;
 
   /// False once the last synchronous machine has tripped or the voltage has diverged. Voltages and
   /// frequencies are then 0, or undefined while another lane is energized.
@@ -58,7 +75,7 @@ class BasicAcSystem {
   /// 0j.
   Phasor get_voltage_pu(BusId bus) const {
     const BusState& state = buses_[to_index(bus)];
-    return state.voltage_pu * state.inverse_initial_voltage * frame_rotation_;
+    return state.voltage_pu * state.inverse_initial_voltage * islands_[state.island].frame_rotation;
   }
 
   /// Sets `voltages_pu` to `get_voltage_pu` of each bus.
@@ -86,6 +103,8 @@ class BasicAcSystem {
 
   /// The mean of the rotor speeds, weighted by the frequency divider.
   Real get_bus_frequency_hz(BusId bus) const { return to_hz(bus_speeds_pu_[to_index(bus)]); }
+
+  /// Over the machines of all islands.
   Real get_coi_frequency_hz() const { return to_hz(coi_speed_pu_); }
 
   /// Rotor speed, or the bus frequency for an inverter. It is nominal for an offline unit.
@@ -123,13 +142,29 @@ class BasicAcSystem {
     double nominal_hz;
     double nominal_rad_per_s;
     std::vector<Unit> units;  ///< Of the first lane. A unit that starts later has these values.
-    AcNetwork<Wide> network;
+    LaneLines lines;
     MotorModel<Real> motor;
     Real motor_mva_per_mw;
   };
 
+  /// The phasors of an island are relative to its centre of inertia.
+  struct IslandState {
+    bool has_machine = true;
+    Phasor frame_rotation{1};
+    Real kinetic_energy_mw_s = 0;
+    Real coi_speed_pu = 0;
+    Real coi_acceleration_pu_per_s = 0;
+    Real damping_speed_pu = 0;
+    Real damping_mw_per_pu = 0;
+
+    Real compute_mean_speed_pu(Real step_s) const {
+      return coi_speed_pu + 0.5 * step_s * coi_acceleration_pu_per_s;
+    }
+  };
+
   struct BusState {
-    Phasor voltage_pu;  ///< On the network's base, relative to the centre of inertia.
+    std::size_t island = 0;
+    Phasor voltage_pu;  ///< On the network's base.
     Phasor voltage_slope;
     Phasor predicted_voltage_pu;
     Phasor inverse_initial_voltage;
@@ -181,6 +216,8 @@ class BasicAcSystem {
     return unit.machine ? unit.machine->get_speed_pu() : bus_speeds_pu_[unit.bus];
   }
 
+  IslandState& get_island(const UnitState& unit) { return islands_[buses_[unit.bus].island]; }
+
   void set_input(Real& input, Real value) {
     has_new_inputs_ = has_new_inputs_ || input != value;
     input = value;
@@ -188,6 +225,9 @@ class BasicAcSystem {
 
   void connect_unit(std::size_t index, std::span<const UnitConnection> lanes);
   void update_commitment();
+  void deenergize_islands();
+  void detect_divergence();
+  Phasor compute_driving_point_impedance_pu(BusId bus) const;
   void update_bus_admittances();
   void advance_states(Real step_s);
   void update_sources();
@@ -198,6 +238,8 @@ class BasicAcSystem {
   void update_derivatives(Real slope_gain_per_s);
 
   std::shared_ptr<const Constants> constants_;
+  std::shared_ptr<const AcNetwork<Wide>> network_;
+  std::vector<IslandState> islands_;
   std::vector<BusState> buses_;
   std::vector<std::optional<UnitState>> units_;
   // Elimination subtracts nearly equal admittances, so only its results are rounded to `Real`.
@@ -209,9 +251,6 @@ class BasicAcSystem {
   Real load_scale_ = 1;
   Real kinetic_energy_mw_s_ = 0;
   Real coi_speed_pu_ = 0;
-  Real coi_acceleration_pu_per_s_ = 0;
-  Real damping_speed_pu_ = 0;
-  Phasor frame_rotation_{1};
   Mask is_energized_{};
   Mask has_new_inputs_{};
   bool has_new_topology_ = true;

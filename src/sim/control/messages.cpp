@@ -43,6 +43,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadStep, bus, mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoltageSag, bus, voltage_pu, phase_deg, duration_s, recovery_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ForcedOscillation, bus, amplitude_hz, period_s, duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SupplyInterruption, bus, decay_hz_per_s, duration_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShuntFault, bus, phases, resistance_pu, reactance_pu)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShortCircuit, fault, duration_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineSwitching, line, is_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BreakerStuck, feeders, is_stuck)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSwitching, feeder, is_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SensorFault, feeders, state, magnitude)
@@ -54,7 +57,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FrequencyRecord, time, coi_hz, min_hz, max_hz
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LossRecord, time, source, mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BreakerRecord, time, command_time, feeder, operation,
                                    operation_count, mw, mode, table_version)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantRecord, frequency, losses, breakers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IslandRecord, time, island, buses, is_energized, import_mw,
+                                   imbalance_mw)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IslandFrequencyRecord, island, frequency)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantRecord, frequency, losses, breakers, islands,
+                                   island_frequency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlantRows, record, command_latencies_ms)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)

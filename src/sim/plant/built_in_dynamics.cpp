@@ -8,9 +8,10 @@ double BuiltInDynamics::start_simulation(const Grid& grid, std::uint64_t seed, d
                                          const DynamicsInputs& inputs) {
   settings_.seed = seed;
   settings_.nominal_hz = nominal_hz;
-  system_ = std::make_unique<AcSystem>(draw_true_parameters(grid, settings_),
-                                       AcOperatingPoint{inputs.load_mw, inputs.injection_mw,
-                                                        inputs.setpoint_mw, settings_.open_lines});
+  system_ = std::make_unique<AcSystem>(
+      draw_true_parameters(grid, settings_),
+      AcOperatingPoint{inputs.load_mw, inputs.injection_mw, inputs.setpoint_mw, inputs.open_lines});
+  line_count_ = grid.lines.size();
   previous_voltages_pu_.assign(grid.buses.size(), 1);
   for (auto* values :
        {&outputs_.voltage_pu, &outputs_.angle_rad, &outputs_.frequency_hz, &outputs_.load_factor}) {
@@ -23,6 +24,7 @@ double BuiltInDynamics::start_simulation(const Grid& grid, std::uint64_t seed, d
 }
 
 void BuiltInDynamics::apply_inputs(const DynamicsInputs& inputs) {
+  system_->set_open_lines(inputs.open_lines);
   for (std::size_t bus = 0; bus < inputs.load_mw.size(); ++bus) {
     system_->set_load_mw(to_id<BusId>(bus), inputs.load_mw[bus]);
     system_->set_injection_mw(to_id<BusId>(bus), inputs.injection_mw[bus]);
@@ -36,6 +38,18 @@ void BuiltInDynamics::apply_inputs(const DynamicsInputs& inputs) {
       system_->trip_unit(unit);
     }
   }
+  if (inputs.short_circuits != short_circuits_) {
+    short_circuits_ = inputs.short_circuits;
+    system_->set_short_circuits(short_circuits_);
+  }
+}
+
+std::vector<LineFlow> BuiltInDynamics::compute_line_flows() const {
+  std::vector<LineFlow> flows;
+  for (std::size_t line = 0; line < line_count_; ++line) {
+    flows.push_back(system_->compute_line_flow(line));
+  }
+  return flows;
 }
 
 const DynamicsOutputs& BuiltInDynamics::step_until(double until_s, const DynamicsInputs& inputs) {
@@ -45,8 +59,10 @@ const DynamicsOutputs& BuiltInDynamics::step_until(double until_s, const Dynamic
     const auto bus = to_id<BusId>(index);
     const Complex voltage_pu = system_->get_voltage_pu(bus);
     outputs_.voltage_pu[index] = std::sqrt(std::norm(voltage_pu));
-    outputs_.angle_rad[index] +=
-        std::arg(voltage_pu * std::conj(std::exchange(previous_voltages_pu_[index], voltage_pu)));
+    if (outputs_.voltage_pu[index] > 0) {
+      outputs_.angle_rad[index] +=
+          std::arg(voltage_pu * std::conj(std::exchange(previous_voltages_pu_[index], voltage_pu)));
+    }
     outputs_.frequency_hz[index] = system_->get_bus_frequency_hz(bus);
     outputs_.load_factor[index] = system_->compute_load_factor(bus);
   }

@@ -13,6 +13,7 @@ class BuiltInDynamics : public Dynamics {
   double start_simulation(const Grid& grid, std::uint64_t seed, double nominal_hz,
                           const DynamicsInputs& inputs) override;
   const DynamicsOutputs& step_until(double until_s, const DynamicsInputs& inputs) override;
+  std::vector<LineFlow> compute_line_flows() const override;
 
  private:
   void apply_inputs(const DynamicsInputs& inputs);
@@ -20,7 +21,9 @@ class BuiltInDynamics : public Dynamics {
   PlantSettings settings_;
   std::unique_ptr<AcSystem> system_;
   double time_s_ = 0;
-  std::vector<Complex> previous_voltages_pu_;
+  std::size_t line_count_ = 0;
+  std::vector<ShuntFault> short_circuits_;
+  std::vector<Complex> previous_voltages_pu_;  ///< The last that were not 0.
   DynamicsOutputs outputs_;
 };
 

@@ -4,9 +4,9 @@
 
 namespace zomara {
 
-bool Dispatcher::has_online_machine() const {
+bool Dispatcher::has_online_machine(std::size_t island) const {
   for (std::size_t unit = 0; unit < setpoint_mw_.size(); ++unit) {
-    if (setpoint_mw_[unit] && grid_.units[unit].is_synchronous()) {
+    if (setpoint_mw_[unit] && get_island(unit) == island && grid_.units[unit].is_synchronous()) {
       return true;
     }
   }
@@ -30,16 +30,17 @@ void Dispatcher::advance_ramps(GridTime time) {
     const double increment_mw = ramp.take_increment_mw(time);
     std::optional<double>& setpoint_mw = setpoint_mw_[to_index(unit)];
     setpoint_mw = setpoint_mw.value_or(0) + increment_mw;
-    change_dispatch(-increment_mw);
+    change_dispatch(get_island(to_index(unit)), -increment_mw);
   }
   std::erase_if(ramps_, [](const auto& entry) { return entry.second.is_finished(); });
 }
 
-void Dispatcher::change_dispatch(double mw) {
-  const auto compute_weight_mw = [this, is_increase = mw > 0](std::size_t index) {
+void Dispatcher::change_dispatch(std::size_t island, double mw) {
+  const auto compute_weight_mw = [this, island, is_increase = mw > 0](std::size_t index) {
     const Unit& unit = grid_.units[index];
     const std::optional<double>& setpoint_mw = setpoint_mw_[index];
-    if (!setpoint_mw || unit.kind == UnitKind::inverter || ramps_.contains(to_id<UnitId>(index))) {
+    if (!setpoint_mw || get_island(index) != island || unit.kind == UnitKind::inverter ||
+        ramps_.contains(to_id<UnitId>(index))) {
       return 0.0;
     }
     // This floor lets fully loaded units back off once no other unit can.
@@ -69,17 +70,19 @@ void Dispatcher::change_dispatch(double mw) {
   }
 }
 
-void Dispatcher::apply_secondary_control(double frequency_hz, double nominal_hz, double load_mw) {
+void Dispatcher::apply_secondary_control(std::size_t island, double frequency_hz, double nominal_hz,
+                                         double load_mw) {
   constexpr double time_constant_s = 30;
   const double deviation_hz = frequency_hz - nominal_hz;
   double imbalance_mw = -load_mw * deviation_hz / nominal_hz;
   for (std::size_t unit = 0; unit < setpoint_mw_.size(); ++unit) {
-    if (const std::optional<double>& setpoint_mw = setpoint_mw_[unit]) {
+    if (const std::optional<double>& setpoint_mw = setpoint_mw_[unit];
+        setpoint_mw && get_island(unit) == island) {
       imbalance_mw += Governor(grid_.units[unit], nominal_hz)
                           .compute_droop_response_mw(*setpoint_mw, deviation_hz);
     }
   }
-  change_dispatch(imbalance_mw * to_seconds(sample_period) / time_constant_s);
+  change_dispatch(island, imbalance_mw * to_seconds(sample_period) / time_constant_s);
 }
 
 }  // namespace zomara

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "common/core/grid.hpp"
+#include "model/ac/network.hpp"
+#include "model/ac/shunt_fault.hpp"
 
 namespace zomara {
 
@@ -13,13 +15,15 @@ struct DynamicsInputs {
   std::vector<double> injection_mw;  ///< By bus: constant power at unity power factor.
   UnitOutputs
       setpoint_mw;  ///< A unit trips when its value goes, and synchronizes when it gets one.
+  std::vector<std::size_t> open_lines;  ///< Indexes of `Grid::lines`, ascending.
+  std::vector<ShuntFault> short_circuits;
 };
 
 struct DynamicsOutputs {
   // By bus.
-  std::vector<double> voltage_pu;  ///< 1 at the start.
-  std::vector<double> angle_rad;   ///< 0 at the start; unwrapped, against nominal frequency.
-  std::vector<double> frequency_hz;
+  std::vector<double> voltage_pu;    ///< 1 at the start.
+  std::vector<double> angle_rad;     ///< 0 at the start; unwrapped, against nominal frequency.
+  std::vector<double> frequency_hz;  ///< 0 in a dead island.
   // By unit. An offline unit has 0 MW and nominal frequency.
   std::vector<double> unit_mw;  ///< Mechanical power.
   std::vector<double> unit_hz;
@@ -45,6 +49,9 @@ class Dynamics {
   /// `inputs` apply from the end of the previous step, which is at most 5 ms before `until_s`. The
   /// result is valid until the next call.
   virtual const DynamicsOutputs& step_until(double until_s, const DynamicsInputs& inputs) = 0;
+
+  /// By index of `Grid::lines`, at the end of the last step. Empty if they are not known.
+  virtual std::vector<LineFlow> compute_line_flows() const { return {}; }
 };
 
 }  // namespace zomara

@@ -5,6 +5,7 @@
 
 #include "common/core/grid.hpp"
 #include "common/core/time.hpp"
+#include "model/ac/shunt_fault.hpp"
 
 namespace zomara {
 
@@ -43,6 +44,16 @@ struct VoltageSag {
   double duration_s = 0;
   /// Unless it is 0, part of the sag outlasts the fault and decays with this time constant.
   double recovery_s = 0;
+};
+
+struct ShortCircuit {
+  ShuntFault fault;
+  double duration_s = 0;
+};
+
+struct LineSwitching {
+  std::size_t line = 0;  ///< An index of `Grid::lines`.
+  bool is_open = true;
 };
 
 /// Measured frequency and voltage oscillate, most of all at `bus`.
@@ -95,11 +106,11 @@ struct SensorFault {
   double magnitude = 0;
 };
 
-using PlantEvent =
-    std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag, BreakerStuck,
-                 LocalSwitching, SensorFault, SupplyInterruption, ForcedOscillation>;
+using PlantEvent = std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag,
+                                BreakerStuck, LocalSwitching, SensorFault, SupplyInterruption,
+                                ForcedOscillation, ShortCircuit, LineSwitching>;
 
-/// Throws `InputError` if `event` names a unit, bus or feeder that `grid` lacks.
+/// Throws `InputError` if `event` names a unit, bus, line or feeder that `grid` lacks.
 void check_event_ids(const PlantEvent& event, const Grid& grid);
 
 }  // namespace zomara

@@ -47,12 +47,13 @@ void FeederLoads::start_ramp(GridTime time, const LoadRamp& ramp) {
   }
 }
 
-double FeederLoads::advance_sample(GridTime time) {
-  double connected_change_mw = 0;
+std::vector<double> FeederLoads::advance_sample(GridTime time, const Islands& islands) {
+  std::vector<double> connected_change_mw(islands.get_count());
   for (auto& [feeder, ramp] : ramps_) {
     const double increment_mw = ramp.take_increment_mw(time);
     mean_mw_[to_index(feeder)] += increment_mw;
-    connected_change_mw += get_breaker(feeder).is_open ? 0 : increment_mw;
+    connected_change_mw[islands.get_island(grid_[feeder].bus)] +=
+        get_breaker(feeder).is_open ? 0 : increment_mw;
   }
   std::erase_if(ramps_, [](const auto& entry) { return entry.second.is_finished(); });
 

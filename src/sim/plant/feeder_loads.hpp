@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/core/process_bus.hpp"
+#include "model/ac/islands.hpp"
 #include "sim/plant/events.hpp"
 #include "sim/plant/ramp.hpp"
 #include "sim/plant/true_parameters.hpp"
@@ -25,8 +26,8 @@ class FeederLoads {
   void start_ramp(GridTime time, const LoadRamp& ramp);
 
   /// Advances the ramps to `time` and the wander by one sample. Returns the MW by which the ramps
-  /// changed the connected load.
-  double advance_sample(GridTime time);
+  /// changed the connected load of each island.
+  std::vector<double> advance_sample(GridTime time, const Islands& islands);
 
   void set_breaker(FeederId feeder, BreakerState state);
 

@@ -6,6 +6,8 @@
 
 #include "sim/plant/built_in_dynamics.hpp"
 #include "sim/plant/dispatcher.hpp"
+#include "sim/plant/island_frequency.hpp"
+#include "sim/plant/network_state.hpp"
 #include "sim/plant/sensors.hpp"
 #include "sim/plant/telemetry_source.hpp"
 #include "sim/plant/unit_sensors.hpp"
@@ -56,13 +58,15 @@ class Plant::Implementation {
                                           : std::make_unique<BuiltInDynamics>(settings_)),
         state_(make_uniform_state(grid, 1, settings_.nominal_hz, settings_.output_mw)),
         loads_(grid, settings_),
-        dispatcher_(grid, settings_.get_unit_outputs()),
+        network_(grid, settings_),
+        dispatcher_(grid, network_.get_islands(), settings_.get_unit_outputs()),
         sensors_(grid, settings_, loads_, start_time),
         unit_sensors_(grid, settings_, sensors_.get_disturbances()),
         telemetry_source_(settings_, start_time),
         start_time_(start_time),
         time_(start_time),
         state_time_(start_time),
+        secondary_control_resume_times_(grid.buses.size(), GridTime::min()),
         is_stuck_(grid.feeders.size()),
         is_travelling_(grid.feeders.size()),
         last_in_band_times_(grid.units.size(), start_time) {
@@ -113,11 +117,16 @@ class Plant::Implementation {
       loads_.set_breaker(feeder, breakers[index]);
       open_mw += breakers[index].is_open ? loads_.get_demand_mw(feeder) : 0;
     }
-    dispatcher_.change_dispatch(-open_mw);
+    dispatcher_.change_dispatch(0, -open_mw);
+    inputs_.open_lines = network_.get_open_lines();
     inputs_.load_mw = loads_.compute_mean_bus_loads_mw();
     inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
     loads_.scale_demand(
         dynamics_->start_simulation(grid_, settings_.seed, settings_.nominal_hz, inputs_));
+    line_loss_ratio_ =
+        (sum_values(settings_.output_mw) - open_mw + sum_values(inputs_.injection_mw)) /
+            sum_values(loads_.compute_mean_bus_loads_mw()) -
+        1;
   }
 
   void integrate_until(GridTime end_time) {
@@ -126,32 +135,85 @@ class Plant::Implementation {
       // A short step after a loss shows the phasor filter the jump of the voltages.
       const Duration step = std::exchange(has_power_step_, false) ? min_step : max_step;
       state_time_ = std::min(round_up(time_, min_step), round_up(state_time_ + min_step, step));
-      if (dispatcher_.has_online_machine() && state_.coi_hz > 0) {
-        inputs_.load_mw = loads_.get_bus_loads_mw();
+      inputs_.load_mw = loads_.get_bus_loads_mw();
+      inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
+      update_network();
+      if (trip_dead_islands()) {
         inputs_.setpoint_mw = dispatcher_.get_setpoints_mw();
         state_ = dynamics_->step_until(to_seconds(state_time_ - start_time_), inputs_);
       } else {
-        apply_blackout();
+        state_ = make_uniform_state(grid_, 0, 0, std::vector<double>(grid_.units.size()));
       }
       record_measurements();
     }
   }
 
-  /// Inverters follow the grid, so they stop with the last machine.
-  void apply_blackout() {
-    for (std::size_t unit = 0; unit < grid_.units.size(); ++unit) {
-      apply_event(UnitTrip{to_id<UnitId>(unit)});
+  std::size_t get_island(BusId bus) const { return network_.get_islands().get_island(bus); }
+
+  void update_network() {
+    inputs_.open_lines = network_.get_open_lines();
+    inputs_.short_circuits = network_.get_faults();
+    for (IslandRecord& island :
+         network_.update_islands(inputs_, state_.unit_mw, line_loss_ratio_)) {
+      if (island.import_mw != 0) {
+        freeze_secondary_control(island.island);
+      }
+      record_.islands.push_back(std::move(island));
     }
-    state_ = make_uniform_state(grid_, 0, 0, std::vector<double>(grid_.units.size()));
+  }
+
+  /// Trips the units whose bus is dead. Inverters follow the grid, so they stop with the last
+  /// machine of their island. Returns whether any unit is still online.
+  bool trip_dead_islands() {
+    bool has_online_unit = false;
+    for (std::size_t index = 0; index < grid_.units.size(); ++index) {
+      const auto unit = to_id<UnitId>(index);
+      if (dispatcher_.is_online(unit) && !is_energized(grid_[unit].bus)) {
+        apply_event(UnitTrip{unit});
+      }
+      has_online_unit |= dispatcher_.is_online(unit);
+    }
+    return has_online_unit;
+  }
+
+  bool is_energized(BusId bus) const {
+    return state_.coi_hz > 0 && state_.frequency_hz[to_index(bus)] > 0 &&
+           dispatcher_.has_online_machine(get_island(bus));
+  }
+
+  void freeze_secondary_control(std::size_t island) {
+    for (std::size_t bus = 0; bus < grid_.buses.size(); ++bus) {
+      if (get_island(to_id<BusId>(bus)) == island) {
+        secondary_control_resume_times_[bus] = time_ + secondary_control_freeze;
+      }
+    }
   }
 
   void advance_dispatch() {
-    dispatcher_.change_dispatch(loads_.advance_sample(time_));
-    dispatcher_.advance_ramps(time_);
-    if (time_ >= secondary_control_resume_time_) {
-      dispatcher_.apply_secondary_control(state_.coi_hz, settings_.nominal_hz,
-                                          sum_values(loads_.get_bus_loads_mw()));
+    const Islands& islands = network_.get_islands();
+    const std::vector<double> changes_mw = loads_.advance_sample(time_, islands);
+    std::vector<double> loads_mw(islands.get_count());
+    std::vector<GridTime> resume_times(islands.get_count(), GridTime::min());
+    for (std::size_t bus = 0; bus < grid_.buses.size(); ++bus) {
+      const std::size_t island = get_island(to_id<BusId>(bus));
+      loads_mw[island] += loads_.get_bus_loads_mw()[bus];
+      resume_times[island] = std::max(resume_times[island], secondary_control_resume_times_[bus]);
     }
+    for (std::size_t island = 0; island < islands.get_count(); ++island) {
+      dispatcher_.change_dispatch(island, changes_mw[island]);
+    }
+    dispatcher_.advance_ramps(time_);
+    for (const auto& [island, frequency] : measure_islands(islands)) {
+      if (time_ >= resume_times[island]) {
+        dispatcher_.apply_secondary_control(island, frequency.coi_hz, settings_.nominal_hz,
+                                            loads_mw[island]);
+      }
+    }
+  }
+
+  std::vector<IslandFrequencyRecord> measure_islands(const Islands& islands) const {
+    return measure_island_frequencies(time_, grid_, islands, dispatcher_.get_setpoints_mw(),
+                                      state_);
   }
 
   void apply_unit_protection() {
@@ -173,20 +235,13 @@ class Plant::Implementation {
   void take_samples() {
     sensors_.take_samples(time_, state_);
     unit_sensors_.take_samples(time_);
-    telemetry_ =
-        telemetry_source_.scan_units(time_, dispatcher_.get_setpoints_mw(), state_.unit_mw);
-    const auto [min_hz, max_hz] = std::ranges::minmax(state_.frequency_hz);
-    FrequencyRecord row{time_, state_.coi_hz, min_hz, max_hz};
-    for (std::size_t index = 0; index < grid_.units.size(); ++index) {
-      if (dispatcher_.is_online(to_id<UnitId>(index))) {
-        const Unit& unit = grid_.units[index];
-        const double capacity_mw =
-            unit.kind == UnitKind::inverter ? state_.unit_mw[index] : unit.max_mw;
-        row.capacity_mw += capacity_mw;
-        row.headroom_mw += capacity_mw - state_.unit_mw[index];
-      }
+    telemetry_ = telemetry_source_.scan_units(time_, dispatcher_.get_setpoints_mw(), state_.unit_mw,
+                                              network_.get_tripped_lines());
+    record_.frequency.push_back(measure_islands(Islands(grid_.buses.size())).front().frequency);
+    if (network_.get_islands().get_count() > 1) {
+      std::ranges::copy(measure_islands(network_.get_islands()),
+                        std::back_inserter(record_.island_frequency));
     }
-    record_.frequency.push_back(row);
   }
 
   void receive_command(GridTime arrival_time, const BreakerCommand& command) {
@@ -219,32 +274,32 @@ class Plant::Implementation {
     if (is_opening) {
       sensors_.record_opening(command.feeder, is_commanded);
     } else {
-      dispatcher_.change_dispatch(mw);
+      dispatcher_.change_dispatch(get_island(grid_[command.feeder].bus), mw);
     }
     record_.breakers.push_back({time_, command_time, command.feeder, command.operation,
                                 operation_count, mw, command.mode, command.table_version});
   }
 
-  void record_loss(const std::string& source, double mw) {
+  void record_loss(const std::string& source, BusId bus, double mw) {
     record_.losses.push_back({time_, source, mw});
     has_power_step_ = true;
-    secondary_control_resume_time_ = time_ + secondary_control_freeze;
+    freeze_secondary_control(get_island(bus));
   }
 
   void apply_event(const UnitTrip& trip) {
     if (dispatcher_.is_online(trip.unit)) {
-      record_loss(grid_[trip.unit].name, state_.unit_mw[to_index(trip.unit)]);
+      record_loss(grid_[trip.unit].name, grid_[trip.unit].bus, state_.unit_mw[to_index(trip.unit)]);
       dispatcher_.trip_unit(trip.unit);
     }
   }
 
   void apply_event(const GenerationLoss& loss) {
-    record_loss(grid_[loss.bus].name, loss.mw);
+    record_loss(grid_[loss.bus].name, loss.bus, loss.mw);
     inputs_.injection_mw[to_index(loss.bus)] -= loss.mw;
   }
 
   void apply_event(const UnitStart& start) {
-    if (!dispatcher_.is_online(start.unit) && dispatcher_.has_online_machine()) {
+    if (!dispatcher_.is_online(start.unit) && is_energized(grid_[start.unit].bus)) {
       dispatcher_.start_unit(time_, start);
     }
   }
@@ -253,6 +308,20 @@ class Plant::Implementation {
 
   void apply_event(const LoadStep& step) {
     inputs_.injection_mw[to_index(step.bus)] -= step.mw;
+    has_power_step_ = true;
+  }
+
+  void apply_event(const ShortCircuit& event) {
+    network_.start_fault(event.fault, *dynamics_);
+    has_power_step_ = true;
+    actions_.emplace(time_ + from_seconds(event.duration_s), [this, fault = event.fault] {
+      network_.clear_fault(fault);
+      has_power_step_ = true;
+    });
+  }
+
+  void apply_event(const LineSwitching& switching) {
+    network_.switch_line(time_, switching, *dynamics_);
     has_power_step_ = true;
   }
 
@@ -300,6 +369,7 @@ class Plant::Implementation {
   DynamicsInputs inputs_;
   DynamicsOutputs state_;
   FeederLoads loads_;
+  NetworkState network_;
   Dispatcher dispatcher_;
   Sensors sensors_;
   UnitSensors unit_sensors_;
@@ -308,7 +378,8 @@ class Plant::Implementation {
   GridTime time_;
   GridTime state_time_;  ///< `time_`, rounded up to a multiple of `min_step`.
   bool has_power_step_ = false;
-  GridTime secondary_control_resume_time_ = GridTime::min();
+  double line_loss_ratio_ = 0;                            ///< To the load, at the start.
+  std::vector<GridTime> secondary_control_resume_times_;  ///< By bus.
   std::multimap<GridTime, std::function<void()>> actions_;
   std::vector<Duration> breaker_times_;
   std::vector<bool> is_stuck_;

@@ -7,6 +7,7 @@
 
 namespace zomara {
 
+/// `min_hz` and `max_hz` are over the energized buses, and 0 if there is none.
 struct FrequencyRecord {
   GridTime time;
   double coi_hz = 0;
@@ -14,6 +15,27 @@ struct FrequencyRecord {
   double max_hz = 0;
   double capacity_mw = 0;  ///< The online units' `max_mw`; for solar and wind, their output.
   double headroom_mw = 0;  ///< `capacity_mw` less the units' mechanical power.
+};
+
+/// One island after a change of the islands. Each change has a record for every island, and before
+/// the first the grid is one island.
+struct IslandRecord {
+  GridTime time;
+  std::size_t island = 0;  ///< Islands are numbered in the order of their first buses.
+  std::vector<BusId> buses;
+  bool is_energized = false;  ///< It has a synchronous machine.
+  /// Over the lines to the buses that it has just split from, before they opened and before any
+  /// short circuit that was on then. Negative for an export.
+  double import_mw = 0;
+  /// Connected demand and line losses, less mechanical power and other sources. In a steady state
+  /// it equals `import_mw`. It leaves out power swings, and includes earlier losses and openings.
+  double imbalance_mw = 0;
+};
+
+/// One for each island and sample, while there are several islands.
+struct IslandFrequencyRecord {
+  std::size_t island = 0;
+  FrequencyRecord frequency;
 };
 
 struct LossRecord {
@@ -38,6 +60,8 @@ struct PlantRecord {
   std::vector<FrequencyRecord> frequency;
   std::vector<LossRecord> losses;
   std::vector<BreakerRecord> breakers;
+  std::vector<IslandRecord> islands;
+  std::vector<IslandFrequencyRecord> island_frequency;
 };
 
 }  // namespace zomara

@@ -14,6 +14,7 @@ struct PlantSettings {
   /// By bus, or empty: the sources of later `GenerationLoss` events. A loss beyond them acts as
   /// added load, like the loss of generation behind the meters.
   std::vector<double> source_mw;
+  bool has_network_events = false;  ///< Short circuits or line events will be scheduled.
   double nominal_hz = 50;
   double model_error = 1;
   double frequency_noise_hz = 0.001;

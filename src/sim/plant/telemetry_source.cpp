@@ -9,13 +9,14 @@ TelemetrySource::TelemetrySource(const PlantSettings& settings, GridTime start_t
       delay_(from_seconds(settings.telemetry_delay_s)),
       next_scan_time_(start_time + sample_period - delay_) {}
 
-std::optional<wire::UnitTelemetry> TelemetrySource::scan_units(GridTime time,
-                                                               const UnitOutputs& setpoint_mw,
-                                                               const std::vector<double>& unit_mw) {
+std::optional<wire::UnitTelemetry> TelemetrySource::scan_units(
+    GridTime time, const UnitOutputs& setpoint_mw, const std::vector<double>& unit_mw,
+    const std::vector<std::size_t>& open_lines) {
   constexpr double noise_ratio = 0.005;
   for (; next_scan_time_ <= time; next_scan_time_ += period_) {
     wire::UnitTelemetry& scan = scans_.emplace_back();
     scan.set_measured_ns(to_nanoseconds(next_scan_time_));
+    scan.mutable_open_lines()->Assign(open_lines.begin(), open_lines.end());
     for (std::size_t unit = 0; unit < unit_mw.size(); ++unit) {
       const double measured_mw = unit_mw[unit] * (1 + noise_ratio * random_.draw_normal());
       scan.add_is_online(setpoint_mw[unit].has_value());

@@ -55,9 +55,19 @@ std::optional<ReportedReason> get_reason(const CsvRow& row) {
       row.get_number("preceding_mw"), row.get_number("unavailable_mw")};
 }
 
+FrequencyRow get_frequency(const CsvRow& row) {
+  return {row.get_number("time_s"),
+          row.get_number("coi_hz"),
+          row.get_number("min_hz"),
+          row.get_number("max_hz"),
+          get_optional_number(row, "capacity_mw").value_or(0),
+          get_optional_number(row, "headroom_mw").value_or(0)};
+}
+
 class RecordReader {
  public:
-  RecordReader(const std::filesystem::path& directory, const Grid& grid) : directory_(directory) {
+  RecordReader(const std::filesystem::path& directory, const Grid& grid)
+      : directory_(directory), grid_(grid) {
     for (std::size_t index = 0; index < grid.feeders.size(); ++index) {
       feeder_ids_.emplace(grid.feeders[index].name, to_id<FeederId>(index));
     }
@@ -66,6 +76,7 @@ class RecordReader {
   RunRecord read_files() && {
     read_feeders();
     read_plant_files();
+    read_islands();
     read_faults();
     read_tables();
     read_log();
@@ -112,10 +123,7 @@ class RecordReader {
 
   void read_plant_files() {
     for (const CsvRow& row : read_rows("frequency.csv", {"capacity_mw", "headroom_mw"})) {
-      record_.frequency.push_back({row.get_number("time_s"), row.get_number("coi_hz"),
-                                   row.get_number("min_hz"), row.get_number("max_hz"),
-                                   get_optional_number(row, "capacity_mw").value_or(0),
-                                   get_optional_number(row, "headroom_mw").value_or(0)});
+      record_.frequency.push_back(get_frequency(row));
     }
     for (const CsvRow& row : read_rows("losses.csv")) {
       record_.losses.push_back(
@@ -136,6 +144,36 @@ class RecordReader {
     std::ranges::stable_sort(record_.frequency, {}, &FrequencyRow::time_s);
     std::ranges::stable_sort(record_.losses, {}, &LossRow::time_s);
     std::ranges::stable_sort(record_.breakers, {}, &BreakerRow::time_s);
+  }
+
+  void read_islands() {
+    // The records of earlier releases lack these files.
+    if (!exists(directory_ / "islands.csv")) {
+      return;
+    }
+    std::map<std::pair<double, std::size_t>, IslandRow> islands;
+    for (const CsvRow& row : read_rows("islands.csv")) {
+      const IslandRow values{row.get_number("time_s"),
+                             get_count(row, "island"),
+                             {},
+                             row.get_boolean("is_energized"),
+                             row.get_number("import_mw"),
+                             row.get_number("imbalance_mw")};
+      const auto bus = find_by_name<BusId>(grid_.buses, row.get_text("substation"));
+      if (!bus) {
+        row.throw_error(fmt::format("unknown substation \"{}\"", row.get_text("substation")));
+      }
+      islands.try_emplace({values.time_s, values.island}, values)
+          .first->second.buses.push_back(*bus);
+    }
+    for (auto& [key, island] : islands) {
+      record_.islands.push_back(std::move(island));
+    }
+    for (const CsvRow& row : read_rows("island_frequency.csv")) {
+      record_.island_frequency.push_back({get_count(row, "island"), get_frequency(row)});
+    }
+    std::ranges::stable_sort(record_.island_frequency, {},
+                             [](const IslandFrequencyRow& row) { return row.frequency.time_s; });
   }
 
   void read_faults() {
@@ -226,6 +264,7 @@ class RecordReader {
   }
 
   const std::filesystem::path& directory_;
+  const Grid& grid_;
   std::unordered_map<std::string, FeederId> feeder_ids_;
   RunRecord record_;
 };

@@ -40,6 +40,22 @@ void append_frequency(std::string& text, const RunRecord& record, const Grid& /*
   }
 }
 
+void append_islands(std::string& text, const RunRecord& record, const Grid& grid) {
+  for (const IslandRow& row : record.islands) {
+    for (const BusId bus : row.buses) {
+      append_row(text, row.time_s, row.island, quote_cell(grid[bus].name), row.is_energized,
+                 row.import_mw, row.imbalance_mw);
+    }
+  }
+}
+
+void append_island_frequency(std::string& text, const RunRecord& record, const Grid& /*grid*/) {
+  for (const auto& [island, row] : record.island_frequency) {
+    append_row(text, row.time_s, island, row.coi_hz, row.min_hz, row.max_hz, row.capacity_mw,
+               row.headroom_mw);
+  }
+}
+
 void append_losses(std::string& text, const RunRecord& record, const Grid& /*grid*/) {
   for (const LossRow& row : record.losses) {
     append_row(text, row.time_s, quote_cell(row.source), row.mw);
@@ -158,12 +174,16 @@ struct RecordFile {
   void (*append_rows)(std::string& text, const RunRecord& record, const Grid& grid);
 };
 
-constexpr std::array<RecordFile, 10> record_files = {{
+constexpr std::array<RecordFile, 12> record_files = {{
     {"frequency.csv", "time_s,coi_hz,min_hz,max_hz,capacity_mw,headroom_mw\n", append_frequency},
     {"losses.csv", "time_s,source,mw\n", append_losses},
     {"breakers.csv",
      "time_s,command_time_s,feeder,operation,operation_count,mw,mode,table_version\n",
      append_breakers},
+    {"islands.csv", "time_s,island,substation,is_energized,import_mw,imbalance_mw\n",
+     append_islands},
+    {"island_frequency.csv", "time_s,island,coi_hz,min_hz,max_hz,capacity_mw,headroom_mw\n",
+     append_island_frequency},
     {"faults.csv", "start_s,end_s,node,type,direction\n", append_faults},
     {"sensor_faults.csv", "start_s,end_s,feeder\n", append_sensor_faults},
     {"feeders.csv", "feeder,substation,sheddable,fallback_hz,fallback_delay_s,initial_rank\n",

@@ -22,6 +22,21 @@ struct FrequencyRow {
   double headroom_mw = 0;  ///< `capacity_mw` less the online units' mechanical power.
 };
 
+/// See `IslandRecord`. Each change of the islands has a row for every island.
+struct IslandRow {
+  double time_s = 0;
+  std::size_t island = 0;
+  std::vector<BusId> buses;
+  bool is_energized = false;
+  double import_mw = 0;
+  double imbalance_mw = 0;
+};
+
+struct IslandFrequencyRow {
+  std::size_t island = 0;  ///< As numbered by the last change before `frequency.time_s`.
+  FrequencyRow frequency;  ///< 0 Hz in a dead island.
+};
+
 struct LossRow {
   double time_s = 0;
   std::string source;
@@ -132,6 +147,8 @@ struct RunRecord {
   std::vector<LogRow> log;
   std::vector<ViewRow> views;
   std::vector<CommandRow> commands;
+  std::vector<IslandRow> islands;  ///< In time order. Before the first, the grid is one island.
+  std::vector<IslandFrequencyRow> island_frequency;  ///< Every 20 ms while there are several.
   double plant_start_s = 0;  ///< Before time 0. Only a study sets it, and no file holds it.
 };
 

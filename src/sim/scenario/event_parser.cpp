@@ -24,6 +24,8 @@ class EventReader {
     event_.substation = read_name<BusId>("substation", scenario_.grid->buses);
   }
 
+  void visit_line() { event_.line = read_name<std::size_t>("line", scenario_.grid->lines); }
+
   void visit_relays() {
     const std::string text = table_.get_string("relays");
     try {
@@ -181,6 +183,8 @@ void parse_events(const TomlTable& root, Scenario& scenario) {
     if (event.type == EventType::generation_loss) {
       scenario.plant.source_mw[to_index(event.substation)] += event.mw;
     }
+    scenario.plant.has_network_events |=
+        event.is_line_event() || event.type == EventType::short_circuit;
   }
 }
 

@@ -34,6 +34,15 @@ void append_plant_events(const ScenarioEvent& event, const std::vector<FeederId>
       schedule.push_back({start, SupplyInterruption{event.substation, event.decay_hz_per_s,
                                                     to_seconds(end - start)}});
       break;
+    case EventType::short_circuit:
+      schedule.push_back({start, ShortCircuit{{event.substation, event.phases, event.resistance_pu,
+                                               event.reactance_pu},
+                                              to_seconds(end - start)}});
+      break;
+    case EventType::line_trip:
+    case EventType::line_close:
+      schedule.push_back({start, LineSwitching{event.line, event.type == EventType::line_trip}});
+      break;
     case EventType::breaker_stuck:
       schedule.push_back({start, BreakerStuck{feeders, true}});
       schedule.push_back({end, BreakerStuck{feeders, false}});

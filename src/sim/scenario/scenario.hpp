@@ -31,6 +31,9 @@ enum class EventType : std::uint8_t {
   voltage_sag,
   supply_interruption,
   forced_oscillation,
+  short_circuit,
+  line_trip,
+  line_close,
   crash,
   pause,
   isolate,
@@ -56,11 +59,14 @@ struct ScenarioEvent {
   std::vector<NodeSelector> nodes;
   UnitId unit{};
   BusId substation{};
+  std::size_t line = 0;
   double mw = 0;
   double factor = 1;
   double voltage_pu = 1;
   double phase_deg = 0;
   double recovery_s = 0;
+  double resistance_pu = 0;
+  double reactance_pu = 0;
   double decay_hz_per_s = 0;
   double amplitude_hz = 0;
   double period_s = 0;
@@ -70,6 +76,7 @@ struct ScenarioEvent {
   double jitter_ms = 0;
   double continuity_price = 0;
   double magnitude = 0;
+  FaultPhases phases = FaultPhases::three_phase;
   RestartDisk disk = RestartDisk::keep;
   IsolationDirection direction = IsolationDirection::both;
   SensorState state = SensorState::healthy;
@@ -77,6 +84,10 @@ struct ScenarioEvent {
 
   bool is_loss() const {
     return type == EventType::unit_trip || type == EventType::generation_loss;
+  }
+
+  bool is_line_event() const {
+    return type == EventType::line_trip || type == EventType::line_close;
   }
 
   /// True for the faults that count against the fault budget.

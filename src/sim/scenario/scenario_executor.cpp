@@ -62,11 +62,25 @@ Duration get_observation_delay(const Scenario& scenario) {
 }  // namespace
 
 void append_plant_rows(const PlantRecord& plant, GridTime time_zero, RunRecord& record) {
+  const auto to_row = [&](const FrequencyRecord& row) {
+    return FrequencyRow{to_seconds(row.time - time_zero),
+                        row.coi_hz,
+                        row.min_hz,
+                        row.max_hz,
+                        row.capacity_mw,
+                        row.headroom_mw};
+  };
   for (const FrequencyRecord& row : plant.frequency) {
     if (row.time >= time_zero) {
-      record.frequency.push_back({to_seconds(row.time - time_zero), row.coi_hz, row.min_hz,
-                                  row.max_hz, row.capacity_mw, row.headroom_mw});
+      record.frequency.push_back(to_row(row));
     }
+  }
+  for (const IslandRecord& row : plant.islands) {
+    record.islands.push_back({to_seconds(row.time - time_zero), row.island, row.buses,
+                              row.is_energized, row.import_mw, row.imbalance_mw});
+  }
+  for (const IslandFrequencyRecord& row : plant.island_frequency) {
+    record.island_frequency.push_back({row.island, to_row(row.frequency)});
   }
   for (const LossRecord& row : plant.losses) {
     record.losses.push_back({to_seconds(row.time - time_zero), row.source, row.mw});

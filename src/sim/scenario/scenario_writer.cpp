@@ -27,6 +27,8 @@ class EventWriter {
 
   void visit_substation() { append_string(text_, "substation", grid_[event_.substation].name); }
 
+  void visit_line() { append_string(text_, "line", grid_.lines[event_.line].name); }
+
   void visit_relays() { append_string(text_, "relays", event_.relays.text); }
 
   void visit_relays_or_nodes() {

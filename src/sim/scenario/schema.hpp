@@ -11,7 +11,7 @@
 namespace zomara {
 
 // Each array is indexed by its enum.
-inline constexpr std::array<std::string_view, 19> event_type_names = {"unit_trip",
+inline constexpr std::array<std::string_view, 22> event_type_names = {"unit_trip",
                                                                       "generation_loss",
                                                                       "unit_start",
                                                                       "load_ramp",
@@ -19,6 +19,9 @@ inline constexpr std::array<std::string_view, 19> event_type_names = {"unit_trip
                                                                       "voltage_sag",
                                                                       "supply_interruption",
                                                                       "forced_oscillation",
+                                                                      "short_circuit",
+                                                                      "line_trip",
+                                                                      "line_close",
                                                                       "crash",
                                                                       "pause",
                                                                       "isolate",
@@ -107,6 +110,17 @@ void visit_event_keys(Event& event, Visitor& visitor) {
       visitor.visit_substation();
       visitor.visit_optional_number("decay_hz_per_s", event.decay_hz_per_s, NumberRange{0, 1000});
       visitor.visit_fault_duration();
+      break;
+    case EventType::short_circuit:
+      visitor.visit_substation();
+      visitor.visit_choice("phases", event.phases, fault_phases_names);
+      visitor.visit_optional_number("resistance_pu", event.resistance_pu, NumberRange{0, 1000});
+      visitor.visit_optional_number("reactance_pu", event.reactance_pu, NumberRange{0, 1000});
+      visitor.visit_fault_duration();
+      break;
+    case EventType::line_trip:
+    case EventType::line_close:
+      visitor.visit_line();
       break;
     case EventType::crash:
       visitor.visit_relays_or_nodes();

@@ -1,5 +1,7 @@
 #include "sim/simulator/external_dynamics.hpp"
 
+#include <map>
+
 #include <boost/algorithm/string/split.hpp>
 #include <nlohmann/json.hpp>
 
@@ -35,6 +37,13 @@ Json encode_line(const Line& line) {
   set_if_known(object, "resistance_pu", line.resistance_pu);
   set_if_known(object, "charging_pu", line.charging_pu);
   return object;
+}
+
+Json encode_fault(const ShuntFault& fault) {
+  return {{"bus", to_index(fault.bus)},
+          {"phases", fault_phases_names.at(to_index(fault.phases))},
+          {"resistance_pu", fault.resistance_pu},
+          {"reactance_pu", fault.reactance_pu}};
 }
 
 Json encode_unit(const Grid& grid, const Unit& unit, const std::optional<double>& output_mw) {
@@ -74,20 +83,21 @@ std::vector<double> decode_array(Json& reply, const char* key, std::size_t count
 
 class ExternalDynamics : public Dynamics {
  public:
-  ExternalDynamics(std::filesystem::path program, Duration reply_timeout,
-                   std::vector<std::size_t> open_lines)
+  ExternalDynamics(std::filesystem::path program, Duration reply_timeout, bool has_network_events)
       : program_(std::move(program)),
         reply_timeout_(reply_timeout),
-        open_lines_(std::move(open_lines)) {}
+        has_network_events_(has_network_events) {}
 
   double start_simulation(const Grid& grid, std::uint64_t seed, double nominal_hz,
                           const DynamicsInputs& inputs) override {
+    grid_ = &grid;
     seed_ = seed;
     Json request = {
         {"type", "start"}, {"seed", seed}, {"nominal_hz", nominal_hz}, {"lines", Json::array()}};
     std::ranges::transform(grid.buses, std::back_inserter(request["buses"]), encode_bus);
     for (std::size_t index = 0; index < grid.lines.size(); ++index) {
-      if (std::ranges::count(open_lines_, index) == 0) {
+      if (std::ranges::count(inputs.open_lines, index) == 0) {
+        line_indexes_[index] = request["lines"].size();
         request["lines"].push_back(encode_line(grid.lines[index]));
       }
     }
@@ -96,7 +106,10 @@ class ExternalDynamics : public Dynamics {
     }
     try {
       process_.emplace(program_, reply_timeout_);
-      return decode_number(send_request(request, inputs)["load_scale"], "load_scale", {0.01, 100});
+      Json reply = send_request(request, inputs);
+      supports_network_events_ = reply["supports_network_events"] == true;
+      check_network_support(has_network_events_);
+      return decode_number(reply["load_scale"], "load_scale", {0.01, 100});
     } catch (const InputError& error) {
       throw SimulatorError(program_, fmt::format("{} (seed {}, start)", error.what(), seed_));
     }
@@ -111,6 +124,7 @@ class ExternalDynamics : public Dynamics {
       request["setpoint_mw"].push_back(to_json(setpoint_mw));
     }
     try {
+      add_network_events(request, inputs);
       Json reply = send_request(request, inputs);
       outputs_ = {.voltage_pu = decode_array(reply, "voltage_pu", bus_count, {0, 100}),
                   .angle_rad = decode_array(reply, "angle_rad", bus_count),
@@ -129,6 +143,38 @@ class ExternalDynamics : public Dynamics {
   }
 
  private:
+  void check_network_support(bool has_network_events) const {
+    if (has_network_events && !supports_network_events_) {
+      throw InputError(
+          "the scenario has a short_circuit, line_trip or line_close, but the start reply lacks "
+          "\"supports_network_events\": true");
+    }
+  }
+
+  void add_network_events(Json& request, const DynamicsInputs& inputs) const {
+    Json open_lines = Json::array();
+    for (std::size_t line = 0; line < grid_->lines.size(); ++line) {
+      const auto entry = line_indexes_.find(line);
+      const bool is_open = std::ranges::binary_search(inputs.open_lines, line);
+      if (entry == line_indexes_.end() && !is_open) {
+        throw InputError(
+            "line {} cannot close, because a simulator is not told of the lines in [plant] "
+            "open_lines",
+            grid_->lines[line].name);
+      }
+      if (entry != line_indexes_.end() && is_open) {
+        open_lines.push_back(entry->second);
+      }
+    }
+    check_network_support(!open_lines.empty() || !inputs.short_circuits.empty());
+    if (supports_network_events_) {
+      request["open_lines"] = std::move(open_lines);
+      request["short_circuits"] = Json::array();
+      std::ranges::transform(inputs.short_circuits, std::back_inserter(request["short_circuits"]),
+                             encode_fault);
+    }
+  }
+
   Json send_request(Json& request, const DynamicsInputs& inputs) {
     request["load_mw"] = inputs.load_mw;
     request["injection_mw"] = inputs.injection_mw;
@@ -146,7 +192,10 @@ class ExternalDynamics : public Dynamics {
 
   std::filesystem::path program_;
   Duration reply_timeout_;
-  std::vector<std::size_t> open_lines_;
+  bool has_network_events_;
+  bool supports_network_events_ = false;
+  const Grid* grid_ = nullptr;
+  std::map<std::size_t, std::size_t> line_indexes_;  ///< From `Grid::lines` to the start request.
   std::uint64_t seed_ = 0;
   std::optional<SimulatorProcess> process_;
   DynamicsOutputs outputs_;
@@ -171,8 +220,8 @@ std::filesystem::path find_simulator(const std::string& name) {
 void use_simulator(PlantSettings& settings, const std::filesystem::path& program,
                    Duration reply_timeout) {
   if (!program.empty()) {
-    settings.make_dynamics = [program, reply_timeout, open_lines = settings.open_lines] {
-      return std::make_unique<ExternalDynamics>(program, reply_timeout, open_lines);
+    settings.make_dynamics = [program, reply_timeout, has_events = settings.has_network_events] {
+      return std::make_unique<ExternalDynamics>(program, reply_timeout, has_events);
     };
   }
 }
