@@ -4,7 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "devices/breakers/breaker_tracker.hpp"
+#include "common/core/ids.hpp"
+#include "devices/breakers/counter_record.hpp"
 
 namespace zomara {
 

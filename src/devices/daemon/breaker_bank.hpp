@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/protocol/devices.pb.h"
+#include "devices/breakers/breaker_tracker.hpp"
 #include "devices/breakers/counter_file.hpp"
 #include "devices/points/device_fault.hpp"
 

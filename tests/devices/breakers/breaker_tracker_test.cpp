@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "devices/breakers/breaker_tracker.hpp"
 #include "devices/breakers/contact_debouncer.hpp"
 #include "devices/breakers/counter_file.hpp"
 #include "devices/breakers/trip_queue_monitor.hpp"

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "devices/breakers/counter_follower.hpp"
+#include "devices/breakers/opening_verdict.hpp"
+
+// The rules that decide whether an open breaker is known to be open because of a relay's trip.
+
+namespace zomara {
+
+struct OpeningAttribution {
+  OpeningVerdict::OpeningRead event;
+  GridTime time;  ///< Of the earliest evidence of the opening.
+  /// The samples had a gap at the trip's write, so the load may have stopped before it.
+  bool may_precede_trip = false;
+};
+
+/// Describes an opening that the poll of `read_time` was the first to show.
+OpeningAttribution attribute_opening(GridTime read_time, const BreakerEvidence& evidence);
+
+/// Whether the breaker, which `poll` shows open, may have closed and opened again since it was last
+/// observed. `evidence` has the position of `poll`, and the previous poll as its newest.
+bool may_have_reopened(const Poll& poll, const BreakerEvidence& evidence,
+                       const CounterFollower& counter);
+
+}  // namespace zomara
