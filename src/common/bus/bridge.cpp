@@ -20,6 +20,7 @@ constexpr Duration command_batching_delay = 200us;
 
 BusBridge::BusBridge(const NodeConfig& config)
     : layout_(map_bus_layout(config.runtime_directory)),
+      unit_bus_(config.runtime_directory),
       lane_(BusNodes(config).get_lane(config.self)),
       clock_(config.runtime_directory),
       clock_filter_(generate_boot_id()),
@@ -87,8 +88,15 @@ void BusBridge::receive_frames() {
 }
 
 bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
+  if (sender != plant_node) {
+    return false;
+  }
+  if (const std::optional<UnitFrame> frame = parse_unit_frame(payload)) {
+    unit_bus_.publish_frame(*frame, lane_);
+    return true;
+  }
   const std::optional<FramePart> part = parse_frame_part(payload);
-  if (sender != plant_node || !part) {
+  if (!part) {
     return false;
   }
   const GridTime time = to_grid_time(part->header.sample_ns);

@@ -7,6 +7,7 @@
 #include "common/bus/clock.hpp"
 #include "common/bus/clock_filter.hpp"
 #include "common/bus/frame.hpp"
+#include "common/bus/unit_bus.hpp"
 #include "common/transport/secure_channel.hpp"
 
 namespace zomara {
@@ -32,6 +33,7 @@ class BusBridge {
   void send_commands(const std::vector<PackedCommand>& commands);
 
   std::shared_ptr<BusLayout> layout_;
+  UnitBus unit_bus_;
   std::size_t lane_;
   HostClock clock_;
   ClockFilter clock_filter_;

@@ -16,6 +16,7 @@ class BusPublisher::Implementation {
  public:
   Implementation(const NodeConfig& config, const Grid& grid, GridTime minimum_time)
       : layout_(map_bus_layout(config.runtime_directory)),
+        unit_bus_(config.runtime_directory),
         clock_(config.runtime_directory),
         readings_(grid.feeders.size()) {
     for (const Feeder& feeder : grid.feeders) {
@@ -68,6 +69,17 @@ class BusPublisher::Implementation {
       }
     }
     layout_->announce_sample(time);
+  }
+
+  void publish_unit_samples(GridTime time, std::span<const UnitSample> samples) {
+    UnitFrame frame{time};
+    for (const UnitSample& sample : samples) {
+      frame.entries.push_back({to_id<UnitId>(frame.entries.size()), sample});
+    }
+    unit_bus_.publish_frame(frame);
+    if (remote_hosts_) {
+      remote_hosts_->send_unit_frames(time, samples);
+    }
   }
 
   std::vector<ReceivedCommand> take_commands() {
@@ -139,6 +151,7 @@ class BusPublisher::Implementation {
   }
 
   std::shared_ptr<BusLayout> layout_;
+  UnitBus unit_bus_;
   HostClock clock_;
   std::vector<std::uint32_t> breaker_indexes_;  ///< By feeder.
   std::vector<Reading> readings_;               ///< By feeder.
@@ -170,6 +183,10 @@ void BusPublisher::sleep_until(GridTime time) const {
 void BusPublisher::publish_samples(std::span<const Sample> samples,
                                    std::span<const BreakerState> saved_breakers) {
   implementation_->publish_samples(samples, saved_breakers);
+}
+
+void BusPublisher::publish_unit_samples(GridTime time, std::span<const UnitSample> samples) {
+  implementation_->publish_unit_samples(time, samples);
 }
 
 std::vector<ReceivedCommand> BusPublisher::take_commands() {

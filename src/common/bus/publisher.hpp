@@ -7,6 +7,7 @@
 #include "common/config/node_config.hpp"
 #include "common/core/grid.hpp"
 #include "common/core/process_bus.hpp"
+#include "common/core/unit_sample.hpp"
 #include "common/transport/counters.hpp"
 
 namespace zomara {
@@ -47,6 +48,9 @@ class BusPublisher {
   /// is marked as unsaved. If `saved_breakers` is empty, none is.
   void publish_samples(std::span<const Sample> samples,
                        std::span<const BreakerState> saved_breakers = {});
+
+  /// Publishes one sample for each unit, and wakes the meters. It never blocks.
+  void publish_unit_samples(GridTime time, std::span<const UnitSample> samples);
 
   /// Returns the commands that arrived since the previous call, in arrival order.
   std::vector<ReceivedCommand> take_commands();

@@ -44,7 +44,11 @@ RemoteHosts::RemoteHosts(const NodeConfig& config, const Grid& grid, const HostC
 void RemoteHosts::plan_frames(const NodeConfig& config) {
   bridges_ = BusNodes(config);
   host_by_feeder_.assign(last_command_by_feeder_.size(), std::nullopt);
+  units_by_host_.clear();
   for (const Peer& peer : config.peers) {
+    if (peer.id.role == Role::meter && peer.host_index != config.self.host_index) {
+      units_by_host_[peer.host_index].push_back(to_id<UnitId>(peer.id.index));
+    }
     if (peer.id.role == Role::relay && peer.host_index != config.self.host_index &&
         peer.id.index < host_by_feeder_.size()) {
       host_by_feeder_[peer.id.index] = peer.host_index;
@@ -124,6 +128,26 @@ void RemoteHosts::send_frame(Now now, std::uint32_t host, std::size_t lane) {
   const std::scoped_lock lock(frame_channel_mutex_);
   for (const FramePart& part : frame_by_host_.at(host)) {
     frame_channel_.queue_payload(now, bridges[lane].id, encode_frame_part(part));
+  }
+  frame_channel_.flush_payloads(now);
+}
+
+void RemoteHosts::send_unit_frames(GridTime time, std::span<const UnitSample> samples) {
+  const Now now = clock_.get_now();
+  const std::scoped_lock lock(frame_channel_mutex_);
+  for (const auto& [host, units] : units_by_host_) {
+    UnitFrame frame{time};
+    for (const UnitId unit : units) {
+      // A reloaded file can list a unit that the running plant lacks.
+      if (to_index(unit) < samples.size()) {
+        frame.entries.push_back({unit, samples[to_index(unit)]});
+      }
+    }
+    for (const std::string& payload : encode_unit_frame(frame)) {
+      for (const Peer& bridge : bridges_.get_nodes(host)) {
+        frame_channel_.queue_payload(now, bridge.id, payload);
+      }
+    }
   }
   frame_channel_.flush_payloads(now);
 }

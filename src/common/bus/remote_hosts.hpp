@@ -9,6 +9,7 @@
 
 #include "common/bus/clock.hpp"
 #include "common/bus/frame.hpp"
+#include "common/bus/unit_bus.hpp"
 #include "common/core/grid.hpp"
 #include "common/transport/secure_channel.hpp"
 
@@ -34,6 +35,9 @@ class RemoteHosts {
   /// `readings` is by feeder. It may run beside `receive_from_bridges`.
   void send_frames(GridTime time, std::span<const Reading> readings);
 
+  /// `samples` is by unit. Call it on the thread of `send_frames`, which follows moved meters.
+  void send_unit_frames(GridTime time, std::span<const UnitSample> samples);
+
   /// Waits up to `timeout`, answers clock requests, and passes on commands for each bridge's own
   /// relays, once for both lanes. `handle_command` returns false for a malformed one.
   void receive_from_bridges(Duration timeout, const CommandHandler& handle_command);
@@ -51,6 +55,7 @@ class RemoteHosts {
   BusNodes bridges_;
   std::vector<std::optional<std::uint32_t>> host_by_feeder_;  ///< Empty for the plant's host.
   std::map<std::uint32_t, std::vector<FramePart>> frame_by_host_;
+  std::map<std::uint32_t, std::vector<UnitId>> units_by_host_;
   std::vector<std::optional<PackedCommand>> last_command_by_feeder_;
   SecureChannel clock_channel_;
   std::mutex frame_channel_mutex_;

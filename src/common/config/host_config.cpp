@@ -1,5 +1,7 @@
 #include "common/config/host_config.hpp"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "common/config/fields.hpp"
@@ -20,6 +22,11 @@ std::filesystem::path HostConfig::get_node_file(NodeId node, std::string_view ex
 std::filesystem::path HostConfig::get_data_directory(NodeId node) const {
   // The active one of a host's device gateways writes their common operation counts.
   return get_data_root() / (node.role == Role::devices ? "devices" : get_file_stem(node));
+}
+
+std::filesystem::path HostConfig::get_process_bus_node_file() const {
+  return get_node_file(std::ranges::max(
+      nodes, {}, [](NodeId node) { return std::pair(node.role != Role::meter, node); }));
 }
 
 HostConfig load_host_config(const std::filesystem::path& directory) {

@@ -16,7 +16,7 @@ inline constexpr std::string_view host_file_name = "host.toml";
 /// The store takes longest to become ready.
 inline constexpr std::array role_start_order = {Role::store, Role::plant,       Role::devices,
                                                 Role::bus,   Role::coordinator, Role::concentrator,
-                                                Role::relay};
+                                                Role::meter, Role::relay};
 
 /// One host's directory, as `zomara init` writes it, and its file host.toml.
 struct HostConfig {
@@ -48,6 +48,10 @@ struct HostConfig {
   std::filesystem::path get_node_file(NodeId node, std::string_view extension = ".toml") const;
   std::filesystem::path get_data_root() const { return directory / "data"; }
   std::filesystem::path get_data_directory(NodeId node) const;
+
+  /// The file of a node that has the grid, the options and every server: each host has the plant or
+  /// a bus node.
+  std::filesystem::path get_process_bus_node_file() const;
 };
 
 /// The plant's seed, dispatch and noise: a scenario file in its data directory.

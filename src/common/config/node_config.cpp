@@ -111,6 +111,9 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   read_secret_keys(root, config);
   if (config.self.id.role == Role::relay) {
     read_relay_fields(root, config);
+  } else if (config.self.id.role == Role::meter) {
+    config.link_relays = read_nodes_field(root, "link_relays");
+    config.max_terminal_mva = root.get_number("max_terminal_mva", {0, 1e9});
   }
   for (const TomlTable& table : root.get_tables("peer")) {
     config.peers.push_back(read_peer(table));
@@ -149,6 +152,9 @@ std::string format_node_config(const NodeConfig& config, const std::filesystem::
   }
   if (config.self.id.role == Role::relay) {
     text += format_relay_fields(config);
+  } else if (config.self.id.role == Role::meter) {
+    text += format_nodes_field("link_relays", config.link_relays);
+    text += fmt::format("max_terminal_mva = {}\n", config.max_terminal_mva);
   }
   text += format_system_options(config.options);
   for (const Account& account : config.accounts) {

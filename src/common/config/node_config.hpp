@@ -19,7 +19,8 @@ struct Peer {
   PublicKey public_key{};
   std::uint32_t host_index = 0;
   std::string address;
-  /// The first of the node's consecutive ports: one for a relay and `server_port_count` otherwise.
+  /// The first of the node's consecutive ports: one for a relay or a meter, and otherwise
+  /// `server_port_count`.
   std::uint16_t first_port = 0;
   std::optional<PublicKey> alternate_public_key;  ///< See `NodeConfig::alternate_keys`.
 
@@ -45,8 +46,9 @@ struct NodeConfig {
   KeyPair keys;
   /// During a key rotation, the next or the previous keys. They are accepted, and not sent with.
   std::optional<KeyPair> alternate_keys;
-  /// A relay lists the concentrators, the coordinators and its host's bus node. Other nodes list
-  /// every node, themselves too, but only concentrators and the plant list other hosts' relays.
+  /// A relay lists the concentrators, the coordinators and its host's bus node. A meter lists
+  /// the concentrators. Other nodes list every node, themselves too, but only concentrators and the
+  /// plant list other hosts' relays, and only those and coordinators list other hosts' meters.
   std::vector<Peer> peers;
   ServerCounts server_counts;
   SystemOptions options;
@@ -57,7 +59,7 @@ struct NodeConfig {
   /// True with the simulated plant: traffic then obeys the host's link conditions.
   bool has_fault_injection = false;
 
-  /// For every role but relays: pass both to `load_grid`.
+  /// For every role but relays and meters: pass both to `load_grid`.
   std::filesystem::path grid_directory;
   std::size_t relay_count = 0;
 
@@ -67,6 +69,10 @@ struct NodeConfig {
   std::optional<double> fallback_hz;
   double fallback_delay_s = 0;
   bool is_fallback_compensated = true;
+
+  /// For meters: `list_link_relays` and `get_max_terminal_mva` of the unit.
+  std::vector<NodeId> link_relays;
+  double max_terminal_mva = 0;
 
   /// Always for coordinators and store members; for concentrators and the plant off loopback. The
   /// certificate names the host's address and 127.0.0.1, and is for both server and client use.

@@ -31,6 +31,7 @@ ThreadPriority get_priority(Role role) {
     case Role::devices:
       return ThreadPriority::process_bus;
     case Role::concentrator:
+    case Role::meter:
       return ThreadPriority::urgent;
     default:
       return ThreadPriority::server;

@@ -29,10 +29,16 @@ namespace {
 constexpr const char* file_name = "link-conditions";
 constexpr std::uint8_t inbound_flag = 1;
 constexpr std::uint8_t outbound_flag = 2;
+constexpr std::uint8_t stopped_flag = 4;
+
+template <typename Layout>
+auto& get_flags(Layout& layout, NodeId node) {
+  return layout.isolation_flags.at(node.index).at(to_index(node.role));
+}
 
 }  // namespace
 
-LinkConditions::LinkConditions(const NodeConfig& config) {
+LinkConditions::LinkConditions(const NodeConfig& config) : link_relays_(config.link_relays) {
   if (config.has_fault_injection) {
     layout_ = map_shared_file<LinkConditionsLayout>(config.runtime_directory / file_name);
   }
@@ -42,7 +48,15 @@ Isolation LinkConditions::get_isolation(NodeId node) const {
   if (!layout_) {
     return {};
   }
-  const std::uint8_t flags = layout_->isolation_flags.at(node.index).at(to_index(node.role));
+  if (node.role == Role::meter) {
+    const auto is_blocked = [&](std::uint8_t direction_flag) {
+      return !link_relays_.empty() && std::ranges::all_of(link_relays_, [&](NodeId relay) {
+        return (get_flags(*layout_, relay) & (direction_flag | stopped_flag)) != 0;
+      });
+    };
+    return {is_blocked(inbound_flag), is_blocked(outbound_flag)};
+  }
+  const std::uint8_t flags = get_flags(*layout_, node);
   return {(flags & inbound_flag) != 0, (flags & outbound_flag) != 0};
 }
 
@@ -64,9 +78,14 @@ LinkConditionsWriter::LinkConditionsWriter(const std::filesystem::path& runtime_
 }
 
 void LinkConditionsWriter::set_isolation(NodeId node, Isolation isolation) {
-  layout_->isolation_flags.at(node.index).at(to_index(node.role)) =
-      (isolation.is_inbound_blocked ? inbound_flag : 0) |
-      (isolation.is_outbound_blocked ? outbound_flag : 0);
+  std::atomic<std::uint8_t>& flags = get_flags(*layout_, node);
+  flags = (flags & stopped_flag) | (isolation.is_inbound_blocked ? inbound_flag : 0) |
+          (isolation.is_outbound_blocked ? outbound_flag : 0);
+}
+
+void LinkConditionsWriter::set_stopped(FeederId relay, bool is_stopped) {
+  std::atomic<std::uint8_t>& flags = get_flags(*layout_, to_node(relay));
+  flags = (flags & ~stopped_flag) | (is_stopped ? stopped_flag : 0);
 }
 
 void LinkConditionsWriter::set_impairment(const Impairment& impairment) {

@@ -18,7 +18,7 @@ struct Isolation {
   bool is_any_blocked() const { return is_inbound_blocked || is_outbound_blocked; }
 };
 
-/// Applies to each datagram between a relay and a concentrator, in both directions.
+/// Applies to each datagram between a concentrator and a relay or a meter, in both directions.
 struct Impairment {
   double loss_probability = 0;
   double duplicate_probability = 0;
@@ -36,6 +36,8 @@ class LinkConditions {
   /// Without `config.has_fault_injection` it opens no file and reports no fault.
   explicit LinkConditions(const NodeConfig& config);
 
+  /// A meter's own traffic is lost in each direction in which each of its `link_relays` is isolated
+  /// or stopped.
   Isolation get_isolation(NodeId node) const;
   Impairment get_impairment() const;
 
@@ -44,6 +46,7 @@ class LinkConditions {
 
  private:
   std::shared_ptr<const LinkConditionsLayout> layout_;
+  std::vector<NodeId> link_relays_;
 };
 
 /// The host supervisor's end. A change takes effect at once, in running and future processes.
@@ -53,6 +56,8 @@ class LinkConditionsWriter {
   explicit LinkConditionsWriter(const std::filesystem::path& runtime_directory);
 
   void set_isolation(NodeId node, Isolation isolation);
+  /// `is_stopped` means killed or paused. It affects only the meters on the link of `relay`.
+  void set_stopped(FeederId relay, bool is_stopped);
   void set_impairment(const Impairment& impairment);
   void set_storm_factor(double factor);
   void clear_faults();

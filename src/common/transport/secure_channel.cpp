@@ -83,7 +83,8 @@ bool SecureChannel::receive_payloads(Now now, const Handler& handle_payload) {
       while (!datagram.empty()) {
         deliver_datagram(now, consume_envelope(datagram), handle_payload);
       }
-    } else if (is_impaired && get_claimed_role(datagram) == Role::relay) {
+    } else if (is_impaired && (get_claimed_role(datagram) == Role::relay ||
+                               get_claimed_role(datagram) == Role::meter)) {
       inbound_link_.add_datagram(now.monotonic, impairment, self_, datagram);
     } else {
       deliver_datagram(now, datagram, handle_payload);

@@ -46,7 +46,8 @@ std::vector<NodeId> list_monitored_nodes(const NodeConfig& config) {
   std::vector<NodeId> nodes;
   for (const Peer& peer : config.peers) {
     const Role role = peer.id.role;
-    if (peer.id != config.self.id && role != Role::relay && role != Role::plant) {
+    if (peer.id != config.self.id && role != Role::relay && role != Role::meter &&
+        role != Role::plant) {
       nodes.push_back(peer.id);
     }
   }

@@ -5,9 +5,8 @@
 
 namespace zomara {
 
-Meter::Meter(const Unit& unit, std::uint32_t concentrator_count)
-    : max_mva_(get_max_terminal_mva(unit)),
-      concentrators_(list_node_ids(Role::concentrator, concentrator_count)) {}
+Meter::Meter(double max_mva, std::uint32_t concentrator_count)
+    : max_mva_(max_mva), concentrators_(list_node_ids(Role::concentrator, concentrator_count)) {}
 
 /// A concentrator would reject every reading whose history has a value out of range.
 float Meter::limit_value(float value) const {

@@ -13,7 +13,8 @@ namespace zomara {
 /// One unit's meter. It does no I/O and stores nothing.
 class Meter {
  public:
-  Meter(const Unit& unit, std::uint32_t concentrator_count);
+  /// `max_mva` is `get_max_terminal_mva` of the unit.
+  Meter(double max_mva, std::uint32_t concentrator_count);
 
   /// Sends a `wire::MeterReading` to every concentrator. An unknown status repeats the last known
   /// one with NaN values, so it never reads as a trip. Nothing is sent before the first known

@@ -8,6 +8,7 @@
 #include "common/config/fields.hpp"
 #include "common/config/node_config.hpp"
 #include "common/core/error.hpp"
+#include "common/core/meter_link.hpp"
 #include "common/input/files.hpp"
 #include "common/input/fleet.hpp"
 #include "common/input/grid_files.hpp"
@@ -84,6 +85,10 @@ class DeploymentReader {
     keep_indexes(previous_, deployment_);
     if (!point_map_path_.empty()) {
       connect_devices();
+    } else if (deployment_.options.unit_meters) {
+      for (std::size_t index = 0; index < deployment_.grid->units.size(); ++index) {
+        add_meter(to_id<UnitId>(index));
+      }
     }
     add_bus_nodes();
     keep_ports(previous_, deployment_);
@@ -247,17 +252,31 @@ class DeploymentReader {
     }
   }
 
-  /// A host without relays needs only the sample clock, from the plant or one bus node.
+  /// A meter runs with its substation's relays. At a bus with none, it runs on the host that names
+  /// the bus, or else with the first relay.
+  void add_meter(UnitId unit) {
+    const std::vector<FeederId> relays = list_link_relays(*deployment_.grid, unit);
+    std::vector<HostPlan>& hosts = deployment_.hosts;
+    auto host = std::ranges::find_if(hosts, [&](const HostPlan& candidate) {
+      return relays.empty() ? candidate.has_role(Role::relay)
+                            : std::ranges::count(candidate.nodes, to_node(relays.front())) > 0;
+    });
+    const std::optional<std::uint32_t> bus_host =
+        bus_hosts_[to_index((*deployment_.grid)[unit].bus)];
+    hosts.at(bus_host.value_or(host - hosts.begin())).nodes.push_back(to_node(unit));
+  }
+
+  /// A host without relays or meters needs only the sample clock, from the plant or one bus node.
   void add_bus_nodes() {
     for (HostPlan& host : deployment_.hosts) {
-      const auto has_role = [&](Role role) {
-        return std::ranges::count(host.nodes, role, &NodeId::role) > 0;
-      };
-      const std::size_t clock_node_count = has_role(Role::plant) ? 0 : 1;
-      const std::size_t node_count = has_role(Role::relay) ? lane_count : clock_node_count;
+      const std::size_t clock_node_count = host.has_role(Role::plant) ? 0 : 1;
+      const std::size_t node_count = host.needs_samples() ? lane_count : clock_node_count;
       for (std::uint32_t lane = 0; lane < node_count; ++lane) {
         host.nodes.push_back({Role::bus, lane * std::uint32_t{max_host_count} + host.index});
       }
+      // Meters take the last ports, so every other node has the same port with and without them.
+      std::ranges::stable_partition(host.nodes,
+                                    [](NodeId node) { return node.role != Role::meter; });
     }
   }
 
@@ -285,7 +304,7 @@ class DeploymentReader {
       }
       const std::uint32_t host_index = deployment_.hosts[index].index;
       nodes.push_back({Role::devices, host_index});
-      if (std::ranges::count(nodes, Role::relay, &NodeId::role) > 0) {
+      if (deployment_.hosts[index].needs_samples()) {
         nodes.push_back({Role::devices, std::uint32_t{max_host_count} + host_index});  // A standby.
       }
     }
@@ -319,7 +338,9 @@ class DeploymentReader {
 
 }  // namespace
 
-std::uint16_t get_port_count(Role role) { return role == Role::relay ? 1 : server_port_count; }
+std::uint16_t get_port_count(Role role) {
+  return role == Role::relay || role == Role::meter ? 1 : server_port_count;
+}
 
 std::map<NodeId, std::size_t> HostPlan::assign_ports() const {
   std::map<NodeId, std::size_t> ports(kept_ports.begin(), kept_ports.end());
@@ -340,6 +361,10 @@ std::map<NodeId, std::size_t> HostPlan::assign_ports() const {
     port += get_port_count(node.role);
   }
   return ports;
+}
+
+bool HostPlan::has_role(Role role) const {
+  return std::ranges::find(nodes, role, &NodeId::role) != nodes.end();
 }
 
 std::size_t HostPlan::count_ports() const {

@@ -27,6 +27,9 @@ struct HostPlan {
   /// Returns each node's first port. New nodes take the free ports above `first_port`, in order.
   std::map<NodeId, std::size_t> assign_ports() const;
   std::size_t count_ports() const;
+
+  bool has_role(Role role) const;
+  bool needs_samples() const { return has_role(Role::relay) || has_role(Role::meter); }
 };
 
 struct AccountPlan {

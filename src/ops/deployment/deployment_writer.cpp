@@ -11,6 +11,8 @@
 #include "common/config/node_config.hpp"
 #include "common/core/error.hpp"
 #include "common/core/file_descriptor.hpp"
+#include "common/core/meter_link.hpp"
+#include "common/core/unit_sample.hpp"
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/input/system_options.hpp"
@@ -164,6 +166,8 @@ class DeploymentWriter {
                       .has_fault_injection = host.has_fault_injection};
     if (node.role == Role::relay) {
       configure_relay(config, host);
+    } else if (node.role == Role::meter) {
+      configure_meter(config);
     } else {
       configure_server(config, host);
     }
@@ -191,14 +195,28 @@ class DeploymentWriter {
     }
   }
 
+  void configure_meter(NodeConfig& config) const {
+    const auto unit = to_id<UnitId>(config.self.id.index);
+    std::ranges::copy_if(relay_peers_, std::back_inserter(config.peers),
+                         [](const Peer& peer) { return peer.id.role == Role::concentrator; });
+    config.options = {};  // It uses none, so a change of them need not restart it.
+    config.max_terminal_mva = get_max_terminal_mva((*deployment_.grid)[unit]);
+    if (config.has_fault_injection) {
+      for (const FeederId feeder : list_link_relays(*deployment_.grid, unit)) {
+        config.link_relays.push_back(to_node(feeder));
+      }
+    }
+  }
+
   void configure_server(NodeConfig& config, const HostConfig& host) const {
     const NodeId node = config.self.id;
     // Only these roles address every relay. Each relay host has a bus node, so listing them all
     // there would grow with the square of the fleet.
     const bool lists_all_relays = node.role == Role::concentrator || node.role == Role::plant;
     std::ranges::copy_if(peers_, std::back_inserter(config.peers), [&](const Peer& peer) {
-      return lists_all_relays || peer.id.role != Role::relay ||
-             peer.host_index == config.self.host_index;
+      const bool is_local_only = peer.id.role == Role::relay ||
+                                 (peer.id.role == Role::meter && node.role != Role::coordinator);
+      return lists_all_relays || !is_local_only || peer.host_index == config.self.host_index;
     });
     config.grid_directory = host.directory / "grid";
     config.relay_count = deployment_.relay_count;

@@ -34,7 +34,8 @@ std::uint16_t find_free_ports(const std::string& address, std::size_t port_count
 
 }  // namespace
 
-HostPlan plan_local_host(const std::string& address, const Grid& grid, const ServerCounts& counts) {
+HostPlan plan_local_host(const std::string& address, const Grid& grid, const ServerCounts& counts,
+                         const SystemOptions& options) {
   HostPlan host{.name = std::string(local_host_name), .address = address};
   const auto add_nodes = [&](Role role, std::size_t count) {
     for (std::uint32_t index = 0; index < count; ++index) {
@@ -47,6 +48,7 @@ HostPlan plan_local_host(const std::string& address, const Grid& grid, const Ser
   add_nodes(Role::plant, 1);
   add_nodes(Role::relay, grid.feeders.size());
   add_nodes(Role::bus, lane_count);
+  add_nodes(Role::meter, options.unit_meters ? grid.units.size() : 0);
   host.first_port = find_free_ports(address, host.count_ports());
   return host;
 }

@@ -71,7 +71,7 @@ void check_revision(const HostConfig& installed, const HostConfig& next) {
   });
   if (keeps_keys && server != installed.nodes.end()) {
     check_moved_servers(load_node_config(installed.get_node_file(*server)),
-                        load_node_config(next.get_node_file(std::ranges::max(next.nodes))), source);
+                        load_node_config(next.get_process_bus_node_file()), source);
   }
   for (const NodeId node : next.nodes) {
     const NodeConfig config = load_node_config(next.get_node_file(node));

@@ -104,8 +104,7 @@ void check_running_nodes(const HostConfig& host) {
 
 bool update_nodes(const HostConfig& host, std::set<NodeId> deferred_nodes,
                   const UpdateOptions& options) {
-  // Every host has a bus node or the plant, and relays sort first.
-  const NodeConfig server = load_node_config(host.get_node_file(std::ranges::max(host.nodes)));
+  const NodeConfig server = load_node_config(host.get_process_bus_node_file());
   const std::size_t max_relay_count = get_max_relay_count(host, server, options.restart_percent);
   NodeMonitor monitor(host);
   DisturbanceMonitor disturbances(host, server.options, monitor.get_store_reader());

@@ -28,7 +28,8 @@ std::vector<NodeObservation> select_within_limit(const std::vector<NodeObservati
 std::set<NodeId> list_deferred_nodes(const std::vector<NodeId>& previous_nodes,
                                      const std::vector<NodeId>& nodes) {
   const auto is_field_node = [](NodeId node) {
-    return node.role == Role::relay || node.role == Role::bus || node.role == Role::devices;
+    return node.role == Role::relay || node.role == Role::meter || node.role == Role::bus ||
+           node.role == Role::devices;
   };
   std::set<NodeId> deferred_nodes;
   if (!std::ranges::all_of(nodes, is_field_node)) {

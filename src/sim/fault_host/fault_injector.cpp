@@ -91,6 +91,11 @@ TakeAppliedActions::Reply FaultInjector::take_applied_actions() {
 }
 
 void FaultInjector::apply_action(const ControlNode& action) {
+  if (action.node.role == Role::relay && action.operation != NodeOperation::set_isolation) {
+    links_.set_stopped(
+        to_id<FeederId>(action.node.index),
+        action.operation == NodeOperation::kill || action.operation == NodeOperation::pause);
+  }
   switch (action.operation) {
     case NodeOperation::start:
       return restart_thread_.post_task(std::bind_front(&FaultInjector::restart_node, this, action,

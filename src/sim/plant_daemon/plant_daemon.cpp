@@ -75,6 +75,7 @@ class PlantDaemon {
       advance_plant();
       saver_.save_changes(plant_.get_samples());
       bus_.sleep_until(time);
+      bus_.publish_unit_samples(time, plant_.get_unit_samples());
       bus_.publish_samples(plant_.get_samples(), saver_.get_saved_state().breakers);
       send_telemetry();
     }

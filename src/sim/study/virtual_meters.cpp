@@ -1,6 +1,7 @@
 #include "sim/study/virtual_meters.hpp"
 
 #include "common/core/frame_timing.hpp"
+#include "common/core/meter_link.hpp"
 
 namespace zomara {
 namespace {
@@ -14,21 +15,19 @@ VirtualMeters::VirtualMeters(Environment& environment, const std::deque<VirtualR
     : environment_(environment),
       random_(environment.scenario.seed, meter_stream),
       link_(environment.scheduler, random_),
-      datagrams_(environment.scheduler,
-                 [&concentrators](std::vector<Datagram>& batch) {
-                   for (const auto& [sender, outgoing] : batch) {
-                     concentrators[outgoing.destination.index].receive_message(sender,
-                                                                               outgoing.message);
-                   }
-                 }),
-      relays_(environment.scenario.grid->buses.size()) {
+      datagrams_(environment.scheduler, [&concentrators](std::vector<Datagram>& batch) {
+        for (const auto& [sender, outgoing] : batch) {
+          concentrators[outgoing.destination.index].receive_message(sender, outgoing.message);
+        }
+      }) {
   const Scenario& scenario = environment.scenario;
-  for (std::size_t index = 0; index < relays.size(); ++index) {
-    relays_[to_index(scenario.grid->feeders[index].bus)].push_back(&relays[index]);
-  }
-  if (scenario.options.unit_meters) {
-    for (const Unit& unit : scenario.grid->units) {
-      meters_.emplace_back(unit, scenario.server_counts.concentrator_count);
+  const Grid& grid = *scenario.grid;
+  for (std::size_t index = 0; scenario.options.unit_meters && index < grid.units.size(); ++index) {
+    meters_.emplace_back(get_max_terminal_mva(grid.units[index]),
+                         scenario.server_counts.concentrator_count);
+    link_relays_.emplace_back();
+    for (const FeederId feeder : list_link_relays(grid, to_id<UnitId>(index))) {
+      link_relays_.back().push_back(&relays[to_index(feeder)]);
     }
   }
 }
@@ -57,8 +56,8 @@ void VirtualMeters::publish_samples() {
                                      });
 }
 
-bool VirtualMeters::is_link_up(const Unit& unit) const {
-  const std::vector<const VirtualRelay*>& relays = relays_[to_index(unit.bus)];
+bool VirtualMeters::is_link_up(std::size_t unit_index) const {
+  const std::vector<const VirtualRelay*>& relays = link_relays_[unit_index];
   return relays.empty() || std::ranges::any_of(relays, [](const VirtualRelay* relay) {
            return relay->get_condition().is_running() && !relay->get_condition().is_outbound_lost;
          });
@@ -67,7 +66,7 @@ bool VirtualMeters::is_link_up(const Unit& unit) const {
 void VirtualMeters::deliver_samples(GridTime time, const std::vector<UnitSample>& samples) {
   for (std::uint32_t index = 0; index < meters_.size(); ++index) {
     meters_[index].handle_sample(time, samples[index], outbox_);
-    if (is_link_up(environment_.scenario.grid->units[index])) {
+    if (is_link_up(index)) {
       const Duration latency = network_latency.draw_latency(random_);
       for (const OutgoingMessage& outgoing : outbox_) {
         link_.impair_datagram([&](Duration injected_delay) {

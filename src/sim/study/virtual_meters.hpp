@@ -26,14 +26,14 @@ class VirtualMeters {
   };
 
   Duration draw_sample_latency();
-  bool is_link_up(const Unit& unit) const;
+  bool is_link_up(std::size_t unit_index) const;
   void deliver_samples(GridTime time, const std::vector<UnitSample>& samples);
 
   Environment& environment_;
   Random random_;
   VirtualNetwork link_;
   DelayQueue<Datagram> datagrams_;
-  std::vector<std::vector<const VirtualRelay*>> relays_;  ///< By bus.
+  std::vector<std::vector<const VirtualRelay*>> link_relays_;  ///< By unit.
   std::vector<Meter> meters_;
   GridTime delivery_time_;
   Outbox outbox_;

@@ -17,7 +17,7 @@ std::filesystem::path prepare_stand_in(const std::filesystem::path& directory) {
     write_deployment({.grid = grid,
                       .dispatch = grid->dispatches.front().name,
                       .has_fault_injection = true,
-                      .hosts = {plan_local_host("127.0.0.1", *grid, {})}},
+                      .hosts = {plan_local_host("127.0.0.1", *grid, {}, {})}},
                      directory);
   }
   return host_directory;

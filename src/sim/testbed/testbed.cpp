@@ -128,15 +128,15 @@ Testbed::~Testbed() {
 }
 
 fs::path Testbed::start_local_host(const Scenario& scenario, const fs::path& log_path) {
-  const Deployment deployment{
-      .grid_directory = scenario.grid_directory,
-      .relay_count = scenario.relay_count,
-      .grid = scenario.grid,
-      .options = scenario.options,
-      .has_fault_injection = true,
-      .is_testbed = true,
-      .is_temporary = true,
-      .hosts = {plan_local_host(draw_loopback_address(), *scenario.grid, scenario.server_counts)}};
+  const Deployment deployment{.grid_directory = scenario.grid_directory,
+                              .relay_count = scenario.relay_count,
+                              .grid = scenario.grid,
+                              .options = scenario.options,
+                              .has_fault_injection = true,
+                              .is_testbed = true,
+                              .is_temporary = true,
+                              .hosts = {plan_local_host(draw_loopback_address(), *scenario.grid,
+                                                        scenario.server_counts, scenario.options)}};
   write_file(log_path, "");
   const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
   temporary_directory_ = fs::temp_directory_path() / ("zomara-run-" + generate_token(8));

@@ -21,7 +21,7 @@ class MeterTest : public testing::Test {
   }
 
   const Grid grid{.units = {{.max_mw = 80, .rating_mva = 100}}};
-  Meter meter{grid.units[0], 3};
+  Meter meter{get_max_terminal_mva(grid.units[0]), 3};
   Outbox outbox;
 };
 

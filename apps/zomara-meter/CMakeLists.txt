@@ -1,0 +1,1 @@
+zomara_add_program(zomara-meter zomara::meter_daemon)

@@ -1,0 +1,1 @@
+zomara_add_library(meter_daemon PUBLIC zomara::meter zomara::runtime)
