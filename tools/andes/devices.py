@@ -72,6 +72,13 @@ class Machines(UnitGroup):
     def get_responses(self) -> np.ndarray:
         return self.system.IEESGO.pout.v - self.initial_output
 
+    def compute_powers(self) -> np.ndarray:
+        """Returns the complex power that each transformer delivers to its bus."""
+        voltages = self.system.Bus.v.v * np.exp(1j * self.system.Bus.a.v)
+        drops = voltages[self.first_terminal:] - voltages[self.buses]
+        reactances = self.system.Line.x.v[self.first_transformer:]
+        return voltages[self.buses] * np.conj(drops / (1j * reactances))
+
     def switch_unit(self, index: int, is_online: bool, bus_speed: float) -> None:
         generator, governor, buses = self.system.GENROU, self.system.IEESGO, self.system.Bus
         self.system.Line.u.v[self.first_transformer + index] = is_online
@@ -139,6 +146,9 @@ class Inverters(UnitGroup):
 
     def get_responses(self) -> np.ndarray:
         return self.model.Pext0.v
+
+    def compute_powers(self) -> np.ndarray:
+        return self.model.v.v * (self.model.Ipout_y.v + 1j * self.model.Iqout_y.v)
 
     def switch_unit(self, index: int, is_online: bool, bus_speed: float) -> None:
         for name in ("Ipout_y", "Iqout_y", "qref0", "Pext0"):

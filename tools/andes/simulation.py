@@ -123,8 +123,10 @@ class Simulation:
     def measure_outputs(self) -> Row:
         nominal_hz = self.parameters.nominal_hz
         output, unit_speeds = self.setpoint.copy(), np.zeros(len(self.setpoint))
+        terminal_mva = np.zeros(len(self.setpoint), complex)
         for group in self.groups:
             output[group.indexes] += group.get_responses()
+            terminal_mva[group.indexes] = BASE_MVA * group.compute_powers()
             unit_speeds[group.indexes] = self.bus_speeds[group.buses]
         unit_speeds[self.machines.indexes] = rotor_speeds = self.machines.get_speeds()
         return {
@@ -133,6 +135,8 @@ class Simulation:
             "angle_rad": self.system.Bus.a.v[: self.parameters.bus_count] - self.initial_angle,
             "frequency_hz": nominal_hz * (1 + self.bus_speeds),
             "unit_mw": BASE_MVA * output * self.is_online,
+            "unit_terminal_mw": terminal_mva.real * self.is_online,
+            "unit_terminal_mvar": terminal_mva.imag * self.is_online,
             "unit_hz": nominal_hz * (1 + unit_speeds * self.is_online),
             "coi_hz": nominal_hz * (1 + self.inertia_weights @ rotor_speeds),
         }

@@ -81,6 +81,18 @@ std::vector<double> decode_array(Json& reply, const char* key, std::size_t count
   return values;
 }
 
+std::vector<std::complex<double>> decode_terminal_mva(Json& reply, std::size_t unit_count) {
+  constexpr NumberRange range{-1e7, 1e7};
+  const std::vector<double> mw = decode_array(reply, "unit_terminal_mw", unit_count, range);
+  const std::vector<double> mvar = decode_array(reply, "unit_terminal_mvar", unit_count, range);
+  std::vector<std::complex<double>> powers_mva;
+  powers_mva.reserve(unit_count);
+  for (std::size_t unit = 0; unit < unit_count; ++unit) {
+    powers_mva.emplace_back(mw[unit], mvar[unit]);
+  }
+  return powers_mva;
+}
+
 class ExternalDynamics : public Dynamics {
  public:
   ExternalDynamics(std::filesystem::path program, Duration reply_timeout, bool has_network_events)
@@ -126,6 +138,10 @@ class ExternalDynamics : public Dynamics {
     try {
       add_network_events(request, inputs);
       Json reply = send_request(request, inputs);
+      // Once a reply has either key, both are required.
+      const bool is_metered = !outputs_.terminal_mva.empty() ||
+                              reply.contains("unit_terminal_mw") ||
+                              reply.contains("unit_terminal_mvar");
       outputs_ = {.voltage_pu = decode_array(reply, "voltage_pu", bus_count, {0, 100}),
                   .angle_rad = decode_array(reply, "angle_rad", bus_count),
                   .frequency_hz = decode_array(reply, "frequency_hz", bus_count, frequency_range),
@@ -134,6 +150,9 @@ class ExternalDynamics : public Dynamics {
                   .coi_hz = decode_number(reply["coi_hz"], "coi_hz", frequency_range)};
       if (reply.contains("feeder_load_ratio")) {
         outputs_.load_factor = decode_array(reply, "feeder_load_ratio", bus_count, {-100, 100});
+      }
+      if (is_metered) {
+        outputs_.terminal_mva = decode_terminal_mva(reply, unit_count);
       }
       return outputs_;
     } catch (const InputError& error) {

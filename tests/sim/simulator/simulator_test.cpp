@@ -87,6 +87,31 @@ TEST_F(Simulator, FeederSensorsFollowOptionalLoadRatio) {
   EXPECT_NEAR(plant.get_samples()[0].load_mw / plant.get_feeder_mw(FeederId{0}), 0.5, 0.02);
 }
 
+TEST_F(Simulator, MetersReadOptionalTerminalPower) {
+  const auto format_key = [&](std::string_view key, double value) {
+    return fmt::format(R"("{}": {}, )", key,
+                       nlohmann::json(std::vector(grid.units.size(), value)).dump());
+  };
+  // `lines` is the range of replies that get `keys`, as an address of sed.
+  const auto measure_unit = [&](const std::string& keys, std::string_view lines = "") {
+    use_simulator(settings, write_program(fmt::format("'{}' | sed -u '{}s/^{{/{{{}/'", single_mass,
+                                                      lines, keys)));
+    Plant plant(grid, settings, GridTime(1h));
+    while (plant.get_time() < GridTime(1h + 100ms)) {
+      plant.advance_sample();
+    }
+    return plant.get_unit_samples()[0];
+  };
+  const std::string keys =
+      format_key("unit_terminal_mw", 80) + format_key("unit_terminal_mvar", -20);
+  EXPECT_THAT(measure_unit(keys), testing::FieldsAre(UnitStatus::online, testing::FloatNear(80, 2),
+                                                     testing::FloatNear(-20, 0.5)));
+  EXPECT_EQ(measure_unit("").status, UnitStatus::missing);
+  EXPECT_INPUT_ERROR(measure_unit(format_key("unit_terminal_mw", 80)),
+                     "unit_terminal_mvar must be an array of 14");
+  EXPECT_INPUT_ERROR(measure_unit(keys, "1,3"), "unit_terminal_mw must be an array of 14");
+}
+
 TEST_F(Simulator, ExchangesLinesLargerThanPipeBuffer) {
   const std::string line(1'000'000, 'x');
   EXPECT_EQ(SimulatorProcess(find_simulator("cat"), 60s).exchange_line(line), line);
