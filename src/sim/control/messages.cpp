@@ -49,6 +49,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineSwitching, line, is_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BreakerStuck, feeders, is_stuck)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalSwitching, feeder, is_open)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SensorFault, feeders, state, magnitude)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MeterFault, unit, state, magnitude, duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SchedulePlantEvent, time, event)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SchedulePlantEvents, events)
 

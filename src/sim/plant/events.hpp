@@ -106,9 +106,19 @@ struct SensorFault {
   double magnitude = 0;
 };
 
+enum class MeterState : std::uint8_t { healthy, silent, frozen, false_trip, gain };
+
+/// With `gain`, the meter reads `magnitude` times the true MW and Mvar.
+struct MeterFault {
+  UnitId unit{};
+  MeterState state = MeterState::healthy;
+  double magnitude = 1;
+  double duration_s = 0;
+};
+
 using PlantEvent = std::variant<UnitTrip, GenerationLoss, UnitStart, LoadRamp, LoadStep, VoltageSag,
                                 BreakerStuck, LocalSwitching, SensorFault, SupplyInterruption,
-                                ForcedOscillation, ShortCircuit, LineSwitching>;
+                                ForcedOscillation, ShortCircuit, LineSwitching, MeterFault>;
 
 /// Throws `InputError` if `event` names a unit, bus, line or feeder that `grid` lacks.
 void check_event_ids(const PlantEvent& event, const Grid& grid);

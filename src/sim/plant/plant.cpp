@@ -363,6 +363,8 @@ class Plant::Implementation {
 
   void apply_event(const SensorFault& fault) { sensors_.set_fault(time_, fault); }
 
+  void apply_event(const MeterFault& fault) { unit_sensors_.start_fault(time_, fault); }
+
   const Grid& grid_;
   PlantSettings settings_;
   std::unique_ptr<Dynamics> dynamics_;

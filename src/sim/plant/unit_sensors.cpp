@@ -23,6 +23,10 @@ UnitSensors::UnitSensors(const Grid& grid, const PlantSettings& settings,
   }
 }
 
+void UnitSensors::start_fault(GridTime time, const MeterFault& fault) {
+  faults_.push_back({fault, time + from_seconds(fault.duration_s), samples_[to_index(fault.unit)]});
+}
+
 void UnitSensors::record_outputs(GridTime time, const DynamicsOutputs& state,
                                  const UnitOutputs& setpoints_mw) {
   if (!start_time_) {
@@ -60,6 +64,34 @@ void UnitSensors::take_samples(GridTime time) {
     samples_[unit] = {
         channel.is_online == is_change_visible ? UnitStatus::online : UnitStatus::offline,
         add_errors(powers_mva[unit].real()), add_errors(powers_mva[unit].imag())};
+  }
+  apply_faults(time);
+}
+
+void UnitSensors::apply_faults(GridTime time) {
+  std::erase_if(faults_, [&](const ActiveFault& fault) { return fault.end_time < time; });
+  for (const ActiveFault& fault : faults_) {
+    UnitSample& sample = samples_[to_index(fault.event.unit)];
+    if (sample.status == UnitStatus::missing) {
+      continue;
+    }
+    switch (fault.event.state) {
+      case MeterState::healthy:
+        break;
+      case MeterState::silent:
+        sample = {};
+        break;
+      case MeterState::frozen:
+        sample = fault.start_sample;
+        break;
+      case MeterState::false_trip:
+        sample = {UnitStatus::offline, 0, 0};
+        break;
+      case MeterState::gain:
+        sample.output_mw *= static_cast<float>(fault.event.magnitude);
+        sample.output_mvar *= static_cast<float>(fault.event.magnitude);
+        break;
+    }
   }
 }
 

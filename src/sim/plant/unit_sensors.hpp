@@ -17,6 +17,9 @@ class UnitSensors {
   UnitSensors(const Grid& grid, const PlantSettings& settings,
               const VoltageDisturbances& disturbances);
 
+  /// Overlapping faults of one meter apply in the order of their starts.
+  void start_fault(GridTime time, const MeterFault& fault);
+
   /// Call after each `Sensors::record_voltages`. A unit is online if it has a setpoint.
   void record_outputs(GridTime time, const DynamicsOutputs& state, const UnitOutputs& setpoints_mw);
 
@@ -33,6 +36,14 @@ class UnitSensors {
     GridTime change_time;  ///< Of `is_online`.
   };
 
+  struct ActiveFault {
+    MeterFault event;
+    GridTime end_time;
+    UnitSample start_sample;
+  };
+
+  void apply_faults(GridTime time);
+
   const Grid& grid_;
   const VoltageDisturbances& disturbances_;
   Random random_;
@@ -42,6 +53,7 @@ class UnitSensors {
   std::optional<GridTime> start_time_;  ///< Of the first terminal power.
   GridTime filter_time_;                ///< Of the newest.
   std::vector<Channel> channels_;
+  std::vector<ActiveFault> faults_;
   std::vector<UnitSample> samples_;
 };
 

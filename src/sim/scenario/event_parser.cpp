@@ -98,10 +98,14 @@ ScenarioEvent parse_event(const TomlTable& table, const Scenario& scenario) {
   EventReader reader(table, scenario, event);
   visit_event_keys(event, reader);
   table.reject_unknown_keys();
-  if (event.type == EventType::sensor_fault && event.state == SensorState::healthy) {
+  const auto reject_state = [&](std::span<const std::string_view> names) {
     table.throw_error("state",
-                      fmt::format("state must be one of {}",
-                                  fmt::join(std::span(sensor_state_names).subspan(1), ", ")));
+                      fmt::format("state must be one of {}", fmt::join(names.subspan(1), ", ")));
+  };
+  if (event.type == EventType::sensor_fault && event.state == SensorState::healthy) {
+    reject_state(sensor_state_names);
+  } else if (event.type == EventType::meter_fault && event.meter_state == MeterState::healthy) {
+    reject_state(meter_state_names);
   }
   constexpr double rounding_s = 1e-9;
   if (event.is_loss() && event.at_s + loss_recovery_s > scenario.duration_s + rounding_s) {

@@ -51,6 +51,10 @@ void append_plant_events(const ScenarioEvent& event, const std::vector<FeederId>
       schedule.push_back({start, SensorFault{feeders, event.state, event.magnitude}});
       schedule.push_back({end, SensorFault{feeders, SensorState::healthy}});
       break;
+    case EventType::meter_fault:
+      schedule.push_back({start, MeterFault{event.unit, event.meter_state, event.magnitude,
+                                            to_seconds(end - start)}});
+      break;
     case EventType::local_switching:
       for (const FeederId feeder : feeders) {
         schedule.push_back({start, LocalSwitching{feeder, event.is_open}});

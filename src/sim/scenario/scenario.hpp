@@ -41,6 +41,7 @@ enum class EventType : std::uint8_t {
   report_storm,
   breaker_stuck,
   sensor_fault,
+  meter_fault,
   local_switching,
   set_price,
   manual_shed,
@@ -80,6 +81,7 @@ struct ScenarioEvent {
   RestartDisk disk = RestartDisk::keep;
   IsolationDirection direction = IsolationDirection::both;
   SensorState state = SensorState::healthy;
+  MeterState meter_state = MeterState::healthy;  ///< The key `state` of a `meter_fault`.
   bool is_open = true;
 
   bool is_loss() const {

@@ -11,7 +11,7 @@
 namespace zomara {
 
 // Each array is indexed by its enum.
-inline constexpr std::array<std::string_view, 22> event_type_names = {"unit_trip",
+inline constexpr std::array<std::string_view, 23> event_type_names = {"unit_trip",
                                                                       "generation_loss",
                                                                       "unit_start",
                                                                       "load_ramp",
@@ -29,6 +29,7 @@ inline constexpr std::array<std::string_view, 22> event_type_names = {"unit_trip
                                                                       "report_storm",
                                                                       "breaker_stuck",
                                                                       "sensor_fault",
+                                                                      "meter_fault",
                                                                       "local_switching",
                                                                       "set_price",
                                                                       "manual_shed",
@@ -36,6 +37,8 @@ inline constexpr std::array<std::string_view, 22> event_type_names = {"unit_trip
 inline constexpr std::array<std::string_view, 3> restart_disk_names = {"keep", "old", "empty"};
 inline constexpr std::array<std::string_view, 9> sensor_state_names = {
     "healthy", "stuck", "drifting", "wild", "fuse_failure", "zeros", "repeated", "nan", "missing"};
+inline constexpr std::array<std::string_view, 5> meter_state_names = {"healthy", "silent", "frozen",
+                                                                      "false_trip", "gain"};
 
 /// Calls `visit(key, field, range)` for each numeric key of `[plant]`.
 template <typename Settings, typename Visitor>
@@ -158,6 +161,16 @@ void visit_event_keys(Event& event, Visitor& visitor) {
         visitor.visit_optional_number("magnitude", event.magnitude, NumberRange{-50, 50});
       } else {
         visitor.visit_number("magnitude", event.magnitude, NumberRange{-50, 50});
+      }
+      visitor.visit_fault_duration();
+      break;
+    case EventType::meter_fault:
+      visitor.visit_unit();
+      visitor.visit_choice("state", event.meter_state, meter_state_names);
+      if (event.meter_state == MeterState::gain) {
+        visitor.visit_number("magnitude", event.magnitude, NumberRange{-1000, 1000});
+      } else {
+        visitor.visit_optional_number("magnitude", event.magnitude, NumberRange{-1000, 1000});
       }
       visitor.visit_fault_duration();
       break;

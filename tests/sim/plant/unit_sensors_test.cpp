@@ -81,5 +81,29 @@ TEST_F(UnitSensorsTest, SagScalesAndRotatesPower) {
   EXPECT_EQ(measure_after(SupplyInterruption{bus, 0, 0.5}, 60ms).output_mw, 0);
 }
 
+TEST_F(UnitSensorsTest, MeterFaultsChangeOnlyTheirMeterAndEnd) {
+  const auto measure_fault = [&](MeterState state, Duration elapsed) {
+    return measure_after(MeterFault{UnitId{0}, state, 1.5, 0.1}, elapsed);
+  };
+  EXPECT_EQ(measure_fault(MeterState::silent, 50ms).status, UnitStatus::missing);
+  EXPECT_EQ(measure_fault(MeterState::false_trip, 50ms).status, UnitStatus::offline);
+  EXPECT_EQ(measure_fault(MeterState::false_trip, 50ms).output_mw, 0);
+  EXPECT_NEAR(get_ratio(measure_fault(MeterState::gain, 50ms)), 1.5, 1.5 * tolerance);
+  EXPECT_NEAR(get_ratio(measure_fault(MeterState::false_trip, 110ms)), 1, tolerance);
+  EXPECT_NEAR(get_ratio(measure_after(MeterFault{UnitId{1}, MeterState::silent, 0, 1}, 50ms)), 1,
+              tolerance);
+}
+
+TEST_F(UnitSensorsTest, FrozenMeterHidesTrip) {
+  Plant plant(grid, settings, start_time);
+  plant.schedule_event(start_time + 110ms, MeterFault{UnitId{0}, MeterState::frozen, 0, 1});
+  plant.schedule_event(start_time + 200ms, trip);
+  advance_until(plant, 100ms);
+  const UnitSample expected = plant.get_unit_samples()[0];
+  advance_until(plant, 300ms);
+  EXPECT_EQ(plant.get_unit_samples()[0].status, UnitStatus::online);
+  EXPECT_EQ(plant.get_unit_samples()[0].output_mw, expected.output_mw);
+}
+
 }  // namespace
 }  // namespace zomara

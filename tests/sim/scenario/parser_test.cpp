@@ -56,6 +56,8 @@ TEST(ScenarioParser, RejectsBadEventsWithLineAndCause) {
       {"pause", "nodes = ['concentrator:leader']", "line 5: concentrators have no leader"},
       {"pause", "nodes = ['relay:1']", "line 5: a node's role must be"},
       {"network", "loss_percent = 101", "line 5: loss_percent must be"},
+      {"meter_fault", "unit = 'G01'", "state must be one of silent, frozen, false_trip, gain"},
+      {"meter_fault", "unit = 'G01'\nstate = 'gain'", "missing key \"magnitude\""},
       {"sensor_fault", "relays = 'all'\nmagnitude = 1", "state must be one of"}};
   for (const auto& [type, keys, expected] : cases) {
     expect_error(format_event(type, keys), expected);
