@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "common/bus/command_reader.hpp"
 #include "common/bus/layout.hpp"
 #include "common/protocol/packing.hpp"
 #include "common/transport/scheduling.hpp"
@@ -114,8 +115,9 @@ bool BusBridge::handle_frame_part(NodeId sender, std::string_view payload) {
 
 void BusBridge::forward_commands(const std::stop_token& stop) {
   set_thread_priority(ThreadPriority::process_bus);
+  CommandReader reader(layout_, clock_, lane_);
   while (!stop.stop_requested()) {
-    const std::vector<PackedCommand> commands = layout_->take_commands(sample_period, lane_);
+    const std::vector<PackedCommand> commands = reader.take_commands(sample_period);
     if (!commands.empty()) {
       send_commands(commands);
       std::this_thread::sleep_for(command_batching_delay);

@@ -6,6 +6,9 @@
 #include "common/transport/shared_file.hpp"
 
 namespace zomara {
+
+static_assert(sizeof(BackupCommand) == 32, "Its slots are shared between releases");
+
 namespace {
 
 // Each block of feeders has its own ring, so a substation's readings of one sample share cache
@@ -22,21 +25,31 @@ std::size_t get_reading_index(FeederId feeder, GridTime time) {
 /// It is no sample instant, so release 0.2.0, which shares the file during an upgrade, ignores it.
 std::int64_t get_extended_stamp(GridTime time) { return to_nanoseconds(time) + 1; }
 
-std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane) {
-  auto& posted_bits = layout.lanes.at(lane).posted_command_bits;
-  std::vector<PackedCommand> commands;
+void set_posted_bit(BusLayout::PostedBits& bits, std::size_t feeder) {
+  bits.at(feeder / BusLayout::bits_per_word) |= 1ULL << (feeder % BusLayout::bits_per_word);
+}
+
+/// Clears `posted_bits`, and calls `visit` with each feeder that they had.
+template <typename Visitor>
+void take_posted_bits(BusLayout::PostedBits& posted_bits, Visitor visit) {
   for (std::size_t word_index = 0; word_index < posted_bits.size(); ++word_index) {
     auto& word = posted_bits[word_index];
     for (std::uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
       const std::size_t feeder = word_index * BusLayout::bits_per_word + std::countr_zero(bits);
-      if (feeder >= max_feeder_count) {
-        break;
-      }
-      if (const auto command = layout.read_command(to_id<FeederId>(feeder))) {
-        commands.push_back(*command);
+      if (feeder < max_feeder_count) {
+        visit(to_id<FeederId>(feeder));
       }
     }
   }
+}
+
+std::vector<PackedCommand> collect_commands(BusLayout& layout, std::size_t lane) {
+  std::vector<PackedCommand> commands;
+  take_posted_bits(layout.lanes.at(lane).posted_command_bits, [&](FeederId feeder) {
+    if (const auto command = layout.read_command(feeder)) {
+      commands.push_back(*command);
+    }
+  });
   return commands;
 }
 
@@ -86,8 +99,7 @@ void BusLayout::post_command(const PackedCommand& command) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   commands.at(command.feeder).write_value(to_nanoseconds(now), command);
   for (Lane& lane : lanes) {
-    lane.posted_command_bits[command.feeder / bits_per_word] |= 1ULL
-                                                                << (command.feeder % bits_per_word);
+    set_posted_bit(lane.posted_command_bits, command.feeder);
   }
   command_futex.wake_waiters();
 }
@@ -101,11 +113,48 @@ std::optional<PackedCommand> BusLayout::read_command(FeederId feeder) const {
 std::vector<PackedCommand> BusLayout::take_commands(Duration timeout, std::size_t lane) {
   const std::uint32_t count = command_futex.get_count();
   std::vector<PackedCommand> posted = collect_commands(*this, lane);
-  if (!posted.empty()) {
+  if (!posted.empty() || backup_lanes.at(lane).is_announced) {
     return posted;
   }
   command_futex.wait_for_change(count, timeout);
   return collect_commands(*this, lane);
+}
+
+void BusLayout::post_backup_command(const BackupCommand& command, std::uint32_t breaker_index) {
+  const std::size_t relay = to_index(command.relay);
+  backup_commands.at(relay)
+      .at(breaker_index)
+      .write_value(to_nanoseconds(std::chrono::steady_clock::now()), command);
+  for (BackupLane& lane : backup_lanes) {
+    lane.posted_breaker_bits[relay] |= 1ULL << breaker_index;
+    set_posted_bit(lane.posted_relay_bits, relay);
+  }
+}
+
+void BusLayout::announce_backup_commands() {
+  for (BackupLane& lane : backup_lanes) {
+    lane.is_announced = true;
+  }
+  command_futex.wake_waiters();
+}
+
+std::vector<BackupCommand> BusLayout::take_backup_commands(std::size_t lane) {
+  BackupLane& posted = backup_lanes.at(lane);
+  std::vector<BackupCommand> taken;
+  if (!posted.is_announced.exchange(false)) {
+    return taken;
+  }
+  take_posted_bits(posted.posted_relay_bits, [&](FeederId relay) {
+    for (std::uint64_t bits = posted.posted_breaker_bits[to_index(relay)].exchange(0); bits != 0;
+         bits &= bits - 1) {
+      const auto& slot = backup_commands[to_index(relay)][std::countr_zero(bits)];
+      const std::optional<BackupCommand> command = slot.read_value(slot.get_stamp());
+      if (command && command->relay == relay && to_index(command->feeder) < max_feeder_count) {
+        taken.push_back(*command);
+      }
+    }
+  });
+  return taken;
 }
 
 bool BusLayout::publish_broadcast(std::size_t lane, std::uint32_t concentrator_index,

@@ -11,6 +11,7 @@
 #include "common/bus/shared_slot.hpp"
 #include "common/bus/wake_tree.hpp"
 #include "common/core/grid.hpp"
+#include "common/core/trip_voter.hpp"
 #include "common/transport/routes.hpp"
 
 namespace zomara {
@@ -32,6 +33,9 @@ struct BusLayout {
   static constexpr std::size_t bits_per_word = 64;
   static constexpr std::size_t max_concentrator_count = 32;
 
+  /// A bit for each feeder.
+  using PostedBits = std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1>;
+
   void write_reading(FeederId feeder, GridTime time, const Reading& reading, std::size_t lane = 0);
 
   /// Unlike `write_reading`, keeps every flag. It needs both lanes, so only a host's sole source
@@ -52,8 +56,16 @@ struct BusLayout {
   std::optional<PackedCommand> read_command(FeederId feeder) const;
 
   /// Takes the commands that `lane` has not taken. If there are none, it first waits up to
-  /// `timeout` for one.
+  /// `timeout` for one, or for a backup command.
   std::vector<PackedCommand> take_commands(Duration timeout, std::size_t lane = 0);
+
+  /// Replaces the relay's previous command for that breaker of its substation.
+  void post_backup_command(const BackupCommand& command, std::uint32_t breaker_index);
+
+  /// Ends the sources' waits, after one or more calls of `post_backup_command`.
+  void announce_backup_commands();
+
+  std::vector<BackupCommand> take_backup_commands(std::size_t lane);
 
   /// Wakes the relays up to `wake_rank` that wait for it, unless the other lane has.
   /// Returns false if `concentrator_index` or the size of `payload` is out of range.
@@ -90,12 +102,22 @@ struct BusLayout {
 
   /// Each lane has one process, so its slots have one writer.
   struct Lane {
-    std::array<std::atomic<std::uint64_t>, max_feeder_count / bits_per_word + 1>
-        posted_command_bits;
+    PostedBits posted_command_bits;
     std::array<SharedSlot<BroadcastBuffer>, max_concentrator_count> broadcasts;
     std::array<SharedSlot<Reading>, ring_size * max_feeder_count> readings;
   };
   std::array<Lane, lane_count> lanes;
+
+  // Earlier releases map the file up to here, so they share it during an upgrade.
+  struct BackupLane {
+    alignas(cache_line_size) std::atomic<bool> is_announced;
+    PostedBits posted_relay_bits;
+    std::array<std::atomic<std::uint64_t>, max_feeder_count> posted_breaker_bits;  ///< By relay.
+  };
+  std::array<BackupLane, lane_count> backup_lanes;
+  /// By relay and breaker index, so that each slot has one writer.
+  std::array<std::array<SharedSlot<BackupCommand>, max_feeders_per_substation>, max_feeder_count>
+      backup_commands;
 };
 
 /// Samples take turns over the low half of the futex mask, and concentrators share the high half,

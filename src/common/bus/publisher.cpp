@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/bus/clock.hpp"
+#include "common/bus/command_reader.hpp"
 #include "common/bus/layout.hpp"
 #include "common/bus/remote_hosts.hpp"
 #include "common/transport/scheduling.hpp"
@@ -119,9 +120,10 @@ class BusPublisher::Implementation {
 
   void receive_local_commands(const std::stop_token& stop) {
     set_thread_priority(ThreadPriority::process_bus);
+    CommandReader reader(layout_, clock_);
     while (!stop.stop_requested()) {
       // The timeout finds the command of a relay that died between posting it and waking us.
-      for (const PackedCommand& command : layout_->take_commands(sample_period)) {
+      for (const PackedCommand& command : reader.take_commands(sample_period)) {
         add_command(command);
       }
     }

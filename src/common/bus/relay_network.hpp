@@ -43,6 +43,9 @@ class RelayNetwork {
 
   const ConcentratorPair& get_concentrators() const { return concentrators_; }
 
+  /// An injected isolation, which cuts the relay off the station bus too.
+  Isolation get_isolation() const { return conditions_.get_isolation(self_); }
+
   /// Empty if nothing was dropped.
   CounterTotals get_drop_counts() const;
 

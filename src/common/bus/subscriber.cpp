@@ -81,6 +81,14 @@ void BusSubscriber::send_command(const BreakerCommand& command, bool is_sample_d
   layout_->post_command(packed);
 }
 
+void BusSubscriber::send_backup_commands(std::span<const BackupCommand> commands) {
+  for (const BackupCommand& command : commands) {
+    layout_->post_backup_command(command, std::ranges::find(substation_feeders_, command.feeder) -
+                                              substation_feeders_.begin());
+  }
+  layout_->announce_backup_commands();
+}
+
 Futex& BusSubscriber::join_wake_group(const WakeGroup& group) {
   wake_tree_ = &layout_->wake_trees.at(to_index(group.wake_class));
   group_index_ = to_index(feeder_);

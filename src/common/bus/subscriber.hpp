@@ -6,7 +6,7 @@
 
 #include "common/bus/wake_tree.hpp"
 #include "common/config/node_config.hpp"
-#include "common/core/process_bus.hpp"
+#include "common/core/trip_voter.hpp"
 
 namespace zomara {
 
@@ -33,6 +33,9 @@ class BusSubscriber {
   std::optional<Sample> read_sample(GridTime now);
 
   void send_command(const BreakerCommand& command, bool is_sample_decision = false);
+
+  /// Each of `commands` is for a breaker of the relay's substation.
+  void send_backup_commands(std::span<const BackupCommand> commands);
 
   /// Returns the futex on which the relay waits from now on. Its count changes with each sample.
   Futex& join_wake_group(const WakeGroup& group);

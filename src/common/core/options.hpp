@@ -32,6 +32,9 @@ struct SystemOptions {
   /// A relay can trip every breaker of its substation, and has a station bus to its neighbours.
   bool backup_trip = false;
 
+  /// The baseline schemes open only a relay's own breaker.
+  bool has_backup_trip() const { return backup_trip && scheme == Scheme::adaptive; }
+
   /// Selects the decision that sizes a loss from the measured power balance. It is off until it
   /// holds every scenario that the other one holds (journal/measured-decision.md).
   bool measured_decision = false;

@@ -10,7 +10,7 @@ namespace zomara {
 
 // The largest serialized `wire::LogRecord` and `wire::LogKey`.
 inline constexpr std::size_t max_log_record_size = 112;
-inline constexpr std::size_t max_log_key_size = 20;
+inline constexpr std::size_t max_log_key_size = 22;
 
 // A message spends 3 bytes on its own tag and length, and 2 on those of each item.
 inline constexpr std::size_t max_records_per_append =

@@ -13,8 +13,9 @@ constexpr std::uint8_t breaker_known_flag = 2;
 constexpr std::uint8_t breaker_open_flag = 4;
 constexpr std::uint8_t movement_count_flag = 8;
 constexpr std::uint8_t valid_sample_flag = 16;
-constexpr std::uint8_t all_flags = valid_sample_flag | adaptive_flag | breaker_known_flag |
-                                   breaker_open_flag | movement_count_flag;
+constexpr std::uint8_t connected_flag = 32;
+constexpr std::uint8_t all_flags = connected_flag | valid_sample_flag | adaptive_flag |
+                                   breaker_known_flag | breaker_open_flag | movement_count_flag;
 
 /// The wire layout: little-endian, IEEE 754, no padding.
 struct [[gnu::packed]] PackedReport {
@@ -52,7 +53,8 @@ EncodedReport encode_report(const Report& report) {
                     (report.breaker ? breaker_known_flag : 0) |
                     (breaker.is_open ? breaker_open_flag : 0) |
                     (report.movement_count ? movement_count_flag : 0) |
-                    (report.protection.is_sample_valid ? valid_sample_flag : 0);
+                    (report.protection.is_sample_valid ? valid_sample_flag : 0) |
+                    (report.protection.is_connected ? connected_flag : 0);
   return std::bit_cast<EncodedReport>(PackedReport{
       .format_version = report_format_version,
       .flags = static_cast<std::uint8_t>(flags),
@@ -105,7 +107,7 @@ std::optional<Report> decode_report(std::string_view bytes) {
       .load_age_ms = packed.load_age_ms,
       .protection = {packed.open_breakers, packed.readiness,
                      (packed.flags & valid_sample_flag) != 0, packed.operable_breakers,
-                     packed.commanded_breakers},
+                     packed.commanded_breakers, (packed.flags & connected_flag) != 0},
   };
   if ((packed.flags & breaker_known_flag) != 0) {
     report.breaker = BreakerState{packed.operation_count, (packed.flags & breaker_open_flag) != 0};

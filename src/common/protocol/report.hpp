@@ -44,6 +44,7 @@ struct ProtectionStatus {
   std::uint64_t operable_breakers = 0;
   /// The breakers that the relay has commanded, and that may still open. None is also operable.
   std::uint64_t commanded_breakers = 0;
+  bool is_connected = false;  ///< It is receiving summaries, whatever its own breaker's state.
 
   bool operator==(const ProtectionStatus&) const = default;
 };

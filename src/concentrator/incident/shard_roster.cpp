@@ -83,6 +83,7 @@ bool ShardRoster::Relay::may_be_late(GridTime now, Duration timeout) const {
 ShardRoster::ShardRoster(const Grid& grid, const SystemOptions& options,
                          std::uint32_t concentrator_index, std::uint32_t concentrator_count)
     : grid_(&grid),
+      has_backup_trip_(options.has_backup_trip()),
       opening_timeout_(ShedSchedule(options).opening_timeout),
       sample_delay_(get_sample_delay(options)),
       network_delay_(from_seconds(options.network_delay_s)),
@@ -139,9 +140,7 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
     return;
   }
   Relay& relay = relays_[relay_indexes_.at(to_index(report.feeder))];
-  if (now - std::exchange(relay.contact_time, now) >= late_relay_timeout || !relay.is_follower()) {
-    relay.first_contact_time = now;
-  }
+  record_contact(now, relay);
   mean_delay_s_ += (to_seconds(delay) - mean_delay_s_) / (averaged_report_count * relays_.size());
   if (delay > get_max_report_delay()) {
     return read_breakers(now, stations_[relay.station], report);
@@ -150,15 +149,45 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   if (now - std::exchange(arrival_time_, now) > overdue_time_) {
     first_arrival_time_ = now;
   }
+  relay.own_arrival_time = now;
+  if (has_backup_trip_) {
+    update_substation_readiness(now, report, stations_[relay.station]);
+  } else {
+    update_readiness(now, report, report.protection.readiness, relay);
+  }
+  read_breakers(now, stations_[relay.station], report);
+  // A relay that has just reconnected can open before a table replaces the estimate of its load.
+  // After a pause its filtered load can be older than that estimate, so only an export is used.
+  if (relay.row != nullptr && relay.row->state() == wire::FEEDER_SILENT && !relay.is_open &&
+      report.protection.is_sample_valid && report.load_mw < 0 && report.sampled_load_mw < 0 &&
+      report.load_age_ms * 1ms <= max_load_age &&
+      std::abs(report.load_mw) <= std::abs((*grid_)[relay.feeder].peak_mw) * max_peak_ratio) {
+    relay.load_mw = relay.measured_mw = report.load_mw;
+  }
+  if (relay.is_undated && to_sample_index(report.sample_time) >= relay.opening_index) {
+    // A relay that has restarted does not know the age of its opening.
+    relay.opening_index = std::clamp(to_sample_index(report.sample_time - report.load_age_ms * 1ms),
+                                     relay.previous_index + 1, relay.opening_index);
+    relay.is_undated = false;
+  }
+}
+
+void ShardRoster::record_contact(GridTime now, Relay& relay) {
+  if (now - std::exchange(relay.contact_time, now) >= late_relay_timeout || !relay.is_follower()) {
+    relay.first_contact_time = now;
+  }
+}
+
+void ShardRoster::update_readiness(GridTime now, const Report& report, Readiness readiness,
+                                   Relay& relay) {
   const bool was_follower = now - first_arrival_time_ < exclusion_time_ ||
                             (relay.is_follower() && now - relay.arrival_time < exclusion_time_);
-  const Readiness readiness = report.protection.readiness;
   if (readiness == Readiness::opening && relay.readiness != Readiness::opening) {
     // If the sample reached the relay late, the command followed it by as much.
-    relay.command_time = now - std::min(delay, network_delay_);
+    relay.command_time = now - std::min(now - report.sample_time - sample_delay_, network_delay_);
   }
   // The breaker has not been read since its command, so it may open until the relay's next reports.
-  if (readiness == Readiness::opening && !report.breaker) {
+  if (readiness == Readiness::opening && report.feeder == relay.feeder && !report.breaker) {
     relay.command_time =
         std::max(relay.command_time, report.sample_time + 2 * report_period - opening_timeout_);
   }
@@ -177,20 +206,36 @@ void ShardRoster::add_report(GridTime now, const Report& report) {
   relay.report_time = report.sample_time;
   relay.arrival_time = now;
   relay.ready_time = was_follower ? relay.ready_time : now;
-  read_breakers(now, stations_[relay.station], report);
-  // A relay that has just reconnected can open before a table replaces the estimate of its load.
-  // After a pause its filtered load can be older than that estimate, so only an export is used.
-  if (relay.row != nullptr && relay.row->state() == wire::FEEDER_SILENT && !relay.is_open &&
-      report.protection.is_sample_valid && report.load_mw < 0 && report.sampled_load_mw < 0 &&
-      report.load_age_ms * 1ms <= max_load_age &&
-      std::abs(report.load_mw) <= std::abs((*grid_)[relay.feeder].peak_mw) * max_peak_ratio) {
-    relay.load_mw = relay.measured_mw = report.load_mw;
-  }
-  if (relay.is_undated && to_sample_index(report.sample_time) >= relay.opening_index) {
-    // A relay that has restarted does not know the age of its opening.
-    relay.opening_index = std::clamp(to_sample_index(report.sample_time - report.load_age_ms * 1ms),
-                                     relay.previous_index + 1, relay.opening_index);
-    relay.is_undated = false;
+}
+
+void ShardRoster::update_substation_readiness(GridTime now, const Report& report,
+                                              Station& station) {
+  const std::uint64_t renewed_breakers =
+      station.coverage.add_report(to_sample_index(report.sample_time), report.protection);
+  const std::size_t count = (*grid_)[station.id].feeders.size();
+  for (std::uint32_t breaker = 0; breaker < count; ++breaker) {
+    Relay& relay = relays_[station.first_relay + breaker];
+    const bool is_own = relay.feeder == report.feeder;
+    if (!is_own && (renewed_breakers >> breaker & 1) == 0) {
+      continue;
+    }
+    const bool is_switched = is_own ? report.protection.readiness == Readiness::switched
+                                    : relay.readiness == Readiness::switched &&
+                                          now - relay.own_arrival_time < late_relay_timeout;
+    Readiness readiness =
+        is_switched ? Readiness::switched : station.coverage.get_readiness(breaker);
+    const bool is_stuck = !relay.is_open && relay.movement_arrival_time < relay.command_time &&
+                          now - relay.command_time < ShedSchedule::incident_count * sample_period;
+    // A relay that missed the round does not know that the breaker has ignored it.
+    if (is_stuck && now - relay.command_time < missed_round_time &&
+        (readiness == Readiness::connected || readiness == Readiness::ready)) {
+      readiness = Readiness::unable;
+    }
+    if (is_own || (report.sample_time >= relay.report_time &&
+                   (is_stuck || station.coverage.is_listed(breaker)))) {
+      record_contact(now, relay);
+      update_readiness(now, report, readiness, relay);
+    }
   }
 }
 
@@ -404,16 +449,17 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
     load.set_relay_count(load.relay_count() + (is_shared(relay, load) ? 0.5F : 1));
     const SampleIndex age = to_sample_index(now) + 1 - relay.opening_index;
     const Duration silence = now - relay.arrival_time;
+    const Duration own_silence = now - relay.own_arrival_time;
     if (relay.is_open && age < ShedSchedule::incident_count) {
       load.set_opened_error_mw(load.opened_error_mw() +
-                               mw * relay.compute_error_share(silence - age * sample_period));
+                               mw * relay.compute_error_share(own_silence - age * sample_period));
     }
     const std::uint32_t rank = relay.find_rank(load.order_id());
     if (rank == 0 || relay.readiness == Readiness::switched) {
       continue;
     }
     if (now - relay.round_expiry > 1s &&
-        (relay.is_open ? age < listed_opening_count / 4 && silence > exclusion_time_
+        (relay.is_open ? age < listed_opening_count / 4 && own_silence > exclusion_time_
                        : relay.readiness == Readiness::opening && silence < exclusion_time_)) {
       load.set_commanded_rank(std::max(load.commanded_rank(), rank));
     }
@@ -442,7 +488,8 @@ void ShardRoster::write_load(GridTime now, wire::ShardLoad& load) const {
       if (relay.readiness == Readiness::ready && silence <= exclusion_time_) {
         load.set_disconnected_mw(load.disconnected_mw() + mw);
       }
-      load.set_silent_error_mw(load.silent_error_mw() + mw * relay.compute_error_share(silence));
+      load.set_silent_error_mw(load.silent_error_mw() +
+                               mw * relay.compute_error_share(own_silence));
     } else if (silence > overdue_time_ || now - relay.ready_time < 2 * admission_time) {
       unconfirmed.add_load(rank, mw);
     } else {

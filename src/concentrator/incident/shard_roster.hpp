@@ -7,6 +7,7 @@
 #include "common/protocol/incident.pb.h"
 #include "common/protocol/report.hpp"
 #include "common/protocol/table.pb.h"
+#include "concentrator/incident/breaker_coverage.hpp"
 #include "concentrator/incident/frame_assembler.hpp"
 #include "concentrator/incident/movement_list.hpp"
 #include "model/signatures/shed_schedule.hpp"
@@ -56,6 +57,7 @@ class ShardRoster {
   void write_load(GridTime now, wire::ShardLoad& load) const;
 
  private:
+  /// With backup trip, a report that lists the feeder's breaker counts as one of its relay.
   struct Relay {
     FeederId feeder{};
     std::uint32_t partner = 0;  ///< Its other concentrator.
@@ -70,6 +72,7 @@ class ShardRoster {
     Readiness readiness = Readiness::unable;
     GridTime report_time = distant_past;
     GridTime arrival_time = distant_past;
+    GridTime own_arrival_time = distant_past;  ///< Without the neighbours' reports.
     GridTime ready_time = distant_past;    ///< The first report of an unbroken run as a follower.
     GridTime command_time = distant_past;  ///< The first report of its newest command.
     GridTime round_expiry = distant_past;  ///< Of the newest round that counted it.
@@ -108,8 +111,12 @@ class ShardRoster {
     GridTime arrival_time = distant_past;
     GridTime return_time = distant_past;       ///< The end of the newest gap.
     GridTime partner_gap_time = distant_past;  ///< When the partner last said that its gap lasts.
+    BreakerCoverage coverage;
   };
 
+  void update_readiness(GridTime now, const Report& report, Readiness readiness, Relay& relay);
+  void update_substation_readiness(GridTime now, const Report& report, Station& station);
+  static void record_contact(GridTime now, Relay& relay);
   bool awaits_date(GridTime now, const Relay& relay) const;
   static bool is_shared(const Relay& relay, const wire::ShardLoad& load);
   bool is_unheard(GridTime now, const Station& station) const;
@@ -119,6 +126,7 @@ class ShardRoster {
   bool may_still_open(GridTime now, const Relay& relay) const;
 
   const Grid* grid_;
+  bool has_backup_trip_;
   Duration opening_timeout_;
   Duration sample_delay_;
   Duration network_delay_;

@@ -25,6 +25,7 @@ class Concentrator::Implementation {
   Implementation(const Grid& grid, const SystemOptions& options, const ServerCounts& server_counts,
                  std::uint32_t index, CacheFiles cache_files)
       : grid_(grid),
+        has_backup_trip_(options.has_backup_trip()),
         coordinators_(list_node_ids(Role::coordinator, server_counts.coordinator_count)),
         shard_(grid, index, server_counts.concentrator_count),
         incidents_(grid, options, index, server_counts.concentrator_count),
@@ -171,6 +172,11 @@ class Concentrator::Implementation {
     ++slice_count_;
     cache_.add_slice(*slice, message.table_slice().slice());
     tables_.queue_slice(message, *slice, shard_);
+    if (const std::uint32_t feeder = slice->rows(0).feeder();
+        has_backup_trip_ && shard_.find_feeder(feeder) != nullptr) {
+      tables_.queue_backup_copies(now.grid, message, *slice,
+                                  shard_.get_feeders(grid_.feeders[feeder].substation));
+    }
     for (const wire::TableRow& row : slice->rows()) {
       if (shard_.find_feeder(row.feeder()) != nullptr) {
         models_.prefetch_model(now.monotonic, slice->model_hash(), sender);
@@ -208,6 +214,7 @@ class Concentrator::Implementation {
   }
 
   const Grid& grid_;
+  bool has_backup_trip_;
   std::vector<NodeId> coordinators_;
   Shard shard_;
   IncidentMonitor incidents_;

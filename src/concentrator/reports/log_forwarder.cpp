@@ -73,10 +73,11 @@ void LogForwarder::handle_timer(GridTime now, Outbox& outbox) {
 bool LogForwarder::admit_neighbour_record(GridTime now, const wire::LogRecord& record) {
   NeighbourRecord& last = neighbour_records_[record.feeder()][record.has_closing() ? 1 : 0];
   if (last.operation_count == record.operation_count() &&
+      (last.has_command || !record.has_command_ns()) &&
       now - last.forwarded_time < neighbour_record_interval) {
     return false;
   }
-  last = {record.operation_count(), now};
+  last = {record.operation_count(), now, record.has_command_ns()};
   return true;
 }
 

@@ -34,6 +34,7 @@ class LogForwarder {
   struct NeighbourRecord {
     std::uint32_t operation_count = 0;
     GridTime forwarded_time;
+    bool has_command = false;
   };
 
   /// During a store outage every neighbour sends the same opening. One copy at a time suffices.

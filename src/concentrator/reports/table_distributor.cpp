@@ -1,9 +1,14 @@
 #include "concentrator/reports/table_distributor.hpp"
 
+#include <algorithm>
+
 namespace zomara {
 namespace {
 
 constexpr int max_resend_count = 5;
+
+/// A table's oldest input is up to 2 s old when the next one is planned.
+constexpr Duration max_current_table_age = 3s;
 
 /// One pass resends to at most this share of the shard, which is half of it for each table. If more
 /// relays miss a table, the network is overloaded or down, and further datagrams add to that.
@@ -39,8 +44,31 @@ void TableDistributor::queue_slice(const wire::Message& message, const wire::Tab
   }
 }
 
+void TableDistributor::queue_backup_copies(GridTime now, const wire::Message& message,
+                                           const wire::TableSlice& slice,
+                                           std::span<const ServedFeeder> substation) {
+  constexpr int copy_count = 2;
+  const auto last =
+      std::ranges::find(substation, FeederId{slice.rows().rbegin()->feeder()},
+                        [](const ServedFeeder& feeder) { return feeder.report.feeder; });
+  int count = 0;
+  for (std::size_t offset = 1;
+       offset + slice.rows_size() <= substation.size() && count < copy_count; ++offset) {
+    const ServedFeeder& feeder =
+        substation[(last - substation.begin() + offset) % substation.size()];
+    // A relay that receives nothing still reports, but its table ages.
+    if (feeder.has_reported_since(now - fan_out_time) &&
+        feeder.report.table_age_ms * 1ms < max_current_table_age) {
+      backup_copies_.push_back(
+          {to_node(feeder.report.feeder), std::make_shared<wire::Message>(message)});
+      ++count;
+    }
+  }
+}
+
 void TableDistributor::send_slices(GridTime now, Duration elapsed, const Shard& shard,
                                    Outbox& outbox) {
+  std::ranges::move(std::exchange(backup_copies_, {}), std::back_inserter(outbox));
   std::int64_t budget = 1 + std::ssize(shard.get_feeders()) * elapsed / fan_out_time;
   for (; budget > 0 && !queue_.empty(); --budget, queue_.pop_front()) {
     Delivery& delivery = deliveries_[to_index(queue_.front())];

@@ -26,6 +26,11 @@ class TableDistributor {
   /// `slice` is the parsed content of `message`.
   void queue_slice(const wire::Message& message, const wire::TableSlice& slice, Shard& shard);
 
+  /// If `slice` has only a part of the rows of `substation`, two running relays of the other rows
+  /// get it too. They pass it on over the station bus, even if all its own relays have failed.
+  void queue_backup_copies(GridTime now, const wire::Message& message,
+                           const wire::TableSlice& slice, std::span<const ServedFeeder> substation);
+
   /// Sends the share of the queue that is due after `elapsed`.
   void send_slices(GridTime now, Duration elapsed, const Shard& shard, Outbox& outbox);
 
@@ -47,7 +52,8 @@ class TableDistributor {
   IntervalTimer timer_{40ms};
   std::vector<Delivery> deliveries_;  ///< By feeder.
   std::deque<FeederId> queue_;        ///< Holds each feeder at most once.
-  std::size_t resend_index_ = 0;      ///< In the shard: the last feeder that was checked.
+  Outbox backup_copies_;
+  std::size_t resend_index_ = 0;  ///< In the shard: the last feeder that was checked.
   std::uint64_t resend_count_ = 0;
 };
 

@@ -171,6 +171,9 @@ void LogWriter::send_acknowledgements(Outbox& outbox) {
       key.set_operation_count(operation_count);
       key.set_reporter(reporter);
       key.set_is_closing(logs_closings());
+      // A trimmed entry takes no further record.
+      const LogEntry* entry = get_log().find_entry(FeederId{feeder}, operation_count);
+      key.set_has_command(entry == nullptr || entry->record.has_command_ns());
     }
   }
   acknowledgements_.clear();

@@ -94,7 +94,7 @@ std::vector<bool> select_voters(const Grid& grid, const stored::TableRows& table
 class RowBuilder {
  public:
   RowBuilder(const Grid& grid, const SystemOptions& options, const CommittedState& state)
-      : table_(state.tables.rows.back()), state_(state) {
+      : grid_(grid), table_(state.tables.rows.back()), state_(state) {
     for (const wire::OrderHeader& order : table_.header().orders()) {
       orders_.push_back(
           compute_positions(options, table_, *state.tables.find_order(order.order_id())));
@@ -120,6 +120,8 @@ class RowBuilder {
     row_.set_blocked_until_ns(get_block_end_ns(table_.header(), row_, state_.settings));
     row_.set_shadow_trip_ns(to_nanoseconds(state_.shadow_trip_times[feeder]));
     row_.set_is_voter(is_voter_[feeder]);
+    row_.set_is_unsheddable(planned.state != wire::FEEDER_DISARMED &&
+                            !grid_.feeders[feeder].is_sheddable);
     return row_;
   }
 
@@ -129,6 +131,7 @@ class RowBuilder {
   }
 
  private:
+  const Grid& grid_;
   const stored::TableRows& table_;
   const CommittedState& state_;
   std::vector<Positions> orders_;

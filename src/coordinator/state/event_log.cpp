@@ -13,7 +13,9 @@ auto get_detail_level(const wire::LogRecord& record) {
                           int{record.has_reason()} + int{record.closing().has_closed_ns()} +
                           int{record.closing().has_command_ns()};
   const wire::OpeningCause cause = record.has_closing() ? record.closing().cause() : record.cause();
-  return std::tuple(cause != wire::CAUSE_UNKNOWN, field_count);
+  // Neighbours repeat an adaptive trip, and only the feeder's own relay has other causes.
+  const bool is_own_command = record.has_command_ns() && record.reporter() == record.feeder();
+  return std::tuple(cause != wire::CAUSE_UNKNOWN, is_own_command, field_count);
 }
 
 }  // namespace
@@ -37,6 +39,13 @@ stored::RetainedEntry LogEntry::encode_entry() const {
 wire::LogRecord merge_records(const wire::LogRecord& candidate, const wire::LogRecord& existing) {
   const bool prefers_candidate = get_detail_level(candidate) > get_detail_level(existing);
   wire::LogRecord merged = prefers_candidate ? existing : candidate;
+  // The details of two relays' commands must not mix.
+  if (candidate.has_command_ns() && existing.has_command_ns() &&
+      candidate.reporter() != existing.reporter()) {
+    merged.clear_estimate_mw();
+    merged.clear_onset_ns();
+    merged.clear_reason();
+  }
   merged.MergeFrom(prefers_candidate ? candidate : existing);
   merged.set_reporter(prefers_candidate ? candidate.reporter() : existing.reporter());
   return merged;

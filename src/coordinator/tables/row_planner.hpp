@@ -16,7 +16,9 @@ namespace zomara {
 class RowPlanner {
  public:
   RowPlanner(const Grid& grid, const SystemOptions& options)
-      : grid_(&grid), naive_lag_(from_seconds(options.naive_load_lag_s)) {}
+      : grid_(&grid),
+        naive_lag_(from_seconds(options.naive_load_lag_s)),
+        has_backup_trip_(options.has_backup_trip()) {}
 
   /// Fills the rows, the balance, and the header's `planned_ns`, `measured_ns` and `load_mw`.
   stored::TableRows plan_rows(const FleetState& fleet, const CommittedState& state,
@@ -33,6 +35,7 @@ class RowPlanner {
 
   const Grid* grid_;
   Duration naive_lag_;
+  bool has_backup_trip_;
   std::deque<LoadSnapshot> snapshots_;
 };
 

@@ -8,6 +8,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "common/bus/command_reader.hpp"
 #include "common/input/files.hpp"
 #include "common/input/grid_files.hpp"
 #include "common/runtime/clock_status.hpp"
@@ -148,8 +149,10 @@ class DeviceDaemon {
 
   void forward_commands(const std::stop_token& stop) {
     set_thread_priority(ThreadPriority::process_bus);
+    const HostClock clock(config_.runtime_directory);
+    CommandReader reader(layout_, clock);
     while (!stop.stop_requested()) {
-      for (const PackedCommand& packed : layout_->take_commands(sample_period)) {
+      for (const PackedCommand& packed : reader.take_commands(sample_period)) {
         const std::optional<BreakerCommand> command = unpack_command(packed);
         if (command && device_by_feeder_.contains(command->feeder)) {
           device_by_feeder_.at(command->feeder)

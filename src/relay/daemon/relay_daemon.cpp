@@ -6,6 +6,7 @@
 
 #include "common/bus/node_clock.hpp"
 #include "common/bus/relay_network.hpp"
+#include "common/bus/station_bus.hpp"
 #include "common/bus/subscriber.hpp"
 #include "common/runtime/config_reloader.hpp"
 #include "common/runtime/daemon.hpp"
@@ -73,12 +74,15 @@ RelayServices make_relay_services(const NodeConfig& config) {
   return services;
 }
 
+std::uint32_t find_breaker_index(const NodeConfig& config) {
+  const std::vector<FeederId>& feeders = config.substation_feeders;
+  return std::ranges::find(feeders, FeederId{config.self.id.index}) - feeders.begin();
+}
+
 /// Adjacent breakers report to different concentrators. They share a phase, so that both
 /// concentrators get a prompt report from the substation at every sample.
 std::uint32_t get_batch_phase(const NodeConfig& config) {
-  const std::vector<FeederId>& feeders = config.substation_feeders;
-  const auto position = std::ranges::find(feeders, FeederId{config.self.id.index});
-  return to_index(feeders.front()) + (position - feeders.begin()) / 2;
+  return to_index(config.substation_feeders.front()) + find_breaker_index(config) / 2;
 }
 
 class RelayDaemon {
@@ -91,7 +95,13 @@ class RelayDaemon {
         disk_(config.data_directory, InputWaiter::interrupt_wait),
         settings_copy_(config.runtime_directory, FeederId{config.self.id.index}),
         relay_(make_relay_config(config), make_relay_services(config), generate_boot_id(),
-               settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout))) {}
+               settings_copy_.merge_contents(disk_.load_contents(disk_load_timeout))) {
+    if (config.options.has_backup_trip()) {
+      station_bus_.emplace(
+          map_station_bus(config.runtime_directory, config.substation_feeders.front()),
+          find_breaker_index(config));
+    }
+  }
 
   /// An unprivileged thread cannot regain a priority that it gave up. So the deferred class has its
   /// own thread, and one thread at a time runs the relay.
@@ -182,6 +192,19 @@ class RelayDaemon {
     for (int batch = 0; is_socket_readable_ && batch < max_batches_per_iteration; ++batch) {
       is_socket_readable_ = network_.receive_datagrams(clock_.get_now(), handle_message_);
     }
+    if (station_bus_ && station_bus_->has_messages()) {
+      receive_station_messages();
+    }
+  }
+
+  void receive_station_messages() {
+    const Now now = clock_.get_now();
+    station_bus_->receive_messages(now.grid, [&](std::uint32_t topic, const auto& message) {
+      if (!network_.get_isolation().is_inbound_blocked) {
+        relay_.handle_station_message(now, topic, message, output_);
+        perform_output(now);
+      }
+    });
   }
 
   bool read_sample() {
@@ -212,6 +235,9 @@ class RelayDaemon {
       bus_.send_command(*output_.command, is_sample_decision);
       command_expiry_ = output_.command->expiry;
     }
+    if (!output_.backup_commands.empty()) {
+      bus_.send_backup_commands(output_.backup_commands);
+    }
     if (output_.report) {
       network_.send_report(now, output_.report->destination, output_.report->report);
     }
@@ -230,6 +256,7 @@ class RelayDaemon {
   NodeClock clock_;
   BusSubscriber bus_;
   RelayNetwork network_;
+  std::optional<StationBus> station_bus_;
   DiskThread disk_;
   SettingsCopy settings_copy_;
   Relay relay_;
@@ -246,7 +273,12 @@ class RelayDaemon {
                                                          const wire::Message& message) {
     const Now now = clock_.get_now();
     relay_.handle_message(now, sender, message, output_);
+    const std::optional<StationKey> key = output_.station_key;
     perform_output(now);
+    if (key) {
+      station_bus_->publish_message(now.grid, *key, message,
+                                    !network_.get_isolation().is_outbound_blocked);
+    }
   };
 };
 

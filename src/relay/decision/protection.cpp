@@ -58,6 +58,26 @@ ShedStep make_step(const wire::ShedRound& round) {
           round.has_unit() ? std::optional(round.unit()) : std::nullopt};
 }
 
+void describe_decision(const ArmedPosition& position, const ShedStep& step, TripDecision& trip) {
+  trip.estimate_mw = step.mw;
+  trip.onset = to_sample_time(step.onset_index);
+  wire::TripReason& reason = trip.reason;
+  reason.set_rule(step.rule);
+  reason.set_bound_mw(step.mw);
+  reason.set_rank(position.rank);
+  reason.set_preceding_mw(position.preceding_mw);
+  reason.set_unavailable_mw(std::max(0.0, position.get_threshold_mw() - step.mw));
+  if (step.unit) {
+    reason.set_unit(*step.unit);
+  }
+}
+
+void describe_backup_decisions(const ShedStep& step, ProtectionOutput& output) {
+  for (BackupDecision& decision : output.backup_trips) {
+    describe_decision(decision.position, step, decision.trip);
+  }
+}
+
 /// Whether every sample from `first` on repeats the same readings, as a frozen meter's do.
 bool is_frozen(const Trace& trace, SampleIndex first) {
   for (SampleIndex index = first + 1; index <= trace.get_newest_index(); ++index) {
@@ -80,6 +100,7 @@ struct Protection::Implementation {
         supervisor(settings.options),
         identifier(settings.options),
         control(settings),
+        backup(settings),
         fixed_stage(settings.fixed_stage, settings.options),
         stage_blocking(settings.options),
         rocof(settings.options),
@@ -124,17 +145,7 @@ struct Protection::Implementation {
       return;
     }
     output.trip = control.command_trip(now.grid, TripMode::adaptive, position.version);
-    output.trip->estimate_mw = step.mw;
-    output.trip->onset = to_sample_time(step.onset_index);
-    wire::TripReason& reason = output.trip->reason;
-    reason.set_rule(step.rule);
-    reason.set_bound_mw(step.mw);
-    reason.set_rank(position.rank);
-    reason.set_preceding_mw(position.preceding_mw);
-    reason.set_unavailable_mw(std::max(0.0, position.get_threshold_mw() - step.mw));
-    if (step.unit) {
-      reason.set_unit(*step.unit);
-    }
+    describe_decision(position, step, *output.trip);
   }
 
   /// Opens the breaker if the latched table puts it within the amount, once `step` is added.
@@ -150,6 +161,11 @@ struct Protection::Implementation {
             to_sample_time(step.onset_index + schedule.get_settling_count());
     if (position && !is_table_too_new && position->get_threshold_mw() <= step.mw) {
       command_trip(now, *position, step, output);
+    }
+    if (!is_table_too_new) {
+      backup.trip_within_amount(now, to_sample_time(step.onset_index), step.mw,
+                                output.backup_trips);
+      describe_backup_decisions(step, output);
     }
   }
 
@@ -262,6 +278,27 @@ struct Protection::Implementation {
            (is_later_table ? std::max(0.0, recent_peak_mw - header->load_mw()) : 0);
   }
 
+  void back_up_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output) {
+    const wire::ShedRound& round = summary.round();
+    const auto selects = [&](FeederId feeder, const ArmedPosition& position,
+                             const ArmedPosition& latched) {
+      return (!is_excluded(summary, feeder) ||
+              latched.get_threshold_mw() <= get_reserved_mw(round)) &&
+             !contradicts_round(round, position);
+    };
+    backup.trip_through_rank(
+        now,
+        {.order_id = round.order_id(),
+         .rank = round.rank(),
+         .issue_time = to_grid_time(round.issued_ns()),
+         .onset = to_grid_time(round.onset_ns()),
+         .is_checked = quality != SampleQuality::blocked &&
+                       !is_frozen(identifier.get_trace(), sample_index - schedule.jump_count),
+         .selects = std::cref(selects)},
+        output.backup_trips);
+    describe_backup_decisions(make_step(round), output);
+  }
+
   void follow_round(Now now, const wire::IncidentSummary& summary, ProtectionOutput& output) {
     const wire::ShedRound& round = summary.round();
     round_amount_mw = has_incident() ? round_amount_mw : 0;
@@ -359,6 +396,7 @@ struct Protection::Implementation {
   LossIdentifier identifier;
   TableLatch tables;
   TripControl control;
+  BackupTrip backup;
   FixedStageElement fixed_stage;
   StageBlocking stage_blocking;
   RocofScheme rocof;
@@ -405,7 +443,10 @@ void Protection::set_table(const std::shared_ptr<const wire::TableHeader>& heade
   implementation_->identifier.set_header(header);
   implementation_->standalone.record_connection();
   implementation_->tables.set_table({header, row, expiry});
+  implementation_->backup.set_table(implementation_->tables.get_newest());
 }
+
+BackupTrip& Protection::get_backup() { return implementation_->backup; }
 
 void Protection::set_model(std::shared_ptr<const ResponseModel> model) {
   implementation_->identifier.set_model(std::move(model));
@@ -430,6 +471,7 @@ void Protection::handle_sample(Now now, const Sample& sample, ProtectionOutput& 
                                   : std::nullopt);
   }
   state.quality = state.supervisor.classify_sample(sample);
+  state.backup.handle_sample(now, sample, state.tables.get_latched(), state.supervisor.has_alarm());
   if (state.quality != SampleQuality::blocked && state.scheme == Scheme::adaptive) {
     state.apply_adaptive_scheme(now, sample, output);
   } else if (state.supervisor.has_voltage_collapse() && state.scheme == Scheme::adaptive) {
@@ -482,6 +524,9 @@ void Protection::handle_summary(Now now, std::uint32_t concentrator,
     state.update_overdue_round(now.grid, summary);
   }
   if (has_round && state.scheme == Scheme::adaptive) {
+    if (state.settings.options.backup_trip) {
+      state.back_up_round(now, summary, output);
+    }
     state.follow_round(now, summary, output);
   } else if (is_valid && is_timely && has_missed_round && state.scheme == Scheme::adaptive &&
              state.confirm_newest_round(now.grid, concentrator, round)) {
@@ -496,16 +541,19 @@ void Protection::handle_operator_opening(Now now) {
 ProtectionStatus Protection::get_status(Now now) const {
   const Implementation& state = *implementation_;
   ProtectionStatus status{.open_breakers = state.open_breakers,
-                          .is_sample_valid = state.quality != SampleQuality::blocked};
+                          .is_sample_valid = state.quality != SampleQuality::blocked,
+                          .operable_breakers = state.backup.get_operable_breakers(),
+                          .commanded_breakers = state.backup.get_commanded_breakers(),
+                          .is_connected = state.is_connected(now.grid)};
   const std::uint64_t own_bit = std::uint64_t{1} << state.settings.breaker_index;
   if (state.control.is_switched()) {
     status.readiness = Readiness::switched;
   } else if (state.control.is_opening()) {
     status.readiness = Readiness::opening;
-    status.commanded_breakers = own_bit;
+    status.commanded_breakers |= own_bit;
   } else if (state.control.may_trip_adaptively() && state.is_armed(now)) {
-    status.readiness = state.is_connected(now.grid) ? Readiness::connected : Readiness::ready;
-    status.operable_breakers = own_bit;
+    status.readiness = status.is_connected ? Readiness::connected : Readiness::ready;
+    status.operable_breakers |= own_bit;
   }
   return status;
 }

@@ -4,7 +4,7 @@
 
 #include "common/protocol/message.pb.h"
 #include "common/protocol/report.hpp"
-#include "relay/decision/trip_control.hpp"
+#include "relay/decision/backup_trip.hpp"
 
 namespace zomara {
 
@@ -13,6 +13,7 @@ struct ResponseModel;
 struct ProtectionOutput {
   std::shared_ptr<const wire::Message> vote;  ///< For every concentrator.
   std::optional<TripDecision> trip;
+  std::vector<BackupDecision> backup_trips;
 };
 
 /// One relay's shed decision, under every scheme. It does no I/O and is deterministic.
@@ -27,6 +28,9 @@ class Protection {
   void set_table(const std::shared_ptr<const wire::TableHeader>& header, const wire::TableRow& row,
                  MonotonicTime expiry);
   void set_model(std::shared_ptr<const ResponseModel> model);
+
+  /// For the neighbours' rows.
+  BackupTrip& get_backup();
 
   /// The feeder's load as its reports give it, which a table may no longer show.
   void set_load_mw(double load_mw);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "common/core/options.hpp"
 #include "common/core/process_bus.hpp"
@@ -15,6 +16,7 @@ struct ProtectionSettings {
   bool is_sheddable = true;
   std::optional<FixedStage> fixed_stage;
   SystemOptions options;
+  std::vector<FeederId> substation_feeders;  ///< In breaker order. Only backup trip needs them.
 };
 
 struct TripDecision {

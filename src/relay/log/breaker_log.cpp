@@ -121,8 +121,11 @@ void BreakerLog::handle_acknowledgement(MonotonicTime now, const wire::LogKey& k
     return;
   }
   const bool is_on_disk = item->second.stage == Stage::synced;
-  // A neighbour's record lacks the details, so it does not replace the relay's own.
-  if (feeder_ == reporter_ && !(is_on_disk && key.reporter() == to_index(reporter_))) {
+  // A neighbour's record lacks the details, so it does not replace the relay's own. Nor does a
+  // record without a command replace that of a backup trip.
+  const bool adds_details =
+      feeder_ == reporter_ || (item->second.record.has_command_ns() && !key.has_command());
+  if (adds_details && !(is_on_disk && key.reporter() == to_index(reporter_))) {
     return;
   }
   const MonotonicTime cleanup_time = now + get_cleanup_delay(reporter_);

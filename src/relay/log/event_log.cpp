@@ -59,7 +59,8 @@ void RelayEventLog::observe_closing(MonotonicTime now, std::size_t index, const 
 }
 
 void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
-                                     const CommandTracker& commands, double load_mw) {
+                                     const CommandTracker& commands, double load_mw,
+                                     const BackupCommandTracker* backup_commands) {
   prefetch_range(states_);
   const bool is_first_sample = states_.empty();
   const bool is_continuous = sample.time - read_time_ <= max_timing_gap;
@@ -97,13 +98,19 @@ void RelayEventLog::observe_breakers(MonotonicTime now, const Sample& sample,
       logs_[index].renumber_opening(now, previous_count, count);
     } else if (count == previous_count + 1 && !is_first_sample) {
       wire::LogRecord record;
+      const bool is_explained = (sample.unexplained_openings >> index & 1) == 0;
       if (index == breaker_index_) {
-        record = commands.describe_opening(previous_count,
-                                           (sample.unexplained_openings >> index & 1) == 0);
+        record = commands.describe_opening(previous_count, is_explained);
+        // A neighbour gave the command, and its record has the cause.
+        if (backup_commands != nullptr && is_explained && record.cause() == wire::CAUSE_EXTERNAL) {
+          record.clear_cause();
+        }
         // Without a measurement, the coordinators take the load from their tables.
         if (load_mw != 0) {
           record.set_load_mw(static_cast<float>(load_mw));
         }
+      } else if (backup_commands != nullptr) {
+        record = backup_commands->describe_opening(index, previous_count, is_explained);
       }
       if (is_continuous && (untimed_breakers >> index & 1) == 0) {
         record.set_opened_ns(to_nanoseconds(sample.time));

@@ -7,6 +7,7 @@
 
 #include "common/protocol/outbox.hpp"
 #include "common/protocol/routing.hpp"
+#include "relay/log/backup_command_tracker.hpp"
 #include "relay/log/breaker_log.hpp"
 #include "relay/log/command_tracker.hpp"
 
@@ -21,9 +22,9 @@ class RelayEventLog {
                 const DiskContents& disk, DiskWriter& writer);
 
   /// Finds openings and closings by comparing operation counts. `load_mw` is the relay's own
-  /// filtered load, or 0 if it has none.
+  /// filtered load, or 0 if it has none. `backup_commands` is null without backup trip.
   void observe_breakers(MonotonicTime now, const Sample& sample, const CommandTracker& commands,
-                        double load_mw);
+                        double load_mw, const BackupCommandTracker* backup_commands = nullptr);
 
   /// Stages due writes, and sends the synced records that are due.
   void advance_entries(MonotonicTime now, DiskWriter& writer, const ConcentratorPair& concentrators,

@@ -42,12 +42,17 @@ ProtectionSettings make_protection_settings(const RelayConfig& config) {
   ProtectionSettings settings{.feeder = config.feeder,
                               .breaker_index = find_breaker_index(config),
                               .is_sheddable = config.is_sheddable,
-                              .options = config.options};
+                              .options = config.options,
+                              .substation_feeders = config.substation_feeders};
   if (config.fallback_hz) {
     settings.fixed_stage =
         FixedStage{*config.fallback_hz, config.fallback_delay_s, config.is_fallback_compensated};
   }
   return settings;
+}
+
+std::uint32_t find_lowest_rank(const wire::TableRow& row) {
+  return std::ranges::min(row.positions(), {}, &wire::RankPosition::rank).rank();
 }
 
 template <typename Integer>
@@ -103,9 +108,11 @@ class Relay::Implementation {
     event_log_.observe_breakers(now.monotonic, sample, commands_,
                                 commands_.has_outstanding_trip()
                                     ? load_filter_.get_load_mw()
-                                    : load_filter_.get_uninterrupted_load_mw());
+                                    : load_filter_.get_uninterrupted_load_mw(),
+                                config_.options.has_backup_trip() ? &backup_commands_ : nullptr);
     commands_.observe_breaker(sample.time, breaker_, is_breaker_known_);
     output.command = commands_.get_unexpired_trip(now.grid);
+    backup_commands_.observe_breakers(now, sample, output.backup_commands);
 
     ProtectionOutput decision;
     protection_.set_load_mw(load_filter_.get_load_mw());
@@ -137,6 +144,15 @@ class Relay::Implementation {
     }
   }
 
+  void handle_station_message(Now now, std::uint32_t topic, const wire::Message& message,
+                              RelayOutput& output) {
+    if (topic < StationKey::first_slice_topic ? message.has_incident_summary()
+                                              : message.has_table_slice()) {
+      handle_message(now, concentrators_[topic % concentrators_.size()], message, output);
+      output.station_key.reset();
+    }
+  }
+
   void handle_write_completion(Now now, bool is_durable, RelayOutput& output) {
     counters_.failed_writes += is_durable ? 0 : 1;
     disk_writer_.complete_write(now.monotonic, is_durable);
@@ -160,7 +176,8 @@ class Relay::Implementation {
     WakeConditions conditions = table_conditions_;
     const ProtectionStatus status = protection_.get_status(now);
     const bool is_connected = status.readiness == Readiness::connected;
-    conditions.follows_rounds = is_connected || status.readiness == Readiness::ready;
+    conditions.follows_rounds = is_connected || status.readiness == Readiness::ready ||
+                                (conditions.is_voter && status.operable_breakers != 0);
     conditions.has_incident = protection_.has_incident();
     // A connected relay opens only on a round, and no local rule acts within two samples of a jump.
     const bool may_decide =
@@ -187,6 +204,10 @@ class Relay::Implementation {
           ProtectionOutput decision;
           protection_.handle_summary(now, sender.index, message.incident_summary(), decision);
           apply_decision(now, decision, output);
+          pass_on_message(now,
+                          {sender == concentrators_[0] ? 0U : 1U,
+                           to_grid_time(message.incident_summary().sent_ns())},
+                          output);
         }
         return true;
       case wire::Message::kLogAcknowledgement:
@@ -194,7 +215,7 @@ class Relay::Implementation {
                                           disk_writer_);
         return true;
       case wire::Message::kTableSlice:
-        return handle_slice(now, message.table_slice(), output.messages);
+        return handle_slice(now, message.table_slice(), output);
       case wire::Message::kModelChunk:
         return handle_chunk(message.model_chunk());
       case wire::Message::kSwitchOrder:
@@ -210,12 +231,57 @@ class Relay::Implementation {
            services_.verify_signature(kind, payload, message.signature(), message.coordinator());
   }
 
-  bool handle_slice(Now now, const wire::SignedTableSlice& message, Outbox& outbox) {
+  /// A time in the future would keep later messages of its topic off the station bus.
+  void pass_on_message(Now now, const StationKey& key, RelayOutput& output) const {
+    if (config_.options.has_backup_trip() && key.time <= now.grid + sample_period) {
+      output.station_key = key;
+    }
+  }
+
+  /// The breaker index of the first row of `slice_`, unless that is of another substation.
+  std::optional<std::uint32_t> find_first_row_index() const {
+    const std::vector<FeederId>& feeders = config_.substation_feeders;
+    const auto feeder = slice_.rows().empty()
+                            ? feeders.end()
+                            : std::ranges::find(feeders, FeederId{slice_.rows(0).feeder()});
+    return feeder == feeders.end() ? std::nullopt
+                                   : std::optional<std::uint32_t>(feeder - feeders.begin());
+  }
+
+  /// A large substation's rows span slices, and each relay receives only one of them directly.
+  void pass_on_slice(Now now, RelayOutput& output) const {
+    const std::optional<std::uint32_t> index = find_first_row_index();
+    if (index && std::cmp_less(slice_.rows_size(), config_.substation_feeders.size())) {
+      pass_on_message(
+          now, {StationKey::first_slice_topic + *index, to_grid_time(slice_.header().planned_ns())},
+          output);
+    }
+  }
+
+  /// For `slice_` without the relay's own row.
+  bool handle_neighbour_slice(Now now, const wire::SignedTableSlice& message, RelayOutput& output) {
+    const std::optional<std::uint32_t> index = find_first_row_index();
+    if (index && protection_.get_backup().has_row(*index, slice_.header().planned_ns())) {
+      return true;
+    }
+    if (!index || !is_signed(SignatureKind::table_slice, message.slice(), message)) {
+      return false;
+    }
+    add_neighbour_rows();
+    pass_on_slice(now, output);
+    return true;
+  }
+
+  bool handle_slice(Now now, const wire::SignedTableSlice& message, RelayOutput& output) {
     if (!slice_signature_.empty() && message.signature() == slice_signature_) {
       return true;  // The other concentrator's copy.
     }
     if (!slice_.ParseFromString(message.slice())) {
       return false;
+    }
+    if (config_.options.has_backup_trip() &&
+        std::ranges::count(slice_.rows(), to_index(config_.feeder), &wire::TableRow::feeder) == 0) {
+      return handle_neighbour_slice(now, message, output);
     }
     if (!table_.is_newer(now.monotonic, slice_.header())) {
       return true;
@@ -229,6 +295,7 @@ class Relay::Implementation {
       return false;
     }
     slice_signature_ = message.signature();
+    pass_on_slice(now, output);
     block_.set_expiry(now, to_grid_time(row->blocked_until_ns()), disk_writer_);
     shadow_.handle_table(now, slice_.header(), *row, disk_writer_);
     needs_model_ = config_.options.scheme == Scheme::adaptive && !slice_.model_hash().empty();
@@ -239,19 +306,36 @@ class Relay::Implementation {
       saved_version_.handle_table(now.monotonic, slice_.header(), disk_writer_);
       protection_.set_table(make_relay_header(slice_.header(), *row),
                             make_relay_row(slice_.header(), *row), table_.get_expiry());
-      table_conditions_ = {
-          .rank = std::ranges::min(row->positions(), {}, &wire::RankPosition::rank).rank(),
-          .rank_count = slice_.header().feeder_count(),
-          .is_voter = row->is_voter()};
+      table_conditions_ = {.rank = find_lowest_rank(*row),
+                           .rank_count = slice_.header().feeder_count(),
+                           .is_voter = row->is_voter()};
+      protection_.get_backup().set_shadow_mode(
+          std::ranges::any_of(row->positions(), &wire::RankPosition::is_shadowed));
+      add_neighbour_rows();
       is_redundant_ = slice_.is_redundant() && needs_model_;
     }
     // Each side derives the session key at its first message, which must not be a vote.
     if (row->is_voter()) {
       auto heartbeat = std::make_shared<wire::Message>();
       heartbeat->set_heartbeat_boot_id(to_index(boot_id_));
-      send_to_each(all_concentrators_, heartbeat, outbox);
+      send_to_each(all_concentrators_, heartbeat, output.messages);
     }
     return true;
+  }
+
+  /// Takes the rows of `slice_`, which is verified.
+  void add_neighbour_rows() {
+    if (!config_.options.has_backup_trip()) {
+      return;
+    }
+    for (std::uint32_t index = 0; index < config_.substation_feeders.size(); ++index) {
+      if (const wire::TableRow* row = find_valid_row(slice_, config_.substation_feeders[index])) {
+        protection_.get_backup().add_row(index, slice_.header().planned_ns(), *row);
+        if (table_conditions_.is_voter) {
+          table_conditions_.rank = std::min(table_conditions_.rank, find_lowest_rank(*row));
+        }
+      }
+    }
   }
 
   bool handle_chunk(const wire::ModelChunk& chunk) {
@@ -311,6 +395,11 @@ class Relay::Implementation {
     if (decision.trip &&
         !(decision.trip->command.mode == TripMode::fallback && block_.is_active(now.grid))) {
       issue_command(now, *decision.trip, output);
+    }
+    for (const BackupDecision& backup : decision.backup_trips) {
+      if (!shadow_.overlaps(backup.trip.onset.value_or(now.grid), now.grid)) {
+        output.backup_commands.push_back(backup_commands_.add_command(now, backup));
+      }
     }
     announce_reopening(output);
   }
@@ -453,6 +542,7 @@ class Relay::Implementation {
   LoadFilter load_filter_;
   SteadyMonitor steady_monitor_;
   CommandTracker commands_;
+  BackupCommandTracker backup_commands_{config_.feeder};
   DiskWriter disk_writer_;
   RelayEventLog event_log_;
   ModelFetcher model_fetcher_;
@@ -481,6 +571,11 @@ void Relay::handle_sample(Now now, const Sample& sample, RelayOutput& output) {
 void Relay::handle_message(Now now, NodeId sender, const wire::Message& message,
                            RelayOutput& output) {
   implementation_->handle_message(now, sender, message, output);
+}
+
+void Relay::handle_station_message(Now now, std::uint32_t topic, const wire::Message& message,
+                                   RelayOutput& output) {
+  implementation_->handle_station_message(now, topic, message, output);
 }
 
 void Relay::handle_write_completion(Now now, bool is_durable, RelayOutput& output) {

@@ -3,8 +3,11 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "common/core/process_bus.hpp"
+#include "common/core/station_key.hpp"
+#include "common/core/trip_voter.hpp"
 #include "common/protocol/outbox.hpp"
 #include "common/protocol/report.hpp"
 #include "relay/log/disk.hpp"
@@ -21,6 +24,9 @@ struct OutgoingReport {
 struct RelayOutput {
   Outbox messages;  ///< First, because the fleet's round waits for the votes.
   std::optional<BreakerCommand> command;
+  std::vector<BackupCommand> backup_commands;
+  /// Set by `handle_message` alone, for a message to pass on over the station bus.
+  std::optional<StationKey> station_key;
   std::optional<OutgoingReport> report;
   /// Must not block the caller. The driver answers with `handle_write_completion`, and the relay
   /// starts no other write before that.
@@ -29,6 +35,8 @@ struct RelayOutput {
   void clear() {
     messages.clear();
     command.reset();
+    backup_commands.clear();
+    station_key.reset();
     report.reset();
     write.reset();
   }
@@ -44,10 +52,12 @@ struct RelayCounters {
 
 /// Which inputs the driver must deliver at once.
 struct WakeConditions {
-  std::uint32_t rank = 0;  ///< The lowest in any order of the newest table, or 0 without one.
+  /// The lowest in any order of the newest table, or 0 without one. With backup trip, a voter has
+  /// that of its substation, so that the first relays to wake open every feeder of a round.
+  std::uint32_t rank = 0;
   std::uint32_t rank_count = 0;
   bool is_voter = false;
-  bool follows_rounds = false;  ///< A round that reaches `rank` may open the breaker.
+  bool follows_rounds = false;  ///< A round that reaches `rank` may open a breaker.
   bool has_incident = false;
   /// No trip, vote, log record or bus reading is delayed if the next sample waits for the one
   /// after.
@@ -67,6 +77,10 @@ class Relay {
   void handle_sample(Now now, const Sample& sample, RelayOutput& output);
 
   void handle_message(Now now, NodeId sender, const wire::Message& message, RelayOutput& output);
+
+  /// For a message that a neighbour has passed on under `topic`.
+  void handle_station_message(Now now, std::uint32_t topic, const wire::Message& message,
+                              RelayOutput& output);
 
   /// `is_durable` is false if the write failed; the relay then retries it.
   void handle_write_completion(Now now, bool is_durable, RelayOutput& output);

@@ -92,8 +92,10 @@ void Sensors::read_feeder(std::size_t index) {
 
 void Sensors::record_opening(FeederId feeder, bool is_commanded) {
   const std::uint64_t mask = std::uint64_t{1} << grid_[feeder].breaker_index;
-  std::uint64_t& openings = samples_[to_index(feeder)].unexplained_openings;
-  openings = is_commanded ? openings & ~mask : openings | mask;
+  for (const FeederId reader : grid_[grid_[feeder].substation].feeders) {
+    std::uint64_t& openings = samples_[to_index(reader)].unexplained_openings;
+    openings = is_commanded ? openings & ~mask : openings | mask;
+  }
 }
 
 void Sensors::take_samples(GridTime time, const DynamicsOutputs& state) {

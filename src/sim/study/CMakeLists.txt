@@ -1,3 +1,3 @@
-zomara_add_library(study PUBLIC zomara::scenario
+zomara_add_library(study PUBLIC zomara::bus zomara::scenario
                    PRIVATE zomara::api zomara::concentrator zomara::coordinator zomara::training
                            zomara::meter zomara::plant zomara::relay zomara::store zomara::streams)

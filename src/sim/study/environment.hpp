@@ -1,5 +1,9 @@
 #pragma once
 
+#include <map>
+
+#include "common/bus/station_bus.hpp"
+#include "common/core/trip_voter.hpp"
 #include "sim/plant/plant.hpp"
 #include "sim/scenario/scenario.hpp"
 #include "sim/study/model_set_cache.hpp"
@@ -22,6 +26,8 @@ struct Environment {
   Plant plant{*scenario.grid, scenario.plant, start_time};
   VirtualNetwork network{scheduler, random};
   VirtualStore store{scheduler, random, scenario.server_counts.store_count};
+  TripVoter trip_voter;
+  std::map<SubstationId, std::shared_ptr<StationBusLayout>> station_buses;
   double storm_factor = 1;
 };
 

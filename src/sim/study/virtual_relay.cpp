@@ -21,10 +21,19 @@ void VirtualRelay::restore_disk(RestartDisk disk) {
 void VirtualRelay::start_process() {
   has_stale_sample_ = false;
   relay_.emplace(config_, services_, BootId{environment_.random()}, disk_);
+  if (config_.options.has_backup_trip()) {
+    const Feeder& feeder = (*environment_.scenario.grid)[config_.feeder];
+    auto& layout = environment_.station_buses[feeder.substation];
+    layout = layout ? layout : allocate_station_bus();
+    station_bus_ = std::make_unique<StationBus>(layout, feeder.breaker_index);
+  }
 }
 
 void VirtualRelay::receive_sample(const Sample& sample) {
   if (is_running()) {
+    if (station_bus_ && station_bus_->has_messages()) {
+      receive_station_messages();
+    }
     relay_->handle_sample(get_now(), sample, output_);
     perform_output();
   } else if (is_started() && !has_stale_sample_) {
@@ -46,7 +55,20 @@ void VirtualRelay::queue_stale_sample(const Sample& sample) {
 
 void VirtualRelay::handle_message(NodeId sender, const wire::Message& message) {
   relay_->handle_message(get_now(), sender, message, output_);
+  if (output_.station_key) {
+    station_bus_->publish_message(get_now().grid, *output_.station_key, message,
+                                  !get_condition().is_outbound_lost);
+  }
   perform_output();
+}
+
+void VirtualRelay::receive_station_messages() {
+  station_bus_->receive_messages(get_now().grid, [this](std::uint32_t topic, const auto& message) {
+    if (!get_condition().is_inbound_lost) {
+      relay_->handle_station_message(get_now(), topic, message, output_);
+      perform_output();
+    }
+  });
 }
 
 void VirtualRelay::perform_output() {
@@ -58,6 +80,17 @@ void VirtualRelay::perform_output() {
     run_after(breaker_command_latency.draw_latency(environment_.random),
               [this, command = *output_.command] {
                 environment_.plant.command_breaker(get_now().grid, command);
+              });
+  }
+  if (!output_.backup_commands.empty()) {
+    run_after(breaker_command_latency.draw_latency(environment_.random),
+              [this, commands = output_.backup_commands] {
+                const GridTime now = get_now().grid;
+                for (const BackupCommand& backup : commands) {
+                  if (const auto command = environment_.trip_voter.add_command(now, backup)) {
+                    environment_.plant.command_breaker(now, *command);
+                  }
+                }
               });
   }
   if (output_.report && !get_condition().is_outbound_lost) {

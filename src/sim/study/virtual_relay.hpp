@@ -23,10 +23,12 @@ class VirtualRelay : public VirtualNode {
   void start_process() override;
   void handle_message(NodeId sender, const wire::Message& message) override;
   void queue_stale_sample(const Sample& sample);
+  void receive_station_messages();
   void perform_output();
 
   std::deque<VirtualConcentrator>& concentrators_;
   std::optional<Relay> relay_;
+  std::unique_ptr<StationBus> station_bus_;
   RelayOutput output_;
   bool has_stale_sample_ = false;
   RelayConfig config_;

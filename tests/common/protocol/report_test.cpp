@@ -27,7 +27,7 @@ TEST(ReportTest, RoundTripsEveryField) {
                 true,
                 5,
                 980,
-                {14, Readiness::opening, true, 1ULL << 63, 15}};
+                {14, Readiness::opening, true, 1ULL << 63, 15, true}};
   EXPECT_EQ(decode_report(encode_to_string(report)), report);
   report.breaker.reset();
   report.movement_count.reset();

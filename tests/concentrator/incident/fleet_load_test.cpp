@@ -26,10 +26,11 @@ struct TestFleet {
     bool is_open = false;
   };
 
-  explicit TestFleet(std::size_t relay_count = 0, std::uint32_t concentrator_count = 3)
+  explicit TestFleet(std::size_t relay_count = 0, std::uint32_t concentrator_count = 3,
+                     const SystemOptions& options = {})
       : grid(load_grid({}, relay_count)), relays(grid.feeders.size()) {
     for (std::uint32_t index = 0; index < concentrator_count; ++index) {
-      rosters.emplace_back(grid, SystemOptions(), index, concentrator_count);
+      rosters.emplace_back(grid, options, index, concentrator_count);
     }
   }
 
@@ -59,6 +60,13 @@ struct TestFleet {
     for (const FeederId feeder : substation.feeders) {
       report.protection.open_breakers |= std::uint64_t{relays[to_index(feeder)].is_open}
                                          << grid[feeder].breaker_index;
+    }
+    // Only a roster with backup trip reads these two masks.
+    for (const FeederId feeder : substation.feeders) {
+      const Readiness readiness = relays[to_index(feeder)].readiness;
+      const std::uint64_t bit = std::uint64_t{1} << grid[feeder].breaker_index;
+      report.protection.operable_breakers |= readiness == Readiness::ready ? bit : 0;
+      report.protection.commanded_breakers |= readiness == Readiness::opening ? bit : 0;
     }
     const ConcentratorPair pair = get_concentrators(substation, rosters.size());
     for (const FeederId feeder : substation.feeders) {
@@ -165,6 +173,40 @@ TEST_F(FleetLoadTest, CountsEachFeederOnceWithOrWithoutAnAbsentConcentrator) {
     EXPECT_NEAR(load.select_rank(request).value().expected_mw, 40, 0.2);
   }
   EXPECT_LT(merge_loads({0, 1}).get_coverage(), 0.9);
+}
+
+class BackupFleetTest : public testing::Test, protected TestFleet {
+ protected:
+  static constexpr ShedRequest request{.target_mw = 40, .limit_mw = 43};
+
+  BackupFleetTest() : TestFleet(0, 3, {.backup_trip = true}) {
+    send_table();
+    std::fill_n(relays.begin(), 8, Relay{.is_reporting = false});
+    run_for(2s);
+  }
+};
+
+TEST_F(BackupFleetTest, CountsAFeederThatAnyReportLists) {
+  EXPECT_EQ(select_rank(request), 20);
+  EXPECT_NEAR(merge_loads().select_rank(request).value().expected_mw, 40, 0.2);
+  EXPECT_THAT(issue_round(20), testing::IsEmpty());
+}
+
+TEST_F(BackupFleetTest, ExcludesASubstationWithNoReport) {
+  const std::size_t count = grid.substations.front().feeders.size();
+  std::fill_n(relays.begin(), count, Relay{.is_reporting = false});
+  run_for(2s);
+  EXPECT_EQ(issue_round(20).size(), count);
+}
+
+TEST_F(BackupFleetTest, ReplacesAFailedRelaysStuckBreakerAtOnceAlthoughARelayListsItAgain) {
+  issue_round(4);
+  std::fill_n(relays.begin(), 4, Relay{.readiness = Readiness::opening, .is_reporting = false});
+  run_for(120ms);
+  std::fill_n(relays.begin(), 4, Relay{.is_reporting = false});
+  run_for(100ms);
+  EXPECT_EQ(select_rank(request), 24);
+  EXPECT_THAT(issue_round(24), ElementsAre(0, 1, 2, 3));
 }
 
 TEST_F(FleetLoadTest, RoundsToTheNearestFeederWithinTheLimit) {

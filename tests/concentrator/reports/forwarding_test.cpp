@@ -48,6 +48,23 @@ class ForwardingTest : public ConcentratorFixture {
   std::uint32_t row_count = 2;
 };
 
+TEST_F(ForwardingTest, SendsAPartOfASubstationToTwoRunningRelaysOfTheRest) {
+  concentrator = Concentrator(grid, {.backup_trip = true}, {.concentrator_count = 2}, 0);
+  filter_report = [](Report& report) {
+    report.table_version = TableVersion{5};
+    report.table_age_ms = report.feeder == FeederId{3} ? 10'000 : 1000;
+    return report.feeder != FeederId{2};
+  };
+  run_for(100ms);
+  deliver_slice(5);
+  run_for(200ms);
+  std::vector<std::size_t> counts;
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    counts.push_back(list_sent({Role::relay, index}, wire::Message::kTableSlice).size());
+  }
+  EXPECT_EQ(counts, (std::vector<std::size_t>{1, 1, 0, 0, 1, 1, 0, 0}));
+}
+
 TEST_F(ForwardingTest, ResendsSliceOnlyToRelayThatMissedIt) {
   filter_report = [](Report& report) {
     report.table_version = TableVersion{report.feeder == FeederId{0} ? 4U : 5U};

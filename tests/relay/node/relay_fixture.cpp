@@ -78,6 +78,10 @@ void RelayFixture::perform_output(RelayOutput& output) {
   if (output.command) {
     commands.push_back(*output.command);
   }
+  std::ranges::copy(output.backup_commands, std::back_inserter(backup_commands));
+  if (output.station_key) {
+    station_keys.push_back(*output.station_key);
+  }
   if (output.report) {
     reports.push_back(*output.report);
   }

@@ -60,6 +60,8 @@ class RelayFixture : public testing::Test {
 
   Outbox messages;
   std::vector<BreakerCommand> commands;
+  std::vector<BackupCommand> backup_commands;
+  std::vector<StationKey> station_keys;
   std::vector<OutgoingReport> reports;
 
  private:
